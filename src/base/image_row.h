@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/types.h"
+#include "base/vector.h"
+
+namespace kestrel {
+
+// One uploaded copy of an image: the input of every index build and hot insert.
+// Trivially copyable and free of padding, so row files store it as is (little-endian).
+struct ImageRow {
+  ImageId image_id;
+  ProductId product_id;
+  MerchantId merchant_id;
+  LogPosition position;
+  TimeMs uploaded_at_ms;
+  // 1 if the product is delisted at the position that the row's container reflects, otherwise 0.
+  std::uint64_t is_delisted;
+  HalfVector vector;
+
+  bool operator==(const ImageRow&) const = default;
+};
+static_assert(sizeof(ImageRow) == 176);
+
+}  // namespace kestrel

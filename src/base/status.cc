@@ -1,0 +1,14 @@
+#include "base/status.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace kestrel {
+
+void abort_on_failed_check(const char* file, int line, const char* condition,
+                           const std::string& message) {
+  fmt::print(stderr, "{}:{}: check failed: {}: {}\n", file, line, condition, message);
+  std::abort();
+}
+
+}  // namespace kestrel

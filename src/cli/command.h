@@ -1,0 +1,28 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <cstdio>
+#include <functional>
+
+#include "base/status.h"
+
+namespace kestrel::cli {
+
+// Runs `action` when `command` is selected. An error is printed and gives exit code 1.
+inline void set_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const Status status = action();
+    if (status.ok()) return;
+    fmt::print(stderr, "kestrel: {}\n", get_message(status));
+    throw CLI::RuntimeError(1);
+  });
+}
+
+// Each function adds one subcommand and is defined in NAME_command.cc.
+void add_embed_command(CLI::App& app);
+void add_init_command(CLI::App& app);
+void add_local_command(CLI::App& app);
+void add_serve_command(CLI::App& app);
+
+}  // namespace kestrel::cli

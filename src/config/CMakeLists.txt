@@ -1,0 +1,1 @@
+kestrel_add_library(config DEPENDS kestrel_base kestrel_rpc kestrel_store tomlplusplus::tomlplusplus)

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace kestrel::config {
+
+// Tunable values, set in the configuration file for the cluster or for one node, or with
+// `--set KEY=VALUE`. Field types are std::uint64_t, double, bool and std::string.
+// docs/configuration.md describes each key.
+struct Settings {
+  // Loading the configuration replaces 0 with the machine's core count and physical memory.
+  std::uint64_t node_threads = 0;
+  std::uint64_t node_memory_mb = 0;
+
+  std::string store_url = "store";
+  std::string store_region = "us-east-1";
+  std::string store_credentials_file;
+
+  // Log.
+  bool log_trim = false;
+
+  // Partitions and builds.
+  std::uint64_t partition_max_rows = 16'000'000;
+  std::uint64_t partition_replicas = 2;
+
+  // Search nodes.
+  std::uint64_t search_queue_limit = 4096;
+
+  // Gateways.
+  double search_effort = 1;
+
+  // Calls visit(key, field) for every setting.
+  template <typename Visitor>
+  void visit_fields(Visitor&& visit) {
+    visit("node.threads", node_threads);
+    visit("node.memory_mb", node_memory_mb);
+
+    visit("store.url", store_url);
+    visit("store.region", store_region);
+    visit("store.credentials_file", store_credentials_file);
+
+    visit("log.trim", log_trim);
+
+    visit("partition.max_rows", partition_max_rows);
+    visit("partition.replicas", partition_replicas);
+
+    visit("search.queue_limit", search_queue_limit);
+
+    visit("search.effort", search_effort);
+  }
+};
+
+}  // namespace kestrel::config

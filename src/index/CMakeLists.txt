@@ -1,0 +1,1 @@
+kestrel_add_library(index DEPENDS kestrel_base)

@@ -1,0 +1,5 @@
+kestrel_add_proto(routing)
+kestrel_add_proto(manifest routing)
+kestrel_add_proto(record manifest)
+kestrel_add_proto(node_status)
+kestrel_add_proto(search)

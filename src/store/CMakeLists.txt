@@ -1,0 +1,1 @@
+kestrel_add_library(store DEPENDS kestrel_base)

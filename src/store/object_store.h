@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/status.h"
+#include "base/types.h"
+
+namespace kestrel::store {
+
+struct ObjectDigest {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;  // compute_checksum of the whole object.
+
+  bool operator==(const ObjectDigest&) const = default;
+};
+
+struct ObjectInfo {
+  std::string key;
+  std::uint64_t size_bytes = 0;
+  TimeMs modified_at_ms = 0;
+};
+
+// Blocking and thread-safe. A put is atomic and durable on return. Keys are '/'-separated.
+// Errors: kNotFound, kUnavailable (outage or timeout), kDataLoss, kResourceExhausted.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  virtual Status put_object(const std::string& key, std::string_view bytes) = 0;
+  // The caller verifies the contents.
+  virtual Result<std::string> get_object(const std::string& key) = 0;
+  virtual Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
+                                               std::uint64_t size) = 0;
+  // The next two stream with bounded memory.
+  virtual Result<ObjectDigest> upload_file(const std::string& key, const Path& source) = 0;
+  // Creates `target` atomically and durably, and only if the object matches `expected`.
+  virtual Status download_file(const std::string& key, const ObjectDigest& expected,
+                               const Path& target) = 0;
+  // Sorted by key.
+  virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
+  // Succeeds if the object does not exist.
+  virtual Status delete_object(const std::string& key) = 0;
+};
+
+struct StoreOptions {
+  // A directory, or an S3 bucket as http(s)://host[:port]/bucket[/prefix].
+  std::string url;
+  std::string region = "us-east-1";
+  // S3 only: a file that holds ACCESS_KEY:SECRET_KEY.
+  Path credentials_file;
+};
+
+// Does not contact the store, so a node starts during an outage.
+Result<std::shared_ptr<ObjectStore>> open_object_store(const StoreOptions& options);
+
+}  // namespace kestrel::store

@@ -1,0 +1,2 @@
+kestrel_add_library(synthetic DEPENDS kestrel_base TEST_DEPENDS simdjson::simdjson)
+target_compile_options(kestrel_synthetic PRIVATE -O3 -ffp-contract=off)

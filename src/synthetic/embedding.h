@@ -1,0 +1,23 @@
+// The synthetic corpus: deterministic embeddings derived from image IDs. Only the import, embed
+// and bench commands, tests and benchmarks use it; no server role does.
+#pragma once
+
+#include "base/image_row.h"
+
+namespace kestrel::synthetic {
+
+inline constexpr std::uint64_t kImagesPerProduct = 4;
+inline constexpr std::uint64_t kMerchantCount = 40'000;
+
+inline ProductId get_product_id(ImageId image_id) { return image_id / kImagesPerProduct; }
+// Returns an ID in [1, kMerchantCount]. The first 1% of merchants own 21% of the products.
+MerchantId get_merchant_id(ImageId image_id);
+
+// Returns the catalog embedding of an image.
+Vector embed_image(ImageId image_id);
+// Returns a buyer's photo of the image's design. Each `query_id` is a distinct photo.
+Vector embed_query(ImageId image_id, std::uint64_t query_id);
+
+ImageRow make_image_row(ImageId image_id, LogPosition position, TimeMs uploaded_at_ms);
+
+}  // namespace kestrel::synthetic
