@@ -1,0 +1,1 @@
+kestrel_add_library(replica DEPENDS kestrel_base kestrel_rpc)

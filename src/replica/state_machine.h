@@ -1,0 +1,53 @@
+// The application that a Replica replicates.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "base/types.h"
+
+namespace kestrel::replica {
+
+// Numbers the entries of the replicated log from 1.
+using EntryIndex = std::uint64_t;
+
+struct CommittedEntry {
+  EntryIndex index = 0;
+  // Assigned by the leader. Never decreases with `index`, and never passes a time that the clocks
+  // of a majority have reached.
+  TimeMs time_ms = 0;
+  // Empty in the entries that the consensus protocol adds for itself.
+  std::string command;
+};
+
+// A snapshot is a sequence of blocks of at most 1 GiB each. Block boundaries are preserved and
+// each block is checksummed.
+using BlockSink = std::function<Status(std::string_view block)>;
+// Returns std::nullopt after the last block.
+using BlockSource = std::function<Result<std::optional<std::string>>()>;
+using SnapshotWriter = std::function<Status(const BlockSink&)>;
+
+// Must be deterministic. Every method runs on the replica's event loop.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Called for every committed entry in index order, without gaps. After a restart the entries
+  // that follow the newest snapshot are applied again. The return value goes to the callback of
+  // Replica::propose.
+  virtual std::string apply_entry(const CommittedEntry& entry) = 0;
+
+  // Captures the state after the last applied entry. Must be quick: the returned writer does the
+  // serialization, on a background thread, while later entries are applied.
+  virtual SnapshotWriter capture_snapshot() = 0;
+
+  // Replaces the whole state with the one captured after entry `index`: at start, or when the
+  // leader has trimmed entries that this replica lacks. An error is fatal.
+  virtual Status restore_snapshot(EntryIndex index, const BlockSource& source) = 0;
+};
+
+}  // namespace kestrel::replica
