@@ -1,0 +1,1 @@
+kestrel_add_library(cold DEPENDS kestrel_index)

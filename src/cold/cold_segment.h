@@ -1,0 +1,37 @@
+// An open cold segment: a graph index whose vectors and edges stay on disk, with its masks.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/file.h"
+#include "index/segment_index.h"
+
+namespace kestrel::cold {
+
+// Thread safety is that of index::SegmentIndex. Methods that take IDs block on disk reads.
+// Masks live in memory: a new instance has the state that the rows had when the file was built.
+class ColdSegment final : public index::SegmentIndex {
+ public:
+  // Loads and verifies the resident sections. Pages are verified whenever they are read.
+  // Returns kDataLoss for a corrupt or truncated file.
+  static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
+
+  Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,
+                       LogPosition first_position) override;
+  void expire_history(LogPosition position) override;
+  Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
+  std::uint64_t count_images(index::ReadView view) const override;
+  Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
+                                                     std::size_t limit,
+                                                     index::ReadView view) const override;
+  index::IndexUsage get_usage() const override;
+};
+
+// The cold tier's index::SearchFunction. Every target must be a ColdSegment. One beam is shared by
+// all targets. Blocks on the calling thread's own io_uring.
+index::SearchStatistics search_segments(const index::SearchQuery& query,
+                                        std::span<index::SearchTarget> targets,
+                                        index::HitCollector& hits);
+
+}  // namespace kestrel::cold
