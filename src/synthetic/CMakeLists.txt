@@ -1,2 +1,3 @@
-kestrel_add_library(synthetic DEPENDS kestrel_base TEST_DEPENDS simdjson::simdjson)
+kestrel_add_library(synthetic DEPENDS kestrel_base kestrel_proto_record
+                    TEST_DEPENDS simdjson::simdjson)
 target_compile_options(kestrel_synthetic PRIVATE -O3 -ffp-contract=off)
