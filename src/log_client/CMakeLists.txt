@@ -1,0 +1,1 @@
+kestrel_add_library(log_client DEPENDS kestrel_catalog kestrel_config kestrel_proto_log)
