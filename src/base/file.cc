@@ -7,6 +7,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/secrets.h"
+
 namespace kestrel {
 namespace {
 
@@ -66,6 +68,13 @@ Status File::write_at(std::uint64_t offset, std::string_view bytes) const {
   return {};
 }
 
+Status File::write_back_at(std::uint64_t offset, std::string_view bytes) const {
+  RETURN_IF_ERROR(write_at(offset, bytes));
+  constexpr unsigned kFlags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  if (::sync_file_range(descriptor_, offset, bytes.size(), kFlags) == 0) return {};
+  return make_file_error(errno, "sync_file_range", path_);
+}
+
 Status File::truncate(std::uint64_t size) const {
   return ::ftruncate(descriptor_, size) == 0 ? Status() : make_file_error(errno, "truncate", path_);
 }
@@ -89,9 +98,15 @@ Result<std::string> read_file(const Path& path) {
 }
 
 Status write_file_atomically(const Path& path, std::string_view bytes) {
-  const Path temporary_path = fmt::format("{}.{}.tmp", path.string(), ::gettid());
-  ASSIGN_OR_RETURN(const File file, File::open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  Status status = file.write_at(0, bytes);
+  return create_file_atomically(path, [&](const File& file) { return file.write_at(0, bytes); });
+}
+
+Status create_file_atomically(const Path& path,
+                              const std::function<Status(const File&)>& write_contents) {
+  const Path temporary_path =
+      fmt::format("{}.{}{}", path.string(), generate_random_token(8), kTemporaryFileSuffix);
+  ASSIGN_OR_RETURN(const File file, File::open(temporary_path, O_RDWR | O_CREAT | O_EXCL));
+  Status status = write_contents(file);
   if (status.ok()) status = file.sync();
   if (status.ok()) status = rename_durably(temporary_path, path);
   if (!status.ok()) ::unlink(temporary_path.c_str());

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -14,6 +15,8 @@
 namespace kestrel {
 
 using Path = std::filesystem::path;
+
+inline constexpr std::string_view kTemporaryFileSuffix = ".tmp";
 
 // Owns a file descriptor. Positional reads and writes are thread-safe.
 class File {
@@ -29,6 +32,9 @@ class File {
   // Reads exactly `size` bytes.
   Status read_at(std::uint64_t offset, void* buffer, std::size_t size) const;
   Status write_at(std::uint64_t offset, std::string_view bytes) const;
+  // Also waits for writeback, so a large file never accumulates dirty pages that would delay
+  // another file's sync. Does not make the bytes durable.
+  Status write_back_at(std::uint64_t offset, std::string_view bytes) const;
   Status truncate(std::uint64_t size) const;
   // After a failure the kernel may have dropped the dirty pages, so the caller must not retry.
   Status sync() const;
@@ -47,6 +53,8 @@ Status make_file_error(int error_number, std::string_view operation, const Path&
 
 Result<std::string> read_file(const Path& path);
 // Writes a temporary file, syncs it and renames it. Durable on return. The mode is 0600.
+Status create_file_atomically(const Path& path,
+                              const std::function<Status(const File&)>& write_contents);
 Status write_file_atomically(const Path& path, std::string_view bytes);
 // Renames a synced file and syncs the target's directory.
 Status rename_durably(const Path& source, const Path& target);

@@ -1,1 +1,1 @@
-kestrel_add_library(store DEPENDS kestrel_base)
+kestrel_add_library(store DEPENDS kestrel_base CURL::libcurl pugixml::pugixml)

@@ -39,7 +39,7 @@ class ObjectStore {
   virtual Result<ObjectDigest> upload_file(const std::string& key, const Path& source) = 0;
   // Creates `target` atomically and durably, and only if the object matches `expected`.
   virtual Status download_file(const std::string& key, const ObjectDigest& expected,
-                               const Path& target) = 0;
+                               const Path& target);
   // Sorted by key.
   virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
   // Succeeds if the object does not exist.
@@ -53,6 +53,8 @@ struct StoreOptions {
   // S3 only: a file that holds ACCESS_KEY:SECRET_KEY.
   Path credentials_file;
 };
+
+bool is_s3_url(std::string_view url);
 
 // Does not contact the store, so a node starts during an outage.
 Result<std::shared_ptr<ObjectStore>> open_object_store(const StoreOptions& options);
