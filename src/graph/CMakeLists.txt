@@ -1,0 +1,1 @@
+kestrel_add_library(graph DEPENDS kestrel_simd TEST_DEPENDS kestrel_synthetic)

@@ -1,0 +1,20 @@
+// Builds a hot snapshot file. docs/formats/hot-snapshot.md describes the format.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "base/file.h"
+#include "base/image_row.h"
+
+namespace kestrel::hot {
+
+// The peak memory of build_snapshot per row, the caller's `rows` included.
+inline constexpr std::size_t kBuildMemoryBytesPerRow = 800;
+
+// Writes `rows` to `path`, replacing any file there, and syncs the file but not its directory.
+// The rows may be in any order and may be empty; their positions must be distinct. Blocks, and
+// uses up to `thread_count` threads. After an error the caller removes the incomplete file.
+Status build_snapshot(std::span<const ImageRow> rows, const Path& path, std::size_t thread_count);
+
+}  // namespace kestrel::hot

@@ -1,0 +1,49 @@
+// Zero-initialized arrays in their own anonymous mapping, backed by transparent huge pages.
+// A page becomes resident when it is first written and returns to the kernel on destruction, so a
+// growing structure can reserve its largest size and never move.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <type_traits>
+
+namespace kestrel::simd {
+
+struct MappingDeleter {
+  std::size_t byte_count = 0;
+  void operator()(void* address) const;
+};
+
+// Returns page-aligned memory for MappingDeleter{byte_count}. Aborts if the mapping fails. The
+// first `small_page_bytes` use 4 KiB pages, which keeps a mostly unused reservation small.
+void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes);
+
+// Move-only. Converts implicitly to std::span.
+template <typename T>
+class HugeArray {
+  static_assert(std::is_trivially_destructible_v<T>);
+
+ public:
+  HugeArray() = default;
+  // The first `small_page_count` elements use 4 KiB pages.
+  explicit HugeArray(std::size_t size, std::size_t small_page_count = 0)
+      : elements_(static_cast<T*>(map_huge_pages(size * sizeof(T), small_page_count * sizeof(T))),
+                  MappingDeleter{size * sizeof(T)}) {}
+
+  std::size_t size() const {
+    return elements_ ? elements_.get_deleter().byte_count / sizeof(T) : 0;
+  }
+  T* data() { return elements_.get(); }
+  const T* data() const { return elements_.get(); }
+  T* begin() { return data(); }
+  const T* begin() const { return data(); }
+  T* end() { return data() + size(); }
+  const T* end() const { return data() + size(); }
+  T& operator[](std::size_t index) { return data()[index]; }
+  const T& operator[](std::size_t index) const { return data()[index]; }
+
+ private:
+  std::unique_ptr<T, MappingDeleter> elements_;
+};
+
+}  // namespace kestrel::simd

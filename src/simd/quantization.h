@@ -1,0 +1,42 @@
+// The 8-bit row encoding and the score that both tiers report. Every function is thread-safe and
+// gives bit-identical results for every instruction set, so an image has the same score in every
+// segment that holds it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/vector.h"
+
+namespace kestrel::simd {
+
+// A direction with components in [-127, 127]. Its length carries no information.
+using Int8Vector = std::array<std::int8_t, kDimension>;
+
+struct Int16Query {
+  alignas(64) std::array<std::int16_t, kDimension> components;
+  float inverse_norm;
+};
+
+// Scales the largest component to 127 and rounds.
+Int8Vector quantize_vector(const Vector& vector);
+inline Int8Vector quantize_vector(const HalfVector& vector) {
+  return quantize_vector(decode_half_vector(vector));
+}
+float compute_inverse_norm(const Int8Vector& vector);
+// Returns a unit vector.
+Vector dequantize_vector(const Int8Vector& vector);
+Int16Query quantize_query(const Vector& vector);
+
+// Writes the cosine similarities, in [-1, 1], of `query` and `row_count` rows that start
+// `stride_bytes` apart. Row norms are computed on the fly, so none needs to be stored.
+void compute_cosines(const Int16Query& query, const Int8Vector* first_row, std::size_t stride_bytes,
+                     std::size_t row_count, float* cosines);
+
+inline float compute_cosine(const Int16Query& query, const Int8Vector& row) {
+  float cosine = 0;
+  compute_cosines(query, &row, sizeof(row), 1, &cosine);
+  return cosine;
+}
+
+}  // namespace kestrel::simd
