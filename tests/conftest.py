@@ -1,0 +1,45 @@
+"""Cluster fixtures for all Python tests."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from tests.harness.cluster import Cluster, Settings
+from tests.harness.local_cluster import LocalCluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """A function that starts a cluster for this test: `start_cluster({KEY: VALUE}, hot=3)`."""
+    indexes = itertools.count()
+    with ExitStack() as stack:
+
+        def start_local_cluster(settings: Settings | None = None, **node_counts: int) -> Cluster:
+            directory = tmp_path / f"cluster-{next(indexes)}"
+            return stack.enter_context(LocalCluster(directory, settings, node_counts))
+
+        yield start_local_cluster
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """An empty cluster with default settings for this test alone."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A cluster shared by the tests of one module."""
+    with LocalCluster(tmp_path_factory.mktemp("module") / "cluster") as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Run the tests that share a module_cluster in one pytest-xdist worker."""
+    for item in items:
+        if "module_cluster" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))

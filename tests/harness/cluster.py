@@ -1,0 +1,169 @@
+"""Process control shared by every kind of test cluster."""
+
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from tests.harness.gateway import Gateway
+from tests.harness.polling import wait_until
+from tests.harness.processes import KESTREL_BINARY, is_process_running, reserve_ports, run_command
+
+Settings = Mapping[str, object]
+
+# Many clusters share one machine.
+DEFAULT_SETTINGS: Settings = {"node.threads": 2}
+MAX_HEARTBEAT_AGE_MS = 1500
+
+
+@dataclass
+class Node:
+    name: str
+    role: str
+    data_directory: Path
+    command: list[str]
+    pid: int | None = None  # None after kill_nodes.
+
+
+class Cluster:
+    """A context manager that starts a cluster in `directory` and ends all its processes.
+
+    `settings` are `--set` options, and `node_counts` overrides the process count of roles.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        settings: Settings | None = None,
+        node_counts: Mapping[str, int] | None = None,
+        binary: Path = KESTREL_BINARY,
+    ) -> None:
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.settings = {**DEFAULT_SETTINGS, **(settings or {})}
+        self.node_counts = dict(node_counts or {})
+        self.binary = binary
+        self.first_port = 0
+        self.nodes: dict[str, Node] = {}
+        self.gateways: list[Gateway] = []
+        self._resources = ExitStack()
+
+    def __enter__(self) -> Self:
+        self.first_port = self._resources.enter_context(reserve_ports())
+        try:
+            self.start_cluster()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        with self._resources:
+            self.stop_cluster()
+
+    def start_cluster(self) -> None:
+        """Start every node, fill `nodes` and `gateways`, and wait until all are ready."""
+        raise NotImplementedError
+
+    def stop_cluster(self) -> None:
+        self.kill_nodes(*self.nodes)
+
+    @property
+    def gateway(self) -> Gateway:
+        return self.gateways[0]
+
+    @property
+    def admin_key(self) -> str:
+        return (self.directory / "admin.key").read_text().strip()
+
+    def get_node_names(self, role: str) -> list[str]:
+        return [node.name for node in self.nodes.values() if node.role == role]
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
+
+    def get_exited_nodes(self) -> list[str]:
+        """Return the nodes that ended without kill_nodes."""
+        nodes = self.nodes.values()
+        return [node.name for node in nodes if node.pid and not is_process_running(node.pid)]
+
+    def run_cli(self, *arguments: object, timeout_s: float = 300) -> str:
+        """Run `kestrel ARGUMENTS --config FILE` and return its standard output."""
+        return run_command(
+            self.binary, *arguments, "--config", self.config_path, timeout_s=timeout_s
+        )
+
+    def signal_nodes(self, signal_number: int, *names: str) -> None:
+        for name in names:
+            if pid := self.nodes[name].pid:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal_number)
+
+    def pause_nodes(self, *names: str) -> None:
+        self.signal_nodes(signal.SIGSTOP, *names)
+
+    def resume_nodes(self, *names: str) -> None:
+        self.signal_nodes(signal.SIGCONT, *names)
+
+    def kill_nodes(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
+        self.signal_nodes(signal_number, *names)
+        pids = [pid for name in names if (pid := self.nodes[name].pid)]
+        wait_until(lambda: not any(map(is_process_running, pids)), f"exit of {names}", 60, 0.01)
+        for name in names:
+            self.nodes[name].pid = None
+
+    def start_nodes(self, *names: str) -> None:
+        for name in names:
+            node = self.nodes[name]
+            assert node.pid is None, f"{name} is already running with pid {node.pid}"
+            node.pid = self._spawn_node(node)
+
+    def restart_nodes(self, *names: str, erase_disk: bool = False) -> None:
+        self.kill_nodes(*names)
+        if erase_disk:
+            for name in names:
+                shutil.rmtree(self.nodes[name].data_directory, ignore_errors=True)
+        self.start_nodes(*names)
+
+    def wait_until_ready(self, timeout_s: float = 90) -> None:
+        """Wait until every started node is ready and every gateway gives complete answers."""
+        gateways = dict(zip(self.get_node_names("gateway"), self.gateways, strict=True))
+        started_names = [node.name for node in self.nodes.values() if node.pid]
+        started_gateways = [gateways[name] for name in started_names if name in gateways]
+        for name in started_names:
+            self._wait_for_node(name, started_gateways[0], timeout_s)
+        for gateway in started_gateways:
+            wait_until(gateway.is_ready, f"{gateway.url} is ready", timeout_s)
+            gateway.count_images()
+
+    def _wait_for_node(self, name: str, gateway: Gateway, timeout_s: float) -> None:
+        def is_node_ready() -> bool:
+            assert not self.get_exited_nodes(), f"nodes exited: {self.get_exited_nodes()}"
+            return any(
+                node["ready"] and node["heartbeat_age_ms"] < MAX_HEARTBEAT_AGE_MS
+                for node in gateway.call_endpoint("GET", "/v1/status")["nodes"]
+                if node["name"] == name
+            )
+
+        wait_until(is_node_ready, f"{name} is ready, see {self.get_log_path(name)}", timeout_s)
+
+    def _spawn_node(self, node: Node) -> int:
+        return self._spawn_process(node.command, self.get_log_path(node.name)).pid
+
+    def _spawn_process(self, command: list[str], log_path: Path) -> subprocess.Popen[bytes]:
+        log_path.parent.mkdir(parents=True, exist_ok=True)
+        with log_path.open("ab") as log:
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self._resources.callback(process.wait, 60)
+        return process
+
+    def _get_setting_options(self) -> list[str]:
+        return [
+            f"--set={key}={str(value).lower() if isinstance(value, bool) else value}"
+            for key, value in self.settings.items()
+        ]
