@@ -6,6 +6,7 @@
 
 #include <sstream>
 
+#include "base/secrets.h"
 #include "store/file_transfer.h"
 #include "store/s3_client.h"
 
