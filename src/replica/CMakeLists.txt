@@ -1,1 +1,1 @@
-kestrel_add_library(replica DEPENDS kestrel_base kestrel_rpc)
+kestrel_add_library(replica DEPENDS kestrel_base kestrel_proto_replica kestrel_raft kestrel_rpc)
