@@ -1,5 +1,6 @@
 #include "base/file.h"
 
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -124,6 +125,14 @@ Status sync_directory(const Path& directory) {
   ASSIGN_OR_RETURN(const File file, File::open(directory, O_RDONLY | O_DIRECTORY));
   if (::fsync(file.get_descriptor()) != 0) return make_file_error(errno, "fsync", directory);
   return {};
+}
+
+Result<File> lock_directory(const Path& directory) {
+  ASSIGN_OR_RETURN(File file, File::open(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(file.get_descriptor(), LOCK_EX | LOCK_NB) == 0) return file;
+  if (errno != EWOULDBLOCK) return make_file_error(errno, "flock", directory);
+  return make_error(StatusCode::kFailedPrecondition, "another process is using directory={}",
+                    directory.string());
 }
 
 Status create_directories_durably(const Path& directory) {

@@ -59,6 +59,8 @@ Status write_file_atomically(const Path& path, std::string_view bytes);
 // Renames a synced file and syncs the target's directory.
 Status rename_durably(const Path& source, const Path& target);
 Status sync_directory(const Path& directory);
+// Holds an exclusive lock until the result is destroyed. Fails if another process holds it.
+Result<File> lock_directory(const Path& directory);
 // Creates `directory` and its missing ancestors, and syncs the parent of each.
 Status create_directories_durably(const Path& directory);
 

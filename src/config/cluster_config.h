@@ -2,6 +2,7 @@
 // also holds admin.key and tls/{ca,admin,NODE}.{crt,key}.
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,10 +10,13 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "config/settings.h"
+#include "rpc/credentials.h"
 
 namespace kestrel::config {
 
 enum class Role { kLog, kHot, kCold, kGateway, kController, kBuilder };
+inline constexpr std::array<std::string_view, 6> kRoleNames = {"log",     "hot",        "cold",
+                                                               "gateway", "controller", "builder"};
 
 std::string_view get_role_name(Role role);
 Result<Role> parse_role(std::string_view name);
@@ -44,7 +48,12 @@ struct ClusterConfig {
   // `name` is a node name, "ca" or "admin".
   Path get_certificate_path(std::string_view name) const;
   Path get_private_key_path(std::string_view name) const;
+  Result<rpc::Identity> read_identity(std::string_view name) const;
 };
+
+// The defaults of node.threads and node.memory_mb.
+std::uint64_t get_core_count();
+std::uint64_t get_physical_memory_mb();
 
 Result<ClusterConfig> load_cluster_config(const Path& path);
 

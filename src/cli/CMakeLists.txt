@@ -1,0 +1,12 @@
+kestrel_add_library(cli DEPENDS
+  CLI11::CLI11
+  kestrel_config
+  kestrel_local
+  kestrel_synthetic
+)
+add_executable(kestrel main.cc)
+target_link_libraries(kestrel PRIVATE kestrel_cli)
+# Unlike DT_RUNPATH, DT_RPATH also applies to the dependencies of the packaged libraries.
+target_link_options(kestrel PRIVATE -Wl,--disable-new-dtags)
+set_target_properties(kestrel PROPERTIES BUILD_RPATH "$ORIGIN/../lib")
+target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")

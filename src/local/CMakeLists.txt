@@ -1,0 +1,1 @@
+kestrel_add_library(local DEPENDS kestrel_config)
