@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct ReplicaOptions {
   std::string address;
   // Used while the local log is empty. A replica that is not listed waits for add_member.
   std::vector<Member> initial_members;
+  // Addresses by member name. These, and those in `initial_members`, override the ones in the log.
+  std::map<std::string, std::string> configured_addresses;
   // Created if missing. The replica owns everything in it.
   Path directory;
   rpc::Credentials credentials;

@@ -54,25 +54,19 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
   }
 
   auto segment = std::prev(segments.upper_bound(std::max(snapshot_entry.index, *segments.begin())));
-  Location end{*segment, *segment, 0};
-  for (; segment != segments.end(); ++segment) {
-    const Result<std::optional<LogGap>> gap = scan_segment(*segment, snapshot_entry, summary, end);
-    if (absl::IsAborted(gap.status())) {
-      RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
-      return std::nullopt;
-    }
-    if (!gap.ok() || gap->has_value()) return gap;
+  Scan scan{snapshot_entry, summary, {*segment, *segment, 0}};
+  for (; segment != segments.end(); ++segment) RETURN_IF_ERROR(scan_segment(*segment, scan));
+  if (scan.contradicts_snapshot) {
+    RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
+    return std::nullopt;
   }
-  if (end.index <= snapshot_entry.index) return LogGap{end.index, snapshot_entry};
-  RETURN_IF_ERROR(set_end(end));
+  if (scan.gap) return scan.gap;
+  if (scan.end.index <= snapshot_entry.index) return LogGap{scan.end.index, snapshot_entry};
+  RETURN_IF_ERROR(set_end(scan.end));
   return std::nullopt;
 }
 
-// Returns kAborted if the log contradicts the snapshot, as after a crash while installing it.
-Result<std::optional<LogGap>> SegmentStore::scan_segment(Index segment,
-                                                         raft::EntryId snapshot_entry,
-                                                         raft::wire::LogSummary& summary,
-                                                         Location& end) {
+Status SegmentStore::scan_segment(Index segment, Scan& scan) {
   ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(files_.get_path(segment), format_));
   while (!reader.is_at_end()) {
     const std::uint64_t offset = reader.get_offset();
@@ -82,22 +76,26 @@ Result<std::optional<LogGap>> SegmentStore::scan_segment(Index segment,
       continue;
     }
     RETURN_IF_ERROR(frame.status());
-    if (frame->sequence < end.index) continue;
+    if (frame->sequence < std::max(scan.end.index, segment)) continue;
     ASSIGN_OR_RETURN(const raft::wire::Entry entry, parse_entry(*frame));
     const raft::EntryId id = raft::get_entry_id(entry);
-    if (id.index == snapshot_entry.index && id != snapshot_entry) {
-      return absl::AbortedError("the log contradicts the snapshot");
-    }
+    const bool follows_gap = id.index > scan.end.index;
+    if (id.index == scan.snapshot_entry.index)
+      scan.contradicts_snapshot = id != scan.snapshot_entry;
     // A gap that the snapshot covers does not delay the start. The scrubber reports it.
-    const bool follows_gap = id.index > end.index;
-    if (follows_gap && id.index > snapshot_entry.index) return LogGap{end.index, id};
-    if (id.index > snapshot_entry.index) raft::extend_summary(summary, entry);
-    end = {id.index + 1, segment, reader.get_offset()};
+    if (id.index > scan.snapshot_entry.index && !scan.gap && !scan.contradicts_snapshot) {
+      if (follows_gap) {
+        scan.gap = LogGap{scan.end.index, id};
+      } else {
+        raft::extend_summary(scan.summary, entry);
+      }
+    }
+    scan.end = {id.index + 1, segment, reader.get_offset()};
     const std::lock_guard lock(mutex_);
     if (follows_gap) checkpoints_[id.index] = offset;
     add_checkpoint({id.index, segment, offset});
   }
-  return std::nullopt;
+  return {};
 }
 
 Status SegmentStore::append_entries(const raft::Entries& entries) {

@@ -60,8 +60,17 @@ class SegmentStore {
     std::uint64_t offset = 0;
   };
 
-  Result<std::optional<LogGap>> scan_segment(raft::Index segment, raft::EntryId snapshot_entry,
-                                             raft::wire::LogSummary& summary, Location& end);
+  struct Scan {
+    raft::EntryId snapshot_entry;
+    raft::wire::LogSummary& summary;
+    // Follows the last valid entry.
+    Location end;
+    std::optional<LogGap> gap;
+    // True after a crash between installing a snapshot and removing the log that it replaces.
+    bool contradicts_snapshot = false;
+  };
+
+  Status scan_segment(raft::Index segment, Scan& scan);
   // Returns the nearest known location at or before `index`. Requires mutex_ and a stored index.
   Location find_checkpoint(raft::Index index) const;
   // Requires mutex_.

@@ -10,17 +10,23 @@ constexpr std::size_t kMinBytesPerMs = 1000;
 
 }  // namespace
 
+Transport::Transport(const ReplicaOptions& options, rpc::EventLoop& loop)
+    : options_(options), loop_(loop) {
+  for (const Member& member : options.initial_members) peers_[member.name] = {member.address, true};
+  for (const auto& [name, address] : options.configured_addresses) peers_[name] = {address, true};
+}
+
 void Transport::observe_request(const wire::DeliverRequest& request) {
   Peer& peer = peers_[request.message().sender()];
   peer.address = request.sender_address();
+  peer.has_address_override = true;
   peer.is_disk_low = request.is_disk_low();
   peer.reconnect_time = {};
 }
 
 void Transport::observe_member(const raft::wire::Member& member) {
   Peer& peer = peers_[member.name()];
-  if (peer.configured_address == member.address()) return;
-  peer.address = peer.configured_address = member.address();
+  if (!peer.has_address_override) peer.address = member.address();
 }
 
 void Transport::send_message(raft::wire::Message message, bool is_disk_low) {

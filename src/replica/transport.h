@@ -12,11 +12,11 @@ namespace kestrel::replica {
 class Transport {
  public:
   // `options` and `loop` must outlive the transport.
-  Transport(const ReplicaOptions& options, rpc::EventLoop& loop) : options_(options), loop_(loop) {}
+  Transport(const ReplicaOptions& options, rpc::EventLoop& loop);
 
   // Records the address and the disk state that the sender of `request` reports.
   void observe_request(const wire::DeliverRequest& request);
-  // A member's configured address is used until the member reports another one.
+  // The address in the log is used only for a peer that has no configured or reported one.
   void observe_member(const raft::wire::Member& member);
   void send_message(raft::wire::Message message, bool is_disk_low);
 
@@ -28,7 +28,7 @@ class Transport {
  private:
   struct Peer {
     std::string address;
-    std::string configured_address;
+    bool has_address_override = false;
     bool is_disk_low = false;
     std::unique_ptr<rpc::Channel> channel;
     std::size_t outstanding_bytes = 0;
