@@ -1,0 +1,73 @@
+"""Checks of lookups, lists and rules, which state no position: one recent state must match."""
+
+from collections.abc import Mapping
+from urllib.parse import parse_qs, urlsplit
+
+from tests.checker.history import Exchange
+from tests.checker.model import MerchantState, Rules, get_owner_id, parse_rules
+from tests.checker.report import Report, Violation
+from tests.checker.write_log import FRESHNESS_BOUND_S, WriteLog
+from tests.harness.transport import Json
+
+# Image ID -> (log position, product ID, listed).
+Listing = Mapping[int, tuple[int, int, bool]]
+
+
+def get_image_records(exchange: Exchange) -> list[Json]:
+    """Return the images in the reply to a lookup or a list request."""
+    if exchange.method != "GET" or exchange.status != 200 or "/images" not in exchange.path:
+        return []
+    body = exchange.parse_response()
+    records: list[Json] = body.get("images", [body])
+    return records
+
+
+def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> None:
+    """Check a GET with status 200 or 404."""
+    url = urlsplit(exchange.path)
+    _, _, collection, item_id, *suffix = url.path.split("/")
+    timeline = log.find_timeline(get_owner_id(int(item_id)), exchange)
+    if timeline is None:
+        return
+    report.counts["catalog_reads"] += 1
+    min_position = int(parse_qs(url.query).get("min_log_position", ["0"])[0])
+    states = log.get_allowed_states(timeline, exchange, FRESHNESS_BOUND_S, min_position)
+    if suffix == ["visibility"]:
+        rules = parse_rules(exchange.parse_response()) if exchange.status == 200 else Rules()
+        if all(rules != state.rules for state in states):
+            message = f"got {rules}, expected {states[-1].rules}"
+            report.add_violation(Violation.LOST_WRITE, exchange, message)
+        return
+    only_image_id = int(item_id) if collection == "images" else None
+    expected = [_get_listing(state, only_image_id) for state in states]
+    actual = {
+        int(row["image_id"]): (int(row["log_position"]), int(row["product_id"]), row["listed"])
+        for row in get_image_records(exchange)
+    }
+    if len(actual) < len(get_image_records(exchange)):
+        report.add_violation(Violation.BOTH_TIERS_OR_NEITHER, exchange, "an image is listed twice")
+    if actual not in expected:
+        is_resurrected = any(all(key not in listing for listing in expected) for key in actual)
+        kind = Violation.REMOVED_ITEM_SHOWN if is_resurrected else Violation.LOST_WRITE
+        unexpected = actual.items() - expected[-1].items()
+        absent = expected[-1].items() - actual.items()
+        report.add_violation(kind, exchange, f"{unexpected=} {absent=}")
+
+
+def check_query_image_not_found(exchange: Exchange, log: WriteLog, report: Report) -> None:
+    """Check a search by image ID that got 404."""
+    request = exchange.parse_request()
+    image_id = request["image_id"]
+    if timeline := log.find_timeline(get_owner_id(image_id), exchange):
+        min_position = request.get("min_log_position", 0)
+        states = log.get_allowed_states(timeline, exchange, FRESHNESS_BOUND_S, min_position)
+        if all(state.is_visible(image_id, request["buyer"]) for state in states):
+            report.add_violation(Violation.LOST_WRITE, exchange, f"404 for image {image_id}")
+
+
+def _get_listing(state: MerchantState, only_image_id: int | None) -> Listing:
+    return {
+        image_id: (image.position, image.product_id, state.is_listed(image_id))
+        for image_id, image in state.images.items()
+        if only_image_id in (None, image_id)
+    }

@@ -1,0 +1,74 @@
+"""Checks that the coverage block of an answer is consistent and claims no more than it has."""
+
+import bisect
+from collections.abc import Iterator, Mapping
+
+from tests.harness.transport import Json
+
+
+class Coverage:
+    def __init__(self, answer: Json) -> None:
+        block = answer["coverage"]
+        self.is_partial: bool = answer["partial"]
+        self.is_full: bool = block["full"]
+        self.watermark = int(block["watermark"])
+        self.as_of_position = int(block["as_of_position"])
+        self.ranges: list[Json] = block["ranges"]
+
+    def __str__(self) -> str:
+        statuses = [(entry["tier"], entry["status"]) for entry in self.ranges]
+        return f"watermark={self.watermark} as_of_position={self.as_of_position} {statuses}"
+
+    def get_tier(self, position: int) -> str:
+        return "cold" if position <= self.watermark else "hot"
+
+    def get_status(self, position: int) -> str | None:
+        for entry in self.ranges:
+            if int(entry["from_position"]) <= position <= int(entry["to_position"]):
+                return str(entry["status"])
+        return None
+
+    def find_inconsistencies(self, tiers: str) -> Iterator[str]:
+        """Yield a message for each contradiction, given the `tiers` field of the request."""
+        next_position = 1
+        for entry in self.ranges:
+            first, last = int(entry["from_position"]), int(entry["to_position"])
+            if first != next_position or last < first:
+                yield f"range [{first}, {last}] should be non-empty and start at {next_position}"
+            if not entry["tier"] == self.get_tier(first) == self.get_tier(last):
+                yield f"{entry['tier']} range [{first}, {last}] crosses the watermark"
+            if entry["status"] == "not_requested" and (tiers == "all" or entry["tier"] == "hot"):
+                yield f"the {entry['tier']} range is not_requested with tiers={tiers}"
+            if entry["status"] in ("partial", "missing") and not entry.get("reason"):
+                yield f"the incomplete {entry['tier']} range has no reason"
+            next_position = last + 1
+        if next_position != self.as_of_position + 1:
+            yield f"the ranges end at {next_position - 1}"
+        statuses = {entry["status"] for entry in self.ranges}
+        if self.is_full != (statuses <= {"covered"}):
+            yield f"full={self.is_full} contradicts the ranges"
+        if self.is_partial == (statuses <= {"covered", "not_requested"}):
+            yield f"partial={self.is_partial} contradicts the ranges"
+
+
+class UploadTimes:
+    """Upload times by position. The API's fixed-width UTC strings sort like the times."""
+
+    def __init__(self, time_by_position: Mapping[int, str]) -> None:
+        self.positions = sorted(time_by_position)
+        self.times = [time_by_position[position] for position in self.positions]
+
+    def find_false_time_ranges(self, coverage: Coverage) -> Iterator[str]:
+        """Yield a message for each range whose times and positions select different uploads."""
+        for entry in coverage.ranges:
+            begin = bisect.bisect_left(self.positions, int(entry["from_position"]))
+            end = bisect.bisect_right(self.positions, int(entry["to_position"]))
+            from_time, to_time = entry["from_time"], entry["to_time"]
+            for index in {begin - 1, begin, end - 1, end} - {-1, len(self.times)}:
+                time = self.times[index]
+                if begin <= index < end:
+                    is_consistent = from_time <= time <= to_time
+                else:
+                    is_consistent = not from_time < time < to_time
+                if not is_consistent:
+                    yield f"position {self.positions[index]} has time {time}, but range is {entry}"

@@ -1,0 +1,152 @@
+"""The documented meaning of writes, as a state for each merchant at each log position.
+
+The workload never moves an image or product between merchants, so merchants are independent.
+"""
+
+import bisect
+import math
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from tests.harness.transport import Json
+
+# A merchant's ID is a multiple of this. The IDs of its products and images follow it.
+IDS_PER_MERCHANT = 256
+
+
+def get_owner_id(item_id: int) -> int:
+    """Return the merchant of an image or product."""
+    return item_id - item_id % IDS_PER_MERCHANT
+
+
+@dataclass(frozen=True)
+class Image:
+    product_id: int
+    vector: list[float]
+    position: int
+
+
+@dataclass(frozen=True)
+class Rules:
+    mode: str | None = None
+    approved_buyers: frozenset[str] = frozenset()
+    blocked_buyers: frozenset[str] = frozenset()
+    excluded_regions: frozenset[str] = frozenset()
+
+    def allows_buyer(self, buyer: Json) -> bool:
+        if buyer["id"] in self.blocked_buyers:
+            return False
+        if self.excluded_regions and (
+            "region" not in buyer or buyer["region"].upper() in self.excluded_regions
+        ):
+            return False
+        is_approved = self.mode == "approved_only" and buyer["id"] in self.approved_buyers
+        return self.mode == "public" or is_approved
+
+    def apply_change(self, change: Json) -> "Rules":
+        def update_set(values: frozenset[str], added: str, removed: str) -> frozenset[str]:
+            return (values | _parse_set(change, added)) - _parse_set(change, removed)
+
+        return Rules(
+            change.get("mode", self.mode),
+            update_set(self.approved_buyers, "approve_buyers", "revoke_buyers"),
+            update_set(self.blocked_buyers, "block_buyers", "unblock_buyers"),
+            update_set(self.excluded_regions, "exclude_regions", "include_regions"),
+        )
+
+
+def _parse_set(body: Json, name: str) -> frozenset[str]:
+    return frozenset(value.upper() for value in body.get(name, ()))
+
+
+def parse_rules(body: Json) -> Rules:
+    names = ("approved_buyers", "blocked_buyers", "excluded_regions")
+    return Rules(body.get("mode"), *(_parse_set(body, name) for name in names))
+
+
+@dataclass(frozen=True)
+class MerchantState:
+    images: Mapping[int, Image] = field(default_factory=dict)
+    delisted_products: frozenset[int] = frozenset()
+    rules: Rules = field(default_factory=Rules)
+
+    def is_listed(self, image_id: int) -> bool:
+        image = self.images.get(image_id)
+        return image is not None and image.product_id not in self.delisted_products
+
+    def is_visible(self, image_id: int, buyer: Json) -> bool:
+        return self.is_listed(image_id) and self.rules.allows_buyer(buyer)
+
+    def apply_item(self, path: str, item: Any, position: int) -> "MerchantState":
+        images = dict(self.images)
+        match path.split("/")[2:]:
+            case ["images"]:
+                images[item["image_id"]] = Image(item["product_id"], item["vector"], position)
+            case ["images", "delete"]:
+                images.pop(item, None)
+            case ["products", "delete"]:
+                images = {key: image for key, image in images.items() if image.product_id != item}
+            case ["merchants", "delete"]:
+                images = {}
+            case ["products", "delist"]:
+                return replace(self, delisted_products=self.delisted_products | {item})
+            case ["products", "relist"]:
+                return replace(self, delisted_products=self.delisted_products - {item})
+            case ["merchants", "visibility"]:
+                return replace(self, rules=self.rules.apply_change(item))
+            case ["merchants", _, "visibility"]:
+                return replace(self, rules=parse_rules(item))
+            case _:
+                raise ValueError(f"path {path} is not a write endpoint")
+        return replace(self, images=images)
+
+
+@dataclass
+class Write:
+    """All attempts with one idempotency key. Its items belong to one merchant."""
+
+    path: str
+    items: list[Any]
+    invoked_at: float
+    acknowledged_at: float = math.inf
+    last_position: int = 0  # 0 unless acknowledged.
+    has_indeterminate_attempt: bool = False
+
+    @property
+    def first_position(self) -> int:
+        return self.last_position - len(self.items) + 1
+
+    @property
+    def merchant_id(self) -> int:
+        item = self.items[0]
+        if isinstance(item, int):
+            return get_owner_id(item)
+        return int(item.get("merchant_id") or self.path.split("/")[3])
+
+
+class MerchantTimeline:
+    """Every state of one merchant, ordered by log position."""
+
+    def __init__(self) -> None:
+        self.positions = [0]
+        self.states = [MerchantState()]
+        self.invocation_times = [-math.inf]
+        # The invocation time of a write whose outcome was never learned.
+        self.indeterminate_from = math.inf
+
+    def append_write(self, write: Write) -> None:
+        for position, item in enumerate(write.items, write.first_position):
+            self.positions.append(position)
+            self.states.append(self.states[-1].apply_item(write.path, item, position))
+            self.invocation_times.append(write.invoked_at)
+
+    def get_state(self, position: int) -> MerchantState:
+        return self.states[bisect.bisect_right(self.positions, position) - 1]
+
+    def get_possible_states(self, min_position: int, received_at: float) -> Iterator[MerchantState]:
+        """Yield the state at `min_position`, and later ones requested before `received_at`."""
+        for index in range(bisect.bisect_right(self.positions, min_position) - 1, len(self.states)):
+            if self.invocation_times[index] > received_at:
+                return  # Every later state includes this write.
+            yield self.states[index]

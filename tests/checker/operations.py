@@ -1,0 +1,141 @@
+"""Random requests about one merchant.
+
+A merchant has few images, products and buyers, so that writes often conflict and one search can
+list all of its images. Vectors are uniform on the sphere: a replacement moves an image to
+another partition, and none is near another client's data.
+"""
+
+import random
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from tests.harness.images import make_image, make_vector
+from tests.harness.transport import Json
+
+IMAGES_PER_MERCHANT = 24
+PRODUCTS_PER_MERCHANT = 8
+BUYER_IDS = ("1", "2", "3")
+REGIONS = ("DE", "de", "FR", "US")
+MODES = ("public",) * 5 + ("approved_only", "approved_only", "suspended")
+
+
+class Request(NamedTuple):
+    method: str
+    path: str
+    body: Json | None = None
+
+
+@dataclass
+class Merchant:
+    id: int
+    is_probe: bool  # Its images are uploaded once and never changed.
+    last_position: int = 0
+    # Includes the vectors of replaced and deleted images, which searches must no longer find.
+    vectors: list[list[float]] = field(default_factory=lambda: [make_vector(0)])
+
+
+class RequestGenerator:
+    """Not thread-safe: each client has its own."""
+
+    def __init__(self, seed: str) -> None:
+        self.random = random.Random(seed)
+
+    def make_registration(self, merchant: Merchant) -> Request:
+        return Request("PUT", f"/v1/merchants/{merchant.id}/visibility", {"mode": "public"})
+
+    def make_upload(self, merchant: Merchant, image_ids: list[int] | None = None) -> Request:
+        images = [
+            make_image(
+                image_id,
+                product_id=merchant.id + self.random.randrange(PRODUCTS_PER_MERCHANT),
+                merchant_id=merchant.id,
+                vector=make_vector(merchant.id ^ self.random.getrandbits(128)),
+            )
+            for image_id in image_ids or self._sample_ids(merchant, IMAGES_PER_MERCHANT, 6)
+        ]
+        merchant.vectors += [image["vector"] for image in images]
+        return Request("POST", "/v1/images", {"images": images})
+
+    def make_write(self, merchant: Merchant) -> Request:
+        if self.random.random() < 0.45:
+            return self.make_upload(merchant)
+        images = {"image_ids": self._sample_ids(merchant, IMAGES_PER_MERCHANT, 4)}
+        products = {"product_ids": self._sample_ids(merchant, PRODUCTS_PER_MERCHANT, 3)}
+        changes = {"changes": [self._make_rule_change(merchant)]}
+        rules = {"mode": self.random.choice(MODES), "approved_buyers": [BUYER_IDS[0]]}
+        weights, requests = zip(
+            (18, Request("POST", "/v1/images/delete", images)),
+            (7, Request("POST", "/v1/products/delist", products)),
+            (12, Request("POST", "/v1/products/relist", products)),
+            (2, Request("POST", "/v1/products/delete", products)),
+            (0.5, Request("POST", "/v1/merchants/delete", {"merchant_ids": [merchant.id]})),
+            (11, Request("POST", "/v1/merchants/visibility", changes)),
+            (4, Request("PUT", f"/v1/merchants/{merchant.id}/visibility", rules)),
+            strict=True,
+        )
+        request: Request = self.random.choices(requests, weights)[0]
+        return request
+
+    def make_read(self, merchant: Merchant) -> Request:
+        image_id = merchant.id + self.random.randrange(IMAGES_PER_MERCHANT)
+        if self.random.random() < 0.8:
+            return Request("POST", "/v1/search", self._make_search(merchant, image_id))
+        return self.random.choice(
+            (
+                Request("GET", f"/v1/images/{image_id}"),
+                Request("GET", f"/v1/merchants/{merchant.id}/images"),
+                Request("GET", f"/v1/merchants/{merchant.id}/visibility"),
+                Request("POST", "/v1/count", {}),
+            )
+        )
+
+    def make_audit_reads(self, merchant: Merchant) -> list[Request]:
+        """Return requests that together read the merchant's whole final state."""
+        position = merchant.last_position
+        search = self._make_exhaustive_search(merchant) | {"min_log_position": position}
+        return [
+            Request("POST", "/v1/search", search | {"group_by": "none", "allow_partial": False}),
+            Request("GET", f"/v1/merchants/{merchant.id}/visibility?min_log_position={position}"),
+            Request("GET", f"/v1/merchants/{merchant.id}/images?min_log_position={position}"),
+        ]
+
+    def make_buyer(self) -> Json:
+        region = {"region": self.random.choice(REGIONS)} if self.random.random() < 0.85 else {}
+        return {"id": self.random.choice(BUYER_IDS), **region}
+
+    def _sample_ids(self, merchant: Merchant, id_count: int, max_size: int) -> list[int]:
+        candidates = range(merchant.id, merchant.id + id_count)
+        return self.random.sample(candidates, self.random.randint(1, max_size))
+
+    def _make_rule_change(self, merchant: Merchant) -> Json:
+        buyers, regions = [self.random.choice(BUYER_IDS)], [self.random.choice(REGIONS)]
+        fields = (
+            ("mode", self.random.choice(MODES)),
+            (self.random.choice(("approve_buyers", "revoke_buyers")), buyers),
+            (self.random.choice(("block_buyers", "unblock_buyers")), buyers),
+            (self.random.choice(("exclude_regions", "include_regions")), regions),
+        )
+        return {"merchant_id": merchant.id, **dict(self.random.choices(fields, k=2))}
+
+    def _make_exhaustive_search(self, merchant: Merchant) -> Json:
+        return {
+            "vector": self.random.choice(merchant.vectors),
+            "buyer": self.make_buyer(),
+            "merchant_ids": [merchant.id],
+            "limit": 100,
+        }
+
+    def _make_search(self, merchant: Merchant, image_id: int) -> Json:
+        draw = self.random.random()
+        if draw < 0.55:
+            search = self._make_exhaustive_search(merchant)
+        elif draw < 0.9:
+            vector = self.random.choice(merchant.vectors[-2 * IMAGES_PER_MERCHANT :])
+            search = {"vector": vector, "buyer": self.make_buyer()}
+        else:
+            search = {"image_id": image_id, "buyer": self.make_buyer()}
+        search["tiers"] = self.random.choice(("all", "all", "all", "hot", "auto"))
+        search["group_by"] = self.random.choice(("none", "none", "product"))
+        if self.random.random() < 0.1:
+            search["min_log_position"] = merchant.last_position
+        return search

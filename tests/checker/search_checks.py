@@ -1,0 +1,117 @@
+"""Checks of one search answer.
+
+Removal and visibility are judged by the client's clock, without trusting the answer. The answer
+must also equal the model at the position that it states, in every range that it calls covered.
+"""
+
+from tests.checker.coverage import Coverage
+from tests.checker.history import Exchange
+from tests.checker.model import Image, get_owner_id
+from tests.checker.report import Report, Violation
+from tests.checker.write_log import REMOVAL_BOUND_S, WriteLog
+from tests.harness.images import compute_cosine, get_hit_ids
+from tests.harness.transport import Json
+
+# Allows for 8-bit quantization. Unrelated vectors differ by 0.18 (one standard deviation).
+SCORE_TOLERANCE = 0.02
+
+
+class SearchCheck:
+    def __init__(self, exchange: Exchange, answer: Json, log: WriteLog, report: Report) -> None:
+        self.exchange = exchange
+        self.request = exchange.parse_request()
+        self.buyer: Json = self.request["buyer"]
+        self.is_grouped = self.request.get("group_by", "product") == "product"
+        self.hits: list[Json] = answer["hits"]
+        self.hit_ids = get_hit_ids(answer)
+        self.hit_product_ids = {int(hit["product_id"]) for hit in self.hits}
+        self.coverage = Coverage(answer)
+        self.log = log
+        self.report = report
+
+    def check_answer(self, query_image_id: int | None) -> None:
+        """`query_image_id` is the image that has or had the query vector, if there is one."""
+        self._check_hit_list()
+        for hit in self.hits:
+            if image := self._check_visibility(int(hit["image_id"])):
+                self._check_hit_fields(hit, image)
+        if "image_id" in self.request:
+            self._check_visibility(self.request["image_id"])
+        if "merchant_ids" in self.request and len(self.hits) < self.request.get("limit", 10):
+            for merchant_id in self.request["merchant_ids"]:
+                self._check_completeness(merchant_id)
+        elif query_image_id is not None:
+            image = self._get_expected_images(get_owner_id(query_image_id)).get(query_image_id)
+            if image and image.vector == self.request["vector"]:
+                self.report.counts["own_vector_searches"] += 1
+                self.report.counts["own_vector_misses"] += query_image_id not in self.hit_ids
+
+    def _add_violation(self, kind: Violation, message: str) -> None:
+        self.report.add_violation(kind, self.exchange, f"{message}; {self.coverage}")
+
+    def _check_hit_list(self) -> None:
+        if len(set(self.hit_ids)) < len(self.hits):
+            self._add_violation(Violation.BOTH_TIERS_OR_NEITHER, f"duplicate in {self.hit_ids}")
+        elif self.is_grouped and len(self.hit_product_ids) < len(self.hits):
+            self._add_violation(Violation.WRONG_ANSWER, f"duplicate product in {self.hit_ids}")
+        scores = [hit["score"] for hit in self.hits]
+        if scores != sorted(scores, reverse=True) or len(scores) > self.request.get("limit", 10):
+            self._add_violation(Violation.WRONG_ANSWER, f"unsorted or too many scores: {scores}")
+        allowed_ids = self.request.get("merchant_ids")
+        if allowed_ids and any(int(hit["merchant_id"]) not in allowed_ids for hit in self.hits):
+            self._add_violation(Violation.WRONG_ANSWER, f"hit outside merchant_ids={allowed_ids}")
+
+    def _check_visibility(self, image_id: int) -> Image | None:
+        """Return the model's image if the answer is right to show `image_id`."""
+        timeline = self.log.find_timeline(get_owner_id(image_id), self.exchange)
+        if timeline is None:
+            return None
+        self.report.counts["checked_hits"] += 1
+        allowed_states = self.log.get_allowed_states(timeline, self.exchange, REMOVAL_BOUND_S)
+        stated_state = timeline.get_state(self.coverage.as_of_position)
+        if not any(state.is_listed(image_id) for state in allowed_states):
+            self._add_violation(Violation.REMOVED_ITEM_SHOWN, f"image {image_id}")
+        elif not any(state.is_visible(image_id, self.buyer) for state in allowed_states):
+            self._add_violation(Violation.HIDDEN_ITEM_SHOWN, f"image {image_id} for {self.buyer}")
+        elif not stated_state.is_visible(image_id, self.buyer):
+            self._add_violation(Violation.WRONG_ANSWER, f"image {image_id} is not visible")
+        else:
+            return stated_state.images[image_id]
+        return None
+
+    def _check_hit_fields(self, hit: Json, image: Image) -> None:
+        description = f"hit {hit} of position {image.position}"
+        if hit["tier"] != self.coverage.get_tier(image.position):
+            self._add_violation(Violation.BOTH_TIERS_OR_NEITHER, f"{description}: wrong tier")
+        if self.coverage.get_status(image.position) == "not_requested":
+            self._add_violation(Violation.WRONG_ANSWER, f"{description}: tier not requested")
+        expected_ids = (image.product_id, get_owner_id(image.product_id))
+        if (int(hit["product_id"]), int(hit["merchant_id"])) != expected_ids:
+            self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {expected_ids}")
+        if "vector" in self.request:
+            score = compute_cosine(self.request["vector"], image.vector)
+            if abs(score - hit["score"]) > SCORE_TOLERANCE:
+                self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {score=}")
+
+    def _get_expected_images(self, merchant_id: int) -> dict[int, Image]:
+        """Return the merchant's visible images in the ranges that the answer calls covered."""
+        timeline = self.log.find_timeline(merchant_id, self.exchange)
+        if timeline is None:
+            return {}
+        state = timeline.get_state(self.coverage.as_of_position)
+        return {
+            image_id: image
+            for image_id, image in state.images.items()
+            if state.is_visible(image_id, self.buyer)
+            and self.coverage.get_status(image.position) == "covered"
+        }
+
+    def _check_completeness(self, merchant_id: int) -> None:
+        """An answer shorter than its limit must hold everything that passes the filter."""
+        self.report.counts["exhaustive_searches"] += 1
+        for image_id, image in self._get_expected_images(merchant_id).items():
+            if image_id in self.hit_ids:
+                continue
+            if not (self.is_grouped and image.product_id in self.hit_product_ids):
+                message = f"image {image_id} of position {image.position} is absent"
+                self._add_violation(Violation.OVERSTATED_COVERAGE, message)

@@ -1,0 +1,186 @@
+"""The checker accepts correct histories and names each kind of anomaly."""
+
+import json
+
+import pytest
+
+from tests.checker.check import HistoryCheck, check_history
+from tests.checker.history import NO_RESPONSE, Exchange, load_history, save_history
+from tests.checker.report import Bounds, Violation
+from tests.harness.images import make_image, make_vector
+
+MERCHANT_ID = 2**62
+IMAGE_ID = MERCHANT_ID + 1
+IMAGE = make_image(IMAGE_ID, merchant_id=MERCHANT_ID)
+RULES_PATH = f"/v1/merchants/{MERCHANT_ID}/visibility"
+DELETE = ("/v1/images/delete", {"image_ids": [IMAGE_ID]})
+
+
+def make_exchange(time, path, request, response, status=200, **fields):
+    method = "GET" if request is None else "PUT" if path == RULES_PATH else "POST"
+    request_text = "" if request is None else json.dumps(request)
+    return Exchange(
+        method, path, request_text, time, time + 0.01, status, json.dumps(response), **fields
+    )
+
+
+def make_write(time, position, path, body, status=200, key=None, **fields):
+    reply = {"log_position": str(position)}
+    key = key or f"key-{time}"
+    return make_exchange(time, path, body, reply, status, idempotency_key=key, **fields)
+
+
+def make_coverage(as_of_position, watermark=0, cold_status="covered"):
+    bounds = [
+        ("cold", 1, watermark, cold_status),
+        ("hot", watermark + 1, as_of_position, "covered"),
+    ]
+    ranges = [
+        {"tier": tier, "status": status, "reason": "timeout"}
+        | {"from_position": first, "to_position": last}
+        | {"from_time": f"T{first}", "to_time": f"T{last}"}
+        for tier, first, last, status in bounds
+        if first <= last
+    ]
+    is_full = cold_status == "covered"
+    block = {"full": is_full, "watermark": watermark, "as_of_position": as_of_position}
+    return {"partial": not is_full, "coverage": block | {"ranges": ranges}}
+
+
+def make_search(time, coverage, hit_tiers, score=1.0):
+    request = {"vector": IMAGE["vector"], "buyer": {"id": "1"}, "merchant_ids": [MERCHANT_ID]}
+    hit = {"image_id": IMAGE_ID, "product_id": IMAGE_ID, "merchant_id": MERCHANT_ID, "score": score}
+    hits = [hit | {"tier": tier} for tier in hit_tiers]
+    return make_exchange(time, "/v1/search", request, {"hits": hits, **coverage})
+
+
+def make_count(time, coverage, hot, cold):
+    return make_exchange(time, "/v1/count", {}, {"hot": hot, "cold": cold, **coverage})
+
+
+def make_lookup(time, status, uploaded_at="T2"):
+    record = {**IMAGE, "log_position": 2, "listed": True, "uploaded_at": uploaded_at}
+    return make_exchange(time, f"/v1/images/{IMAGE_ID}", None, record, status)
+
+
+PREFIX = [
+    make_write(0, 1, RULES_PATH, {"mode": "public"}),
+    make_write(1, 2, "/v1/images", {"images": [IMAGE]}, label="probe"),
+]
+
+
+def find_violations(*exchanges, is_only_writer=True):
+    check = HistoryCheck([*PREFIX, *exchanges])
+    check.check_exchanges(is_only_writer)
+    return set(check.report.violations)
+
+
+def test_correct_history_passes():
+    assert not find_violations(
+        make_search(2, make_coverage(2), ["hot"]),
+        make_search(3, make_coverage(3, watermark=2), ["cold"]),
+        make_search(4, make_coverage(3, watermark=2, cold_status="missing"), []),
+        make_count(5, make_coverage(3, watermark=2), hot=0, cold=1),
+        make_write(10, 4, *DELETE),
+        make_search(13, make_coverage(3), ["hot"]),
+        make_lookup(13, 200),
+        make_search(20, make_coverage(4), []),
+        make_lookup(20, 404),
+    )
+
+
+@pytest.mark.parametrize(
+    "exchange",
+    [
+        make_lookup(10, 404),
+        make_write(10, 2, *DELETE),
+        make_write(10, 7, "/v1/images", {"images": [IMAGE]}, key="key-1"),
+        make_exchange(10, RULES_PATH, None, {}, 404),
+        make_exchange(10, f"/v1/merchants/{MERCHANT_ID}/images", None, {"images": []}),
+        make_exchange(10, "/v1/search", {"image_id": IMAGE_ID, "buyer": {"id": "1"}}, {}, 404),
+    ],
+)
+def test_lost_write_is_reported(exchange):
+    assert find_violations(exchange) == {Violation.LOST_WRITE}
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "expected"),
+    [
+        (*DELETE, Violation.REMOVED_ITEM_SHOWN),
+        ("/v1/products/delist", {"product_ids": [IMAGE_ID]}, Violation.REMOVED_ITEM_SHOWN),
+        ("/v1/products/delete", {"product_ids": [IMAGE_ID]}, Violation.REMOVED_ITEM_SHOWN),
+        ("/v1/merchants/delete", {"merchant_ids": [MERCHANT_ID]}, Violation.REMOVED_ITEM_SHOWN),
+        (RULES_PATH, {"mode": "suspended"}, Violation.HIDDEN_ITEM_SHOWN),
+        (RULES_PATH, {"mode": "approved_only"}, Violation.HIDDEN_ITEM_SHOWN),
+        (RULES_PATH, {"mode": "public", "blocked_buyers": ["1"]}, Violation.HIDDEN_ITEM_SHOWN),
+        (RULES_PATH, {"mode": "public", "excluded_regions": ["DE"]}, Violation.HIDDEN_ITEM_SHOWN),
+    ],
+)
+def test_item_shown_after_five_seconds_is_reported(path, body, expected):
+    removal = make_write(10, 3, path, body)
+    assert find_violations(removal, make_search(15.1, make_coverage(3), ["hot"])) == {expected}
+    stale_search = make_search(15.1, make_coverage(2), ["hot"])
+    assert find_violations(removal, stale_search) == {expected, Violation.STALE_ANSWER}
+
+
+@pytest.mark.parametrize(
+    "exchange",
+    [
+        make_search(2, make_coverage(3, watermark=2), ["hot", "cold"]),
+        make_search(2, make_coverage(3, watermark=2), ["hot"]),
+        make_count(2, make_coverage(3, watermark=2), hot=1, cold=1),
+        make_count(2, make_coverage(3, watermark=2), hot=0, cold=0),
+    ],
+)
+def test_tier_overlap_or_gap_is_reported(exchange):
+    assert find_violations(exchange) == {Violation.BOTH_TIERS_OR_NEITHER}
+
+
+def test_count_of_other_clients_may_change_by_one_per_position():
+    first = make_count(2, make_coverage(10), hot=500, cold=0)
+    plausible = make_count(3, make_coverage(15), hot=505, cold=0)
+    doubled = make_count(3, make_coverage(15, watermark=9), hot=500, cold=500)
+    assert not find_violations(first, plausible, is_only_writer=False)
+    assert find_violations(first, doubled, is_only_writer=False) == {
+        Violation.BOTH_TIERS_OR_NEITHER
+    }
+
+
+@pytest.mark.parametrize(
+    "exchanges",
+    [
+        [make_search(2, make_coverage(3, watermark=2), [])],
+        [make_search(2, make_coverage(3, 2, "missing") | {"partial": False}, [])],
+        [make_search(2, make_coverage(3), ["hot"]), make_lookup(2, 200, uploaded_at="T9")],
+    ],
+)
+def test_overstated_coverage_is_reported(exchanges):
+    assert find_violations(*exchanges) == {Violation.OVERSTATED_COVERAGE}
+
+
+def test_replaced_vector_is_reported():
+    replacement = make_write(2, 3, "/v1/images", {"images": [IMAGE | {"vector": make_vector(1)}]})
+    search = make_search(3, make_coverage(3), ["hot"], score=1.0)
+    assert find_violations(replacement, search) == {Violation.WRONG_ANSWER}
+
+
+def test_only_an_indeterminate_write_may_take_effect_without_acknowledgement():
+    lookup = make_lookup(10, 404)
+    assert not find_violations(make_write(2, 0, *DELETE, status=NO_RESPONSE), lookup)
+    assert find_violations(make_write(2, 0, *DELETE, status=429), lookup) == {Violation.LOST_WRITE}
+
+
+def test_run_without_evidence_fails():
+    report = check_history(PREFIX, Bounds(), is_only_writer=True)
+    assert report.violations[Violation.BOUND_EXCEEDED] == [
+        "unaudited_merchants=1",
+        "checked_hits=0",
+        "searchable_p95_s=inf > 5",
+    ]
+    assert report.format_verdict().startswith("verdict: FAIL")
+
+
+def test_saved_history_loads_unchanged(tmp_path):
+    save_history(PREFIX, tmp_path / "history.jsonl")
+    assert load_history(tmp_path / "history.jsonl") == PREFIX

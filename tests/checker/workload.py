@@ -1,0 +1,174 @@
+"""Concurrent clients whose exchanges form the history."""
+
+import itertools
+import queue
+import random
+import threading
+import time
+import uuid
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Self
+
+from tests.checker.history import NO_RESPONSE, Exchange, Recorder
+from tests.checker.model import IDS_PER_MERCHANT
+from tests.checker.operations import Merchant, Request, RequestGenerator
+from tests.harness.gateway import Gateway
+from tests.harness.images import get_hit_ids
+
+FIRST_ID = 2**62
+WRITER_COUNT = 4
+READERS_PER_GATEWAY = 6
+MIN_MERCHANT_COUNT = 20
+PROBES_PER_SECOND = 5
+PROBE_IMAGES_PER_MERCHANT = 50
+PROBE_TIMEOUT_S = 10
+# Longer than the pauses that tests inject, so that a resumed gateway's answers are recorded.
+READ_TIMEOUT_S = 15
+# Time after the run in which every write must be resolved and read back.
+AUDIT_TIMEOUT_S = 120
+
+
+class Workload:
+    """A context manager that runs the clients, and on exit reads back every write.
+
+    Each run has its own random ID range above FIRST_ID, so a cluster may hold other images.
+    """
+
+    def __init__(
+        self,
+        gateways: Sequence[Gateway],
+        seed: int = 0,
+        writes_per_second: float = 40,
+        reads_per_second: float = 100,
+    ) -> None:
+        self._gateways = list(gateways)
+        self._seed = seed
+        self._write_interval_s = WRITER_COUNT / writes_per_second
+        self._read_interval_s = READERS_PER_GATEWAY * len(gateways) / reads_per_second
+        self._recorder = Recorder()
+        first_id = FIRST_ID + (random.SystemRandom().getrandbits(29) << 32)
+        self._merchant_ids = itertools.count(first_id, IDS_PER_MERCHANT)
+        self._merchants: list[Merchant] = []
+        self._recent_merchants: deque[Merchant] = deque(maxlen=8)
+        self._stop_event = threading.Event()
+        self._audit_deadline = float("inf")
+        self._executor = ThreadPoolExecutor(max_workers=128 + READERS_PER_GATEWAY * len(gateways))
+        self._tasks: queue.SimpleQueue[Future[None]] = queue.SimpleQueue()
+
+    @property
+    def history(self) -> list[Exchange]:
+        return self._recorder.history
+
+    def __enter__(self) -> Self:
+        generators = (RequestGenerator(f"{self._seed}/{index}") for index in itertools.count())
+        for _ in range(WRITER_COUNT):
+            self._start_task(self._run_writer, next(generators))
+        self._start_task(self._run_probe_uploader, next(generators))
+        for gateway in self._gateways * READERS_PER_GATEWAY:
+            self._start_task(self._run_reader, next(generators), gateway)
+        return self
+
+    def __exit__(self, exception_type: object, *exception: object) -> None:
+        self._audit_deadline = time.monotonic() + (0 if exception_type else AUDIT_TIMEOUT_S)
+        self._stop_event.set()
+        with self._executor:
+            while not self._tasks.empty():
+                self._tasks.get().result()
+        with ThreadPoolExecutor(max_workers=4) as auditors:
+            list(auditors.map(self._audit_merchant, self._merchants))
+
+    def _start_task(self, function: Callable[..., None], *arguments: object) -> None:
+        self._tasks.put(self._executor.submit(function, *arguments))
+
+    def _iterate_schedule(self, generator: RequestGenerator, interval_s: float) -> Iterator[None]:
+        """Yield at a mean interval of `interval_s` until the run ends, with no catch-up burst."""
+        next_time = time.monotonic()
+        while not self._stop_event.wait(next_time - time.monotonic()):
+            next_time = time.monotonic() + generator.random.uniform(0, 2 * interval_s)
+            yield
+
+    def _send_write(self, merchant: Merchant, request: Request, key: str, label: str = "") -> bool:
+        """Retry until the outcome is known. Return whether the write was acknowledged."""
+        is_indeterminate = False
+        for gateway in itertools.cycle(random.sample(self._gateways, len(self._gateways))):
+            exchange = self._recorder.send_request(gateway, *request, key, label)
+            if exchange.status == 200:
+                position = int(exchange.parse_response()["log_position"])
+                merchant.last_position = max(merchant.last_position, position)
+                return True
+            is_indeterminate |= exchange.status in (NO_RESPONSE, 503)
+            if not is_indeterminate or time.monotonic() > self._audit_deadline:
+                break
+            time.sleep(0.05)
+        return False
+
+    def _create_merchant(
+        self, generator: RequestGenerator, is_probe: bool = False
+    ) -> Merchant | None:
+        merchant = Merchant(next(self._merchant_ids), is_probe)
+        if not self._send_write(merchant, generator.make_registration(merchant), uuid.uuid4().hex):
+            return None
+        self._recent_merchants.append(merchant)
+        self._merchants.append(merchant)
+        return merchant
+
+    def _run_writer(self, generator: RequestGenerator) -> None:
+        """Writers share all merchants, so the log alone orders their concurrent writes."""
+        acknowledged: list[tuple[Merchant, Request, str]] = []
+        for _ in self._iterate_schedule(generator, self._write_interval_s):
+            draw = generator.random.random()
+            candidates = [merchant for merchant in self._merchants if not merchant.is_probe]
+            if draw < 0.02 or len(candidates) < MIN_MERCHANT_COUNT:
+                if merchant := self._create_merchant(generator):
+                    self._send_write(merchant, generator.make_upload(merchant), uuid.uuid4().hex)
+            elif draw < 0.07 and acknowledged:
+                # A late duplicate must not undo the writes that followed the original.
+                self._send_write(*generator.random.choice(acknowledged))
+            else:
+                merchant = generator.random.choice(candidates)
+                self._recent_merchants.append(merchant)
+                write = (merchant, generator.make_write(merchant), uuid.uuid4().hex)
+                if self._send_write(*write):
+                    acknowledged.append(write)
+
+    def _run_reader(self, generator: RequestGenerator, gateway: Gateway) -> None:
+        for _ in self._iterate_schedule(generator, self._read_interval_s):
+            if self._merchants:
+                use_recent = generator.random.random() < 0.3
+                candidates = self._recent_merchants if use_recent else self._merchants
+                request = generator.make_read(generator.random.choice(candidates))
+                self._recorder.send_request(gateway, *request, timeout_s=READ_TIMEOUT_S)
+
+    def _run_probe_uploader(self, generator: RequestGenerator) -> None:
+        """Upload images that never change, and search for each until it is found."""
+        merchant: Merchant | None = None
+        for _ in self._iterate_schedule(generator, 1 / PROBES_PER_SECOND):
+            if merchant is None or len(merchant.vectors) > PROBE_IMAGES_PER_MERCHANT:
+                merchant = self._create_merchant(generator, is_probe=True)
+                continue
+            image_id = merchant.id + len(merchant.vectors)
+            upload = generator.make_upload(merchant, [image_id])
+            if self._send_write(merchant, upload, uuid.uuid4().hex, "probe"):
+                search = {"vector": merchant.vectors[-1], "buyer": generator.make_buyer()}
+                self._start_task(self._poll_image, image_id, Request("POST", "/v1/search", search))
+
+    def _poll_image(self, image_id: int, search: Request) -> None:
+        started_at = time.monotonic()
+        while (elapsed_s := time.monotonic() - started_at) < PROBE_TIMEOUT_S:
+            gateway = random.choice(self._gateways)
+            exchange = self._recorder.send_request(gateway, *search, label="probe", timeout_s=1)
+            if exchange.status == 200 and image_id in get_hit_ids(exchange.parse_response()):
+                return
+            time.sleep(0.005 + elapsed_s / 10)
+
+    def _audit_merchant(self, merchant: Merchant) -> None:
+        requests = RequestGenerator(f"{self._seed}/{merchant.id}").make_audit_reads(merchant)
+        while requests and time.monotonic() < self._audit_deadline:
+            gateway = random.choice(self._gateways)
+            exchange = self._recorder.send_request(gateway, *requests[0], label="audit")
+            if exchange.status in (200, 404):
+                requests.pop(0)
+            else:
+                time.sleep(0.1)

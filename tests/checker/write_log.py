@@ -1,0 +1,90 @@
+"""Reconstructs the log from acknowledgements, and checks that they describe one total order."""
+
+import bisect
+import itertools
+from collections import defaultdict
+
+from tests.checker.history import NO_RESPONSE, Exchange
+from tests.checker.model import MerchantState, MerchantTimeline, Write
+from tests.checker.report import Report, Violation
+
+FRESHNESS_BOUND_S = 4
+REMOVAL_BOUND_S = 5
+
+
+def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
+    writes: dict[str, Write] = {}
+    for exchange in history:
+        if not (key := exchange.idempotency_key):
+            continue
+        if key not in writes:
+            body = exchange.parse_request()
+            items = [body] if exchange.method == "PUT" else next(iter(body.values()))
+            writes[key] = Write(exchange.path, items, exchange.sent_at)
+        write = writes[key]
+        if exchange.status in (NO_RESPONSE, 503):
+            write.has_indeterminate_attempt = True
+        if exchange.status != 200:
+            continue
+        position = int(exchange.parse_response()["log_position"])
+        if not write.last_position:
+            write.last_position, write.acknowledged_at = position, exchange.received_at
+            continue
+        report.counts["repeated_writes"] += 1
+        if position != write.last_position:
+            message = f"key {key} got position {write.last_position}, then {position}"
+            report.add_violation(Violation.LOST_WRITE, exchange, message)
+    return list(writes.values())
+
+
+class WriteLog:
+    """`history` must be sorted by `sent_at`."""
+
+    def __init__(self, history: list[Exchange], report: Report) -> None:
+        timelines: dict[int, MerchantTimeline] = defaultdict(MerchantTimeline)
+        acknowledged = []
+        for write in sorted(collect_writes(history, report), key=lambda w: w.last_position):
+            timeline = timelines[write.merchant_id]
+            if write.last_position:
+                timeline.append_write(write)
+                acknowledged.append(write)
+                report.write_latencies_s.append(write.acknowledged_at - write.invoked_at)
+            elif write.has_indeterminate_attempt:
+                timeline.indeterminate_from = min(timeline.indeterminate_from, write.invoked_at)
+                report.counts["indeterminate_writes"] += 1
+            else:
+                report.counts["rejected_writes"] += 1
+        report.counts["acknowledged_writes"] = len(acknowledged)
+        self.timelines = dict(timelines)
+        by_time = sorted(acknowledged, key=lambda write: write.acknowledged_at)
+        self._times = [write.acknowledged_at for write in by_time]
+        self._max_positions = [0, *itertools.accumulate((w.last_position for w in by_time), max)]
+        self._check_order(acknowledged, report)
+
+    def get_acknowledged_position(self, time: float) -> int:
+        """Return the highest position acknowledged before `time`."""
+        return self._max_positions[bisect.bisect_left(self._times, time)]
+
+    def find_timeline(self, merchant_id: int, read: Exchange) -> MerchantTimeline | None:
+        """Return None for a merchant of another client, or one in an indeterminate state."""
+        timeline = self.timelines.get(merchant_id)
+        return timeline if timeline and read.received_at < timeline.indeterminate_from else None
+
+    def get_allowed_states(
+        self, timeline: MerchantTimeline, read: Exchange, bound_s: float, min_position: int = 0
+    ) -> list[MerchantState]:
+        """Return the states that `read` may reflect, judged by the client's clock alone."""
+        position = max(min_position, self.get_acknowledged_position(read.sent_at - bound_s))
+        return list(timeline.get_possible_states(position, read.received_at))
+
+    def _check_order(self, acknowledged: list[Write], report: Report) -> None:
+        """A position that is assigned twice, or out of real-time order, implies a lost suffix."""
+        for previous, write in itertools.pairwise([None, *acknowledged]):
+            assert write is not None
+            used_position = max(
+                previous.last_position if previous else 0,
+                self.get_acknowledged_position(write.invoked_at),
+            )
+            if write.first_position <= used_position:
+                message = f"{write.path} got position {write.first_position} <= {used_position}"
+                report.add_violation(Violation.LOST_WRITE, None, message)
