@@ -1,0 +1,31 @@
+"""Client for the Kestrel photo search service."""
+
+from kestrel_search.client import Client
+from kestrel_search.errors import ApiError, KestrelError, UnavailableError
+from kestrel_search.models import (
+    Buyer,
+    Counts,
+    Coverage,
+    CoverageRange,
+    Hit,
+    Image,
+    Rules,
+    SearchResult,
+    VisibilityChange,
+)
+
+__all__ = [
+    "ApiError",
+    "Buyer",
+    "Client",
+    "Counts",
+    "Coverage",
+    "CoverageRange",
+    "Hit",
+    "Image",
+    "KestrelError",
+    "Rules",
+    "SearchResult",
+    "UnavailableError",
+    "VisibilityChange",
+]

@@ -1,0 +1,234 @@
+"""The client's public operations."""
+
+import os
+import uuid
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import datetime
+from itertools import islice
+from typing import Any, Literal, Self
+from urllib.parse import urlencode
+
+from numpy.typing import ArrayLike
+
+from kestrel_search.encoding import (
+    DIMENSION,
+    encode_fields,
+    encode_id,
+    encode_id_column,
+    encode_ids,
+    validate_vectors,
+)
+from kestrel_search.errors import ApiError, KestrelError
+from kestrel_search.models import (
+    Buyer,
+    Counts,
+    Id,
+    Image,
+    Json,
+    Rules,
+    SearchResult,
+    VisibilityChange,
+)
+from kestrel_search.transport import Transport
+
+BATCH_SIZE = 1000
+# Added to a search's timeout_ms for connecting and network transfer.
+SEARCH_TIMEOUT_MARGIN_S = 1.0
+
+
+class Client:
+    """A thread-safe client of the gateways at `urls`.
+
+    A read tries each gateway once. A write is sent in atomic batches of 1,000 items, each retried
+    under its own idempotency key for `retry_timeout_s`. It returns the log position of its last
+    item (0 without items), which a read accepts as `min_log_position`.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        api_key: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        attempt_timeout_s: float = 10,
+        retry_timeout_s: float = 60,
+    ) -> None:
+        self._transport = Transport([urls] if isinstance(urls, str) else urls, api_key, ca_file)
+        self._attempt_timeout_s = attempt_timeout_s
+        self._retry_timeout_s = retry_timeout_s
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def search(
+        self,
+        vector: ArrayLike | None = None,
+        *,
+        buyer: Buyer,
+        image_id: Id | None = None,
+        limit: int = 10,
+        group_by: Literal["product", "none"] = "product",
+        tiers: Literal["hot", "all", "auto"] = "all",
+        match_score: float | None = None,
+        merchant_ids: Iterable[Id] | None = None,
+        exclude_product_ids: Iterable[Id] | None = None,
+        uploaded_after: datetime | None = None,
+        uploaded_before: datetime | None = None,
+        min_score: float | None = None,
+        min_log_position: int | None = None,
+        timeout_ms: int = 400,
+        allow_partial: bool = True,
+    ) -> SearchResult:
+        """Find what `buyer` may see near `vector`, or near the stored image `image_id`."""
+        body = encode_fields(
+            vector=vector,
+            image_id=image_id,
+            buyer=encode_fields(**vars(buyer)),
+            limit=limit,
+            group_by=group_by,
+            tiers=tiers,
+            match_score=match_score,
+            merchant_ids=merchant_ids,
+            exclude_product_ids=exclude_product_ids,
+            uploaded_after=uploaded_after,
+            uploaded_before=uploaded_before,
+            min_score=min_score,
+            min_log_position=min_log_position,
+            timeout_ms=timeout_ms,
+            allow_partial=allow_partial,
+        )
+        timeout_s = timeout_ms / 1000 + SEARCH_TIMEOUT_MARGIN_S
+        reply = self._transport.send_request("POST", "/v1/search", body, timeout_s)
+        return SearchResult.from_json(reply)
+
+    def upload_images(
+        self,
+        image_ids: Iterable[Id],
+        product_ids: Id | Iterable[Id],
+        merchant_ids: Id | Iterable[Id],
+        vectors: ArrayLike,
+        *,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Add or replace one image for each row of `vectors`. All rows are validated first."""
+        ids = encode_ids(image_ids, "image_ids")
+        rows = zip(
+            ids,
+            encode_id_column(product_ids, "product_ids", len(ids)),
+            encode_id_column(merchant_ids, "merchant_ids", len(ids)),
+            validate_vectors(vectors, "vectors", (len(ids), DIMENSION)),
+            strict=True,
+        )
+        images = (
+            {"image_id": image, "product_id": product, "merchant_id": merchant}
+            | {"vector": vector.tolist()}
+            for image, product, merchant, vector in rows
+        )
+        return self._write_batches("/v1/images", "images", images, idempotency_key)
+
+    def delete_images(self, image_ids: Iterable[Id], *, idempotency_key: str | None = None) -> int:
+        return self._write_ids("/v1/images/delete", "image_ids", image_ids, idempotency_key)
+
+    def delete_products(
+        self, product_ids: Iterable[Id], *, idempotency_key: str | None = None
+    ) -> int:
+        return self._write_ids("/v1/products/delete", "product_ids", product_ids, idempotency_key)
+
+    def delist_products(
+        self, product_ids: Iterable[Id], *, idempotency_key: str | None = None
+    ) -> int:
+        return self._write_ids("/v1/products/delist", "product_ids", product_ids, idempotency_key)
+
+    def relist_products(
+        self, product_ids: Iterable[Id], *, idempotency_key: str | None = None
+    ) -> int:
+        return self._write_ids("/v1/products/relist", "product_ids", product_ids, idempotency_key)
+
+    def delete_merchant_images(
+        self, merchant_ids: Iterable[Id], *, idempotency_key: str | None = None
+    ) -> int:
+        path = "/v1/merchants/delete"
+        return self._write_ids(path, "merchant_ids", merchant_ids, idempotency_key)
+
+    def change_visibility(
+        self, changes: Iterable[VisibilityChange], *, idempotency_key: str | None = None
+    ) -> int:
+        items = [encode_fields(**vars(change)) for change in changes]
+        return self._write_batches("/v1/merchants/visibility", "changes", items, idempotency_key)
+
+    def replace_rules(
+        self, merchant_id: Id, rules: Rules, *, idempotency_key: str | None = None
+    ) -> int:
+        path = f"{_get_merchant_path(merchant_id)}/visibility"
+        key = idempotency_key or uuid.uuid4().hex
+        return self._send_write("PUT", path, encode_fields(**vars(rules)), key, 0)
+
+    def get_rules(self, merchant_id: Id, *, min_log_position: int | None = None) -> Rules | None:
+        body = self._find_record(f"{_get_merchant_path(merchant_id)}/visibility", min_log_position)
+        return None if body is None else Rules.from_json(body)
+
+    def get_image(self, image_id: Id, *, min_log_position: int | None = None) -> Image | None:
+        body = self._find_record(f"/v1/images/{encode_id(image_id, 'image_id')}", min_log_position)
+        return None if body is None else Image.from_json(body)
+
+    def list_images(
+        self, merchant_id: Id, *, min_log_position: int | None = None
+    ) -> Iterator[Image]:
+        """Yield the merchant's images by ascending ID, delisted ones included."""
+        path = f"{_get_merchant_path(merchant_id)}/images"
+        query: Json = {"limit": BATCH_SIZE, "min_log_position": min_log_position}
+        while True:
+            page = self._send_get(path, **query)
+            yield from map(Image.from_json, page["images"])
+            if "next_cursor" not in page:
+                return
+            query["cursor"] = page["next_cursor"]
+
+    def count_images(self, *, min_log_position: int | None = None) -> Counts:
+        body = encode_fields(min_log_position=min_log_position)
+        reply = self._transport.send_request("POST", "/v1/count", body, self._attempt_timeout_s)
+        return Counts.from_json(reply)
+
+    def _send_get(self, path: str, **query: Any) -> Json:
+        target = f"{path}?{urlencode(encode_fields(**query))}".removesuffix("?")
+        return self._transport.send_request("GET", target, None, self._attempt_timeout_s)
+
+    def _find_record(self, path: str, min_log_position: int | None) -> Json | None:
+        try:
+            return self._send_get(path, min_log_position=min_log_position)
+        except ApiError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def _write_ids(self, path: str, field: str, ids: Iterable[Id], key: str | None) -> int:
+        return self._write_batches(path, field, encode_ids(ids, field), key)
+
+    def _write_batches(self, path: str, field: str, items: Iterable[Any], key: str | None) -> int:
+        key = key or uuid.uuid4().hex
+        remaining_items = iter(items)
+        position = offset = 0
+        while batch := list(islice(remaining_items, BATCH_SIZE)):
+            position = self._send_write("POST", path, {field: batch}, key, offset)
+            offset += len(batch)
+        return position
+
+    def _send_write(self, method: str, path: str, body: Json, key: str, offset: int) -> int:
+        timeouts_s = (self._attempt_timeout_s, self._retry_timeout_s)
+        try:
+            reply = self._transport.send_request(method, path, body, *timeouts_s, f"{key}/{offset}")
+        except KestrelError as error:
+            error.saved_item_count, error.idempotency_key = offset, key
+            error.add_note(f"The failed batch starts at item {offset}; idempotency_key={key!r}")
+            raise
+        return int(reply["log_position"])
+
+
+def _get_merchant_path(merchant_id: Id) -> str:
+    return f"/v1/merchants/{encode_id(merchant_id, 'merchant_id')}"

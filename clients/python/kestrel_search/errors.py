@@ -1,0 +1,28 @@
+"""Exceptions for failed requests. Invalid arguments raise ValueError or TypeError instead."""
+
+
+class KestrelError(Exception):
+    """After a failed write, the first `saved_item_count` items are saved.
+
+    Repeating the call with `idempotency_key` completes it without applying any item twice.
+    """
+
+    saved_item_count: int = 0
+    idempotency_key: str | None = None
+
+
+class ApiError(KestrelError):
+    """A gateway rejected the request with HTTP `status` and the error `code` of the API."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(status, code, message)
+        self.status = status
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"HTTP {self.status} {self.code}: {self.message}"
+
+
+class UnavailableError(KestrelError):
+    """Every attempt failed; `__cause__` is the last failure. A write may or may not be saved."""

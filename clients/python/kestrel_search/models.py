@@ -1,0 +1,140 @@
+"""Typed requests and replies. Field names and meanings are those of the HTTP API."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, Literal, Self, SupportsIndex
+
+Json = dict[str, Any]
+Id = SupportsIndex | str
+Tier = Literal["hot", "cold"]
+Mode = Literal["public", "approved_only", "suspended"]
+
+
+@dataclass(frozen=True)
+class Buyer:
+    id: Id
+    region: str | None = None
+
+
+@dataclass(frozen=True)
+class VisibilityChange:
+    """Changes the given rules of one merchant and keeps the others."""
+
+    merchant_id: Id
+    mode: Mode | None = None
+    approve_buyers: Collection[Id] | None = None
+    revoke_buyers: Collection[Id] | None = None
+    block_buyers: Collection[Id] | None = None
+    unblock_buyers: Collection[Id] | None = None
+    exclude_regions: Collection[str] | None = None
+    include_regions: Collection[str] | None = None
+
+
+@dataclass(frozen=True)
+class Rules:
+    mode: Mode | None
+    approved_buyers: Collection[int] = frozenset()
+    blocked_buyers: Collection[int] = frozenset()
+    excluded_regions: Collection[str] = frozenset()
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        return cls(
+            body.get("mode"),
+            frozenset(map(int, body["approved_buyers"])),
+            frozenset(map(int, body["blocked_buyers"])),
+            frozenset(body["excluded_regions"]),
+        )
+
+
+@dataclass(frozen=True)
+class _ImageSummary:
+    image_id: int
+    product_id: int
+    merchant_id: int
+    tier: Tier
+    uploaded_at: datetime
+
+
+def _parse_summary(body: Json) -> tuple[int, int, int, Tier, datetime]:
+    ids = (int(body["image_id"]), int(body["product_id"]), int(body["merchant_id"]))
+    return (*ids, body["tier"], datetime.fromisoformat(body["uploaded_at"]))
+
+
+@dataclass(frozen=True)
+class Hit(_ImageSummary):
+    score: float
+
+
+@dataclass(frozen=True)
+class Image(_ImageSummary):
+    listed: bool
+    log_position: int
+    vector: list[float] | None  # None in a list of images.
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        position = int(body["log_position"])
+        return cls(*_parse_summary(body), body["listed"], position, body.get("vector"))
+
+
+@dataclass(frozen=True)
+class CoverageRange:
+    tier: Tier
+    from_position: int
+    to_position: int
+    from_time: datetime
+    to_time: datetime
+    status: Literal["covered", "partial", "missing", "not_requested"]
+    reason: str | None
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        return cls(
+            body["tier"],
+            int(body["from_position"]),
+            int(body["to_position"]),
+            datetime.fromisoformat(body["from_time"]),
+            datetime.fromisoformat(body["to_time"]),
+            body["status"],
+            body.get("reason"),
+        )
+
+
+@dataclass(frozen=True)
+class Coverage:
+    full: bool
+    watermark: int
+    as_of_position: int
+    ranges: list[CoverageRange]
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        ranges = [CoverageRange.from_json(entry) for entry in body["ranges"]]
+        return cls(body["full"], int(body["watermark"]), int(body["as_of_position"]), ranges)
+
+
+@dataclass(frozen=True)
+class SearchResult:
+    hits: list[Hit]
+    partial: bool
+    coverage: Coverage
+    stats: Mapping[str, float]
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        hits = [Hit(*_parse_summary(hit), hit["score"]) for hit in body["hits"]]
+        return cls(hits, body["partial"], Coverage.from_json(body["coverage"]), body["stats"])
+
+
+@dataclass(frozen=True)
+class Counts:
+    hot: int
+    cold: int
+    partial: bool
+    coverage: Coverage
+
+    @classmethod
+    def from_json(cls, body: Json) -> Self:
+        return cls(body["hot"], body["cold"], body["partial"], Coverage.from_json(body["coverage"]))

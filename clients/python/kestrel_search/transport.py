@@ -1,0 +1,96 @@
+"""Sends a request to one of several gateways, with failover and retries."""
+
+import itertools
+import json
+import os
+import random
+import time
+from collections.abc import Sequence
+
+import urllib3
+
+from kestrel_search.errors import ApiError, UnavailableError
+from kestrel_search.models import Json
+
+RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+CONNECTIONS_PER_GATEWAY = 32
+FIRST_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 2.0
+
+
+class Transport:
+    """Thread-safe. Uses one gateway until a request to it fails."""
+
+    def __init__(
+        self, urls: Sequence[str], api_key: str, ca_file: str | os.PathLike[str] | None
+    ) -> None:
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
+        self._urls = [url.rstrip("/") for url in urls]
+        self._current_index = random.randrange(len(urls))
+        self._headers = {
+            "Authorization": f"Bearer {api_key.strip()}",
+            "Content-Type": "application/json",
+        }
+        self._pool = urllib3.PoolManager(
+            num_pools=len(urls),
+            maxsize=CONNECTIONS_PER_GATEWAY,
+            ca_certs=ca_file and os.fspath(ca_file),
+            retries=False,
+        )
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Json | None,
+        attempt_timeout_s: float,
+        retry_timeout_s: float = 0,
+        idempotency_key: str | None = None,
+    ) -> Json:
+        """Try each gateway once, then repeat with backoff for up to `retry_timeout_s`."""
+        payload = None if body is None else json.dumps(body, separators=(",", ":")).encode()
+        headers = self._headers | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
+        deadline = time.monotonic() + retry_timeout_s
+        backoff_s = FIRST_BACKOFF_S
+        last_error: Exception | None = None
+        while True:
+            delay_s = random.uniform(backoff_s / 2, backoff_s)
+            first_index = self._current_index
+            for index in itertools.chain(range(first_index, len(self._urls)), range(first_index)):
+                url = self._urls[index] + path
+                try:
+                    response = self._pool.request(
+                        method, url, body=payload, headers=headers, timeout=attempt_timeout_s
+                    )
+                except urllib3.exceptions.HTTPError as error:
+                    last_error = error
+                    continue
+                if response.status not in RETRYABLE_STATUSES:
+                    self._current_index = index
+                    return _parse_reply(response)
+                last_error = _parse_error(response)
+                if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
+                    delay_s = max(delay_s, int(retry_after))
+            if time.monotonic() + delay_s > deadline:
+                raise UnavailableError(f"{method} {path}: {last_error}") from last_error
+            time.sleep(delay_s)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+def _parse_reply(response: urllib3.BaseHTTPResponse) -> Json:
+    if response.status >= 300:
+        raise _parse_error(response)
+    reply: Json = response.json()
+    return reply
+
+
+def _parse_error(response: urllib3.BaseHTTPResponse) -> ApiError:
+    try:
+        error = response.json()["error"]
+        return ApiError(response.status, error["code"], error["message"])
+    except (ValueError, KeyError, TypeError):  # The error page of a proxy.
+        return ApiError(response.status, "unknown", response.data[:200].decode(errors="replace"))

@@ -1,0 +1,131 @@
+"""Batching, validation, failover and retries, against scripted loopback servers."""
+
+import json
+import random
+import threading
+import time
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import numpy as np
+import pytest
+
+from kestrel_search import ApiError, Buyer, Client, UnavailableError, VisibilityChange
+
+DISCONNECT, STALL = "disconnect", "stall"
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.requests.append((self.headers["Idempotency-Key"], body))
+        action = self.server.script.pop(0) if self.server.script else 200
+        if action == STALL:
+            self.rfile.read()
+        if action in (DISCONNECT, STALL):
+            return
+        self.send_response(action)
+        if action == 429:
+            self.send_header("Retry-After", "1")
+        self.end_headers()
+        reply = {"log_position": "9"} if action == 200 else {"error": {"code": "c", "message": "m"}}
+        self.wfile.write(b"<html>" if action == 502 else json.dumps(reply).encode())
+
+
+@pytest.fixture
+def start_server(request, monkeypatch):
+    monkeypatch.setattr(random, "randrange", lambda count: 0)
+
+    def start_scripted_server(*script):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler)
+        server.script, server.requests = list(script), []
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        request.addfinalizer(server.server_close)
+        request.addfinalizer(server.shutdown)
+        return server
+
+    return start_scripted_server
+
+
+def test_large_write_is_split_into_batches_with_distinct_keys(start_server):
+    server = start_server()
+    ids = np.arange(2**64 - 2501, 2**64 - 1, dtype=np.uint64)
+    assert Client(server.url, "key").delete_images(ids) == 9
+    batches = [body["image_ids"] for _, body in server.requests]
+    assert [len(batch) for batch in batches] == [1000, 1000, 500]
+    assert [int(value) for batch in batches for value in batch] == ids.tolist()
+    assert len({key for key, _ in server.requests}) == 3
+
+
+@pytest.mark.parametrize("failure", [DISCONNECT, STALL, 429, 502, 503])
+def test_write_fails_over_with_the_same_key_and_keeps_the_new_gateway(start_server, failure):
+    first, second = start_server(failure), start_server()
+    client = Client([first.url, second.url], "key", attempt_timeout_s=1)
+    client.delist_products([1])
+    assert first.requests == second.requests
+    client.delist_products([2])
+    assert (len(first.requests), len(second.requests)) == (1, 2)
+
+
+def test_write_waits_for_retry_after(start_server):
+    started_at = time.monotonic()
+    assert Client(start_server(429).url, "key").delete_images([1]) == 9
+    assert time.monotonic() - started_at >= 1
+
+
+def test_search_tries_each_gateway_once(start_server):
+    servers = [start_server(503), start_server(503)]
+    with pytest.raises(UnavailableError):
+        Client([server.url for server in servers], "key").search(np.ones(64), buyer=Buyer(1))
+    assert [len(server.requests) for server in servers] == [1, 1]
+
+
+def test_rejection_is_not_retried(start_server):
+    server = start_server(409)
+    with pytest.raises(ApiError) as raised:
+        Client(server.url, "key").delete_images([1])
+    assert (raised.value.status, raised.value.code, len(server.requests)) == (409, "c", 1)
+
+
+def test_failed_write_resumes_with_the_same_keys(start_server):
+    server = start_server(200, 503)
+    client = Client(server.url, "key", retry_timeout_s=0)
+    with pytest.raises(UnavailableError) as raised:
+        client.delete_images(range(1500))
+    assert raised.value.saved_item_count == 1000
+    client.delete_images(range(1500), idempotency_key=raised.value.idempotency_key)
+    assert server.requests[:2] == server.requests[2:]
+
+
+def make_vectors(last_value):
+    return np.vstack([np.ones((1499, 64)), np.full(64, last_value)])
+
+
+@pytest.mark.parametrize(
+    ("method", "arguments", "message"),
+    [
+        ("upload_images", (range(1500), 1, 1, make_vectors(np.nan)), r"vectors\[1499\]"),
+        ("upload_images", (range(1500), 1, 1, make_vectors(1e39)), r"vectors\[1499\]"),
+        ("upload_images", (range(1500), 1, 1, make_vectors(0)), r"vectors\[1499\]"),
+        ("upload_images", (range(1500), [1], 1, make_vectors(1)), "product_ids has 1 values"),
+        ("upload_images", ([1], 1, 1, np.ones((1, 63))), r"shape \(1, 63\)"),
+        ("delete_images", (np.array([2.0**53]),), r"image_ids\[0\]"),
+        ("delete_images", ([*range(1200), -1],), r"image_ids\[1200\]"),
+        ("delete_images", ([2**64],), r"image_ids\[0\]"),
+        ("delete_images", ([True, False],), r"image_ids\[0\]"),
+        ("delete_images", ("42",), "must be a collection"),
+        ("change_visibility", ([VisibilityChange(1, exclude_regions="DE")],), "exclude_regions"),
+    ],
+)
+def test_invalid_argument_sends_nothing(start_server, method, arguments, message):
+    server = start_server()
+    with pytest.raises((TypeError, ValueError), match=message):
+        getattr(Client(server.url, "key"), method)(*arguments)
+    assert server.requests == []
+
+
+def test_time_without_zone_is_rejected(start_server):
+    client = Client(start_server().url, "key")
+    with pytest.raises(ValueError, match="uploaded_after"):
+        client.search(np.ones(64), buyer=Buyer(1), uploaded_after=datetime(2027, 1, 1))
