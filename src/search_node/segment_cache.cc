@@ -9,6 +9,8 @@
 namespace kestrel::search_node {
 namespace {
 
+constexpr char kCorruptObjectPayload[] = "kestrel/corrupt_object";
+
 void remove_path(const Path& path) {
   std::error_code error;
   std::filesystem::remove(path, error);
@@ -16,6 +18,10 @@ void remove_path(const Path& path) {
 }
 
 }  // namespace
+
+bool is_object_corrupt(const Status& error) {
+  return error.GetPayload(kCorruptObjectPayload).has_value();
+}
 
 Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
     const SegmentAssignment& assignment) {
@@ -65,8 +71,12 @@ Status SegmentCache::download_file(const pb::Segment& segment) const {
                       "disk is full: directory={} free_bytes={} required_bytes={}",
                       options_.cache_directory.string(), free_bytes, object.size_bytes());
   }
-  return options_.store->download_file(object.key(), {object.size_bytes(), object.checksum()},
-                                       path);
+  Status status =
+      options_.store->download_file(object.key(), {object.size_bytes(), object.checksum()}, path);
+  if (absl::IsNotFound(status) || absl::IsDataLoss(status)) {
+    status.SetPayload(kCorruptObjectPayload, {});
+  }
+  return status;
 }
 
 Result<std::shared_ptr<const routing::Router>> SegmentCache::get_router(

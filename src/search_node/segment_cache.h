@@ -8,6 +8,9 @@
 
 namespace kestrel::search_node {
 
+// True if SegmentCache::open_segment failed because the store's copy is missing or corrupt.
+bool is_object_corrupt(const Status& error);
+
 // The node's local copies of index files. They survive a restart, and can all be downloaded again.
 // Thread-safe, provided that concurrent calls name different segments.
 class SegmentCache {

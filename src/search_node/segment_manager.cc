@@ -101,6 +101,7 @@ bool SegmentManager::advance_entry(Entry& entry) {
 }
 
 void SegmentManager::finish_load(Entry& entry, const Status& result) {
+  entry.is_object_corrupt = is_object_corrupt(result);
   if (result.ok()) {
     entry.is_served = true;
     entry.failure_count = 0;
@@ -181,6 +182,7 @@ void SegmentManager::publish_status() {
     pb::SegmentStatus& segment_status = *status.add_segments();
     segment_status.set_segment_id(segment_id);
     segment_status.set_partition_id(entry.assignment.partition_id);
+    segment_status.set_is_object_corrupt(entry.is_object_corrupt);
     if (const auto segment = entry.get_segment()) {
       const index::IndexUsage usage = segment->get_usage();
       segment_status.set_is_ready(entry.is_served && segment->is_healthy());

@@ -32,6 +32,7 @@ class SegmentManager {
     Deadline next_load_time;
     std::uint32_t failure_count = 0;  // Consecutive failed loads.
     bool is_displaced = false;        // Unloaded to make room for a newer snapshot.
+    bool is_object_corrupt = false;   // The cause of the last load's failure.
     bool is_served = false;
     std::unique_ptr<SegmentLoad> load;  // Null unless loading or served.
 
