@@ -23,6 +23,12 @@ struct Settings {
   // Partitions and builds.
   std::uint64_t partition_max_rows = 16'000'000;
   std::uint64_t partition_replicas = 2;
+  std::uint64_t hot_capacity_rows = 0;  // 0 derives it from the hot nodes' memory.
+  std::uint64_t hot_max_replay_rows = 500'000;
+  double handoff_age_days = 150;
+  double controller_node_timeout_s = 90;
+  double controller_gc_delay_s = 60;
+  double controller_scrub_interval_s = 86'400;
 
   // Search nodes.
   std::uint64_t search_queue_limit = 4096;
@@ -44,6 +50,12 @@ struct Settings {
 
     visit("partition.max_rows", partition_max_rows);
     visit("partition.replicas", partition_replicas);
+    visit("hot.capacity_rows", hot_capacity_rows);
+    visit("hot.max_replay_rows", hot_max_replay_rows);
+    visit("handoff.age_days", handoff_age_days);
+    visit("controller.node_timeout_s", controller_node_timeout_s);
+    visit("controller.gc_delay_s", controller_gc_delay_s);
+    visit("controller.scrub_interval_s", controller_scrub_interval_s);
 
     visit("search.queue_limit", search_queue_limit);
 

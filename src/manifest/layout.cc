@@ -5,6 +5,19 @@
 
 namespace kestrel::manifest {
 
+namespace {
+
+std::vector<const pb::Partition*> concatenate_partitions(const pb::TierLayout& hot,
+                                                         const pb::TierLayout& cold) {
+  std::vector<const pb::Partition*> partitions;
+  for (const pb::TierLayout* layout : {&hot, &cold}) {
+    for (const auto& partition : layout->partitions()) partitions.push_back(&partition);
+  }
+  return partitions;
+}
+
+}  // namespace
+
 pb::Manifest make_initial_manifest() {
   pb::Manifest manifest;
   for (const Tier tier : kTiers) {
@@ -24,19 +37,38 @@ std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count) {
 }
 
 std::vector<const pb::Partition*> list_partitions(const pb::Manifest& manifest) {
-  std::vector<const pb::Partition*> partitions;
-  for (const Tier tier : kTiers) {
-    for (const auto& partition : get_layout(manifest, tier).partitions()) {
-      partitions.push_back(&partition);
-    }
-  }
-  return partitions;
+  return concatenate_partitions(manifest.hot(), manifest.cold());
+}
+
+std::vector<const pb::Partition*> list_staged_partitions(const pb::Job& job) {
+  return concatenate_partitions(job.staged_hot(), job.staged_cold());
 }
 
 std::uint64_t count_built_rows(const pb::Partition& partition) {
   std::uint64_t row_count = 0;
   for (const auto& segment : partition.segments()) row_count += segment.row_count();
   return row_count;
+}
+
+std::size_t count_assigned_partitions(const pb::Manifest& manifest, const std::string& node_name) {
+  const auto count_in_layout = [&](const pb::TierLayout& layout) {
+    return std::ranges::count_if(layout.partitions(), [&](const pb::Partition& partition) {
+      return contains_name(partition.replicas(), node_name) ||
+             contains_name(partition.pending_replicas(), node_name);
+    });
+  };
+  std::size_t partition_count = count_in_layout(manifest.hot()) + count_in_layout(manifest.cold());
+  for (const auto& job : manifest.jobs()) {
+    partition_count += count_in_layout(job.staged_hot()) + count_in_layout(job.staged_cold());
+  }
+  return partition_count;
+}
+
+std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier) {
+  const pb::ImportPlan& plan = job.import_plan();
+  const std::uint64_t row_count =
+      tier == Tier::kCold ? plan.cold_row_count() : plan.row_count() - plan.cold_row_count();
+  return row_count / std::max(get_staged_layout(job, tier).partitions_size(), 1);
 }
 
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind) {

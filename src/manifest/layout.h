@@ -58,8 +58,14 @@ std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count = 1);
 
 // The committed partitions of both tiers.
 std::vector<const pb::Partition*> list_partitions(const pb::Manifest& manifest);
+std::vector<const pb::Partition*> list_staged_partitions(const pb::Job& job);
 // The rows of the partition's segments when they were built.
 std::uint64_t count_built_rows(const pb::Partition& partition);
+
+// The committed and staged partitions that the node serves or loads.
+std::size_t count_assigned_partitions(const pb::Manifest& manifest, const std::string& node_name);
+// The mean row count of the partitions that an import job stages in `tier`.
+std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier);
 
 // Each returns nullptr if there is no such job.
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind);

@@ -45,7 +45,7 @@ References collect_references(const pb::Manifest& manifest) {
 }  // namespace
 
 std::string make_build_prefix(std::uint64_t build_id) {
-  return fmt::format("{}{}/", kBuildKeyPrefix, build_id);
+  return fmt::format("{}{}-", kBuildKeyPrefix, build_id);
 }
 
 std::optional<std::uint64_t> parse_build_id(const std::string& key) {
@@ -53,7 +53,7 @@ std::optional<std::uint64_t> parse_build_id(const std::string& key) {
   std::uint64_t build_id = 0;
   const auto [end, error] =
       std::from_chars(key.data() + std::strlen(kBuildKeyPrefix), key.data() + key.size(), build_id);
-  if (error != std::errc() || *end != '/') return std::nullopt;
+  if (error != std::errc() || *end != '-') return std::nullopt;
   return build_id;
 }
 

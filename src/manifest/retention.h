@@ -1,6 +1,6 @@
 // Which stored objects and log records a manifest needs.
 //
-// Every object that a build writes has a key under builds/BUILD_ID/, where BUILD_ID is a task
+// Every object that a build writes has the key builds/BUILD_ID-NAME, where BUILD_ID is a task
 // attempt's ID or an import job's ID. An allocated ID that one manifest version does not need is
 // needed by no later version, so even a stale manifest is a safe basis for garbage collection.
 #pragma once
@@ -17,7 +17,7 @@ namespace kestrel::manifest {
 
 inline constexpr const char* kBuildKeyPrefix = "builds/";
 
-// Returns "builds/BUILD_ID/".
+// Returns "builds/BUILD_ID-".
 std::string make_build_prefix(std::uint64_t build_id);
 std::optional<std::uint64_t> parse_build_id(const std::string& key);
 std::string make_row_file_key(const std::string& key_prefix, std::uint64_t file_index);

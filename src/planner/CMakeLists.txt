@@ -1,0 +1,1 @@
+kestrel_add_library(planner DEPENDS kestrel_manifest kestrel_proto_node_status)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/types.h"
+#include "config/settings.h"
+#include "planner/node_table.h"
+
+namespace kestrel::planner {
+
+// The state of the log at the manifest that is being planned from.
+struct LogProgress {
+  LogPosition position = 0;
+  std::uint64_t uploaded_image_count = 0;
+  // The log's clock, which one machine's wrong wall clock cannot advance.
+  TimeMs time_ms = 0;
+};
+
+// The read-only input of each planning step. It borrows for the duration of one step.
+struct ClusterView {
+  const config::Settings& settings;
+  const NodeTable& nodes;
+  LogProgress log;
+
+  // After this silence a node's partitions are replicated elsewhere.
+  TimeMs get_node_timeout_ms() const {
+    return std::max<TimeMs>(settings.controller_node_timeout_s * 1000, kUnresponsiveTimeoutMs);
+  }
+  bool is_node_dead(const std::string& name) const {
+    return nodes.get_silence_ms(name) >= get_node_timeout_ms();
+  }
+};
+
+}  // namespace kestrel::planner

@@ -1,0 +1,14 @@
+// Decides when a handoff, snapshot, merge, rebuild or split starts.
+//
+// A partition belongs to at most one job, and a handoff or import takes the whole cold tier. The
+// segments and routing that a job was planned from are therefore unchanged when it commits.
+#pragma once
+
+#include "planner/cluster_view.h"
+
+namespace kestrel::planner {
+
+// `has_watermark_moved` is true if the same update commits a handoff or an import.
+void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest& manifest);
+
+}  // namespace kestrel::planner

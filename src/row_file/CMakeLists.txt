@@ -1,0 +1,1 @@
+kestrel_add_library(row_file DEPENDS kestrel_manifest kestrel_store)
