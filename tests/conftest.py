@@ -9,6 +9,9 @@ import pytest
 
 from tests.harness.cluster import Cluster, Settings
 from tests.harness.local_cluster import LocalCluster
+from tests.harness.processes import CORE_COUNT
+
+pytest.register_assert_rewrite("tests.integration.scenarios")
 
 
 @pytest.fixture
@@ -17,11 +20,15 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
     indexes = itertools.count()
     with ExitStack() as stack:
 
-        def start_local_cluster(settings: Settings | None = None, **node_counts: int) -> Cluster:
+        def start_next_cluster(
+            settings: Settings | None = None,
+            cluster_type: type[Cluster] = LocalCluster,
+            **node_counts: int,
+        ) -> Cluster:
             directory = tmp_path / f"cluster-{next(indexes)}"
-            return stack.enter_context(LocalCluster(directory, settings, node_counts))
+            return stack.enter_context(cluster_type(directory, settings, node_counts))
 
-        yield start_local_cluster
+        yield start_next_cluster
 
 
 @pytest.fixture
@@ -43,3 +50,8 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     for item in items:
         if "module_cluster" in item.fixturenames:
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    """With `-n auto`, leave each cluster four cores, because tests assert time bounds."""
+    return max(CORE_COUNT // 4, 1)

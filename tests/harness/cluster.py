@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -12,13 +13,18 @@ from typing import Self
 
 from tests.harness.gateway import Gateway
 from tests.harness.polling import wait_until
-from tests.harness.processes import KESTREL_BINARY, is_process_running, reserve_ports, run_command
+from tests.harness.processes import (
+    KESTREL_BINARY,
+    is_process_running,
+    is_process_stopped,
+    reserve_ports,
+    run_command,
+)
 
 Settings = Mapping[str, object]
 
 # Many clusters share one machine.
 DEFAULT_SETTINGS: Settings = {"node.threads": 2}
-MAX_HEARTBEAT_AGE_MS = 1500
 
 
 @dataclass
@@ -28,6 +34,7 @@ class Node:
     data_directory: Path
     command: list[str]
     pid: int | None = None  # None after kill_nodes.
+    address: str = ""  # Not listed in processes.json.
 
 
 class Cluster:
@@ -106,6 +113,8 @@ class Cluster:
 
     def pause_nodes(self, *names: str) -> None:
         self.signal_nodes(signal.SIGSTOP, *names)
+        pids = [pid for name in names if (pid := self.nodes[name].pid)]
+        wait_until(lambda: all(map(is_process_stopped, pids)), f"pause of {names}", 60, 0.001)
 
     def resume_nodes(self, *names: str) -> None:
         self.signal_nodes(signal.SIGCONT, *names)
@@ -130,22 +139,35 @@ class Cluster:
                 shutil.rmtree(self.nodes[name].data_directory, ignore_errors=True)
         self.start_nodes(*names)
 
+    def copy_disk(self, name: str, destination: Path) -> None:
+        """Copy a running node's data directory as it is at one instant."""
+        self.pause_nodes(name)
+        try:
+            self.nodes[name].data_directory.mkdir(exist_ok=True)
+            run_command("cp", "--archive", self.nodes[name].data_directory, destination)
+        finally:
+            self.resume_nodes(name)
+
     def wait_until_ready(self, timeout_s: float = 90) -> None:
         """Wait until every started node is ready and every gateway gives complete answers."""
         gateways = dict(zip(self.get_node_names("gateway"), self.gateways, strict=True))
         started_names = [node.name for node in self.nodes.values() if node.pid]
         started_gateways = [gateways[name] for name in started_names if name in gateways]
+        called_at = time.monotonic()
         for name in started_names:
-            self._wait_for_node(name, started_gateways[0], timeout_s)
+            self._wait_for_node(name, started_gateways[0], called_at, timeout_s)
         for gateway in started_gateways:
             wait_until(gateway.is_ready, f"{gateway.url} is ready", timeout_s)
             gateway.count_images()
 
-    def _wait_for_node(self, name: str, gateway: Gateway, timeout_s: float) -> None:
+    def _wait_for_node(self, name: str, gateway: Gateway, since: float, timeout_s: float) -> None:
+        """Ignore heartbeats from before `since`, which may be those of an earlier process."""
+
         def is_node_ready() -> bool:
+            max_age_ms = 1000 * (time.monotonic() - since)
             assert not self.get_exited_nodes(), f"nodes exited: {self.get_exited_nodes()}"
             return any(
-                node["ready"] and node["heartbeat_age_ms"] < MAX_HEARTBEAT_AGE_MS
+                node["ready"] and node["heartbeat_age_ms"] < max_age_ms
                 for node in gateway.call_endpoint("GET", "/v1/status")["nodes"]
                 if node["name"] == name
             )

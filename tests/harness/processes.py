@@ -14,6 +14,8 @@ KESTREL_BINARY = Path(
     os.environ.get("KESTREL_BINARY", REPOSITORY_ROOT / "build/release/bin/kestrel")
 ).resolve()
 FIRST_PORTS = range(20_000, 30_000, 100)
+ROOT_PREFIX = [] if os.geteuid() == 0 else ["sudo"]
+CORE_COUNT = len(os.sched_getaffinity(0))
 
 
 def run_command(*arguments: object, input_text: str = "", timeout_s: float | None = 300) -> str:
@@ -52,3 +54,13 @@ def is_process_running(pid: int) -> bool:
     except (FileNotFoundError, ProcessLookupError):
         return False
     return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+
+def is_process_stopped(pid: int) -> bool:
+    """Return whether every thread of `pid` has stopped or exited."""
+    paths = Path(f"/proc/{pid}/task").glob("*/stat")
+    return all(path.read_text().rpartition(") ")[2][0] in "TtZ" for path in paths)
+
+
+def run_as_root(*arguments: object, input_text: str = "") -> str:
+    return run_command(*ROOT_PREFIX, *arguments, input_text=input_text)

@@ -1,0 +1,70 @@
+"""Holds a handoff at one of its steps, by pausing the role that would take the next one."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from tests.harness.cluster import Cluster
+from tests.harness.polling import wait_until
+from tests.harness.transport import Json
+
+HANDOFF_STEPS = ("requested", "planned", "building", "built", "loaded", "committed")
+
+
+@contextmanager
+def hold_handoff(cluster: Cluster, position: int, step: str) -> Iterator[None]:
+    """Run a handoff up to `position` until `step`. On exit, resume every paused node."""
+    try:
+        assert step in _advance_handoff(cluster, position), f"unknown handoff step {step}"
+        yield
+    finally:
+        cluster.resume_nodes(*cluster.nodes)
+
+
+def _advance_handoff(cluster: Cluster, position: int) -> Iterator[str]:
+    gateway = cluster.gateway
+    controllers, builders, cold_nodes = map(
+        cluster.get_node_names, ("controller", "builder", "cold")
+    )
+
+    def get_builds() -> list[Json]:
+        return [build for build in gateway.get_status()["builds"] if build["kind"] == "handoff"]
+
+    def count_cold_segments() -> int:
+        nodes = gateway.get_status()["nodes"]
+        return sum(int(node["segments"]) for node in nodes if node["role"] == "cold")
+
+    gateway.wait_for_builds()
+    segment_count = count_cold_segments()
+    cluster.pause_nodes(*controllers, *builders)
+    gateway.request_handoff(position)
+    yield "requested"
+
+    cluster.resume_nodes(*controllers)
+    wait_until(get_builds, "planned handoff")
+    yield "planned"
+
+    cluster.pause_nodes(*cold_nodes)
+
+    def run_builders_briefly() -> bool:
+        cluster.resume_nodes(*builders)
+        time.sleep(0.005)
+        cluster.pause_nodes(*builders)
+        return bool(get_builds()[0]["finished_tasks"])
+
+    wait_until(run_builders_briefly, "first finished task", interval_s=0.02)
+    yield "building"
+
+    cluster.resume_nodes(*builders)
+    wait_until(lambda: all(b["finished_tasks"] == b["tasks"] for b in get_builds()), "build")
+    yield "built"
+
+    cluster.pause_nodes(*controllers)
+    cluster.resume_nodes(*cold_nodes)
+    wait_until(lambda: count_cold_segments() > segment_count, "loaded segment")
+    yield "loaded"
+
+    cluster.pause_nodes(*builders)
+    cluster.resume_nodes(*controllers)
+    gateway.wait_for_watermark(position)
+    yield "committed"

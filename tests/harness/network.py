@@ -1,0 +1,75 @@
+"""A private network with one namespace for each node. It has no route to any other network."""
+
+from collections.abc import Collection
+from contextlib import ExitStack
+
+from tests.harness.processes import run_as_root
+
+
+class Network(ExitStack):
+    """`index`, from 0 to 99, must be reserved by the caller. It selects the subnet and the names.
+
+    The bridge has its own namespace, so that the machine's firewall does not see its traffic.
+    """
+
+    def __init__(self, index: int) -> None:
+        super().__init__()
+        self._prefix = f"kestrel-test{index}"
+        self._subnet = f"198.18.{index}"  # RFC 2544 reserves 198.18.0.0/15 for tests.
+        self.hosts: dict[str, str] = {}
+
+    def create_switch(self) -> None:
+        """Create the bridge and connect the test process to it."""
+        for line in run_as_root("ip", "netns", "list").splitlines():
+            if line.startswith(f"{self._prefix}-"):  # Left by a test process that was killed.
+                run_as_root("ip", "netns", "delete", line.split()[0])
+        self._create_namespace("switch")
+        self._run_ip("switch", "link add bridge0 type bridge", "link set bridge0 up")
+        peer = ("peer", "name", "client", "netns", self.get_namespace("switch"))
+        run_as_root("ip", "link", "add", self._prefix, "up", "type", "veth", *peer)
+        self.callback(run_as_root, "ip", "link", "delete", self._prefix)
+        run_as_root("ip", "address", "add", f"{self._subnet}.254/24", "dev", self._prefix)
+        self._run_ip("switch", "link set client master bridge0 up")
+
+    def add_host(self, name: str) -> str:
+        number = len(self.hosts) + 1
+        self.hosts[name] = f"{self._subnet}.{number}"
+        self._create_namespace(name)
+        self._run_ip(
+            "switch",
+            f"link add port{number} type veth peer name eth0 netns {self.get_namespace(name)}",
+            f"link set port{number} master bridge0 up",
+        )
+        address = f"address add {self.hosts[name]}/24 dev eth0"
+        self._run_ip(name, address, "link set eth0 up", "link set lo up")
+        return self.hosts[name]
+
+    def get_namespace(self, name: str) -> str:
+        return f"{self._prefix}-{name}"
+
+    def drop_packets(self, senders: Collection[str], receivers: Collection[str]) -> None:
+        """Drop at the receiver, so that the sender gets no error."""
+        addresses = ", ".join(self.hosts[name] for name in senders)
+        rules = (
+            "add table ip faults\n"
+            "add chain ip faults input { type filter hook input priority 0; }\n"
+            f"add rule ip faults input ip saddr {{ {addresses} }} drop\n"
+        )
+        for name in receivers:
+            self._run_nft(name, rules)
+
+    def accept_packets(self, receivers: Collection[str]) -> None:
+        for name in receivers:
+            self._run_nft(name, "flush ruleset\n")
+
+    def _create_namespace(self, name: str) -> None:
+        run_as_root("ip", "netns", "add", self.get_namespace(name))
+        self.callback(run_as_root, "ip", "netns", "delete", self.get_namespace(name))
+
+    def _run_ip(self, name: str, *commands: str) -> None:
+        script = "".join(f"{command}\n" for command in commands)
+        run_as_root("ip", "-netns", self.get_namespace(name), "-batch", "-", input_text=script)
+
+    def _run_nft(self, name: str, script: str) -> None:
+        namespace = self.get_namespace(name)
+        run_as_root("ip", "netns", "exec", namespace, "nft", "--file", "-", input_text=script)
