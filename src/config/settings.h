@@ -19,6 +19,9 @@ struct Settings {
 
   // Log.
   bool log_trim = false;
+  std::uint64_t log_chunk_kb = 16 << 10;
+  std::uint64_t log_min_free_mb = 256;
+  std::uint64_t log_scrub_interval_s = 30;
 
   // Partitions and builds.
   std::uint64_t partition_max_rows = 16'000'000;
@@ -47,6 +50,9 @@ struct Settings {
     visit("store.credentials_file", store_credentials_file);
 
     visit("log.trim", log_trim);
+    visit("log.chunk_kb", log_chunk_kb);
+    visit("log.min_free_mb", log_min_free_mb);
+    visit("log.scrub_interval_s", log_scrub_interval_s);
 
     visit("partition.max_rows", partition_max_rows);
     visit("partition.replicas", partition_replicas);

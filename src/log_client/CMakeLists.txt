@@ -1,1 +1,2 @@
-kestrel_add_library(log_client DEPENDS kestrel_catalog kestrel_config kestrel_proto_log)
+kestrel_add_library(log_client DEPENDS kestrel_catalog kestrel_config kestrel_manifest
+                    kestrel_proto_log)

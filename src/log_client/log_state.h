@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "catalog/rule_set.h"
-#include "proto/manifest.pb.h"
+#include "proto/log.pb.h"
 
 namespace kestrel::log_client {
 
@@ -15,6 +15,14 @@ struct LogState {
   std::uint64_t uploaded_image_count = 0;
   std::shared_ptr<const pb::Manifest> manifest = std::make_shared<pb::Manifest>();
   std::shared_ptr<const catalog::RuleSet> rules = std::make_shared<catalog::RuleSet>();
+
+  // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
+  Status apply_record(const pb::Record& record);
+
+  // Serializes about 1 MiB of rules. The page with `first_shard` 0 also holds the manifest.
+  pb::StatePage export_page(std::uint32_t first_shard) const;
+  // Importing every page into an empty state recreates the exported state.
+  void import_page(const pb::StatePage& page);
 };
 
 }  // namespace kestrel::log_client
