@@ -1,0 +1,1 @@
+kestrel_add_library(http DEPENDS kestrel_rpc simdjson::simdjson)

@@ -1,0 +1,85 @@
+// Strict reading of JSON request bodies. An error names the path of the value, such as
+// "images[3].vector". The first error is kept: a failed read returns a default value, and objects
+// and arrays visit nothing more, so callers check for an error once. Not thread-safe.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/time/time.h>
+#include <simdjson.h>
+
+#include <optional>
+#include <span>
+
+#include "base/status.h"
+
+namespace kestrel::http {
+
+class JsonValue;
+struct JsonField;
+using JsonVisitor = absl::FunctionRef<void(const JsonValue&)>;
+
+enum Presence { kOptional, kRequired };
+
+// Accepts only decimal digits.
+std::optional<std::uint64_t> parse_decimal(std::string_view text);
+
+// Valid only inside the visitor that receives it.
+class JsonValue {
+ public:
+  // Rejects unknown, duplicate and missing fields. Takes at most 64 fields.
+  void read_object(std::initializer_list<JsonField> fields) const;
+  void read_array(std::size_t min_size, std::size_t max_size, JsonVisitor visit) const;
+  // Reads an array of exactly numbers.size() numbers.
+  void read_numbers(std::span<double> numbers) const;
+
+  // An unsigned 64-bit integer, or its decimal string.
+  std::uint64_t read_id() const;
+  std::uint32_t read_integer(std::uint32_t min_value, std::uint32_t max_value) const;
+  double read_number(double min_value, double max_value) const;
+  bool read_bool() const;
+  std::string_view read_string() const;
+  // Returns the index of the string in `choices`.
+  std::size_t read_choice(std::span<const std::string_view> choices) const;
+  // RFC 3339.
+  absl::Time read_time() const;
+
+  void report_error(std::string_view message) const;
+  bool has_error() const { return !status_.ok(); }
+
+ private:
+  friend class JsonReader;
+
+  JsonValue(simdjson::dom::element element, Status& status, const JsonValue* parent = nullptr,
+            std::optional<std::string_view> key = {}, std::size_t index = 0)
+      : element_(element), status_(status), parent_(parent), key_(key), index_(index) {}
+
+  std::string get_path() const;
+
+  simdjson::dom::element element_;
+  Status& status_;
+  const JsonValue* parent_;
+  std::optional<std::string_view> key_;  // Absent for an array item.
+  std::size_t index_;
+};
+
+struct JsonField {
+  std::string_view name;
+  Presence presence;
+  JsonVisitor visit;
+};
+
+// Reuses its buffers between documents.
+class JsonReader {
+ public:
+  static constexpr std::size_t kMaxDepth = 8;
+
+  JsonReader();
+  // Returns kInvalidArgument for malformed JSON or the first reported error. An empty text counts
+  // as an empty object, and a byte order mark is ignored.
+  Status read_document(const std::string& text, JsonVisitor visit);
+
+ private:
+  simdjson::dom::parser parser_;
+};
+
+}  // namespace kestrel::http

@@ -1,0 +1,139 @@
+#include "http/server.h"
+
+#include <deque>
+
+#include "http/connection.h"
+#include "rpc/address.h"
+
+namespace kestrel::http {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+using boost::asio::ip::tcp;
+
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+constexpr int kTimeoutChecksPerHeaderTimeout = 10;
+// Beyond this many connections over the limit, a new one is closed without a response.
+constexpr std::size_t kMaxRefusedConnections = 512;
+
+Status load_certificate(const ServerOptions& options, ssl::context& context) {
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  boost::system::error_code error;
+  context.use_certificate_chain_file(options.certificate_chain_path, error);
+  if (!error) context.use_private_key_file(options.private_key_path, ssl::context::pem, error);
+  if (!error && SSL_CTX_check_private_key(context.native_handle()) == 1) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "cannot load certificate={} with private_key={}: {}",
+                    options.certificate_chain_path.string(), options.private_key_path.string(),
+                    error ? error.message() : "the key does not match");
+}
+
+}  // namespace
+
+class Server::State : public std::enable_shared_from_this<State> {
+ public:
+  explicit State(const std::vector<LoopHandler>& handlers)
+      : shards_(handlers.begin(), handlers.end()),
+        acceptor_(handlers.at(0).loop->get_io_context()) {}
+
+  Status listen(const ServerOptions& options) {
+    resources.limits = options.limits;
+    ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(options.address));
+    try {
+      const auto executor = acceptor_.get_executor();
+      endpoint = *tcp::resolver(executor)
+                      .resolve(address.host, "0", tcp::resolver::numeric_service)
+                      .begin();
+      acceptor_ = tcp::acceptor(executor, tcp::endpoint(endpoint.address(), address.port));
+    } catch (const boost::system::system_error& error) {
+      return make_error(StatusCode::kUnavailable, "cannot serve HTTP on address={}: {}",
+                        options.address, error.code().message());
+    }
+    endpoint = acceptor_.local_endpoint();
+    if (options.always_use_tls || !endpoint.address().is_loopback()) {
+      RETURN_IF_ERROR(
+          load_certificate(options, resources.tls_context.emplace(ssl::context::tls_server)));
+    }
+    for (Shard& shard : shards_) schedule_timeout_check(shard);
+    shards_[0].loop->post([self = shared_from_this()] { self->accept_connection(); });
+    return {};
+  }
+
+  void close() {
+    is_closed_ = true;
+    shards_[0].loop->run_and_wait([this] { acceptor_.close(); });
+    for (Shard& shard : shards_) {
+      shard.loop->run_and_wait([&shard] {
+        for (const auto& connection : list_connections(shard)) connection->close();
+      });
+    }
+  }
+
+  SharedResources resources;
+  tcp::endpoint endpoint;
+
+ private:
+  // Returns a copy, because closing a connection removes it from its shard.
+  static std::vector<std::shared_ptr<Connection>> list_connections(const Shard& shard) {
+    return {shard.connections.begin(), shard.connections.end()};
+  }
+
+  void schedule_timeout_check(Shard& shard) {
+    const auto interval = resources.limits.header_timeout / kTimeoutChecksPerHeaderTimeout;
+    shard.loop->post_after(interval, [self = shared_from_this(), &shard] {
+      if (self->is_closed_) return;
+      const Clock::time_point now = Clock::now();
+      for (const auto& connection : list_connections(shard)) connection->check_timeout(now);
+      self->schedule_timeout_check(shard);
+    });
+  }
+
+  void accept_connection() {
+    if (is_closed_) return;
+    acceptor_.async_accept([this, self = shared_from_this()](auto error, tcp::socket socket) {
+      if (!error) {
+        assign_socket(std::move(socket));
+        return accept_connection();
+      }
+      shards_[0].loop->post_after(kAcceptRetryDelay, [self] { self->accept_connection(); });
+    });
+  }
+
+  void assign_socket(tcp::socket socket) {
+    std::size_t total_count = 0;
+    Shard* least_loaded = &shards_[0];
+    for (Shard& shard : shards_) {
+      total_count += shard.connection_count;
+      if (shard.connection_count < least_loaded->connection_count) least_loaded = &shard;
+    }
+    const std::size_t max_count = resources.limits.max_connections;
+    if (is_closed_ || total_count >= max_count + kMaxRefusedConnections) return;
+    rpc::EventLoop& loop = *least_loaded->loop;
+    auto connection = std::make_shared<Connection>(
+        Socket(loop.get_io_context(), endpoint.protocol(), socket.release()), *least_loaded,
+        resources);
+    loop.post([self = shared_from_this(), connection = std::move(connection),
+               is_over_limit = total_count >= max_count] {
+      if (!self->is_closed_) connection->start(is_over_limit);
+    });
+  }
+
+  std::deque<Shard> shards_;
+  tcp::acceptor acceptor_;
+  std::atomic<bool> is_closed_ = false;
+};
+
+Result<std::unique_ptr<Server>> Server::start(const ServerOptions& options,
+                                              const std::vector<LoopHandler>& handlers) {
+  auto state = std::make_shared<State>(handlers);
+  RETURN_IF_ERROR(state->listen(options));
+  return std::unique_ptr<Server>(new Server(std::move(state)));
+}
+
+Server::~Server() { state_->close(); }
+
+std::uint16_t Server::get_port() const { return state_->endpoint.port(); }
+
+bool Server::uses_tls() const { return state_->resources.tls_context.has_value(); }
+
+}  // namespace kestrel::http
