@@ -38,6 +38,10 @@ struct Settings {
 
   // Gateways.
   double search_effort = 1;
+  std::uint64_t gateway_threads = 0;
+  std::uint64_t gateway_max_connections = 4096;
+  std::string gateway_certificate_file;
+  std::string gateway_private_key_file;
 
   // Calls visit(key, field) for every setting.
   template <typename Visitor>
@@ -66,6 +70,10 @@ struct Settings {
     visit("search.queue_limit", search_queue_limit);
 
     visit("search.effort", search_effort);
+    visit("gateway.threads", gateway_threads);
+    visit("gateway.max_connections", gateway_max_connections);
+    visit("gateway.certificate_file", gateway_certificate_file);
+    visit("gateway.private_key_file", gateway_private_key_file);
   }
 };
 

@@ -7,11 +7,15 @@ namespace kestrel::query {
 
 void FreshnessTracker::add_confirmation(const Confirmation& confirmation) {
   const std::int64_t asked_at_ms = confirmation.asked_at.boot_ms;
-  if (!confirmations_.empty() && asked_at_ms < confirmations_.back().asked_at.boot_ms) return;
+  if (!confirmations_.empty() && asked_at_ms <= confirmations_.back().asked_at.boot_ms) return;
   confirmations_.push_back(confirmation);
   while (asked_at_ms - confirmations_.front().asked_at.boot_ms > kFreshnessBoundMs) {
     confirmations_.pop_front();
   }
+}
+
+void FreshnessTracker::add_newer_confirmations(const FreshnessTracker& source) {
+  for (const Confirmation& confirmation : source.confirmations_) add_confirmation(confirmation);
 }
 
 void FreshnessTracker::observe_log_time(TimeMs time_ms) {
@@ -20,6 +24,11 @@ void FreshnessTracker::observe_log_time(TimeMs time_ms) {
 
 bool FreshnessTracker::is_fresh(LogPosition read_position, const Instant& now) const {
   return get_staleness_ms(read_position, now) < kFreshnessBoundMs;
+}
+
+bool FreshnessTracker::is_log_reachable(const Instant& now) const {
+  return !confirmations_.empty() &&
+         now.boot_ms - confirmations_.back().asked_at.boot_ms < kFreshnessBoundMs / 4;
 }
 
 LogPosition FreshnessTracker::get_confirmed_position(std::int64_t max_age_ms,

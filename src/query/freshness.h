@@ -28,12 +28,15 @@ struct Confirmation {
 // time exposes a virtual machine that was frozen together with its clocks.
 class FreshnessTracker {
  public:
-  // Ignores a confirmation that was requested before the newest one.
+  // Ignores a confirmation that was not requested after the newest one.
   void add_confirmation(const Confirmation& confirmation);
+  void add_newer_confirmations(const FreshnessTracker& source);
   // `time_ms` is the time of a record that any node has applied.
   void observe_log_time(TimeMs time_ms);
 
   bool is_fresh(LogPosition read_position, const Instant& now) const;
+  // Whether confirmations are arriving, so that a stale state is likely to end soon.
+  bool is_log_reachable(const Instant& now) const;
   // Returns the lowest position confirmed within `max_age_ms`, or else the newest confirmed
   // position, or else 0.
   LogPosition get_confirmed_position(std::int64_t max_age_ms, const Instant& now) const;

@@ -134,7 +134,11 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
 }
 
 Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
-  if (!is_ready(now)) return make_stale_error();
+  if (!is_ready(now)) {
+    // After a clock jump, the next confirmation restores freshness.
+    const bool can_wait = now.steady - read.spec.received_at < read.spec.timeout / 2;
+    return can_wait && freshness_.is_log_reachable(now) ? Status() : make_stale_error();
+  }
   const LogPosition applied_position = history_.get_newest().position;
   const LogPosition required_position =
       std::max(read.spec.min_position, view_->topology->min_read_position);
