@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "simd/kernels.h"
+
 namespace kestrel::simd {
 namespace {
 
@@ -52,18 +54,21 @@ Int16Query quantize_query(const Vector& vector) {
   return query;
 }
 
+Int16Query widen_to_query(const Int8Vector& vector) {
+  Int16Query query;
+  std::copy(vector.begin(), vector.end(), query.components.begin());
+  query.inverse_norm = compute_inverse_norm(vector);
+  return query;
+}
+
 void compute_cosines(const Int16Query& query, const Int8Vector* first_row, std::size_t stride_bytes,
                      std::size_t row_count, float* cosines) {
-  for (std::size_t index = 0; index < row_count; ++index) {
-    const auto& row = *reinterpret_cast<const Int8Vector*>(
-        reinterpret_cast<const char*>(first_row) + index * stride_bytes);
-    std::int32_t dot_product = 0;
-    for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      dot_product += query.components[axis] * row[axis];
-    }
-    const float cosine = dot_product * query.inverse_norm * compute_inverse_norm(row);
-    cosines[index] = std::clamp(cosine, -1.0F, 1.0F);
-  }
+  get_kernels().compute_cosines(query, first_row, stride_bytes, row_count, cosines);
+}
+
+void gather_cosines(const Int16Query& query, const Int8Vector* rows,
+                    std::span<const std::uint32_t> indexes, float* cosines) {
+  get_kernels().gather_cosines(query, rows, indexes.data(), indexes.size(), cosines);
 }
 
 }  // namespace kestrel::simd

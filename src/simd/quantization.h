@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "base/vector.h"
 
@@ -27,11 +28,15 @@ float compute_inverse_norm(const Int8Vector& vector);
 // Returns a unit vector.
 Vector dequantize_vector(const Int8Vector& vector);
 Int16Query quantize_query(const Vector& vector);
+Int16Query widen_to_query(const Int8Vector& vector);
 
 // Writes the cosine similarities, in [-1, 1], of `query` and `row_count` rows that start
 // `stride_bytes` apart. Row norms are computed on the fly, so none needs to be stored.
 void compute_cosines(const Int16Query& query, const Int8Vector* first_row, std::size_t stride_bytes,
                      std::size_t row_count, float* cosines);
+// Like compute_cosines, for rows[indexes[0]], rows[indexes[1]] and so on. Does not prefetch.
+void gather_cosines(const Int16Query& query, const Int8Vector* rows,
+                    std::span<const std::uint32_t> indexes, float* cosines);
 
 inline float compute_cosine(const Int16Query& query, const Int8Vector& row) {
   float cosine = 0;
