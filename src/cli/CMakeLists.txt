@@ -2,6 +2,7 @@ kestrel_add_library(cli DEPENDS
   CLI11::CLI11
   kestrel_config
   kestrel_local
+  kestrel_log
   kestrel_synthetic
 )
 add_executable(kestrel main.cc)

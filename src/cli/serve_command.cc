@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "config/node_context.h"
+#include "log/log_node.h"
 
 namespace kestrel::cli {
 namespace {
@@ -14,7 +15,7 @@ struct ServeOptions {
 Status run_role(const config::NodeContext& context) {
   switch (context.node.role) {
     case config::Role::kLog:
-      break;
+      return log::run_log(context);
     case config::Role::kHot:
       break;
     case config::Role::kCold:

@@ -1,0 +1,21 @@
+// A protobuf message with a magic number, a version and a checksum. See
+// docs/formats/log-archive.md.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace kestrel::archive {
+
+// `magic` has four characters.
+std::string encode_envelope(std::string_view magic, const google::protobuf::MessageLite& message);
+
+// Returns kDataLoss for damaged bytes and kUnimplemented for an unknown version. Errors name `key`.
+Status decode_envelope(std::string_view magic, const std::string& key, std::string_view bytes,
+                       google::protobuf::MessageLite& message);
+
+}  // namespace kestrel::archive

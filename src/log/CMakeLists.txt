@@ -1,0 +1,1 @@
+kestrel_add_library(log DEPENDS kestrel_archive kestrel_log_client kestrel_replica)

@@ -1,0 +1,68 @@
+// Turns replicated commands (pb::LogCommand) into records. Deterministic and free of I/O, threads
+// and clocks. Replicas store commands forever, so a release must not change their outcomes.
+#pragma once
+
+#include "log/deduplication.h"
+#include "log/product_set.h"
+#include "log/record_index.h"
+#include "log_client/log_state.h"
+#include "replica/state_machine.h"
+
+namespace kestrel::log {
+
+using log_client::LogState;
+
+struct StateSummary {
+  LogState state;
+  bool is_open = false;
+  std::size_t request_count = 0;
+  std::size_t key_count = 0;
+  std::size_t delisted_product_count = 0;
+};
+
+bool exceeds_upload_limit(const LogState& state, const pb::ImageUpload& upload);
+pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message);
+
+// Used by one thread, except where noted.
+class LogStateMachine final : public replica::StateMachine {
+ public:
+  // Receives an entry's records after get_summary reflects them. After restore_snapshot it receives
+  // no records, and the position may have jumped.
+  using RecordListener = std::function<void(std::span<pb::Record> records, LogPosition position)>;
+
+  explicit LogStateMachine(RecordListener listener = {}) : listener_(std::move(listener)) {}
+
+  // Returns a serialized pb::AppendResponse.
+  std::string apply_entry(const replica::CommittedEntry& entry) override;
+  replica::SnapshotWriter capture_snapshot() override;
+  Status restore_snapshot(replica::EntryIndex index, const replica::BlockSource& source) override;
+
+  // Both thread-safe.
+  StateSummary get_summary() const;
+  const RecordIndex& get_index() const { return index_; }
+
+ private:
+  pb::AppendResponse apply_command(pb::LogCommand& command, const replica::CommittedEntry& entry);
+  pb::AppendResponse apply_new_request(pb::LogCommand& command, TimeMs time_ms);
+  pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
+  pb::AppendResponse apply_restored_records(pb::RecordList& list);
+  // Each returns the rejection, if any.
+  std::optional<pb::AppendResponse> check_upload(const pb::ImageUpload& upload) const;
+  std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
+  Status commit_record(pb::Record record);
+  void publish_changes();
+
+  const RecordListener listener_;
+  LogState state_;
+  bool is_open_ = false;
+  ProductSet delisted_products_;
+  RequestTable requests_;
+  KeyTable keys_;
+  RecordIndex index_;
+  std::vector<pb::Record> entry_records_;  // Produced by the entry that is being applied.
+
+  mutable std::mutex mutex_;
+  StateSummary summary_;  // Guarded by mutex_.
+};
+
+}  // namespace kestrel::log
