@@ -192,6 +192,7 @@ class Consensus {
 
   // consensus_recovery.cc
   std::set<std::string> get_recovery_peers() const;
+  void record_peer_log(const std::string& peer, const wire::EntryId& last_entry);
   void handle_poll_request(const wire::Message& message);
   void handle_poll_response(const wire::Message& message);
   void handle_copy_request(const wire::Message& message);

@@ -29,7 +29,7 @@ void Consensus::request_votes(bool is_pre_vote) {
 
 void Consensus::handle_vote_request(const wire::Message& message) {
   const wire::VoteRequest& request = message.vote_request();
-  if (is_recovering_) return;
+  if (is_recovering_) return record_peer_log(message.sender(), request.last_entry());
   if (get_entry_id(request.last_entry()) < log_.get_last_id()) return;
   if (request.is_pre_vote()) {
     if (has_recent_leader() || durable_term_ != term_) return;

@@ -39,22 +39,25 @@ std::set<std::string> Consensus::get_silent_peers() const {
   return peers;
 }
 
+// Requests count as well as answers, because their sender may belong to a configuration that the
+// local log does not reach, and then is never polled.
+void Consensus::record_peer_log(const std::string& peer, const wire::EntryId& last_entry) {
+  recovery_.peer_logs[peer] = {get_entry_id(last_entry), now_.monotonic_ms};
+}
+
 void Consensus::handle_poll_request(const wire::Message& message) {
   wire::RecoveryPoll& response = *add_message(message.sender()).mutable_poll_response();
   response = message.poll_request();
   *response.mutable_last_entry() = encode_entry_id(log_.get_last_id());
-  // The sender may belong to a configuration that the local log does not reach.
-  recovery_.peer_logs[message.sender()] = {get_entry_id(message.poll_request().last_entry()),
-                                           now_.monotonic_ms};
+  record_peer_log(message.sender(), message.poll_request().last_entry());
 }
 
 void Consensus::handle_poll_response(const wire::Message& message) {
   const wire::RecoveryPoll& response = message.poll_response();
   if (response.poller_incarnation() != options_.incarnation) return;
-  const EntryId last_entry = get_entry_id(response.last_entry());
-  recovery_.peer_logs[message.sender()] = {last_entry, now_.monotonic_ms};
+  record_peer_log(message.sender(), response.last_entry());
   recovery_.poll.record_answer(message.sender(), message.incarnation(), response.round(),
-                               last_entry);
+                               get_entry_id(response.last_entry()));
 }
 
 void Consensus::handle_copy_request(const wire::Message& message) {

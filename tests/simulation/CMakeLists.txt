@@ -1,0 +1,7 @@
+kestrel_add_library(simulation DEPENDS kestrel_raft)
+target_include_directories(kestrel_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_library(simulate_main OBJECT main.cc)
+target_link_libraries(simulate_main PUBLIC kestrel_simulation CLI11::CLI11)
+add_executable(simulate)
+target_link_libraries(simulate PRIVATE simulate_main)

@@ -1,0 +1,149 @@
+#include "simulation/log_faults.h"
+
+namespace kestrel::simulation {
+
+LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, TimeMs mean_interval_ms)
+    : scheduler_(scheduler), log_(log), disk_images_(log.get_machine_count(), {SimulatedDisk()}) {
+  using Self = LogFaultInjector;
+  for (const Fault fault :
+       {&Self::crash_replica, &Self::crash_all_replicas, &Self::replace_disk, &Self::pause_replica,
+        &Self::isolate_replica, &Self::partition_network, &Self::slow_down_disk,
+        &Self::shift_wall_clock, &Self::take_snapshot, &Self::change_membership}) {
+    faults_.insert(faults_.end(), scheduler.draw_option({0, 0, 1, 1, 4}), fault);
+  }
+  log.network.max_latency_ms = scheduler.draw_option({2, 10, 60});
+  log.network.loss_percent = scheduler.draw_option({0, 0, 2, 20});
+  log.network.duplicate_percent = scheduler.draw_option({0, 5});
+  log.network.long_delay_percent = scheduler.draw_option({0, 0, 2, 20});
+
+  scheduler.repeat_task(mean_interval_ms, [this] {
+    const int leader = log_.find_leader();
+    const bool targets_leader = leader >= 0 && scheduler_.draw_percent(30);
+    inject_fault(targets_leader ? leader
+                                : scheduler_.draw_between(0, log_.get_machine_count() - 1));
+  });
+  scheduler.repeat_task(500, [this] {
+    const int index = scheduler_.draw_between(0, log_.get_machine_count() - 1);
+    disk_images_[index].push_back(log_.get_machine(index).disk);
+  });
+  // Elections last milliseconds, so faults at random times would rarely hit one.
+  log.on_send = [this, percent = scheduler.draw_option({0, 15, 50})](
+                    int sender, const raft::wire::Message& message) {
+    if (!message.has_vote_response() || message.vote_response().is_pre_vote()) return;
+    if (!scheduler_.draw_percent(percent)) return;
+    const int index =
+        scheduler_.draw_percent(50) ? sender : SimulatedLog::get_index(message.recipient());
+    scheduler_.schedule_task(scheduler_.draw_between(0, 4 * log_.network.max_latency_ms),
+                             [this, index] { inject_fault(index); });
+  };
+}
+
+void LogFaultInjector::stop_faults() {
+  faults_.clear();
+  log_.network = {};
+  for (int index = 0; index < log_.get_machine_count(); ++index) {
+    log_.get_machine(index).max_write_latency_ms = ReplicaMachine().max_write_latency_ms;
+    log_.start_replica(index);
+  }
+}
+
+void LogFaultInjector::inject_fault(int index) {
+  if (faults_.empty()) return;
+  ++scheduler_.counters["log_faults"];
+  (this->*scheduler_.draw_element(faults_))(index);
+}
+
+TimeMs LogFaultInjector::draw_duration_ms() {
+  return scheduler_.draw_between(1, scheduler_.draw_option({10, 1000, 4000}));
+}
+
+void LogFaultInjector::crash_replica(int index) {
+  log_.crash_replica(index);
+  scheduler_.schedule_task(draw_duration_ms(), [this, index] { log_.start_replica(index); });
+}
+
+void LogFaultInjector::crash_all_replicas(int index) {
+  if (scheduler_.draw_percent(70)) return;
+  for (int other = 0; other < log_.get_machine_count(); ++other) {
+    log_.crash_replica(other);
+    scheduler_.schedule_task(other == index ? draw_duration_ms() : scheduler_.draw_between(1, 200),
+                             [this, other] { log_.start_replica(other); });
+  }
+}
+
+void LogFaultInjector::replace_disk(int index) {
+  int lost_count = 0;
+  for (int other = 0; other < log_.get_machine_count(); ++other) {
+    lost_count += other == index || log_.get_machine(other).has_lost_state;
+  }
+  if (lost_count > get_minority_size()) return;
+  const auto& images = disk_images_[index];
+  log_.replace_disk(index,
+                    scheduler_.draw_percent(50) ? images.back() : scheduler_.draw_element(images));
+  crash_replica(index);
+}
+
+void LogFaultInjector::pause_replica(int index) { log_.pause_replica(index, draw_duration_ms()); }
+
+void LogFaultInjector::isolate_replica(int index) {
+  const std::int64_t direction = scheduler_.draw_between(0, 3);
+  std::set<std::pair<int, int>> links;
+  for (int other = 0; other < log_.get_machine_count(); ++other) {
+    if (direction != 0) links.emplace(index, other);
+    if (direction != 1) links.emplace(other, index);
+  }
+  block_links(links);
+}
+
+// Replica `index` may stay connected to both sides.
+void LogFaultInjector::partition_network(int index) {
+  const std::uint64_t sides = scheduler_.draw_bits();
+  const int bridge = scheduler_.draw_percent(50) ? index : -1;
+  std::set<std::pair<int, int>> links;
+  for (int sender = 0; sender < log_.get_machine_count(); ++sender) {
+    for (int recipient = 0; recipient < log_.get_machine_count(); ++recipient) {
+      const bool crosses_sides = (((sides >> sender) ^ (sides >> recipient)) & 1) != 0;
+      if (crosses_sides && sender != bridge && recipient != bridge)
+        links.emplace(sender, recipient);
+    }
+  }
+  block_links(links);
+}
+
+void LogFaultInjector::slow_down_disk(int index) {
+  log_.get_machine(index).max_write_latency_ms = scheduler_.draw_option({3, 3, 50, 500, 5000});
+}
+
+void LogFaultInjector::shift_wall_clock(int index) {
+  log_.get_machine(index % get_minority_size()).wall_clock_error_ms =
+      scheduler_.draw_option({-30'000'000'000, -3000, 0, 3000, 30'000'000'000});
+}
+
+void LogFaultInjector::take_snapshot(int index) {
+  log_.take_snapshot(index, scheduler_.draw_percent(70));
+}
+
+// Asks every replica that believes it leads, so stale leaders make changes too.
+void LogFaultInjector::change_membership(int index) {
+  for (int leader = 0; leader < log_.get_machine_count(); ++leader) {
+    log_.run_input(leader, [this, name = SimulatedLog::get_name(index)](ReplicaProcess& process) {
+      raft::Consensus& consensus = process.consensus;
+      const raft::wire::Configuration& configuration = consensus.get_log().get_configuration();
+      int voter_count = 0;
+      for (const auto& member : configuration.members()) voter_count += member.is_voter();
+      const bool is_member = raft::find_member(configuration, name) != nullptr;
+      if (is_member && voter_count < log_.get_initial_member_count()) return;
+      const auto id = is_member ? consensus.remove_member(name) : consensus.add_member(name, name);
+      scheduler_.counters["membership_changes"] += id.ok();
+    });
+  }
+}
+
+void LogFaultInjector::block_links(const std::set<std::pair<int, int>>& links) {
+  log_.network.blocked_links.insert(links.begin(), links.end());
+  scheduler_.schedule_task(scheduler_.draw_between(100, 3000), [this, links] {
+    for (const auto& link : links) log_.network.blocked_links.erase(link);
+  });
+}
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,40 @@
+// Injects random faults into a SimulatedLog. Each seed enables its own subset of the fault kinds,
+// because frequent faults of one kind hide the effects of others.
+#pragma once
+
+#include "simulation/simulated_log.h"
+
+namespace kestrel::simulation {
+
+class LogFaultInjector {
+ public:
+  LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, TimeMs mean_interval_ms);
+
+  // Heals the network and the disks, and starts every replica.
+  void stop_faults();
+
+ private:
+  using Fault = void (LogFaultInjector::*)(int index);
+
+  void inject_fault(int index);
+  TimeMs draw_duration_ms();
+  void crash_replica(int index);
+  void crash_all_replicas(int index);
+  void replace_disk(int index);
+  void pause_replica(int index);
+  void isolate_replica(int index);
+  void partition_network(int index);
+  void slow_down_disk(int index);
+  void shift_wall_clock(int index);
+  void take_snapshot(int index);
+  void change_membership(int index);
+  void block_links(const std::set<std::pair<int, int>>& links);
+  int get_minority_size() const { return (log_.get_initial_member_count() - 1) / 2; }
+
+  Scheduler& scheduler_;
+  SimulatedLog& log_;
+  std::vector<Fault> faults_;
+  std::vector<std::vector<SimulatedDisk>> disk_images_;
+};
+
+}  // namespace kestrel::simulation

@@ -1,0 +1,197 @@
+// Scripted schedules for known failure modes of replicated logs.
+#include <gtest/gtest.h>
+
+#include "simulation/log_simulation.h"
+#include "simulation/simulated_log.h"
+
+namespace kestrel::simulation {
+namespace {
+
+using raft::wire::Message;
+
+// A running cluster. `a` is its first leader, and `b` to `e` are the followers.
+struct Scenario {
+  explicit Scenario(int member_count, std::uint64_t seed = 1, raft::Options options = {})
+      : scheduler(seed), log(scheduler, member_count, 0, make_hash_chain, std::move(options)) {
+    scheduler.run_for(2000);
+    int index = log.find_leader();
+    for (int* replica : {&a, &b, &c, &d, &e}) *replica = index++ % member_count;
+  }
+
+  // Proposes to every replica every 10 ms, until one command is acknowledged.
+  bool commit_command(TimeMs timeout_ms = 5000) {
+    const auto is_acknowledged = std::make_shared<bool>(false);
+    for (TimeMs elapsed_ms = 0; elapsed_ms < timeout_ms; elapsed_ms += 10) {
+      for (int index = 0; index < log.get_machine_count(); ++index) {
+        log.propose_command(index, "command", [=](const auto&) { *is_acknowledged = true; });
+      }
+      if (scheduler.run_until([&] { return *is_acknowledged; }, 10)) return true;
+    }
+    return false;
+  }
+
+  void isolate_replica(int index, bool blocks_sending = true, bool blocks_receiving = true) {
+    for (int other = 0; other < log.get_machine_count(); ++other) {
+      if (blocks_sending) log.network.blocked_links.emplace(index, other);
+      if (blocks_receiving) log.network.blocked_links.emplace(other, index);
+    }
+  }
+
+  void restart_with_disk(int index, const SimulatedDisk& image) {
+    log.replace_disk(index, image);
+    log.start_replica(index);
+  }
+
+  Scheduler scheduler;
+  SimulatedLog log;
+  int a = 0, b = 0, c = 0, d = 0, e = 0;
+};
+
+// libraft 0.15 counts a former leader's uncommitted suffix as a match after an empty heartbeat.
+TEST(LogScenarioTest, LibraftDefectHeartbeatDoesNotMatchUncommittedSuffix) {
+  Scenario test(3);
+  test.isolate_replica(test.a);
+  for (int count = 0; count < 500; ++count) test.log.propose_command(test.a, "lost", [](auto) {});
+  ASSERT_TRUE(test.commit_command());
+  test.scheduler.run_for(100);
+  test.log.crash_replica(test.log.find_leader() == test.b ? test.c : test.b);
+  test.log.network.blocked_links.clear();
+  test.log.network.should_drop = [](const Message& message) {
+    return !message.append_request().slice().entries().empty();
+  };
+  EXPECT_FALSE(test.commit_command(2000));
+  test.log.network = {};
+  EXPECT_TRUE(test.commit_command());
+}
+
+// A and B hold an acknowledged entry, C lags, B loses it and A is paused.
+TEST(LogScenarioTest, DangerousCaseElectsNoLeaderUntilHolderResumes) {
+  for (const bool is_disk_empty : {false, true}) {
+    Scenario test(3);
+    const SimulatedDisk image = is_disk_empty ? SimulatedDisk() : test.log.get_machine(test.b).disk;
+    test.isolate_replica(test.c);
+    ASSERT_TRUE(test.commit_command());
+    test.log.pause_replica(test.a, 10'000);
+    test.restart_with_disk(test.b, image);
+    test.log.network = {};
+    EXPECT_FALSE(test.commit_command(9000));
+    EXPECT_TRUE(test.log.get_consensus(test.b).is_recovering());
+    EXPECT_TRUE(test.commit_command());
+  }
+}
+
+// B acknowledges an entry and loses it. C answers B's poll and then acknowledges the entry. A
+// commits it, loses it too, and answers B last. No single answer mentions the entry.
+TEST(LogScenarioTest, OnePollRoundDoesNotEndRecovery) {
+  Scenario test(5);
+  SimulatedLog& log = test.log;
+  const SimulatedDisk old_image = log.get_machine(test.a).disk;
+  log.network.blocked_links = {{test.a, test.c}, {test.a, test.d}, {test.a, test.e}};
+  bool is_acknowledged = false;
+  log.propose_command(test.a, "command", [&](const auto&) { is_acknowledged = true; });
+  const raft::EntryId entry = log.get_consensus(test.a).get_log().get_last_id();
+  test.scheduler.run_for(20);
+  log.network.blocked_links.insert({{test.a, test.b}, {test.b, test.a}});
+  test.restart_with_disk(test.b, old_image);
+  test.scheduler.run_for(100);
+
+  log.network.blocked_links.erase({test.a, test.c});
+  log.network.blocked_links.insert({{test.c, test.b}, {test.c, test.d}, {test.c, test.e}});
+  ASSERT_TRUE(test.scheduler.run_until([&] { return is_acknowledged; }, 300));
+  log.network.blocked_links.clear();
+  test.isolate_replica(test.c);
+  test.restart_with_disk(test.a, old_image);
+  EXPECT_FALSE(test.commit_command());
+
+  log.network = {};
+  ASSERT_TRUE(test.commit_command());
+  EXPECT_TRUE(log.get_consensus(log.find_leader()).get_log().contains(entry));
+}
+
+TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
+  Scenario test(5);
+  test.log.crash_replica(test.a);
+  test.restart_with_disk(test.b, {});
+  test.scheduler.run_for(2000);
+  EXPECT_FALSE(test.log.get_consensus(test.b).is_recovering());
+}
+
+TEST(LogScenarioTest, WholeClusterRestartDoesNotWaitForRemovedMember) {
+  Scenario test(5);
+  test.log.crash_replica(test.e);
+  test.log.run_input(test.a, [&](ReplicaProcess& process) {
+    EXPECT_TRUE(process.consensus.remove_member(SimulatedLog::get_name(test.e)).ok());
+  });
+  test.scheduler.run_for(100);
+  for (const int index : {test.a, test.b, test.c, test.d}) {
+    test.log.crash_replica(index);
+    test.log.start_replica(index);
+  }
+  EXPECT_TRUE(test.commit_command());
+}
+
+TEST(LogScenarioTest, SlowDisksAndReturningFollowerCauseNoElection) {
+  Scenario test(3);
+  const raft::Term expected_term = test.log.get_consensus(test.a).get_term();
+  for (const int index : {0, 1, 2}) test.log.get_machine(index).max_write_latency_ms = 2500;
+  test.isolate_replica(test.c);
+  for (int count = 0; count < 20; ++count) {
+    if (count == 10) test.log.network = {};
+    ASSERT_TRUE(test.commit_command(10'000));
+  }
+  EXPECT_EQ(test.log.get_consensus(test.c).get_term(), expected_term);
+}
+
+TEST(LogScenarioTest, ElectionCompletesWhenEveryWriteOutlastsElectionTimeout) {
+  Scenario test(3);
+  for (const int index : {0, 1, 2}) {
+    ReplicaMachine& machine = test.log.get_machine(index);
+    machine.min_write_latency_ms = machine.max_write_latency_ms = 1000 + 500 * index;
+  }
+  test.log.crash_replica(test.a);
+  EXPECT_TRUE(test.commit_command(10'000));
+}
+
+TEST(LogScenarioTest, LeaderWithStalledDiskResigns) {
+  Scenario test(3);
+  ReplicaMachine& machine = test.log.get_machine(test.a);
+  machine.min_write_latency_ms = machine.max_write_latency_ms = 60'000;
+  EXPECT_TRUE(test.commit_command(50));
+  test.scheduler.run_for(4000);
+  EXPECT_NE(test.log.find_leader(), test.a);
+  EXPECT_TRUE(test.commit_command(50));
+}
+
+TEST(LogScenarioTest, EntryTimeIgnoresLeaderWithWrongClock) {
+  for (const TimeMs error_ms : {-1'000'000'000, 1'000'000'000}) {
+    Scenario test(3);
+    test.log.get_machine(test.a).wall_clock_error_ms = error_ms;
+    ASSERT_TRUE(test.commit_command());
+    EXPECT_NEAR(test.log.get_consensus(test.a).get_log().get_time_ms(),
+                test.scheduler.get_true_wall_time_ms(), 20);
+  }
+}
+
+TEST(LogScenarioTest, WritesResumeWithinTwoSecondsOfLeaderFailure) {
+  const std::map<std::string, void (*)(Scenario&)> failures{
+      {"killed", [](Scenario& test) { test.log.crash_replica(test.a); }},
+      {"paused", [](Scenario& test) { test.log.pause_replica(test.a, 60'000); }},
+      {"isolated", [](Scenario& test) { test.isolate_replica(test.a); }},
+      {"cannot send", [](Scenario& test) { test.isolate_replica(test.a, true, false); }},
+      {"cannot receive", [](Scenario& test) { test.isolate_replica(test.a, false, true); }}};
+  for (const auto& [name, inject_failure] : failures) {
+    std::vector<TimeMs> outages_ms;
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+      Scenario test(seed % 2 == 0 ? 3 : 5, seed);
+      const TimeMs start_time_ms = test.scheduler.get_time_ms();
+      inject_failure(test);
+      EXPECT_TRUE(test.commit_command(2000)) << name << " seed=" << seed;
+      outages_ms.push_back(test.scheduler.get_time_ms() - start_time_ms);
+    }
+    std::sort(outages_ms.begin(), outages_ms.end());
+    fmt::print("leader {}: median_ms={} max_ms={}\n", name, outages_ms[100], outages_ms.back());
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::simulation
