@@ -5,9 +5,10 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -148,31 +149,35 @@ class Cluster:
         finally:
             self.resume_nodes(name)
 
-    def wait_until_ready(self, timeout_s: float = 90) -> None:
-        """Wait until every started node is ready and every gateway gives complete answers."""
-        gateways = dict(zip(self.get_node_names("gateway"), self.gateways, strict=True))
-        started_names = [node.name for node in self.nodes.values() if node.pid]
-        started_gateways = [gateways[name] for name in started_names if name in gateways]
+    def wait_until_ready(
+        self, timeout_s: float = 90, restartable_nodes: Set[str] = frozenset()
+    ) -> None:
+        """Wait until every started node is ready and every gateway gives complete answers.
+
+        A node that exits is an error, unless it is in `restartable_nodes`.
+        """
+        started_names = {node.name for node in self.nodes.values() if node.pid}
+        named_gateways = zip(self.get_node_names("gateway"), self.gateways, strict=True)
+        gateways = [gateway for name, gateway in named_gateways if name in started_names]
         called_at = time.monotonic()
-        for name in started_names:
-            self._wait_for_node(name, started_gateways[0], called_at, timeout_s)
-        for gateway in started_gateways:
-            wait_until(gateway.is_ready, f"{gateway.url} is ready", timeout_s)
-            gateway.count_images()
 
-    def _wait_for_node(self, name: str, gateway: Gateway, since: float, timeout_s: float) -> None:
-        """Ignore heartbeats from before `since`, which may be those of an earlier process."""
-
-        def is_node_ready() -> bool:
-            max_age_ms = 1000 * (time.monotonic() - since)
-            assert not self.get_exited_nodes(), f"nodes exited: {self.get_exited_nodes()}"
+        def is_node_ready(name: str) -> bool:
+            for exited_name in self.get_exited_nodes():
+                log_path = self.get_log_path(exited_name)
+                assert exited_name in restartable_nodes, f"{exited_name} exited, see {log_path}"
+                self.restart_nodes(exited_name)
+            # An older heartbeat may be that of an earlier process.
+            max_age_ms = 1000 * (time.monotonic() - called_at)
             return any(
-                node["ready"] and node["heartbeat_age_ms"] < max_age_ms
-                for node in gateway.call_endpoint("GET", "/v1/status")["nodes"]
-                if node["name"] == name
+                node["name"] == name and node["ready"] and node["heartbeat_age_ms"] < max_age_ms
+                for node in gateways[0].call_endpoint("GET", "/v1/status")["nodes"]
             )
 
-        wait_until(is_node_ready, f"{name} is ready, see {self.get_log_path(name)}", timeout_s)
+        for name in sorted(started_names):
+            description = f"{name} is ready, see {self.get_log_path(name)}"
+            wait_until(partial(is_node_ready, name), description, timeout_s)
+        for gateway in gateways:
+            gateway.count_images()
 
     def _spawn_node(self, node: Node) -> int:
         return self._spawn_process(node.command, self.get_log_path(node.name)).pid

@@ -47,20 +47,22 @@ class Network(ExitStack):
     def get_namespace(self, name: str) -> str:
         return f"{self._prefix}-{name}"
 
-    def drop_packets(self, senders: Collection[str], receivers: Collection[str]) -> None:
-        """Drop at the receiver, so that the sender gets no error."""
+    def drop_packets(
+        self, table: str, senders: Collection[str], receivers: Collection[str]
+    ) -> None:
+        """Add a rule to the nftables `table` of each receiver. Senders get no error."""
         addresses = ", ".join(self.hosts[name] for name in senders)
         rules = (
-            "add table ip faults\n"
-            "add chain ip faults input { type filter hook input priority 0; }\n"
-            f"add rule ip faults input ip saddr {{ {addresses} }} drop\n"
+            f"add table ip {table}\n"
+            f"add chain ip {table} input {{ type filter hook input priority 0; }}\n"
+            f"add rule ip {table} input ip saddr {{ {addresses} }} drop\n"
         )
         for name in receivers:
             self._run_nft(name, rules)
 
-    def accept_packets(self, receivers: Collection[str]) -> None:
+    def accept_packets(self, table: str, receivers: Collection[str]) -> None:
         for name in receivers:
-            self._run_nft(name, "flush ruleset\n")
+            self._run_nft(name, f"delete table ip {table}\n")
 
     def _create_namespace(self, name: str) -> None:
         run_as_root("ip", "netns", "add", self.get_namespace(name))

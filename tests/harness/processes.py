@@ -6,7 +6,7 @@ import random
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -64,3 +64,13 @@ def is_process_stopped(pid: int) -> bool:
 
 def run_as_root(*arguments: object, input_text: str = "") -> str:
     return run_command(*ROOT_PREFIX, *arguments, input_text=input_text)
+
+
+def list_file_sizes(directory: Path) -> dict[Path, int]:
+    """Return the size of each file under `directory`, which a running node may be changing."""
+    sizes = {}
+    for parent, _, names in os.walk(directory):
+        for path in (Path(parent, name) for name in names):
+            with suppress(FileNotFoundError):
+                sizes[path] = path.stat().st_size
+    return sizes

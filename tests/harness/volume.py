@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import sys
 from pathlib import Path
 from typing import Self
@@ -38,11 +39,14 @@ class Volume:
         run_as_root("umount", "--lazy", self.mount_point)
         self._image_path.unlink()
 
-    def fill_space(self) -> None:
-        """Allocate every free block. Unwritten extents take no space in the image."""
+    def fill_space(self, remaining_bytes: int = 0) -> None:
+        """Allocate free blocks. Unwritten extents take no space in the image."""
         with self._filler_path.open("ab") as filler:
             size = VOLUME_BYTES
             while size >= 4096:
+                if shutil.disk_usage(self.mount_point).free - size < remaining_bytes:
+                    size //= 2
+                    continue
                 try:
                     os.posix_fallocate(filler.fileno(), self._filler_path.stat().st_size, size)
                 except OSError as error:
@@ -50,8 +54,8 @@ class Volume:
                         raise
                     size //= 2
 
-    def free_space(self, byte_count: int = VOLUME_BYTES) -> None:
-        os.truncate(self._filler_path, max(self._filler_path.stat().st_size - byte_count, 0))
+    def free_space(self) -> None:
+        self._filler_path.unlink()
 
     def cut_power(self) -> None:
         """Discard every write that has not reached the device."""

@@ -1,0 +1,57 @@
+"""A MinIO server with one bucket, on loopback."""
+
+import os
+import secrets
+import subprocess
+from pathlib import Path
+
+from tests.harness.cluster import Settings
+from tests.harness.polling import wait_until
+from tests.harness.transport import HttpClient
+
+BUCKET = "kestrel"
+
+
+class MinioServer:
+    process: subprocess.Popen[bytes]
+
+    def __init__(self, directory: Path, port: int) -> None:
+        self._directory = directory
+        self._address = f"127.0.0.1:{port}"
+        self._credentials_path = directory / "credentials"
+        self.secret_key = secrets.token_hex(16)
+        (directory / "data" / BUCKET).mkdir(parents=True)
+        self._credentials_path.touch(mode=0o600)
+        self._credentials_path.write_text(f"tester:{self.secret_key}\n")
+
+    def get_settings(self) -> Settings:
+        url = f"http://{self._address}/{BUCKET}"
+        return {"store.url": url, "store.credentials_file": self._credentials_path}
+
+    def start_server(self) -> None:
+        environment = os.environ | {
+            "MINIO_ROOT_USER": "tester",
+            "MINIO_ROOT_PASSWORD": self.secret_key,
+            "MINIO_BROWSER": "off",
+            "MINIO_UPDATE": "off",
+        }
+        command = ["minio", "server", f"--address={self._address}", "--certs-dir=certs", "data"]
+        with (self._directory / "minio.log").open("ab") as log:
+            self.process = subprocess.Popen(
+                command, cwd=self._directory, env=environment, stdout=log, stderr=log
+            )
+        client = HttpClient(f"http://{self._address}", None)
+        wait_until(
+            lambda: client.send_request("GET", "/minio/health/cluster").status == 200, "MinIO"
+        )
+
+    def kill_server(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def list_keys(self) -> set[str]:
+        """MinIO stores each object as a directory with a file xl.meta."""
+        root = self._directory / "data" / BUCKET
+        return {
+            os.path.relpath(path, root) for path, _, names in os.walk(root) if "xl.meta" in names
+        }

@@ -1,0 +1,133 @@
+"""Nodes are added, drained, replaced, repaired and restarted while clients keep working."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.checker.assertions import assert_promises
+from tests.checker.handoffs import request_handoffs
+from tests.checker.report import Bounds
+from tests.harness.images import make_images
+from tests.harness.polling import wait_until
+from tests.harness.served_cluster import DEFAULT_NODE_COUNTS, ServedCluster
+from tests.integration.scenarios import assert_found, fill_tiers
+
+IMAGES = make_images(range(4000))
+FULLY_AVAILABLE = Bounds(partial_fraction=0.001, failed_search_fraction=0)
+
+
+def join_node(cluster, name, role, *command):
+    """Run `kestrel node COMMAND`, and start the node once the command has configured it."""
+    address, _ = cluster.provision_node(name, role)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(cluster.run_cli, "node", *command, "--address", address)
+        wait_until(
+            lambda: result.done() or name in cluster.config_path.read_text(), "configuration"
+        )
+        cluster.start_nodes(name)
+        result.result()
+
+
+def remove_process(cluster, name):
+    cluster.kill_nodes(name)
+    cluster.wait_until_ready()
+
+
+def count_segments(cluster, name):
+    nodes = cluster.gateway.get_status()["nodes"]
+    return sum(node["segments"] for node in nodes if node["name"] == name)
+
+
+@pytest.mark.parametrize("role", ["log", "hot", "cold", "controller", "builder"])
+def test_every_node_of_a_role_is_replaced(start_cluster, role):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    gateway = cluster.gateway
+    with assert_promises(cluster, FULLY_AVAILABLE):
+        gateway.run_handoff(gateway.delete_images([1]))
+        for name in cluster.get_node_names(role):
+            join_node(cluster, f"new-{name}", role, "replace", name, f"new-{name}")
+            remove_process(cluster, name)
+        gateway.run_handoff(gateway.delete_images([1]))
+    counts = gateway.count_images()
+    cluster.restart_nodes(*(node.name for node in cluster.nodes.values() if node.pid))
+    assert gateway.count_images() == counts
+
+
+def test_replacement_gateway_serves_the_catalog(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    fill_tiers(cluster, IMAGES[:100], IMAGES[100:200])
+    join_node(cluster, "new-gateway", "gateway", "replace", "gateway-1", "new-gateway")
+    remove_process(cluster, "gateway-1")
+    assert_found(cluster.gateways[-1], IMAGES[:200:10])
+
+
+def test_log_grown_to_five_replicas_tolerates_two_failures(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    with assert_promises(cluster, FULLY_AVAILABLE):
+        for name in ("log-3", "log-4"):
+            join_node(cluster, name, "log", "add", name, "--role=log")
+        cluster.wait_until_ready()
+        cluster.kill_nodes("log-0", "log-1")
+
+
+@pytest.mark.parametrize("role", ["hot", "cold"])
+def test_partitions_move_to_an_added_node_and_off_a_drained_one(start_cluster, role):
+    cluster = start_cluster({"partition.max_rows": 500}, ServedCluster)
+    fill_tiers(cluster, IMAGES[:2000], IMAGES[2000:])
+    with assert_promises(cluster, FULLY_AVAILABLE, is_only_writer=False):
+        join_node(cluster, "added", role, "add", "added", f"--role={role}")
+        wait_until(lambda: count_segments(cluster, "added"), "rebalancing")
+        cluster.run_cli("node", "drain", f"{role}-0")
+        wait_until(lambda: not count_segments(cluster, f"{role}-0"), "empty drained node")
+        cluster.kill_nodes(f"{role}-0", f"{role}-1")
+    assert_found(cluster.gateway, IMAGES[::50])
+
+
+def test_move_to_a_slow_node_keeps_a_ready_copy_through_controller_restarts(start_cluster):
+    cluster = start_cluster({"partition.replicas": 1, "controller.gc_delay_s": 1})
+    with assert_promises(cluster, FULLY_AVAILABLE) as run, ThreadPoolExecutor() as executor:
+        cluster.gateway.run_handoff(cluster.gateway.delete_images([1]))
+        target, source = sorted(
+            ("cold-0", "cold-1"), key=lambda name: count_segments(cluster, name)
+        )
+        cluster.pause_nodes(target)
+        drain = executor.submit(cluster.run_cli, "node", "drain", source, timeout_s=60)
+        run.wait_for_writes()
+        cluster.restart_nodes(*cluster.get_node_names("controller"))
+        run.wait_for_writes(200)
+        cluster.resume_nodes(target)
+        drain.result()
+        wait_until(lambda: not count_segments(cluster, source), "empty drained node")
+        cluster.kill_nodes(source)
+
+
+@pytest.mark.parametrize("role", ["hot", "cold"])
+def test_partitions_of_a_dead_node_are_replicated_again(start_cluster, role):
+    settings = {"partition.max_rows": 500, "controller.node_timeout_s": 3}
+    cluster = start_cluster(settings, **{role: 3})
+    fill_tiers(cluster, IMAGES[:2000], IMAGES[2000:])
+    cluster.kill_nodes(f"{role}-0")
+
+    def is_repaired():
+        status = cluster.gateway.get_status()
+        nodes = {node["name"]: node for node in status["nodes"]}
+        is_timed_out = nodes[f"{role}-0"]["heartbeat_age_ms"] > 10_000
+        return is_timed_out and status["tiers"][role]["missing_replicas"] == 0
+
+    wait_until(is_repaired, "two replicas of every partition")
+    cluster.kill_nodes(f"{role}-1", *cluster.get_node_names("controller"))
+    assert cluster.gateway.count_images() == (2000, 2000)
+
+
+def test_rolling_restart_loses_no_write_and_gives_no_wrong_answer(cluster):
+    with (
+        assert_promises(cluster, Bounds(partial_fraction=0.001)) as run,
+        request_handoffs(cluster.gateways, 1),
+    ):
+        for role in DEFAULT_NODE_COUNTS:
+            for name in cluster.get_node_names(role):
+                cluster.kill_nodes(name, signal_number=signal.SIGTERM)
+                cluster.start_nodes(name)
+                cluster.wait_until_ready()
+                run.wait_for_writes(20)

@@ -1,0 +1,63 @@
+"""Memory, disk use and restart work follow the live data, and a full hot tier rejects uploads."""
+
+import re
+from pathlib import Path
+
+from tests.harness.images import make_images
+from tests.harness.polling import wait_until
+from tests.harness.processes import list_file_sizes
+from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
+
+
+def test_full_hot_tier_rejects_uploads_until_a_stalled_build_finishes(start_cluster):
+    cluster = start_cluster({"hot.capacity_rows": 5000})
+    gateway = cluster.gateway
+    images = make_images(range(6000))
+    cluster.pause_nodes("builder-0")
+    fill_tiers(cluster, [], images[:5000])
+    response = gateway.send_request("POST", "/v1/images", {"images": images[5000:]})
+    assert response.error == (429, "overloaded")
+    assert int(response.headers["Retry-After"]) > 0
+
+    gateway.delete_images([0])
+    gateway.change_visibility([2], mode="suspended")
+    position = gateway.delist_products([1])
+    assert_absent(gateway, images[:2], position)
+    assert_found(gateway, images[2:5000:100], position)
+    assert gateway.count_images() == (4999, 0)
+
+    cluster.resume_nodes("builder-0")
+    position = wait_until(lambda: gateway.upload_images(images[5000:]), "early handoff")
+    assert sum(gateway.count_images(position)) == 5999
+
+
+def test_restart_loads_the_live_rows_and_not_their_history(start_cluster):
+    cluster = start_cluster({"hot.max_replay_rows": 5000})
+    images = make_images(range(5000))
+    fill_tiers(cluster, [], images * 10)
+
+    def has_few_rows():
+        nodes = cluster.gateway.get_status()["nodes"]
+        return all(node["rows"] <= 2 * len(images) for node in nodes if node["role"] == "hot")
+
+    wait_until(has_few_rows, "purge of replaced rows")
+    cluster.restart_nodes(*cluster.get_node_names("hot"))
+    cluster.wait_until_ready()
+    assert has_few_rows()
+    assert cluster.gateway.count_images() == (len(images), 0)
+
+
+def test_repeated_builds_stay_within_the_memory_budget_and_leave_no_files(start_cluster):
+    memory_mb = 512
+    cluster = start_cluster({"builder:node.memory_mb": memory_mb})
+    gateway, builder = cluster.gateway, cluster.nodes["builder-0"]
+    cluster.run_cli("import", "--synthetic=0:200000")
+    gateway.call_endpoint("POST", "/v1/admin/rebuild", {})
+    wait_until(lambda: gateway.get_status()["builds"], "running build")
+    cluster.restart_nodes(builder.name)
+    for _ in range(5):
+        gateway.run_rebuild()
+    peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{builder.pid}/status").read_text())[1])
+    assert peak_kb < memory_mb * 1024
+    wait_until(lambda: sum(list_file_sizes(builder.data_directory).values()) < 4096, "cleanup")
+    assert sum(gateway.count_images()) == 200_000
