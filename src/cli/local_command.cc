@@ -15,6 +15,7 @@ void add_local_command(CLI::App& app) {
   command->add_option("--set", options->settings, "Setting, as [NODE_OR_ROLE:]KEY=VALUE");
   command->add_option("--nodes", options->node_counts, "ROLE=COUNT for a new cluster");
   command->add_flag("!--no-restart", options->should_restart, "Do not restart a node that exits");
+  command->add_flag("!--init-only", options->should_start, "Write the configuration and exit");
   set_action(*command, [options] { return local::run_local_cluster(*options); });
 }
 

@@ -103,6 +103,7 @@ Status run_local_cluster(const LocalClusterOptions& options) {
   ASSIGN_OR_RETURN(const config::ClusterConfig cluster, std::filesystem::exists(config_path)
                                                             ? reopen_config(options, config_path)
                                                             : create_config(options));
+  if (!options.should_start) return {};
   RETURN_IF_ERROR(check_ports_are_free(cluster));
   fmt::print(stderr, "Starting {} nodes. API: http://{} Key: {}\n", cluster.nodes.size(),
              format_loopback_address(options.first_port),

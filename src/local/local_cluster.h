@@ -13,6 +13,7 @@ struct LocalClusterOptions {
   std::vector<std::string> settings;     // [NODE_OR_ROLE:]KEY=VALUE
   std::vector<std::string> node_counts;  // ROLE=COUNT
   bool should_restart = true;
+  bool should_start = true;
 };
 
 // Creates or reopens a loopback cluster and supervises it until SIGTERM, SIGINT or SIGHUP.

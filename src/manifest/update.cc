@@ -44,8 +44,7 @@ std::vector<pb::RoutingNode*> list_routing_nodes(pb::Manifest& manifest) {
 
 bool are_nodes_equal(const pb::RoutingNode& left, const pb::RoutingNode& right) {
   return left.centroids() == right.centroids() &&
-         std::ranges::equal(left.child_ids(), right.child_ids()) &&
-         std::ranges::equal(left.centroid_children(), right.centroid_children());
+         std::ranges::equal(left.child_ids(), right.child_ids());
 }
 
 Status expand_routing_nodes(const pb::Manifest& current, pb::Manifest& next) {

@@ -1,1 +1,2 @@
-kestrel_add_library(routing DEPENDS kestrel_base kestrel_proto_routing)
+kestrel_add_library(routing DEPENDS kestrel_base kestrel_proto_routing
+                    TEST_DEPENDS kestrel_synthetic)

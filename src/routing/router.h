@@ -44,7 +44,7 @@ class Router {
   struct Node;
   Router();
 
-  std::unique_ptr<Node> root_;
+  std::vector<Node> nodes_;  // Breadth-first order.
   std::vector<PartitionId> partition_ids_;
 };
 

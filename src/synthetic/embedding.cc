@@ -71,7 +71,7 @@ struct ImageKeys {
 ImageKeys derive_keys(ImageId image_id) {
   const ProductId product_id = get_product_id(image_id);
   const std::uint64_t draw = hash_pair(product_id, kResale);
-  const bool is_resale = (draw & 0xFFFF) % 100 < kResellerPercent;
+  const bool is_resale = !has_unique_design(image_id);
   const bool is_repost = is_resale && ((draw >> 16) & 1) == 1;
   const std::uint64_t rank_bits = 10 + ((draw >> 17) & 15);
   const std::uint64_t rank = (draw >> 32) & ((1ULL << rank_bits) - 1);
@@ -110,6 +110,10 @@ MerchantId get_merchant_id(ImageId image_id) {
   const std::uint64_t uniform = hash_pair(get_product_id(image_id), kMerchant) >> 44;
   const std::uint64_t skewed = (uniform * uniform * uniform) >> 28;
   return ((skewed * kMerchantCount) >> 32) + 1;
+}
+
+bool has_unique_design(ImageId image_id) {
+  return (hash_pair(get_product_id(image_id), kResale) & 0xFFFF) % 100 >= kResellerPercent;
 }
 
 Vector embed_image(ImageId image_id) {

@@ -13,6 +13,9 @@ inline ProductId get_product_id(ImageId image_id) { return image_id / kImagesPer
 // Returns an ID in [1, kMerchantCount]. The first 1% of merchants own 21% of the products.
 MerchantId get_merchant_id(ImageId image_id);
 
+// False for the 15% of products that resell a popular design.
+bool has_unique_design(ImageId image_id);
+
 // Returns the catalog embedding of an image.
 Vector embed_image(ImageId image_id);
 // Returns a buyer's photo of the image's design. Each `query_id` is a distinct photo.
