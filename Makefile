@@ -1,0 +1,61 @@
+VENV := $(CURDIR)/build/venv
+MINIO := $(CURDIR)/build/minio
+CXX_FILES = $(shell find src tests bench experiments -name '*.cc' -o -name '*.h')
+CORE_COUNT := $(shell nproc)
+
+export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
+export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)
+export CTEST_PARALLEL_LEVEL ?= $(CORE_COUNT)
+
+.NOTPARALLEL:
+.PHONY: build demo package test lint format test-unit test-sanitizers test-python \
+        build-all build-packages test-tools
+
+build: build-packages
+	cmake --preset release
+	cmake --build --preset release --target kestrel
+
+demo: build
+	scripts/demo.sh build/release/bin/kestrel
+
+package: build
+	scripts/package.sh build/release/bin/kestrel dist
+
+test: lint test-unit test-sanitizers test-python
+
+lint: build-all
+	@clang-format --dry-run --Werror $(CXX_FILES)
+	ruff format --check .
+	ruff check .
+	mypy
+	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(CORE_COUNT) \
+	    clang-tidy -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+
+format: test-tools
+	@clang-format -i $(CXX_FILES)
+	ruff format .
+
+test-unit: build-all
+	ctest --preset release
+
+# The sanitizer runtimes of GCC 12 cannot map their shadow memory under high-entropy ASLR.
+test-sanitizers: test-tools
+	for preset in asan tsan; do \
+	    cmake --preset $$preset && cmake --build --preset $$preset && \
+	    setarch -R ctest --preset $$preset || exit; \
+	done
+
+test-python: build test-tools
+	pytest -n auto
+
+build-all: build test-tools
+	cmake --build --preset release
+
+build-packages:
+	scripts/install-packages.sh scripts/build-packages.txt
+
+test-tools: build-packages
+	scripts/install-packages.sh scripts/test-packages.txt
+	test -x $(VENV)/bin/pip || /usr/bin/python3 -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet --requirement requirements-dev.txt
+	scripts/install-minio.sh $(MINIO)

@@ -1,0 +1,22 @@
+#!/bin/bash
+# Example: the configuration of a production cluster. Edit the hosts, counts and bucket.
+# Usage: init-cluster.sh OUTPUT_DIRECTORY
+set -euo pipefail
+
+nodes=()
+# add_nodes ROLE COUNT HOST_PREFIX PORT
+add_nodes() {
+  for ((index = 0; index < $2; ++index)); do
+    nodes+=(--node "$1-$index=$1@$3-$index.example.internal:$4,/var/lib/kestrel/$1-$index")
+  done
+}
+add_nodes log 5 log 8701
+add_nodes controller 2 log 8702
+add_nodes hot 4 hot 8703
+add_nodes cold 4 cold 8704
+add_nodes builder 1 builder 8705
+add_nodes gateway 2 gateway 8700
+
+kestrel init --directory "$1" "${nodes[@]}" \
+  --set store.url=https://s3.example.internal/kestrel \
+  --set store.credentials_file=s3.key
