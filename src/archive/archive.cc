@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <cstring>
+
 #include "archive/envelope.h"
 #include "base/bytes.h"
 
@@ -10,12 +12,11 @@ namespace kestrel::archive {
 namespace {
 
 constexpr std::string_view kChunkMagic = "KLCH";
-constexpr std::string_view kChunkKeyPrefix = "log/chunks/";
 constexpr std::size_t kMaxCachedChunkCount = 8;
 
 std::optional<ChunkRange> parse_chunk_key(const std::string& key) {
   const std::pair<std::string, std::string> bounds =
-      absl::StrSplit(key.substr(kChunkKeyPrefix.size()), '-');
+      absl::StrSplit(key.substr(std::strlen(kChunkKeyPrefix)), '-');
   ChunkRange range;
   if (!absl::SimpleAtoi(bounds.first, &range.after_position) ||
       !absl::SimpleAtoi(bounds.second, &range.last_position)) {
@@ -98,7 +99,7 @@ Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(LogPosition
 }
 
 Status Archive::refresh_listing() {
-  ASSIGN_OR_RETURN(const auto objects, store_->list_objects(std::string(kChunkKeyPrefix)));
+  ASSIGN_OR_RETURN(const auto objects, store_->list_objects(kChunkKeyPrefix));
   std::set<ChunkRange> ranges;
   for (const store::ObjectInfo& object : objects) {
     if (const auto range = parse_chunk_key(object.key)) ranges.insert(*range);

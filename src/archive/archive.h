@@ -13,6 +13,8 @@
 
 namespace kestrel::archive {
 
+inline constexpr const char* kChunkKeyPrefix = "log/chunks/";
+
 // The positions (after_position, last_position].
 struct ChunkRange {
   LogPosition last_position = 0;

@@ -1,5 +1,6 @@
 kestrel_add_library(cli DEPENDS
   CLI11::CLI11
+  kestrel_backup
   kestrel_config
   kestrel_local
   kestrel_log

@@ -33,6 +33,9 @@ int main(int argc, char** argv) {
   add_local_command(app);
   add_init_command(app);
   add_serve_command(app);
+  add_backup_command(app);
+  add_restore_command(app);
+  add_recover_log_command(app);
   add_embed_command(app);
   try {
     app.parse(argc, argv);

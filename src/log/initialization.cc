@@ -86,6 +86,17 @@ Status restore_backup(const config::ClusterContext& context, LogPosition backup_
   return replay_chunk(adaptation, state.position, replica);
 }
 
+// A forced recovery of empty replicas must not start a log that overwrites the old one's objects.
+Status check_store_has_no_data(store::ObjectStore& store) {
+  for (const char* prefix : {archive::kChunkKeyPrefix, manifest::kBuildKeyPrefix}) {
+    ASSIGN_OR_RETURN(const auto objects, store.list_objects(prefix));
+    if (objects.empty()) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the log is empty, but the object store holds key={}", objects[0].key);
+  }
+  return {};
+}
+
 }  // namespace
 
 bool is_cluster_new(const config::ClusterContext& context) {
@@ -100,7 +111,9 @@ bool is_cluster_new(const config::ClusterContext& context) {
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
                       replica::Replica& replica) {
   const auto backup = archive::read_descriptor(*context.store, archive::kRestoreMarkerKey);
-  if (!absl::IsNotFound(backup.status())) {
+  if (absl::IsNotFound(backup.status())) {
+    RETURN_IF_ERROR(check_store_has_no_data(*context.store));
+  } else {
     RETURN_IF_ERROR(backup.status());
     if (backup->position() == 0)
       return absl::UnavailableError("`kestrel restore` has not finished");
