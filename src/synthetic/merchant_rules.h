@@ -21,7 +21,7 @@ inline constexpr std::array<std::string_view, 16> kRegions = {
 std::string_view get_buyer_region(BuyerId buyer_id);
 
 // Returns the whole initial rule of a merchant in [1, kMerchantCount]. 20% of merchants are
-// approved_only, with 8 to 2,047 approved buyers (about 1.2 million approvals in all). 10% block
+// approved_only, with 8 to 2,047 approved buyers (about 1.1 million approvals in all). 10% block
 // up to 32 buyers, and 10% exclude up to 3 regions.
 pb::VisibilityChange make_merchant_rule(MerchantId merchant_id);
 

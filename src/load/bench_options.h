@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace kestrel::load {
+
+// The options of `kestrel bench`. The defaults are the evening peak workload.
+struct BenchOptions {
+  std::vector<std::string> gateway_urls;
+  std::string key_file;
+  std::string ca_file;
+  std::string state_file;
+  std::uint64_t imported_image_count = 0;
+
+  double duration_s = 60;
+  double warmup_s = 2;
+  double search_rate = 2000;
+  double cold_share = 0.2;
+  double upload_rate = 1500;  // Images per second.
+  std::uint64_t upload_batch_size = 4;
+  // Multiplies the rates of deletes, delistings, relistings and rule changes.
+  double change_scale = 1;
+  std::uint64_t handoff_image_count = 0;
+
+  std::size_t recall_sample_count = 1000;  // For each search class.
+  bool finds_max_rate = false;
+  std::size_t search_thread_count = 0;  // 0 derives it from search_rate.
+};
+
+inline Clock::duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace kestrel::load

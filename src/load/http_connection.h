@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "rpc/credentials.h"
+#include "rpc/event_loop.h"
+
+namespace kestrel::load {
+
+struct HttpReply {
+  unsigned status_code = 0;
+  std::string body;
+  // The request was resent after a connection failure, so it may have been executed before.
+  bool follows_failed_attempt = false;
+};
+using ReplyCallback = std::function<void(Result<HttpReply>)>;
+
+struct GatewayAddress {
+  std::string authority;  // "host:port".
+  std::string host;
+  std::string port;
+  rpc::Credentials tls_context;  // Null for plain HTTP.
+};
+
+// Parses http(s)://host:port. HTTPS trusts `ca_file`, or the system's authorities if it is empty.
+Result<GatewayAddress> parse_gateway_url(const std::string& url, const Path& ca_file);
+
+// One keep-alive HTTP/1.1 connection, opened by its first request. Used only on its loop's thread.
+class HttpConnection {
+ public:
+  static std::shared_ptr<HttpConnection> create(rpc::EventLoop& loop, GatewayAddress address);
+  virtual ~HttpConnection() = default;
+
+  // Sends one serialized request. Requires that no request is pending and that none has failed.
+  virtual void send_request(std::string request, ReplyCallback callback) = 0;
+  // The callback of a pending request receives kDeadlineExceeded before this returns.
+  virtual void cancel_request() = 0;
+};
+
+}  // namespace kestrel::load

@@ -1,0 +1,73 @@
+// One search of the workload and the gateway's answer to it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "base/vector.h"
+
+namespace kestrel::load {
+
+// The API's default `limit`.
+inline constexpr std::size_t kHitLimit = 10;
+// Images with this ID or a higher one belong to other clients, and are not checked.
+inline constexpr ImageId kFirstForeignImageId = 1ULL << 62;
+
+struct Search {
+  Vector vector{};
+  BuyerId buyer_id = 0;
+  bool includes_cold = false;  // tiers=all, otherwise tiers=hot.
+  Clock::time_point scheduled_time;
+};
+
+struct AnswerHit {
+  ImageId image_id = 0;
+  ProductId product_id = 0;
+  MerchantId merchant_id = 0;
+  double score = 0;
+  bool is_cold = false;
+};
+
+enum class RangeStatus { kCovered, kIncomplete, kNotRequested };
+
+struct CoverageRange {
+  bool is_cold = false;
+  LogPosition from_position = 0;  // Inclusive.
+  LogPosition to_position = 0;    // Inclusive.
+  RangeStatus status = RangeStatus::kCovered;
+};
+
+struct SearchCost {
+  std::uint64_t partition_count = 0;
+  std::uint64_t attempt_count = 0;
+  std::uint64_t extra_attempt_count = 0;
+  std::uint64_t page_read_count = 0;
+  std::uint64_t distance_count = 0;
+
+  SearchCost& operator+=(const SearchCost& other);
+};
+
+struct Answer {
+  std::vector<AnswerHit> hits;
+  bool is_partial = false;
+  bool is_full = false;
+  LogPosition watermark = 0;
+  LogPosition as_of_position = 0;
+  std::vector<CoverageRange> ranges;
+  SearchCost cost;
+};
+
+struct AnsweredSearch {
+  Search search;
+  Answer answer;
+
+  // The search asked for the positions after this one.
+  LogPosition get_after_position() const { return search.includes_cold ? 0 : answer.watermark; }
+};
+
+// Returns kInvalidArgument if `body` is not a search reply.
+Result<Answer> parse_answer(const std::string& body);
+
+}  // namespace kestrel::load
