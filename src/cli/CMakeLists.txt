@@ -2,6 +2,7 @@ kestrel_add_library(cli DEPENDS
   CLI11::CLI11
   kestrel_backup
   kestrel_config
+  kestrel_load
   kestrel_local
   kestrel_log
   kestrel_synthetic

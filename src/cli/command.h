@@ -21,6 +21,7 @@ inline void set_action(CLI::App& command, std::function<Status()> action) {
 
 // Each function adds one subcommand and is defined in NAME_command.cc.
 void add_backup_command(CLI::App& app);
+void add_bench_command(CLI::App& app);
 void add_embed_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_local_command(CLI::App& app);

@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   add_restore_command(app);
   add_recover_log_command(app);
   add_embed_command(app);
+  add_bench_command(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

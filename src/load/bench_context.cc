@@ -15,7 +15,7 @@ constexpr std::uint64_t kUnusedIdProbeCount = 8;
 Status write_merchant_rules(ClusterApi& api) {
   for (const pb::Write& write : synthetic::make_merchant_rule_writes()) {
     HttpRequest request = make_rules_request(write.change_visibility());
-    request.idempotency_key = generate_random_token();
+    request.idempotency_key = generate_random_token(16);
     RETURN_IF_ERROR(api.send_write(request).status());
   }
   return {};
