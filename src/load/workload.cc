@@ -18,7 +18,10 @@ constexpr std::size_t kMinActiveDelistingCount = 60;
 constexpr std::size_t kMinActiveRuleChangeCount = 50;
 
 ImageId draw_unknown_design(Random& random) {
-  return kFirstForeignImageId / 2 + random() % (kFirstForeignImageId / 2);
+  while (true) {
+    const ImageId image_id = kFirstForeignImageId / 2 + random() % (kFirstForeignImageId / 2);
+    if (synthetic::has_unique_design(image_id)) return image_id;
+  }
 }
 
 template <typename Item>
