@@ -1,0 +1,1 @@
+"""Compares the Kestrel indexes with published vector search libraries."""

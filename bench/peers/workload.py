@@ -1,0 +1,78 @@
+"""The files that export_dataset writes, and recall by product."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+RESULT_LIMIT = 10
+
+
+def read_matrix(path: Path, dtype: DTypeLike) -> NDArray[Any]:
+    """Map a row-major matrix that follows its uint32 row count and column count."""
+    row_count, column_count = np.fromfile(path, dtype=np.uint32, count=2).tolist()
+    return np.memmap(path, dtype=dtype, mode="c", offset=8, shape=(row_count, column_count))
+
+
+@dataclass
+class Workload:
+    """One exported data set. Peers cache their indexes in its directory."""
+
+    directory: Path
+    binary_directory: Path = Path("build/release/bin")
+    dataset_name: str = "reference"
+    thread_count: int = 1
+
+    @property
+    def row_count(self) -> int:
+        return len(self.base)
+
+    @cached_property
+    def base(self) -> NDArray[np.float32]:
+        return read_matrix(self.directory / "base.fbin", np.float32)
+
+    @cached_property
+    def queries(self) -> NDArray[np.float32]:
+        return np.array(read_matrix(self.directory / "queries.fbin", np.float32))
+
+    @cached_property
+    def product_ids(self) -> NDArray[np.uint64]:
+        return read_matrix(self.directory / "products.u64bin", np.uint64)[:, 0]
+
+    def compute_recall(self, row_indexes: NDArray[Any]) -> float:
+        """Score the first RESULT_LIMIT distinct products among each query's ranked rows.
+
+        Ties count, as in bench/dataset/ground_truth.h. Out-of-range indexes are ignored.
+        """
+        truth_products = read_matrix(self.directory / "truth_products.u64bin", np.uint64)
+        score_bounds = read_matrix(self.directory / "truth_scores.fbin", np.float32)[:, -1] - 1e-6
+        correct_count = 0
+        for query_index, ranked_rows in enumerate(row_indexes.astype(np.int64)):
+            rows = ranked_rows[(ranked_rows >= 0) & (ranked_rows < len(self.base))]
+            first_ranks = np.unique(self.product_ids[rows], return_index=True)[1]
+            rows = rows[np.sort(first_ranks)[:RESULT_LIMIT]]
+            is_tied = self.base[rows] @ self.queries[query_index] >= score_bounds[query_index]
+            is_expected = np.isin(self.product_ids[rows], truth_products[query_index])
+            correct_count += int(np.count_nonzero(is_tied | is_expected))
+        return correct_count / (RESULT_LIMIT * len(row_indexes))
+
+
+def interpolate_at_recall(points: Iterable[tuple[float, float]], recall: float) -> float | None:
+    """Return the value at recall, log-linear between (recall, positive value) points.
+
+    Returns None if no point reaches recall, and the first point's value if all exceed it.
+    """
+    previous: tuple[float, float] | None = None
+    for point_recall, value in sorted(points):
+        if point_recall >= recall:
+            if previous is None:
+                return value
+            weight = (recall - previous[0]) / (point_recall - previous[0])
+            return previous[1] * math.pow(value / previous[1], weight)
+        previous = point_recall, value
+    return None
