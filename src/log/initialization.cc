@@ -8,6 +8,7 @@
 #include "base/secrets.h"
 #include "log_client/replica_set.h"
 #include "manifest/layout.h"
+#include "manifest/retention.h"
 #include "manifest/update.h"
 
 namespace kestrel::log {
