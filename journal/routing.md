@@ -1,0 +1,55 @@
+# Routing
+
+## Problem
+
+The number of graphs that a search visits sets its cost. The research prototype (153M rows, no
+network) measured 648 us per search with 32 k-means partitions against 1,972 us with 32 hash
+partitions. It left open whether finer centroids help, how to choose the margin without tuning, and
+how to split a partition online.
+
+## Wrong guess: many fine centroids per partition
+
+The first interface had up to thousands of centroids per routing node, each mapped to a partition,
+because published systems route by sub-centroids. Before implementing it we measured it offline:
+4M reference products (one photo each), 1,000 queries, exact top 10, k-means cells grouped by a
+second k-means. The table gives the mean partitions needed to keep 98% / 99% of the neighbors.
+
+| Partitions | 1 centroid each | 16 each | 128 each |
+|---|---|---|---|
+| 4 | 1.47 / 1.61 | 1.70 / 1.90 | 1.86 / 2.02 |
+| 8 | 1.84 / 2.05 | 2.39 / 2.71 | 2.56 / 2.88 |
+| 24 | 3.08 / 3.60 | 4.32 / 4.99 | 4.56 / 5.38 |
+
+Fine centroids need 16% to 49% more partitions. Our explanation: this data has no gaps between
+clusters, and a union of small cells has a longer boundary than one convex cell. Grouping cells by
+a graph partitioner might do better and was not tried. We kept one centroid per partition, which
+also keeps the manifest at 128 B per partition.
+
+## Selection rule
+
+Same experiment, 24 partitions, 99% of neighbors:
+
+| Rule | Partitions |
+|---|---|
+| Gap: squared centroid distance less the smallest | 3.60 |
+| Distance to the bisecting plane | 3.62 |
+| That distance divided by the query's 10th-neighbor distance | 3.80 |
+
+The plain gap wins, so per-query adaptation buys nothing. The needed margin does depend on the size
+of the corpus: for 8 partitions it was 0.50 at 2,000 products, 0.32 at 100,000 and 0.23 at 4M,
+which is 0.62 to 0.65 times the mean squared 10th-neighbor distance in each case.
+
+The first round cannot know that distance, so it takes gaps up to 0.34 times the squared distance to
+the query's own centroid. That is slightly generous for large corpora, where a second round trip is
+expensive. The gateway then widens to gaps up to 0.58 times the squared distance of the last hit,
+which covers small corpora, large limits and selective filters. Both are ratios, so neither is
+tuned per data set.
+
+## Splits
+
+Retraining flat k-means moves rows between all partitions. A tree makes a split local: one
+partition is rebuilt, and a partition ID always stands for the same set of vectors, so a hot node
+can replay the log into a staged or retired partition without knowing which manifest is current.
+
+Centroids were first specified as int8. They are int16 because int8 cannot separate a partition
+full of near-identical photos, and with one centroid per partition the width costs nothing.
