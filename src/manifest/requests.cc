@@ -61,6 +61,17 @@ void request_rebuild(pb::Manifest& manifest) {
   }
 }
 
+bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id) {
+  for (const Tier tier : kTiers) {
+    for (auto& partition : *get_mutable_layout(manifest, tier).mutable_partitions()) {
+      if (find_by_id(partition.segments(), segment_id) == nullptr) continue;
+      partition.set_needs_rebuild(true);
+      return true;
+    }
+  }
+  return false;
+}
+
 std::uint64_t count_pending_builds(const pb::Manifest& manifest) {
   std::uint64_t build_count = manifest.jobs_size() + manifest.handoff_requests_size();
   // A request stays queued while its job runs.

@@ -22,6 +22,8 @@ Status request_handoff_before_time(pb::Manifest& manifest, TimeMs before_time_ms
 
 // Asks for every partition of both tiers to be rewritten as one segment without deleted rows.
 void request_rebuild(pb::Manifest& manifest);
+// Does so for the partition of one committed segment. Returns false if there is none.
+bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id);
 
 // Counts running jobs, queued requests and hot snapshots that still hold handed-off rows.
 std::uint64_t count_pending_builds(const pb::Manifest& manifest);

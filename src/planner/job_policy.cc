@@ -11,7 +11,6 @@ namespace {
 
 using manifest::Tier;
 
-constexpr double kMillisecondsPerDay = 86'400'000;
 // Rows may exceed handoff.age_days by this fraction: 7.5 days at the default age.
 constexpr double kHandoffBatchFraction = 0.05;
 constexpr TimeMs kMinHandoffBatchMs = 1000;
@@ -82,7 +81,7 @@ void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) 
 }
 
 void request_handoff_by_age(const ClusterView& view, pb::Manifest& manifest) {
-  const TimeMs age_ms = view.settings.handoff_age_days * kMillisecondsPerDay;
+  const TimeMs age_ms = convert_days_to_ms(view.settings.handoff_age_days);
   const TimeMs batch_ms = std::max<TimeMs>(age_ms * kHandoffBatchFraction, kMinHandoffBatchMs);
   const TimeMs cutoff_time_ms = view.log.time_ms - age_ms;
   if (manifest.watermark_time_ms() + batch_ms > cutoff_time_ms) return;

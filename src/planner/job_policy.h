@@ -8,6 +8,8 @@
 
 namespace kestrel::planner {
 
+inline TimeMs convert_days_to_ms(double days) { return days * 86'400'000; }
+
 // `has_watermark_moved` is true if the same update commits a handoff or an import.
 void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest& manifest);
 

@@ -1,0 +1,2 @@
+kestrel_add_library(bulk_import DEPENDS kestrel_log_client kestrel_planner kestrel_routing
+                    kestrel_row_file kestrel_synthetic)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace kestrel::bulk_import {
+
+struct ImportOptions {
+  // This process handles the files or batches whose index is shard_index modulo shard_count.
+  std::uint64_t shard_index = 0;
+  std::uint64_t shard_count = 1;
+  std::size_t thread_count = 1;
+};
+
+}  // namespace kestrel::bulk_import

@@ -1,0 +1,18 @@
+// Loads a row source into a running cluster. docs/import.md describes the steps.
+#pragma once
+
+#include "bulk_import/import_options.h"
+#include "bulk_import/row_source.h"
+#include "config/node_context.h"
+
+namespace kestrel::bulk_import {
+
+// Starts, joins or resumes the import of `source`, and returns once it is committed. A cluster
+// that already has images receives the rows as uploads. Prints progress to standard error.
+Status import_rows(const config::ClusterContext& context, RowSource& source,
+                   const ImportOptions& options);
+
+// Discards an uncommitted import.
+Status abort_import(const config::ClusterContext& context);
+
+}  // namespace kestrel::bulk_import

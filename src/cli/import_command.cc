@@ -1,0 +1,60 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "bulk_import/importer.h"
+#include "bulk_import/synthetic_source.h"
+#include "cli/command.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct ImportArguments {
+  std::string config_path;
+  std::string synthetic_range;
+  double span_days = 600;
+  std::string shard = "0/1";
+  std::size_t thread_count = config::get_core_count();
+  bool should_abort = false;
+};
+
+Result<bulk_import::ImportOptions> parse_options(const ImportArguments& arguments) {
+  bulk_import::ImportOptions options{.thread_count = arguments.thread_count};
+  const std::vector<std::string> fields = absl::StrSplit(arguments.shard, '/');
+  if (fields.size() != 2 || !absl::SimpleAtoi(fields[0], &options.shard_index) ||
+      !absl::SimpleAtoi(fields[1], &options.shard_count) ||
+      options.shard_index >= options.shard_count) {
+    return make_error(StatusCode::kInvalidArgument, "--shard '{}' is not I/N with 0 <= I < N",
+                      arguments.shard);
+  }
+  return options;
+}
+
+Status run_import(const ImportArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
+  if (arguments.should_abort) return bulk_import::abort_import(context);
+  ASSIGN_OR_RETURN(const bulk_import::ImportOptions options, parse_options(arguments));
+  ASSIGN_OR_RETURN(const auto source,
+                   bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days));
+  return bulk_import::import_rows(context, *source, options);
+}
+
+}  // namespace
+
+void add_import_command(CLI::App& app) {
+  auto arguments = std::make_shared<ImportArguments>();
+  CLI::App* command = app.add_subcommand("import", "Load images in bulk; run it again to resume");
+  command->add_option("--config", arguments->config_path, "Cluster configuration file")->required();
+  CLI::App* source = command->add_option_group("Source")->require_option(1);
+  source->add_option("--synthetic", arguments->synthetic_range, "Image IDs, as FIRST:END (END excluded)");
+  source->add_flag("--abort", arguments->should_abort, "Discard the import in progress");
+  command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
+      ->capture_default_str();
+  command->add_option("--shard", arguments->shard, "I/N: run as process I of N, counting from 0")
+      ->capture_default_str();
+  command->add_option("--threads", arguments->thread_count, "Threads that prepare rows")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  set_action(*command, [arguments] { return run_import(*arguments); });
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,1 @@
+kestrel_add_library(controller DEPENDS kestrel_log_client kestrel_planner kestrel_row_file)
