@@ -114,8 +114,9 @@ Result<Split> compute_split(const TaskContext& context, std::span<const ImageRow
   const std::lock_guard lock(context.compute_mutex);
   Split split{.child_indexes = std::vector<std::uint8_t>(rows.size()),
               .child_row_counts = std::vector<std::size_t>(child_ids.size())};
-  ASSIGN_OR_RETURN(split.node, routing::train_routing_node(spec.partition_id(), child_ids,
-                                                           sample_vectors(rows), context.thread_count));
+  ASSIGN_OR_RETURN(split.node,
+                   routing::train_routing_node(spec.partition_id(), child_ids, sample_vectors(rows),
+                                               context.thread_count));
   pb::RoutingTree subtree;
   subtree.set_root_id(spec.partition_id());
   *subtree.add_nodes() = split.node;
@@ -152,7 +153,8 @@ Result<pb::TaskResult> write_children(const TaskContext& context, LogPosition th
     pb::Partition& child = *result.add_partitions();
     child.set_id(spec.first_child_id() + child_index);
     ASSIGN_OR_RETURN(*child.add_segments(),
-                     write_segment(context, spec.first_segment_id() + child_index, through_position, child_rows));
+                     write_segment(context, spec.first_segment_id() + child_index, through_position,
+                                   child_rows));
   }
   return result;
 }

@@ -125,7 +125,11 @@ class Builder {
           .state = state_,
           .store = *context_.store,
           .read_records = std::bind_front(&log_client::LogClient::read_records, &client_),
-          .check_assignment = [&] { return worker.is_cancelled ? absl::CancelledError("attempt is no longer assigned") : Status(); },
+          .check_assignment =
+              [&] {
+                return worker.is_cancelled ? absl::CancelledError("attempt is no longer assigned")
+                                           : Status();
+              },
           .compute_mutex = compute_mutex_,
           .temporary_directory = temporary_directory,
           .thread_count = context_.node.settings.node_threads,
@@ -156,8 +160,9 @@ class Builder {
                 result.status().ToString());
     const auto report = [&](pb::ManifestUpdate& update) {
       pb::Manifest& manifest = *update.mutable_manifest();
-      return result.ok() ? manifest::complete_attempt(manifest, attempt_id, *result)
-                         : manifest::fail_attempt(manifest, attempt_id, get_message(result.status()));
+      return result.ok()
+                 ? manifest::complete_attempt(manifest, attempt_id, *result)
+                 : manifest::fail_attempt(manifest, attempt_id, get_message(result.status()));
     };
     while (context.check_assignment().ok()) {
       const Status status = client_.update_manifest(report, make_deadline(10s)).status();

@@ -43,11 +43,14 @@ class InputSelector {
   }
 
   // Skips the rows outside (after_position, through_position], which another source provides.
-Status visit_selected_rows(std::span<const ImageRow> rows, LogPosition after_position, LogPosition through_position, const row_file::RowVisitor& visit) {
+  Status visit_selected_rows(std::span<const ImageRow> rows, LogPosition after_position,
+                             LogPosition through_position, const row_file::RowVisitor& visit) {
     std::size_t run_begin = 0;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const ImageRow& row = rows[index];
-      if (row.position > after_position && row.position <= through_position && observe_item(row.position, row.uploaded_at_ms)) continue;
+      if (row.position > after_position && row.position <= through_position &&
+          observe_item(row.position, row.uploaded_at_ms))
+        continue;
       if (index > run_begin) RETURN_IF_ERROR(visit(rows.subspan(run_begin, index - run_begin)));
       run_begin = index + 1;
     }
@@ -74,12 +77,15 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
   const pb::Task& task = context.task;
   InputSelector selector(task.after_position(), limit);
   const auto should_read = [&](const row_file::Section& section) {
-    return section.max_position > task.after_position() && section.min_position <= task.log_after_position() && selector.observe_item(section.min_position, section.min_time_ms);
+    return section.max_position > task.after_position() &&
+           section.min_position <= task.log_after_position() &&
+           selector.observe_item(section.min_position, section.min_time_ms);
   };
   for (const pb::RowSet& row_set : task.row_sets()) {
     RETURN_IF_ERROR(row_file::read_row_set(context.store, row_set, should_read, [&](auto rows) {
       RETURN_IF_ERROR(context.check_assignment());
-      return selector.visit_selected_rows(rows, task.after_position(), task.log_after_position(), visit_stored_rows);
+      return selector.visit_selected_rows(rows, task.after_position(), task.log_after_position(),
+                                          visit_stored_rows);
     }));
   }
   if (selector.get_end().position <= task.log_after_position()) return selector.get_end();
@@ -92,7 +98,8 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
         has_reached_limit = !selector.observe_item(record.first_position(), record.time_ms());
         if (has_reached_limit) return absl::CancelledError("reached before_time_ms");
         ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, extract_rows(record));
-        return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position, visit_logged_rows);
+        return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position,
+                                            visit_logged_rows);
       });
   if (!has_reached_limit) RETURN_IF_ERROR(status);
   return selector.get_end();

@@ -27,7 +27,8 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
                                  const row_file::RowVisitor& visit_stored_rows,
                                  const row_file::RowVisitor& visit_logged_rows);
 
-// The rows of the task's input through `end_position` reflect every change at or before the returned position.
+// The rows of the task's input through `end_position` reflect every change at or before the
+// returned position.
 LogPosition get_input_reflected_position(const TaskContext& context, LogPosition end_position);
 
 }  // namespace kestrel::builder

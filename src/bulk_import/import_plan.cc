@@ -100,10 +100,12 @@ Result<PreparedImport> prepare_import(const RowSource& source, const pb::Manifes
   plan.set_row_count(row_count);
   plan.set_cold_row_count(cold_count);
   plan.set_watermark_time_ms(std::max(last_cold_row.uploaded_at_ms, cutoff_time_ms));
-  plan.set_rows_per_file(std::clamp(row_count / kTargetFileCount, kMinRowsPerFile, kMaxRowsPerFile));
+  plan.set_rows_per_file(
+      std::clamp(row_count / kTargetFileCount, kMinRowsPerFile, kMaxRowsPerFile));
   plan.set_file_count((row_count + plan.rows_per_file() - 1) / plan.rows_per_file());
   const std::uint64_t max_rows = manifest.partition_max_rows();
-  ASSIGN_OR_RETURN(prepared.cold_root, train_root(source, 0, cold_count, max_rows, options.thread_count));
+  ASSIGN_OR_RETURN(prepared.cold_root,
+                   train_root(source, 0, cold_count, max_rows, options.thread_count));
   ASSIGN_OR_RETURN(prepared.hot_root,
                    train_root(source, cold_count, row_count, max_rows, options.thread_count));
   return prepared;

@@ -2,6 +2,8 @@
 
 #include <spdlog/stopwatch.h>
 
+#include <optional>
+#include <set>
 #include <thread>
 
 #include "bulk_import/import_files.h"
@@ -98,7 +100,8 @@ class Importer {
         .start_time_ms = state.log_time_ms(),
         .hot_age_ms = planner::convert_days_to_ms(context_.cluster.settings.handoff_age_days),
         .thread_count = options_.thread_count};
-    ASSIGN_OR_RETURN(const PreparedImport prepared, prepare_import(source_, state.manifest(), options));
+    ASSIGN_OR_RETURN(const PreparedImport prepared,
+                     prepare_import(source_, state.manifest(), options));
     const auto add_job = [&](pb::ManifestUpdate& update) {
       add_import_job(prepared, update);
       return Status();
@@ -140,7 +143,8 @@ class Importer {
     std::set<std::string> printed_errors = {""};
     for (;; std::this_thread::sleep_for(kPollInterval)) {
       ASSIGN_OR_RETURN(const std::optional<pb::Job> current, get_job(job.id()));
-      const std::size_t count = current ? manifest::count_completed_tasks(*current) : partition_count;
+      const std::size_t count =
+          current ? manifest::count_completed_tasks(*current) : partition_count;
       if (count > built_count) progress.add_progress(count - std::exchange(built_count, count));
       if (!current) return {};
       for (const pb::Task& task : current->tasks()) {
@@ -170,7 +174,9 @@ Status abort_import(const config::ClusterContext& context) {
   const auto remove_job = [](pb::ManifestUpdate& update) {
     return remove_import_job(*update.mutable_manifest());
   };
-  return log_client::LogClient(context).update_manifest(remove_job, make_deadline(kLogTimeout)).status();
+  return log_client::LogClient(context)
+      .update_manifest(remove_job, make_deadline(kLogTimeout))
+      .status();
 }
 
 }  // namespace kestrel::bulk_import

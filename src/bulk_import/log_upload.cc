@@ -46,7 +46,8 @@ pb::Write make_upload(std::span<const ImageRow> rows) {
 }  // namespace
 
 Status append_merchant_rules(log_client::LogClient& client, const RowSource& source) {
-  ASSIGN_OR_RETURN(const log_client::LogState state, client.get_state(make_deadline(kAppendTimeout)));
+  ASSIGN_OR_RETURN(const log_client::LogState state,
+                   client.get_state(make_deadline(kAppendTimeout)));
   for (pb::Write& write : source.get_merchant_rules()) {
     auto& changes = *write.mutable_change_visibility()->mutable_changes();
     manifest::erase_matching(changes, [&](const pb::VisibilityChange& change) {
@@ -71,7 +72,8 @@ Status upload_rows(log_client::LogClient& client, const RowSource& source,
   };
 
   // The log would reject such a row only after earlier batches are committed.
-  ASSIGN_OR_RETURN(const log_client::LogState state, client.get_state(make_deadline(kAppendTimeout)));
+  ASSIGN_OR_RETURN(const log_client::LogState state,
+                   client.get_state(make_deadline(kAppendTimeout)));
   for (const std::uint64_t first_index : first_indexes) {
     RETURN_IF_ERROR(read_batch(first_index));
     for (const ImageRow& row : rows) {
@@ -86,8 +88,9 @@ Status upload_rows(log_client::LogClient& client, const RowSource& source,
   for (const std::uint64_t first_index : first_indexes) {
     const Deadline next_batch_time = make_deadline(kMinBatchInterval * options.shard_count);
     RETURN_IF_ERROR(read_batch(first_index));
-    RETURN_IF_ERROR(append_write(client, make_upload(rows),
-                                 fmt::format("import {} {}", source.get_fingerprint(), first_index)));
+    RETURN_IF_ERROR(
+        append_write(client, make_upload(rows),
+                     fmt::format("import {} {}", source.get_fingerprint(), first_index)));
     progress.add_progress(1);
     std::this_thread::sleep_until(next_batch_time);
   }

@@ -22,7 +22,7 @@ class ProgressPrinter {
   const std::uint64_t total_count_;
   const Clock::time_point start_time_ = Clock::now();
   std::mutex mutex_;
-  std::uint64_t completed_count_;                // Guarded by mutex_.
+  std::uint64_t completed_count_;               // Guarded by mutex_.
   Clock::time_point print_time_ = start_time_;  // Guarded by mutex_.
 };
 

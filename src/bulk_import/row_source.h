@@ -19,7 +19,8 @@ class RowSource {
   // Short text that is equal for two sources exactly if they hold the same rows, on any machine.
   // Shards and resumed runs of one import are matched by it.
   virtual std::string get_fingerprint() const = 0;
-  // Sets every field of rows[i] to that of row first_index + i, with 0 for position and is_delisted.
+  // Sets every field of rows[i] to that of row first_index + i, with 0 for position and
+  // is_delisted.
   virtual Status read_rows(std::uint64_t first_index, std::span<ImageRow> rows) const = 0;
 
   // Called before read_rows with the log time at which the import began, which is the same in every

@@ -54,12 +54,15 @@ Result<std::unique_ptr<RowSource>> make_synthetic_source(const std::string& id_r
   ImageId end_id = 0;
   if (bounds.size() != 2 || !absl::SimpleAtoi(bounds[0], &first_id) ||
       !absl::SimpleAtoi(bounds[1], &end_id) || first_id >= end_id) {
-    return make_error(StatusCode::kInvalidArgument, "'{}' is not FIRST:END with FIRST < END", id_range);
+    return make_error(StatusCode::kInvalidArgument, "'{}' is not FIRST:END with FIRST < END",
+                      id_range);
   }
   if (!(span_days >= 0 && span_days <= kMaxSpanDays)) {
-    return make_error(StatusCode::kInvalidArgument, "span_days={} is outside [0, {}]", span_days, kMaxSpanDays);
+    return make_error(StatusCode::kInvalidArgument, "span_days={} is outside [0, {}]", span_days,
+                      kMaxSpanDays);
   }
-  return std::make_unique<SyntheticSource>(first_id, end_id, planner::convert_days_to_ms(span_days));
+  return std::make_unique<SyntheticSource>(first_id, end_id,
+                                           planner::convert_days_to_ms(span_days));
 }
 
 }  // namespace kestrel::bulk_import

@@ -33,8 +33,8 @@ Status run_import(const ImportArguments& arguments) {
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
   ASSIGN_OR_RETURN(const bulk_import::ImportOptions options, parse_options(arguments));
-  ASSIGN_OR_RETURN(const auto source,
-                   bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days));
+  ASSIGN_OR_RETURN(const auto source, bulk_import::make_synthetic_source(arguments.synthetic_range,
+                                                                         arguments.span_days));
   return bulk_import::import_rows(context, *source, options);
 }
 
@@ -45,7 +45,8 @@ void add_import_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("import", "Load images in bulk; run it again to resume");
   command->add_option("--config", arguments->config_path, "Cluster configuration file")->required();
   CLI::App* source = command->add_option_group("Source")->require_option(1);
-  source->add_option("--synthetic", arguments->synthetic_range, "Image IDs, as FIRST:END (END excluded)");
+  source->add_option("--synthetic", arguments->synthetic_range,
+                     "Image IDs, as FIRST:END (END excluded)");
   source->add_flag("--abort", arguments->should_abort, "Discard the import in progress");
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();

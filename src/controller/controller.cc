@@ -32,11 +32,12 @@ Clock::duration convert_seconds(double seconds) {
 void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
   if (previous.controller() != next.controller()) spdlog::info("became the active controller");
   if (previous.watermark() != next.watermark()) spdlog::info("watermark={}", next.watermark());
-  const auto log_jobs = [](const char* event, const pb::Manifest& with, const pb::Manifest& without) {
+  const auto log_jobs = [](const char* event, const pb::Manifest& with,
+                           const pb::Manifest& without) {
     for (const pb::Job& job : with.jobs()) {
       if (manifest::find_by_id(without.jobs(), job.id()) != nullptr) continue;
-      spdlog::info("{} {}: job_id={} partition_id={}", event, manifest::get_job_kind_name(job.kind()),
-                   job.id(), job.partition_id());
+      spdlog::info("{} {}: job_id={} partition_id={}", event,
+                   manifest::get_job_kind_name(job.kind()), job.id(), job.partition_id());
     }
   };
   log_jobs("ended", previous, next);
@@ -50,7 +51,8 @@ void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
         continue;
       }
       spdlog::info("placed partition_id={} replicas=[{}] pending=[{}]", partition.id(),
-                   fmt::join(partition.replicas(), ","), fmt::join(partition.pending_replicas(), ","));
+                   fmt::join(partition.replicas(), ","),
+                   fmt::join(partition.pending_replicas(), ","));
     }
   }
 }
@@ -75,7 +77,8 @@ class Controller {
     while (true) {
       std::unique_lock lock(mutex_);
       const auto interval = Clock::now() < busy_deadline ? kBusyPlanInterval : kIdlePlanInterval;
-      if (condition_.wait_for(lock, interval, [&] { return state_ && state_->manifest != planned_manifest; })) {
+      if (condition_.wait_for(lock, interval,
+                              [&] { return state_ && state_->manifest != planned_manifest; })) {
         busy_deadline = make_deadline(kBusyPeriod);
       }
       if (!state_) continue;
@@ -108,7 +111,8 @@ class Controller {
 
   std::shared_ptr<const pb::Manifest> get_manifest_if_active() {
     const std::lock_guard lock(mutex_);
-    return state_ && state_->manifest->controller() == context_.node.name ? state_->manifest : nullptr;
+    return state_ && state_->manifest->controller() == context_.node.name ? state_->manifest
+                                                                          : nullptr;
   }
 
   Status plan_and_commit(const log_client::LogState& state) {
@@ -127,7 +131,8 @@ class Controller {
     if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
       log_changes(*state.manifest, *next);
     } else if (response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
-      return make_error(StatusCode::kInternal, "the log rejected a manifest: {}", response.message());
+      return make_error(StatusCode::kInternal, "the log rejected a manifest: {}",
+                        response.message());
     }
     return {};
   }
@@ -139,7 +144,8 @@ class Controller {
       std::this_thread::sleep_for(std::max<Clock::duration>(delay / 2, kIdlePlanInterval));
       const auto manifest = get_manifest_if_active();
       if (manifest == nullptr) continue;
-      const Result<std::uint64_t> deleted_count = collector.collect_garbage(*manifest, Clock::now());
+      const Result<std::uint64_t> deleted_count =
+          collector.collect_garbage(*manifest, Clock::now());
       if (deleted_count.ok()) {
         deleted_object_count_ += *deleted_count;
       } else {

@@ -1,0 +1,19 @@
+// Formatting for terminal output.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace kestrel::admin {
+
+// Rows of equal length, the first of which is the header.
+using Table = std::vector<std::vector<std::string>>;
+
+// Returns one line per row, with left-aligned columns.
+std::string format_table(const Table& table);
+// RFC 3339 in UTC, to the second.
+std::string format_time(TimeMs time_ms);
+
+}  // namespace kestrel::admin
