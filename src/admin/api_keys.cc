@@ -39,7 +39,8 @@ Result<std::string> format_api_keys(log_client::LogClient& client) {
   ASSIGN_OR_RETURN(const pb::ManifestResponse state, client.get_manifest(make_deadline(kTimeout)));
   Table table = {{"NAME", "SCOPES", "CREATED"}};
   for (const pb::ApiKey& key : state.manifest().api_keys()) {
-    table.push_back({key.name(), absl::StrJoin(key.scopes(), ","), format_time(key.created_at_ms())});
+    table.push_back(
+        {key.name(), absl::StrJoin(key.scopes(), ","), format_time(key.created_at_ms())});
   }
   return format_table(table);
 }

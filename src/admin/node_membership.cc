@@ -131,14 +131,16 @@ Status NodeMembership::remove_log_member(const std::string& name) {
                       ready_count, voter_count);
   }
   if (voter_count < 3) {
-    fmt::print(stderr, "With {} log replicas, the failure of one stops the service.\n", voter_count);
+    fmt::print(stderr, "With {} log replicas, the failure of one stops the service.\n",
+               voter_count);
   }
   return client_.remove_member(name, deadline_);
 }
 
 Status NodeMembership::remove_node(const std::string& name) {
   RETURN_IF_ERROR(drain_node(name));
-  ASSIGN_OR_RETURN(cluster_, config::change_cluster_config(config_path_, {.removed_node_names = {name}}));
+  ASSIGN_OR_RETURN(cluster_,
+                   config::change_cluster_config(config_path_, {.removed_node_names = {name}}));
   fmt::print(stderr, "Removed {}. Its process can be stopped and its data deleted.\n", name);
   return {};
 }

@@ -12,7 +12,10 @@ class NodeMembership {
  public:
   // `context` was loaded from `config_path`.
   NodeMembership(Path config_path, const config::ClusterContext& context, Deadline deadline)
-      : config_path_(std::move(config_path)), cluster_(context.cluster), client_(context), deadline_(deadline) {}
+      : config_path_(std::move(config_path)),
+        cluster_(context.cluster),
+        client_(context),
+        deadline_(deadline) {}
 
   // Writes the node's configuration and certificate. For a log replica, waits until it votes.
   Status add_node(const config::NodeDefinition& node);

@@ -44,25 +44,28 @@ std::string format_nodes(const pb::ClusterStatus& cluster, const pb::Manifest& m
   for (const pb::NodeStatus& node : gateway::list_nodes(cluster, manifest)) {
     const auto ready_count = std::ranges::count_if(node.segments(), &pb::SegmentStatus::is_ready);
     const bool has_segments = !node.segments().empty();
-    table.push_back({node.name(), node.role(), node.address(), format_node_state(node, manifest),
-                     to_string(node.applied_position()),
-                     has_segments ? fmt::format("{}/{}", ready_count, node.segments_size()) : "-",
-                     has_segments ? to_string(gateway::sum_segments(node).row_count()) : "-",
-                     fmt::format("{}/{}", node.resident_bytes() >> 20, node.memory_capacity_bytes() >> 20)});
+    table.push_back(
+        {node.name(), node.role(), node.address(), format_node_state(node, manifest),
+         to_string(node.applied_position()),
+         has_segments ? fmt::format("{}/{}", ready_count, node.segments_size()) : "-",
+         has_segments ? to_string(gateway::sum_segments(node).row_count()) : "-",
+         fmt::format("{}/{}", node.resident_bytes() >> 20, node.memory_capacity_bytes() >> 20)});
   }
   return format_table(table);
 }
 
 std::string format_job_state(const pb::Job& job) {
   if (job.tasks().empty()) return "waiting for `kestrel import` to write row files";
-  if (manifest::count_completed_tasks(job) == static_cast<std::size_t>(job.tasks_size())) return "loading";
+  if (manifest::count_completed_tasks(job) == static_cast<std::size_t>(job.tasks_size()))
+    return "loading";
   std::set<std::string> builders;
   std::string error;
   for (const pb::Task& task : job.tasks()) {
     if (task.attempt_id() != 0) builders.insert(task.builder());
     if (!task.last_error().empty()) error = "; last error: " + task.last_error();
   }
-  return (builders.empty() ? "waiting for a builder" : "on " + absl::StrJoin(builders, ",")) + error;
+  return (builders.empty() ? "waiting for a builder" : "on " + absl::StrJoin(builders, ",")) +
+         error;
 }
 
 std::string format_jobs(const pb::ClusterStatus& cluster, const pb::Manifest& manifest) {
@@ -94,12 +97,14 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
       {"Log leader:", cluster.leader_name()},
       {"Commit position:", to_string(cluster.commit_position())},
       {"Controller:", manifest.version() == 0 ? "none has started" : manifest.controller()},
-      {"Watermark:", fmt::format("{} ({})", manifest.watermark(), format_time(manifest.watermark_time_ms()))},
+      {"Watermark:",
+       fmt::format("{} ({})", manifest.watermark(), format_time(manifest.watermark_time_ms()))},
       {"Hot capacity:", fmt::format("{} rows", manifest.hot_capacity_rows())},
       {"Partition limit:", fmt::format("{} rows", manifest.partition_max_rows())},
       {"Pending builds:", to_string(manifest::count_pending_builds(manifest))}};
-  std::string text = fmt::format("{}\n{}\n{}", format_table(summary),
-                                 format_tiers(cluster, manifest, replica_count), format_nodes(cluster, manifest));
+  std::string text =
+      fmt::format("{}\n{}\n{}", format_table(summary),
+                  format_tiers(cluster, manifest, replica_count), format_nodes(cluster, manifest));
   if (!manifest.jobs().empty()) text += '\n' + format_jobs(cluster, manifest);
   return text;
 }
@@ -107,17 +112,22 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
 std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest) {
   pb::Manifest reduced = manifest::make_update(manifest, manifest).manifest();
   for (pb::ApiKey& key : *reduced.mutable_api_keys()) key.clear_sha256();
-  return fmt::format("{{\"cluster\":{},\"manifest\":{}}}\n", convert_to_json(cluster), convert_to_json(reduced));
+  return fmt::format("{{\"cluster\":{},\"manifest\":{}}}\n", convert_to_json(cluster),
+                     convert_to_json(reduced));
 }
 
-std::string format_log_replicas(log_client::LogClient& client, const config::ClusterConfig& cluster) {
+std::string format_log_replicas(log_client::LogClient& client,
+                                const config::ClusterConfig& cluster) {
   Table table = {{"LOG_REPLICA", "ADDRESS", "STATE"}};
   for (const config::NodeConfig& node : cluster.nodes) {
     if (node.role != config::Role::kLog) continue;
-    const auto replica = client.describe_replica(node.address, make_deadline(std::chrono::seconds(1)));
+    const auto replica =
+        client.describe_replica(node.address, make_deadline(std::chrono::seconds(1)));
     std::string state = "unreachable";
     if (replica.ok()) {
-      state = fmt::format("{} term={} applied_position={}", replica->is_recovering() ? "recovering" : "running", replica->term(), replica->applied_position());
+      state = fmt::format("{} term={} applied_position={}",
+                          replica->is_recovering() ? "recovering" : "running", replica->term(),
+                          replica->applied_position());
     }
     table.push_back({node.name, node.address, state});
   }

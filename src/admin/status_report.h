@@ -14,6 +14,7 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
 std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest);
 
 // Asks each configured log replica for its own state, which works without a leader.
-std::string format_log_replicas(log_client::LogClient& client, const config::ClusterConfig& cluster);
+std::string format_log_replicas(log_client::LogClient& client,
+                                const config::ClusterConfig& cluster);
 
 }  // namespace kestrel::admin

@@ -11,7 +11,8 @@ struct KeyArguments {
 };
 
 Status create_key(log_client::LogClient& client, const KeyArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::string secret, admin::create_api_key(client, arguments.name, arguments.scopes));
+  ASSIGN_OR_RETURN(const std::string secret,
+                   admin::create_api_key(client, arguments.name, arguments.scopes));
   fmt::print("{}\n", secret);
   return {};
 }
@@ -44,10 +45,13 @@ void add_key_command(CLI::App& app) {
   CLI::App* create = add_command("create", "Create a key and print it once", create_key);
   create->add_option("name", arguments->name, "Name of the key")->required();
   create->add_option("--scope", arguments->scopes, "search, write or admin; may be repeated")
-      ->delimiter(',')->allow_extra_args(false)->required();
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required();
   add_command("list", "List names and scopes", list_keys);
   add_command("revoke", "Revoke a key", revoke_key)
-      ->add_option("name", arguments->name, "Name of the key")->required();
+      ->add_option("name", arguments->name, "Name of the key")
+      ->required();
 }
 
 }  // namespace kestrel::cli

@@ -43,7 +43,8 @@ void add_definition_options(CLI::App& command, config::NodeDefinition& node) {
 
 void add_node_command(CLI::App& app) {
   auto arguments = std::make_shared<NodeArguments>();
-  CLI::App* group = app.add_subcommand("node", "Change a running cluster's nodes")->require_subcommand(1);
+  CLI::App* group =
+      app.add_subcommand("node", "Change a running cluster's nodes")->require_subcommand(1);
   group->add_option("--config", arguments->config_path, "Cluster configuration file")->required();
   group->add_option("--timeout", arguments->timeout_s, "Seconds to wait")->capture_default_str();
   const auto add_command = [&](const char* name, const char* description, auto action) {
@@ -58,7 +59,8 @@ void add_node_command(CLI::App& app) {
   };
   CLI::App* add = add_command("add", "Add a node", add_node);
   CLI::App* drain = add_command("drain", "Move a node's work to other nodes", drain_node);
-  CLI::App* remove = add_command("remove", "Drain a node and delete its configuration", remove_node);
+  CLI::App* remove =
+      add_command("remove", "Drain a node and delete its configuration", remove_node);
   CLI::App* replace = add_command("replace", "Add a node, then remove another", replace_node);
   for (CLI::App* command : {drain, remove, replace}) {
     command->add_option("name", arguments->existing_name, "Name of the node")->required();
