@@ -3,6 +3,11 @@ kestrel_add_library(cli DEPENDS
   kestrel_backup
   kestrel_config
   kestrel_load
+  kestrel_admin
+  kestrel_builder
+  kestrel_bulk_import
+  kestrel_config
+  kestrel_controller
   kestrel_local
   kestrel_log
   kestrel_synthetic

@@ -23,10 +23,14 @@ inline void set_action(CLI::App& command, std::function<Status()> action) {
 void add_backup_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_embed_command(CLI::App& app);
+void add_import_command(CLI::App& app);
 void add_init_command(CLI::App& app);
+void add_key_command(CLI::App& app);
 void add_local_command(CLI::App& app);
 void add_recover_log_command(CLI::App& app);
 void add_restore_command(CLI::App& app);  // In backup_command.cc.
+void add_node_command(CLI::App& app);
 void add_serve_command(CLI::App& app);
+void add_status_command(CLI::App& app);
 
 }  // namespace kestrel::cli

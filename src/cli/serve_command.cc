@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "config/node_context.h"
+#include "controller/controller.h"
 #include "log/log_node.h"
 
 namespace kestrel::cli {
@@ -23,7 +24,7 @@ Status run_role(const config::NodeContext& context) {
     case config::Role::kGateway:
       break;
     case config::Role::kController:
-      break;
+      return controller::run_controller(context);
     case config::Role::kBuilder:
       break;
   }

@@ -1,0 +1,196 @@
+#include <gmock/gmock.h>
+
+#include "support/planner_fixture.h"
+
+namespace kestrel::planner {
+namespace {
+
+using testing::UnorderedElementsAre;
+using PlannerTest = PlannerFixture;
+
+constexpr TimeMs kDayMs = 86'400'000;
+
+TEST_F(PlannerTest, FirstManifestIsPlacedAndThenStable) {
+  run_for_seconds(600);
+  EXPECT_EQ(current.version(), 1);
+  EXPECT_THAT(current.hot().partitions(0).replicas(), UnorderedElementsAre("hot-0", "hot-1"));
+  EXPECT_THAT(current.cold().partitions(0).replicas(), UnorderedElementsAre("cold-0", "cold-1"));
+  EXPECT_EQ(current.api_keys(0).sha256(), "hash");
+  EXPECT_EQ(current.upload_limit(), current.hot_capacity_rows());
+  EXPECT_GT(current.upload_limit(), 100'000'000);
+}
+
+TEST_F(PlannerTest, StandbyFinishesHandoffOfSilentController) {
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(1);
+  nodes["controller-0"].is_silent = true;
+  run_for_seconds(10);
+  EXPECT_EQ(current.watermark(), 500);
+  nodes["controller-0"].is_silent = false;
+  run_for_seconds(10);
+  EXPECT_EQ(current.controller(), "controller-1");
+}
+
+TEST_F(PlannerTest, WatermarkWaitsForAReadyColdReplica) {
+  start_with_rows(1000);
+  nodes["cold-0"].is_stalled = nodes["cold-1"].is_stalled = true;
+  request_handoff(500);
+  run_for_seconds(1000);
+  EXPECT_EQ(current.watermark(), 0);
+  nodes["cold-0"].is_stalled = false;
+  run_for_seconds(10);
+  EXPECT_EQ(current.watermark(), 0) << "cold-1 is responsive and still loading";
+  run_for_seconds(10);
+  EXPECT_EQ(current.watermark(), 500);
+}
+
+TEST_F(PlannerTest, HandoffEvictsHotRows) {
+  start_with_rows(1000);
+  request_handoff(900);
+  run_for_seconds(10);
+  EXPECT_EQ(current.hot().partitions(0).segments(0).after_position(), 900);
+  EXPECT_EQ(manifest::count_pending_builds(current), 0);
+}
+
+TEST_F(PlannerTest, ColdPartitionKeepsAtMostTwoSegmentsAndMergesThem) {
+  start_with_rows(50'000);
+  std::multiset<int> segment_counts;
+  for (LogPosition position = 20'000; position < 30'000; position += 1000) {
+    request_handoff(position);
+    run_for_seconds(10);
+    ASSERT_EQ(current.watermark(), position);
+    segment_counts.insert(current.cold().partitions(0).segments_size());
+  }
+  EXPECT_EQ(*segment_counts.rbegin(), 2);
+  EXPECT_GT(segment_counts.count(1), 1);
+}
+
+TEST_F(PlannerTest, LargeHandoffSplitsColdTierBetweenSteps) {
+  start_with_rows(3'000'000);
+  request_handoff(2'900'000);
+  while (current.watermark() <= 1'000'000 && now_ms < 100'000) run_for_seconds(0.5);
+  EXPECT_GT(current.cold().partitions_size(), 10);
+  run_for_seconds(200);
+  EXPECT_EQ(current.watermark(), 2'900'000);
+  for (const auto& partition : current.cold().partitions()) {
+    EXPECT_LE(manifest::count_built_rows(partition), settings.partition_max_rows);
+  }
+}
+
+TEST_F(PlannerTest, HandoffByAgeRunsInWeeklyBatches) {
+  start_with_rows(1000);
+  const auto advance_days = [&](int day_count) {
+    const LogPosition watermark = current.watermark();
+    log.time_ms += day_count * kDayMs;
+    run_for_seconds(10);
+    return current.watermark() > watermark;
+  };
+  EXPECT_FALSE(advance_days(157));
+  EXPECT_TRUE(advance_days(1));
+  EXPECT_FALSE(advance_days(7));
+  EXPECT_TRUE(advance_days(1));
+}
+
+TEST_F(PlannerTest, UploadLimitRisesOnlyAfterMemoryIsFreed) {
+  settings.hot_capacity_rows = 10'000;
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
+  start_with_rows(10'000);
+  EXPECT_EQ(current.upload_limit(), 10'000);
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = false;
+  run_for_seconds(20);
+  const std::uint64_t hot_row_count = manifest::count_built_rows(current.hot().partitions(0));
+  EXPECT_NEAR(hot_row_count, 7000, 100);
+  EXPECT_EQ(current.upload_limit(), 20'000 - hot_row_count);
+}
+
+TEST_F(PlannerTest, IdenticalVectorsAreNotSplitAgainUntilTheyDouble) {
+  are_vectors_identical = true;
+  start_with_rows(150'000);
+  const std::uint64_t version = current.version();
+  upload_rows(100'000);
+  run_for_seconds(100);
+  EXPECT_EQ(current.version(), version);
+  are_vectors_identical = false;
+  upload_rows(100'000);
+  run_for_seconds(10);
+  EXPECT_GT(current.hot().partitions_size(), 1);
+}
+
+TEST_F(PlannerTest, NodeSwapsOneLargePartitionAtATime) {
+  settings.partition_max_rows = 1'000'000;
+  start_with_rows(4'000'000);
+  edit_manifest(manifest::request_rebuild);
+  for (int step = 0; step < 60; ++step) {
+    run_for_seconds(0.5);
+    ASSERT_LE(std::ranges::count_if(
+                  current.jobs(),
+                  [](const pb::Job& job) { return !job.staged_hot().partitions().empty(); }),
+              1);
+  }
+  EXPECT_EQ(manifest::count_pending_builds(current), 0);
+}
+
+TEST_F(PlannerTest, SilentBuilderLosesItsAttempt) {
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(0.5);
+  const pb::Task task = current.jobs(0).tasks(0);
+  nodes[task.builder()].is_silent = true;
+  run_for_seconds(10);
+  pb::Manifest next = current;
+  EXPECT_TRUE(absl::IsNotFound(manifest::complete_attempt(next, task.attempt_id(), {})));
+  run_for_seconds(5);
+  EXPECT_EQ(current.watermark(), 500);
+}
+
+TEST_F(PlannerTest, RestartedBuilderGetsANewAttempt) {
+  start_with_rows(1000);
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
+  request_handoff(500);
+  run_for_seconds(1);
+  const pb::Task task = current.jobs(0).tasks(0);
+  nodes[task.builder()].status.set_incarnation(99);
+  run_for_seconds(0.5);
+  EXPECT_GT(current.jobs(0).tasks(0).attempt_id(), task.attempt_id());
+}
+
+TEST_F(PlannerTest, FailedTaskIsRetriedOnAnotherBuilder) {
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(0.5);
+  const pb::Task task = current.jobs(0).tasks(0);
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
+  edit_manifest([&](auto& next) {
+    ASSERT_TRUE(manifest::fail_attempt(next, task.attempt_id(), "disk full").ok());
+  });
+  run_for_seconds(2);
+  EXPECT_NE(current.jobs(0).tasks(0).attempt_id(), 0);
+  EXPECT_NE(current.jobs(0).tasks(0).builder(), task.builder());
+}
+
+TEST_F(PlannerTest, CorruptCommittedSegmentIsRebuiltAndBlocksNoHandoff) {
+  start_with_rows(10'000);
+  request_handoff(5000);
+  run_for_seconds(10);
+  const SegmentId corrupt_id = current.cold().partitions(0).segments(0).id();
+  request_handoff(5100);
+  corrupt_segment_ids.insert(corrupt_id);
+  run_for_seconds(10);
+  EXPECT_EQ(current.watermark(), 5100);
+  EXPECT_NE(current.cold().partitions(0).segments(0).id(), corrupt_id);
+}
+
+TEST_F(PlannerTest, CorruptStagedSegmentIsBuiltAgain) {
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(1);
+  const SegmentId corrupt_id = current.jobs(0).tasks(1).build().first_segment_id();
+  corrupt_segment_ids.insert(corrupt_id);
+  while (current.watermark() == 0 && now_ms < 100'000) run_for_seconds(0.5);
+  ASSERT_EQ(current.watermark(), 500);
+  EXPECT_NE(current.cold().partitions(0).segments(0).id(), corrupt_id);
+}
+
+}  // namespace
+}  // namespace kestrel::planner

@@ -1,0 +1,188 @@
+// A test fixture with a planner, a log that only holds the manifest, and nodes that only count
+// rows.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "manifest/layout.h"
+#include "manifest/requests.h"
+#include "manifest/tasks.h"
+#include "manifest/update.h"
+#include "planner/planner.h"
+
+namespace kestrel::planner {
+
+class PlannerFixture : public testing::Test {
+ protected:
+  static constexpr TimeMs kStepMs = 500;
+
+  struct FakeNode {
+    pb::NodeStatus status;
+    bool is_silent = false;
+    bool is_stalled = false;  // Sends heartbeats, but finishes no load or task.
+  };
+
+  PlannerFixture() {
+    settings.partition_max_rows = 100'000;
+    for (const char* role : {"hot", "cold", "builder", "controller"}) add_nodes(role, 2);
+  }
+
+  void add_nodes(const std::string& role, int node_count) {
+    for (int index = 0; node_count > 0; ++index) {
+      const auto [node, is_new] = nodes.try_emplace(fmt::format("{}-{}", role, index));
+      if (!is_new) continue;
+      --node_count;
+      pb::NodeStatus& status = node->second.status;
+      status.set_name(node->first);
+      status.set_role(role);
+      status.set_machine(node->first);
+      status.set_incarnation(nodes.size());
+      status.set_memory_capacity_bytes(32ULL << 30);
+      status.set_disk_free_bytes(1ULL << 40);
+    }
+  }
+
+  void commit_manifest(const pb::Manifest& next) {
+    auto result =
+        manifest::apply_update(current, manifest::make_update(current, next), ++log.position);
+    KESTREL_CHECK(result.ok(), "{}", result.status().ToString());
+    current = *std::move(result);
+  }
+
+  template <typename Edit>
+  void edit_manifest(const Edit& edit) {
+    pb::Manifest next = current;
+    edit(next);
+    commit_manifest(next);
+  }
+
+  void upload_rows(std::uint64_t row_count) {
+    for (const auto& partition : current.hot().partitions()) {
+      appended_rows[partition.segments(0).id()] += row_count / current.hot().partitions_size();
+    }
+    log.position += row_count;
+    log.uploaded_image_count += row_count;
+  }
+
+  void request_handoff(LogPosition position) {
+    edit_manifest([&](pb::Manifest& next) {
+      ASSERT_TRUE(manifest::request_handoff_to_position(next, position, log.position).ok());
+    });
+  }
+
+  void run_for_seconds(double seconds) {
+    for (const TimeMs end_ms = now_ms + seconds * 1000; now_ms < end_ms; now_ms += kStepMs) {
+      log.time_ms += kStepMs;
+      std::vector<pb::NodeStatus> statuses;
+      for (auto& [name, node] : nodes) {
+        node.status.set_age_ms(node.is_silent ? node.status.age_ms() + kStepMs : 0);
+        if (!node.is_silent && !node.is_stalled) run_node(node.status);
+        statuses.push_back(node.status);
+      }
+      for (const auto& [name, node] : nodes) {
+        if (node.status.role() != "controller" || node.is_silent) continue;
+        Planner& planner =
+            planners.try_emplace(name, PlannerOptions{name, "hash", settings}).first->second;
+        if (auto next = planner.plan_next_manifest(current, log, statuses, now_ms))
+          commit_manifest(*next);
+      }
+    }
+  }
+
+  // Starts the cluster and lets `row_count` uploads split the hot tier.
+  void start_with_rows(std::uint64_t row_count) {
+    run_for_seconds(1);
+    upload_rows(row_count);
+    run_for_seconds(20);
+  }
+
+  config::Settings settings;
+  std::map<std::string, FakeNode> nodes;
+  std::map<std::string, Planner> planners;
+  pb::Manifest current;
+  LogProgress log{.time_ms = 1'800'000'000'000};
+  TimeMs now_ms = 0;
+  std::map<SegmentId, std::uint64_t> appended_rows;
+  std::map<PartitionId, std::uint64_t> searches_per_second;
+  std::set<SegmentId> corrupt_segment_ids;
+  bool are_vectors_identical = false;
+
+ private:
+  void run_node(pb::NodeStatus& status) {
+    const pb::Manifest manifest = current;
+    std::vector<const pb::Partition*> partitions = manifest::list_partitions(manifest);
+    for (const pb::Job& job : manifest.jobs()) {
+      std::ranges::copy(manifest::list_staged_partitions(job), std::back_inserter(partitions));
+      for (const pb::Task& task : job.tasks()) {
+        if (task.attempt_id() == 0 || task.builder() != status.name()) continue;
+        const pb::TaskResult result = task.has_build() ? run_build(task) : run_shuffle(task);
+        edit_manifest([&](pb::Manifest& next) {
+          ASSERT_TRUE(manifest::complete_attempt(next, task.attempt_id(), result).ok());
+        });
+      }
+    }
+    status.clear_segments();
+    for (const pb::Partition* partition : partitions) {
+      if (!manifest::contains_name(partition->replicas(), status.name()) &&
+          !manifest::contains_name(partition->pending_replicas(), status.name())) {
+        continue;
+      }
+      for (const pb::Segment& segment : partition->segments()) {
+        pb::SegmentStatus& loaded = *status.add_segments();
+        loaded.set_segment_id(segment.id());
+        loaded.set_partition_id(partition->id());
+        loaded.set_is_object_corrupt(corrupt_segment_ids.contains(segment.id()));
+        loaded.set_is_ready(!loaded.is_object_corrupt());
+        loaded.set_row_count(segment.row_count() + appended_rows[segment.id()]);
+        loaded.set_search_count(searches_per_second[partition->id()] * now_ms / 1000);
+      }
+    }
+  }
+
+  pb::TaskResult run_shuffle(const pb::Task& task) const {
+    pb::TaskResult result;
+    result.set_watermark(task.shuffle().request().max_position());
+    result.set_watermark_time_ms(task.shuffle().request().before_time_ms());
+    for (const auto& partition : current.cold().partitions()) {
+      pb::Partition& output = *result.add_partitions();
+      output.set_id(partition.id());
+      pb::Segment& segment = *output.add_segments();
+      segment.set_through_position(result.watermark());
+      segment.set_row_count(task.estimated_row_count() / current.cold().partitions_size());
+    }
+    return result;
+  }
+
+  pb::TaskResult run_build(const pb::Task& task) const {
+    const pb::BuildSpec& spec = task.build();
+    std::uint64_t row_count = task.estimated_row_count();
+    if (spec.is_hot()) {
+      const auto* partition = manifest::find_by_id(current.hot().partitions(), spec.partition_id());
+      row_count = row_count * (log.position - task.after_position()) /
+                  (log.position - partition->segments(0).after_position());
+    }
+    const bool is_split = spec.max_child_count() > 0 && !are_vectors_identical;
+    const std::uint64_t output_count = is_split ? row_count / current.partition_max_rows() + 2 : 1;
+    pb::TaskResult result;
+    for (std::uint64_t index = 0; index < output_count; ++index) {
+      pb::Partition& output = *result.add_partitions();
+      output.set_id(is_split ? spec.first_child_id() + index : spec.partition_id());
+      output.set_unsplittable_row_count(are_vectors_identical ? row_count : 0);
+      pb::Segment& segment = *output.add_segments();
+      segment.set_id(spec.first_segment_id() + index);
+      segment.set_after_position(task.after_position());
+      segment.set_through_position(spec.is_hot() ? log.position : spec.through_position());
+      segment.set_reflected_position(log.position);
+      segment.set_uploaded_image_count(log.uploaded_image_count);
+      segment.set_row_count(row_count / output_count);
+      if (!is_split) continue;
+      result.mutable_routing_node()->set_id(spec.partition_id());
+      result.mutable_routing_node()->add_child_ids(output.id());
+    }
+    return result;
+  }
+};
+
+}  // namespace kestrel::planner
