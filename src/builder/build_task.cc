@@ -117,6 +117,7 @@ Result<Split> compute_split(const TaskContext& context, std::span<const ImageRow
   ASSIGN_OR_RETURN(split.node,
                    routing::train_routing_node(spec.partition_id(), child_ids, sample_vectors(rows),
                                                context.thread_count));
+  if (context.uses_hash_routing) split.node.clear_centroids();
   pb::RoutingTree subtree;
   subtree.set_root_id(spec.partition_id());
   *subtree.add_nodes() = split.node;

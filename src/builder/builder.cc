@@ -133,7 +133,8 @@ class Builder {
           .compute_mutex = compute_mutex_,
           .temporary_directory = temporary_directory,
           .thread_count = context_.node.settings.node_threads,
-          .memory_budget_bytes = get_memory_budget_bytes()};
+          .memory_budget_bytes = get_memory_budget_bytes(),
+          .uses_hash_routing = context_.node.settings.partition_hash_routing};
       worker.attempt_id = context.task.attempt_id();
       worker.memory = estimate_memory(context.task);
       worker.is_cancelled = false;

@@ -25,6 +25,7 @@ struct TaskContext {
   Path temporary_directory;
   std::size_t thread_count = 1;
   std::uint64_t memory_budget_bytes = 0;
+  bool uses_hash_routing = false;
 };
 
 }  // namespace kestrel::builder

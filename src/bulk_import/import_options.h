@@ -10,6 +10,9 @@ struct ImportOptions {
   std::uint64_t shard_index = 0;
   std::uint64_t shard_count = 1;
   std::size_t thread_count = 1;
+  // 0 derives the count from the partition size limit.
+  std::uint64_t hot_partition_count = 0;
+  std::uint64_t cold_partition_count = 0;
 };
 
 }  // namespace kestrel::bulk_import

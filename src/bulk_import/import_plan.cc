@@ -14,7 +14,7 @@ namespace kestrel::bulk_import {
 namespace {
 
 // The mean partition's fraction of partition_max_rows, which leaves room for imbalance and growth.
-constexpr double kPartitionFill = 0.8;
+constexpr double kPartitionFill = 0.75;
 constexpr std::uint64_t kMinRowsPerFile = 1 << 16;
 constexpr std::uint64_t kMaxRowsPerFile = 1 << 20;
 constexpr std::uint64_t kTargetFileCount = 512;
@@ -41,9 +41,13 @@ Result<std::uint64_t> count_rows_before(const RowSource& source, TimeMs time_ms)
 
 // Trains a node, with placeholder IDs, on the rows [begin, end).
 Result<pb::RoutingNode> train_root(const RowSource& source, std::uint64_t begin, std::uint64_t end,
-                                   std::uint64_t partition_max_rows, std::size_t thread_count) {
+                                   std::uint64_t partition_max_rows, std::uint64_t partition_count,
+                                   std::size_t thread_count) {
   const std::uint64_t row_count = end - begin;
-  std::vector<PartitionId> child_ids(std::ceil(row_count / (partition_max_rows * kPartitionFill)));
+  if (partition_count == 0) {
+    partition_count = std::ceil(row_count / (partition_max_rows * kPartitionFill));
+  }
+  std::vector<PartitionId> child_ids(std::min(partition_count, row_count));
   if (child_ids.size() < 2) return pb::RoutingNode();
   std::iota(child_ids.begin(), child_ids.end(), 2);
   // One row at a random offset in each of equal strata.
@@ -104,10 +108,12 @@ Result<PreparedImport> prepare_import(const RowSource& source, const pb::Manifes
       std::clamp(row_count / kTargetFileCount, kMinRowsPerFile, kMaxRowsPerFile));
   plan.set_file_count((row_count + plan.rows_per_file() - 1) / plan.rows_per_file());
   const std::uint64_t max_rows = manifest.partition_max_rows();
+  const ImportOptions& counts = options.import_options;
   ASSIGN_OR_RETURN(prepared.cold_root,
-                   train_root(source, 0, cold_count, max_rows, options.thread_count));
-  ASSIGN_OR_RETURN(prepared.hot_root,
-                   train_root(source, cold_count, row_count, max_rows, options.thread_count));
+                   train_root(source, 0, cold_count, max_rows, counts.cold_partition_count,
+                              counts.thread_count));
+  ASSIGN_OR_RETURN(prepared.hot_root, train_root(source, cold_count, row_count, max_rows,
+                                                 counts.hot_partition_count, counts.thread_count));
   return prepared;
 }
 

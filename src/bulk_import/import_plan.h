@@ -1,6 +1,7 @@
 // Turns a row source into an import job, without I/O other than reading the source.
 #pragma once
 
+#include "bulk_import/import_options.h"
 #include "bulk_import/row_source.h"
 #include "proto/manifest.pb.h"
 
@@ -20,7 +21,7 @@ struct PreparedImport {
 struct PreparationOptions {
   TimeMs start_time_ms = 0;
   TimeMs hot_age_ms = 0;
-  std::size_t thread_count = 1;
+  ImportOptions import_options;
 };
 
 // Rows older than hot_age_ms go to the cold tier, and so do the next oldest if the rest would

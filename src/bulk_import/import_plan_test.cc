@@ -51,7 +51,8 @@ TEST_F(ImportPlanTest, RecentRowsBeyondHotCapacityAreCold) {
 }
 
 TEST_F(ImportPlanTest, RejectsFutureUploadTimes) {
-  EXPECT_EQ(reserve_import("0:4000", planner::convert_days_to_ms(1)).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(reserve_import("0:4000", planner::convert_days_to_ms(1)).code(),
+            StatusCode::kInvalidArgument);
 }
 
 TEST_F(ImportPlanTest, RejectsMalformedIdRanges) {
@@ -71,8 +72,10 @@ TEST_F(ImportPlanTest, ResumedRunFindsTheUnwrittenFiles) {
   ASSERT_OK(reserve_import("0:132000"));
   const TemporaryDirectory directory;
   const auto store = *store::open_object_store({.url = directory.get_path()});
-  ASSERT_OK(write_import_files(*store, *source, current.jobs(0), 10, std::vector<std::uint64_t>{2}, 2));
-  EXPECT_THAT(*list_missing_files(*store, current.jobs(0).import_plan()), testing::ElementsAre(0, 1));
+  ASSERT_OK(
+      write_import_files(*store, *source, current.jobs(0), 10, std::vector<std::uint64_t>{2}, 2));
+  EXPECT_THAT(*list_missing_files(*store, current.jobs(0).import_plan()),
+              testing::ElementsAre(0, 1));
 }
 
 }  // namespace

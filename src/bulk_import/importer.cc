@@ -99,9 +99,12 @@ class Importer {
     const PreparationOptions options{
         .start_time_ms = state.log_time_ms(),
         .hot_age_ms = planner::convert_days_to_ms(context_.cluster.settings.handoff_age_days),
-        .thread_count = options_.thread_count};
-    ASSIGN_OR_RETURN(const PreparedImport prepared,
-                     prepare_import(source_, state.manifest(), options));
+        .import_options = options_};
+    ASSIGN_OR_RETURN(PreparedImport prepared, prepare_import(source_, state.manifest(), options));
+    if (context_.cluster.settings.partition_hash_routing) {
+      prepared.hot_root.clear_centroids();
+      prepared.cold_root.clear_centroids();
+    }
     const auto add_job = [&](pb::ManifestUpdate& update) {
       add_import_job(prepared, update);
       return Status();

@@ -13,12 +13,12 @@ struct ImportArguments {
   std::string synthetic_range;
   double span_days = 600;
   std::string shard = "0/1";
-  std::size_t thread_count = config::get_core_count();
+  bulk_import::ImportOptions options{.thread_count = config::get_core_count()};
   bool should_abort = false;
 };
 
 Result<bulk_import::ImportOptions> parse_options(const ImportArguments& arguments) {
-  bulk_import::ImportOptions options{.thread_count = arguments.thread_count};
+  bulk_import::ImportOptions options = arguments.options;
   const std::vector<std::string> fields = absl::StrSplit(arguments.shard, '/');
   if (fields.size() != 2 || !absl::SimpleAtoi(fields[0], &options.shard_index) ||
       !absl::SimpleAtoi(fields[1], &options.shard_count) ||
@@ -52,9 +52,13 @@ void add_import_command(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--shard", arguments->shard, "I/N: run as process I of N, counting from 0")
       ->capture_default_str();
-  command->add_option("--threads", arguments->thread_count, "Threads that prepare rows")
+  command->add_option("--threads", arguments->options.thread_count, "Threads that prepare rows")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
+  command->add_option("--hot-partitions", arguments->options.hot_partition_count,
+                      "Default: derived from partition.max_rows");
+  command->add_option("--cold-partitions", arguments->options.cold_partition_count,
+                      "Default: derived from partition.max_rows");
   set_action(*command, [arguments] { return run_import(*arguments); });
 }
 

@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   add_backup_command(app);
   add_restore_command(app);
   add_recover_log_command(app);
+  add_import_command(app);
   add_status_command(app);
   add_node_command(app);
   add_key_command(app);

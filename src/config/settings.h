@@ -26,6 +26,10 @@ struct Settings {
   // Partitions and builds.
   std::uint64_t partition_max_rows = 16'000'000;
   std::uint64_t partition_replicas = 2;
+  // Splits by a hash of the vector, which balances skewed traffic perfectly. Off because every
+  // search then visits every partition. Turn it on only to repeat the comparison in
+  // journal/routing.md.
+  bool partition_hash_routing = false;
   std::uint64_t hot_capacity_rows = 0;  // 0 derives it from the hot nodes' memory.
   std::uint64_t hot_max_replay_rows = 500'000;
   double handoff_age_days = 150;
@@ -60,6 +64,7 @@ struct Settings {
 
     visit("partition.max_rows", partition_max_rows);
     visit("partition.replicas", partition_replicas);
+    visit("partition.hash_routing", partition_hash_routing);
     visit("hot.capacity_rows", hot_capacity_rows);
     visit("hot.max_replay_rows", hot_max_replay_rows);
     visit("handoff.age_days", handoff_age_days);

@@ -14,9 +14,8 @@ ImageRow make_row(std::uint64_t index) {
   return row;
 }
 
-Result<std::vector<ImageRow>> read_rows(store::ObjectStore& store,
-                                            const std::string& key_prefix, std::uint64_t file_count,
-                                            std::uint64_t section_id) {
+Result<std::vector<ImageRow>> read_rows(store::ObjectStore& store, const std::string& key_prefix,
+                                        std::uint64_t file_count, std::uint64_t section_id) {
   pb::RowSet row_set;
   row_set.set_key_prefix(key_prefix);
   row_set.set_file_count(file_count);
