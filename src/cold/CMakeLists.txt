@@ -1,1 +1,5 @@
-kestrel_add_library(cold DEPENDS kestrel_index)
+kestrel_add_library(cold
+  DEPENDS kestrel_graph kestrel_index kestrel_simd absl::flat_hash_map absl::flat_hash_set
+          absl::inlined_vector Eigen3::Eigen PkgConfig::uring spdlog::spdlog
+  TEST_DEPENDS kestrel_synthetic)
+target_compile_options(kestrel_cold PRIVATE -fno-trapping-math)

@@ -5,6 +5,8 @@
 #include <span>
 
 #include "base/file.h"
+#include "cold/segment_file.h"
+#include "index/row_states.h"
 #include "index/segment_index.h"
 
 namespace kestrel::cold {
@@ -16,6 +18,7 @@ class ColdSegment final : public index::SegmentIndex {
   // Loads and verifies the resident sections. Pages are verified whenever they are read.
   // Returns kDataLoss for a corrupt or truncated file.
   static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
+  explicit ColdSegment(SegmentFile file);
 
   Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
@@ -26,6 +29,20 @@ class ColdSegment final : public index::SegmentIndex {
                                                      std::size_t limit,
                                                      index::ReadView view) const override;
   index::IndexUsage get_usage() const override;
+
+  const SegmentFile& get_file() const { return file_; }
+  const index::RowStates& get_row_states() const { return row_states_; }
+
+ private:
+  // Returns the entries of `key` whose rows are not masked at `read_position`.
+  Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
+                                                         LogPosition read_position) const;
+  // Returns the image without its vector.
+  ImageRow make_image_row(const StoredRow& row, std::uint32_t row_index,
+                          LogPosition read_position) const;
+
+  const SegmentFile file_;
+  index::RowStates row_states_;
 };
 
 // The cold tier's index::SearchFunction. Every target must be a ColdSegment. One beam is shared by

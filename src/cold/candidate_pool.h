@@ -1,0 +1,70 @@
+// The unread rows of one search that may still enter its result.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+namespace kestrel::cold {
+
+inline constexpr float kLowestScore = -std::numeric_limits<float>::infinity();
+
+struct Candidate {
+  float upper_bound;  // The estimate plus a multiple of its standard deviation.
+  float estimate;
+  std::uint32_t row_index;
+  std::uint32_t target_index;
+};
+
+// Keeps at least the `capacity` candidates with the highest upper bounds. Not thread-safe.
+class CandidatePool {
+ public:
+  explicit CandidatePool(std::size_t capacity) : capacity_(capacity) {}
+
+  // A candidate with a lower upper bound is not kept.
+  float get_threshold() const { return std::max(score_bound_, overflow_bound_); }
+  // True if a candidate that can enter the result may have been dropped for lack of capacity.
+  bool has_overflowed() const { return overflow_bound_ > score_bound_; }
+  const std::vector<Candidate>& get_candidates() const { return candidates_; }
+
+  void add_candidate(const Candidate& candidate) {
+    if (candidate.upper_bound < get_threshold()) return;
+    candidates_.push_back(candidate);
+    if (candidates_.size() < capacity_ + capacity_ / 2) return;
+    std::ranges::nth_element(candidates_, candidates_.begin() + capacity_, RanksBefore());
+    overflow_bound_ = std::max(overflow_bound_, candidates_[capacity_].upper_bound);
+    candidates_.resize(capacity_);
+  }
+
+  // Drops the candidates that cannot reach `score_bound`.
+  void raise_score_bound(float score_bound) {
+    score_bound_ = score_bound;
+    std::erase_if(candidates_,
+                  [&](const Candidate& other) { return other.upper_bound < score_bound; });
+  }
+
+  // Offers the candidates to accept(candidate), best first, and removes them until it returns
+  // false.
+  template <typename Predicate>
+  void take_candidates(const Predicate& accept) {
+    std::ranges::sort(candidates_, RanksBefore());
+    candidates_.erase(candidates_.begin(), std::ranges::find_if_not(candidates_, accept));
+  }
+
+ private:
+  struct RanksBefore {
+    // Of two rows with the same vector, the newer one has the lower index.
+    bool operator()(const Candidate& left, const Candidate& right) const {
+      return left.upper_bound != right.upper_bound ? left.upper_bound > right.upper_bound
+                                                   : left.row_index < right.row_index;
+    }
+  };
+
+  std::size_t capacity_;
+  std::vector<Candidate> candidates_;
+  float score_bound_ = kLowestScore;
+  float overflow_bound_ = kLowestScore;
+};
+
+}  // namespace kestrel::cold

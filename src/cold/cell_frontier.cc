@@ -1,0 +1,54 @@
+#include "cold/cell_frontier.h"
+
+#include <limits>
+
+namespace kestrel::cold {
+namespace {
+
+constexpr float kInfiniteDistance = std::numeric_limits<float>::infinity();
+
+}  // namespace
+
+CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query)
+    : tree_(tree), query_(query), group_keys_(tree.group_tiles.size() * simd::kCentroidsPerTile) {
+  simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
+  next_group_key_ = simd::find_next_key(group_keys_, 0);
+}
+
+float CellFrontier::get_next_group_distance() const {
+  return simd::is_valid_key(next_group_key_) ? simd::get_key_distance(next_group_key_)
+                                             : kInfiniteDistance;
+}
+
+float CellFrontier::get_next_cell_distance() const {
+  return open_groups_.empty() ? kInfiniteDistance
+                              : simd::get_key_distance(open_groups_.top().next_key);
+}
+
+void CellFrontier::open_next_group() {
+  const std::uint32_t group_index = simd::get_key_index(next_group_key_);
+  next_group_key_ = simd::find_next_key(group_keys_, next_group_key_ + 1);
+  const auto tiles = tree_.get_cell_tiles(group_index);
+  const OpenGroup group{
+      .first_key_index = static_cast<std::uint32_t>(cell_keys_.size()),
+      .key_count = static_cast<std::uint32_t>(tiles.size() * simd::kCentroidsPerTile),
+      .first_cell = tree_.groups[group_index].first_cell};
+  cell_keys_.resize(group.first_key_index + group.key_count);
+  simd::compute_centroid_keys(query_, tiles, 0, cell_keys_.data() + group.first_key_index);
+  queue_group(group, 0);
+}
+
+std::uint32_t CellFrontier::pop_next_cell() {
+  const OpenGroup group = open_groups_.top();
+  open_groups_.pop();
+  queue_group(group, group.next_key + 1);
+  return group.first_cell + simd::get_key_index(group.next_key);
+}
+
+void CellFrontier::queue_group(OpenGroup group, simd::CentroidKey min_key) {
+  group.next_key =
+      simd::find_next_key({cell_keys_.data() + group.first_key_index, group.key_count}, min_key);
+  if (simd::is_valid_key(group.next_key)) open_groups_.push(group);
+}
+
+}  // namespace kestrel::cold

@@ -1,0 +1,185 @@
+#include "support/cold_segment_fixture.h"
+
+namespace kestrel::cold {
+namespace {
+
+using index::RowChange;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Ids = std::vector<std::uint64_t>;
+using ColdSegmentTest = ColdSegmentFixture;
+
+TEST_F(ColdSegmentTest, EmptySegmentHasNoImages) {
+  ColdSegment& segment = add_segment({});
+  EXPECT_OK(segment.apply_changes(RowChange::kMaskImage, Ids{1}, 1));
+  EXPECT_EQ(segment.count_images({}), 0);
+  EXPECT_EQ(segment.find_image(1, {}).value(), std::nullopt);
+  EXPECT_THAT(search_index(make_query(synthetic::embed_image(1))), IsEmpty());
+}
+
+TEST_F(ColdSegmentTest, FindsEveryImageWithSparseIdsInAnyOrder) {
+  std::vector<ImageRow> rows = make_rows(1500);
+  for (ImageRow& row : rows) {
+    row.is_delisted = row.product_id % 7 == 0;
+    row.image_id = mix_bits(row.image_id);
+    row.product_id = mix_bits(row.product_id);
+    row.merchant_id = mix_bits(row.merchant_id);
+  }
+  rows[0].image_id = 0;
+  rows[1].image_id = std::numeric_limits<ImageId>::max();
+  rows[2].vector = rows[3].vector;
+  std::ranges::shuffle(rows, std::mt19937(1));
+  const ColdSegment& segment = add_segment(rows);
+  for (const ImageRow& expected : rows) {
+    ImageRow actual = segment.find_image(expected.image_id, {}).value().value();
+    EXPECT_GT(
+        compute_dot_product(decode_half_vector(actual.vector), decode_half_vector(expected.vector)),
+        0.999);
+    actual.vector = expected.vector;
+    EXPECT_EQ(actual, expected);
+    EXPECT_EQ(segment.find_image(expected.image_id ^ 1, {}).value(), std::nullopt);
+  }
+}
+
+TEST_F(ColdSegmentTest, MaskAppliesFromItsOwnPosition) {
+  ColdSegment& segment = add_segment(make_rows(100));
+  ASSERT_OK(segment.apply_changes(RowChange::kMaskImage, Ids{9, 5000, 7, 9}, 200));
+  EXPECT_EQ(segment.count_images({0, 199}), 100);
+  EXPECT_EQ(segment.count_images({0, 201}), 99);
+  EXPECT_EQ(segment.count_images({0, 203}), 98);
+  EXPECT_EQ(segment.get_usage().masked_row_count, 2);
+  index::SearchQuery query = make_query(synthetic::embed_image(7));
+  query.view.read_position = 201;
+  EXPECT_TRUE(segment.find_image(7, query.view).value());
+  EXPECT_EQ(search_index(query)[0].image_id, 7);
+  query.view.read_position = 202;
+  EXPECT_FALSE(segment.find_image(7, query.view).value());
+  EXPECT_NE(search_index(query)[0].image_id, 7);
+}
+
+TEST_F(ColdSegmentTest, MaskSparesRowsAtOrAfterItsPosition) {
+  std::vector<ImageRow> rows = make_rows(100);
+  rows[60].image_id = 7;
+  ColdSegment& segment = add_segment(rows);
+  ASSERT_OK(segment.apply_changes(RowChange::kMaskImage, Ids{7}, 61));
+  EXPECT_EQ(segment.find_image(7, {}).value().value().position, 61);
+  EXPECT_EQ(segment.find_image(7, {0, 60}).value().value().position, 8);
+  EXPECT_EQ(segment.count_images({}), 99);
+  EXPECT_EQ(segment.count_images({5, 70}), 64);
+  EXPECT_EQ(segment.count_images({100, 200}), 0);
+}
+
+TEST_F(ColdSegmentTest, MasksEveryRowOfAProductOrMerchant) {
+  std::vector<ImageRow> rows = make_rows(6000);
+  for (ImageRow& row : rows) row.merchant_id = row.product_id % 3;
+  ColdSegment& segment = add_segment(rows);
+  ASSERT_OK(segment.apply_changes(RowChange::kMaskProduct, Ids{0, 1499}, 7000));
+  EXPECT_EQ(segment.count_images({}), 5992);
+  ASSERT_OK(segment.apply_changes(RowChange::kMaskMerchant, Ids{1}, 7002));
+  EXPECT_EQ(segment.count_images({}), 3992);
+}
+
+TEST_F(ColdSegmentTest, RelistsAProductThatWasDelistedAtBuildTime) {
+  std::vector<ImageRow> rows = make_rows(100);
+  for (ImageRow& row : rows) row.is_delisted = row.product_id == 2;
+  ColdSegment& segment = add_segment(rows);
+  const index::SearchQuery query = make_query(synthetic::embed_image(8));
+  EXPECT_NE(search_index(query)[0].product_id, 2);
+  ASSERT_OK(segment.apply_changes(RowChange::kRelistProduct, Ids{2}, 101));
+  EXPECT_EQ(search_index(query)[0].image_id, 8);
+  ASSERT_OK(segment.apply_changes(RowChange::kDelistProduct, Ids{2}, 102));
+  EXPECT_NE(search_index(query)[0].product_id, 2);
+  EXPECT_EQ(segment.count_images({}), 100);
+}
+
+TEST_F(ColdSegmentTest, ListsAMerchantsImagesInAscendingId) {
+  std::vector<ImageRow> rows = make_rows(4000);
+  for (ImageRow& row : rows) row.merchant_id = row.image_id % 2;
+  std::ranges::reverse(rows);
+  ColdSegment& segment = add_segment(rows);
+  ASSERT_OK(segment.apply_changes(RowChange::kMaskImage, Ids{3003}, 5000));
+  const auto list_ids = [&](MerchantId merchant_id, ImageId min_image_id) {
+    return get_image_ids(segment.list_merchant_images(merchant_id, min_image_id, 3, {}).value());
+  };
+  EXPECT_THAT(list_ids(0, 0), ElementsAre(0, 2, 4));
+  EXPECT_THAT(list_ids(1, 3001), ElementsAre(3001, 3005, 3007));
+  EXPECT_THAT(list_ids(1, 3998), ElementsAre(3999));
+  EXPECT_THAT(list_ids(2, 0), IsEmpty());
+}
+
+TEST_F(ColdSegmentTest, FileDoesNotDependOnThreadCount) {
+  const std::vector<ImageRow> rows = make_rows(10'000);
+  add_segment(rows);
+  ASSERT_OK(build_segment(rows, get_segment_path(1), 1));
+  EXPECT_TRUE(read_file(get_segment_path(0)).value() == read_file(get_segment_path(1)).value());
+}
+
+TEST_F(ColdSegmentTest, BuildRejectsAPositionSpanThatTheFormatCannotStore) {
+  std::vector<ImageRow> rows = make_rows(2);
+  rows[1].position = 1ULL << 50;
+  EXPECT_EQ(build_segment(rows, get_segment_path(0), 1).code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(ColdSegmentTest, OpenDetectsCorruptionOfTheHeaderAndOfEverySection) {
+  std::vector<ImageRow> rows = make_rows(500);
+  rows[0].vector = rows[1].vector;
+  std::vector<std::uint64_t> offsets = {0, 8, 16, kPageBytes - 1};
+  for (const SectionExtent& section : add_segment(rows).get_file().header.sections) {
+    if (section.byte_count > 0)
+      offsets.push_back(section.first_page * kPageBytes + section.byte_count - 1);
+  }
+  for (const std::uint64_t offset : offsets) {
+    corrupt_byte(offset);
+    EXPECT_EQ(ColdSegment::open(get_segment_path(0)).status().code(), StatusCode::kDataLoss)
+        << offset;
+    corrupt_byte(offset);
+  }
+  EXPECT_OK(ColdSegment::open(get_segment_path(0)));
+}
+
+TEST_F(ColdSegmentTest, TruncationIsDataLoss) {
+  add_segment(make_rows(500));
+  std::filesystem::resize_file(get_segment_path(0), kPageBytes);
+  EXPECT_EQ(ColdSegment::open(get_segment_path(0)).status().code(), StatusCode::kDataLoss);
+  search_unchecked(make_query(synthetic::embed_image(1)));
+  EXPECT_EQ(targets_[0].status.code(), StatusCode::kDataLoss);
+}
+
+TEST_F(ColdSegmentTest, CorruptLookupPageFailsTheChange) {
+  ColdSegment& segment = add_segment(make_rows(500));
+  corrupt_byte(segment.get_file().header.first_lookup_pages[kByImage] * kPageBytes + 100);
+  EXPECT_EQ(segment.apply_changes(RowChange::kMaskImage, Ids{1}, 600).code(),
+            StatusCode::kDataLoss);
+  EXPECT_EQ(segment.find_image(1, {}).status().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(segment.count_images({}), 500);
+}
+
+TEST_F(ColdSegmentTest, BothReadersDetectAMisplacedPage) {
+  const PageFile& pages = add_segment(make_rows(500)).get_file().pages;
+  const std::string bytes = read_file(get_segment_path(0)).value();
+  const std::string first_page = bytes.substr(kPageBytes, kPageBytes);
+  ASSERT_OK(File::open(get_segment_path(0), O_WRONLY)->write_at(2 * kPageBytes, first_page));
+  for (const bool use_io_uring : {false, true}) {
+    PageReader reader(use_io_uring);
+    std::vector<PageRead> reads = {{&pages, 2}, {&pages, 1}};
+    reader.read_pages(reads);
+    EXPECT_EQ(reads[0].status.code(), StatusCode::kDataLoss);
+    EXPECT_OK(reads[1].status);
+    EXPECT_TRUE(view_object_bytes(reader.get_page<RowPage>(1)) == first_page);
+  }
+}
+
+// The file holds make_rows(40), with the vector of image 3 repeated in image 39.
+TEST_F(ColdSegmentTest, OpensTheGoldenFile) {
+  segments_.push_back(ColdSegment::open(KESTREL_TEST_DATA "/cold_segment_v1.bin").value());
+  EXPECT_EQ(segments_[0]->count_images({}), 40);
+  const ImageRow image = segments_[0]->find_image(21, {}).value().value();
+  EXPECT_EQ(image.merchant_id, synthetic::get_merchant_id(21));
+  EXPECT_EQ(image.uploaded_at_ms, kFirstTimeMs + 21'000);
+  index::SearchQuery query = make_query(synthetic::embed_image(3));
+  query.limit = 2;
+  EXPECT_THAT(get_image_ids(search_index(query)), ElementsAre(39, 3));
+}
+
+}  // namespace
+}  // namespace kestrel::cold

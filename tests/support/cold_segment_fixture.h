@@ -1,0 +1,123 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+#include "cold/cold_segment.h"
+#include "cold/segment_builder.h"
+#include "index/row_filter.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+#include "synthetic/embedding.h"
+
+namespace kestrel::cold {
+
+inline constexpr TimeMs kFirstTimeMs = 1'700'000'000'000;
+
+// Image i has position i + 1 and is uploaded i seconds after kFirstTimeMs.
+inline std::vector<ImageRow> make_rows(std::size_t row_count) {
+  std::vector<ImageRow> rows;
+  for (ImageId id = 0; id < row_count; ++id) {
+    rows.push_back(synthetic::make_image_row(id, id + 1, kFirstTimeMs + id * 1000));
+  }
+  return rows;
+}
+
+// Returns a unit vector at about `distance` from `center`.
+inline Vector perturb_vector(const Vector& center, double distance, std::uint64_t seed) {
+  std::mt19937_64 generator(seed);
+  std::normal_distribution<double> noise(0, distance / 8);
+  std::array<double, kDimension> components;
+  std::ranges::transform(center, components.begin(),
+                         [&](float value) { return value + noise(generator); });
+  return normalize_vector(components).value();
+}
+
+inline std::vector<ImageId> get_image_ids(const auto& images) {
+  std::vector<ImageId> ids;
+  ids.reserve(images.size());
+  for (const auto& image : images) ids.push_back(image.image_id);
+  return ids;
+}
+
+class ColdSegmentFixture : public testing::Test, public index::MerchantFilter {
+ protected:
+  bool is_visible(MerchantId merchant_id) const override { return visibility_(merchant_id); }
+
+  Path get_segment_path(std::size_t index) const {
+    return directory_.get_path() / std::to_string(index);
+  }
+
+  ColdSegment& add_segment(std::span<const ImageRow> rows) {
+    const Path path = get_segment_path(segments_.size());
+    EXPECT_OK(build_segment(rows, path, 4));
+    for (const ImageRow& row : rows) {
+      rows_.push_back(row);
+      vectors_.push_back(simd::quantize_vector(row.vector));
+    }
+    return *segments_.emplace_back(ColdSegment::open(path).value());
+  }
+
+  index::SearchQuery make_query(const Vector& vector) const {
+    return {.vector = vector, .visibility = this};
+  }
+
+  // Sets targets_ and statistics_.
+  std::vector<index::Hit> search_unchecked(const index::SearchQuery& query) {
+    targets_.clear();
+    for (const auto& segment : segments_) targets_.push_back({segment.get()});
+    index::HitCollector hits(query.limit, query.group_by_product);
+    statistics_ = search_segments(query, targets_, hits);
+    return hits.get_hits();
+  }
+
+  std::vector<index::Hit> search_index(const index::SearchQuery& query) {
+    std::vector<index::Hit> hits = search_unchecked(query);
+    for (const index::SearchTarget& target : targets_) EXPECT_OK(target.status);
+    return hits;
+  }
+
+  // Scores every listed row of rows_.
+  std::vector<index::Hit> search_exactly(const index::SearchQuery& query) const {
+    std::vector<float> scores(rows_.size());
+    simd::compute_cosines(simd::quantize_query(query.vector), vectors_.data(), kDimension,
+                          scores.size(), scores.data());
+    index::HitCollector hits(query.limit, query.group_by_product);
+    for (std::size_t index = 0; index < rows_.size(); ++index) {
+      if (scores[index] < hits.get_score_bound()) continue;
+      const ImageRow& row = rows_[index];
+      const index::Hit hit{row.image_id, row.product_id,     row.merchant_id,
+                           row.position, row.uploaded_at_ms, scores[index]};
+      if (row.is_delisted == 0 && passes_merchant_filters(query, row.merchant_id) &&
+          passes_row_filters(query, hit)) {
+        hits.add_hit(hit);
+      }
+    }
+    return hits.get_hits();
+  }
+
+  void expect_exact_result(const index::SearchQuery& query) {
+    EXPECT_EQ(get_image_ids(search_index(query)), get_image_ids(search_exactly(query)));
+  }
+
+  // Inverts one byte of the first segment's file.
+  void corrupt_byte(std::uint64_t offset) const {
+    const File file = File::open(get_segment_path(0), O_RDWR).value();
+    char byte = 0;
+    ASSERT_OK(file.read_at(offset, &byte, 1));
+    byte = static_cast<char>(~byte);
+    ASSERT_OK(file.write_at(offset, {&byte, 1}));
+  }
+
+  TemporaryDirectory directory_;
+  std::function<bool(MerchantId)> visibility_ = [](MerchantId) { return true; };
+  std::vector<ImageRow> rows_;
+  std::vector<simd::Int8Vector> vectors_;
+  std::vector<std::unique_ptr<ColdSegment>> segments_;
+  std::vector<index::SearchTarget> targets_;
+  index::SearchStatistics statistics_;
+};
+
+}  // namespace kestrel::cold
