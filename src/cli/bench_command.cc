@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "cli/bench_cluster_options.h"
 #include "cli/command.h"
 #include "load/benchmark.h"
 #include "load/report.h"
@@ -39,21 +40,7 @@ void add_bench_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "bench",
       "Run the evening peak workload on a cluster of synthetic images, and check every answer");
-  command->add_option("--gateway", options->gateway_urls, "http(s)://HOST:PORT; may be repeated")
-      ->required()
-      ->delimiter(',');
-  command->add_option("--key-file", options->key_file, "File that holds an admin key")->required();
-  command->add_option("--ca-file", options->ca_file, "Certificate authority for HTTPS");
-  command
-      ->add_option("--images", options->imported_image_count,
-                   "N of `import --synthetic 0:N`, or 0 for an empty cluster")
-      ->required()
-      ->check(CLI::Range(0.0, 1e15));
-  command
-      ->add_option("--state-file", options->state_file,
-                   "History of the writes to this cluster; reuse it in later runs")
-      ->required();
-
+  add_bench_cluster_options(*command, *options);
   const auto add_number = [&](const char* name, auto& value, double minimum, double maximum,
                               const char* description) {
     command->add_option(name, value, description)

@@ -74,11 +74,13 @@ HttpRequest make_write_request(const CatalogWrite& write) {
 HttpRequest make_rules_request(const pb::VisibilityChanges& rules) {
   std::vector<std::string> changes;
   for (const pb::VisibilityChange& rule : rules.changes()) {
-    changes.push_back(fmt::format(R"({{"merchant_id":{},"mode":"{}","approve_buyers":{},)"
-                                  R"("block_buyers":{},"exclude_regions":{}}})",
-                                  rule.merchant_id(), get_mode_name(rule.mode()),
-                                  rule.approve_buyers(), rule.block_buyers(),
-                                  rule.exclude_regions()));
+    const std::string mode = rule.mode() == pb::MERCHANT_MODE_UNSPECIFIED
+                                 ? ""
+                                 : fmt::format(R"("mode":"{}",)", get_mode_name(rule.mode()));
+    changes.push_back(fmt::format(
+        R"({{"merchant_id":{},{}"approve_buyers":{},"block_buyers":{},"exclude_regions":{}}})",
+        rule.merchant_id(), mode, rule.approve_buyers(), rule.block_buyers(),
+        rule.exclude_regions()));
   }
   return make_list_request("/v1/merchants/visibility", "changes", changes);
 }

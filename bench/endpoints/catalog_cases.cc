@@ -1,0 +1,130 @@
+#include <fmt/ranges.h>
+
+#include "base/bytes.h"
+#include "endpoints/case_timer.h"
+#include "load/latency_histogram.h"
+#include "synthetic/embedding.h"
+
+namespace kestrel::endpoints {
+namespace {
+
+using load::HttpRequest;
+
+constexpr std::size_t kReadCount = 256;
+constexpr std::size_t kWriteCount = 100;
+// The images, products and merchants that the write cases create start here.
+constexpr std::uint64_t kFirstOwnId = load::kFirstForeignImageId + (1ULL << 61);
+
+struct ReadCase {
+  std::string name;
+  HttpRequest request;
+  std::string expected_text;
+};
+
+struct WriteCase {
+  std::string name;
+  std::string path;
+  std::string list_field;
+  std::function<std::string(std::size_t item_index)> format_item;
+};
+
+// Returns the `index`th of a fixed pseudorandom sequence of imported images that are not removed.
+ImageId select_image(const load::CatalogModel& model, std::uint64_t index) {
+  while (true) {
+    index = mix_bits(index);
+    const ImageId image_id = index % model.get_corpus().image_count;
+    if (model.get_image_state(image_id, 1, load::kLatestPosition).visibility !=
+        load::Visibility::kRemoved) {
+      return image_id;
+    }
+  }
+}
+
+Status time_write_case(CaseTimer& timer, const WriteCase& write_case, std::size_t item_count) {
+  std::vector<HttpRequest> requests;
+  for (std::size_t index = 0; requests.size() < kWriteCount;) {
+    std::vector<std::string> items(item_count);
+    for (std::string& item : items) item = write_case.format_item(index++);
+    requests.push_back(
+        {"POST", write_case.path,
+         fmt::format(R"({{"{}":[{}]}})", write_case.list_field, fmt::join(items, ","))});
+  }
+  const Clock::time_point start_time = Clock::now();
+  std::size_t reply_count = 0;
+  std::string result;
+  const auto check_reply = [&](const std::string& body) -> Status {
+    ASSIGN_OR_RETURN(const LogPosition position, load::parse_log_position(body));
+    if (++reply_count < kWriteCount) return {};
+    const Clock::time_point end_time = Clock::now();
+    RETURN_IF_ERROR(timer.wait_until_applied(position));
+    result = fmt::format("all saved in {:.0f} ms, applied {:.0f} ms later",
+                         load::convert_to_ms(end_time - start_time),
+                         load::convert_to_ms(Clock::now() - end_time));
+    return {};
+  };
+  return timer.run_case({fmt::format("{}, {} per request", write_case.name, item_count),
+                         kWriteCount, [&](std::size_t index) { return requests[index]; },
+                         check_reply, [&] { return result; }});
+}
+
+}  // namespace
+
+Status time_catalog_reads(CaseTimer& timer) {
+  const std::vector<ReadCase> cases = {
+      {"list, unknown merchant", {"GET", "/v1/merchants/0/images"}, R"("images":[])"},
+      {"list 100, smallest merchant", {"GET", "/v1/merchants/40000/images"}, "image_id"},
+      {"list 100, largest merchant", {"GET", "/v1/merchants/1/images"}, "next_cursor"},
+      {"list 1,000, largest merchant", {"GET", "/v1/merchants/1/images?limit=1000"}, "image_id"},
+      {"merchant rules", {"GET", "/v1/merchants/1/visibility"}, "mode"},
+      {"count", {"POST", "/v1/count", "{}"}, R"("partial":false)"},
+      {"status", {"GET", "/v1/status"}, "watermark"},
+      {"keys", {"GET", "/v1/admin/keys"}, "scopes"},
+      {"metrics", {"GET", "/metrics"}, "kestrel_"},
+      {"readiness", {"GET", "/readyz"}, ""}};
+  for (const ReadCase& read_case : cases) {
+    if (!timer.is_selected("read " + read_case.name)) continue;
+    RETURN_IF_ERROR(timer.run_case(
+        {"read " + read_case.name, kReadCount, [&](std::size_t) { return read_case.request; },
+         [&](const std::string& body) { return require_text(body, read_case.expected_text); }}));
+  }
+  if (!timer.is_selected("read image")) return {};
+  const auto make_lookup = [&](std::size_t index) {
+    return HttpRequest{
+        "GET", fmt::format("/v1/images/{}", select_image(timer.get_context().model, index))};
+  };
+  return timer.run_case({"read image", kReadCount, make_lookup});
+}
+
+Status time_writes(CaseTimer& timer) {
+  if (!timer.is_selected("write")) return {};
+  const auto format_rule = [](std::size_t index) {
+    return fmt::format(R"({{"merchant_id":{},"mode":"public","approve_buyers":[{}]}})",
+                       kFirstOwnId + index % 1000, index);
+  };
+  const auto format_image = [](std::size_t index) {
+    const ImageId id = kFirstOwnId + index;
+    return fmt::format(R"({{"image_id":{},"product_id":{},"merchant_id":{},"vector":[{}]}})", id,
+                       id, kFirstOwnId, fmt::join(synthetic::embed_image(id), ","));
+  };
+  const auto format_own_id = [](std::size_t index) { return std::to_string(kFirstOwnId + index); };
+  const auto format_imported_product = [&](std::size_t index) {
+    return std::to_string(
+        synthetic::get_product_id(select_image(timer.get_context().model, index)));
+  };
+  const std::vector<WriteCase> cases = {
+      {"write rule changes", "/v1/merchants/visibility", "changes", format_rule},
+      {"write uploads", "/v1/images", "images", format_image},
+      {"write replacements", "/v1/images", "images", format_image},
+      {"write image deletes", "/v1/images/delete", "image_ids", format_own_id},
+      {"write uploads of deleted IDs", "/v1/images", "images", format_image},
+      {"write product deletes", "/v1/products/delete", "product_ids", format_own_id},
+      {"write delistings", "/v1/products/delist", "product_ids", format_imported_product},
+      {"write relistings", "/v1/products/relist", "product_ids", format_imported_product}};
+  for (const std::size_t item_count : {1, 1000}) {
+    for (const WriteCase& write_case : cases)
+      RETURN_IF_ERROR(time_write_case(timer, write_case, item_count));
+  }
+  return {};
+}
+
+}  // namespace kestrel::endpoints

@@ -1,0 +1,31 @@
+// Times every endpoint and search option on a cluster that holds the synthetic corpus.
+#include "cli/bench_cluster_options.h"
+#include "cli/command.h"
+#include "endpoints/case_timer.h"
+
+namespace kestrel::endpoints {
+namespace {
+
+Status time_endpoints(const load::BenchOptions& options, const std::string& name_filter) {
+  if (options.imported_image_count == 0)
+    return absl::InvalidArgumentError("--images must not be 0");
+  ASSIGN_OR_RETURN(const auto context, load::open_bench_context(options));
+  CaseTimer timer(*context, name_filter);
+  RETURN_IF_ERROR(time_searches(timer));
+  RETURN_IF_ERROR(time_catalog_reads(timer));
+  return time_writes(timer);
+}
+
+}  // namespace
+}  // namespace kestrel::endpoints
+
+int main(int argc, char** argv) {
+  CLI::App app("Time every endpoint and search option");
+  kestrel::load::BenchOptions options;
+  std::string name_filter;
+  kestrel::cli::add_bench_cluster_options(app, options);
+  app.add_option("--filter", name_filter, "Part of the names of the cases to run, or 'write'");
+  kestrel::cli::set_action(
+      app, [&] { return kestrel::endpoints::time_endpoints(options, name_filter); });
+  CLI11_PARSE(app, argc, argv);
+}
