@@ -157,8 +157,9 @@ class Controller {
   [[noreturn]] void run_scrubbing() {
     const Clock::duration interval =
         convert_seconds(context_.node.settings.controller_scrub_interval_s);
-    while (true) {
-      std::this_thread::sleep_for(std::max<Clock::duration>(interval, kIdlePlanInterval));
+    // The first pass starts early, so that frequent restarts do not prevent scrubbing.
+    for (auto delay = std::min<Clock::duration>(interval, 1h);; delay = interval) {
+      std::this_thread::sleep_for(std::max<Clock::duration>(delay, kIdlePlanInterval));
       const auto manifest = get_manifest_if_active();
       if (manifest == nullptr) continue;
       for (const pb::Partition* partition : manifest::list_partitions(*manifest)) {

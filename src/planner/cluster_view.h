@@ -6,6 +6,8 @@
 
 namespace kestrel::planner {
 
+inline constexpr TimeMs kMaxLoadTimeoutMs = 900'000;
+
 // The state of the log at the manifest that is being planned from.
 struct LogProgress {
   LogPosition position = 0;
@@ -23,6 +25,10 @@ struct ClusterView {
   // After this silence a node's partitions are replicated elsewhere.
   TimeMs get_node_timeout_ms() const {
     return std::max<TimeMs>(settings.controller_node_timeout_s * 1000, kUnresponsiveTimeoutMs);
+  }
+  // True for a node that sends heartbeats but cannot load, for example because its disk is full.
+  bool is_node_stalled(const std::string& name) const {
+    return nodes.get_load_stall_ms(name) >= kMaxLoadTimeoutMs;
   }
   bool is_node_dead(const std::string& name) const {
     return nodes.get_silence_ms(name) >= get_node_timeout_ms();

@@ -13,7 +13,6 @@ using manifest::Tier;
 // A node starts another swap only while it holds fewer rows than this twice.
 constexpr std::uint64_t kMaxConcurrentSwapRows = 250'000;
 constexpr TimeMs kMinLoadTimeoutMs = 15'000;
-constexpr TimeMs kMaxLoadTimeoutMs = 900'000;
 constexpr std::uint64_t kMinLoadedRowsPerMs = 25;
 
 Tier get_tier(const pb::Task& task) { return task.build().is_hot() ? Tier::kHot : Tier::kCold; }

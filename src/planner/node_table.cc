@@ -18,6 +18,15 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
   last_update_time_ms_ = monotonic_time_ms;
   for (const pb::NodeStatus& status : statuses) {
     Entry& entry = entries_[status.name()];
+    const auto has_become_ready = [&](const pb::SegmentStatus& segment) {
+      const pb::SegmentStatus* previous = find_segment(status.name(), segment.segment_id());
+      return segment.is_ready() && (previous == nullptr || !previous->is_ready());
+    };
+    if (entry.segments.empty() ||
+        std::ranges::all_of(status.segments(), &pb::SegmentStatus::is_ready) ||
+        std::ranges::any_of(status.segments(), has_become_ready)) {
+      entry.load_progress_time_ms = observed_time_ms_;
+    }
     entry.status = status;
     entry.heartbeat_time_ms = observed_time_ms_ - static_cast<TimeMs>(status.age_ms());
     entry.segments.clear();
@@ -30,6 +39,11 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
 TimeMs NodeTable::get_silence_ms(const std::string& name) const {
   const auto entry = entries_.find(name);
   return observed_time_ms_ - (entry == entries_.end() ? 0 : entry->second.heartbeat_time_ms);
+}
+
+TimeMs NodeTable::get_load_stall_ms(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? 0 : observed_time_ms_ - entry->second.load_progress_time_ms;
 }
 
 const pb::NodeStatus* NodeTable::find_status(const std::string& name) const {

@@ -35,6 +35,9 @@ class NodeTable {
     return get_silence_ms(name) < kUnresponsiveTimeoutMs;
   }
 
+  // How long the node has been loading segments without finishing any.
+  TimeMs get_load_stall_ms(const std::string& name) const;
+
   // Returns the last heartbeat, or nullptr. Pointers are valid until update_statuses.
   const pb::NodeStatus* find_status(const std::string& name) const;
   // The nodes of `role` that have been silent for less than `timeout_ms`, sorted by name.
@@ -52,6 +55,7 @@ class NodeTable {
     pb::NodeStatus status;
     std::map<SegmentId, const pb::SegmentStatus*> segments;  // Point into `status`.
     TimeMs heartbeat_time_ms = 0;                            // On the observed clock.
+    TimeMs load_progress_time_ms = 0;
   };
 
   const pb::SegmentStatus* find_segment(const std::string& name, SegmentId segment_id) const;

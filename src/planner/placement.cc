@@ -92,6 +92,8 @@ class LayoutPlacer {
   }
 
   bool is_retained(const pb::Partition& partition, const std::string& name) const {
+    if (view_.is_node_stalled(name) && !view_.nodes.is_partition_ready(name, partition))
+      return false;
     return name != partition.leaving_replica() && (hosts_.contains(name) || is_unknown(name));
   }
 
@@ -128,7 +130,8 @@ class LayoutPlacer {
   // `replaced` is the holder that `host` would replace, or nullptr.
   bool can_accept(const Host& host, int index, const Host* replaced) {
     const pb::NodeStatus& node = *host.status;
-    if (is_assigned(partitions_[index], node.name()) || !view_.nodes.is_responsive(node.name())) {
+    if (is_assigned(partitions_[index], node.name()) || !view_.nodes.is_responsive(node.name()) ||
+        view_.is_node_stalled(node.name())) {
       return false;
     }
     const std::vector<Host*> holders = list_holders(partitions_[index]);

@@ -2,7 +2,7 @@
 //
 // Replicas of a partition are on different machines. Each node receives rows in proportion to its
 // memory, as runs of adjacent partitions, so a search touches few nodes. A new replica is pending
-// until it is ready, and a dead, draining or leaving replica is removed only after that.
+// until it is ready, and a dead, stalled, draining or leaving replica is removed only after that.
 #pragma once
 
 #include "manifest/layout.h"

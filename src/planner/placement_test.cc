@@ -93,6 +93,16 @@ TEST_F(PlacementTest, DeadNodeIsReplacedOnlyOnceNewReplicasAreReady) {
   }
 }
 
+TEST_F(PlacementTest, ReplicaThatCannotLoadIsReplaced) {
+  start_with_hot_nodes(3);
+  nodes["hot-0"].is_stalled = true;
+  nodes["hot-0"].status.mutable_segments(0)->set_is_ready(false);
+  run_for_seconds(800);
+  EXPECT_EQ(count_partitions("hot-0"), 8);
+  run_for_seconds(200);
+  EXPECT_EQ(count_partitions("hot-0"), 7);
+}
+
 TEST_F(PlacementTest, RepairDoesNotOverfillSurvivors) {
   start_with_hot_nodes(3);
   nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
