@@ -1,0 +1,118 @@
+// Replica selection, hedging and ejection under open-loop load, in simulated time.
+#include <gtest/gtest.h>
+
+#include "support/fake_search_cluster.h"
+
+namespace kestrel::query {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct LoadReport {
+  Clock::duration p99_latency;
+  std::size_t partial_count = 0;
+  double extra_attempt_ratio = 0;
+};
+
+class TailLatencyTest : public testing::Test, public FakeSearchCluster {
+ protected:
+  TailLatencyTest() {
+    for (auto& [name, node] : nodes) {
+      node.latency = 3ms;
+      node.mean_extra_latency = 1ms;
+    }
+    run_load(3s);
+    healthy_report = run_load(3s);
+  }
+
+  // 1,000 searches per second.
+  LoadReport run_load(Clock::duration duration) {
+    for (auto& [name, node] : nodes) node.requests.clear();
+    LoadReport report;
+    std::vector<Clock::duration> latencies;
+    double first_count = 0;
+    double extra_count = 0;
+    const std::size_t search_count = duration / 1ms;
+    for (std::size_t index = 0; index < search_count; ++index) {
+      start_read(make_search(), [&, start = now.steady](const Result<ReadResult>& result) {
+        latencies.push_back(now.steady - start);
+        report.partial_count += result->coverage.is_partial();
+        first_count += result->statistics.attempt_count - result->statistics.extra_attempt_count;
+        extra_count += result->statistics.extra_attempt_count;
+      });
+      advance_time(1ms);
+    }
+    while (latencies.size() < search_count) advance_time(1ms);
+    std::ranges::sort(latencies);
+    report.p99_latency = latencies[search_count * 99 / 100];
+    report.extra_attempt_ratio = extra_count / first_count;
+    return report;
+  }
+
+  void expect_tolerated(const LoadReport& report) const {
+    EXPECT_EQ(report.partial_count, 0);
+    EXPECT_LE(report.p99_latency.count(), 2 * healthy_report.p99_latency.count());
+    EXPECT_LE(report.extra_attempt_ratio, 0.1);
+  }
+
+  LoadReport healthy_report;
+};
+
+TEST_F(TailLatencyTest, HealthyReplicasShareLoadWithFewHedges) {
+  EXPECT_LT(healthy_report.extra_attempt_ratio, 0.03);
+  EXPECT_NEAR(nodes["cold-0"].requests.size(), nodes["cold-1"].requests.size(), 300);
+}
+
+TEST_F(TailLatencyTest, PausedNodeIsTolerated) {
+  nodes["cold-0"].paused_until = now.steady + 1h;
+  expect_tolerated(run_load(15s));
+  EXPECT_LT(nodes["cold-0"].requests.size(), 20);
+}
+
+TEST_F(TailLatencyTest, DeadNodeIsTolerated) {
+  nodes["hot-0"].is_down = true;
+  expect_tolerated(run_load(5s));
+}
+
+TEST_F(TailLatencyTest, SlowNodeIsTolerated) {
+  nodes["cold-0"].latency = 100ms;
+  expect_tolerated(run_load(15s));
+}
+
+TEST_F(TailLatencyTest, NodeWithoutItsSegmentIsAvoided) {
+  nodes["cold-0"].failures[get_fake_segment_id(kCold, 0)] = pb::TARGET_OUTCOME_NOT_HELD;
+  expect_tolerated(run_load(5s));
+  EXPECT_LT(nodes["cold-0"].requests.size(), 20);
+}
+
+TEST_F(TailLatencyTest, ResumedNodeRegainsItsShareGradually) {
+  nodes["cold-0"].paused_until = now.steady + 2s;
+  run_load(2s);
+  run_load(300ms);
+  EXPECT_LT(nodes["cold-0"].requests.size(), 50);
+  run_load(2s);
+  run_load(300ms);
+  EXPECT_GT(nodes["cold-0"].requests.size(), 100);
+}
+
+TEST_F(TailLatencyTest, PausedColdTierGetsBoundedRequestsAndRecoversAtOnce) {
+  nodes["cold-0"].paused_until = nodes["cold-1"].paused_until = now.steady + 10s;
+  EXPECT_LE(run_load(10s).p99_latency, 300ms);
+  EXPECT_LE(nodes["cold-0"].requests.size(), NodeHealth::kMaxOutstanding);
+  advance_time(20ms);
+  expect_tolerated(run_load(3s));
+}
+
+TEST_F(TailLatencyTest, OverloadedTierGetsAtMostTenPercentExtraAttempts) {
+  for (auto& [name, node] : nodes) {
+    for (const Tier tier : kTiers)
+      node.failures[get_fake_segment_id(tier, 0)] = pb::TARGET_OUTCOME_OVERLOADED;
+  }
+  run_load(10s);
+  const double ratio = run_load(10s).extra_attempt_ratio;
+  EXPECT_GT(ratio, 0.05);
+  EXPECT_LE(ratio, 0.1);
+}
+
+}  // namespace
+}  // namespace kestrel::query

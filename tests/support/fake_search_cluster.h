@@ -1,0 +1,186 @@
+// A ReadCoordinator with simulated search nodes, log and clocks.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "query/read_coordinator.h"
+
+namespace kestrel::query {
+
+inline constexpr int kFakePartitionCount = 16;
+
+inline SegmentId get_fake_segment_id(Tier tier, int partition_index) {
+  return 100 * (tier + 1) + partition_index;
+}
+
+// Partition i of each tier has its centroid on axis i and replicas on nodes i and i + 1, modulo
+// `node_count`. Nodes are named hot-N and cold-N.
+inline pb::Manifest make_fake_manifest(int node_count = 2) {
+  pb::Manifest manifest;
+  manifest.set_version(1);
+  manifest.set_watermark(900);
+  manifest.set_first_time_ms(1000);
+  manifest.set_watermark_time_ms(2000);
+  for (const Tier tier : kTiers) {
+    const auto get_name = [&](int index) { return fmt::format("{}-{}", get_tier_name(tier), index % node_count); };
+    for (int index = 0; index < node_count; ++index) manifest.add_nodes()->set_name(get_name(index));
+    pb::TierLayout& layout = tier == kHot ? *manifest.mutable_hot() : *manifest.mutable_cold();
+    pb::RoutingNode& root = *layout.mutable_routing()->add_nodes();
+    root.set_id(tier + 1);
+    layout.mutable_routing()->set_root_id(root.id());
+    root.mutable_centroids()->resize(kFakePartitionCount * kDimension);
+    for (int index = 0; index < kFakePartitionCount; ++index) {
+      pb::Partition& partition = *layout.add_partitions();
+      partition.set_id(get_fake_segment_id(tier, index));
+      partition.add_segments()->set_id(partition.id());
+      partition.add_replicas(get_name(index));
+      partition.add_replicas(get_name(index + 1));
+      root.add_child_ids(partition.id());
+      root.add_centroid_children(index);
+      (*root.mutable_centroids())[index * kDimension + index] = 127;
+    }
+  }
+  return manifest;
+}
+
+struct FakeNode {
+  Clock::duration latency = std::chrono::milliseconds(1);
+  Clock::duration mean_extra_latency = {};  // Exponentially distributed.
+  Clock::time_point paused_until;
+  bool is_down = false;
+  std::optional<LogPosition> stalled_position;  // Otherwise it applies records at once.
+  std::map<SegmentId, pb::TargetOutcome> failures;
+  int hits_per_segment = 10;
+  float best_score = 0.99F;
+  std::vector<pb::ReadRequest> requests;
+};
+
+class FakeSearchCluster : private Transport {
+ public:
+  explicit FakeSearchCluster(const pb::Manifest& manifest = make_fake_manifest()) {
+    set_manifest(manifest);
+    append_record(1000);
+    confirm_periodically();
+    advance_time(std::chrono::milliseconds(50));
+  }
+
+  void set_manifest(const pb::Manifest& manifest) { coordinator.set_topology(Topology::create(manifest).value()); }
+
+  void append_record(LogPosition item_count = 1) {
+    position += item_count;
+    coordinator.get_history().add_record({position, now.wall_ms, now.steady});
+  }
+
+  // A search for axis 0.
+  static ReadSpec make_search(TierSelection tiers = TierSelection::kAll) {
+    ReadSpec spec{.tiers = tiers};
+    const Vector vector = {1};
+    spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+    spec.request.mutable_search()->set_limit(10);
+    return spec;
+  }
+
+  void start_read(ReadSpec spec, ReadCallback callback) {
+    spec.received_at = now.steady;
+    coordinator.start_read(std::move(spec), std::move(callback), now);
+  }
+
+  // Sets last_latency.
+  Result<ReadResult> run_read(ReadSpec spec = make_search()) {
+    const Clock::time_point start = now.steady;
+    Result<ReadResult> result;
+    bool is_finished = false;
+    start_read(std::move(spec), [&](Result<ReadResult> value) {
+      result = std::move(value);
+      is_finished = true;
+    });
+    while (!is_finished) run_next_event(Deadline::max());
+    last_latency = now.steady - start;
+    return result;
+  }
+
+  void schedule_event(Clock::duration delay, std::function<void()> event) {
+    events_.emplace(now.steady + delay, std::move(event));
+  }
+
+  void advance_time(Clock::duration duration) {
+    for (const Deadline end = now.steady + duration; now.steady < end;) run_next_event(end);
+  }
+
+  Instant now = {Clock::time_point(std::chrono::seconds(10)), 10'000, 10'000};
+  ReadCoordinator coordinator{*this, 1};
+  std::map<std::string, FakeNode> nodes;
+  LogPosition position = 0;
+  bool is_log_reachable = true;
+  TimeMs node_time_ms = 0;
+  Clock::duration last_latency = {};
+
+ private:
+  void run_next_event(Deadline end) {
+    const Deadline time = std::min({end, coordinator.get_next_wakeup(), events_.begin()->first});
+    now.steady = std::max(now.steady, time);
+    const auto boot_ms = now.steady.time_since_epoch() / std::chrono::milliseconds(1);
+    now.wall_ms += boot_ms - std::exchange(now.boot_ms, boot_ms);
+    if (events_.begin()->first <= now.steady) return events_.extract(events_.begin()).mapped()();
+    if (coordinator.get_next_wakeup() <= now.steady) coordinator.advance_clock(now);
+  }
+
+  void confirm_periodically() {
+    if (is_log_reachable) coordinator.get_freshness().add_confirmation({position, now.boot_ms, now});
+    schedule_event(std::chrono::milliseconds(100), [this] { confirm_periodically(); });
+  }
+
+  Clock::duration draw_delay(const FakeNode& node) {
+    const auto extra = node.mean_extra_latency * std::exponential_distribution()(random_);
+    return std::max(node.paused_until - now.steady, {}) + node.latency + std::chrono::duration_cast<Clock::duration>(extra);
+  }
+
+  Result<pb::ReadResponse> execute_read(const FakeNode& node, const pb::ReadRequest& request) {
+    if (node.is_down) return absl::UnavailableError("connection refused");
+    pb::ReadResponse response;
+    response.set_applied_position(node.stalled_position.value_or(position));
+    response.set_applied_time_ms(node_time_ms);
+    for (const pb::SegmentTarget& target : request.targets()) {
+      const auto failure = node.failures.find(target.segment_id());
+      auto outcome = failure == node.failures.end() ? pb::TARGET_OUTCOME_COMPLETE : failure->second;
+      if (response.applied_position() < request.read_position()) outcome = pb::TARGET_OUTCOME_LAGGING;
+      response.add_outcomes(outcome);
+      if (request.has_count()) response.add_image_counts(node.hits_per_segment);
+      for (int index = 0; index < node.hits_per_segment && !request.has_count(); ++index) {
+        pb::Image& image = *response.add_images();
+        image.set_image_id(target.segment_id() * 100 + index);
+        image.set_product_id(image.image_id());
+        image.set_position(image.image_id());
+        image.set_score(node.best_score - 0.001F * index);
+      }
+    }
+    return response;
+  }
+
+  void send_read(const NodeEndpoint& endpoint, AttemptId attempt_id, const pb::ReadRequest& request) override {
+    FakeNode& node = nodes[endpoint.name];
+    node.requests.push_back(request);
+    schedule_event(draw_delay(node), [=, this, &node] {
+      coordinator.handle_read_response(attempt_id, execute_read(node, request), now);
+    });
+  }
+
+  void send_probe(const NodeEndpoint& endpoint) override {
+    const FakeNode& node = nodes[endpoint.name];
+    schedule_event(draw_delay(node), [this, &node, node_id = endpoint.id] {
+      Result<pb::ProbeResponse> response = pb::ProbeResponse();
+      response->set_applied_position(node.stalled_position.value_or(position));
+      for (const SegmentId segment_id : coordinator.get_topology()->nodes[node_id].segment_ids) {
+        if (!node.failures.contains(segment_id)) response->add_ready_segment_ids(segment_id);
+      }
+      if (node.is_down) response = absl::UnavailableError("connection refused");
+      coordinator.handle_probe_response(node_id, response, now);
+    });
+  }
+
+  std::multimap<Clock::time_point, std::function<void()>> events_;
+  std::mt19937 random_{1};
+};
+
+}  // namespace kestrel::query
