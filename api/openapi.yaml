@@ -1,0 +1,576 @@
+openapi: 3.1.0
+info:
+  title: Kestrel photo search
+  version: "1"
+  description: The schemas of the HTTP API. docs/api.md describes its behavior and limits.
+security: [{bearerKey: []}]
+
+x-error-responses: &errors
+  4XX: {$ref: "#/components/responses/Error"}
+  "503": {$ref: "#/components/responses/Error"}
+x-write-operation: &write
+  tags: [write]
+  parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+  responses:
+    <<: *errors
+    "200": {$ref: "#/components/responses/Saved"}
+    "507": {$ref: "#/components/responses/Error"}
+
+paths:
+  /v1/search:
+    post:
+      operationId: search
+      summary: Find the nearest products that a buyer may see
+      tags: [search]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SearchRequest"}}}
+      responses:
+        <<: *errors
+        "200":
+          description: The hits, best first, and the ranges that were searched.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SearchResponse"}}}
+  /v1/images:
+    post:
+      <<: *write
+      operationId: upload_images
+      summary: Add or replace images
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Upload"}}}
+  /v1/images/delete:
+    post:
+      <<: *write
+      operationId: delete_images
+      summary: Delete images
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ImageIds"}}}
+  /v1/products/delist:
+    post:
+      <<: *write
+      operationId: delist_products
+      summary: Hide products until they are relisted
+      requestBody: {$ref: "#/components/requestBodies/ProductIds"}
+  /v1/products/relist:
+    post:
+      <<: *write
+      operationId: relist_products
+      summary: Show delisted products again
+      requestBody: {$ref: "#/components/requestBodies/ProductIds"}
+  /v1/products/delete:
+    post:
+      <<: *write
+      operationId: delete_products
+      summary: Delete every image of these products
+      requestBody: {$ref: "#/components/requestBodies/ProductIds"}
+  /v1/merchants/delete:
+    post:
+      <<: *write
+      operationId: delete_merchants
+      summary: Delete every image of these merchants
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MerchantIds"}}}
+  /v1/merchants/visibility:
+    post:
+      <<: *write
+      operationId: change_visibility
+      summary: Change visibility rules
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/VisibilityChanges"}}}
+  /v1/merchants/{id}/visibility:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      <<: *write
+      operationId: replace_visibility
+      summary: Replace all of a merchant's rules
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {allOf: [{$ref: "#/components/schemas/Visibility"}, {required: [mode]}]}
+    get:
+      operationId: get_visibility
+      summary: Get a merchant's rules
+      tags: [write]
+      parameters: [{$ref: "#/components/parameters/MinLogPosition"}]
+      responses:
+        <<: *errors
+        "200":
+          description: The rules. `mode` is absent until one is set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Visibility"}}}
+  /v1/merchants/{id}/images:
+    get:
+      operationId: list_images
+      summary: List a merchant's images by ascending ID
+      tags: [write]
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/MinLogPosition"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, schema: {type: string, pattern: "^[0-9]*$"}}
+      responses:
+        <<: *errors
+        "200":
+          description: One page. The last has no `next_cursor`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ImagePage"}}}
+  /v1/images/{id}:
+    get:
+      operationId: get_image
+      summary: Get an image with its vector
+      tags: [write]
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/MinLogPosition"}
+      responses:
+        <<: *errors
+        "200":
+          description: The image.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Image"}}}
+  /v1/count:
+    post:
+      operationId: count_images
+      summary: Count the undeleted images of each tier
+      tags: [write]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/CountRequest"}}}
+      responses:
+        <<: *errors
+        "200":
+          description: The counts of the partitions that answered.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+  /v1/status:
+    get:
+      operationId: get_status
+      summary: Get the state of tiers, builds and nodes
+      tags: [admin]
+      responses:
+        <<: *errors
+        "200":
+          description: The state at `commit_position`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+  /v1/admin/handoff:
+    post:
+      operationId: request_handoff
+      summary: Move images from the hot tier to the cold tier
+      tags: [admin]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Handoff"}}}
+      responses: {<<: *errors, "202": {$ref: "#/components/responses/Success"}}
+  /v1/admin/rebuild:
+    post:
+      operationId: request_rebuild
+      summary: Rewrite every partition without its deleted rows
+      tags: [admin]
+      requestBody:
+        content: {application/json: {schema: {type: object, additionalProperties: false}}}
+      responses: {<<: *errors, "202": {$ref: "#/components/responses/Success"}}
+  /v1/admin/keys:
+    get:
+      operationId: list_keys
+      summary: List API keys
+      tags: [admin]
+      responses:
+        <<: *errors
+        "200":
+          description: The keys, without their secrets.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}
+    post:
+      operationId: create_key
+      summary: Create an API key
+      tags: [admin]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/KeyRequest"}}}
+      responses:
+        <<: *errors
+        "201":
+          description: The only response that contains the secret `key`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
+  /v1/admin/keys/{name}:
+    delete:
+      operationId: delete_key
+      summary: Revoke an API key
+      tags: [admin]
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/KeyName"}}
+      responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
+  /livez:
+    get:
+      operationId: get_liveness
+      summary: Check that the gateway is running
+      security: []
+      responses: {"200": {$ref: "#/components/responses/Success"}}
+  /readyz:
+    get:
+      operationId: get_readiness
+      summary: Check that the gateway can confirm visibility state
+      security: []
+      responses: {<<: *errors, "200": {$ref: "#/components/responses/Success"}}
+  /metrics:
+    get:
+      operationId: get_metrics
+      summary: Get Prometheus metrics
+      security: []
+      responses:
+        "200": {description: The text exposition format., content: {text/plain: {}}}
+
+tags:
+  - {name: search, description: Needs the search or admin scope.}
+  - {name: write, description: Needs the write or admin scope.}
+  - {name: admin, description: Needs the admin scope.}
+
+components:
+  securitySchemes:
+    bearerKey: {type: http, scheme: bearer}
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Decimal"}}
+    MinLogPosition:
+      {name: min_log_position, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Repeated within 24 hours, it returns the first reply and changes nothing.
+      schema: {type: string, minLength: 1, maxLength: 255}
+  requestBodies:
+    ProductIds:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/ProductIds"}}}
+  responses:
+    Success:
+      description: The request succeeded.
+      content: {application/json: {schema: {type: object}}}
+    Saved:
+      description: A majority of log replicas has saved the write.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+    Error:
+      description: The request failed. After `log_unavailable`, a write may or may not be saved.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Decimal: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
+    Id:
+      oneOf:
+        - {$ref: "#/components/schemas/Decimal"}
+        - {type: integer, minimum: 0, maximum: 18446744073709551615}
+    WriteIds: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
+    FilterIds: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
+    BuyerIds: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    Region: {type: string, minLength: 1, maxLength: 32, pattern: "^[!-~]([ -~]*[!-~])?$"}
+    Regions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Region"}}
+    Time: {type: string, format: date-time}
+    Timeout: {type: integer, minimum: 1, maximum: 60000}
+    Score: {type: number, minimum: -1, maximum: 1}
+    Vector: {type: array, minItems: 64, maxItems: 64, items: {type: number}}
+    Tier: {type: string, enum: [hot, cold]}
+    Mode: {type: string, enum: [public, approved_only, suspended]}
+    KeyName: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
+    Scopes:
+      {type: array, minItems: 1, maxItems: 3, items: {type: string, enum: [search, write, admin]}}
+
+    Buyer:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        region: {$ref: "#/components/schemas/Region"}
+    SearchRequest:
+      type: object
+      additionalProperties: false
+      required: [buyer]
+      oneOf: [{required: [vector]}, {required: [image_id]}]
+      properties:
+        vector: {$ref: "#/components/schemas/Vector"}
+        image_id: {$ref: "#/components/schemas/Id"}
+        buyer: {$ref: "#/components/schemas/Buyer"}
+        limit: {type: integer, minimum: 1, maximum: 100, default: 10}
+        group_by: {type: string, enum: [product, none], default: product}
+        tiers: {type: string, enum: [hot, all, auto], default: all}
+        match_score: {type: number, minimum: -1, maximum: 1, default: 0.9}
+        merchant_ids: {$ref: "#/components/schemas/FilterIds"}
+        exclude_product_ids: {$ref: "#/components/schemas/FilterIds"}
+        uploaded_after: {$ref: "#/components/schemas/Time"}
+        uploaded_before: {$ref: "#/components/schemas/Time"}
+        min_score: {$ref: "#/components/schemas/Score"}
+        min_log_position: {$ref: "#/components/schemas/Id"}
+        timeout_ms: {$ref: "#/components/schemas/Timeout"}
+        allow_partial: {type: boolean, default: true}
+    SearchResponse:
+      type: object
+      additionalProperties: false
+      required: [hits, partial, coverage, stats]
+      properties:
+        hits: {type: array, items: {$ref: "#/components/schemas/Hit"}}
+        partial: {type: boolean}
+        coverage: {$ref: "#/components/schemas/Coverage"}
+        stats: {$ref: "#/components/schemas/SearchStatistics"}
+    Hit:
+      type: object
+      additionalProperties: false
+      required: [image_id, product_id, merchant_id, tier, uploaded_at, score]
+      properties:
+        image_id: {$ref: "#/components/schemas/Decimal"}
+        product_id: {$ref: "#/components/schemas/Decimal"}
+        merchant_id: {$ref: "#/components/schemas/Decimal"}
+        tier: {$ref: "#/components/schemas/Tier"}
+        uploaded_at: {$ref: "#/components/schemas/Time"}
+        score: {$ref: "#/components/schemas/Score"}
+    Coverage:
+      type: object
+      additionalProperties: false
+      required: [full, watermark, as_of_position, ranges]
+      properties:
+        full: {type: boolean}
+        watermark: {$ref: "#/components/schemas/Decimal"}
+        as_of_position: {$ref: "#/components/schemas/Decimal"}
+        ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
+    Range:
+      type: object
+      additionalProperties: false
+      required: [tier, from_position, to_position, from_time, to_time, status]
+      properties:
+        tier: {$ref: "#/components/schemas/Tier"}
+        from_position: {$ref: "#/components/schemas/Decimal"}
+        to_position: {$ref: "#/components/schemas/Decimal"}
+        from_time: {$ref: "#/components/schemas/Time"}
+        to_time: {$ref: "#/components/schemas/Time"}
+        status: {enum: [covered, partial, missing, not_requested]}
+        reason: {enum: [timeout, unavailable, overloaded, lagging, not_loaded, corrupt,
+          import_pending]}
+    SearchStatistics:
+      type: object
+      additionalProperties: false
+      required: [partitions_searched, nodes_queried, attempts, extra_attempts, page_reads,
+        distances, took_ms]
+      properties:
+        partitions_searched: {type: integer}
+        nodes_queried: {type: integer}
+        attempts: {type: integer}
+        extra_attempts: {type: integer}
+        page_reads: {type: integer}
+        distances: {type: integer}
+        took_ms: {type: number}
+    Upload:
+      type: object
+      additionalProperties: false
+      required: [images]
+      properties:
+        images:
+          {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/UploadedImage"}}
+    UploadedImage:
+      type: object
+      additionalProperties: false
+      required: [image_id, product_id, merchant_id, vector]
+      properties:
+        image_id: {$ref: "#/components/schemas/Id"}
+        product_id: {$ref: "#/components/schemas/Id"}
+        merchant_id: {$ref: "#/components/schemas/Id"}
+        vector: {$ref: "#/components/schemas/Vector"}
+    ImageIds:
+      type: object
+      additionalProperties: false
+      required: [image_ids]
+      properties:
+        image_ids: {$ref: "#/components/schemas/WriteIds"}
+    ProductIds:
+      type: object
+      additionalProperties: false
+      required: [product_ids]
+      properties:
+        product_ids: {$ref: "#/components/schemas/WriteIds"}
+    MerchantIds:
+      type: object
+      additionalProperties: false
+      required: [merchant_ids]
+      properties:
+        merchant_ids: {$ref: "#/components/schemas/WriteIds"}
+    VisibilityChanges:
+      type: object
+      additionalProperties: false
+      required: [changes]
+      properties:
+        changes:
+          {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Change"}}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [merchant_id]
+      properties:
+        merchant_id: {$ref: "#/components/schemas/Id"}
+        mode: {$ref: "#/components/schemas/Mode"}
+        approve_buyers: {$ref: "#/components/schemas/BuyerIds"}
+        revoke_buyers: {$ref: "#/components/schemas/BuyerIds"}
+        block_buyers: {$ref: "#/components/schemas/BuyerIds"}
+        unblock_buyers: {$ref: "#/components/schemas/BuyerIds"}
+        exclude_regions: {$ref: "#/components/schemas/Regions"}
+        include_regions: {$ref: "#/components/schemas/Regions"}
+    Visibility:
+      type: object
+      additionalProperties: false
+      properties:
+        merchant_id: {$ref: "#/components/schemas/Id"}
+        mode: {$ref: "#/components/schemas/Mode"}
+        approved_buyers: {$ref: "#/components/schemas/BuyerIds"}
+        blocked_buyers: {$ref: "#/components/schemas/BuyerIds"}
+        excluded_regions: {$ref: "#/components/schemas/Regions"}
+    Saved:
+      type: object
+      additionalProperties: false
+      required: [log_position]
+      properties:
+        log_position: {$ref: "#/components/schemas/Decimal"}
+    Image:
+      type: object
+      additionalProperties: false
+      required: [image_id, product_id, merchant_id, tier, uploaded_at, listed, log_position]
+      properties:
+        image_id: {$ref: "#/components/schemas/Decimal"}
+        product_id: {$ref: "#/components/schemas/Decimal"}
+        merchant_id: {$ref: "#/components/schemas/Decimal"}
+        tier: {$ref: "#/components/schemas/Tier"}
+        uploaded_at: {$ref: "#/components/schemas/Time"}
+        listed: {type: boolean}
+        log_position: {$ref: "#/components/schemas/Decimal"}
+        vector: {$ref: "#/components/schemas/Vector"}
+    ImagePage:
+      type: object
+      additionalProperties: false
+      required: [images]
+      properties:
+        images: {type: array, items: {$ref: "#/components/schemas/Image"}}
+        next_cursor: {$ref: "#/components/schemas/Decimal"}
+    CountRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        min_log_position: {$ref: "#/components/schemas/Id"}
+        timeout_ms: {$ref: "#/components/schemas/Timeout"}
+    Counts:
+      type: object
+      additionalProperties: false
+      required: [hot, cold, partial, coverage]
+      properties:
+        hot: {type: integer}
+        cold: {type: integer}
+        partial: {type: boolean}
+        coverage: {$ref: "#/components/schemas/Coverage"}
+    Handoff:
+      type: object
+      additionalProperties: false
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        up_to_position: {$ref: "#/components/schemas/Id"}
+        before_time: {$ref: "#/components/schemas/Time"}
+    KeyRequest:
+      type: object
+      additionalProperties: false
+      required: [name, scopes]
+      properties:
+        name: {$ref: "#/components/schemas/KeyName"}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+    Key:
+      type: object
+      additionalProperties: false
+      required: [name, scopes, created_at]
+      properties:
+        name: {$ref: "#/components/schemas/KeyName"}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        created_at: {$ref: "#/components/schemas/Time"}
+        key: {type: string}
+    Keys:
+      type: object
+      additionalProperties: false
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [commit_position, watermark, log_leader, controller, pending_builds,
+        manifest_version, partitions, tiers, builds, nodes, gateway]
+      properties:
+        commit_position: {$ref: "#/components/schemas/Decimal"}
+        watermark: {$ref: "#/components/schemas/Decimal"}
+        log_leader: {type: string}
+        controller: {type: string}
+        pending_builds: {type: integer}
+        manifest_version: {$ref: "#/components/schemas/Decimal"}
+        partitions: {type: object, additionalProperties: {type: integer}}
+        tiers: {type: object, additionalProperties: {$ref: "#/components/schemas/TierStatus"}}
+        builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        gateway: {$ref: "#/components/schemas/Gateway"}
+    TierStatus:
+      type: object
+      additionalProperties: false
+      required: [from_position, to_position, from_time, to_time, rows, missing_replicas]
+      properties:
+        from_position: {$ref: "#/components/schemas/Decimal"}
+        to_position: {$ref: "#/components/schemas/Decimal"}
+        from_time: {$ref: "#/components/schemas/Time"}
+        to_time: {$ref: "#/components/schemas/Time"}
+        rows: {type: integer}
+        capacity_rows: {type: integer}
+        missing_replicas: {type: integer}
+    Build:
+      type: object
+      additionalProperties: false
+      required: [id, kind, started_at, tasks, finished_tasks]
+      properties:
+        id: {$ref: "#/components/schemas/Decimal"}
+        kind: {enum: [import, handoff, snapshot, merge, rebuild, split]}
+        started_at: {$ref: "#/components/schemas/Time"}
+        tasks: {type: integer}
+        finished_tasks: {type: integer}
+        last_error: {type: string}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, role, address, machine, ready, applied_position, cpu_seconds,
+        heartbeat_age_ms, resident_bytes, index_memory_bytes, memory_capacity_bytes, disk_bytes,
+        disk_free_bytes, rows, segments, metrics]
+      properties:
+        name: {type: string}
+        role: {type: string}
+        address: {type: string}
+        machine: {type: string}
+        ready: {type: boolean}
+        applied_position: {$ref: "#/components/schemas/Decimal"}
+        cpu_seconds: {type: number}
+        heartbeat_age_ms: {type: integer}
+        resident_bytes: {type: integer}
+        index_memory_bytes: {type: integer}
+        memory_capacity_bytes: {type: integer}
+        disk_bytes: {type: integer}
+        disk_free_bytes: {type: integer}
+        rows: {type: integer}
+        segments: {type: integer}
+        metrics: {type: object, additionalProperties: {type: [number, "null"]}}
+    Gateway:
+      type: object
+      additionalProperties: false
+      required: [name, ready, applied_position]
+      properties:
+        name: {type: string}
+        ready: {type: boolean}
+        applied_position: {$ref: "#/components/schemas/Decimal"}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/ErrorDetail"}
+    ErrorDetail:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {enum: [invalid_argument, unauthenticated, permission_denied, not_found,
+          method_not_allowed, request_timeout, conflict, body_too_large, headers_too_large,
+          overloaded, visibility_unconfirmed, position_not_reached, incomplete_coverage,
+          log_unavailable, insufficient_storage]}
+        message: {type: string}
