@@ -36,6 +36,9 @@ void handle_get_status(const Call& call);
 void handle_get_liveness(const Call& call);
 void handle_get_readiness(const Call& call);
 
+// console_endpoint.cc
+void handle_get_console_file(const Call& call);
+
 // metrics_endpoint.cc
 void handle_get_metrics(const Call& call);
 

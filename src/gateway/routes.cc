@@ -42,6 +42,8 @@ constexpr Route kRoutes[] = {
     {"GET", "/livez", "get_liveness", handle_get_liveness},
     {"GET", "/readyz", "get_readiness", handle_get_readiness},
     {"GET", "/metrics", "get_metrics", handle_get_metrics},
+    {"GET", "/", "get_console_file", handle_get_console_file},
+    {"GET", "/console/{name}", "get_console_file", handle_get_console_file},
 };
 
 // Removes the text up to and including the first `separator`, and returns it without that.

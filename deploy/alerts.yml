@@ -1,0 +1,103 @@
+# Prometheus alert rules. Scrape /metrics of every gateway under the job name "kestrel".
+# docs/monitoring.md describes the metrics.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelGatewayDown
+        expr: up{job="kestrel"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} does not answer."
+      - alert: KestrelLogUnavailable
+        expr: max(kestrel_log_reachable) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway reaches a log leader. Writes fail and searches are refused."
+      - alert: KestrelNodeNotReady
+        expr: max by (node, role) (kestrel_node_ready) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} node {{ $labels.node }} is down or recovering."
+      - alert: KestrelVisibilityStateStale
+        expr: kestrel_gateway_staleness_seconds > 2
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is over 2 s stale. It refuses reads at 4 s."
+      - alert: KestrelReadsRefused
+        expr: sum(rate(kestrel_refused_reads_total[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reads are refused because visibility state is unconfirmed."
+      - alert: KestrelNodeLagging
+        expr: max by (node) (kestrel_node_lag_seconds{role=~"hot|cold"}) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} applies uploads and deletes more than 1 s late."
+      - alert: KestrelPartialAnswers
+        expr: >-
+          sum(rate(kestrel_partial_searches_total[5m]))
+          / sum(rate(kestrel_search_duration_seconds_count[5m])) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 0.1% of answers are partial."
+      - alert: KestrelHotSearchSlow
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (le) (rate(kestrel_search_duration_seconds_bucket{tiers="hot"}[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of hot searches exceeds 50 ms."
+      - alert: KestrelColdSearchSlow
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (le) (rate(kestrel_search_duration_seconds_bucket{tiers="all"}[5m]))) > 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of searches that read the cold tier exceeds 150 ms."
+      - alert: KestrelExtraAttemptsHigh
+        expr: >-
+          sum(rate(kestrel_search_extra_attempts_total[5m]))
+          / sum(rate(kestrel_search_attempts_total[5m])) > 0.06
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hedges and retries are near their budget."
+      - alert: KestrelHotHeadroomLow
+        expr: max(kestrel_hot_headroom_images) / max(kestrel_hot_capacity_images) < 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The hot tier is nearly full. Uploads get 429 at zero headroom."
+      - alert: KestrelBuildStalled
+        expr: max(kestrel_oldest_build_age_seconds) > 6 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A build has run for more than 6 hours."
+      - alert: KestrelReplicasMissing
+        expr: min by (tier) (kestrel_missing_replicas) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Repair has not restored the replicas of the {{ $labels.tier }} tier."
+      - alert: KestrelPartitionUnavailable
+        expr: min by (tier) (kestrel_unavailable_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A {{ $labels.tier }} partition has no ready replica."
+      - alert: KestrelDiskSpaceLow
+        expr: max by (node) (kestrel_node_disk_free_bytes) < 10e9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has less than 10 GB of free disk space."

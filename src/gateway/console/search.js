@@ -1,0 +1,65 @@
+// The search form. IDs stay strings, because JavaScript numbers have only 53 bits.
+
+import { callApi } from "./api.js";
+import {
+  createBadge, createElement, createMeter, createNote, createTable,
+  formatCount, formatInteger, formatTime, setContent,
+} from "./view.js";
+
+const STATUS_COLORS = { covered: "good", partial: "warning", missing: "bad", not_requested: "muted" };
+
+function buildRequest(form) {
+  const { query, buyer, region, tiers, limit } = Object.fromEntries(new FormData(form));
+  const tokens = query.match(/[^\s,[\]]+/g) ?? [];
+  return {
+    ...(tokens.length === 1 ? { image_id: tokens[0] } : { vector: tokens.map(Number) }),
+    buyer: { id: buyer.trim(), region: region.trim() || undefined },
+    tiers,
+    limit: Number(limit),
+  };
+}
+
+function createRangeRow(range) {
+  const reason = range.reason ? `: ${range.reason}` : "";
+  const label = `${range.tier} ${range.status}${reason}`.replaceAll("_", " ");
+  return createElement(
+    "p",
+    "",
+    createBadge(label, STATUS_COLORS[range.status]),
+    ` ${formatTime(range.from_time)} to ${formatTime(range.to_time)} `,
+    createNote(`positions ${formatInteger(range.from_position)}–${formatInteger(range.to_position)}`),
+  );
+}
+
+function renderAnswer({ hits, partial, coverage, stats }) {
+  const statistics = [
+    partial ? "partial" : "complete",
+    `${stats.took_ms.toFixed(1)} ms`,
+    formatCount(stats.partitions_searched, "partition"),
+    formatCount(stats.page_reads, "page read"),
+  ];
+  const table = createTable(hits, {
+    Score: (hit) => [createMeter(hit.score, hit.tier), hit.score.toFixed(3)],
+    Image: (hit) => hit.image_id,
+    Product: (hit) => hit.product_id,
+    Merchant: (hit) => hit.merchant_id,
+    Tier: (hit) => createBadge(hit.tier, hit.tier),
+    Uploaded: (hit) => formatTime(hit.uploaded_at),
+  });
+  setContent("search-statistics", statistics.join(" · "));
+  setContent("coverage", ...coverage.ranges.map(createRangeRow));
+  setContent("hits", hits.length ? table : createNote("No visible image matches."));
+}
+
+export async function submitSearch(event) {
+  event.preventDefault();
+  const button = event.target.querySelector("button");
+  button.disabled = true;
+  for (const id of ["search-error", "search-statistics", "coverage", "hits"]) setContent(id);
+  try {
+    renderAnswer(await callApi("v1/search", buildRequest(event.target)));
+  } catch (error) {
+    setContent("search-error", error.message);
+  }
+  button.disabled = false;
+}

@@ -1,0 +1,129 @@
+"""The web console in headless Chromium."""
+
+import shutil
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.common.by import By
+
+from tests.harness.images import make_image, make_images, make_vector
+from tests.harness.polling import wait_until
+
+MAX_ID = 2**64 - 1
+
+
+class Console(webdriver.Chrome):
+    def get_text(self, selector):
+        return self.execute_script(
+            "return document.querySelector(arguments[0])?.innerText ?? ''", selector
+        )
+
+    def wait_for_text(self, selector, text):
+        wait_until(lambda: text in self.get_text(selector), f"{text!r} in {selector}")
+
+    def submit_form(self, selector, **fields):
+        for name, value in fields.items():
+            field = self.find_element(By.CSS_SELECTOR, f"{selector} [name={name}]")
+            field.clear()
+            field.send_keys(str(value))
+        self.find_element(By.CSS_SELECTOR, f"{selector} button").click()
+
+
+@pytest.fixture(scope="module")
+def watermark(module_cluster):
+    gateway = module_cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    position = gateway.upload_images(make_images(range(200)))
+    gateway.run_handoff(position)
+    gateway.upload_images([make_image(MAX_ID)])
+    gateway.wait_for_builds()
+    assert gateway.count_images() == (1, 200)
+    return position
+
+
+@pytest.fixture
+def console(module_cluster, watermark):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in (
+        "headless",
+        "no-sandbox",
+        "disable-dev-shm-usage",
+        "disable-background-networking",
+    ):
+        options.add_argument(f"--{flag}")
+    with Console(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:
+        browser.get(module_cluster.gateway.url)
+        browser.submit_form("#sign-in", key=module_cluster.gateway.key)
+        browser.wait_for_text("#health", "healthy")
+        yield browser
+
+
+def test_shows_tiers_and_nodes_without_browser_errors(console, watermark):
+    console.wait_for_text("#watermark", f"position {watermark} of")
+    console.wait_for_text(".tier.cold", "200 images")
+    console.wait_for_text("#node-count", "12 of 12 ready")
+    assert console.get_log("browser") == []
+
+
+def test_wrong_key_returns_to_sign_in(console):
+    console.find_element(By.ID, "sign-out").click()
+    console.submit_form("#sign-in", key="wrong")
+    console.wait_for_text("#connection-error", "unauthenticated")
+    assert not console.find_element(By.TAG_NAME, "main").is_displayed()
+
+
+def test_search_by_id_keeps_all_64_bits(console):
+    console.submit_form("#search", query=MAX_ID)
+    console.wait_for_text("#hits tbody tr", str(MAX_ID))
+    assert "cold covered" in console.get_text("#coverage")
+
+
+def test_search_by_vector_shows_the_nearest_image_first(console):
+    console.submit_form("#search", query=make_vector(123))
+    console.wait_for_text("#hits tbody td:nth-child(2)", "123")
+
+
+def test_invalid_search_shows_the_error(console):
+    console.submit_form("#search", query="1, 2, 3")
+    console.wait_for_text("#search-error", "vector: expected 64 numbers, got 3")
+
+
+def test_latency_chart_follows_traffic(console, module_cluster):
+    def search_and_find_chart():
+        module_cluster.gateway.search_vector(make_vector(1))
+        return console.find_elements(By.CSS_SELECTOR, "#latency-chart polyline")
+
+    assert len(wait_until(search_and_find_chart, "latency chart")) == 2
+
+
+def test_markup_in_names_and_build_errors_stays_text(console, module_cluster):
+    markup = "<i>text</i>"
+    status = module_cluster.gateway.get_status()
+    status["nodes"][0]["name"] = markup
+    status["builds"] = [
+        {
+            "kind": "handoff",
+            "started_at": "2027-01-08T19:00:00.000Z",
+            "tasks": 4,
+            "finished_tasks": 1,
+            "last_error": markup,
+        }
+    ]
+    text = console.execute_script(
+        """return import("/console/cluster.js").then((cluster) => {
+             cluster.renderCluster(arguments[0]);
+             return document.body.innerText;
+           })""",
+        status,
+    )
+    assert text.count(markup) == 2
+    assert "1/4 tasks" in text
+
+
+def test_paused_cold_tier_shows_as_degraded_and_missing(console, module_cluster):
+    with module_cluster.pause_nodes("cold-0", "cold-1"):
+        console.wait_for_text("#health", "degraded")
+        console.submit_form("#search", query=MAX_ID)
+        console.wait_for_text("#coverage", "cold missing")
+        assert "partial" in console.get_text("#search-statistics")

@@ -1,0 +1,52 @@
+"""/metrics and the alert rules that use it."""
+
+import re
+from pathlib import Path
+from urllib.request import urlopen
+
+from tests.harness.images import make_images, make_vector
+from tests.harness.polling import wait_until
+
+ALERTS_PATH = Path(__file__).parents[2] / "deploy/alerts.yml"
+
+
+def scrape_metrics(gateway):
+    with urlopen(f"{gateway.url}/metrics") as response:
+        samples = re.findall(r"^kestrel_(\S+) (\S+)$", response.read().decode(), re.MULTILINE)
+    return {series: float(value) for series, value in samples}
+
+
+def wait_for_metric(gateway, series, expected):
+    wait_until(lambda: scrape_metrics(gateway).get(series) == expected, f"{series} == {expected}")
+
+
+def test_alert_rules_use_only_exported_metrics(cluster):
+    wait_for_metric(cluster.gateway, 'missing_replicas{tier="hot"}', 0)
+    exported_names = {series.partition("{")[0] for series in scrape_metrics(cluster.gateway)}
+    used_names = set(re.findall(r"kestrel_(\w+)", ALERTS_PATH.read_text()))
+    assert used_names and used_names <= exported_names
+
+
+def test_cold_outage_shows_as_partial_answers_and_unavailable_partitions(cluster):
+    gateway = cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    gateway.run_handoff(gateway.upload_images(make_images(range(50))))
+    with cluster.pause_nodes("cold-0", "cold-1"):
+        gateway.search_vector(make_vector(1))
+        wait_for_metric(gateway, 'unavailable_partitions{tier="cold"}', 1)
+    metrics = scrape_metrics(gateway)
+    assert metrics["partial_searches_total"] == 1
+    assert metrics["uploaded_images_total"] == 50
+    wait_for_metric(gateway, 'missing_replicas{tier="cold"}', 0)
+
+
+def test_log_outage_shows_as_staleness_and_refusals(cluster):
+    gateway = cluster.gateway
+    refused_count = scrape_metrics(gateway)["refused_reads_total"]
+    with cluster.pause_nodes("log-0", "log-1"):
+        wait_for_metric(gateway, "gateway_ready", 0)
+        assert gateway.send_request("GET", "/v1/images/1").status == 503
+        metrics = scrape_metrics(gateway)
+    assert metrics["log_reachable"] == 0
+    assert metrics["gateway_staleness_seconds"] >= 4
+    assert metrics["refused_reads_total"] == refused_count + 1
