@@ -8,6 +8,7 @@ kestrel_add_library(cli DEPENDS
   kestrel_bulk_import
   kestrel_config
   kestrel_controller
+  kestrel_gateway
   kestrel_local
   kestrel_log
   kestrel_synthetic

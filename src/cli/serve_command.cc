@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "config/node_context.h"
 #include "controller/controller.h"
+#include "gateway/gateway.h"
 #include "log/log_node.h"
 
 namespace kestrel::cli {
@@ -22,7 +23,7 @@ Status run_role(const config::NodeContext& context) {
     case config::Role::kCold:
       break;
     case config::Role::kGateway:
-      break;
+      return gateway::run_gateway(context);
     case config::Role::kController:
       return controller::run_controller(context);
     case config::Role::kBuilder:

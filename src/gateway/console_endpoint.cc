@@ -28,7 +28,8 @@ std::string_view get_content_type(std::string_view name) {
 void handle_get_console_file(const Call& call) {
   const std::string_view name = call.path_parameter.empty() ? "index.html" : call.path_parameter;
   const ConsoleFile* file = std::ranges::find(kConsoleFiles, name, &ConsoleFile::name);
-  if (file == std::end(kConsoleFiles)) return call.send_error(404, "not_found", "the console has no such file");
+  if (file == std::end(kConsoleFiles))
+    return call.send_error(404, "not_found", "the console has no such file");
   call.send_response({200, std::string(file->content), get_content_type(name), kConsoleHeaders});
 }
 

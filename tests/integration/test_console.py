@@ -122,8 +122,9 @@ def test_markup_in_names_and_build_errors_stays_text(console, module_cluster):
 
 
 def test_paused_cold_tier_shows_as_degraded_and_missing(console, module_cluster):
-    with module_cluster.pause_nodes("cold-0", "cold-1"):
-        console.wait_for_text("#health", "degraded")
-        console.submit_form("#search", query=MAX_ID)
-        console.wait_for_text("#coverage", "cold missing")
-        assert "partial" in console.get_text("#search-statistics")
+    module_cluster.pause_nodes("cold-0", "cold-1")
+    console.wait_for_text("#health", "degraded")
+    console.submit_form("#search", query=MAX_ID)
+    console.wait_for_text("#coverage", "cold missing")
+    assert "partial" in console.get_text("#search-statistics")
+    module_cluster.resume_nodes("cold-0", "cold-1")

@@ -31,9 +31,10 @@ def test_cold_outage_shows_as_partial_answers_and_unavailable_partitions(cluster
     gateway = cluster.gateway
     gateway.change_visibility([1], mode="public")
     gateway.run_handoff(gateway.upload_images(make_images(range(50))))
-    with cluster.pause_nodes("cold-0", "cold-1"):
-        gateway.search_vector(make_vector(1))
-        wait_for_metric(gateway, 'unavailable_partitions{tier="cold"}', 1)
+    cluster.pause_nodes("cold-0", "cold-1")
+    gateway.search_vector(make_vector(1))
+    wait_for_metric(gateway, 'unavailable_partitions{tier="cold"}', 1)
+    cluster.resume_nodes("cold-0", "cold-1")
     metrics = scrape_metrics(gateway)
     assert metrics["partial_searches_total"] == 1
     assert metrics["uploaded_images_total"] == 50
@@ -43,10 +44,11 @@ def test_cold_outage_shows_as_partial_answers_and_unavailable_partitions(cluster
 def test_log_outage_shows_as_staleness_and_refusals(cluster):
     gateway = cluster.gateway
     refused_count = scrape_metrics(gateway)["refused_reads_total"]
-    with cluster.pause_nodes("log-0", "log-1"):
-        wait_for_metric(gateway, "gateway_ready", 0)
-        assert gateway.send_request("GET", "/v1/images/1").status == 503
-        metrics = scrape_metrics(gateway)
+    cluster.pause_nodes("log-0", "log-1")
+    wait_for_metric(gateway, "gateway_ready", 0)
+    assert gateway.send_request("GET", "/v1/images/1").status == 503
+    metrics = scrape_metrics(gateway)
+    cluster.resume_nodes("log-0", "log-1")
     assert metrics["log_reachable"] == 0
     assert metrics["gateway_staleness_seconds"] >= 4
     assert metrics["refused_reads_total"] == refused_count + 1

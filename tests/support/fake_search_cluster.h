@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 
+#include "base/bytes.h"
 #include "query/read_coordinator.h"
 
 namespace kestrel::query {
@@ -23,13 +24,15 @@ inline pb::Manifest make_fake_manifest(int node_count = 2) {
   manifest.set_first_time_ms(1000);
   manifest.set_watermark_time_ms(2000);
   for (const Tier tier : kTiers) {
-    const auto get_name = [&](int index) { return fmt::format("{}-{}", get_tier_name(tier), index % node_count); };
-    for (int index = 0; index < node_count; ++index) manifest.add_nodes()->set_name(get_name(index));
+    const auto get_name = [&](int index) {
+      return fmt::format("{}-{}", get_tier_name(tier), index % node_count);
+    };
+    for (int index = 0; index < node_count; ++index)
+      manifest.add_nodes()->set_name(get_name(index));
     pb::TierLayout& layout = tier == kHot ? *manifest.mutable_hot() : *manifest.mutable_cold();
     pb::RoutingNode& root = *layout.mutable_routing()->add_nodes();
     root.set_id(tier + 1);
     layout.mutable_routing()->set_root_id(root.id());
-    root.mutable_centroids()->resize(kFakePartitionCount * kDimension);
     for (int index = 0; index < kFakePartitionCount; ++index) {
       pb::Partition& partition = *layout.add_partitions();
       partition.set_id(get_fake_segment_id(tier, index));
@@ -37,8 +40,9 @@ inline pb::Manifest make_fake_manifest(int node_count = 2) {
       partition.add_replicas(get_name(index));
       partition.add_replicas(get_name(index + 1));
       root.add_child_ids(partition.id());
-      root.add_centroid_children(index);
-      (*root.mutable_centroids())[index * kDimension + index] = 127;
+      std::array<std::int16_t, kDimension> centroid = {};
+      centroid[index] = 8192;
+      *root.mutable_centroids() += view_array_bytes(centroid);
     }
   }
   return manifest;
@@ -65,7 +69,9 @@ class FakeSearchCluster : private Transport {
     advance_time(std::chrono::milliseconds(50));
   }
 
-  void set_manifest(const pb::Manifest& manifest) { coordinator.set_topology(Topology::create(manifest).value()); }
+  void set_manifest(const pb::Manifest& manifest) {
+    coordinator.set_topology(Topology::create(manifest).value());
+  }
 
   void append_record(LogPosition item_count = 1) {
     position += item_count;
@@ -127,13 +133,15 @@ class FakeSearchCluster : private Transport {
   }
 
   void confirm_periodically() {
-    if (is_log_reachable) coordinator.get_freshness().add_confirmation({position, now.boot_ms, now});
+    if (is_log_reachable)
+      coordinator.get_freshness().add_confirmation({position, now.boot_ms, now});
     schedule_event(std::chrono::milliseconds(100), [this] { confirm_periodically(); });
   }
 
   Clock::duration draw_delay(const FakeNode& node) {
     const auto extra = node.mean_extra_latency * std::exponential_distribution()(random_);
-    return std::max(node.paused_until - now.steady, {}) + node.latency + std::chrono::duration_cast<Clock::duration>(extra);
+    return std::max(node.paused_until - now.steady, {}) + node.latency +
+           std::chrono::duration_cast<Clock::duration>(extra);
   }
 
   Result<pb::ReadResponse> execute_read(const FakeNode& node, const pb::ReadRequest& request) {
@@ -144,7 +152,8 @@ class FakeSearchCluster : private Transport {
     for (const pb::SegmentTarget& target : request.targets()) {
       const auto failure = node.failures.find(target.segment_id());
       auto outcome = failure == node.failures.end() ? pb::TARGET_OUTCOME_COMPLETE : failure->second;
-      if (response.applied_position() < request.read_position()) outcome = pb::TARGET_OUTCOME_LAGGING;
+      if (response.applied_position() < request.read_position())
+        outcome = pb::TARGET_OUTCOME_LAGGING;
       response.add_outcomes(outcome);
       if (request.has_count()) response.add_image_counts(node.hits_per_segment);
       for (int index = 0; index < node.hits_per_segment && !request.has_count(); ++index) {
@@ -158,7 +167,8 @@ class FakeSearchCluster : private Transport {
     return response;
   }
 
-  void send_read(const NodeEndpoint& endpoint, AttemptId attempt_id, const pb::ReadRequest& request) override {
+  void send_read(const NodeEndpoint& endpoint, AttemptId attempt_id,
+                 const pb::ReadRequest& request) override {
     FakeNode& node = nodes[endpoint.name];
     node.requests.push_back(request);
     schedule_event(draw_delay(node), [=, this, &node] {
