@@ -69,6 +69,7 @@ void NodeHealth::finish_call(bool has_response, Clock::time_point now) {
 void NodeHealth::observe_position(LogPosition applied_position, const PositionHistory& history,
                                   Clock::time_point now) {
   applied_position_ = applied_position;
+  position_reported_at_ = now;
   lag_ = history.get_lag(applied_position, now);
 }
 
@@ -103,9 +104,8 @@ LogPosition NodeHealth::estimate_position(const PositionHistory& history,
                                           Clock::time_point now) const {
   const LogPosition position =
       std::max(applied_position_, lag_ <= kNegligibleLag ? preferred_position : 0);
-  if (!has_failed_ && last_call_finished_at_ && now - *last_call_finished_at_ < kApplyMargin) {
-    return position;  // The extrapolation below cannot exceed so recent a report.
-  }
+  // A lagging node may have stalled, and is probed often enough to need no extrapolation.
+  if (lag_ > kHighLag || now - position_reported_at_ < kApplyMargin) return position;
   return std::max(position, history.get_position_at(now - lag_ - kApplyMargin));
 }
 

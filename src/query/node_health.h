@@ -76,6 +76,7 @@ class NodeHealth {
   Clock::duration mean_latency_ = {};
   Clock::time_point latency_updated_at_;
   LogPosition applied_position_ = 0;
+  Clock::time_point position_reported_at_;
   Clock::duration lag_ = {};  // Behind the gateway, when applied_position_ was reported.
   absl::flat_hash_set<SegmentId> unready_segment_ids_;
 };
