@@ -1,4 +1,3 @@
-find_package(ZLIB REQUIRED)
 kestrel_add_library(dataset DEPENDS kestrel_index kestrel_simd kestrel_synthetic Eigen3::Eigen
                     ZLIB::ZLIB)
 target_include_directories(kestrel_dataset PUBLIC ${PROJECT_SOURCE_DIR}/bench)

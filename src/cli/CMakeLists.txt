@@ -9,6 +9,7 @@ kestrel_add_library(cli DEPENDS
   kestrel_config
   kestrel_controller
   kestrel_gateway
+  kestrel_import_file
   kestrel_local
   kestrel_log
   kestrel_synthetic

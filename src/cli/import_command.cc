@@ -4,6 +4,7 @@
 #include "bulk_import/importer.h"
 #include "bulk_import/synthetic_source.h"
 #include "cli/command.h"
+#include "cli/import_file_options.h"
 
 namespace kestrel::cli {
 namespace {
@@ -14,7 +15,9 @@ struct ImportArguments {
   double span_days = 600;
   std::string shard = "0/1";
   bulk_import::ImportOptions options{.thread_count = config::get_core_count()};
+  import_file::FileSourceOptions files;
   bool should_abort = false;
+  bool is_dry_run = false;
 };
 
 Result<bulk_import::ImportOptions> parse_options(const ImportArguments& arguments) {
@@ -29,12 +32,22 @@ Result<bulk_import::ImportOptions> parse_options(const ImportArguments& argument
   return options;
 }
 
+Result<std::unique_ptr<bulk_import::RowSource>> open_source(const ImportArguments& arguments) {
+  if (arguments.files.json_lines_paths.empty() && arguments.files.vector_paths.empty()) {
+    return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days);
+  }
+  ASSIGN_OR_RETURN(auto source, import_file::FileSource::open(arguments.files));
+  fmt::print("{}\nFingerprint: {}\n", source->describe_rows(), source->get_fingerprint());
+  return source;
+}
+
 Status run_import(const ImportArguments& arguments) {
+  if (arguments.is_dry_run) return open_source(arguments).status();
+  if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
   ASSIGN_OR_RETURN(const bulk_import::ImportOptions options, parse_options(arguments));
-  ASSIGN_OR_RETURN(const auto source, bulk_import::make_synthetic_source(arguments.synthetic_range,
-                                                                         arguments.span_days));
+  ASSIGN_OR_RETURN(const auto source, open_source(arguments));
   return bulk_import::import_rows(context, *source, options);
 }
 
@@ -43,11 +56,14 @@ Status run_import(const ImportArguments& arguments) {
 void add_import_command(CLI::App& app) {
   auto arguments = std::make_shared<ImportArguments>();
   CLI::App* command = app.add_subcommand("import", "Load images in bulk; run it again to resume");
-  command->add_option("--config", arguments->config_path, "Cluster configuration file")->required();
+  command->add_option("--config", arguments->config_path, "Cluster configuration file");
   CLI::App* source = command->add_option_group("Source")->require_option(1);
   source->add_option("--synthetic", arguments->synthetic_range,
                      "Image IDs, as FIRST:END (END excluded)");
   source->add_flag("--abort", arguments->should_abort, "Discard the import in progress");
+  add_import_file_options(*command, *source, arguments->files);
+  command->add_flag("--dry-run", arguments->is_dry_run, "Only check the input; needs no cluster")
+      ->excludes(source->get_option("--abort"));
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();
   command->add_option("--shard", arguments->shard, "I/N: run as process I of N, counting from 0")

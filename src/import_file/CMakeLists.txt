@@ -1,0 +1,1 @@
+kestrel_add_library(import_file DEPENDS kestrel_bulk_import simdjson::simdjson ZLIB::ZLIB)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <zlib.h>
+
+#include <memory>
+#include <optional>
+
+#include "base/file.h"
+
+namespace kestrel::import_file {
+
+std::string_view trim_whitespace(std::string_view text);
+
+// Streams the lines of a plain or gzip-compressed file. Lines end in LF, CRLF or CR.
+class LineReader {
+ public:
+  static Result<LineReader> open(const Path& path);
+
+  // Returns the next line without its terminator or a byte order mark, or nothing at the end of
+  // the file. The view is valid until the next call.
+  Result<std::optional<std::string_view>> read_line();
+  // Of the last returned line, from 1.
+  std::uint64_t get_line_number() const { return line_number_; }
+
+ private:
+  Status fill_buffer();
+
+  std::unique_ptr<gzFile_s, int (*)(gzFile)> file_{nullptr, gzclose};
+  std::string buffer_;
+  std::size_t offset_ = 0;
+  bool is_at_end_ = false;
+  bool is_after_carriage_return_ = false;
+  std::uint64_t line_number_ = 0;
+};
+
+}  // namespace kestrel::import_file
