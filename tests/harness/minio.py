@@ -1,5 +1,6 @@
 """A MinIO server with one bucket, on loopback."""
 
+import hashlib
 import os
 import secrets
 import subprocess
@@ -7,6 +8,7 @@ from pathlib import Path
 
 from tests.harness.cluster import Settings
 from tests.harness.polling import wait_until
+from tests.harness.processes import run_command
 from tests.harness.transport import HttpClient
 
 BUCKET = "kestrel"
@@ -48,6 +50,23 @@ class MinioServer:
     def kill_server(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def put_empty_objects(self, key_prefix: str, object_count: int) -> None:
+        empty_digest = hashlib.sha256().hexdigest()
+        run_command(
+            *("curl", "--fail", "--silent", "--show-error", "--noproxy", "127.0.0.1"),
+            *(
+                "--request",
+                "PUT",
+                "--data",
+                "",
+                "--header",
+                f"x-amz-content-sha256: {empty_digest}",
+            ),
+            *("--aws-sigv4", "aws:amz:us-east-1:s3", "--config", "-"),
+            f"http://{self._address}/{BUCKET}/{key_prefix}[1-{object_count}]",
+            input_text=f"user = tester:{self.secret_key}",
+        )
 
     def list_keys(self) -> set[str]:
         """MinIO stores each object as a directory with a file xl.meta."""

@@ -1,5 +1,6 @@
 """The S3 back end against MinIO: outages, log trimming and garbage collection."""
 
+import shutil
 import signal
 
 import pytest
@@ -18,6 +19,8 @@ SETTINGS = {"log.trim": True, "log.chunk_kb": 64, "controller.gc_delay_s": 2}
 
 @pytest.fixture
 def minio(tmp_path):
+    if not shutil.which("minio"):
+        pytest.skip("minio is not on PATH; see scripts/install-minio.sh")
     with reserve_ports() as port:
         server = MinioServer(tmp_path / "minio", port)
         try:
@@ -86,6 +89,10 @@ def test_garbage_collection_removes_replaced_segments_only(cluster, minio):
     fill_tiers(cluster, IMAGES[:2000], IMAGES[2000:])
     cluster.gateway.run_rebuild()
     object_count = len(minio.list_keys())
+    # Leftovers of the last build that fill more than one page of a listing.
+    minio.put_empty_objects(
+        max(key for key in minio.list_keys() if key.startswith("builds/")), 1100
+    )
     for _ in range(5):
         cluster.gateway.run_rebuild()
     wait_until(lambda: len(minio.list_keys()) <= object_count, "garbage collection")
@@ -93,3 +100,9 @@ def test_garbage_collection_removes_replaced_segments_only(cluster, minio):
     assert cluster.gateway.count_images() == (2000, 2000)
     cluster.gateway.run_rebuild()
     assert_found(cluster.gateway, IMAGES[::50])
+
+
+def test_segments_that_need_a_multipart_upload_are_served(cluster):
+    cluster.run_cli("import", "--synthetic=0:300000")
+    assert sum(cluster.gateway.count_images()) == 300_000
+    assert max(list_file_sizes(cluster.nodes["cold-0"].data_directory).values()) > 32 << 20

@@ -1,0 +1,143 @@
+"""Shows that the checker detects broken servers: python3 -m tests.faults.mutants DIRECTORY.
+
+Each mutant is one substitution in a copy of the source tree. All run through the same faults as
+the unchanged build, which must pass.
+"""
+
+import argparse
+import math
+import random
+import shutil
+import sys
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from tests.checker.check import check_history
+from tests.checker.report import Bounds, Report, Violation
+from tests.checker.workload import Workload
+from tests.faults.injectors import FAULTS
+from tests.harness.isolated_cluster import IsolatedCluster
+from tests.harness.processes import CORE_COUNT, REPOSITORY_ROOT, run_command
+
+
+class Mutation(NamedTuple):
+    path: str
+    original: str
+    replacement: str
+    expected_violation: Violation
+
+    def apply_to(self, source: str) -> str:
+        if (count := source.count(self.original)) != 1:
+            raise ValueError(f"{self.path} contains {self.original!r} {count} times, expected 1")
+        return source.replace(self.original, self.replacement)
+
+
+MUTATIONS = {
+    "acknowledgement_before_quorum": Mutation(
+        "src/raft/consensus_leader.cc",
+        "get_acknowledged_value(log_.get_durable_index(), &Progress::match_index)",
+        "log_.get_durable_index()",
+        Violation.LOST_WRITE,
+    ),
+    "mask_dropped_in_rebuild": Mutation(
+        "src/builder/change_set.cc",
+        "add_masks(write.delete_images().ids(), image_masks_);",
+        "",
+        Violation.REMOVED_ITEM_SHOWN,
+    ),
+    "watermark_one_too_low": Mutation(
+        "src/search_node/read_executor.cc",
+        "? request.watermark() :",
+        "? request.watermark() - (request.watermark() > 0) :",
+        Violation.BOTH_TIERS_OR_NEITHER,
+    ),
+    "watermark_one_too_high": Mutation(
+        "src/search_node/read_executor.cc",
+        "? request.watermark() :",
+        "? request.watermark() + 1 :",
+        Violation.BOTH_TIERS_OR_NEITHER,
+    ),
+    "no_freshness_check": Mutation(
+        "src/query/freshness.cc",
+        "return get_staleness_ms(",
+        "return true || get_staleness_ms(",
+        Violation.HIDDEN_ITEM_SHOWN,
+    ),
+    "false_coverage": Mutation(
+        "src/query/tier_read.cc",
+        "if (incomplete == targets_.end())",
+        "if (incomplete == targets_.end() || tier_ == kCold)",
+        Violation.OVERSTATED_COVERAGE,
+    ),
+}
+
+
+def build_binary(tree: Path, mutation: Mutation | None, job_count: int) -> Path:
+    """Build `tree` with at most one mutation. Unchanged files keep their modification time."""
+    for path in {each.path for each in MUTATIONS.values()}:
+        source = (REPOSITORY_ROOT / path).read_text()
+        if mutation and mutation.path == path:
+            source = mutation.apply_to(source)
+        if source != (tree / path).read_text():
+            (tree / path).write_text(source)
+    build_directory = tree / "build/release"
+    run_command("ninja", "-C", build_directory, f"-j{job_count}", "kestrel", timeout_s=None)
+    return build_directory / "bin/kestrel"
+
+
+def find_position_inside_upload(workload: Workload) -> int:
+    """Return the position of a recent image that is followed by another image."""
+    return next(
+        int(exchange.parse_response()["log_position"]) - 1
+        for exchange in reversed(workload.history)
+        if exchange.path == "/v1/images"
+        and exchange.status == 200
+        and len(exchange.parse_request()["images"]) > 1
+    )
+
+
+def check_binary(binary: Path, directory: Path) -> Report:
+    with (
+        IsolatedCluster(directory / "cluster", binary=binary) as cluster,
+        Workload(cluster.gateways) as workload,
+    ):
+        gateway = cluster.gateway
+        for _ in range(5):
+            time.sleep(2)
+            gateway.run_handoff(find_position_inside_upload(workload))
+        gateway.run_rebuild()
+        for kind, names, duration_s in (
+            ("partition", ["gateway-1"], 10),
+            ("pause", cluster.get_node_names("cold"), 2),
+            ("partition", [gateway.get_log_leader(), "gateway-1"], 4),
+        ):
+            with FAULTS[kind](cluster, names, random.Random(0)):
+                time.sleep(duration_s)
+                # A leader with a diverged log would abort when it rejoins.
+                cluster.restart_nodes(*names, erase_disk=True)
+            cluster.wait_until_ready()
+    return check_history(workload.history, Bounds(searchable_p95_s=math.inf), is_only_writer=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser()
+    parser.add_argument("directory", type=Path, help="new directory for the build and clusters")
+    parser.add_argument("--jobs", type=int, default=CORE_COUNT, help="parallel compilations")
+    arguments = parser.parse_args()
+    directory = arguments.directory.resolve()
+    tree = directory / "tree"
+    shutil.copytree(REPOSITORY_ROOT, tree, ignore=shutil.ignore_patterns(".*", "build", "dist"))
+    run_command("cmake", "-S", tree, "--preset=release")
+    failure_count = 0
+    for name, mutation in {"unchanged": None, **MUTATIONS}.items():
+        report = check_binary(build_binary(tree, mutation, arguments.jobs), directory / name)
+        counts = {str(kind): len(messages) for kind, messages in report.violations.items()}
+        is_expected = mutation.expected_violation in counts if mutation else not counts
+        print(f"{name}: {'as expected' if is_expected else 'UNEXPECTED'} {counts}", flush=True)
+        failure_count += not is_expected
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
