@@ -1,1 +1,1 @@
-kestrel_add_library(hot DEPENDS kestrel_graph kestrel_index TEST_DEPENDS kestrel_synthetic)
+kestrel_add_library(hot DEPENDS kestrel_graph kestrel_index TEST_DEPENDS kestrel_dataset)

@@ -33,6 +33,7 @@ class HotIndex final : public index::SegmentIndex {
   // search scans the rows that are still pending, so call this promptly after append_rows.
   std::size_t link_pending_rows(std::size_t max_row_count);
   // Counts the appended rows that no link_pending_rows call has taken.
+  // In both methods, rows that share a graph node count once, and copies of known photos do not.
   std::size_t get_pending_row_count() const;
 
   Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,

@@ -1,0 +1,190 @@
+// Measures the build time, memory, recall and search time of one hot index. Prints JSON Lines.
+#include <CLI/CLI.hpp>
+#include <ctime>
+#include <numeric>
+
+#include "base/parallel.h"
+#include "dataset/ground_truth.h"
+#include "hot/hot_index.h"
+#include "hot/snapshot_builder.h"
+#include "index/row_filter.h"
+#include "simd/instruction_set.h"
+
+namespace kestrel::hot {
+namespace {
+
+struct Options {
+  dataset::DatasetOptions dataset{.query_seed = 1,
+                                  .thread_count = std::thread::hardware_concurrency()};
+  std::string snapshot_path;
+  simd::InstructionSet instruction_set = simd::get_instruction_set();
+  std::vector<float> efforts = {0.01F, 0.25F, 0.5F, 0.75F, 1, 1.25F, 1.5F, 2};
+  std::uint32_t limit = 10;
+  std::size_t repeat_count = 3;
+  double appended_share = 0;
+  double visible_share = 1;
+  double time_share = 1;
+  std::vector<MerchantId> merchant_ids;
+  std::uint32_t delisted_neighbor_count = 0;
+};
+
+double get_cpu_time_us() { return 1e6 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+Status append_and_link(std::span<const ImageRow> rows, std::size_t thread_count, HotIndex& index) {
+  constexpr std::size_t kBatchSize = 1000;
+  double append_us = 0;
+  const double start_us = get_cpu_time_us();
+  for (std::size_t begin = 0; begin < rows.size(); begin += kBatchSize) {
+    const double batch_start_us = get_cpu_time_us();
+    RETURN_IF_ERROR(
+        index.append_rows(rows.subspan(begin, std::min(kBatchSize, rows.size() - begin))));
+    append_us += get_cpu_time_us() - batch_start_us;
+    run_in_parallel(thread_count, thread_count, 1,
+                    [&](auto, auto, auto) { index.link_pending_rows(kBatchSize); });
+  }
+  fmt::print("{{\"append_core_us_per_row\": {:.2f}, \"link_core_us_per_row\": {:.2f}}}\n",
+             append_us / rows.size(), (get_cpu_time_us() - start_us - append_us) / rows.size());
+  return {};
+}
+
+Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
+                                               const Options& options) {
+  const std::size_t built_count = rows.size() * (1 - options.appended_share);
+  if (!std::filesystem::exists(options.snapshot_path)) {
+    const double start_us = get_cpu_time_us();
+    RETURN_IF_ERROR(build_snapshot(rows.first(built_count), options.snapshot_path,
+                                   options.dataset.thread_count));
+    fmt::print("{{\"build_core_us_per_row\": {:.2f}}}\n",
+               (get_cpu_time_us() - start_us) / std::max<std::size_t>(built_count, 1));
+  }
+  const auto load_start = Clock::now();
+  ASSIGN_OR_RETURN(auto index, HotIndex::load_snapshot(options.snapshot_path));
+  const std::chrono::duration<double> load_time = Clock::now() - load_start;
+  if (index->get_usage().row_count != built_count) {
+    return make_error(StatusCode::kFailedPrecondition, "{} has row_count={}, expected {}",
+                      options.snapshot_path, index->get_usage().row_count, built_count);
+  }
+  if (built_count < rows.size()) {
+    RETURN_IF_ERROR(
+        append_and_link(rows.subspan(built_count), options.dataset.thread_count, *index));
+  }
+  fmt::print("{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}}}\n", load_time.count(),
+             static_cast<double>(index->get_usage().memory_bytes) / rows.size());
+  return index;
+}
+
+// Delists the products nearest to each query, and returns their sorted IDs.
+Result<std::vector<ProductId>> delist_neighborhoods(const dataset::Dataset& data,
+                                                    const Options& options, HotIndex& index) {
+  std::vector<ProductId> product_ids;
+  if (options.delisted_neighbor_count == 0) return product_ids;
+  for (const auto& hits : dataset::search_exactly(data, options.dataset.thread_count,
+                                                  options.delisted_neighbor_count)) {
+    for (const index::Hit& hit : hits) product_ids.push_back(hit.product_id);
+  }
+  std::ranges::sort(product_ids);
+  const double start_us = get_cpu_time_us();
+  RETURN_IF_ERROR(
+      index.apply_changes(index::RowChange::kDelistProduct, product_ids, data.rows.size() + 1));
+  fmt::print("{{\"delist_core_us_per_product\": {:.2f}}}\n",
+             (get_cpu_time_us() - start_us) / product_ids.size());
+  return product_ids;
+}
+
+// Searches for every query in turn on one thread, and prints the median pass.
+void measure_searches(const dataset::Dataset& data, const dataset::SearchResults& expected,
+                      const HotIndex& index, index::SearchQuery query, std::size_t repeat_count) {
+  const std::size_t query_count = data.queries.size();
+  dataset::SearchResults actual(query_count);
+  std::vector<double> pass_times_us;
+  double distance_count = 0;
+  double hop_count = 0;
+  for (std::size_t pass = 0; pass < repeat_count; ++pass) {
+    distance_count = hop_count = 0;
+    const double start_us = get_cpu_time_us();
+    for (std::size_t query_index = 0; query_index < query_count; ++query_index) {
+      query.vector = data.queries[query_index];
+      index::HitCollector hits(query.limit, query.group_by_product);
+      index::SearchTarget target{.index = &index};
+      const index::SearchStatistics statistics = search_indexes(query, {&target, 1}, hits);
+      distance_count += statistics.distance_count;
+      hop_count += statistics.round_count;
+      actual[query_index] = hits.get_hits();
+    }
+    pass_times_us.push_back((get_cpu_time_us() - start_us) / query_count);
+  }
+  std::ranges::sort(pass_times_us);
+  fmt::print(
+      "{{\"effort\": {}, \"recall\": {:.4f}, \"cpu_us\": {:.2f}, \"slowest_pass_cpu_us\": {:.2f}, "
+      "\"distances\": {:.0f}, \"hops\": {:.1f}}}\n",
+      query.effort, dataset::compute_recall(data, expected, actual),
+      pass_times_us[repeat_count / 2], pass_times_us.back(), distance_count / query_count,
+      hop_count / query_count);
+}
+
+Status run_benchmark(const Options& options) {
+  ASSIGN_OR_RETURN(const dataset::Dataset data, dataset::make_dataset(options.dataset));
+  simd::set_instruction_set(options.instruction_set);
+  ASSIGN_OR_RETURN(const auto index, create_index(data.rows, options));
+  ASSIGN_OR_RETURN(const auto delisted_ids, delist_neighborhoods(data, options, *index));
+  const dataset::SampledMerchantFilter visibility(options.visible_share);
+  index::SearchQuery query{
+      .limit = options.limit,
+      .visibility = &visibility,
+      .merchant_ids = options.merchant_ids,
+      .min_uploaded_at_ms = static_cast<TimeMs>(data.rows.size() * (1 - options.time_share))};
+  const dataset::SearchResults expected = dataset::search_exactly(
+      data, options.dataset.thread_count, options.limit, [&](const ImageRow& row) {
+        return row.uploaded_at_ms >= query.min_uploaded_at_ms &&
+               index::passes_merchant_filters(query, row.merchant_id) &&
+               !std::ranges::binary_search(delisted_ids, row.product_id);
+      });
+  for (const float effort : options.efforts) {
+    query.effort = effort;
+    measure_searches(data, expected, *index, query, options.repeat_count);
+  }
+  return {};
+}
+
+void add_options(CLI::App& app, Options& options) {
+  std::map<std::string, simd::InstructionSet> instruction_sets;
+  for (const simd::InstructionSet supported : simd::get_supported_instruction_sets()) {
+    instruction_sets.emplace(simd::get_instruction_set_name(supported), supported);
+  }
+  const CLI::Range share(0.0, 1.0);
+  app.add_option("--snapshot", options.snapshot_path, "Loaded if it exists, otherwise built")
+      ->required();
+  app.add_option("--dataset", options.dataset.name, "reference, clustered or fashion-mnist");
+  app.add_option("--rows", options.dataset.row_count);
+  app.add_option("--queries", options.dataset.query_count)->check(CLI::PositiveNumber);
+  app.add_option("--query-seed", options.dataset.query_seed);
+  app.add_option("--threads", options.dataset.thread_count, "For the build")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--instruction-set", options.instruction_set)
+      ->transform(CLI::CheckedTransformer(instruction_sets));
+  app.add_option("--efforts", options.efforts)->delimiter(',');
+  app.add_option("--limit", options.limit)->check(CLI::PositiveNumber);
+  app.add_option("--repeats", options.repeat_count)->check(CLI::PositiveNumber);
+  app.add_option("--appended-share", options.appended_share, "Rows that are inserted online")
+      ->check(share);
+  app.add_option("--visible-share", options.visible_share, "Merchants that the buyer sees")
+      ->check(share);
+  app.add_option("--time-share", options.time_share, "Newest rows that pass the time filter")
+      ->check(share);
+  app.add_option("--merchant-id", options.merchant_ids)->expected(1);
+  app.add_option("--delisted-neighbors", options.delisted_neighbor_count,
+                 "Products delisted around each query");
+}
+
+}  // namespace
+}  // namespace kestrel::hot
+
+int main(int argc, char** argv) {
+  kestrel::hot::Options options;
+  CLI::App app("Measures one hot index");
+  kestrel::hot::add_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+  const kestrel::Status status = kestrel::hot::run_benchmark(options);
+  if (!status.ok()) fmt::print(stderr, "{}\n", kestrel::get_message(status));
+  return status.ok() ? 0 : 1;
+}

@@ -1,0 +1,107 @@
+#include "hot/graph_search.h"
+
+#include <algorithm>
+
+namespace kestrel::hot {
+namespace {
+
+// At an effort of 1, nodes up to this much farther than the last hit are expanded.
+constexpr float kRelativeMargin = 0.1F;
+// The beam carries a search to the query's neighborhood when the score bound is already tight.
+constexpr float kBeamWidth = 12;
+constexpr float kMaxBeamWidth = 256;
+constexpr std::uint32_t kPendingNodesPerRound = 1024;
+
+}  // namespace
+
+GraphSearch::GraphSearch(RowMatcher& matcher, const simd::Int16Query& query, float /*routing_gap*/)
+    : matcher_(matcher),
+      data_(matcher.get_data()),
+      query_(query),
+      walk_(graph::GraphWalk::get_thread_instance()),
+      buffers_(get_thread_buffers()),
+      pending_begin_(data_.graph.layers[0].linked_count),
+      pending_end_(data_.graph.layers[0].nodes.size()) {
+  const float beam_width =
+      std::min(kMaxBeamWidth, kBeamWidth * std::max(1.0F, matcher.get_query().effort));
+  walk_.start_search(data_.graph, 0, query, static_cast<std::size_t>(beam_width));
+}
+
+GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
+  thread_local Buffers buffers;
+  return buffers;
+}
+
+float GraphSearch::get_max_distance() const {
+  const float margin = kRelativeMargin * matcher_.get_query().effort;
+  return (1 - matcher_.get_score_bound()) * (1 + margin) + max_member_gain_;
+}
+
+// Each step prefetches for a later one: the rows of one round are read during the next.
+bool GraphSearch::run_until(std::size_t max_distance_count) {
+  while (get_distance_count() < max_distance_count) {
+    const std::span<const graph::ScoredNode> nodes = walk_.begin_round(get_max_distance());
+    prefetch_members(nodes);
+    offer_candidates();
+    if (!nodes.empty()) {
+      walk_.finish_round(get_max_distance());
+      score_members(nodes);
+      continue;
+    }
+    // Unlinked nodes come last, because they would fill the beam without leading anywhere.
+    if (pending_begin_ == pending_end_) return true;
+    const std::uint32_t end = std::min(pending_end_, pending_begin_ + kPendingNodesPerRound);
+    walk_.add_entry_points(pending_begin_, end, get_max_distance());
+    pending_begin_ = end;
+  }
+  offer_candidates();
+  return false;
+}
+
+void GraphSearch::prefetch_members(std::span<const graph::ScoredNode> nodes) {
+  buffers_.members.clear();
+  for (const graph::ScoredNode& scored : nodes) {
+    const graph::Node& node = data_.graph.layers[0].nodes[scored.index];
+    if (node.payload_size == 0) continue;
+    const std::uint32_t first_member = node.payload;
+    __builtin_prefetch(&data_.member_rows[first_member]);
+    for (std::uint32_t member = first_member; member < first_member + node.payload_size; ++member) {
+      __builtin_prefetch(&data_.member_vectors[member]);
+      buffers_.members.push_back(member);
+    }
+  }
+}
+
+void GraphSearch::score_members(std::span<const graph::ScoredNode> nodes) {
+  buffers_.member_scores.resize(buffers_.members.size());
+  simd::gather_cosines(query_, data_.member_vectors.data(), buffers_.members,
+                       buffers_.member_scores.data());
+  member_distance_count_ += buffers_.members.size();
+  const float bound = matcher_.get_score_bound();
+  const auto add_candidate = [&](VectorId vector_id, float score) {
+    if (score < bound) return;
+    buffers_.candidates.push_back({data_.get_newest_row(vector_id), score});
+    matcher_.prefetch_row(buffers_.candidates.back().newest_row);
+  };
+  std::size_t rank = 0;
+  for (const graph::ScoredNode& scored : nodes) {
+    const std::size_t member_count = data_.graph.layers[0].nodes[scored.index].payload_size;
+    // A distance has lost the low bits of its cosine, so the score is computed again.
+    if (member_count == 0 && scored.distance <= 1 - bound) {
+      add_candidate(scored.index, simd::compute_cosine(query_, data_.get_vector(scored.index)));
+    }
+    for (const std::size_t end = rank + member_count; rank < end; ++rank) {
+      const float score = buffers_.member_scores[rank];
+      max_member_gain_ = std::max(max_member_gain_, scored.distance - (1 - score));
+      add_candidate(kFirstMemberId + buffers_.members[rank], score);
+    }
+  }
+}
+
+void GraphSearch::offer_candidates() {
+  for (const Candidate& candidate : buffers_.candidates)
+    matcher_.offer_copies(candidate.newest_row, candidate.score);
+  buffers_.candidates.clear();
+}
+
+}  // namespace kestrel::hot

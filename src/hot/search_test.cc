@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "support/hot_index_fixture.h"
+
+namespace kestrel::hot {
+namespace {
+
+constexpr std::size_t kRowCount = 24'000;
+
+class SearchTest : public HotIndexFixture {
+ protected:
+  void create_reference_index() {
+    generate_rows(kRowCount);
+    create_index(kRowCount);
+  }
+
+  // Also expects full results that hold only rows that pass `predicate`.
+  double measure_recall(const dataset::RowPredicate& predicate) {
+    const auto expected = dataset::search_exactly(data_, kThreadCount, query_.limit, predicate);
+    dataset::SearchResults actual;
+    mean_distance_count_ = 0;
+    for (const Vector& vector : data_.queries) {
+      index::SearchStatistics statistics;
+      const std::vector<index::Hit> hits = search_vector(vector, &statistics);
+      mean_distance_count_ += static_cast<double>(statistics.distance_count) / data_.queries.size();
+      EXPECT_EQ(hits.size(), expected[actual.size()].size());
+      for (const index::Hit& hit : hits) EXPECT_TRUE(predicate(data_.rows[hit.position - 1]));
+      actual.push_back(hits);
+    }
+    return dataset::compute_recall(data_, expected, actual);
+  }
+
+  double measure_unfiltered_recall() {
+    return measure_recall([](const ImageRow&) { return true; });
+  }
+
+  double mean_distance_count_ = 0;
+};
+
+class RecallTest : public SearchTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(RecallTest, BulkAndOnlineGraphsReachRecallWithoutScanning) {
+  generate_rows(kRowCount, GetParam());
+  for (const std::size_t built_count : {kRowCount, std::size_t{0}}) {
+    create_index(built_count);
+    EXPECT_GE(measure_unfiltered_recall(), 0.95) << "built_count=" << built_count;
+    EXPECT_LT(mean_distance_count_, kRowCount / 8) << "built_count=" << built_count;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RecallTest, testing::Values("reference", "clustered", "fashion-mnist"));
+
+TEST_F(SearchTest, RecallHoldsForEveryVisibleShare) {
+  create_reference_index();
+  for (const double share : {0.5, 0.1, 0.01, 0.001, 0.0}) {
+    visibility_ = dataset::SampledMerchantFilter(share);
+    EXPECT_GE(measure_recall(
+                  [&](const ImageRow& row) { return visibility_.is_visible(row.merchant_id); }),
+              0.95)
+        << "share=" << share;
+  }
+}
+
+TEST_F(SearchTest, RecallHoldsForSmallestAndLargestLimit) {
+  create_reference_index();
+  for (const std::uint32_t limit : {1, 100}) {
+    query_.limit = limit;
+    EXPECT_GE(measure_unfiltered_recall(), 0.95) << "limit=" << limit;
+  }
+}
+
+TEST_F(SearchTest, MerchantFilterScansOnlyThoseMerchants) {
+  create_reference_index();
+  const std::vector<MerchantId> merchant_ids = {1, 3, 99'999};
+  query_.merchant_ids = merchant_ids;
+  EXPECT_GE(measure_recall(
+                [](const ImageRow& row) { return row.merchant_id == 1 || row.merchant_id == 3; }),
+            0.97);
+  EXPECT_LT(mean_distance_count_, kRowCount / 20);
+}
+
+TEST_F(SearchTest, TimeFilterHoldsForOrderedAndUnorderedTimes) {
+  generate_rows(kRowCount / 2);
+  query_.min_uploaded_at_ms = 5000;
+  query_.max_uploaded_at_ms = 5100;
+  for (const TimeMs last_time_ms : {kRowCount, std::size_t{5050}}) {
+    data_.rows.back().uploaded_at_ms = last_time_ms;
+    create_index(data_.rows.size());
+    EXPECT_GE(measure_recall([](const ImageRow& row) {
+                return row.uploaded_at_ms >= 5000 && row.uploaded_at_ms <= 5100;
+              }),
+              0.97);
+    EXPECT_EQ(search_row(data_.rows.back())[0].position == data_.rows.size(), last_time_ms == 5050);
+  }
+}
+
+TEST_F(SearchTest, RecallHoldsAfterNeighborhoodIsDelisted) {
+  create_reference_index();
+  data_.queries.resize(20);
+  std::set<ProductId> delisted;
+  for (const auto& hits : dataset::search_exactly(data_, kThreadCount, 100)) {
+    for (const index::Hit& hit : hits) delisted.insert(hit.product_id);
+  }
+  ASSERT_OK(index_->apply_changes(index::RowChange::kDelistProduct,
+                                  std::vector(delisted.begin(), delisted.end()), kRowCount + 1));
+  EXPECT_GE(measure_recall([&](const ImageRow& row) { return !delisted.contains(row.product_id); }),
+            0.95);
+}
+
+TEST_F(SearchTest, CopiesOfOnePhotoRankNewestFirstAndPassFilters) {
+  generate_rows(kRowCount);
+  const ImageRow original = data_.rows[0];
+  for (std::size_t index = 0; index < kRowCount; index += 8) {
+    data_.rows[index].vector = original.vector;
+    data_.rows[index].merchant_id = 100'000 + index;
+  }
+  create_index(kRowCount - 40);
+  const std::vector<index::Hit> hits = search_row(original);
+  ASSERT_EQ(hits.size(), 10);
+  for (std::size_t rank = 0; rank < hits.size(); ++rank)
+    EXPECT_EQ(hits[rank].image_id, kRowCount - 8 * (rank + 1));
+  EXPECT_GE(measure_unfiltered_recall(), 0.95);
+
+  visibility_ = dataset::SampledMerchantFilter(0.01);
+  EXPECT_GT(search_row(original).at(9).score, 0.999);
+}
+
+TEST_F(SearchTest, HighMinScoreStillReachesTheMatch) {
+  create_reference_index();
+  const dataset::SearchResults expected = dataset::search_exactly(data_, kThreadCount, 1);
+  for (std::size_t index = 0; index < data_.queries.size(); ++index) {
+    query_.min_score = expected[index][0].score - 0.005F;
+    const std::vector<index::Hit> hits = search_vector(data_.queries[index]);
+    ASSERT_FALSE(hits.empty()) << "query=" << index;
+    EXPECT_GE(hits.back().score, query_.min_score);
+  }
+}
+
+TEST_F(SearchTest, ExcludedProductIsReplacedByTheNextOne) {
+  create_reference_index();
+  const std::vector<index::Hit> first_page = search_vector(data_.queries[0]);
+  query_.excluded_product_ids = {&first_page[0].product_id, 1};
+  EXPECT_EQ(search_vector(data_.queries[0]).at(0).product_id, first_page[1].product_id);
+}
+
+TEST_F(SearchTest, ExpiredDeadlineFailsTheTarget) {
+  generate_rows(10);
+  create_index(10);
+  query_.vector = data_.queries[0];
+  query_.deadline = Clock::now();
+  index::HitCollector hits(10, true);
+  index::SearchTarget target{.index = index_.get()};
+  search_indexes(query_, {&target, 1}, hits);
+  EXPECT_EQ(target.status.code(), StatusCode::kDeadlineExceeded);
+}
+
+}  // namespace
+}  // namespace kestrel::hot

@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include "support/hot_index_fixture.h"
+
+namespace kestrel::hot {
+namespace {
+
+using SnapshotTest = HotIndexFixture;
+
+TEST_F(SnapshotTest, KeepsEveryFieldOfUnorderedRows) {
+  generate_rows(500, "clustered");
+  data_.rows[7].uploaded_at_ms = -62'135'596'800'000;  // The years 1 and 9999.
+  data_.rows[8].uploaded_at_ms = 253'402'300'799'999;
+  data_.rows[9].is_delisted = 1;
+  std::ranges::sort(data_.rows, {}, &ImageRow::image_id);
+  create_index(data_.rows.size());
+  for (const ImageRow& expected : data_.rows) {
+    ImageRow actual = index_->find_image(expected.image_id, {})->value();
+    EXPECT_NEAR(
+        compute_dot_product(decode_half_vector(actual.vector), decode_half_vector(expected.vector)),
+        1, 1e-3);
+    actual.vector = expected.vector;
+    EXPECT_EQ(actual, expected);
+  }
+}
+
+TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
+  generate_rows(3);
+  create_index(3);
+  const std::string original = *read_file(snapshot_path_);
+  const File file = *File::open(snapshot_path_, O_WRONLY);
+  for (std::size_t offset = 0; offset < original.size(); offset += 3) {
+    ASSERT_OK(file.write_at(offset, std::string(1, original[offset] ^ 1)));
+    ASSERT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kDataLoss)
+        << "offset=" << offset;
+    ASSERT_OK(file.write_at(0, original));
+  }
+  for (const std::size_t size : {original.size() + 1, original.size() - 1, std::size_t{0}}) {
+    ASSERT_OK(file.truncate(size));
+    EXPECT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kDataLoss)
+        << "size=" << size;
+  }
+}
+
+TEST_F(SnapshotTest, OpensGoldenFile) {
+  generate_rows(120);
+  auto loaded = HotIndex::load_snapshot(Path(KESTREL_TEST_DATA) / "hot_snapshot_v1.bin");
+  ASSERT_OK(loaded);
+  index_ = *std::move(loaded);
+  EXPECT_EQ(index_->count_images({}), 120);
+  for (const ImageRow& row : data_.rows) {
+    EXPECT_EQ(search_row(row).at(0).image_id, row.image_id);
+    EXPECT_EQ(index_->find_image(row.image_id, {})->value().merchant_id, row.merchant_id);
+    EXPECT_EQ(index_->list_merchant_images(row.merchant_id, row.image_id, 1, {})->at(0).position,
+              row.position);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::hot
