@@ -4,11 +4,13 @@
 #include <mutex>
 
 #include "base/parallel.h"
+#include "simulation/cluster_simulation.h"
 #include "simulation/log_simulation.h"
 
 int main(int argc, char** argv) {
   using namespace kestrel::simulation;
-  const std::map<std::string, Counters (*)(std::uint64_t)> simulations{{"log", simulate_log}};
+  const std::map<std::string, Counters (*)(std::uint64_t)> simulations{
+      {"log", simulate_log}, {"cluster", simulate_cluster}};
   std::string name;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1000;

@@ -1,0 +1,105 @@
+"""Checks the Promela models exhaustively with Spin.
+
+Each model must hold within its bounds, and must fail with any one rule removed.
+"""
+
+import argparse
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Check:
+    model: str
+    bounds: str
+    removed_rule: str = ""
+
+
+def remove_each_rule(check: Check, rules: list[str]) -> list[Check]:
+    return [check, *(replace(check, removed_rule=f"WEAK_{rule}") for rule in rules)]
+
+
+CHECKS = [
+    *remove_each_rule(
+        Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"), ["SINGLE_POLL_ROUND"]
+    ),
+    *remove_each_rule(
+        Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=2 RESTARTS=1"), ["POLL_MAJORITY"]
+    ),
+    *remove_each_rule(
+        Check("recovery", "N=3 TERMS=3 ENTRIES=2 CAMPAIGNS=2 RESTARTS=2"),
+        [
+            "POLL_MAJORITY",
+            "RECOVERING_REPLICA_VOTES",
+            "RECOVERING_REPLICA_COUNTS",
+            "VOTE_IN_RECOVERY_TERM",
+        ],
+    ),
+    *remove_each_rule(
+        Check("handoff", "POSITIONS=3 ATTEMPTS=3"),
+        [
+            "CONCURRENT_COLD_JOBS",
+            "UNCONDITIONAL_COMMIT",
+            "STALE_ATTEMPT_ACCEPTED",
+            "FREE_BEFORE_COMMIT",
+            "NO_READ_POSITION",
+            "NO_WATERMARK_FILTER",
+            "FREED_RANGE_ANSWERED",
+            "LAGGING_NODE_ANSWERS",
+            "READ_BEFORE_REFLECTED_POSITION",
+        ],
+    ),
+]
+
+LARGE_CHECKS = [
+    Check("recovery", "N=3 TERMS=3 ENTRIES=3 CAMPAIGNS=2 RESTARTS=3"),
+    Check("recovery", "N=5 TERMS=2 ENTRIES=2 CAMPAIGNS=2 RESTARTS=1"),
+    Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=2 RESTARTS=2"),
+]
+
+
+def run_check(check: Check) -> bool:
+    """Returns whether the verifier's verdict is the expected one."""
+    start_time = time.monotonic()
+    macros = [f"-D{macro}" for macro in f"{check.bounds} {check.removed_rule}".split()]
+    model_path = Path(__file__).resolve().with_name(f"{check.model}.pml")
+    with tempfile.TemporaryDirectory() as directory:
+        for command in (
+            ["spin", *macros, "-a", str(model_path)],
+            ["gcc", "-O1", "-w", "-DSAFETY", "-DNOFAIR", "-DMEMLIM=9000", "-o", "pan", "pan.c"],
+            ["./pan", "-n", "-w25", "-m100000"],
+        ):
+            output = subprocess.check_output(command, cwd=directory, text=True)
+    if check.removed_rule:
+        is_expected = "assertion violated" in output
+    else:
+        is_truncated = re.search("Search not completed|depth too small", output)
+        is_expected = "errors: 0" in output and not is_truncated
+    state_count = float(re.findall(r"(\S+) states, stored", output)[-1])
+    verdict = ("fails" if check.removed_rule else "holds") if is_expected else "UNEXPECTED"
+    print(
+        f"{verdict}: {check.model} {check.bounds} {check.removed_rule}".rstrip(),
+        f"({state_count:,.0f} states, {time.monotonic() - start_time:.0f} s)",
+        "" if is_expected else output,
+        flush=True,
+    )
+    return is_expected
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--large", action="store_true", help="use larger bounds (9 GB of memory)")
+    is_large = parser.parse_args().large
+    with ThreadPoolExecutor(1 if is_large else 3) as executor:
+        results = list(executor.map(run_check, LARGE_CHECKS if is_large else CHECKS))
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,222 @@
+/* Raft with the recovery rule of src/raft, on disks that can be rolled back.
+ *
+ * Checked: each term has one leader, and each leader holds every entry committed in earlier terms.
+ * Assumed: at any instant, only a minority has lost state and not yet recovered.
+ *
+ * Entries form a tree, and a log is named by its last entry. Entry 0 is committed, and replica 0
+ * leads term 1. Votes and acknowledgements are sets that a restart of their sender does not clear,
+ * which stands for messages that stay in flight. An entry can be delivered at any later time.
+ * Membership changes and snapshots are left to the simulator.
+ *
+ * spec/check_models.py sets the bounds N, TERMS, ENTRIES, CAMPAIGNS and RESTARTS, and the WEAK_*
+ * macros, each of which removes one rule. */
+
+#define BIT(i) (1 << (i))
+#define EVERYONE (BIT(N) - 1)
+#define COUNT(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
+#define IS_MAJORITY(s) (2 * COUNT((s)) > N)
+#define HAS(s, i) ((s & BIT(i)) != 0)
+#define RANK(e) (entry_term[e] * 8 + e)  /* Orders logs by how up to date they are. */
+
+byte entry_count = 1;
+byte entry_term[5] = 1;
+byte prefix[5] = 1;  /* The entry and those before it. */
+byte acknowledgements[5];
+byte committed = 1;            /* Entries committed in their own term. */
+byte led_terms = 2;
+
+byte term[5] = 1;
+byte last[5];
+byte votes[5];                 /* Empty unless the replica is a candidate. */
+byte leaders = 1;
+byte voted = EVERYONE;         /* Replicas that cannot vote in their current term. */
+byte recovering;
+byte lost;
+byte rejoin_entries[5];
+byte answered[5];
+byte required[5];              /* The highest RANK among the answers. */
+byte campaign_count, restart_count;
+byte restarted = 1;
+
+/* Nobody else can commit the leader's entries by counting, so their sets are cleared for good. */
+inline end_leadership() {
+  for (index : 1 .. ENTRIES) {
+    acknowledgements[index] =
+        (HAS(leaders, self) && entry_term[index] == term[self] -> 0 : acknowledgements[index])
+  }
+  index = 0;
+  leaders = leaders & ~BIT(self)
+}
+
+inline observe_term(new_term) {
+  if
+  :: new_term > term[self] ->
+     end_leadership();
+     term[self] = new_term;
+     votes[self] = 0;
+     voted = voted & ~BIT(self)
+  :: else
+  fi
+}
+
+#ifdef WEAK_RECOVERING_REPLICA_VOTES
+#define MAY_VOTE true
+#else
+#define MAY_VOTE !HAS(recovering, self)
+#endif
+
+#ifdef WEAK_RECOVERING_REPLICA_COUNTS
+#define COUNTED_BIT BIT(self)
+#else
+#define COUNTED_BIT (BIT(self) & ~recovering)
+#endif
+
+#ifdef WEAK_POLL_MAJORITY
+#define IS_POLL_COMPLETE IS_MAJORITY(answered[self])
+#else
+#define IS_POLL_COMPLETE (answered[self] == EVERYONE)
+#endif
+
+/* If `peer` is recovering, the entry is its rejoin entry. */
+inline append_entry(peer) {
+  HAS(leaders, self) && entry_count <= ENTRIES && (peer == self || HAS(recovering, peer)) ->
+  entry_term[entry_count] = term[self];
+  prefix[entry_count] = prefix[last[self]] | BIT(entry_count);
+  acknowledgements[entry_count] = BIT(self);
+  last[self] = entry_count;
+  rejoin_entries[peer] = rejoin_entries[peer] | (peer == self -> 0 : BIT(entry_count));
+  entry_count++
+}
+
+inline accept_entry(e) {
+  e < entry_count && entry_term[e] >= term[self] ->
+  observe_term(entry_term[e]);
+  votes[self] = 0;
+  last[self] = (HAS(prefix[last[self]], e) -> last[self] : e);
+  acknowledgements[e] = (acknowledgements[e] == 0 -> 0 : acknowledgements[e] | COUNTED_BIT)
+}
+
+inline commit_entry(e) {
+  e < entry_count && HAS(leaders, self) && entry_term[e] == term[self] &&
+      IS_MAJORITY(acknowledgements[e]) ->
+  committed = committed | BIT(e);
+  acknowledgements[e] = 0
+}
+
+inline check_leader_log(e) {
+  HAS(committed, e) && HAS(leaders, self) && entry_term[e] <= term[self] &&
+      !HAS(prefix[last[self]], e) ->
+  assert(false)
+}
+
+inline grant_vote(peer) {
+  peer < N && votes[peer] != 0 && MAY_VOTE && RANK(last[peer]) >= RANK(last[self]) &&
+      (term[peer] > term[self] || (term[peer] == term[self] && !HAS(voted, self))) ->
+  observe_term(term[peer]);
+  voted = voted | BIT(self);
+  votes[peer] = votes[peer] | BIT(self)
+}
+
+inline poll_peer(peer) {
+  peer < N && HAS(recovering, self) && !HAS(answered[self], peer) ->
+  observe_term(term[peer]);
+  answered[self] = answered[self] | BIT(peer);
+  required[self] = (RANK(last[peer]) > required[self] -> RANK(last[peer]) : required[self])
+}
+
+/* Committing entry `e` also commits the rejoin entries before it. */
+inline end_recovery(e) {
+  HAS(recovering, self) &&
+      ((HAS(committed, e) && HAS(prefix[last[self]], e) && (prefix[e] & rejoin_entries[self])) ||
+       (IS_POLL_COMPLETE && RANK(last[self]) >= required[self])) ->
+  recovering = recovering & ~BIT(self);
+  lost = lost & ~BIT(self);
+#ifndef WEAK_VOTE_IN_RECOVERY_TERM
+  voted = voted | BIT(self);
+#endif
+  rejoin_entries[self] = 0;
+  answered[self] = 0;
+  required[self] = 0
+}
+
+inline copy_log(peer) {
+  peer < N && HAS(recovering, self) && RANK(last[peer]) > RANK(last[self]) ->
+  observe_term(term[peer]);
+  last[self] = last[peer]
+}
+
+/* The followers are interchangeable, so they first restart in index order. */
+#define MAY_RESTART (restart_count < RESTARTS && self <= restarted)
+
+inline restart_replica() {
+  restart_count++;
+  restarted = (self == restarted -> self + 1 : restarted);
+  recovering = recovering | BIT(self);
+  end_leadership();
+  voted = voted & ~BIT(self);
+  votes[self] = 0;
+  rejoin_entries[self] = 0;
+  /* The implementation polls twice and compares incarnations. The effect, modelled here, is that a
+   * round is void if a member restarts before it answers. */
+  for (index : 0 .. N - 1) {
+    if
+#ifdef WEAK_SINGLE_POLL_ROUND
+    :: index == self ->
+#else
+    :: index == self || (HAS(recovering, index) && !HAS(answered[index], self)) ->
+#endif
+       answered[index] = BIT(index);
+       required[index] = 0
+    :: else
+    fi
+  }
+  index = 0
+}
+
+inline roll_back_disk(e) {
+  MAY_RESTART && HAS(prefix[last[self]], e) && !IS_MAJORITY(lost | BIT(self)) &&
+      (e != last[self] || entry_term[e] != term[self]) ->
+  restart_replica();
+#if 2 * RESTARTS > N
+  lost = lost | BIT(self);
+#endif
+  last[self] = e;
+  term[self] = entry_term[e]
+}
+
+#define ANY_OF_FIVE(step) \
+  d_step { step(0) } :: d_step { step(1) } :: d_step { step(2) } :: d_step { step(3) } \
+  :: d_step { step(4) }
+
+active [N] proctype replica() {
+  byte self = _pid;
+  byte index;
+end:
+  do
+  :: ANY_OF_FIVE(check_leader_log)
+  :: ANY_OF_FIVE(append_entry)
+  :: ANY_OF_FIVE(accept_entry)
+  :: ANY_OF_FIVE(commit_entry)
+  :: ANY_OF_FIVE(grant_vote)
+  :: ANY_OF_FIVE(poll_peer)
+  :: ANY_OF_FIVE(copy_log)
+  :: ANY_OF_FIVE(end_recovery)
+  :: ANY_OF_FIVE(roll_back_disk)
+  :: d_step { MAY_RESTART -> restart_replica() }
+  :: d_step {
+       !HAS(recovering, self) && !HAS(leaders, self) && term[self] < TERMS &&
+           campaign_count < CAMPAIGNS ->
+       campaign_count++;
+       term[self]++;
+       voted = voted | BIT(self);
+       votes[self] = BIT(self)
+     }
+  :: d_step {
+       IS_MAJORITY(votes[self]) ->
+       assert(!HAS(led_terms, term[self]));
+       led_terms = led_terms | BIT(term[self]);
+       leaders = leaders | BIT(self);
+       votes[self] = 0
+     }
+  od
+}

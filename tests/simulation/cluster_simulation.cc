@@ -1,0 +1,243 @@
+#include "simulation/cluster_simulation.h"
+
+#include "base/bytes.h"
+#include "manifest/layout.h"
+#include "manifest/requests.h"
+#include "manifest/retention.h"
+#include "planner/planner.h"
+#include "simulation/log_faults.h"
+#include "simulation/simulated_builder.h"
+#include "simulation/simulated_gateway.h"
+
+namespace kestrel::simulation {
+namespace {
+
+constexpr TimeMs kFaultDurationMs = 40'000;
+constexpr TimeMs kRecoveryTimeoutMs = 300'000;
+constexpr TimeMs kRetryIntervalMs = 700;
+constexpr MerchantId kMerchantId = 1;
+
+class SimulatedController final : public SimulatedNode {
+ public:
+  SimulatedController(SimulatedCluster& cluster, int ordinal, const config::Settings& settings)
+      : SimulatedNode(cluster, "controller", ordinal),
+        options_{get_name(), std::string(32, 'k'), settings},
+        planner_(options_) {}
+
+ private:
+  void reset_state() override { planner_ = planner::Planner(options_); }
+
+  // A disconnected controller still sends updates, which it plans from a stale manifest.
+  void handle_tick() override {
+    std::vector<pb::NodeStatus> statuses;
+    for (const auto& [name, heartbeat] : cluster_.heartbeats) {
+      statuses.emplace_back(heartbeat.first).set_age_ms(get_time_ms() - heartbeat.second);
+    }
+    const log_client::LogState& state = get_state();
+    const int leader = cluster_.log.find_leader();
+    const TimeMs log_time_ms =
+        leader < 0 ? state.time_ms : cluster_.log.get_consensus(leader).get_entry_time_ms();
+    const auto next = planner_.plan_next_manifest(
+        *state.manifest, {state.position, state.uploaded_image_count, log_time_ms}, statuses,
+        get_time_ms());
+    if (next) cluster_.update_manifest(*state.manifest, *next);
+  }
+
+  planner::PlannerOptions options_;
+  planner::Planner planner_;
+};
+
+class ClusterSimulation {
+ public:
+  explicit ClusterSimulation(std::uint64_t seed) : cluster_(seed), scheduler_(cluster_.scheduler) {
+    config::Settings settings;
+    settings.partition_max_rows = scheduler_.draw_option({25, 60, 1000});
+    settings.hot_capacity_rows = scheduler_.draw_option({0, 0, 200});
+    settings.hot_max_replay_rows = scheduler_.draw_option({20, 1000});
+    settings.handoff_age_days = scheduler_.draw_percent(25) ? 10.0 / 86'400 : 150;
+    settings.controller_node_timeout_s = scheduler_.draw_option({3, 90});
+    is_handoff_continuous_ = settings.handoff_age_days < 1;
+    add_nodes(settings);
+  }
+
+  Counters run_simulation() {
+    LogFaultInjector log_faults(scheduler_, cluster_.log, scheduler_.draw_option({1000, 5000}));
+    pb::Write write;
+    pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
+    change.set_merchant_id(kMerchantId);
+    change.set_mode(pb::MERCHANT_MODE_PUBLIC);
+    append_until_decided(write, ++write_count_);
+    repeat_until_healed(200, &ClusterSimulation::append_random_write);
+    repeat_until_healed(3000, &ClusterSimulation::send_operator_request);
+    repeat_until_healed(scheduler_.draw_option({400, 1500}), &ClusterSimulation::inject_node_fault);
+    scheduler_.repeat_task(1000, [this] { collect_garbage(); });
+    scheduler_.run_for(kFaultDurationMs);
+
+    is_healed_ = true;
+    log_faults.stop_faults();
+    for (TimeMs elapsed_ms = 0; !has_recovered(); elapsed_ms += 100) {
+      if (elapsed_ms > kRecoveryTimeoutMs) {
+        throw Violation("the cluster did not recover: " + get_manifest().ShortDebugString());
+      }
+      scheduler_.run_for(100);
+    }
+    count_transitions();
+    return scheduler_.counters;
+  }
+
+ private:
+  const pb::Manifest& get_manifest() const { return *cluster_.history.get_latest_state().manifest; }
+
+  template <typename Node, typename... Arguments>
+  Node* add_node(const Arguments&... arguments) {
+    return static_cast<Node*>(
+        nodes_.emplace_back(std::make_unique<Node>(cluster_, arguments...)).get());
+  }
+
+  void add_nodes(const config::Settings& settings) {
+    SearchNodes search_nodes;
+    for (const char* role : {"hot", "cold"}) {
+      for (int ordinal = scheduler_.draw_between(2, 4); ordinal > 0; --ordinal) {
+        auto* node = add_node<SimulatedSearchNode>(role, ordinal);
+        search_nodes[node->get_name()] = node;
+      }
+    }
+    for (const int ordinal : {1, 2}) {
+      add_node<SimulatedController>(ordinal, settings);
+      add_node<SimulatedBuilder>("builder", ordinal);
+      gateways_.push_back(add_node<SimulatedGateway>(ordinal, search_nodes));
+    }
+  }
+
+  void repeat_until_healed(TimeMs mean_interval_ms, void (ClusterSimulation::*action)()) {
+    scheduler_.repeat_task(mean_interval_ms, [this, action] {
+      if (!is_healed_) (this->*action)();
+    });
+  }
+
+  // A retry has the same key and a new request ID, as when a client tries another gateway.
+  void append_until_decided(const pb::Write& write, std::uint64_t key) {
+    if (decided_keys_.contains(key)) return;
+    cluster_.append_write(write, key, [this, key](const pb::AppendResponse& response) {
+      if (response.outcome() == pb::APPEND_OUTCOME_EXPIRED) return;
+      decided_keys_.insert(key);
+      if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED) return;
+      cluster_.history.add_acknowledgement(response.last_position(), scheduler_.get_time_ms());
+    });
+    scheduler_.schedule_task(kRetryIntervalMs, [=, this] { append_until_decided(write, key); });
+  }
+
+  // Few image IDs make replacements and deletes of cold rows common.
+  void append_random_write() {
+    pb::Write write;
+    const bool is_delete = scheduler_.draw_percent(25);
+    ++write_count_;
+    for (int count = scheduler_.draw_between(1, 5); count > 0; --count) {
+      const ImageId image_id = scheduler_.draw_between(1, 300);
+      if (is_delete) {
+        write.mutable_delete_images()->add_ids(image_id);
+        continue;
+      }
+      Vector vector;
+      for (float& component : vector) component = scheduler_.draw_percent(50) ? 0.125F : -0.125F;
+      pb::ImageUpload& upload = *write.mutable_upload_images();
+      upload.add_image_ids(image_id);
+      upload.add_product_ids(write_count_);
+      upload.add_merchant_ids(kMerchantId);
+      upload.mutable_vectors()->append(view_array_bytes(encode_half_vector(vector)));
+    }
+    append_until_decided(write, write_count_);
+  }
+
+  void send_operator_request() {
+    const log_client::LogState& state = cluster_.history.get_latest_state();
+    pb::Manifest next = get_manifest();
+    if (next.version() == 0) return;
+    Status status;
+    if (const std::int64_t choice = scheduler_.draw_between(0, 9); choice < 5) {
+      const LogPosition position = scheduler_.draw_between(next.watermark(), state.position);
+      status = manifest::request_handoff_to_position(next, position, state.position);
+    } else if (choice < 7) {
+      const TimeMs time_ms = state.time_ms - scheduler_.draw_between(-1000, 10'000);
+      status = manifest::request_handoff_before_time(next, time_ms, state.position);
+    } else if (choice < 8) {
+      manifest::request_rebuild(next);
+    } else {
+      const auto* name =
+          scheduler_.draw_element(std::array{"hot-1", "cold-1", "builder-1", "controller-1"});
+      manifest::set_node_draining(next, name,
+                                  !manifest::contains_name(next.draining_nodes(), name));
+    }
+    if (status.ok()) cluster_.update_manifest(get_manifest(), next);
+  }
+
+  void inject_node_fault() {
+    ++scheduler_.counters["node_faults"];
+    SimulatedNode& node = *nodes_[scheduler_.draw_between(0, nodes_.size() - 1)];
+    const TimeMs duration_ms =
+        scheduler_.draw_between(1, scheduler_.draw_option({500, 5000, 15'000}));
+    switch (scheduler_.draw_between(0, 3)) {
+      case 0:
+        return node.restart_node(duration_ms);
+      case 1:
+        return node.pause_node(duration_ms);
+      case 2:
+        return node.disconnect_from_log(duration_ms);
+      default:
+        return node.set_wall_clock_error(scheduler_.draw_option({-3'600'000, 0, 3'600'000}));
+    }
+  }
+
+  // Deletes at once what the controller would delete after a delay.
+  void collect_garbage() {
+    const std::set<std::uint64_t> needed_ids = manifest::list_needed_build_ids(get_manifest());
+    scheduler_.counters["deleted_objects"] +=
+        std::erase_if(cluster_.objects, [&](const auto& object) {
+          return !needed_ids.contains(manifest::parse_build_id(object.first).value_or(0));
+        });
+  }
+
+  bool has_recovered() const {
+    const pb::Manifest& manifest = get_manifest();
+    const bool are_builds_done =
+        is_handoff_continuous_
+            ? manifest.watermark_time_ms() >=
+                  scheduler_.get_true_wall_time_ms() - scheduler_.get_time_ms() + kFaultDurationMs
+            : manifest::count_pending_builds(manifest) == 0;
+    return are_builds_done && decided_keys_.size() == write_count_ &&
+           std::ranges::all_of(gateways_, [this](const SimulatedGateway* gateway) {
+             return gateway->get_last_full_read_time_ms() > scheduler_.get_time_ms() - 300;
+           });
+  }
+
+  void count_transitions() {
+    const RecordHistory& history = cluster_.history;
+    for (std::size_t count = 0; &history.get_state(count) != &history.get_latest_state(); ++count) {
+      const pb::Manifest& before = *history.get_state(count).manifest;
+      const pb::Manifest& after = *history.get_state(count + 1).manifest;
+      scheduler_.counters["handoffs"] += after.watermark() > before.watermark();
+      for (const manifest::Tier tier : manifest::kTiers) {
+        const int split_count = get_layout(after, tier).routing().nodes_size() -
+                                get_layout(before, tier).routing().nodes_size();
+        scheduler_.counters["splits"] += split_count;
+        if (before.handoff_requests().empty()) continue;
+        scheduler_.counters["splits_during_handoffs"] += split_count;
+      }
+    }
+  }
+
+  SimulatedCluster cluster_;
+  Scheduler& scheduler_;
+  std::vector<std::unique_ptr<SimulatedNode>> nodes_;
+  std::vector<SimulatedGateway*> gateways_;
+  std::uint64_t write_count_ = 0;
+  std::set<std::uint64_t> decided_keys_;
+  bool is_handoff_continuous_ = false;
+  bool is_healed_ = false;
+};
+
+}  // namespace
+
+Counters simulate_cluster(std::uint64_t seed) { return ClusterSimulation(seed).run_simulation(); }
+
+}  // namespace kestrel::simulation

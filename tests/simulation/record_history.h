@@ -1,0 +1,55 @@
+// The committed records of a simulated cluster, and the answers that they imply. A row is
+// identified by its position.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/vector.h"
+#include "log_client/log_state.h"
+#include "query/read.h"
+#include "simulation/scheduler.h"
+
+namespace kestrel::simulation {
+
+using Rows = std::vector<LogPosition>;
+
+class RecordHistory {
+ public:
+  struct Row {
+    ImageId image_id;
+    HalfVector vector;
+  };
+
+  // Every replica reports every record. Throws Violation if they disagree, or if an upload, which
+  // the workload tags with a unique product ID, is applied twice.
+  void add_record(const pb::Record& record);
+  void add_acknowledgement(LogPosition position, TimeMs time_ms);
+
+  // The state after the first `record_count` records.
+  const log_client::LogState& get_state(std::size_t record_count) const {
+    return states_[record_count];
+  }
+  const log_client::LogState& get_latest_state() const { return states_.back(); }
+  TimeMs get_time_ms(LogPosition position) const;
+  const Row& get_row(LogPosition position) const { return rows_.at(position); }
+  Rows list_uploaded_rows(LogPosition after_position, LogPosition through_position) const;
+  // Whether a delete or replacement in (after_position, through_position] masks `row`.
+  bool is_masked(LogPosition row, LogPosition after_position, LogPosition through_position) const;
+
+  // Throws Violation unless `result` is fresh, shows no masked row, shows each row in one tier, and
+  // is complete for every range that it reports as covered.
+  void check_read(const query::ReadResult& result, bool is_count, TimeMs request_time_ms) const;
+
+ private:
+  std::deque<log_client::LogState> states_{1};
+  std::map<LogPosition, pb::Record> records_;  // By last position.
+  std::map<LogPosition, Row> rows_;
+  std::map<ImageId, std::set<LogPosition>> mask_positions_;
+  std::set<ProductId> upload_tags_;
+  // The highest position acknowledged by each time.
+  std::map<TimeMs, LogPosition> acknowledged_positions_{{INT64_MIN, 0}};
+};
+
+}  // namespace kestrel::simulation
