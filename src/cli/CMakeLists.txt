@@ -6,7 +6,6 @@ kestrel_add_library(cli DEPENDS
   kestrel_admin
   kestrel_builder
   kestrel_bulk_import
-  kestrel_config
   kestrel_controller
   kestrel_gateway
   kestrel_import_file

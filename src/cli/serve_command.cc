@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "builder/builder.h"
 #include "cli/command.h"
 #include "config/node_context.h"
 #include "controller/controller.h"
@@ -27,7 +28,7 @@ Status run_role(const config::NodeContext& context) {
     case config::Role::kController:
       return controller::run_controller(context);
     case config::Role::kBuilder:
-      break;
+      return builder::run_builder(context);
   }
   return absl::InternalError("role has no entry point");
 }
