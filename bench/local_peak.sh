@@ -19,7 +19,7 @@ read -ra local_options <<<"${LOCAL_OPTIONS:-}"
 bench_command=("$kestrel" bench)
 if [[ -n ${BENCH:-} ]]; then bench_command=("$BENCH"); fi
 
-# The hot tier holds a quarter of the corpus. The floor leaves a small corpus room for uploads.
+# The hot tier holds a quarter of the corpus.
 max_partition_rows=$((image_count / 10 + 1))
 
 stop_cluster() {

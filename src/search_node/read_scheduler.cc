@@ -11,7 +11,7 @@ namespace kestrel::search_node {
 namespace {
 
 // A cold search spends most of its time waiting for the disk.
-constexpr std::size_t kColdThreadsPerCore = 8;
+constexpr std::size_t kColdThreadsPerCore = 4;
 constexpr std::size_t kMaxColdThreadCount = 128;
 constexpr auto kExpiryInterval = std::chrono::milliseconds(10);
 // A default hot search takes well under a tenth of this.
