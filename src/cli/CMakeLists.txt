@@ -11,6 +11,7 @@ kestrel_add_library(cli DEPENDS
   kestrel_import_file
   kestrel_local
   kestrel_log
+  kestrel_search_node
   kestrel_synthetic
 )
 add_executable(kestrel main.cc)

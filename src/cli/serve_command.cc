@@ -6,6 +6,7 @@
 #include "controller/controller.h"
 #include "gateway/gateway.h"
 #include "log/log_node.h"
+#include "search_node/node_main.h"
 
 namespace kestrel::cli {
 namespace {
@@ -20,9 +21,9 @@ Status run_role(const config::NodeContext& context) {
     case config::Role::kLog:
       return log::run_log(context);
     case config::Role::kHot:
-      break;
+      return search_node::run_hot(context);
     case config::Role::kCold:
-      break;
+      return search_node::run_cold(context);
     case config::Role::kGateway:
       return gateway::run_gateway(context);
     case config::Role::kController:
