@@ -67,7 +67,8 @@ TEST_P(BothTiersTest, RestartReusesCacheAndReplaysMasks) {
   ASSERT_OK(write_file_atomically(options.cache_directory / "stale.index", "stale"));
   start_node();
 
-  EXPECT_EQ(count_images(position), kRowCount - 2);
+  EXPECT_EQ(count_images(state.position), kRowCount - 2);
+  EXPECT_EQ(get_outcome(make_search(1, position)), pb::TARGET_OUTCOME_POSITION_EXPIRED);
   EXPECT_EQ(list_cached_files().size(), 1);
 }
 
