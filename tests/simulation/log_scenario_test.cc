@@ -80,6 +80,44 @@ TEST(LogScenarioTest, DangerousCaseElectsNoLeaderUntilHolderResumes) {
   }
 }
 
+// Figure 8 of the Raft paper, which libraft 0.15 also gets wrong.
+TEST(LogScenarioTest, EntryOfEarlierTermIsNotCommittedByCounting) {
+  raft::Options options;
+  options.max_message_bytes = 1;
+  Scenario test(3, 1, options);
+  test.isolate_replica(test.a);
+  test.log.propose_command(test.a, "overwritten later", [](const auto&) {});
+  const raft::EntryId entry = test.log.get_consensus(test.a).get_log().get_last_id();
+  test.log.network.should_drop = [&](const Message& message) {
+    const auto& entries = message.append_request().slice().entries();
+    return !entries.empty() && entries[0].term() > entry.term;
+  };
+  test.scheduler.run_for(2000);
+  const int second_leader = test.log.find_leader();
+  test.log.network.blocked_links.clear();
+  test.isolate_replica(second_leader);
+  test.scheduler.run_for(3000);
+  ASSERT_EQ(test.log.find_leader(), test.a);
+  const int follower = second_leader == test.b ? test.c : test.b;
+  ASSERT_TRUE(test.log.get_consensus(follower).get_log().contains(entry));
+  EXPECT_LT(test.log.get_commit_index(), entry.index);
+}
+
+TEST(LogScenarioTest, DeposedLeaderCannotCommitWithReplicaThatForgotNewerTerm) {
+  raft::Options options;
+  options.quorum_timeout_ms = 60'000;
+  Scenario test(3, 1, options);
+  test.isolate_replica(test.a);
+  ASSERT_TRUE(test.commit_command());
+  test.log.crash_replica(test.c);
+  test.log.crash_replica(test.b);
+  test.scheduler.run_for(100);
+  test.restart_with_disk(test.b, {});
+  test.log.network = {};
+  EXPECT_FALSE(test.commit_command());
+  EXPECT_EQ(test.log.find_leader(), test.a);
+}
+
 // B acknowledges an entry and loses it. C answers B's poll and then acknowledges the entry. A
 // commits it, loses it too, and answers B last. No single answer mentions the entry.
 TEST(LogScenarioTest, OnePollRoundDoesNotEndRecovery) {
