@@ -1,9 +1,10 @@
 #!/bin/bash
-# Starts a local cluster, imports the synthetic corpus into at least 4 partitions per tier, and
-# runs the evening peak workload on it. Only the report goes to standard output.
+# Starts a local cluster, imports the synthetic corpus, and runs the evening peak workload on it.
+# Only the report goes to standard output.
 #
 # Usage: [VARIABLE=VALUE]... bench/local_peak.sh [kestrel bench options]
 #   IMAGES         Corpus size. Default: 20000000.
+#   PARTITIONS     Partitions per tier. Default: 4.
 #   DATA_DIR       Cluster directory, kept and reused by later runs. Default: a temporary one.
 #   PORT           First of 100 ports. Default: 8800.
 #   LOCAL_OPTIONS  More options of `kestrel local`, such as "--set search.effort=2".
@@ -13,14 +14,12 @@ set -euo pipefail
 
 kestrel=${KESTREL:-$(dirname "$0")/../build/release/bin/kestrel}
 image_count=${IMAGES:-20000000}
+partition_count=${PARTITIONS:-4}
 port=${PORT:-8800}
 directory=${DATA_DIR:-$(mktemp -d -t kestrel-peak.XXXXXX)}
 read -ra local_options <<<"${LOCAL_OPTIONS:-}"
 bench_command=("$kestrel" bench)
 if [[ -n ${BENCH:-} ]]; then bench_command=("$BENCH"); fi
-
-# The hot tier holds a quarter of the corpus.
-max_partition_rows=$((image_count / 10 + 1))
 
 stop_cluster() {
   kill "$cluster_pid" 2>/dev/null || true
@@ -36,8 +35,7 @@ is_cluster_ready() {
     ! grep -qE '"ready": ?false|"missing_replicas": ?[1-9]' <<<"$status"
 }
 
-"$kestrel" local --data-dir "$directory" --port "$port" \
-  --set "partition.max_rows=$max_partition_rows" "${local_options[@]}" >&2 &
+"$kestrel" local --data-dir "$directory" --port "$port" "${local_options[@]}" >&2 &
 cluster_pid=$!
 trap stop_cluster EXIT
 
@@ -50,7 +48,8 @@ wait_until_ready() {
 
 wait_until_ready
 if [[ ! -f $directory/bench.state ]]; then
-  "$kestrel" import --config "$directory/cluster.toml" --synthetic "0:$image_count" >&2
+  "$kestrel" import --config "$directory/cluster.toml" --synthetic "0:$image_count" \
+    --hot-partitions "$partition_count" --cold-partitions "$partition_count" >&2
   touch "$directory/bench.state"
   wait_until_ready
 fi
