@@ -57,6 +57,7 @@ def _advance_handoff(cluster: Cluster, position: int) -> Iterator[str]:
 
     cluster.resume_nodes(*builders)
     wait_until(lambda: all(b["finished_tasks"] == b["tasks"] for b in get_builds()), "build")
+    time.sleep(1)  # The controller assigns the new segments to nodes, which no status field shows.
     yield "built"
 
     cluster.pause_nodes(*controllers)

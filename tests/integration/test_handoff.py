@@ -81,7 +81,7 @@ def test_handoff_before_a_time_frees_hot_memory(cluster):
         "POST", "/v1/admin/handoff", {"before_time": get_upload_time(3000)}
     )
     assert response.status == 202
-    gateway.wait_for_watermark(int(response.body["up_to_position"]))
+    gateway.wait_for_builds()
     assert gateway.count_images() == (1000, 3000)
     wait_for_hot_rows(gateway, 1000)
 

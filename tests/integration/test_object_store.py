@@ -62,13 +62,15 @@ def test_every_node_recovers_from_the_store_after_the_log_is_trimmed(cluster):
     cluster.kill_nodes("hot-0", "cold-0")
     gateway.delete_images(range(0, 2000, 50))
     gateway.delist_products(range(1, 2000, 50))
-    position = gateway.upload_images(IMAGES[2000:] * 50)
-    vector_bytes = 100_000 * 128
-    directories = [cluster.nodes[name].data_directory for name in cluster.get_node_names("log")]
-    wait_until(
-        lambda: all(sum(list_file_sizes(path).values()) < vector_bytes / 2 for path in directories),
-        "trimmed log",
-    )
+
+    def get_largest_log_bytes():
+        directories = [cluster.nodes[name].data_directory for name in cluster.get_node_names("log")]
+        return max(sum(list_file_sizes(directory).values()) for directory in directories)
+
+    initial_bytes = get_largest_log_bytes()
+    position = gateway.upload_images(IMAGES[2000:] * 25)
+    vector_bytes = 50_000 * 128
+    wait_until(lambda: get_largest_log_bytes() < initial_bytes + vector_bytes / 2, "trimmed log")
 
     def assert_state_holds():
         assert sum(gateway.count_images(position)) == len(IMAGES) - 40

@@ -168,7 +168,9 @@ def test_extreme_ids_round_trip_without_touching_a_neighbor(module_cluster, valu
     encoded_image = image | dict.fromkeys(id_fields, encode_id(value))
     position = fill_tiers(module_cluster, [], [encoded_image, neighbor])
     for tier in ("hot", "cold"):
-        answer = gateway.search_until_complete(image["vector"], merchant_ids=[encode_id(value)])
+        answer = gateway.search_until_complete(
+            image["vector"], merchant_ids=[encode_id(value)], min_log_position=position
+        )
         (hit,) = answer["hits"]
         assert [hit[field] for field in (*id_fields, "tier")] == [str(value)] * 3 + [tier]
         assert gateway.call_endpoint("GET", f"/v1/images/{value}")["image_id"] == str(value)
