@@ -2,6 +2,8 @@ VENV := $(CURDIR)/build/venv
 MINIO := $(CURDIR)/build/minio
 CXX_FILES = $(shell find src tests bench experiments -name '*.cc' -o -name '*.h')
 CORE_COUNT := $(shell nproc)
+SEED_COUNT ?= 1000
+FUZZ_SECONDS ?= 10
 
 export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
 export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)
@@ -9,6 +11,7 @@ export CTEST_PARALLEL_LEVEL ?= $(CORE_COUNT)
 
 .NOTPARALLEL:
 .PHONY: build demo package test lint format test-unit test-sanitizers test-python \
+        test-simulation test-models test-fuzz \
         build-all build-packages test-tools
 
 build: build-packages
@@ -21,7 +24,7 @@ demo: build
 package: build
 	scripts/package.sh build/release/bin/kestrel dist
 
-test: lint test-unit test-sanitizers test-python
+test: lint test-unit test-sanitizers test-python test-simulation test-models test-fuzz
 
 lint: build-all
 	@clang-format --dry-run --Werror $(CXX_FILES)
@@ -47,6 +50,19 @@ test-sanitizers: test-tools
 
 test-python: build test-tools
 	pytest -n auto
+
+test-simulation: build-all
+	build/release/bin/simulate log --seeds $(SEED_COUNT)
+	build/release/bin/simulate cluster --seeds $(SEED_COUNT)
+	python tests/simulation/check_mutants.py
+
+test-models: test-tools
+	python spec/check_models.py
+
+test-fuzz: test-tools
+	cmake --preset fuzz
+	cmake --build --preset fuzz --target fuzz
+	tests/fuzz/run.sh $(FUZZ_SECONDS)
 
 build-all: build test-tools
 	cmake --build --preset release

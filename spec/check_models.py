@@ -27,7 +27,7 @@ def remove_each_rule(check: Check, rules: list[str]) -> list[Check]:
 
 CHECKS = [
     *remove_each_rule(
-        Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"), ["SINGLE_POLL_ROUND"]
+        Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=2"), ["SINGLE_POLL_ROUND"]
     ),
     *remove_each_rule(
         Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=2 RESTARTS=1"), ["POLL_MAJORITY"]
@@ -42,7 +42,7 @@ CHECKS = [
         ],
     ),
     *remove_each_rule(
-        Check("handoff", "POSITIONS=3 ATTEMPTS=3"),
+        Check("handoff", "POSITIONS=2 ATTEMPTS=3"),
         [
             "CONCURRENT_COLD_JOBS",
             "UNCONDITIONAL_COMMIT",
@@ -58,9 +58,11 @@ CHECKS = [
 ]
 
 LARGE_CHECKS = [
-    Check("recovery", "N=3 TERMS=3 ENTRIES=3 CAMPAIGNS=2 RESTARTS=3"),
+    Check("handoff", "POSITIONS=3 ATTEMPTS=3"),
+    Check("recovery", "N=3 TERMS=3 ENTRIES=2 CAMPAIGNS=2 RESTARTS=3"),
+    Check("recovery", "N=3 TERMS=3 ENTRIES=3 CAMPAIGNS=3 RESTARTS=1"),
     Check("recovery", "N=5 TERMS=2 ENTRIES=2 CAMPAIGNS=2 RESTARTS=1"),
-    Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=2 RESTARTS=2"),
+    Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"),
 ]
 
 

@@ -11,6 +11,11 @@
  * spec/check_models.py sets the bounds N, TERMS, ENTRIES, CAMPAIGNS and RESTARTS, and the WEAK_*
  * macros, each of which removes one rule. */
 
+/* An optional bound: only the first RESTARTABLE replicas restart. */
+#ifndef RESTARTABLE
+#define RESTARTABLE N
+#endif
+
 #define BIT(i) (1 << (i))
 #define EVERYONE (BIT(N) - 1)
 #define COUNT(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
@@ -146,7 +151,7 @@ inline copy_log(peer) {
 }
 
 /* The followers are interchangeable, so they first restart in index order. */
-#define MAY_RESTART (restart_count < RESTARTS && self <= restarted)
+#define MAY_RESTART (restart_count < RESTARTS && self <= restarted && self < RESTARTABLE)
 
 inline restart_replica() {
   restart_count++;

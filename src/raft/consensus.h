@@ -67,6 +67,7 @@ class Consensus {
 
   // These return kFailedPrecondition unless this replica leads. An operation has succeeded once
   // the entry with the returned ID is committed.
+  Status check_leadership() const;
   Result<EntryId> propose_command(std::string command);
   Result<EntryId> add_member(const std::string& name, const std::string& address);
   Result<EntryId> remove_member(const std::string& name);
@@ -170,7 +171,6 @@ class Consensus {
   void advance_election();
 
   // consensus_leader.cc
-  Status check_leadership() const;
   void become_leader();
   void resign_leadership();
   void check_leader_timeouts();

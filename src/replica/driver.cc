@@ -77,7 +77,7 @@ Driver::~Driver() {
 
 Status Driver::start_replica(rpc::Server& server) {
   ASSIGN_OR_RETURN(LoadedState loaded, storage_.load_state());
-  free_disk_bytes_ = storage_.check_disk_space(options_.low_disk_bytes);
+  ASSIGN_OR_RETURN(free_disk_bytes_, storage_.check_disk_space(options_.low_disk_bytes));
   Status status;
   loop_.run_and_wait([&] {
     status = adopt_state(std::move(loaded));
@@ -266,6 +266,7 @@ void Driver::load_entries(const raft::LoadRequest& request) {
 Status Driver::check_admission() {
   if (!consensus_) return absl::FailedPreconditionError("the log replica is repairing its files");
   observe_leadership();
+  RETURN_IF_ERROR(consensus_->check_leadership());
   if (applier_.get_read_count() < kMaxPendingReads) return {};
   return absl::ResourceExhaustedError("the log has too many unconfirmed reads");
 }
@@ -301,7 +302,8 @@ void Driver::publish_status() {
   status.leader_name = consensus_->get_leader_name();
   status.leader_address = transport_->get_address(status.leader_name);
   for (const raft::wire::Member& member : log.get_configuration().members()) {
-    status.members.push_back({member.name(), member.address(), member.is_voter()});
+    status.members.push_back(
+        {member.name(), transport_->get_address(member.name()), member.is_voter()});
   }
   status.first_index = log.get_first_index();
   status.commit_index = consensus_->get_commit_index();

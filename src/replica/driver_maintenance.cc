@@ -27,8 +27,9 @@ void Driver::check_disk_space() {
   run_job(
       disk_job_, read_worker_,
       [this] { return storage_.check_disk_space(options_.low_disk_bytes); },
-      [this](std::uint64_t free_bytes) {
-        free_disk_bytes_ = free_bytes;
+      [this](const Result<std::uint64_t>& free_bytes) {
+        if (!free_bytes.ok()) return stop_with_error(free_bytes.status());
+        free_disk_bytes_ = *free_bytes;
         log_bytes_ = storage_.get_segments().get_total_bytes();
         disk_job_.schedule_after(100ms);
       });

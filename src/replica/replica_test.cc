@@ -216,6 +216,23 @@ TEST_F(ReplicaTest, LeaderReportsLowDiskOfMajority) {
   EXPECT_TRUE(wait_until([&] { return get_replica(0).get_status().is_disk_low; }));
 }
 
+TEST_F(ReplicaTest, FollowerWithFullDiskRedirectsProposalsAndBlocksNothing) {
+  options.segment_bytes = 1;
+  start_with_commands(1);
+  const int follower = (wait_for_leader() + 1) % 3;
+  const IndexedFiles segments{get_directory(follower), ".log"};
+  const EntryIndex last_index = get_replica(follower).get_status().applied_index;
+  for (EntryIndex index = last_index + 5; index < last_index + 500; ++index) {
+    fs::create_symlink("/dev/full", segments.get_path(index));
+  }
+  ASSERT_TRUE(wait_until([&] {
+    append_commands(1);
+    return get_replica(follower).get_status().is_disk_low;
+  }));
+  append_commands(3);
+  EXPECT_TRUE(absl::IsFailedPrecondition(propose_command(follower, "x").status()));
+}
+
 TEST(SingleReplicaTest, FailedSyncStopsReplicaWithoutAcknowledgement) {
   std::atomic<bool> has_failed = false;
   ReplicaCluster cluster(1);

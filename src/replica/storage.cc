@@ -1,6 +1,7 @@
 #include "replica/storage.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/bytes.h"
@@ -9,6 +10,7 @@ namespace kestrel::replica {
 namespace {
 
 constexpr FrameFormat kTermFormat{"KTRM", 0};
+constexpr std::string_view kTermFileName = "term";
 constexpr std::string_view kReserveFileName = "reserve";
 constexpr off_t kReserveBytes = 16 << 20;
 
@@ -47,10 +49,11 @@ Status Storage::write_batch(const raft::WriteBatch& batch) {
   return status;
 }
 
-std::uint64_t Storage::check_disk_space(std::uint64_t low_disk_bytes) const {
+Result<std::uint64_t> Storage::check_disk_space(std::uint64_t low_disk_bytes) const {
   std::error_code error;
-  const std::uint64_t free_bytes = std::filesystem::space(directory_, error).available;
-  if (error) return 0;
+  const std::uint64_t free_bytes =
+      std::filesystem::space(directory_ / kTermFileName, error).available;
+  if (error) return make_file_error(error.value(), "statvfs", directory_ / kTermFileName);
   const Path reserve_path = directory_ / kReserveFileName;
   if (free_bytes > low_disk_bytes + kReserveBytes &&
       !std::filesystem::exists(reserve_path, error)) {
@@ -63,8 +66,12 @@ std::uint64_t Storage::check_disk_space(std::uint64_t low_disk_bytes) const {
 }
 
 Status Storage::load_term() {
-  const Path path = directory_ / "term";
+  const Path path = directory_ / kTermFileName;
   ASSIGN_OR_RETURN(term_file_, File::open(path, O_WRONLY | O_CREAT));
+  if (::flock(term_file_.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(StatusCode::kFailedPrecondition, "another process uses directory={}",
+                      directory_.string());
+  }
   ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(path, kTermFormat));
   const Result<Frame> frame = reader.read_frame();
   // A missing or corrupt term is a rollback, which recovery tolerates.

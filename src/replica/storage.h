@@ -19,15 +19,17 @@ class Storage {
  public:
   explicit Storage(const ReplicaOptions& options);
 
-  // Creates missing files. Returns kFailedPrecondition for the directory of another cluster.
+  // Creates missing files. Returns kFailedPrecondition for the directory of another cluster, or
+  // one that another process uses.
   Result<LoadedState> load_state();
   // Gives up the entries from `gap` on. Call load_state afterwards.
   Status discard_gap(const LogGap& gap, raft::Index snapshot_index);
   // After kResourceExhausted, the caller may retry the same batch.
   Status write_batch(const raft::WriteBatch& batch);
   // Returns the free disk space. With more than `low_disk_bytes`, it also allocates the reserve
-  // file that write_batch deletes when the disk is full.
-  std::uint64_t check_disk_space(std::uint64_t low_disk_bytes) const;
+  // file that write_batch deletes when the disk is full. Fails if the directory was removed, since
+  // writes to its open files would still succeed.
+  Result<std::uint64_t> check_disk_space(std::uint64_t low_disk_bytes) const;
 
   SegmentStore& get_segments() { return segments_; }
   const SnapshotStore& get_snapshots() const { return snapshots_; }

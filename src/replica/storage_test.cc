@@ -155,7 +155,7 @@ TEST_F(StorageTest, ReadsLargeSegmentInAnyOrder) {
 
 TEST_F(StorageTest, FullDiskReleasesReserveAndIsRetryable) {
   write_three_segments();
-  storage_->check_disk_space(0);
+  ASSERT_OK(storage_->check_disk_space(0));
   ASSERT_TRUE(fs::exists(options_.directory / "reserve"));
   fs::create_symlink("/dev/full", get_segment_path(16));
   EXPECT_TRUE(absl::IsResourceExhausted(storage_->write_batch({1, 0, make_entries(16, 16, 1)})));
@@ -166,6 +166,15 @@ TEST_F(StorageTest, FullDiskReleasesReserveAndIsRetryable) {
 TEST_F(StorageTest, RejectsDirectoryOfAnotherCluster) {
   options_.cluster_id = "other-cluster";
   EXPECT_TRUE(absl::IsFailedPrecondition(reopen_storage().status()));
+}
+
+TEST_F(StorageTest, RejectsSecondUserOfDirectory) {
+  EXPECT_TRUE(absl::IsFailedPrecondition(Storage(options_).load_state().status()));
+}
+
+TEST_F(StorageTest, DetectsRemovedDirectory) {
+  fs::remove_all(options_.directory);
+  EXPECT_TRUE(absl::IsNotFound(storage_->check_disk_space(0).status()));
 }
 
 TEST_F(StorageTest, UnknownVersionIsAnErrorAndKeepsTheFile) {

@@ -12,7 +12,9 @@ constexpr std::size_t kMinBytesPerMs = 1000;
 
 Transport::Transport(const ReplicaOptions& options, rpc::EventLoop& loop)
     : options_(options), loop_(loop) {
-  for (const Member& member : options.initial_members) peers_[member.name] = {member.address, true};
+  for (const Member& member : options.initial_members) {
+    peers_[member.name] = {member.address, !member.address.empty()};
+  }
   for (const auto& [name, address] : options.configured_addresses) peers_[name] = {address, true};
 }
 

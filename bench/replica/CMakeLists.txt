@@ -1,0 +1,3 @@
+add_executable(replica_benchmark main.cc)
+target_include_directories(replica_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(replica_benchmark PRIVATE kestrel_replica)
