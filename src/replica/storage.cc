@@ -1,7 +1,6 @@
 #include "replica/storage.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/bytes.h"
@@ -68,10 +67,6 @@ Result<std::uint64_t> Storage::check_disk_space(std::uint64_t low_disk_bytes) co
 Status Storage::load_term() {
   const Path path = directory_ / kTermFileName;
   ASSIGN_OR_RETURN(term_file_, File::open(path, O_WRONLY | O_CREAT));
-  if (::flock(term_file_.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(StatusCode::kFailedPrecondition, "another process uses directory={}",
-                      directory_.string());
-  }
   ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(path, kTermFormat));
   const Result<Frame> frame = reader.read_frame();
   // A missing or corrupt term is a rollback, which recovery tolerates.

@@ -19,8 +19,7 @@ class Storage {
  public:
   explicit Storage(const ReplicaOptions& options);
 
-  // Creates missing files. Returns kFailedPrecondition for the directory of another cluster, or
-  // one that another process uses.
+  // Creates missing files. Returns kFailedPrecondition for the directory of another cluster.
   Result<LoadedState> load_state();
   // Gives up the entries from `gap` on. Call load_state afterwards.
   Status discard_gap(const LogGap& gap, raft::Index snapshot_index);

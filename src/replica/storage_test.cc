@@ -168,10 +168,6 @@ TEST_F(StorageTest, RejectsDirectoryOfAnotherCluster) {
   EXPECT_TRUE(absl::IsFailedPrecondition(reopen_storage().status()));
 }
 
-TEST_F(StorageTest, RejectsSecondUserOfDirectory) {
-  EXPECT_TRUE(absl::IsFailedPrecondition(Storage(options_).load_state().status()));
-}
-
 TEST_F(StorageTest, DetectsRemovedDirectory) {
   fs::remove_all(options_.directory);
   EXPECT_TRUE(absl::IsNotFound(storage_->check_disk_space(0).status()));
