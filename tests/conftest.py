@@ -1,6 +1,7 @@
 """Cluster fixtures for all Python tests."""
 
 import itertools
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -9,7 +10,8 @@ import pytest
 
 from tests.harness.cluster import Cluster, Settings
 from tests.harness.local_cluster import LocalCluster
-from tests.harness.processes import CORE_COUNT
+from tests.harness.minio import MinioServer
+from tests.harness.processes import CORE_COUNT, reserve_ports
 
 pytest.register_assert_rewrite("tests.integration.scenarios")
 
@@ -42,6 +44,20 @@ def module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
     """A cluster shared by the tests of one module."""
     with LocalCluster(tmp_path_factory.mktemp("module") / "cluster") as shared_cluster:
         yield shared_cluster
+
+
+@pytest.fixture
+def minio(tmp_path: Path) -> Iterator[MinioServer]:
+    """A running S3 server with one empty bucket."""
+    if not shutil.which("minio"):
+        pytest.skip("minio is not on PATH; see scripts/install-minio.sh")
+    with reserve_ports() as port:
+        server = MinioServer(tmp_path / "minio", port)
+        try:
+            server.start_server()
+            yield server
+        finally:
+            server.kill_server()
 
 
 @pytest.hookimpl(tryfirst=True)

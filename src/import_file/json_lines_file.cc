@@ -65,7 +65,8 @@ class ObjectParser {
     ondemand::array array;
     if (value.get(array)) return "expected an array of numbers";
     for (auto component : array) {
-      if (component.get(components_.emplace_back())) return "a component is not a finite number";
+      if (component.get(components_.emplace_back()))
+        return "a component is not a finite, unquoted number";
     }
     row.vector = components_;
     return nullptr;

@@ -9,6 +9,8 @@ namespace {
 
 using replica::ReadConfirmation;
 
+constexpr std::chrono::milliseconds kBatchInterval{5};
+
 Status make_initializing_error() { return absl::UnavailableError("the log is initializing"); }
 
 replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMessage> respond) {
@@ -19,9 +21,15 @@ replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMe
 
 }  // namespace
 
-LeaderService::LeaderService(rpc::Server& server, std::string name, replica::Replica& replica,
-                             const LogStateMachine& state_machine, RecordReader reader)
-    : name_(std::move(name)), replica_(replica), state_machine_(state_machine), reader_(reader) {
+LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
+                             replica::Replica& replica, const LogStateMachine& state_machine,
+                             RecordReader reader)
+    : name_(std::move(name)),
+      replica_(replica),
+      state_machine_(state_machine),
+      reader_(reader),
+      batcher_(replica_loop, kBatchInterval,
+               std::bind_front(&replica::Replica::propose, &replica)) {
   server.add_handler(log_methods::kAppend, [this](auto request, auto respond) {
     append_write(std::move(request), std::move(respond));
   });
@@ -113,30 +121,45 @@ void LeaderService::append_write(pb::AppendRequest request,
                                  rpc::Callback<pb::AppendResponse> respond) {
   const StateSummary summary = state_machine_.get_summary();
   if (!summary.is_open) return respond(make_initializing_error());
-  pb::LogCommand command;
-  *command.mutable_identity() = std::move(*request.mutable_identity());
-  // A refused upload is replicated without its images, so retries cannot fill the disks.
-  const bool is_upload = request.write().has_upload_images();
-  if (is_upload && replica_.get_status().is_disk_low) {
-    command.set_rejection(pb::APPEND_OUTCOME_NO_SPACE);
-  } else if (is_upload && exceeds_upload_limit(summary.state, request.write().upload_images())) {
-    command.set_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT);
-  } else {
-    *command.mutable_write() = std::move(*request.mutable_write());
+  if (request.write().has_upload_images()) {
+    auto rejection = check_upload_limit(summary.state, request.write().upload_images());
+    if (replica_.get_status().is_disk_low) {
+      rejection = make_rejection(pb::APPEND_OUTCOME_NO_SPACE,
+                                 "the log's disks have too little free space for uploads");
+    }
+    if (rejection) return refuse_write(request.identity(), *rejection, respond);
   }
-  replica_.propose(command.SerializeAsString(),
-                   [this, respond = std::move(respond)](const auto& result) {
-                     if (absl::IsResourceExhausted(result.status())) {
-                       return respond(make_rejection(replica_.get_status().is_disk_low
-                                                         ? pb::APPEND_OUTCOME_NO_SPACE
-                                                         : pb::APPEND_OUTCOME_UPLOAD_LIMIT,
-                                                     get_message(result.status())));
-                     }
-                     if (!result.ok()) return respond(result.status());
-                     pb::AppendResponse response;
-                     response.ParseFromString(*result);
-                     respond(std::move(response));
-                   });
+  pb::LogCommand command;
+  *command.mutable_identity() = request.identity();
+  *command.mutable_write() = std::move(*request.mutable_write());
+  auto finish_append = [this, identity = request.identity(),
+                        respond = std::move(respond)](const Result<std::string>& result) {
+    if (absl::IsResourceExhausted(result.status())) {
+      const auto outcome = replica_.get_status().is_disk_low ? pb::APPEND_OUTCOME_NO_SPACE
+                                                             : pb::APPEND_OUTCOME_UPLOAD_LIMIT;
+      return refuse_write(identity, make_rejection(outcome, get_message(result.status())), respond);
+    }
+    if (!result.ok()) return respond(result.status());
+    pb::AppendResponse response;
+    response.ParseFromString(*result);
+    respond(std::move(response));
+  };
+  batcher_.add_proposal(command.SerializeAsString(), std::move(finish_append));
+}
+
+// Writes nothing, so retries cannot use up the space that deletes need. The quorum round ensures
+// that a repeat of an acknowledged write gets that write's response instead.
+void LeaderService::refuse_write(const pb::AppendIdentity& identity,
+                                 const pb::AppendResponse& rejection,
+                                 const rpc::Callback<pb::AppendResponse>& respond) {
+  replica_.confirm_read([=, this](const Result<ReadConfirmation>& confirmation) {
+    if (!confirmation.ok()) return respond(confirmation.status());
+    std::optional<pb::AppendResponse> response = state_machine_.find_earlier_response(identity);
+    if (!response) return respond(rejection);
+    response->set_log_time_ms(confirmation->time_ms);
+    response->set_entry_index(confirmation->index);
+    respond(*std::move(response));
+  });
 }
 
 pb::ReplicaDescription LeaderService::describe_replica() const {

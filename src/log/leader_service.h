@@ -2,6 +2,7 @@
 
 #include "log/log_state_machine.h"
 #include "log/node_table.h"
+#include "log/proposal_batcher.h"
 #include "log/record_reader.h"
 #include "log/worker_pool.h"
 
@@ -10,8 +11,9 @@ namespace kestrel::log {
 // The methods that need the leader, and those that find or restore one.
 class LeaderService {
  public:
-  LeaderService(rpc::Server& server, std::string name, replica::Replica& replica,
-                const LogStateMachine& state_machine, RecordReader reader);
+  LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
+                replica::Replica& replica, const LogStateMachine& state_machine,
+                RecordReader reader);
 
  private:
   void add_confirmed_handlers(rpc::Server& server);
@@ -20,12 +22,15 @@ class LeaderService {
   template <typename M, typename Handler>
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
+  void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,
+                    const rpc::Callback<pb::AppendResponse>& respond);
   pb::ReplicaDescription describe_replica() const;
 
   const std::string name_;
   replica::Replica& replica_;
   const LogStateMachine& state_machine_;
   const RecordReader reader_;
+  ProposalBatcher batcher_;
   NodeTable nodes_;
   WorkerPool workers_{1};
 };

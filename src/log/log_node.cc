@@ -66,7 +66,8 @@ class RunningLogNode final : public LogNode {
     ASSIGN_OR_RETURN(replica_, replica::Replica::open(std::move(options), replica_loop_, *server_,
                                                       state_machine_));
     const RecordReader reader(state_machine_.get_index(), *replica_, archive_);
-    leader_service_.emplace(*server_, context_.node.name, *replica_, state_machine_, reader);
+    leader_service_.emplace(*server_, replica_loop_, context_.node.name, *replica_, state_machine_,
+                            reader);
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
     RETURN_IF_ERROR(server_->listen(context_.node.address).status());
     archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);

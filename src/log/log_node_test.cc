@@ -66,15 +66,21 @@ TEST_F(LogNodeTest, IdempotencyKeySurvivesAClusterRestart) {
             pb::APPEND_OUTCOME_KEY_CONFLICT);
 }
 
-TEST_F(LogNodeTest, LowDiskStopsOnlyUploads) {
+TEST_F(LogNodeTest, LowDiskStopsOnlyNewUploadsAndStoresNothingForThem) {
+  const log_client::AppendOptions options{.idempotency_key = "key", .deadline = get_deadline()};
+  ASSERT_OK(get_client().append(make_upload_write(1, 1), options));
   stop_nodes();
   context.cluster.settings.log_min_free_mb = 1ULL << 40;
   start_nodes();
-  EXPECT_EQ(commit_write(make_delete_write(1)), 3);
-  EXPECT_EQ(
-      get_client().append(make_upload_write(1, 1), {.deadline = get_deadline()}).value().outcome(),
-      pb::APPEND_OUTCOME_NO_SPACE);
-  EXPECT_EQ(commit_write(make_listing_write(1, false)), 4);
+  EXPECT_EQ(commit_write(make_delete_write(1)), 4);
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const auto response =
+        get_client().append(make_upload_write(1, 1), {.deadline = get_deadline()});
+    ASSERT_EQ(response.value().outcome(), pb::APPEND_OUTCOME_NO_SPACE);
+  }
+  EXPECT_LT(get_client().confirm_commit(get_deadline()).value().entry_index(), 100);
+  EXPECT_EQ(get_client().append(make_upload_write(1, 1), options).value().last_position(), 3);
+  EXPECT_EQ(commit_write(make_listing_write(1, false)), 5);
 }
 
 TEST_F(LogNodeTest, LossOfEveryDiskDoesNotStartAnEmptyLog) {

@@ -14,16 +14,14 @@ pb::AppendResponse make_acceptance(LogPosition last_position) {
   return response;
 }
 
-pb::AppendResponse make_capacity_rejection(pb::AppendOutcome outcome) {
-  return make_rejection(outcome, outcome == pb::APPEND_OUTCOME_NO_SPACE
-                                     ? "the log's disks have too little free space for uploads"
-                                     : "the hot tier is full until a handoff completes");
-}
-
 }  // namespace
 
-bool exceeds_upload_limit(const LogState& state, const pb::ImageUpload& upload) {
-  return state.uploaded_image_count + upload.image_ids_size() > state.manifest->upload_limit();
+std::optional<pb::AppendResponse> check_upload_limit(const LogState& state,
+                                                     const pb::ImageUpload& upload) {
+  if (state.uploaded_image_count + upload.image_ids_size() <= state.manifest->upload_limit())
+    return std::nullopt;
+  return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
+                        "the hot tier is full until a handoff completes");
 }
 
 pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message) {
@@ -59,7 +57,7 @@ pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
   if (command.has_restored_records())
     return apply_restored_records(*command.mutable_restored_records());
 
-  if (const auto* response = requests_.find_response(command.identity())) return *response;
+  if (const auto response = find_earlier_response(command.identity())) return *response;
   if (RequestTable::is_expired(command.identity(), entry.time_ms, entry.index)) {
     return make_rejection(pb::APPEND_OUTCOME_EXPIRED, "the write's deadline has passed");
   }
@@ -72,16 +70,21 @@ pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
   return response;
 }
 
+std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
+    const pb::AppendIdentity& identity) const {
+  if (const auto* response = requests_.find_response(identity)) return *response;
+  const auto* accepted =
+      identity.key_hash().empty() ? nullptr : keys_.find_write(identity.key_hash());
+  if (accepted == nullptr) return std::nullopt;
+  if (accepted->fingerprint == identity.fingerprint())
+    return make_acceptance(accepted->last_position);
+  return make_rejection(pb::APPEND_OUTCOME_KEY_CONFLICT,
+                        "the idempotency key was used with a different request");
+}
+
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
   const pb::AppendIdentity& identity = command.identity();
   const bool has_key = !identity.key_hash().empty();
-  if (const auto* accepted = has_key ? keys_.find_write(identity.key_hash()) : nullptr) {
-    if (accepted->fingerprint == identity.fingerprint())
-      return make_acceptance(accepted->last_position);
-    return make_rejection(pb::APPEND_OUTCOME_KEY_CONFLICT,
-                          "the idempotency key was used with a different request");
-  }
-  if (command.has_rejection()) return make_capacity_rejection(command.rejection());
   if (has_key && command.write().has_upload_images() && keys_.get_size() >= kMaxKeyCount) {
     return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
                           fmt::format("more than {} idempotency keys in 24 hours", kMaxKeyCount));
@@ -141,9 +144,7 @@ std::optional<pb::AppendResponse> LogStateMachine::check_upload(
     rejection.set_item_index(index);
     return rejection;
   }
-  if (exceeds_upload_limit(state_, upload))
-    return make_capacity_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT);
-  return std::nullopt;
+  return check_upload_limit(state_, upload);
 }
 
 std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(

@@ -20,7 +20,9 @@ struct StateSummary {
   std::size_t delisted_product_count = 0;
 };
 
-bool exceeds_upload_limit(const LogState& state, const pb::ImageUpload& upload);
+// Returns the rejection, if any.
+std::optional<pb::AppendResponse> check_upload_limit(const LogState& state,
+                                                     const pb::ImageUpload& upload);
 pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message);
 
 // Used by one thread, except where noted.
@@ -36,6 +38,9 @@ class LogStateMachine final : public replica::StateMachine {
   std::string apply_entry(const replica::CommittedEntry& entry) override;
   replica::SnapshotWriter capture_snapshot() override;
   Status restore_snapshot(replica::EntryIndex index, const replica::BlockSource& source) override;
+
+  // Returns the response that a repeated request ID or idempotency key determines, if any.
+  std::optional<pb::AppendResponse> find_earlier_response(const pb::AppendIdentity& identity) const;
 
   // Both thread-safe.
   StateSummary get_summary() const;

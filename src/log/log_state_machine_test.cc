@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/file.h"
 #include "manifest/update.h"
 #include "support/log_writes.h"
 #include "support/status_assertions.h"
@@ -128,19 +129,12 @@ TEST_F(LogStateMachineTest, KeyConflictsWithAnotherBodyUntilItExpires) {
   EXPECT_EQ(machine->get_summary().key_count, 1);
 }
 
-TEST_F(LogStateMachineTest, RefusedUploadWithAcceptedKeyGetsTheFirstResponse) {
-  const LogPosition first_position = apply_write(make_upload_write(1, 1), "key").last_position();
-  pb::LogCommand repeated = make_command(make_upload_write(1, 1), "key");
-  repeated.set_rejection(pb::APPEND_OUTCOME_NO_SPACE);
-  EXPECT_EQ(apply_command(repeated).last_position(), first_position);
-}
-
 TEST_F(LogStateMachineTest, DelayedAttemptOfARejectedAppendIsRejected) {
-  const pb::LogCommand delayed = make_command(make_upload_write(1, 1));
-  pb::LogCommand refused = delayed;
-  refused.set_rejection(pb::APPEND_OUTCOME_NO_SPACE);
-  EXPECT_EQ(apply_command(refused).outcome(), pb::APPEND_OUTCOME_NO_SPACE);
-  EXPECT_EQ(apply_command(delayed).outcome(), pb::APPEND_OUTCOME_NO_SPACE);
+  pb::LogCommand command = make_command(make_upload_write(1, 1));
+  command.mutable_write()->mutable_upload_images()->set_merchant_ids(0, 99);
+  EXPECT_EQ(apply_command(command).outcome(), pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE);
+  apply_write(make_mode_write(99));
+  EXPECT_EQ(apply_command(command).outcome(), pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE);
 }
 
 TEST_F(LogStateMachineTest, RepeatedAttemptIsDeduplicatedBeforeItsDeadlineAndExpiredAfter) {
@@ -191,6 +185,17 @@ TEST_F(LogStateMachineTest, SnapshotHoldsTheStateAtCaptureAndNoLaterChange) {
   EXPECT_EQ(apply_command(delisting).last_position(), 3);
   EXPECT_EQ(apply_write(make_delete_write(1), "before").last_position(), 4);
   EXPECT_EQ(apply_write(make_upload_write(1, 3), "after").last_position(), 7);
+  EXPECT_THAT(records.back().write().upload_images().delisted_indexes(), ElementsAre(1));
+}
+
+TEST_F(LogStateMachineTest, RestoresGoldenSnapshotBlock) {
+  restore_from([](const replica::BlockSink& sink) {
+    return sink(read_file(Path(KESTREL_TEST_DATA) / "log-state-block-v1.bin").value());
+  });
+  pb::LogCommand repeated = make_command(make_delete_write(1), "k");
+  repeated.mutable_identity()->set_fingerprint(5);
+  EXPECT_EQ(apply_command(repeated).last_position(), 8);
+  EXPECT_EQ(apply_write(make_upload_write(1, 3)).last_position(), 12);
   EXPECT_THAT(records.back().write().upload_images().delisted_indexes(), ElementsAre(1));
 }
 

@@ -79,7 +79,7 @@ void Appender::send_append(const std::shared_ptr<Operation>& operation) {
 
 void Appender::handle_response(const std::shared_ptr<Operation>& operation,
                                pb::AppendResponse response) {
-  // Without an entry, an overloaded leader refused this attempt and knows nothing of the others.
+  // A refusal without an entry is not remembered, so it says nothing about other attempts.
   const bool has_entry = response.entry_index() != 0;
   if (has_entry) clock_sample_ = {response.log_time_ms(), response.entry_index()};
   const bool is_expired = response.outcome() == pb::APPEND_OUTCOME_EXPIRED;

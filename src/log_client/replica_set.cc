@@ -16,7 +16,8 @@ constexpr auto kMemberRefreshInterval = 1s;
 
 bool is_retryable(const Status& status) {
   return absl::IsFailedPrecondition(status) || absl::IsUnavailable(status) ||
-         absl::IsAborted(status) || absl::IsDeadlineExceeded(status);
+         absl::IsAborted(status) || absl::IsResourceExhausted(status) ||
+         absl::IsDeadlineExceeded(status);
 }
 
 }  // namespace
@@ -102,7 +103,7 @@ void ReplicaSet::probe_replicas() {
     peer.channel.call(log_methods::kDescribe, {}, make_deadline(kProbeTimeout),
                       [this, &peer](const Result<pb::ReplicaDescription>& description) {
                         peer.is_probe_pending = false;
-                        if (!description.ok()) return;
+                        if (!description.ok()) return skip_read_address(peer.channel.get_address());
                         handle_description(peer.channel.get_address(), *description);
                       });
   }

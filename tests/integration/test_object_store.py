@@ -1,6 +1,5 @@
 """The S3 back end against MinIO: outages, log trimming and garbage collection."""
 
-import shutil
 import signal
 
 import pytest
@@ -8,26 +7,12 @@ import pytest
 from tests.checker.assertions import assert_promises
 from tests.checker.report import Bounds
 from tests.harness.images import make_images
-from tests.harness.minio import MinioServer
 from tests.harness.polling import wait_until
-from tests.harness.processes import list_file_sizes, reserve_ports
+from tests.harness.processes import list_file_sizes
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 
 IMAGES = make_images(range(4000))
 SETTINGS = {"log.trim": True, "log.chunk_kb": 64, "controller.gc_delay_s": 2}
-
-
-@pytest.fixture
-def minio(tmp_path):
-    if not shutil.which("minio"):
-        pytest.skip("minio is not on PATH; see scripts/install-minio.sh")
-    with reserve_ports() as port:
-        server = MinioServer(tmp_path / "minio", port)
-        try:
-            server.start_server()
-            yield server
-        finally:
-            server.kill_server()
 
 
 @pytest.fixture

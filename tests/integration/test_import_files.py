@@ -1,0 +1,117 @@
+"""`kestrel import` of files written by NumPy and by Python's csv and json modules."""
+
+import csv
+import gzip
+import json
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from tests.harness.images import make_image
+from tests.harness.processes import KESTREL_BINARY, run_command
+from tests.integration.scenarios import assert_found
+
+NOW = datetime.now(UTC).replace(microsecond=0)
+COLUMNS = ["uploaded_at", "image_id", "product_id", "merchant_id"]
+
+
+def make_dated_image(image_id):
+    """Odd IDs are old enough for the cold tier. Components are exact in float16."""
+    uploaded_at = NOW - timedelta(days=400 if image_id % 2 else 1, seconds=image_id)
+    image = make_image(image_id, uploaded_at=uploaded_at.isoformat())
+    return image | {"vector": np.float16(image["vector"]).tolist()}
+
+
+IMAGES = [make_dated_image(image_id) for image_id in range(5000)]
+VECTORS = np.array([image["vector"] for image in IMAGES])
+
+
+def write_json_lines(path, images):
+    path.write_text("".join(json.dumps(image) + "\n" for image in images))
+    return path
+
+
+def write_table(directory, vectors):
+    """Write a .npy file and a CSV file as a European spreadsheet saves it. Return the options."""
+    with (directory / "ids.csv").open("w", encoding="utf-8-sig", newline="") as file:
+        writer = csv.writer(file, delimiter=";")
+        writer.writerow([column.title() for column in COLUMNS] + ["Name"])
+        for image in IMAGES:
+            writer.writerow([image[column] for column in COLUMNS] + ['Größe 32";\nblau'])
+        writer.writerow([""] * 5)
+    np.save(directory / "vectors.npy", vectors)
+    return ["--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy"]
+
+
+def check_files(*options):
+    return run_command(KESTREL_BINARY, "import", "--dry-run", *options)
+
+
+def test_every_format_gives_the_same_fingerprint(tmp_path):
+    json_path = write_json_lines(tmp_path / "images.jsonl", reversed(IMAGES))
+    expected_output = check_files("--jsonl", json_path)
+    assert "files:5000:" in expected_output
+    json_path.write_bytes(gzip.compress(json_path.read_bytes(), 1))
+    assert check_files("--jsonl", json_path) == expected_output
+    for dtype in ("float16", "float32", "float64"):
+        for order in "CF":
+            options = write_table(tmp_path, VECTORS.astype(dtype, order))
+            assert check_files(*options) == expected_output, (dtype, order)
+    fbin_path = tmp_path / "vectors.fbin"
+    fbin_path.write_bytes(np.uint32(VECTORS.shape).tobytes() + np.float32(VECTORS).tobytes())
+    assert check_files(*options[:-1], fbin_path) == expected_output
+    assert check_files(*write_table(tmp_path, VECTORS[::-1])) != expected_output
+
+
+@pytest.mark.parametrize(
+    ("vectors", "expected_message"),
+    [
+        (VECTORS[:, :63], "vectors.npy: .* dimension 63"),
+        (VECTORS.ravel(), "vectors.npy: shape"),
+        (VECTORS.astype("int32"), "vectors.npy: dtype"),
+        (VECTORS[1:], "ids.csv: has 5000 data rows, but .* 4999 vectors"),
+        (np.float16(VECTORS + np.inf), "ids.csv: row 2: vector: .*index 0 of .*vectors.npy"),
+    ],
+)
+def test_invalid_matrix_is_rejected(tmp_path, vectors, expected_message):
+    with pytest.raises(RuntimeError, match=expected_message):
+        check_files(*write_table(tmp_path, vectors))
+
+
+def test_truncated_files_are_rejected(tmp_path):
+    options = write_table(tmp_path, VECTORS)
+    options[-1].write_bytes(options[-1].read_bytes()[:-1])
+    with pytest.raises(RuntimeError, match="header promises 5000 rows"):
+        check_files(*options)
+    path = write_json_lines(tmp_path / "images.jsonl.gz", IMAGES[:10])
+    path.write_bytes(gzip.compress(path.read_bytes())[:-4])
+    with pytest.raises(RuntimeError, match="unexpected end of file"):
+        check_files("--jsonl", path)
+
+
+def test_files_fill_both_tiers_and_an_invalid_file_commits_nothing(cluster, tmp_path):
+    gateway = cluster.gateway
+    new_images = [make_dated_image(image_id) for image_id in range(5000, 7000)]
+    invalid_path = write_json_lines(
+        tmp_path / "bad.jsonl", [*new_images, IMAGES[0] | {"product_id": -1}]
+    )
+
+    def import_invalid_file():
+        with pytest.raises(RuntimeError, match=r"bad\.jsonl: row 2001: product_id"):
+            cluster.run_cli("import", "--jsonl", invalid_path, "--merchant-mode", "public")
+
+    def count_images():
+        return gateway.count_images(gateway.delete_images([10**9]))
+
+    import_invalid_file()
+    assert count_images() == (0, 0)
+    cluster.run_cli("import", *write_table(tmp_path, VECTORS), "--merchant-mode", "public")
+    import_invalid_file()
+    assert count_images() == (2500, 2500)
+    assert_found(gateway, IMAGES[::251])
+    actual_time = gateway.call_endpoint("GET", "/v1/images/7")["uploaded_at"]
+    assert datetime.fromisoformat(actual_time) == datetime.fromisoformat(IMAGES[7]["uploaded_at"])
+
+    cluster.run_cli("import", "--jsonl", write_json_lines(tmp_path / "new.jsonl", new_images))
+    assert count_images() == (4500, 2500)
