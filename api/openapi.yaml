@@ -227,7 +227,12 @@ components:
   securitySchemes:
     bearerKey: {type: http, scheme: bearer}
   parameters:
-    Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Decimal"}}
+    Id:
+      name: id
+      in: path
+      required: true
+      example: "1"
+      schema: {$ref: "#/components/schemas/Decimal"}
     MinLogPosition:
       {name: min_log_position, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
     IdempotencyKey:
@@ -263,7 +268,10 @@ components:
     Time: {type: string, format: date-time}
     Timeout: {type: integer, minimum: 1, maximum: 60000}
     Score: {type: number, minimum: -1, maximum: 1}
-    Vector: {type: array, minItems: 64, maxItems: 64, items: {type: number}}
+    Vector:
+      {type: array, minItems: 64, maxItems: 64, items: {type: number}, examples: [&vector [
+        1,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,
+        0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0]]}
     Tier: {type: string, enum: [hot, cold]}
     Mode: {type: string, enum: [public, approved_only, suspended]}
     KeyName: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
@@ -279,6 +287,7 @@ components:
         region: {$ref: "#/components/schemas/Region"}
     SearchRequest:
       type: object
+      examples: [{vector: *vector, buyer: {id: "7", region: DE}}]
       additionalProperties: false
       required: [buyer]
       oneOf: [{required: [vector]}, {required: [image_id]}]
@@ -355,6 +364,7 @@ components:
         took_ms: {type: number}
     Upload:
       type: object
+      examples: [{images: [{image_id: "42", product_id: "10", merchant_id: "1", vector: *vector}]}]
       additionalProperties: false
       required: [images]
       properties:
@@ -467,6 +477,7 @@ components:
         before_time: {$ref: "#/components/schemas/Time"}
     KeyRequest:
       type: object
+      examples: [{name: storefront, scopes: [search]}]
       additionalProperties: false
       required: [name, scopes]
       properties:
