@@ -1,12 +1,14 @@
 // Recovery after a start: polling the other members, copying the most up-to-date log when there is
 // no leader, and the conditions that end recovery.
 #include <algorithm>
+#include <utility>
 
 #include "raft/consensus.h"
 
 namespace kestrel::raft {
 namespace {
 
+constexpr Term kForcedTermIncrement = 1'000'000;
 constexpr TimeMs kCopyTimeoutMs = 500;
 // A peer that has not reported its log for this long is neither copied from nor, in a forced
 // recovery, waited for.
@@ -14,7 +16,12 @@ constexpr TimeMs kReportTimeoutMs = 2000;
 
 }  // namespace
 
-void Consensus::force_recovery() { recovery_.is_forced = true; }
+void Consensus::force_recovery() {
+  if (!is_recovering_ || std::exchange(recovery_.is_forced, true)) return;
+  // The silent members may have used later terms. Reusing one could give two different entries the
+  // same ID, and a member that returns would then not notice that it has diverged.
+  observe_term(term_ + kForcedTermIncrement + random_() % kForcedTermIncrement);
+}
 
 // Includes learners, which may have been promoted by an entry that only they hold, and the members
 // of the previous configuration, which can still be elected if the last one is not committed.

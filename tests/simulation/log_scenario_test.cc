@@ -146,6 +146,16 @@ TEST(LogScenarioTest, OnePollRoundDoesNotEndRecovery) {
   EXPECT_TRUE(log.get_consensus(log.find_leader()).get_log().contains(entry));
 }
 
+TEST(LogScenarioTest, ForcedRecoverySkipsTermsThatSilentMemberMayHaveUsed) {
+  Scenario test(3);
+  test.log.crash_replica(test.a);
+  test.restart_with_disk(test.b, {});
+  EXPECT_FALSE(test.commit_command());
+  test.log.run_input(test.b, [](ReplicaProcess& process) { process.consensus.force_recovery(); });
+  EXPECT_TRUE(test.commit_command());
+  EXPECT_GT(test.log.get_consensus(test.c).get_term(), 100'000);
+}
+
 TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
   Scenario test(5);
   test.log.crash_replica(test.a);

@@ -151,9 +151,8 @@ void SimulatedLog::process_output(int index) {
   ReplicaProcess& process = *machine.process;
   const bool was_recovering = process.consensus.is_recovering();
   raft::Output output = process.consensus.take_output();
+  check_property(!output.has_diverged, "a replica reports divergence: name={}", get_name(index));
   checker_.check_replica(process.consensus, process.incarnation);
-  // A crash can keep a snapshot and lose the term, so a stale leader can contradict the snapshot.
-  if (output.has_diverged) ++scheduler_.counters["rejected_stale_leaders"];
   if (was_recovering && !process.consensus.is_recovering()) {
     checker_.check_recovery(process.consensus, process.commit_index_at_start);
     machine.has_lost_state = false;

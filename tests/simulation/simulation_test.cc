@@ -1,0 +1,22 @@
+#include <gtest/gtest.h>
+
+#include "simulation/cluster_simulation.h"
+#include "simulation/log_simulation.h"
+
+namespace kestrel::simulation {
+namespace {
+
+TEST(SimulationTest, LogRunDependsOnlyOnSeed) {
+  const Counters expected = simulate_log(1);
+  EXPECT_NE(simulate_log(2), expected);
+  EXPECT_EQ(simulate_log(1), expected);
+}
+
+TEST(SimulationTest, ClusterRunDependsOnlyOnSeed) {
+  const Counters expected = simulate_cluster(1);
+  EXPECT_NE(simulate_cluster(2), expected);
+  EXPECT_EQ(simulate_cluster(1), expected);
+}
+
+}  // namespace
+}  // namespace kestrel::simulation
