@@ -3,26 +3,45 @@
 #include <limits>
 
 namespace kestrel::cold {
-namespace {
 
-constexpr float kInfiniteDistance = std::numeric_limits<float>::infinity();
-
-}  // namespace
-
-CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query)
+CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query,
+                           float gap_offset)
     : tree_(tree), query_(query), group_keys_(tree.group_tiles.size() * simd::kCentroidsPerTile) {
   simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
   next_group_key_ = simd::find_next_key(group_keys_, 0);
+  group_origin_ = simd::get_key_distance(next_group_key_) - gap_offset;
+  for (std::size_t count = 0; count < kHomeGroupCount && simd::is_valid_key(next_group_key_);
+       ++count)
+    open_next_group();
+  if (!open_groups_.empty()) cell_origin_ = get_next_cell_gap() - gap_offset;
 }
 
-float CellFrontier::get_next_group_distance() const {
-  return simd::is_valid_key(next_group_key_) ? simd::get_key_distance(next_group_key_)
-                                             : kInfiniteDistance;
+float CellFrontier::get_next_group_gap() const {
+  if (!simd::is_valid_key(next_group_key_)) return kInfiniteDistance;
+  return simd::get_key_distance(next_group_key_) - group_origin_;
 }
 
-float CellFrontier::get_next_cell_distance() const {
-  return open_groups_.empty() ? kInfiniteDistance
-                              : simd::get_key_distance(open_groups_.top().next_key);
+float CellFrontier::get_next_cell_gap() const {
+  if (open_groups_.empty()) return kInfiniteDistance;
+  return compute_gap(simd::get_key_distance(open_groups_.top().next_key));
+}
+
+std::span<const std::uint32_t> CellFrontier::pop_home_cells() {
+  popped_cells_.clear();
+  while (popped_cells_.size() < kHomeCellCount && !open_groups_.empty()) pop_next_cell();
+  return popped_cells_;
+}
+
+std::span<const std::uint32_t> CellFrontier::pop_cells(std::size_t max_count, float max_gap) {
+  popped_cells_.clear();
+  while (popped_cells_.size() < max_count && get_next_gap() < max_gap) {
+    if (get_next_group_gap() < get_next_cell_gap()) {
+      open_next_group();
+    } else {
+      pop_next_cell();
+    }
+  }
+  return popped_cells_;
 }
 
 void CellFrontier::open_next_group() {
@@ -38,11 +57,11 @@ void CellFrontier::open_next_group() {
   queue_group(group, 0);
 }
 
-std::uint32_t CellFrontier::pop_next_cell() {
+void CellFrontier::pop_next_cell() {
   const OpenGroup group = open_groups_.top();
   open_groups_.pop();
   queue_group(group, group.next_key + 1);
-  return group.first_cell + simd::get_key_index(group.next_key);
+  popped_cells_.push_back(group.first_cell + simd::get_key_index(group.next_key));
 }
 
 void CellFrontier::queue_group(OpenGroup group, simd::CentroidKey min_key) {

@@ -1,6 +1,7 @@
 // Enumerates the cells of one segment by ascending distance from a query.
 #pragma once
 
+#include <limits>
 #include <queue>
 #include <vector>
 
@@ -8,18 +9,24 @@
 
 namespace kestrel::cold {
 
-// Only the cells of opened groups are enumerated. Distances are squared, and infinite once nothing
-// is left. Borrows `tree` and `query`. Not thread-safe.
+inline constexpr float kInfiniteDistance = std::numeric_limits<float>::infinity();
+
+// The gap of a cell or group is the squared distance of its centroid, less that of the nearest one,
+// plus `gap_offset`. A group is opened before any cell with a higher gap is returned.
+// Borrows `tree` and `query`. Not thread-safe.
 class CellFrontier {
  public:
-  CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query);
+  CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query, float gap_offset);
 
-  float get_next_group_distance() const;
-  float get_next_cell_distance() const;
-  // Requires a finite get_next_group_distance().
-  void open_next_group();
-  // Requires a finite get_next_cell_distance().
-  std::uint32_t pop_next_cell();
+  // Returns the lowest gap of a remaining cell or group, or kInfiniteDistance.
+  float get_next_gap() const { return std::min(get_next_cell_gap(), get_next_group_gap()); }
+  // Returns the gap of a cell at this squared distance.
+  float compute_gap(float distance) const { return distance - cell_origin_; }
+
+  // The results of both methods are valid until the next call of either. As the first call,
+  // pop_home_cells returns the cells that may hold a row with the query's own vector.
+  std::span<const std::uint32_t> pop_home_cells();
+  std::span<const std::uint32_t> pop_cells(std::size_t max_count, float max_gap);
 
  private:
   struct OpenGroup {
@@ -35,6 +42,10 @@ class CellFrontier {
     std::uint32_t first_cell;
   };
 
+  float get_next_group_gap() const;
+  float get_next_cell_gap() const;
+  void open_next_group();
+  void pop_next_cell();
   // Queues `group` under its lowest key >= min_key, if it has one.
   void queue_group(OpenGroup group, simd::CentroidKey min_key);
 
@@ -44,6 +55,10 @@ class CellFrontier {
   simd::CentroidKey next_group_key_;
   std::vector<simd::CentroidKey> cell_keys_;
   std::priority_queue<OpenGroup> open_groups_;
+  // The distances that have a gap of 0.
+  float group_origin_ = 0;
+  float cell_origin_ = 0;
+  std::vector<std::uint32_t> popped_cells_;
 };
 
 }  // namespace kestrel::cold

@@ -18,7 +18,7 @@ using Vectors = std::span<const Int8Vector>;
 constexpr std::size_t kRowsPerCell = 256;
 constexpr std::size_t kSampleRowsPerCentroid = 512;
 constexpr int kIterationCount = 6;
-constexpr int kRefinementCount = 1;
+
 constexpr std::size_t kChunkSize = 2048;
 constexpr std::size_t kPrefetchDistance = 8;
 // Bounds the quadratic choice of a common cell for a product with many photos.
@@ -122,9 +122,9 @@ void pack_cell_tiles(std::span<const Vector> centroids, CentroidTree& tree) {
   tree.cell_tiles = copy_to_huge_array(tiles);
 }
 
-// Sets the first `rank_count` entries of the result. `keys` is scratch space.
+// `keys` is scratch space.
 HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
-                          std::size_t rank_count, std::vector<CentroidKey>& keys) {
+                          std::vector<CentroidKey>& keys) {
   const simd::CentroidQuery query(vector);
   keys.clear();
   append_keys(query, tree.group_tiles, keys);
@@ -142,7 +142,7 @@ HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
   }
   HomeCells home{};
   CentroidKey key = simd::find_next_key(keys, 0);
-  for (std::size_t rank = 0; rank < rank_count; ++rank) {
+  for (std::size_t rank = 0; rank < kHomeCellCount; ++rank) {
     if (rank > 0) {
       const CentroidKey next_key = simd::find_next_key(keys, key + 1);
       if (simd::is_valid_key(next_key)) key = next_key;
@@ -158,13 +158,13 @@ HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
 
 // Visits the vectors in `order`, which keeps the tiles of neighboring groups in the CPU cache.
 void rank_cells(Vectors vectors, std::span<const std::uint32_t> order, const CentroidTree& tree,
-                std::size_t rank_count, std::size_t thread_count, std::span<HomeCells> homes) {
+                std::size_t thread_count, std::span<HomeCells> homes) {
   run_in_parallel(thread_count, order.size(), kChunkSize, [&](auto begin, auto end, auto) {
     std::vector<CentroidKey> keys;
     for (std::size_t index = begin; index < end; ++index) {
       __builtin_prefetch(&vectors[order[std::min(index + kPrefetchDistance, end - 1)]]);
       __builtin_prefetch(&homes[order[index]]);
-      homes[order[index]] = find_home_cells(tree, vectors[order[index]], rank_count, keys);
+      homes[order[index]] = find_home_cells(tree, vectors[order[index]], keys);
     }
   });
 }
@@ -242,17 +242,10 @@ Clustering cluster_vectors(Vectors vectors, std::span<const ProductId> product_i
   clustering.cell_count = centroids.size();
   clustering.cell_indexes.resize(vectors.size());
 
-  // Lloyd iterations across group borders.
   simd::HugeArray<HomeCells> homes(vectors.size());
-  for (int iteration = 0; iteration < kRefinementCount; ++iteration) {
-    pack_cell_tiles(centroids, tree);
-    rank_cells(vectors, groups.get_all_members(), tree, 1, thread_count, homes);
-    std::ranges::transform(homes, clustering.cell_indexes.begin(),
-                           [](const HomeCells& home) { return home.cells[0]; });
-    update_centroids(vectors, clustering.cell_indexes, centroids, thread_count);
-  }
+
   pack_cell_tiles(centroids, tree);
-  rank_cells(vectors, groups.get_all_members(), tree, kHomeCellCount, thread_count, homes);
+  rank_cells(vectors, groups.get_all_members(), tree, thread_count, homes);
   assign_products(product_ids, homes, clustering.cell_indexes);
   return clustering;
 }

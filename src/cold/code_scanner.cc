@@ -4,18 +4,19 @@ namespace kestrel::cold {
 namespace {
 
 // The pool's threshold is refreshed after this many codes.
-constexpr std::uint32_t kCodesPerScan = 128;
-// The random accesses of this many blocks overlap.
-constexpr std::size_t kBlocksPerBatch = 64;
+constexpr std::uint32_t kMaxRangeRowCount = 64;
+constexpr std::size_t kPrefetchRowCount = 128;
+// Matches wait until there are this many, so that the prefetches for their filters complete.
+constexpr std::size_t kPendingMatchCount = 16;
+constexpr std::size_t kSeenBlockTableSize = 2048;
 constexpr std::uint32_t kMinCopyBatchSize = 16;
 // A row whose estimate is within this many deviations of 1 may be the query's own vector, and is
 // read even if the bound is close to 1. That margin is far below 1 - kMinIdenticalEstimate.
 constexpr float kIdenticalDeviationCount = 7;
 constexpr float kMinIdenticalEstimate = 0.96F;
 
-void prefetch_block(const simd::ResidualCode* codes) {
-  __builtin_prefetch(codes);
-  __builtin_prefetch(codes + kRowsPerBlock - 1);
+void prefetch_codes(const simd::ResidualCode* codes, std::size_t code_count) {
+  for (std::size_t index = 0; index < code_count; index += 2) __builtin_prefetch(codes + index);
 }
 
 void prefetch_cell(const Cell& cell) {
@@ -39,11 +40,16 @@ CodeScanner::CodeScanner(const ResidentSections& resident, const Vector& query,
       counters_(counters),
       is_cell_scanned_(resident.cells.size()) {}
 
-simd::CodeThreshold CodeScanner::make_threshold(const Cell& cell) const {
+simd::CodeThreshold CodeScanner::make_threshold(std::uint32_t cell_index) {
+  CentroidScore& cached = centroid_scores_[cell_index % centroid_scores_.size()];
+  if (cached.cell_index != cell_index) {
+    const Cell& cell = resident_.cells[cell_index];
+    cached = {cell_index, cell.length * simd::compute_cosine(centroid_query_, cell.direction)};
+  }
   const float min_score = pool_.get_threshold();
   const float margin = deviation_count_ * query_.compute_deviation(min_score);
   return {
-      .centroid_score = cell.length * simd::compute_cosine(centroid_query_, cell.direction),
+      .centroid_score = cached.score,
       .margin = min_score < kMinIdenticalEstimate ? margin : std::max(margin, identical_margin_),
       .min_score = min_score};
 }
@@ -54,22 +60,21 @@ float CodeScanner::compute_upper_bound(const simd::CodeMatch& match) const {
   return match.estimate + scale * deviation_count_ * query_.compute_deviation(match.estimate);
 }
 
-void CodeScanner::add_best_match(std::uint32_t first_row,
-                                 std::span<const simd::CodeMatch> matches) {
+void CodeScanner::add_best_match(std::span<const simd::CodeMatch> matches) {
   const simd::CodeMatch* best = nullptr;
   for (const simd::CodeMatch& match : matches) {
     if (best != nullptr && match.estimate <= best->estimate) continue;
     const auto tag = std::bit_cast<RowTag>(match.tag);
-    if (filter_.may_pass(first_row + match.index, tag)) {
+    if (filter_.may_pass(match.index, tag)) {
       best = &match;
     } else if (tag.has_older_copy) {
-      add_older_copies(first_row + match.index, match.estimate, compute_upper_bound(match));
+      add_older_copies(match.index, match.estimate, compute_upper_bound(match));
     }
   }
   ++(best != nullptr ? counters_.passed_block_count : counters_.rejected_block_count);
   if (best == nullptr) return;
-  pool_.add_candidate(
-      {compute_upper_bound(*best), best->estimate, first_row + best->index, target_index_});
+
+  pool_.add_candidate({compute_upper_bound(*best), best->estimate, best->index, target_index_});
 }
 
 void CodeScanner::add_older_copies(std::uint32_t row_index, float estimate, float upper_bound) {
@@ -92,59 +97,80 @@ void CodeScanner::add_older_copies(std::uint32_t row_index, float estimate, floa
   }
 }
 
-void CodeScanner::scan_cell(const Cell& cell) {
-  simd::CodeThreshold threshold = make_threshold(cell);
-  std::array<simd::CodeMatch, kCodesPerScan> matches;
-  const std::uint32_t end_row = cell.first_row + cell.row_count;
-  for (std::uint32_t row = cell.first_row; row < end_row; row += kCodesPerScan) {
-    threshold.min_score = pool_.get_threshold();
-    const std::span codes(&resident_.codes[row], std::min(kCodesPerScan, end_row - row));
-    const std::size_t match_count =
-        simd::scan_codes(query_.code_query, codes, threshold, matches.data());
-    for (std::size_t begin = 0, end = 0; begin < match_count; begin = end) {
-      const std::uint32_t block = matches[begin].index / kRowsPerBlock;
-      while (end < match_count && matches[end].index / kRowsPerBlock == block) ++end;
-      add_best_match(row, {&matches[begin], end - begin});
-    }
+void CodeScanner::scan_range(const CodeRange& range) {
+  std::array<simd::CodeMatch, kMaxRangeRowCount> matches;
+  const std::size_t match_count =
+      simd::scan_codes(query_.code_query, {&resident_.codes[range.first_row], range.row_count},
+                       make_threshold(range.cell_index), matches.data());
+  if (pending_matches_.size() >= kPendingMatchCount) filter_pending_matches();
+  for (simd::CodeMatch& match : std::span(matches).first(match_count)) {
+    match.index += range.first_row;
+    filter_.prefetch_row(match.index, std::bit_cast<RowTag>(match.tag));
+    pending_matches_.push_back(match);
   }
-  counters_.code_count += cell.row_count;
+  counters_.code_count += range.row_count;
+}
+
+void CodeScanner::filter_pending_matches() {
+  for (auto begin = pending_matches_.begin(), end = begin; begin != pending_matches_.end();
+       begin = end) {
+    const std::uint32_t block = begin->index / kRowsPerBlock;
+    while (end != pending_matches_.end() && end->index / kRowsPerBlock == block) ++end;
+    add_best_match({begin, end});
+  }
+  pending_matches_.clear();
+}
+
+void CodeScanner::scan_ranges() {
+  auto next_prefetch = ranges_.begin();
+  std::size_t prefetched_row_count = 0;
+  for (const CodeRange& range : ranges_) {
+    for (; next_prefetch != ranges_.end() && prefetched_row_count < kPrefetchRowCount;
+         ++next_prefetch) {
+      prefetch_codes(&resident_.codes[next_prefetch->first_row], next_prefetch->row_count);
+      prefetched_row_count += next_prefetch->row_count;
+    }
+    scan_range(range);
+    prefetched_row_count -= range.row_count;
+  }
+  ranges_.clear();
+  filter_pending_matches();
 }
 
 void CodeScanner::scan_cells(std::span<const std::uint32_t> cell_indexes) {
-  for (const std::uint32_t cell : cell_indexes) prefetch_cell(resident_.cells[cell]);
-  for (const std::uint32_t cell : cell_indexes) {
-    is_cell_scanned_[cell] = true;
-    scan_cell(resident_.cells[cell]);
+  for (const std::uint32_t cell_index : cell_indexes) prefetch_cell(resident_.cells[cell_index]);
+  for (const std::uint32_t cell_index : cell_indexes) {
+    is_cell_scanned_[cell_index] = true;
+    const Cell& cell = resident_.cells[cell_index];
+    for (std::uint32_t offset = 0; offset < cell.row_count; offset += kMaxRangeRowCount) {
+      ranges_.push_back({cell_index, cell.first_row + offset,
+                         std::min(kMaxRangeRowCount, cell.row_count - offset)});
+    }
+  }
+  scan_ranges();
+}
+
+void CodeScanner::queue_blocks(std::span<const PackedInteger<3>> edges) {
+  seen_blocks_.resize(kSeenBlockTableSize);
+  for (const PackedInteger<3>& edge : edges) {
+    const std::uint32_t block = edge.get_value();
+    if (std::exchange(seen_blocks_[block % kSeenBlockTableSize], block + 1) == block + 1) continue;
+    __builtin_prefetch(&resident_.first_cell_by_page[block / kBlocksPerPage]);
+    queued_blocks_.push_back(block);
   }
 }
 
-void CodeScanner::scan_blocks(std::span<const std::uint32_t> block_indexes) {
-  std::array<std::pair<std::uint32_t, const Cell*>, kBlocksPerBatch> unscanned_blocks;
-  std::array<simd::CodeMatch, kRowsPerBlock> matches;
-  for (std::size_t begin = 0; begin < block_indexes.size(); begin += kBlocksPerBatch) {
-    const auto batch =
-        block_indexes.subspan(begin, std::min(kBlocksPerBatch, block_indexes.size() - begin));
-    const auto& first_cells = resident_.first_cell_by_page;
-    for (const std::uint32_t block : batch)
-      prefetch_cell(resident_.cells[first_cells[block / kBlocksPerPage]]);
-    std::size_t block_count = 0;
-    for (const std::uint32_t block : batch) {
-      const std::uint32_t first_row = block * kRowsPerBlock;
-      const std::uint32_t cell = resident_.find_cell(first_row);
-      if (is_cell_scanned_[cell]) continue;
-      prefetch_block(&resident_.codes[first_row]);
-      unscanned_blocks[block_count++] = {first_row, &resident_.cells[cell]};
-    }
-    for (const auto& [first_row, cell] : std::span(unscanned_blocks).first(block_count)) {
-      const std::size_t match_count =
-          simd::scan_codes(query_.code_query, {&resident_.codes[first_row], kRowsPerBlock},
-                           make_threshold(*cell), matches.data());
-      if (match_count > 0 && matched_blocks_.insert(first_row).second) {
-        add_best_match(first_row, {matches.data(), match_count});
-      }
-    }
-    counters_.code_count += block_count * kRowsPerBlock;
+void CodeScanner::scan_queued_blocks() {
+  for (const std::uint32_t block : queued_blocks_) {
+    prefetch_cell(resident_.cells[resident_.first_cell_by_page[block / kBlocksPerPage]]);
   }
+  for (const std::uint32_t block : queued_blocks_) {
+    const std::uint32_t cell_index = resident_.find_cell(block * kRowsPerBlock);
+    if (is_cell_scanned_[cell_index]) continue;
+    ranges_.push_back({cell_index, block * kRowsPerBlock, kRowsPerBlock});
+  }
+  queued_blocks_.clear();
+  scan_ranges();
 }
 
 void CodeScanner::scan_rows(std::span<const LookupEntry> entries) {
@@ -153,14 +179,13 @@ void CodeScanner::scan_rows(std::span<const LookupEntry> entries) {
     const std::uint32_t later_row =
         entries[std::min(index + kPrefetchDistance, entries.size() - 1)].row_index;
     if (resident_.is_graph_row(later_row)) {
-      prefetch_block(&resident_.codes[later_row - later_row % kRowsPerBlock]);
+      prefetch_codes(&resident_.codes[later_row - later_row % kRowsPerBlock], kRowsPerBlock);
       prefetch_cell(resident_.cells[resident_.first_cell_by_page[later_row / kRowsPerPage]]);
     }
     const std::uint32_t row = entries[index].row_index;
     if (!filter_.may_pass(row, resident_.get_tag(row))) continue;
     const std::uint32_t graph_row = resident_.find_graph_row(row);
-    const simd::CodeThreshold threshold =
-        make_threshold(resident_.cells[resident_.find_cell(graph_row)]);
+    const simd::CodeThreshold threshold = make_threshold(resident_.find_cell(graph_row));
     const std::uint32_t slot = graph_row % kRowsPerBlock;
     std::array<simd::CodeMatch, kRowsPerBlock> matches;
     const std::size_t match_count =

@@ -27,10 +27,12 @@ class CodeScanner {
               std::uint32_t target_index, SegmentFilter& filter, CandidatePool& pool,
               ScanCounters& counters);
 
-  // Both methods add the best passing row of each block.
+  // Adds the best passing row of each block of the cells.
   void scan_cells(std::span<const std::uint32_t> cell_indexes);
-  // Skips the blocks of scanned cells.
-  void scan_blocks(std::span<const std::uint32_t> block_indexes);
+  // Queues the blocks that no earlier edge led to.
+  void queue_blocks(std::span<const PackedInteger<3>> edges);
+  // Adds the best passing row of each queued block outside the scanned cells.
+  void scan_queued_blocks();
   void scan_rows(std::span<const LookupEntry> entries);
 
   // Adds the next few passing rows that are older copies of `row_index`. The search repeats the
@@ -43,11 +45,26 @@ class CodeScanner {
   }
 
  private:
-  simd::CodeThreshold make_threshold(const Cell& cell) const;
+  // Whole blocks of one cell.
+  struct CodeRange {
+    std::uint32_t cell_index;
+    std::uint32_t first_row;
+    std::uint32_t row_count;
+  };
+
+  struct CentroidScore {
+    std::uint32_t cell_index = std::numeric_limits<std::uint32_t>::max();
+    float score = 0;
+  };
+
+  simd::CodeThreshold make_threshold(std::uint32_t cell_index);
   float compute_upper_bound(const simd::CodeMatch& match) const;
-  void scan_cell(const Cell& cell);
-  // `matches` belong to one block. Their indexes are relative to `first_row`.
-  void add_best_match(std::uint32_t first_row, std::span<const simd::CodeMatch> matches);
+  void scan_range(const CodeRange& range);
+  // Scans and clears ranges_, prefetching ahead.
+  void scan_ranges();
+  void filter_pending_matches();
+  // `matches` belong to one block.
+  void add_best_match(std::span<const simd::CodeMatch> matches);
 
   const ResidentSections& resident_;
   const simd::Int16Query centroid_query_;
@@ -58,8 +75,13 @@ class CodeScanner {
   SegmentFilter& filter_;
   CandidatePool& pool_;
   ScanCounters& counters_;
+  std::vector<CodeRange> ranges_;
   std::vector<bool> is_cell_scanned_;
-  absl::flat_hash_set<std::uint32_t> matched_blocks_;
+  std::vector<simd::CodeMatch> pending_matches_;  // Their indexes are row indexes.
+  std::vector<std::uint32_t> queued_blocks_;
+  // Both tables are direct-mapped caches: an eviction only repeats work .
+  std::array<CentroidScore, 512> centroid_scores_;
+  std::vector<std::uint32_t> seen_blocks_;
   absl::flat_hash_set<std::uint32_t> requested_pages_;
 };
 

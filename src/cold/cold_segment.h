@@ -33,6 +33,13 @@ class ColdSegment final : public index::SegmentIndex {
   const SegmentFile& get_file() const { return file_; }
   const index::RowStates& get_row_states() const { return row_states_; }
 
+  // True if the segment is so small that a search scans every code and is effectively exact.
+  bool is_scanned_exhaustively() const { return file_.resident.codes.size() <= 32'768; }
+  // An unfiltered search scans the cells whose centroids are within this many search radii of the
+  // nearest centroid's distance. Only the build sets it; that is not thread-safe.
+  float get_scan_width() const { return scan_width_; }
+  void set_scan_width(float scan_width) { scan_width_ = scan_width; }
+
  private:
   // Returns the entries of `key` whose rows are not masked at `read_position`.
   Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
@@ -43,6 +50,7 @@ class ColdSegment final : public index::SegmentIndex {
 
   const SegmentFile file_;
   index::RowStates row_states_;
+  float scan_width_ = file_.header.scan_width;
 };
 
 // The cold tier's index::SearchFunction. Every target must be a ColdSegment. One beam is shared by

@@ -7,15 +7,16 @@
 
 #include "base/parallel.h"
 #include "cold/arrays.h"
+#include "cold/block_graph.h"
+#include "cold/calibration.h"
 #include "cold/row_layout.h"
 #include "cold/segment_file.h"
-#include "graph/neighbor_lists.h"
 
 namespace kestrel::cold {
 namespace {
 
 constexpr std::size_t kQuantizerSampleCount = 16'384;
-constexpr std::uint32_t kLeavesPerBlock = 12;
+
 constexpr std::size_t kPagesPerWrite = 256;
 
 // Returns a header with the fields that follow from the rows alone.
@@ -45,46 +46,30 @@ Result<SegmentHeader> make_header(std::span<const ImageRow> rows) {
   return header;
 }
 
+Status write_header(const File& file, SegmentHeader header) {
+  header.checksum = compute_page_checksum(&header, 0, 0);
+  return file.write_at(0, view_object_bytes(header));
+}
+
 Vector decode_centroid(const Cell& cell) {
   Vector centroid{};
   add_scaled_vector(simd::dequantize_vector(cell.direction), cell.length, centroid);
   return centroid;
 }
 
-// Returns the nearest blocks of each block, by the mean of its vectors.
-graph::NeighborLists find_block_neighbors(const RowLayout& layout, std::size_t thread_count) {
-  simd::HugeArray<simd::Int8Vector> means(layout.graph_row_count / kRowsPerBlock);
-  run_in_parallel(thread_count, means.size(), 4096, [&](auto begin, auto end, auto) {
-    for (std::size_t block = begin; block < end; ++block) {
-      const std::span vectors(&layout.vectors[block * kRowsPerBlock], kRowsPerBlock);
-      Vector sum{};
-      for (const auto& vector : vectors) add_scaled_vector(simd::dequantize_vector(vector), 1, sum);
-      means[block] = sum == Vector{} ? vectors[0] : simd::quantize_vector(sum);
-    }
-  });
-  // Some neighbors share the block's page and need no edge.
-  return graph::build_neighbor_lists(means, {.neighbor_count = kEdgesPerBlock + 2,
-                                             .leaves_per_vector = kLeavesPerBlock,
-                                             .thread_count = thread_count});
-}
-
-void set_edges(const graph::NeighborLists& neighbors, std::uint32_t block, RowPage& page) {
-  std::uint8_t& edge_count = page.edge_counts[block % kBlocksPerPage];
-  for (const graph::Neighbor& neighbor : neighbors.get_neighbors(block)) {
-    if (edge_count < kEdgesPerBlock && neighbor.index / kBlocksPerPage != block / kBlocksPerPage) {
-      page.edges[block % kBlocksPerPage][edge_count++].set_value(neighbor.index);
-    }
-  }
+void set_edges(std::span<const graph::Neighbor> edges, std::size_t slot, RowPage& page) {
+  for (const graph::Neighbor& edge : edges)
+    page.edges[slot][page.edge_counts[slot]++].set_value(edge.index);
 }
 
 // Writes the file of arranged rows.
 class SegmentWriter {
  public:
-  SegmentWriter(std::span<const ImageRow> rows, const SegmentHeader& header, File file,
+  SegmentWriter(std::span<const ImageRow> rows, const SegmentHeader& header, const File& file,
                 std::size_t thread_count)
       : rows_(rows),
         thread_count_(thread_count),
-        file_(std::move(file)),
+        file_(file),
         header_(header),
         layout_(arrange_rows(rows, thread_count)) {}
 
@@ -97,10 +82,8 @@ class SegmentWriter {
     layout_.vectors = {};
     RETURN_IF_ERROR(write_lookup_tables());
     RETURN_IF_ERROR(write_resident_sections());
-    header_.checksum = compute_page_checksum(&header_, 0, 0);
-    RETURN_IF_ERROR(file_.write_at(0, view_object_bytes(header_)));
-    RETURN_IF_ERROR(file_.truncate(header_.page_count * kPageBytes));
-    return file_.sync();
+    RETURN_IF_ERROR(write_header(file_, header_));
+    return file_.truncate(header_.page_count * kPageBytes);
   }
 
  private:
@@ -184,7 +167,7 @@ class SegmentWriter {
   }
 
   Status write_row_pages() {
-    const graph::NeighborLists neighbors = find_block_neighbors(layout_, thread_count_);
+    const graph::NeighborLists neighbors = build_block_graph(layout_, thread_count_);
     const std::size_t block_count = layout_.graph_row_count / kRowsPerBlock;
     const std::size_t page_count = layout_.input_indexes.size() / kRowsPerPage;
     tags_.resize(layout_.input_indexes.size());
@@ -199,7 +182,8 @@ class SegmentWriter {
       }
       for (auto block = begin * kBlocksPerPage; block < std::min(end * kBlocksPerPage, block_count);
            ++block) {
-        set_edges(neighbors, block, pages[block / kBlocksPerPage - begin]);
+        set_edges(neighbors.get_neighbors(block), block % kBlocksPerPage,
+                  pages[block / kBlocksPerPage - begin]);
       }
       const Status write_status = write_pages(pages, 1 + begin);
       const std::lock_guard lock(status_mutex);
@@ -294,7 +278,7 @@ class SegmentWriter {
 
   const std::span<const ImageRow> rows_;
   const std::size_t thread_count_;
-  const File file_;
+  const File& file_;
   SegmentHeader header_;
   RowLayout layout_;
   ResidentSections resident_;
@@ -306,8 +290,14 @@ class SegmentWriter {
 
 Status build_segment(std::span<const ImageRow> rows, const Path& path, std::size_t thread_count) {
   ASSIGN_OR_RETURN(const SegmentHeader header, make_header(rows));
-  ASSIGN_OR_RETURN(File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
-  return SegmentWriter(rows, header, std::move(file), thread_count).write_segment();
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
+  RETURN_IF_ERROR(SegmentWriter(rows, header, file, thread_count).write_segment());
+  ASSIGN_OR_RETURN(SegmentFile written_file, SegmentFile::open(path));
+  ColdSegment segment(std::move(written_file));
+  SegmentHeader final_header = segment.get_file().header;
+  ASSIGN_OR_RETURN(final_header.scan_width, calibrate_scan_width(segment, rows));
+  RETURN_IF_ERROR(write_header(file, final_header));
+  return file.sync();
 }
 
 }  // namespace kestrel::cold

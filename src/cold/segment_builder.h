@@ -10,7 +10,7 @@
 namespace kestrel::cold {
 
 // The peak memory of build_segment per row, the caller's `rows` included.
-inline constexpr std::size_t kBuildMemoryBytesPerRow = 450;
+inline constexpr std::size_t kBuildMemoryBytesPerRow = 480;
 
 // Writes `rows` to `path`, replacing any file there, and syncs the file but not its directory.
 // The rows may be in any order and may be empty; their positions must be distinct. Blocks, and

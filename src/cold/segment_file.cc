@@ -48,11 +48,7 @@ Result<SegmentFile> SegmentFile::open(const Path& path) {
     if (status.ok()) status = read_section(segment.pages, *extent++, array);
   });
   RETURN_IF_ERROR(status);
-  // Both calls only save memory and CPU time. On a file system that refuses O_DIRECT, reads go
-  // through the page cache.
-  const int descriptor = segment.pages.file.get_descriptor();
-  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-  ::fcntl(descriptor, F_SETFL, O_DIRECT);
+
   return segment;
 }
 

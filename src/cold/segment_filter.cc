@@ -8,7 +8,7 @@ namespace {
 // Above these sizes, a scan of the cells meets enough passing rows sooner than a lookup lists them.
 constexpr std::size_t kMaxListedRowCount = 16'384;
 constexpr std::size_t kMaxListedMerchantCount = 256;
-constexpr std::size_t kUncachedEvaluationCount = 256;
+constexpr std::size_t kUncachedEvaluationCount = 1024;
 
 }  // namespace
 
@@ -26,10 +26,13 @@ bool SegmentFilter::evaluate_merchant_class(std::uint32_t merchant_class) {
        index += kMerchantClassCount) {
     passes = passes_merchant_filters(query_, merchant_ids[index]);
   }
-  if (++evaluation_count_ >= kUncachedEvaluationCount) {
-    verdicts_.resize(std::min<std::size_t>(merchant_ids.size(), kMerchantClassCount));
-    verdicts_[merchant_class] = passes ? Verdict::kPasses : Verdict::kFails;
+  last_merchant_class_ = merchant_class;
+  last_verdict_ = passes ? Verdict::kPasses : Verdict::kFails;
+  if (++evaluation_count_ == kUncachedEvaluationCount) {
+    verdicts_ = std::vector(std::min<std::size_t>(merchant_ids.size(), kMerchantClassCount),
+                            Verdict::kUnknown);
   }
+  if (!verdicts_.empty()) verdicts_[merchant_class] = last_verdict_;
   return passes;
 }
 

@@ -28,6 +28,12 @@ class SegmentFilter {
            row_states_.is_searchable(row_index, query_.view.read_position);
   }
 
+  void prefetch_row(std::uint32_t row_index, RowTag tag) const {
+    if (get_verdict(tag.merchant_class) == Verdict::kFails) return;
+    __builtin_prefetch(&file_.resident.merchant_ids[tag.merchant_class]);
+    row_states_.prefetch_row(row_index);
+  }
+
   // Returns the cheapest plan for the query's merchant list or time range, if either is selective.
   std::optional<LookupPlan> plan_query_lookup() const;
   // Evaluates every merchant of the segment, and returns a plan if the visible ones own few rows.
@@ -36,11 +42,14 @@ class SegmentFilter {
  private:
   enum class Verdict : std::uint8_t { kUnknown, kFails, kPasses };
 
+  Verdict get_verdict(std::uint32_t merchant_class) const {
+    if (merchant_class == last_merchant_class_) return last_verdict_;
+    return verdicts_.empty() ? Verdict::kUnknown : verdicts_[merchant_class];
+  }
   bool may_pass_merchant(std::uint32_t merchant_class) {
-    if (merchant_class < verdicts_.size() && verdicts_[merchant_class] != Verdict::kUnknown) {
-      return verdicts_[merchant_class] == Verdict::kPasses;
-    }
-    return evaluate_merchant_class(merchant_class);
+    const Verdict verdict = get_verdict(merchant_class);
+    return verdict == Verdict::kUnknown ? evaluate_merchant_class(merchant_class)
+                                        : verdict == Verdict::kPasses;
   }
   bool evaluate_merchant_class(std::uint32_t merchant_class);
   std::optional<LookupPlan> plan_merchant_lookup(std::span<const MerchantId> merchant_ids) const;
@@ -54,6 +63,8 @@ class SegmentFilter {
   // By merchant class. Allocated only once a search has evaluated enough merchants to gain from it.
   std::vector<Verdict> verdicts_;
   std::size_t evaluation_count_ = 0;
+  std::uint32_t last_merchant_class_ = 0;
+  Verdict last_verdict_ = Verdict::kUnknown;
 };
 
 }  // namespace kestrel::cold

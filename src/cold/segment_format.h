@@ -69,7 +69,7 @@ static_assert(sizeof(StoredRow) == 96);
 struct RowPage {
   std::uint64_t checksum;
   std::array<std::uint8_t, kBlocksPerPage> edge_counts;
-  // For each block, the nearest blocks of other pages, nearest first.
+  // For each block, similar blocks of other pages, the most useful first.
   std::array<std::array<PackedInteger<3>, kEdgesPerBlock>, kBlocksPerPage> edges;
   std::array<StoredRow, kRowsPerPage> rows;
 };
@@ -106,7 +106,8 @@ struct SegmentHeader {
   TimeMs max_time_ms;
   std::array<std::uint32_t, kLookupKindCount> first_lookup_pages;
   std::array<SectionExtent, kSectionCount> sections;
-  std::array<std::uint8_t, 3504> reserved;
+  float scan_width;  // See ColdSegment::get_scan_width.
+  std::array<std::uint8_t, 3500> reserved;
 };
 static_assert(sizeof(SegmentHeader) == kPageBytes);
 

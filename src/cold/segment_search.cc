@@ -23,15 +23,16 @@ using index::SearchTarget;
 
 // A page is read if a row's estimate is within this many standard deviations of the bound.
 constexpr float kDeviationCount = 1.5F;
-// The scan width in search radii where edges find the remaining rows, and where they cannot.
-constexpr float kWalkScanWidth = 0.5F;
-constexpr float kFullScanWidth = 0.85F;
+// Where edges cannot complete the result, the scan is wider by this many search radii.
+constexpr float kEdgelessExtraWidth = 0.4F;
+// A cell's gap includes this share of its partition's routing gap.
+constexpr float kRoutingGapWeight = 0.5F;
 // The edges of blocks within this many search radii are followed.
-constexpr float kEdgeSourceRadius = 1.4F;
+constexpr float kEdgeSourceRadius = 1.25F;
+// A cell whose centroid is within this many search radii is scanned whatever its gap.
+constexpr float kCentroidRadius = 1.2F;
 constexpr std::size_t kCandidatesPerHit = 4;
-// Every code of a smaller segment is scanned, with a margin that makes the search effectively
-// exact.
-constexpr std::size_t kMaxExhaustiveRowCount = 32'768;
+
 constexpr float kExhaustiveDeviationCount = 5;
 // No other hit replaces one that is missed just above min_score, so that radius gets this factor.
 constexpr float kMinScoreSlack = 1.04F;
@@ -39,8 +40,6 @@ constexpr std::size_t kCellsPerStep = 8;
 // Ends a search among rows that neither their codes nor their 8-bit vectors tell apart.
 constexpr std::size_t kMaxReadsPerHit = 16;
 constexpr std::size_t kMinReadLimit = 256;
-
-constexpr float kInfiniteDistance = std::numeric_limits<float>::infinity();
 
 // Returns the squared distance between unit vectors with this cosine.
 float convert_to_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
@@ -50,21 +49,22 @@ struct SegmentSearch {
   SegmentSearch(const SearchQuery& query, SearchTarget& target, std::uint32_t target_index,
                 CandidatePool& pool, ScanCounters& counters)
       : target(target),
-        file(static_cast<const ColdSegment*>(target.index)->get_file()),
-        is_exhaustive(file.resident.codes.size() <= kMaxExhaustiveRowCount),
-        filter(*static_cast<const ColdSegment*>(target.index), query),
+        index(*static_cast<const ColdSegment*>(target.index)),
+        file(index.get_file()),
+        is_exhaustive(index.is_scanned_exhaustively()),
+        filter(index, query),
         scanner(file.resident, query.vector,
                 is_exhaustive ? kExhaustiveDeviationCount : kDeviationCount * query.effort,
                 target_index, filter, pool, counters) {}
 
   SearchTarget& target;
+  const ColdSegment& index;
   const SegmentFile& file;
   const bool is_exhaustive;
   SegmentFilter filter;
   CodeScanner scanner;
   // Absent if a lookup has listed the passing rows.
   std::optional<CellFrontier> frontier;
-  std::vector<std::uint32_t> edge_blocks;  // From the pages of the current round.
 };
 
 class BeamSearch {
@@ -125,14 +125,10 @@ class BeamSearch {
 
   void start_segment(SegmentSearch& segment) {
     if (const auto plan = segment.filter.plan_query_lookup()) return list_rows(segment, *plan);
-    CellFrontier& frontier = segment.frontier.emplace(segment.file.resident.tree, centroid_query_);
-    nearest_group_distance_ = std::min(nearest_group_distance_, frontier.get_next_group_distance());
-    if (segment.target.routing_gap > 0 && nearest_cell_distance_ < kInfiniteDistance) return;
-    for (std::size_t count = 0; count < kHomeGroupCount; ++count) {
-      if (frontier.get_next_group_distance() < kInfiniteDistance) frontier.open_next_group();
-    }
-    nearest_cell_distance_ = std::min(nearest_cell_distance_, frontier.get_next_cell_distance());
-    scan_cells(segment, frontier, kHomeCellCount, kInfiniteDistance);
+    const float routing_gap = segment.target.routing_gap;
+    segment.frontier.emplace(segment.file.resident.tree, centroid_query_,
+                             kRoutingGapWeight * routing_gap);
+    if (routing_gap == 0) segment.scanner.scan_cells(segment.frontier->pop_home_cells());
   }
 
   void list_rows(SegmentSearch& segment, const LookupPlan& plan) {
@@ -145,17 +141,6 @@ class BeamSearch {
     if (entries.ok()) segment.scanner.scan_rows(*entries);
   }
 
-  // Scans the next cell, and up to max_count - 1 more within `max_distance`.
-  void scan_cells(SegmentSearch& segment, CellFrontier& frontier, std::size_t max_count,
-                  float max_distance) {
-    cells_.clear();
-    while (cells_.size() < max_count && frontier.get_next_cell_distance() <
-                                            (cells_.empty() ? kInfiniteDistance : max_distance)) {
-      cells_.push_back(frontier.pop_next_cell());
-    }
-    segment.scanner.scan_cells(cells_);
-  }
-
   // Returns the score that the worst hit will probably have once the candidates are read.
   float predict_score_bound() {
     scores_.clear();
@@ -166,45 +151,36 @@ class BeamSearch {
     return std::max(scores_[query_.limit - 1], get_score_bound());
   }
 
-  // Returns the largest gap, the distance beyond the nearest centroid, of a cell worth scanning.
-  float compute_scan_width() {
+  // Scans a few cells of the segment that has the lowest gap. Returns false if no segment has a
+  // cell
+  // within its scan width.
+  bool scan_next_cells() {
     const float score_bound = predict_score_bound();
+    const float radius = convert_to_distance(score_bound);
     // Only the pages of passing rows are read, so the fewer rows pass, the less the edges find.
     const float passed_count = counters_.passed_block_count + 1;
     const float pass_rate = passed_count / (passed_count + counters_.rejected_block_count);
     const float edge_coverage = score_bound > query_.min_score ? std::sqrt(pass_rate) : 0;
-    return std::lerp(kFullScanWidth, kWalkScanWidth, edge_coverage) * query_.effort *
-           convert_to_distance(score_bound);
-  }
-
-  // Opens the nearest group or scans the nearest cells of any segment. Returns false if none is
-  // within the scan width.
-  bool scan_next_cells() {
-    const float width = compute_scan_width();
-    while (true) {
-      SegmentSearch* nearest = nullptr;
-      float min_gap = kInfiniteDistance;
-      bool is_group = false;
-      for (SegmentSearch& segment : segments_) {
-        if (!segment.frontier || !segment.target.status.ok()) continue;
-        const float cell_gap = segment.frontier->get_next_cell_distance() - nearest_cell_distance_;
-        const float group_gap =
-            segment.frontier->get_next_group_distance() - nearest_group_distance_;
-        const float gap = std::min(cell_gap, group_gap);
-        if (gap < min_gap && (gap <= width || segment.is_exhaustive)) {
-          nearest = &segment;
-          min_gap = gap;
-          is_group = group_gap < cell_gap;
-        }
+    const float extra_width = kEdgelessExtraWidth * (1 - edge_coverage);
+    SegmentSearch* nearest = nullptr;
+    float nearest_max_gap = 0;
+    for (SegmentSearch& segment : segments_) {
+      if (!segment.frontier || !segment.target.status.ok()) continue;
+      const float max_gap =
+          segment.is_exhaustive
+              ? kInfiniteDistance
+              : query_.effort * std::max((segment.index.get_scan_width() + extra_width) * radius,
+                                         segment.frontier->compute_gap(kCentroidRadius * radius));
+      const float gap = segment.frontier->get_next_gap();
+      if (gap < max_gap && (nearest == nullptr || gap < nearest->frontier->get_next_gap())) {
+        nearest = &segment;
+        nearest_max_gap = max_gap;
       }
-      if (nearest == nullptr) return false;
-      if (!is_group) {
-        scan_cells(*nearest, *nearest->frontier, kCellsPerStep, nearest_cell_distance_ + width);
-        plan_by_visibility(*nearest);
-        return true;
-      }
-      nearest->frontier->open_next_group();
     }
+    if (nearest == nullptr) return false;
+    nearest->scanner.scan_cells(nearest->frontier->pop_cells(kCellsPerStep, nearest_max_gap));
+    plan_by_visibility(*nearest);
+    return true;
   }
 
   // Switches to lookups if the buyer sees very few rows. Finding that out evaluates every merchant,
@@ -261,10 +237,7 @@ class BeamSearch {
       collect_edges(*read_segments_[index], reader.get_page<RowPage>(index), scores[index],
                     min_source_score);
     }
-    for (SegmentSearch& segment : segments_) {
-      segment.scanner.scan_blocks(segment.edge_blocks);
-      segment.edge_blocks.clear();
-    }
+    for (SegmentSearch& segment : segments_) segment.scanner.scan_queued_blocks();
   }
 
   using PageScores = std::array<float, kRowsPerPage>;
@@ -297,9 +270,7 @@ class BeamSearch {
     for (std::size_t block = 0; block < kBlocksPerPage; ++block) {
       const auto block_scores = std::span(scores).subspan(block * kRowsPerBlock, kRowsPerBlock);
       if (std::ranges::max(block_scores) < min_source_score) continue;
-      for (const auto& edge : std::span(page.edges[block]).first(page.edge_counts[block])) {
-        segment.edge_blocks.push_back(edge.get_value());
-      }
+      segment.scanner.queue_blocks(std::span(page.edges[block]).first(page.edge_counts[block]));
     }
   }
 
@@ -311,13 +282,12 @@ class BeamSearch {
   CandidatePool pool_;
   ScanCounters counters_;
   std::deque<SegmentSearch> segments_;
-  float nearest_group_distance_ = kInfiniteDistance;
-  float nearest_cell_distance_ = kInfiniteDistance;
+
   std::size_t row_page_count_ = 0;
   bool is_expired_ = false;
   bool has_planned_by_visibility_ = false;
   // Scratch space.
-  std::vector<std::uint32_t> cells_;
+
   std::vector<float> scores_;
   std::vector<PageRead> reads_;
   std::vector<SegmentSearch*> read_segments_;
