@@ -32,36 +32,36 @@ Status load_certificate(const ServerOptions& options, ssl::context& context) {
 
 class Server::State : public std::enable_shared_from_this<State> {
  public:
-  explicit State(const std::vector<LoopHandler>& handlers)
-      : shards_(handlers.begin(), handlers.end()),
-        acceptor_(handlers.at(0).loop->get_io_context()) {}
+  State(rpc::EventLoop& accept_loop, const std::vector<LoopHandler>& handlers)
+      : accept_loop_(accept_loop), shards_(handlers.begin(), handlers.end()) {}
 
   Status listen(const ServerOptions& options) {
     resources.limits = options.limits;
     ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(options.address));
     try {
-      const auto executor = acceptor_.get_executor();
+      const auto executor = accept_loop_.get_io_context().get_executor();
       endpoint = *tcp::resolver(executor)
                       .resolve(address.host, "0", tcp::resolver::numeric_service)
                       .begin();
-      acceptor_ = tcp::acceptor(executor, tcp::endpoint(endpoint.address(), address.port));
+      acceptor_ = std::make_unique<tcp::acceptor>(executor,
+                                                  tcp::endpoint(endpoint.address(), address.port));
     } catch (const boost::system::system_error& error) {
       return make_error(StatusCode::kUnavailable, "cannot serve HTTP on address={}: {}",
                         options.address, error.code().message());
     }
-    endpoint = acceptor_.local_endpoint();
+    endpoint = acceptor_->local_endpoint();
     if (options.always_use_tls || !endpoint.address().is_loopback()) {
       RETURN_IF_ERROR(
           load_certificate(options, resources.tls_context.emplace(ssl::context::tls_server)));
     }
     for (Shard& shard : shards_) schedule_timeout_check(shard);
-    shards_[0].loop->post([self = shared_from_this()] { self->accept_connection(); });
+    accept_loop_.post([self = shared_from_this()] { self->accept_connection(); });
     return {};
   }
 
   void close() {
     is_closed_ = true;
-    shards_[0].loop->run_and_wait([this] { acceptor_.close(); });
+    accept_loop_.run_and_wait([this] { acceptor_.reset(); });
     for (Shard& shard : shards_) {
       shard.loop->run_and_wait([&shard] {
         for (const auto& connection : list_connections(shard)) connection->close();
@@ -90,12 +90,12 @@ class Server::State : public std::enable_shared_from_this<State> {
 
   void accept_connection() {
     if (is_closed_) return;
-    acceptor_.async_accept([this, self = shared_from_this()](auto error, tcp::socket socket) {
+    acceptor_->async_accept([this, self = shared_from_this()](auto error, tcp::socket socket) {
       if (!error) {
         assign_socket(std::move(socket));
         return accept_connection();
       }
-      shards_[0].loop->post_after(kAcceptRetryDelay, [self] { self->accept_connection(); });
+      accept_loop_.post_after(kAcceptRetryDelay, [self] { self->accept_connection(); });
     });
   }
 
@@ -118,16 +118,18 @@ class Server::State : public std::enable_shared_from_this<State> {
     });
   }
 
+  rpc::EventLoop& accept_loop_;
   std::deque<Shard> shards_;
-  tcp::acceptor acceptor_;
+  std::unique_ptr<tcp::acceptor> acceptor_;
   std::atomic<bool> is_closed_ = false;
 };
 
 Result<std::unique_ptr<Server>> Server::start(const ServerOptions& options,
                                               const std::vector<LoopHandler>& handlers) {
-  auto state = std::make_shared<State>(handlers);
-  RETURN_IF_ERROR(state->listen(options));
-  return std::unique_ptr<Server>(new Server(std::move(state)));
+  std::unique_ptr<Server> server(new Server());
+  server->state_ = std::make_shared<State>(server->accept_loop_, handlers);
+  RETURN_IF_ERROR(server->state_->listen(options));
+  return server;
 }
 
 Server::~Server() { state_->close(); }

@@ -51,8 +51,10 @@ class Server {
 
  private:
   class State;
-  explicit Server(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  Server() = default;
 
+  // Its own thread, because accept() can block while the kernel grows the descriptor table.
+  rpc::EventLoop accept_loop_;
   std::shared_ptr<State> state_;
 };
 
