@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <string>
@@ -13,19 +14,18 @@ namespace kestrel::http {
 //   writer.begin_object().add_key("id").add_id(42).end_object();
 class JsonWriter {
  public:
-  explicit JsonWriter(std::size_t expected_bytes = 128) { text_.reserve(expected_bytes); }
+  explicit JsonWriter(std::size_t expected_bytes = 128) : text_(expected_bytes, '\0') {}
 
-  JsonWriter& begin_object() { return begin_container('{'); }
-  JsonWriter& end_object() { return end_container('}'); }
-  JsonWriter& begin_array() { return begin_container('['); }
-  JsonWriter& end_array() { return end_container(']'); }
+  JsonWriter& begin_object() { return add_literal("{", false); }
+  JsonWriter& end_object() { return end_container("}"); }
+  JsonWriter& begin_array() { return add_literal("[", false); }
+  JsonWriter& end_array() { return end_container("]"); }
 
   // `key` must not need escaping.
-  JsonWriter& add_key(std::string_view key) {
-    begin_container('"');
-    text_ += key;
-    text_ += "\":";
-    return *this;
+  [[gnu::always_inline]] JsonWriter& add_key(std::string_view key) {
+    char* cursor = begin_value(key.size() + 3);
+    *cursor++ = '"';
+    return end_token(copy_text("\":", copy_text(key, cursor)), false);
   }
   JsonWriter& add_escaped_key(std::string_view key);
 
@@ -40,30 +40,44 @@ class JsonWriter {
   template <typename Number>
   JsonWriter& add_number(Number value) {
     if (!std::isfinite(value)) return add_literal("null");
-    char digits[32];
-    return add_literal({digits, std::to_chars(digits, std::end(digits), value).ptr});
+    char* cursor = begin_value(kMaxNumberBytes);
+    return end_token(std::to_chars(cursor, cursor + kMaxNumberBytes, value).ptr, true);
   }
 
-  std::string take_text() { return std::move(text_); }
+  std::string take_text() {
+    text_.resize(size_);
+    return std::move(text_);
+  }
 
  private:
-  JsonWriter& add_literal(std::string_view literal) {
-    if (needs_comma_) text_ += ',';
-    text_ += literal;
-    needs_comma_ = true;
-    return *this;
-  }
-  JsonWriter& begin_container(char delimiter) {
-    add_literal({&delimiter, 1});
-    needs_comma_ = false;
-    return *this;
-  }
-  JsonWriter& end_container(char delimiter) {
-    needs_comma_ = false;
-    return add_literal({&delimiter, 1});
+  static constexpr std::size_t kMaxNumberBytes = 32;
+
+  static char* copy_text(std::string_view text, char* cursor) {
+    return std::copy(text.begin(), text.end(), cursor);
   }
 
-  std::string text_;
+  // Writes the comma, if one is needed, and returns a cursor with space for `max_bytes`.
+  char* begin_value(std::size_t max_bytes) {
+    if (size_ + max_bytes >= text_.size()) [[unlikely]]
+      text_.resize(2 * (size_ + max_bytes));
+    text_[size_] = ',';
+    return text_.data() + size_ + needs_comma_;
+  }
+  JsonWriter& end_token(const char* cursor, bool needs_comma) {
+    size_ = cursor - text_.data();
+    needs_comma_ = needs_comma;
+    return *this;
+  }
+  JsonWriter& add_literal(std::string_view literal, bool needs_comma = true) {
+    return end_token(copy_text(literal, begin_value(literal.size())), needs_comma);
+  }
+  JsonWriter& end_container(std::string_view delimiter) {
+    needs_comma_ = false;
+    return add_literal(delimiter);
+  }
+
+  std::string text_;  // The first size_ bytes are written.
+  std::size_t size_ = 0;
   bool needs_comma_ = false;
 };
 
