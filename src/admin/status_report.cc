@@ -7,7 +7,6 @@
 #include "gateway/cluster_summary.h"
 #include "manifest/layout.h"
 #include "manifest/requests.h"
-#include "manifest/update.h"
 
 namespace kestrel::admin {
 namespace {
@@ -110,7 +109,13 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
 }
 
 std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest) {
-  pb::Manifest reduced = manifest::make_update(manifest, manifest).manifest();
+  pb::Manifest reduced = manifest;
+  for (const manifest::Tier tier : manifest::kTiers) {
+    manifest::get_mutable_layout(reduced, tier).clear_routing();
+    for (pb::Job& job : *reduced.mutable_jobs()) {
+      manifest::get_mutable_staged_layout(job, tier).clear_routing();
+    }
+  }
   for (pb::ApiKey& key : *reduced.mutable_api_keys()) key.clear_sha256();
   return fmt::format("{{\"cluster\":{},\"manifest\":{}}}\n", convert_to_json(cluster),
                      convert_to_json(reduced));

@@ -10,7 +10,7 @@ namespace kestrel::admin {
 // `replica_count` is the configured number of replicas per partition.
 std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
                                std::uint64_t replica_count);
-// Returns {"cluster": ..., "manifest": ...} without routing centroids and key hashes.
+// Returns {"cluster": ..., "manifest": ...} without routing trees and key hashes.
 std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest);
 
 // Asks each configured log replica for its own state, which works without a leader.

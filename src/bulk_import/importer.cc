@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kLogTimeout = 60s;
 constexpr auto kPollInterval = 200ms;
-constexpr auto kShardPollInterval = 2s;
+constexpr auto kSlowPollInterval = 2s;
 
 class Importer {
  public:
@@ -129,7 +129,7 @@ class Importer {
       ASSIGN_OR_RETURN(const std::optional<pb::Job> current, get_job(job.id()));
       if (!current) return {};
       if (!has_waited) fmt::print(stderr, "Waiting for the row files of other shards.\n");
-      std::this_thread::sleep_for(kShardPollInterval);
+      std::this_thread::sleep_for(kSlowPollInterval);
     }
     const auto mark_written = [&](pb::ManifestUpdate& update) {
       pb::Job* current = manifest::find_by_id(*update.mutable_manifest()->mutable_jobs(), job.id());
@@ -144,7 +144,10 @@ class Importer {
     std::size_t built_count = manifest::count_completed_tasks(job);
     ProgressPrinter progress("Building partitions", built_count, partition_count);
     std::set<std::string> printed_errors = {""};
-    for (;; std::this_thread::sleep_for(kPollInterval)) {
+    for (const Clock::time_point start_time = Clock::now();;) {
+      // Each poll transfers the whole manifest, so a long import polls less often.
+      std::this_thread::sleep_for(std::clamp<Clock::duration>((Clock::now() - start_time) / 20,
+                                                              kPollInterval, kSlowPollInterval));
       ASSIGN_OR_RETURN(const std::optional<pb::Job> current, get_job(job.id()));
       const std::size_t count =
           current ? manifest::count_completed_tasks(*current) : partition_count;

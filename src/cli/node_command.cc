@@ -65,6 +65,8 @@ void add_node_command(CLI::App& app) {
   for (CLI::App* command : {drain, remove, replace}) {
     command->add_option("name", arguments->existing_name, "Name of the node")->required();
   }
+  add->add_option("--role", arguments->role_name, "log, hot, cold, gateway, controller or builder")
+      ->required();
   drain->add_flag("--cancel", arguments->should_cancel, "Let the node receive work again");
   add_definition_options(*add, arguments->new_node);
   add_definition_options(*replace, arguments->new_node);

@@ -16,8 +16,7 @@ namespace kestrel::manifest {
 Result<pb::Manifest> apply_update(const pb::Manifest& current, const pb::ManifestUpdate& update,
                                   LogPosition first_position);
 
-// Returns the update from `current` to `next`. A routing node that `current` already holds is
-// reduced to its ID, which apply_update expands.
+// Returns the update from `current` to `next`, without the large parts that are equal in both.
 pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next);
 
 }  // namespace kestrel::manifest

@@ -133,6 +133,28 @@ TEST_F(UpdateTest, KnownRoutingNodeIsElidedAndRestored) {
   EXPECT_EQ(current.cold().routing().nodes(0).centroids(), std::string(6400, 'c'));
 }
 
+TEST_F(UpdateTest, UnchangedPartitionsAndTasksAreElidedAndRestored) {
+  const std::string long_text(1000, 'x');
+  next.add_nodes()->set_name(long_text);
+  next.mutable_hot()->mutable_partitions(0)->add_replicas(long_text);
+  pb::Job& job = *next.add_jobs();
+  job.mutable_staged_cold()->add_partitions()->add_replicas(long_text);
+  job.add_tasks()->set_builder(long_text);
+  job.add_tasks();
+  ASSERT_OK(commit_next());
+  next.mutable_jobs(0)->mutable_tasks(1)->set_attempt_id(9);
+  EXPECT_LT(make_update(current, next).ByteSizeLong(), 100);
+  pb::Manifest expected = next;
+  expected.set_version(current.version() + 1);
+  ASSERT_OK(commit_next());
+  EXPECT_EQ(current.DebugString(), expected.DebugString());
+}
+
+TEST_F(UpdateTest, RejectsReferenceToUnknownTask) {
+  next.add_jobs()->add_tasks()->set_is_unchanged(true);
+  expect_rejection();
+}
+
 TEST_F(UpdateTest, RejectsChangedRoutingNode) {
   split_cold_root();
   ASSERT_OK(commit_next());
