@@ -3,11 +3,49 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstring>
 
 #include "simd/kernels.h"
 
 namespace kestrel::simd {
 namespace {
+
+using Quad [[gnu::vector_size(16)]] = float;
+
+// The orthonormal Walsh-Hadamard transform, which is its own inverse.
+Vector apply_hadamard(const Vector& vector) {
+  Quad quads[kDimension / 4];
+  std::memcpy(quads, &vector, sizeof(quads));
+  for (Quad& quad : quads) {
+    quad = quad * Quad{1, -1, 1, -1} + __builtin_shufflevector(quad, quad, 1, 0, 3, 2);
+    quad = (quad * Quad{1, 1, -1, -1} + __builtin_shufflevector(quad, quad, 2, 3, 0, 1)) / 8;
+  }
+#pragma GCC unroll 4
+  for (std::size_t stride = 1; stride < std::size(quads); stride *= 2) {
+#pragma GCC unroll 8
+    for (std::size_t pair = 0; pair < std::size(quads) / 2; ++pair) {
+      const std::size_t low = pair + (pair & ~(stride - 1));
+      const Quad difference = quads[low] - quads[low + stride];
+      quads[low] += quads[low + stride];
+      quads[low + stride] = difference;
+    }
+  }
+  return std::bit_cast<Vector>(quads);
+}
+
+// The signs are a bent function, whose transform is flat, so the rotation also spreads a vector
+// that is aligned with a row of the Hadamard matrix.
+Vector flip_signs(Vector vector) {
+  static constexpr Vector kSigns = [] {
+    Vector signs{};
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      signs[axis] = std::popcount(axis / 8 & axis % 8) % 2 == 0 ? 1 : -1;
+    }
+    return signs;
+  }();
+  for (std::size_t axis = 0; axis < kDimension; ++axis) vector[axis] *= kSigns[axis];
+  return vector;
+}
 
 // Returns `vector` scaled so that its largest magnitude is `range`, rounded to nearest.
 template <typename Integer>
@@ -29,8 +67,10 @@ std::array<Integer, kDimension> scale_and_round(const Vector& vector, float rang
 
 }  // namespace
 
+Vector rotate_vector(const Vector& vector) { return apply_hadamard(flip_signs(vector)); }
+
 Int8Vector quantize_vector(const Vector& vector) {
-  return scale_and_round<std::int8_t>(vector, 127);
+  return scale_and_round<std::int8_t>(rotate_vector(vector), 127);
 }
 
 float compute_inverse_norm(const Int8Vector& vector) {
@@ -43,11 +83,11 @@ Vector dequantize_vector(const Int8Vector& vector) {
   const float inverse_norm = compute_inverse_norm(vector);
   Vector decoded;
   for (std::size_t axis = 0; axis < kDimension; ++axis) decoded[axis] = vector[axis] * inverse_norm;
-  return decoded;
+  return flip_signs(apply_hadamard(decoded));
 }
 
 Int16Query quantize_query(const Vector& vector) {
-  Int16Query query{.components = scale_and_round<std::int16_t>(vector, 32767)};
+  Int16Query query{.components = scale_and_round<std::int16_t>(rotate_vector(vector), 32767)};
   std::int64_t squared_norm = 0;
   for (const std::int16_t component : query.components) squared_norm += component * component;
   query.inverse_norm = 1 / std::sqrt(static_cast<float>(std::max<std::int64_t>(squared_norm, 1)));

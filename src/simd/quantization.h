@@ -11,7 +11,9 @@
 
 namespace kestrel::simd {
 
-// A direction with components in [-127, 127]. Its length carries no information.
+// A direction with components in [-127, 127]. Its length carries no information. Codes and
+// queries use a fixed rotated basis, which spreads the variance of PCA-like embeddings over all
+// axes, so only these functions convert between them and a Vector.
 using Int8Vector = std::array<std::int8_t, kDimension>;
 
 struct Int16Query {
@@ -19,7 +21,9 @@ struct Int16Query {
   float inverse_norm;
 };
 
-// Scales the largest component to 127 and rounds.
+// Converts to the basis of codes and queries.
+Vector rotate_vector(const Vector& vector);
+// Rotates, scales the largest component to 127 and rounds.
 Int8Vector quantize_vector(const Vector& vector);
 inline Int8Vector quantize_vector(const HalfVector& vector) {
   return quantize_vector(decode_half_vector(vector));
