@@ -103,6 +103,23 @@ INSTANTIATE_TEST_SUITE_P(, KernelTest, testing::ValuesIn(get_supported_instructi
                            return std::string(get_instruction_set_name(test.param));
                          });
 
+TEST(QuantizationTest, RefinementCutsTheScoreErrorToAboutAQuarter) {
+  double unrefined_error = 0;
+  double refined_error = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    const Vector query = make_unit_vector(seed);
+    const HalfVector row = encode_half_vector(make_unit_vector(seed + 1000));
+    const float exact = compute_dot_product(query, decode_half_vector(row));
+    const float unrefined = compute_cosine(quantize_query(query), quantize_vector(row));
+    const float refined = compute_refined_cosine(quantize_query(query), quantize_vector(row),
+                                                 compute_refinement(row));
+    EXPECT_GE(unrefined, get_min_unrefined_cosine(refined));
+    unrefined_error += std::abs(unrefined - exact);
+    refined_error += std::abs(refined - exact);
+  }
+  EXPECT_LT(refined_error, 0.3 * unrefined_error);
+}
+
 TEST(QuantizationTest, DecodedCodeQuantizesToItself) {
   for (const Int8Vector& code : make_codes(500, 1)) {
     EXPECT_EQ(quantize_vector(encode_half_vector(dequantize_vector(code))), code);

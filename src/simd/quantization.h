@@ -16,6 +16,10 @@ namespace kestrel::simd {
 // axes, so only these functions convert between them and a Vector.
 using Int8Vector = std::array<std::int8_t, kDimension>;
 
+// Two more bits for each component of an Int8Vector: the quarter of the rounding interval that
+// holds the exact value. Byte j holds axes j, j + 16, j + 32 and j + 48, lowest bits first.
+using Refinement = std::array<std::uint8_t, kDimension / 4>;
+
 struct Int16Query {
   alignas(64) std::array<std::int16_t, kDimension> components;
   float inverse_norm;
@@ -47,5 +51,14 @@ inline float compute_cosine(const Int16Query& query, const Int8Vector& row) {
   compute_cosines(query, &row, sizeof(row), 1, &cosine);
   return cosine;
 }
+
+// Returns the refinement of quantize_vector(vector).
+Refinement compute_refinement(const HalfVector& vector);
+// The score that searches report, in [-1, 1]. Its error is a quarter of compute_cosine's.
+float compute_refined_cosine(const Int16Query& query, const Int8Vector& row,
+                             const Refinement& refinement);
+// Returns the lowest compute_cosine of a row whose refined cosine may reach `refined_cosine`, which
+// may be infinite. The allowance is about 4 standard deviations.
+float get_min_unrefined_cosine(float refined_cosine);
 
 }  // namespace kestrel::simd
