@@ -12,6 +12,7 @@ using graph::Neighbor;
 using graph::NeighborLists;
 
 constexpr std::size_t kChunkSize = 4096;
+constexpr std::uint32_t kNeighborCount = kMaxEdgeCount;
 constexpr std::uint32_t kLeavesPerBlock = 24;
 // A block is offered as an edge to this many of its nearest neighbors.
 constexpr std::size_t kReverseEdgeCount = 32;
@@ -73,16 +74,17 @@ std::vector<float> compute_cost_factors(const NeighborLists& lists) {
 
 }  // namespace
 
-NeighborLists build_block_graph(const RowLayout& layout, std::size_t thread_count) {
+NeighborLists build_block_graph(const RowLayout& layout, std::uint32_t max_edge_count,
+                                std::size_t thread_count) {
   NeighborLists lists = graph::build_neighbor_lists(compute_block_means(layout, thread_count),
-                                                    {.neighbor_count = kEdgesPerBlock + 2,
+                                                    {.neighbor_count = kNeighborCount,
                                                      .leaves_per_vector = kLeavesPerBlock,
                                                      .thread_count = thread_count});
   const ReverseEdges reverse_edges = find_reverse_edges(lists);
   const std::vector<float> cost_factors = compute_cost_factors(lists);
   run_in_parallel(thread_count, layout.cells.size(), 16, [&](auto begin, auto end, auto) {
-    using Edge = std::pair<float, Neighbor>;
-    std::vector<Edge> edges;
+    using CostedEdge = std::pair<float, Neighbor>;
+    std::vector<CostedEdge> edges;
     for (const Cell& cell : std::span(layout.cells).subspan(begin, end - begin)) {
       const std::uint32_t first_block = cell.first_row / kRowsPerBlock;
       const std::uint32_t end_block = first_block + cell.row_count / kRowsPerBlock;
@@ -98,10 +100,11 @@ NeighborLists build_block_graph(const RowLayout& layout, std::size_t thread_coun
         for (const std::uint32_t index : reverse_edges.source_indexes_by_block.get_members(block)) {
           offer_edge(reverse_edges.sources[index]);
         }
-        std::ranges::sort(edges, {}, &Edge::first);
-        edges.resize(std::min<std::size_t>(edges.size(), kEdgesPerBlock));
+        std::ranges::sort(edges, {}, &CostedEdge::first);
+        edges.resize(std::min<std::size_t>(edges.size(), max_edge_count));
         lists.counts[block] = edges.size();
-        std::ranges::transform(edges, &lists.neighbors[block * lists.capacity], &Edge::second);
+        std::ranges::transform(edges, &lists.neighbors[block * lists.capacity],
+                               &CostedEdge::second);
       }
     }
   });

@@ -6,10 +6,11 @@
 
 namespace kestrel::cold {
 
-// Returns up to kEdgesPerBlock blocks of other pages for each block, the most useful first.
+// Returns up to `max_edge_count` blocks of other pages for each block, the most useful first.
 //
 // A search starts next to its result and uses edges only to complete it, so the graph needs no long
 // or diverse edges. It needs edges into the blocks that are nobody's nearest neighbor.
-graph::NeighborLists build_block_graph(const RowLayout& layout, std::size_t thread_count);
+graph::NeighborLists build_block_graph(const RowLayout& layout, std::uint32_t max_edge_count,
+                                       std::size_t thread_count);
 
 }  // namespace kestrel::cold

@@ -4,7 +4,7 @@ namespace kestrel::cold {
 namespace {
 
 constexpr std::size_t kQueryCount = 400;
-constexpr double kTargetRecall = 0.985;
+constexpr double kTargetRecall = 0.98;
 constexpr float kMinScanWidth = 0.35F;
 constexpr float kMaxScanWidth = 1.4F;
 constexpr float kScanWidthFactor = 1.12F;

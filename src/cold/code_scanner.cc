@@ -150,10 +150,10 @@ void CodeScanner::scan_cells(std::span<const std::uint32_t> cell_indexes) {
   scan_ranges();
 }
 
-void CodeScanner::queue_blocks(std::span<const PackedInteger<3>> edges) {
+void CodeScanner::queue_blocks(std::span<const Edge> edges) {
   seen_blocks_.resize(kSeenBlockTableSize);
-  for (const PackedInteger<3>& edge : edges) {
-    const std::uint32_t block = edge.get_value();
+  for (const Edge& edge : edges) {
+    const std::uint32_t block = edge.get_block_index();
     if (std::exchange(seen_blocks_[block % kSeenBlockTableSize], block + 1) == block + 1) continue;
     __builtin_prefetch(&resident_.first_cell_by_page[block / kBlocksPerPage]);
     queued_blocks_.push_back(block);

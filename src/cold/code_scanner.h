@@ -30,7 +30,7 @@ class CodeScanner {
   // Adds the best passing row of each block of the cells.
   void scan_cells(std::span<const std::uint32_t> cell_indexes);
   // Queues the blocks that no earlier edge led to.
-  void queue_blocks(std::span<const PackedInteger<3>> edges);
+  void queue_blocks(std::span<const Edge> edges);
   // Adds the best passing row of each queued block outside the scanned cells.
   void scan_queued_blocks();
   void scan_rows(std::span<const LookupEntry> entries);

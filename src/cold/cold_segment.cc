@@ -19,7 +19,7 @@ std::vector<KeyRange> make_key_ranges(std::span<const std::uint64_t> ids) {
   ranges.reserve(ids.size());
   for (const std::uint64_t id : ids) ranges.push_back({id, id});
   std::ranges::sort(ranges, {}, &KeyRange::min_key);
-  ranges.erase(std::ranges::unique(ranges, {}, &KeyRange::min_key).begin(), ranges.end());
+
   return ranges;
 }
 
@@ -59,13 +59,12 @@ Status ColdSegment::apply_changes(RowChange change, std::span<const std::uint64_
   }
   for (std::size_t id_index = 0; id_index < ids.size(); ++id_index) {
     const LogPosition position = first_position + id_index;
-    for (const LookupEntry& entry :
-         std::ranges::equal_range(entries, ids[id_index], {}, &LookupEntry::key)) {
+    auto entry = std::ranges::lower_bound(entries, ids[id_index], {}, &LookupEntry::key);
+    for (; entry != entries.end() && entry->key == ids[id_index]; ++entry) {
       if (!is_mask) {
-        row_states_.set_delisted(entry.row_index, change == RowChange::kDelistProduct, position);
-      } else if (rows.empty() ||
-                 file_.make_hit(rows[&entry - entries.data()], 0).position < position) {
-        row_states_.mask_row(entry.row_index, position);
+        row_states_.set_delisted(entry->row_index, change == RowChange::kDelistProduct, position);
+      } else if (rows.empty() || rows[entry - entries.begin()].hit.position < position) {
+        row_states_.mask_row(entry->row_index, position);
       }
     }
   }
@@ -86,7 +85,7 @@ Result<std::vector<LookupEntry>> ColdSegment::find_unmasked_entries(
 
 ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_index,
                                      LogPosition read_position) const {
-  const index::Hit hit = file_.make_hit(row, 0);
+  const index::Hit& hit = row.hit;
   return {.image_id = hit.image_id,
           .product_id = hit.product_id,
           .merchant_id = hit.merchant_id,
@@ -124,11 +123,11 @@ std::uint64_t ColdSegment::count_images(index::ReadView view) const {
   std::iota(page_indexes.begin(), page_indexes.end(), get_row_page_index(0));
   std::uint64_t image_count = 0;
   const auto count_page = [&](std::size_t index, const RowPage& page) {
-    for (std::uint32_t row = index * kRowsPerPage; const StoredRow& stored : page.rows) {
+    for (std::size_t slot = 0; slot < kRowsPerPage; ++slot) {
+      const std::uint32_t row = index * kRowsPerPage + slot;
       image_count += file_.resident.get_tag(row).scale != 0 &&
-                     contains_position(view, file_.make_hit(stored, 0).position) &&
+                     contains_position(view, file_.make_hit(page, slot, 0).position) &&
                      !row_states_.is_masked(row, view.read_position);
-      ++row;
     }
   };
   const Status status = visit_pages<RowPage>(file_.pages, page_indexes, count_page);
@@ -147,7 +146,7 @@ Result<std::vector<ImageRow>> ColdSegment::list_merchant_images(MerchantId merch
   const auto precedes_min_image = [&](const LookupEntry& entry) {
     const auto rows = file_.read_rows({&entry, 1});
     status.Update(rows.status());
-    return rows.ok() && rows->front().image_id < min_image_id;
+    return rows.ok() && rows->front().hit.image_id < min_image_id;
   };
   auto next = min_image_id == 0 ? entries.begin()
                                 : std::ranges::partition_point(entries, precedes_min_image);

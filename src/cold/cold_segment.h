@@ -31,7 +31,9 @@ class ColdSegment final : public index::SegmentIndex {
   index::IndexUsage get_usage() const override;
 
   const SegmentFile& get_file() const { return file_; }
+  // Covers rows [0, get_file().get_row_count()).
   const index::RowStates& get_row_states() const { return row_states_; }
+  index::RowStates& get_row_states() { return row_states_; }
 
   // True if the segment is so small that a search scans every code and is effectively exact.
   bool is_scanned_exhaustively() const { return file_.resident.codes.size() <= 32'768; }

@@ -28,6 +28,8 @@ TEST_F(ColdSegmentTest, FindsEveryImageWithSparseIdsInAnyOrder) {
   rows[0].image_id = 0;
   rows[1].image_id = std::numeric_limits<ImageId>::max();
   rows[2].vector = rows[3].vector;
+  rows[4].position = 1ULL << 63;
+  rows[5].uploaded_at_ms = -5;
   std::ranges::shuffle(rows, std::mt19937(1));
   const ColdSegment& segment = add_segment(rows);
   for (const ImageRow& expected : rows) {
@@ -112,12 +114,6 @@ TEST_F(ColdSegmentTest, FileDoesNotDependOnThreadCount) {
   add_segment(rows);
   ASSERT_OK(build_segment(rows, get_segment_path(1), 1));
   EXPECT_TRUE(read_file(get_segment_path(0)).value() == read_file(get_segment_path(1)).value());
-}
-
-TEST_F(ColdSegmentTest, BuildRejectsAPositionSpanThatTheFormatCannotStore) {
-  std::vector<ImageRow> rows = make_rows(2);
-  rows[1].position = 1ULL << 50;
-  EXPECT_EQ(build_segment(rows, get_segment_path(0), 1).code(), StatusCode::kInvalidArgument);
 }
 
 TEST_F(ColdSegmentTest, OpenDetectsCorruptionOfTheHeaderAndOfEverySection) {

@@ -41,7 +41,7 @@ class LookupTable {
   LookupTable(const PageFile& source, std::uint32_t first_page, const LookupIndex& index)
       : source_(source), first_page_(first_page), index_(index) {}
 
-  // Returns the pages that find_entries reads. `ranges` must be ascending and disjoint.
+  // Returns the pages that find_entries reads. Both ends of `ranges` must be in ascending order.
   std::vector<std::uint32_t> select_pages(std::span<const KeyRange> ranges) const;
   // Returns the entries within `ranges` in stored order. Blocks on batched reads.
   Result<std::vector<LookupEntry>> find_entries(std::span<const KeyRange> ranges) const;

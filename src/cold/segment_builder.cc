@@ -20,7 +20,7 @@ constexpr std::size_t kQuantizerSampleCount = 16'384;
 constexpr std::size_t kPagesPerWrite = 256;
 
 // Returns a header with the fields that follow from the rows alone.
-Result<SegmentHeader> make_header(std::span<const ImageRow> rows) {
+SegmentHeader make_header(std::span<const ImageRow> rows) {
   SegmentHeader header{
       .magic = kSegmentMagic, .version = kSegmentVersion, .image_count = rows.size()};
   if (rows.empty()) return header;
@@ -33,16 +33,7 @@ Result<SegmentHeader> make_header(std::span<const ImageRow> rows) {
     header.min_time_ms = std::min(header.min_time_ms, row.uploaded_at_ms);
     header.max_time_ms = std::max(header.max_time_ms, row.uploaded_at_ms);
   }
-  const std::uint64_t position_span = header.max_position - header.min_position;
-  const std::uint64_t time_span_ms =
-      static_cast<std::uint64_t>(header.max_time_ms) - header.min_time_ms;
-  constexpr std::uint64_t kMaxSpan = PackedInteger<6>::kMaxValue;
-  if (rows.size() > kMaxImageCount || std::max(position_span, time_span_ms) > kMaxSpan) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "rows exceed the limits of a cold segment: row_count={} (at most {}) "
-                      "position_span={} time_span_ms={} (each at most {})",
-                      rows.size(), kMaxImageCount, position_span, time_span_ms, kMaxSpan);
-  }
+
   return header;
 }
 
@@ -57,25 +48,20 @@ Vector decode_centroid(const Cell& cell) {
   return centroid;
 }
 
-void set_edges(std::span<const graph::Neighbor> edges, std::size_t slot, RowPage& page) {
-  for (const graph::Neighbor& edge : edges)
-    page.edges[slot][page.edge_counts[slot]++].set_value(edge.index);
-}
-
 // Writes the file of arranged rows.
 class SegmentWriter {
  public:
-  SegmentWriter(std::span<const ImageRow> rows, const SegmentHeader& header, const File& file,
-                std::size_t thread_count)
+  SegmentWriter(std::span<const ImageRow> rows, const File& file, std::size_t thread_count)
       : rows_(rows),
         thread_count_(thread_count),
         file_(file),
-        header_(header),
+        header_(make_header(rows)),
         layout_(arrange_rows(rows, thread_count)) {}
 
   Status write_segment() {
     index_cells();
     index_merchants();
+    choose_row_format();
     sample_time_bounds();
     RETURN_IF_ERROR(write_row_pages());
     encode_rows();
@@ -120,6 +106,17 @@ class SegmentWriter {
     }
   }
 
+  void choose_row_format() {
+    if (rows_.empty()) return;
+    const auto images = std::ranges::minmax_element(rows_, {}, &ImageRow::image_id);
+    const auto products = std::ranges::minmax_element(rows_, {}, &ImageRow::product_id);
+    header_.row_format = RowFormat::create(
+        {images.min->image_id, products.min->product_id, header_.min_position,
+         static_cast<std::uint64_t>(header_.min_time_ms), 0},
+        {images.max->image_id, products.max->product_id, header_.max_position,
+         static_cast<std::uint64_t>(header_.max_time_ms), merchant_indexes_.size() - 1});
+  }
+
   void sample_time_bounds() {
     if (rows_.empty()) return;
     constexpr std::size_t kSamplesPerBucket = 128;
@@ -149,25 +146,26 @@ class SegmentWriter {
       __builtin_prefetch(find_input_row(first_row + slot));
     }
     for (std::size_t slot = 0; slot < kRowsPerPage; ++slot) {
-      StoredRow& stored = page.rows[slot];
-      stored.vector = layout_.vectors[first_row + slot];
+      page.vectors[slot] = layout_.vectors[first_row + slot];
       const ImageRow* const row = find_input_row(first_row + slot);
       if (row == nullptr) continue;
-      stored.image_id = row->image_id;
-      stored.product_id = row->product_id;
-      stored.position_offset.set_value(row->position - header_.min_position);
-      stored.time_offset_ms.set_value(row->uploaded_at_ms - header_.min_time_ms);
-      stored.merchant_index = merchant_indexes_.at(row->merchant_id);
+      page.refinements[slot] = simd::compute_refinement(row->vector);
+      const std::uint32_t merchant_index = merchant_indexes_.at(row->merchant_id);
+      header_.row_format.write_fields(
+          {row->image_id, row->product_id, row->position,
+           static_cast<std::uint64_t>(row->uploaded_at_ms), merchant_index},
+          slot, page);
       tags_[first_row + slot] = {.scale = 1,
                                  .has_older_copy = layout_.has_older_copy[first_row + slot],
                                  .time_bucket = resident_.find_time_bucket(row->uploaded_at_ms),
-                                 .merchant_class = stored.merchant_index % kMerchantClassCount};
+                                 .merchant_class = merchant_index % kMerchantClassCount};
       if (row->is_delisted != 0) resident_.delisted_masks[first_row / kRowsPerPage] |= 1U << slot;
     }
   }
 
   Status write_row_pages() {
-    const graph::NeighborLists neighbors = build_block_graph(layout_, thread_count_);
+    const graph::NeighborLists neighbors =
+        build_block_graph(layout_, header_.row_format.max_edge_count, thread_count_);
     const std::size_t block_count = layout_.graph_row_count / kRowsPerBlock;
     const std::size_t page_count = layout_.input_indexes.size() / kRowsPerPage;
     tags_.resize(layout_.input_indexes.size());
@@ -182,8 +180,10 @@ class SegmentWriter {
       }
       for (auto block = begin * kBlocksPerPage; block < std::min(end * kBlocksPerPage, block_count);
            ++block) {
-        set_edges(neighbors.get_neighbors(block), block % kBlocksPerPage,
-                  pages[block / kBlocksPerPage - begin]);
+        for (const graph::Neighbor& edge : neighbors.get_neighbors(block)) {
+          header_.row_format.append_edge(edge.index, block % kBlocksPerPage,
+                                         pages[block / kBlocksPerPage - begin]);
+        }
       }
       const Status write_status = write_pages(pages, 1 + begin);
       const std::lock_guard lock(status_mutex);
@@ -289,9 +289,13 @@ class SegmentWriter {
 }  // namespace
 
 Status build_segment(std::span<const ImageRow> rows, const Path& path, std::size_t thread_count) {
-  ASSIGN_OR_RETURN(const SegmentHeader header, make_header(rows));
+  if (rows.size() > kMaxImageCount) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "row_count={} exceeds the limit of {} per cold segment", rows.size(),
+                      kMaxImageCount);
+  }
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
-  RETURN_IF_ERROR(SegmentWriter(rows, header, file, thread_count).write_segment());
+  RETURN_IF_ERROR(SegmentWriter(rows, file, thread_count).write_segment());
   ASSIGN_OR_RETURN(SegmentFile written_file, SegmentFile::open(path));
   ColdSegment segment(std::move(written_file));
   SegmentHeader final_header = segment.get_file().header;

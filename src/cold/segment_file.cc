@@ -52,6 +52,16 @@ Result<SegmentFile> SegmentFile::open(const Path& path) {
   return segment;
 }
 
+index::Hit SegmentFile::make_hit(const RowPage& page, std::size_t row_slot, float score) const {
+  const RowFields fields = header.row_format.read_fields(page, row_slot);
+  return {.image_id = fields[kImageId],
+          .product_id = fields[kProductId],
+          .merchant_id = resident.merchant_ids[fields[kMerchantIndex]],
+          .position = fields[kPosition],
+          .uploaded_at_ms = static_cast<TimeMs>(fields[kUploadTime]),
+          .score = score};
+}
+
 Result<std::vector<StoredRow>> SegmentFile::read_rows(std::span<const LookupEntry> entries) const {
   std::vector<std::uint32_t> page_indexes;
   for (const LookupEntry& entry : entries) {
@@ -64,7 +74,8 @@ Result<std::vector<StoredRow>> SegmentFile::read_rows(std::span<const LookupEntr
   const auto collect_rows = [&](std::size_t index, const RowPage& page) {
     for (; entry != entries.end() && get_row_page_index(entry->row_index) == page_indexes[index];
          ++entry) {
-      rows.push_back(page.rows[entry->row_index % kRowsPerPage]);
+      const std::size_t slot = entry->row_index % kRowsPerPage;
+      rows.push_back({make_hit(page, slot, 0), page.vectors[slot]});
     }
   };
   RETURN_IF_ERROR(visit_pages<RowPage>(pages, page_indexes, collect_rows));

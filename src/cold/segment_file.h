@@ -69,6 +69,11 @@ struct ResidentSections {
   std::array<LookupIndex, kLookupKindCount> lookups;
 };
 
+struct StoredRow {
+  index::Hit hit;  // Its score is 0.
+  simd::Int8Vector vector;
+};
+
 // Immutable and thread-safe.
 struct SegmentFile {
   // Returns kDataLoss for a corrupt or truncated file, and kFailedPrecondition for an unknown
@@ -80,15 +85,7 @@ struct SegmentFile {
   LookupTable get_lookup_table(LookupKind kind) const {
     return {pages, header.first_lookup_pages[kind], resident.lookups[kind]};
   }
-  index::Hit make_hit(const StoredRow& row, float score) const {
-    return {
-        .image_id = row.image_id,
-        .product_id = row.product_id,
-        .merchant_id = resident.merchant_ids[row.merchant_index],
-        .position = header.min_position + row.position_offset.get_value(),
-        .uploaded_at_ms = header.min_time_ms + static_cast<TimeMs>(row.time_offset_ms.get_value()),
-        .score = score};
-  }
+  index::Hit make_hit(const RowPage& page, std::size_t row_slot, float score) const;
   // Returns the row of each entry. Blocks on batched reads.
   Result<std::vector<StoredRow>> read_rows(std::span<const LookupEntry> entries) const;
 

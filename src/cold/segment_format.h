@@ -13,7 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/types.h"
-#include "simd/quantization.h"
+#include "cold/row_page.h"
 #include "simd/residual_codes.h"
 
 namespace kestrel::cold {
@@ -23,11 +23,6 @@ static_assert(std::endian::native == std::endian::little);
 inline constexpr std::array<char, 8> kSegmentMagic = {'K', 'S', 'T', 'R', 'C', 'O', 'L', 'D'};
 inline constexpr std::uint32_t kSegmentVersion = 1;
 
-inline constexpr std::size_t kPageBytes = 4096;
-inline constexpr std::uint32_t kRowsPerBlock = 4;
-inline constexpr std::uint32_t kBlocksPerPage = 8;
-inline constexpr std::uint32_t kRowsPerPage = kRowsPerBlock * kBlocksPerPage;
-inline constexpr std::uint32_t kEdgesPerBlock = 42;
 // An edge is a 24-bit block index. The limit leaves room for padding rows.
 inline constexpr std::size_t kMaxImageCount = 64'000'000;
 inline constexpr std::uint32_t kTimeBucketCount = 256;
@@ -37,43 +32,6 @@ inline constexpr std::size_t kSectionCount = 21;
 constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
-
-// An unaligned unsigned integer.
-template <std::size_t kByteCount>
-struct PackedInteger {
-  static constexpr std::uint64_t kMaxValue = (1ULL << (8 * kByteCount)) - 1;
-
-  std::uint64_t get_value() const {
-    std::uint64_t value = 0;
-    for (std::size_t index = 0; index < kByteCount; ++index) {
-      value |= std::uint64_t{bytes[index]} << (8 * index);
-    }
-    return value;
-  }
-  void set_value(std::uint64_t value) { std::memcpy(bytes.data(), &value, kByteCount); }
-
-  std::array<std::uint8_t, kByteCount> bytes;
-};
-
-struct StoredRow {
-  simd::Int8Vector vector;
-  ImageId image_id;
-  ProductId product_id;
-  PackedInteger<6> position_offset;  // From SegmentHeader::min_position.
-  PackedInteger<6> time_offset_ms;   // From SegmentHeader::min_time_ms.
-  std::uint32_t merchant_index;
-};
-static_assert(sizeof(StoredRow) == 96);
-
-// Every page type starts with its checksum.
-struct RowPage {
-  std::uint64_t checksum;
-  std::array<std::uint8_t, kBlocksPerPage> edge_counts;
-  // For each block, similar blocks of other pages, the most useful first.
-  std::array<std::array<PackedInteger<3>, kEdgesPerBlock>, kBlocksPerPage> edges;
-  std::array<StoredRow, kRowsPerPage> rows;
-};
-static_assert(sizeof(RowPage) == kPageBytes);
 
 struct LookupPage {
   std::uint64_t checksum;
@@ -104,10 +62,11 @@ struct SegmentHeader {
   LogPosition max_position;
   TimeMs min_time_ms;
   TimeMs max_time_ms;
+  RowFormat row_format;
   std::array<std::uint32_t, kLookupKindCount> first_lookup_pages;
   std::array<SectionExtent, kSectionCount> sections;
   float scan_width;  // See ColdSegment::get_scan_width.
-  std::array<std::uint8_t, 3500> reserved;
+  std::array<std::uint8_t, 3452> reserved;
 };
 static_assert(sizeof(SegmentHeader) == kPageBytes);
 

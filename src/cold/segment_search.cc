@@ -34,8 +34,10 @@ constexpr float kCentroidRadius = 1.2F;
 constexpr std::size_t kCandidatesPerHit = 4;
 
 constexpr float kExhaustiveDeviationCount = 5;
-// No other hit replaces one that is missed just above min_score, so that radius gets this factor.
-constexpr float kMinScoreSlack = 1.04F;
+// No other hit replaces one that is missed above min_score, so that search radius is multiplied by
+// kMinScoreSlack and its scan is wider.
+constexpr float kMinScoreSlack = 1.1F;
+constexpr float kMinScoreExtraWidth = 0.6F;
 constexpr std::size_t kCellsPerStep = 8;
 // Ends a search among rows that neither their codes nor their 8-bit vectors tell apart.
 constexpr std::size_t kMaxReadsPerHit = 16;
@@ -160,8 +162,9 @@ class BeamSearch {
     // Only the pages of passing rows are read, so the fewer rows pass, the less the edges find.
     const float passed_count = counters_.passed_block_count + 1;
     const float pass_rate = passed_count / (passed_count + counters_.rejected_block_count);
-    const float edge_coverage = score_bound > query_.min_score ? std::sqrt(pass_rate) : 0;
-    const float extra_width = kEdgelessExtraWidth * (1 - edge_coverage);
+    const float extra_width = score_bound > query_.min_score
+                                  ? kEdgelessExtraWidth * (1 - std::sqrt(pass_rate))
+                                  : kMinScoreExtraWidth;
     SegmentSearch* nearest = nullptr;
     float nearest_max_gap = 0;
     for (SegmentSearch& segment : segments_) {
@@ -225,8 +228,8 @@ class BeamSearch {
       read_segments_[index]->target.status.Update(reads_[index].status);
       if (!reads_[index].status.ok()) continue;
       const auto& page = reader.get_page<RowPage>(index);
-      simd::compute_cosines(exact_query_, &page.rows[0].vector, sizeof(StoredRow), kRowsPerPage,
-                            scores[index].data());
+      simd::compute_cosines(exact_query_, page.vectors.data(), sizeof(simd::Int8Vector),
+                            kRowsPerPage, scores[index].data());
       collect_hits(*read_segments_[index], (reads_[index].page_index - 1) * kRowsPerPage, page,
                    scores[index]);
     }
@@ -245,12 +248,15 @@ class BeamSearch {
   void collect_hits(SegmentSearch& segment, std::uint32_t first_row, const RowPage& page,
                     const PageScores& scores) {
     const ResidentSections& resident = segment.file.resident;
+    const float min_unrefined_score = simd::get_min_unrefined_cosine(get_score_bound());
     for (std::uint32_t slot = 0; slot < kRowsPerPage; ++slot) {
-      const float score = scores[slot];
+      if (scores[slot] < min_unrefined_score) continue;
+      const float score =
+          simd::compute_refined_cosine(exact_query_, page.vectors[slot], page.refinements[slot]);
       if (score < get_score_bound()) continue;
       const std::uint32_t row = first_row + slot;
       const RowTag tag = resident.get_tag(row);
-      const index::Hit hit = segment.file.make_hit(page.rows[slot], score);
+      const index::Hit hit = segment.file.make_hit(page, slot, score);
       if (segment.filter.may_pass(row, tag) && passes_merchant_filters(query_, hit.merchant_id) &&
           passes_row_filters(query_, hit)) {
         hits_.add_hit(hit);
@@ -270,7 +276,7 @@ class BeamSearch {
     for (std::size_t block = 0; block < kBlocksPerPage; ++block) {
       const auto block_scores = std::span(scores).subspan(block * kRowsPerBlock, kRowsPerBlock);
       if (std::ranges::max(block_scores) < min_source_score) continue;
-      segment.scanner.queue_blocks(std::span(page.edges[block]).first(page.edge_counts[block]));
+      segment.scanner.queue_blocks(segment.file.header.row_format.get_edges(page, block));
     }
   }
 

@@ -64,7 +64,8 @@ std::vector<CentroidTile> pack_centroids(std::span<const Vector> centroids) {
   std::ranges::fill(unused_tile.offsets, static_cast<float>(kUnusedSlotDistance));
   std::vector tiles((centroids.size() + kCentroidsPerTile - 1) / kCentroidsPerTile, unused_tile);
   for (std::size_t index = 0; index < centroids.size(); ++index) {
-    pack_centroid(centroids[index], index % kCentroidsPerTile, tiles[index / kCentroidsPerTile]);
+    pack_centroid(rotate_vector(centroids[index]), index % kCentroidsPerTile,
+                  tiles[index / kCentroidsPerTile]);
   }
   return tiles;
 }

@@ -82,14 +82,16 @@ class ColdSegmentFixture : public testing::Test, public index::MerchantFilter {
   // Scores every listed row of rows_.
   std::vector<index::Hit> search_exactly(const index::SearchQuery& query) const {
     std::vector<float> scores(rows_.size());
-    simd::compute_cosines(simd::quantize_query(query.vector), vectors_.data(), kDimension,
-                          scores.size(), scores.data());
+    const simd::Int16Query vector = simd::quantize_query(query.vector);
+    simd::compute_cosines(vector, vectors_.data(), kDimension, scores.size(), scores.data());
     index::HitCollector hits(query.limit, query.group_by_product);
     for (std::size_t index = 0; index < rows_.size(); ++index) {
-      if (scores[index] < hits.get_score_bound()) continue;
+      if (scores[index] < hits.get_score_bound() - 0.01F) continue;
       const ImageRow& row = rows_[index];
+      const float score = simd::compute_refined_cosine(vector, vectors_[index],
+                                                       simd::compute_refinement(row.vector));
       const index::Hit hit{row.image_id, row.product_id,     row.merchant_id,
-                           row.position, row.uploaded_at_ms, scores[index]};
+                           row.position, row.uploaded_at_ms, score};
       if (row.is_delisted == 0 && passes_merchant_filters(query, row.merchant_id) &&
           passes_row_filters(query, hit)) {
         hits.add_hit(hit);
