@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <charconv>
+
 #include "synthetic/merchant_rules.h"
 
 namespace kestrel::load {
@@ -10,6 +12,18 @@ namespace {
 std::string_view get_mode_name(pb::MerchantMode mode) {
   if (mode == pb::MERCHANT_MODE_PUBLIC) return "public";
   return mode == pb::MERCHANT_MODE_APPROVED_ONLY ? "approved_only" : "suspended";
+}
+
+// fmt::join was the largest user-space cost of sending a search.
+std::string format_components(const Vector& vector) {
+  constexpr std::size_t kMaxComponentLength = 16;
+  std::array<char, kDimension*(kMaxComponentLength + 1)> text;
+  char* end = text.data();
+  for (const float component : vector) {
+    end = std::to_chars(end, end + kMaxComponentLength, component).ptr;
+    *end++ = ',';
+  }
+  return {text.data(), end - 1};
 }
 
 HttpRequest make_list_request(std::string path, std::string_view field,
@@ -23,7 +37,7 @@ HttpRequest make_upload_request(ImageId first_image_id, std::uint64_t image_coun
     images.push_back(fmt::format(
         R"({{"image_id":"{}","product_id":"{}","merchant_id":"{}","vector":[{}]}})", image_id,
         synthetic::get_product_id(image_id), synthetic::get_merchant_id(image_id),
-        fmt::join(synthetic::embed_image(image_id), ",")));
+        format_components(synthetic::embed_image(image_id))));
   }
   return make_list_request("/v1/images", "images", images);
 }
@@ -49,7 +63,7 @@ std::string format_rule_field(const CatalogWrite& write) {
 HttpRequest make_search_request(const Search& search, std::string_view extra_fields) {
   return {"POST", "/v1/search",
           fmt::format(R"({{"vector":[{}],"buyer":{{"id":"{}","region":"{}"}},"tiers":"{}"{}}})",
-                      fmt::join(search.vector, ","), search.buyer_id,
+                      format_components(search.vector), search.buyer_id,
                       synthetic::get_buyer_region(search.buyer_id),
                       search.includes_cold ? "all" : "hot", extra_fields)};
 }

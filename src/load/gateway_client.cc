@@ -10,6 +10,9 @@ namespace kestrel::load {
 namespace {
 
 constexpr auto kTimeoutCheckInterval = std::chrono::milliseconds(50);
+// A timeout closes the connection. Without this minimum, a backlog of nearly expired requests would
+// each cost a reconnection, and the client would never catch up.
+constexpr auto kMinReplyTimeout = std::chrono::seconds(1);
 constexpr auto kRecoveryDelay = std::chrono::seconds(1);
 
 std::string serialize_request(const HttpRequest& request, const std::string& authority,
@@ -70,6 +73,7 @@ void GatewayClient::dispatch_calls() {
       continue;
     }
 
+    call.deadline = std::max(call.deadline, now + kMinReplyTimeout);
     if (gateway->idle_connections.empty()) {
       gateway->idle_connections.push_back(HttpConnection::create(loop_, gateway->address));
     }

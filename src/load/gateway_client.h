@@ -34,7 +34,7 @@ class GatewayClient {
   // `connection_limit` applies to each gateway.
   GatewayClient(rpc::EventLoop& loop, const GatewayAccess& access, std::size_t connection_limit);
 
-  // Runs `callback` once, at most 50 ms after `deadline`.
+  // Runs `callback` once. A request that is sent gets at least 1 s for its reply.
   void send_request(HttpRequest request, Deadline deadline, ReplyCallback callback);
 
  private:

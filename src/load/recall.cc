@@ -83,8 +83,16 @@ class CorpusScanner {
 
  private:
   void add_candidate(std::size_t sample_index, ProductId product_id) {
-    const float score = score_product(model_, samples_[sample_index], product_id);
-    if (score == kNoScore) return;
+    const AnsweredSearch& sample = samples_[sample_index];
+    const std::array<std::uint64_t, 4> view = {product_id, sample.search.buyer_id,
+                                               sample.get_after_position(),
+                                               sample.answer.as_of_position};
+    if (view == last_invisible_view_) return;
+    const float score = score_product(model_, sample, product_id);
+    if (score == kNoScore) {
+      last_invisible_view_ = view;
+      return;
+    }
     add_score(score, best_scores_[sample_index]);
     raise_min_score(sample_index, best_scores_[sample_index]);
   }
@@ -100,6 +108,8 @@ class CorpusScanner {
   std::vector<QueryPanel> panels_;
   std::vector<BestScores> best_scores_;
   std::vector<Vector> images_;
+  // Saves most model lookups when all samples come from one buyer who sees few products.
+  std::array<std::uint64_t, 4> last_invisible_view_{};
 };
 
 double compute_recall(const BestScores& returned_scores, const BestScores& exact_scores) {

@@ -11,7 +11,7 @@
 namespace kestrel::load {
 namespace {
 
-constexpr double kSearchRatePerThread = 12'000;
+constexpr double kSearchRatePerThread = 6'000;
 // Leaves time to open connections.
 constexpr auto kStartDelay = std::chrono::milliseconds(300);
 constexpr auto kInterruptCheckInterval = std::chrono::milliseconds(50);
