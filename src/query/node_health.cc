@@ -75,10 +75,11 @@ void NodeHealth::observe_position(LogPosition applied_position, const PositionHi
 
 NodeRank NodeHealth::get_rank(Clock::duration hedge_delay, double random_fraction,
                               Clock::time_point now) const {
-  if (outstanding_count_ >= (is_unresponsive(now) ? kMaxOutstandingWhileSilent : kMaxOutstanding)) {
-    return NodeRank::kFull;
-  }
   const Clock::duration silence = get_silence(now);
+  const std::uint32_t limit = is_unresponsive(now)         ? kMaxOutstandingWhileUnresponsive
+                              : silence > kEjectionSilence ? kMaxOutstandingWhileSilent
+                                                           : kMaxOutstanding;
+  if (outstanding_count_ >= limit) return NodeRank::kFull;
   if (has_failed_ || silence > kEjectionSilence || is_too_far_behind()) return NodeRank::kEjected;
   if (lag_ > kHighLag) return NodeRank::kLagging;
   if (silence > hedge_delay) return NodeRank::kSuspect;

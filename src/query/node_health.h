@@ -32,8 +32,11 @@ enum class NodeRank : std::uint8_t {
 // What one event loop knows about one search node. Not thread-safe.
 class NodeHealth {
  public:
-  static constexpr std::uint32_t kMaxOutstanding = 256;
-  static constexpr std::uint32_t kMaxOutstandingWhileSilent = 2;
+  // A responsive node may get a burst, for example after the gateway was descheduled. The limit
+  // falls with silence, because a paused node executes its backlog when it resumes.
+  static constexpr std::uint32_t kMaxOutstanding = 1024;
+  static constexpr std::uint32_t kMaxOutstandingWhileSilent = 256;
+  static constexpr std::uint32_t kMaxOutstandingWhileUnresponsive = 2;
 
   explicit NodeHealth(NodeEndpoint endpoint) : endpoint_(std::move(endpoint)) {}
   const NodeEndpoint& get_endpoint() const { return endpoint_; }

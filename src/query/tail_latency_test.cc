@@ -63,6 +63,16 @@ TEST_F(TailLatencyTest, HealthyReplicasShareLoadWithFewHedges) {
   EXPECT_NEAR(nodes["cold-0"].requests.size(), nodes["cold-1"].requests.size(), 300);
 }
 
+TEST_F(TailLatencyTest, BurstToResponsiveNodesIsNotShed) {
+  int full_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    start_read(make_search(),
+               [&](const auto& result) { full_count += result->coverage.is_full(); });
+  }
+  advance_time(400ms);
+  EXPECT_EQ(full_count, 2000);
+}
+
 TEST_F(TailLatencyTest, PausedNodeIsTolerated) {
   nodes["cold-0"].paused_until = now.steady + 1h;
   expect_tolerated(run_load(15s));
@@ -98,7 +108,7 @@ TEST_F(TailLatencyTest, ResumedNodeRegainsItsShareGradually) {
 TEST_F(TailLatencyTest, PausedColdTierGetsBoundedRequestsAndRecoversAtOnce) {
   nodes["cold-0"].paused_until = nodes["cold-1"].paused_until = now.steady + 10s;
   EXPECT_LE(run_load(10s).p99_latency, 300ms);
-  EXPECT_LE(nodes["cold-0"].requests.size(), NodeHealth::kMaxOutstanding);
+  EXPECT_LE(nodes["cold-0"].requests.size(), NodeHealth::kMaxOutstandingWhileSilent);
   advance_time(20ms);
   expect_tolerated(run_load(3s));
 }
