@@ -38,6 +38,7 @@ struct Settings {
   double controller_scrub_interval_s = 86'400;
 
   // Search nodes.
+  std::uint64_t cold_checkpoint_positions = 1'000'000;
   std::uint64_t search_queue_limit = 4096;
 
   // Gateways.
@@ -72,6 +73,7 @@ struct Settings {
     visit("controller.gc_delay_s", controller_gc_delay_s);
     visit("controller.scrub_interval_s", controller_scrub_interval_s);
 
+    visit("cold.checkpoint_positions", cold_checkpoint_positions);
     visit("search.queue_limit", search_queue_limit);
 
     visit("search.effort", search_effort);

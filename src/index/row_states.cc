@@ -22,6 +22,27 @@ RowStates::~RowStates() { ::munmap(words_, mapping_bytes_); }
 
 void RowStates::initialize_delisted(std::uint32_t row_index) { store_flags(row_index, kDelisted); }
 
+void RowStates::restore_flags(std::string_view encoded_flags) {
+  const std::size_t row_count =
+      std::min<std::size_t>(encoded_flags.size() * kRowsPerEncodedByte, max_row_count_);
+  for (std::uint32_t row_index = 0; row_index < row_count; ++row_index) {
+    const auto byte = static_cast<std::uint8_t>(encoded_flags[row_index / kRowsPerEncodedByte]);
+    const unsigned flags = (byte >> (row_index % kRowsPerEncodedByte * 2)) & (kMasked | kDelisted);
+    if (flags != load_flags(row_index)) store_flags(row_index, flags);
+    masked_count_ += flags & kMasked;
+  }
+}
+
+std::string RowStates::encode_flags(std::uint32_t row_count, LogPosition read_position) const {
+  std::string encoded_flags(get_encoded_size(row_count), '\0');
+  for (std::uint32_t row_index = 0; row_index < row_count; ++row_index) {
+    const unsigned flags = get_flags(row_index, read_position) & (kMasked | kDelisted);
+    encoded_flags[row_index / kRowsPerEncodedByte] |= flags
+                                                      << (row_index % kRowsPerEncodedByte * 2);
+  }
+  return encoded_flags;
+}
+
 void RowStates::mask_row(std::uint32_t row_index, LogPosition position) {
   change_flags(row_index, (load_flags(row_index) & kDelisted) | kMasked, position);
 }

@@ -14,6 +14,8 @@
 #include <cstdint>
 #include <deque>
 #include <mutex>
+#include <string>
+#include <string_view>
 
 #include "base/types.h"
 
@@ -37,6 +39,9 @@ class RowStates {
 
   // Sets the flag without history, for a row that readers cannot reach yet.
   void initialize_delisted(std::uint32_t row_index);
+  // Replaces the flags of the first rows with an encode_flags result. Requires that no row has
+  // changed, and that there is no reader yet.
+  void restore_flags(std::string_view encoded_flags);
   // The next two methods have no effect if the row is masked or already has the flag value.
   void mask_row(std::uint32_t row_index, LogPosition position);
   void set_delisted(std::uint32_t row_index, bool is_delisted, LogPosition position);
@@ -63,6 +68,11 @@ class RowStates {
   // Counts within rows [begin, end). Also reads one word per 16 rows, and blocks the writer.
   std::uint64_t count_masked(std::uint32_t begin, std::uint32_t end,
                              LogPosition read_position) const;
+  // Returns 2 bits for each of rows [0, row_count), lowest bits first: masked, then delisted.
+  std::string encode_flags(std::uint32_t row_count, LogPosition read_position) const;
+  static std::size_t get_encoded_size(std::uint32_t row_count) {
+    return (std::size_t{row_count} + kRowsPerEncodedByte - 1) / kRowsPerEncodedByte;
+  }
   // An upper bound for an index that uses rows [0, row_count).
   std::uint64_t get_memory_bytes(std::uint32_t row_count) const;
 
@@ -73,6 +83,7 @@ class RowStates {
   static constexpr unsigned kRowMask = 15;
   static constexpr unsigned kBitsPerRow = 4;
   static constexpr unsigned kRowsPerWord = 16;
+  static constexpr unsigned kRowsPerEncodedByte = 4;
 
   struct Change {
     LogPosition position;

@@ -27,7 +27,8 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
           .thread_count = settings.node_threads,
           .queue_limit = settings.search_queue_limit,
           .index_memory_limit_bytes =
-              static_cast<std::uint64_t>(kIndexMemoryShare * (settings.node_memory_mb << 20))};
+              static_cast<std::uint64_t>(kIndexMemoryShare * (settings.node_memory_mb << 20)),
+          .checkpoint_interval = settings.cold_checkpoint_positions};
 }
 
 Status run_node(Tier tier, const config::NodeContext& context) {

@@ -133,12 +133,11 @@ class ReadExecution {
   // Returns the outcome that `target` has if reading its index succeeds.
   pb::TargetOutcome admit_target(const ReadableTarget& target) {
     const ServedSegment& segment = *target.segment;
-    const pb::Segment& descriptor = segment.get_descriptor();
     if (segment.is_corrupt()) return pb::TARGET_OUTCOME_CORRUPT;
-    if (tier_ == Tier::kHot && view_.after_position < descriptor.after_position()) {
+    if (tier_ == Tier::kHot && view_.after_position < segment.get_descriptor().after_position()) {
       return pb::TARGET_OUTCOME_NOT_HELD;
     }
-    if (view_.read_position < descriptor.reflected_position()) {
+    if (view_.read_position < segment.get_initial_position()) {
       return pb::TARGET_OUTCOME_POSITION_EXPIRED;
     }
     if (segment.get_index() != nullptr) targets_.push_back(target);

@@ -38,12 +38,23 @@ Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
   return ServedSegment::open(options_.tier, assignment, router, get_path(assignment.segment));
 }
 
-void SegmentCache::remove_file(const pb::Segment& segment) const { remove_path(get_path(segment)); }
+Path SegmentCache::get_checkpoint_path(const pb::Segment& segment) const {
+  return get_path(segment).replace_extension(".masks");
+}
+
+void SegmentCache::remove_checkpoint(const pb::Segment& segment) const {
+  remove_path(get_checkpoint_path(segment));
+}
+
+void SegmentCache::remove_file(const pb::Segment& segment) const {
+  remove_path(get_path(segment));
+  remove_checkpoint(segment);
+}
 
 void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> assignments) const {
   std::set<Path> assigned_paths;
   for (const SegmentAssignment& assignment : assignments) {
-    assigned_paths.insert(get_path(assignment.segment));
+    assigned_paths.insert({get_path(assignment.segment), get_checkpoint_path(assignment.segment)});
   }
   std::error_code error;  // A missing directory has nothing to remove.
   for (const auto& entry : std::filesystem::directory_iterator(options_.cache_directory, error)) {

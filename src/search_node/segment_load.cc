@@ -14,8 +14,8 @@ constexpr int kNiceIncrement = 5;
 }  // namespace
 
 SegmentLoad::SegmentLoad(SegmentAssignment assignment, SegmentCache& cache, SegmentTable& table,
-                         std::function<void()> on_finished)
-    : cache_(cache), table_(table) {
+                         const MaskCheckpointer& checkpointer, std::function<void()> on_finished)
+    : cache_(cache), table_(table), checkpointer_(checkpointer) {
   thread_ = std::jthread([this, assignment = std::move(assignment),
                           on_finished = std::move(on_finished)](const std::stop_token& stop_token) {
     ::pthread_setname_np(::pthread_self(), "segment-load");
@@ -33,6 +33,7 @@ Status SegmentLoad::load_segment(const SegmentAssignment& assignment,
                                  const std::stop_token& stop_token) {
   const spdlog::stopwatch stopwatch;
   ASSIGN_OR_RETURN(const auto segment, cache_.open_segment(assignment));
+  checkpointer_.restore_masks(*segment);
   const double open_s = stopwatch.elapsed().count();
   {
     const std::lock_guard lock(mutex_);

@@ -5,8 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "search_node/segment_cache.h"
-#include "search_node/segment_table.h"
+#include "search_node/mask_checkpointer.h"
 
 namespace kestrel::search_node {
 
@@ -14,9 +13,9 @@ namespace kestrel::search_node {
 // Thread-safe. The destructor cancels the attempt and waits for it.
 class SegmentLoad {
  public:
-  // Borrows `cache` and `table`. `on_finished` runs on the load's thread.
+  // Borrows its reference arguments. `on_finished` runs on the load's thread.
   SegmentLoad(SegmentAssignment assignment, SegmentCache& cache, SegmentTable& table,
-              std::function<void()> on_finished);
+              const MaskCheckpointer& checkpointer, std::function<void()> on_finished);
 
   // Does not interrupt a download.
   void request_stop() { thread_.request_stop(); }
@@ -30,6 +29,7 @@ class SegmentLoad {
 
   SegmentCache& cache_;
   SegmentTable& table_;
+  const MaskCheckpointer& checkpointer_;
   mutable std::mutex mutex_;  // Guards the next two fields.
   std::shared_ptr<ServedSegment> segment_;
   std::optional<Status> result_;

@@ -27,6 +27,7 @@ SegmentManager::SegmentManager(const NodeOptions& options, SegmentTable& table)
     : options_(options),
       table_(table),
       cache_(options),
+      checkpointer_(options, cache_, table),
       thread_([this](const std::stop_token& stop_token) { run_reconciliations(stop_token); }) {}
 
 void SegmentManager::set_manifest(std::shared_ptr<const pb::Manifest> manifest) {
@@ -163,7 +164,7 @@ void SegmentManager::start_loads() {
       if (load_count >= kMaxConcurrentLoads) return;
       if (entry.assignment.is_live != is_live || !is_load_due(entry)) continue;
       if (!has_memory_for(entry)) continue;
-      entry.load = std::make_unique<SegmentLoad>(entry.assignment, cache_, table_,
+      entry.load = std::make_unique<SegmentLoad>(entry.assignment, cache_, table_, checkpointer_,
                                                  [this] { request_reconciliation(); });
       ++load_count;
     }

@@ -61,6 +61,7 @@ class SegmentManager {
   const NodeOptions& options_;
   SegmentTable& table_;
   SegmentCache cache_;
+  MaskCheckpointer checkpointer_;
 
   mutable std::mutex mutex_;  // Guards the next three fields.
   std::shared_ptr<const pb::Manifest> new_manifest_;

@@ -106,7 +106,8 @@ ServedSegment::ServedSegment(const SegmentAssignment& assignment,
       router_(std::move(router)),
       index_(std::move(index)),
       hot_index_(dynamic_cast<hot::HotIndex*>(index_.get())),
-      applied_position_(descriptor_.reflected_position()) {}
+      initial_position_(descriptor_.reflected_position()),
+      applied_position_(initial_position_) {}
 
 void ServedSegment::apply_record(RoutedRecord& routed_record, bool is_memory_full) {
   const pb::Record& record = routed_record.get_record();
@@ -143,6 +144,31 @@ void ServedSegment::append_rows(RoutedRecord& routed_record, bool is_memory_full
 
 void ServedSegment::expire_history(LogPosition position) {
   if (index_) index_->expire_history(position);
+}
+
+MaskCheckpoint ServedSegment::make_checkpoint(LogPosition position, TimeMs time_ms) const {
+  const auto& segment = dynamic_cast<const cold::ColdSegment&>(*index_);
+  return {.index_checksum = descriptor_.index_file().checksum(),
+          .position = position,
+          .time_ms = time_ms,
+          .encoded_flags =
+              segment.get_row_states().encode_flags(segment.get_file().get_row_count(), position)};
+}
+
+Status ServedSegment::restore_checkpoint(const MaskCheckpoint& checkpoint) {
+  auto& segment = dynamic_cast<cold::ColdSegment&>(*index_);
+  const std::size_t expected_size =
+      index::RowStates::get_encoded_size(segment.get_file().get_row_count());
+  if (checkpoint.index_checksum != descriptor_.index_file().checksum() ||
+      checkpoint.encoded_flags.size() != expected_size || checkpoint.position < initial_position_) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the checkpoint does not match the segment: index_checksum={:#x} position={}",
+                      checkpoint.index_checksum, checkpoint.position);
+  }
+  segment.get_row_states().restore_flags(checkpoint.encoded_flags);
+  initial_position_ = checkpoint.position;
+  applied_position_ = checkpoint.position;
+  return {};
 }
 
 std::size_t ServedSegment::get_unlinked_row_count() const {

@@ -7,6 +7,7 @@
 #include "index/segment_index.h"
 #include "proto/record.pb.h"
 #include "routing/router.h"
+#include "search_node/mask_checkpoint.h"
 #include "search_node/segment_assignment.h"
 
 namespace kestrel::search_node {
@@ -48,6 +49,14 @@ class ServedSegment {
   void apply_record(RoutedRecord& routed_record, bool is_memory_full);
   void expire_history(LogPosition position);
   LogPosition get_applied_position() const { return applied_position_; }
+  // The position that the segment reflected before it applied any record.
+  LogPosition get_initial_position() const { return initial_position_; }
+
+  // The next two methods require a cold segment with rows. `position` must be readable.
+  MaskCheckpoint make_checkpoint(LogPosition position, TimeMs time_ms) const;
+  // Requires that no record was applied. Changes nothing if `checkpoint` is another file's or is
+  // older than the segment.
+  Status restore_checkpoint(const MaskCheckpoint& checkpoint);
 
   std::size_t get_unlinked_row_count() const;
   // Inserts appended rows into the graph until none is left.
@@ -78,6 +87,7 @@ class ServedSegment {
   const std::shared_ptr<const routing::Router> router_;
   const std::unique_ptr<index::SegmentIndex> index_;
   hot::HotIndex* const hot_index_;  // index_ in the hot tier, otherwise null.
+  LogPosition initial_position_;
   std::atomic<LogPosition> index_limit_ = kNoIndexLimit;
   std::atomic<bool> is_corrupt_ = false;
   alignas(64) std::atomic<LogPosition> applied_position_;

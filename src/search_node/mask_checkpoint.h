@@ -1,0 +1,27 @@
+// The row flags of one cold segment at one log position. docs/formats/mask-checkpoint.md describes
+// the format.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "base/types.h"
+
+namespace kestrel::search_node {
+
+struct MaskCheckpoint {
+  std::uint64_t index_checksum = 0;  // Of the segment file, which defines the row order.
+  // The last position and the time of the last applied record.
+  LogPosition position = 0;
+  TimeMs time_ms = 0;
+  std::string encoded_flags;  // See index::RowStates::encode_flags.
+
+  bool operator==(const MaskCheckpoint&) const = default;
+};
+
+std::string encode_checkpoint(const MaskCheckpoint& checkpoint);
+// Returns kDataLoss for corrupt bytes or an unknown version.
+Result<MaskCheckpoint> decode_checkpoint(std::string_view bytes);
+
+}  // namespace kestrel::search_node
