@@ -33,7 +33,7 @@ struct Split {
 Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
   if (required_bytes <= context.memory_budget_bytes) return {};
   return make_error(StatusCode::kResourceExhausted,
-                    "partition_id={} needs at least {} MB, above the builder's node.memory_mb={}",
+                    "partition_id={} needs at least {} MB, above the builder's budget of {} MB",
                     context.task.build().partition_id(), required_bytes >> 20,
                     context.memory_budget_bytes >> 20);
 }

@@ -90,8 +90,9 @@ class Builder {
     condition_.notify_all();
   }
 
+  // Leaves an eighth for the rules, the manifest and buffers.
   std::uint64_t get_memory_budget_bytes() const {
-    return context_.node.settings.node_memory_mb << 20;
+    return (context_.node.settings.node_memory_mb << 20) / 8 * 7;
   }
 
   // Returns the oldest unstarted attempt, if it fits beside that of `other`. Requires mutex_.
@@ -193,6 +194,9 @@ class Builder {
 }  // namespace
 
 Status run_builder(const config::NodeContext& context) {
+  // By default glibc raises this threshold to 32 MB, and each thread's arena then keeps freed
+  // blocks below it, which malloc_trim does not release.
+  ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
   const Path temporary_directory = context.node.data_directory / "builds";
   std::filesystem::remove_all(temporary_directory);
   Builder(context).run_workers(temporary_directory);

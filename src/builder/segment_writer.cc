@@ -66,7 +66,7 @@ Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& 
   const pb::Task& task = context.task;
   const LogPosition after_position =
       task.build().keeps_row_sets() ? task.log_after_position() : task.after_position();
-  row_file::RowSetWriter writer(context.store, key_prefix);
+  row_file::RowSetWriter writer(context.store, key_prefix, context.get_rows_per_file());
   for (const ImageRow& row : rows) {
     if (row.position > after_position) RETURN_IF_ERROR(writer.add_row(row, 0));
   }

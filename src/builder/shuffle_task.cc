@@ -13,7 +13,8 @@ Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
   const pb::TierLayout& cold = context.state.manifest->cold();
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(cold.routing()));
   row_file::RowSetWriter writer(context.store,
-                                manifest::make_build_prefix(task.attempt_id()) + "shuffle");
+                                manifest::make_build_prefix(task.attempt_id()) + "shuffle",
+                                context.get_rows_per_file());
   absl::flat_hash_map<PartitionId, std::uint64_t> row_counts;
   const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {
     for (const ImageRow& row : rows) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <mutex>
 
 #include "base/file.h"
+#include "base/image_row.h"
 #include "log_client/log_client.h"
 #include "store/object_store.h"
 
@@ -26,6 +28,11 @@ struct TaskContext {
   std::size_t thread_count = 1;
   std::uint64_t memory_budget_bytes = 0;
   bool uses_hash_routing = false;
+
+  // A writer buffers about five files.
+  std::size_t get_rows_per_file() const {
+    return std::clamp<std::size_t>(memory_budget_bytes / 128 / sizeof(ImageRow), 1 << 12, 1 << 18);
+  }
 };
 
 }  // namespace kestrel::builder

@@ -22,7 +22,7 @@ class StoreMaintenanceTest : public testing::Test {
     snapshot.mutable_index_file()->set_key("builds/10-11.hot");
     snapshot.mutable_index_file()->set_size_bytes(5);
     snapshot.mutable_index_file()->set_checksum(compute_checksum("index"));
-    row_file::RowSetWriter writer(*store, "builds/5-import");
+    row_file::RowSetWriter writer(*store, "builds/5-import", 100);
     ASSERT_OK(writer.add_row({}, 0));
     *snapshot.add_row_sets() = *writer.finish_files();
   }

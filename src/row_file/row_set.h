@@ -22,10 +22,7 @@ Status read_row_set(store::ObjectStore& store, const pb::RowSet& row_set,
 // Not thread-safe. `store` must outlive the writer. Destruction waits for running uploads.
 class RowSetWriter {
  public:
-  static constexpr std::size_t kDefaultRowsPerFile = 1 << 18;
-
-  RowSetWriter(store::ObjectStore& store, std::string key_prefix,
-               std::size_t rows_per_file = kDefaultRowsPerFile)
+  RowSetWriter(store::ObjectStore& store, std::string key_prefix, std::size_t rows_per_file)
       : store_(store), key_prefix_(std::move(key_prefix)), rows_per_file_(rows_per_file) {}
 
   Status add_row(const ImageRow& row, std::uint64_t section_id);
