@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace kestrel::graph {
 namespace {
@@ -12,7 +13,7 @@ constexpr std::size_t kUpperBeamWidth = 2;
 constexpr std::size_t kMinNodesPerRound = 4;
 // A long search expands this fraction of its expanded nodes per round, which keeps the total cost
 // of filtering the frontier linear.
-constexpr std::size_t kRoundGrowthDivisor = 8;
+constexpr std::size_t kRoundGrowthDivisor = 2;
 
 template <typename T>
 void reserve_buffer(std::vector<T>& buffer, std::size_t size) {
@@ -29,21 +30,17 @@ GraphWalk& GraphWalk::get_thread_instance() {
 
 template <typename GetIndex>
 void GraphWalk::visit_nodes(std::size_t count, GetIndex get_index) {
-  reserve_buffer(visited_, visited_count_ + count);
-  std::uint32_t* const first = visited_.data() + visited_count_;
+  reserve_buffer(unscored_, unscored_count_ + count);
+  std::uint32_t* const first = unscored_.data() + unscored_count_;
   std::uint32_t* last = first;
-  std::uint64_t* const words = visited_bits_.data();
   for (std::size_t rank = 0; rank < count; ++rank) {
     const std::uint32_t index = get_index(rank);
-    const std::uint64_t word = words[index / 64];
-    const std::uint64_t marked_word = word | std::uint64_t{1} << index % 64;
-    words[index / 64] = marked_word;
     *last = index;
-    last += word != marked_word;
+    last += visited_.insert(index);
   }
   const simd::Int8Vector* vectors = layer_->vectors.data();
   for (const std::uint32_t index : std::span(first, last)) __builtin_prefetch(vectors + index);
-  visited_count_ += last - first;
+  unscored_count_ += last - first;
 }
 
 void GraphWalk::start_search(const SearchGraph& graph, std::size_t layer_index,
@@ -59,7 +56,7 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t layer_index,
   add_entry_points(0, layer_->linked_count, 0);
   while (level > layer_index) {
     run_beam_search();
-    entry_points_.swap(expanded_);
+    entry_points_ = expanded_;
     --level;
     enter_layer(graph.layers[level], level == layer_index ? beam_width : kUpperBeamWidth);
     visit_nodes(entry_points_.size(),
@@ -69,10 +66,10 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t layer_index,
 }
 
 void GraphWalk::enter_layer(const Layer& layer, std::size_t beam_width) {
-  std::uint64_t* const words = visited_bits_.data();
-  for (const std::uint32_t index : std::span(visited_).first(visited_count_)) words[index / 64] = 0;
+  for (const ScoredNode node : expanded_) expanded_bits_[node.index / 64] = 0;
+  visited_.clear();
   layer_ = &layer;
-  visited_count_ = scored_count_ = frontier_size_ = 0;
+  unscored_count_ = frontier_size_ = 0;
   expanded_.clear();
   beam_.assign(beam_width, std::numeric_limits<float>::infinity());
 }
@@ -94,7 +91,7 @@ void GraphWalk::add_to_beam(float distance) {
   beam_[0] = std::min(beam_[0], distance);
 }
 
-std::span<const ScoredNode> GraphWalk::begin_round(float max_distance) {
+std::span<const ScoredNode> GraphWalk::take_nearest_nodes(float max_distance) {
   const float limit = get_distance_limit(max_distance);
   ScoredNode* const frontier = frontier_.data();
   std::size_t size = 0;
@@ -105,16 +102,32 @@ std::span<const ScoredNode> GraphWalk::begin_round(float max_distance) {
   const std::size_t count = std::min(size, std::max(std::min(kMinNodesPerRound, beam_.size()),
                                                     expanded_.size() / kRoundGrowthDivisor));
   const auto last = std::make_reverse_iterator(frontier + size);
-  std::partial_sort(last, last + count, last + size);
-  frontier_size_ = size - count;
-  expanded_.insert(expanded_.end(), last, last + count);
-  hop_count_ += count;
-
-  const std::span<const ScoredNode> selected = std::span(expanded_).last(count);
-  for (const ScoredNode node : selected) {
-    __builtin_prefetch(&layer_->nodes[node.index].edges);
-    __builtin_prefetch(&layer_->nodes[node.index].payload);
+  if (count <= kMinNodesPerRound) {
+    std::partial_sort(last, last + count, last + size);
+  } else {
+    std::nth_element(last, last + count, last + size);
   }
+  frontier_size_ = size - count;
+  return {frontier + frontier_size_, count};
+}
+
+std::span<const ScoredNode> GraphWalk::begin_round(float max_distance) {
+  const std::size_t previous_count = expanded_.size();
+  while (frontier_size_ > 0 && expanded_.size() == previous_count) {
+    const std::span<const ScoredNode> nearest = take_nearest_nodes(max_distance);
+    for (const ScoredNode node : nearest) {
+      __builtin_prefetch(&layer_->nodes[node.index].edges);
+      __builtin_prefetch(&layer_->nodes[node.index].payload);
+    }
+    for (const ScoredNode node : nearest) {
+      std::uint64_t& word = expanded_bits_[node.index / 64];
+      const std::uint64_t bit = std::uint64_t{1} << node.index % 64;
+      if ((word & bit) == 0) expanded_.push_back(node);
+      word |= bit;
+    }
+  }
+  const std::span<const ScoredNode> selected = std::span(expanded_).subspan(previous_count);
+  hop_count_ += selected.size();
   for (const ScoredNode node : selected) add_to_beam(node.distance);
   for (const ScoredNode node : selected) {
     const auto& edges = layer_->nodes[node.index].edges;
@@ -125,7 +138,7 @@ std::span<const ScoredNode> GraphWalk::begin_round(float max_distance) {
 }
 
 void GraphWalk::finish_round(float max_distance) {
-  const auto indexes = std::span(visited_).subspan(scored_count_, visited_count_ - scored_count_);
+  const auto indexes = std::span(unscored_).first(std::exchange(unscored_count_, 0));
   reserve_buffer(cosines_, indexes.size());
   reserve_buffer(frontier_, frontier_size_ + indexes.size());
   simd::gather_cosines(query_, layer_->vectors.data(), indexes, cosines_.data());
@@ -138,7 +151,6 @@ void GraphWalk::finish_round(float max_distance) {
     last += distance < limit;
   }
   frontier_size_ = last - frontier_.data();
-  scored_count_ = visited_count_;
   distance_count_ += indexes.size();
 }
 

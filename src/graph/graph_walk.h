@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "graph/recent_node_set.h"
 #include "graph/search_graph.h"
 
 namespace kestrel::graph {
@@ -28,16 +29,15 @@ class GraphWalk {
   void add_entry_points(std::uint32_t begin, std::uint32_t end, float max_distance);
 
   // Expands the nearest nodes of the frontier and prefetches their neighbors' vectors. Returns
-  // those nodes, nearest first, or none if the search has converged.
+  // those nodes, or none if the search has converged.
   std::span<const ScoredNode> begin_round(float max_distance);
   // Scores those neighbors and adds them to the frontier.
   void finish_round(float max_distance);
   // Runs rounds until the beam has converged.
   void run_beam_search();
 
-  bool is_visited(std::uint32_t index) const {
-    return (visited_bits_[index / 64] >> index % 64 & 1) != 0;
-  }
+  // May return false for a node that was visited many rounds ago.
+  bool is_visited(std::uint32_t index) const { return visited_.contains(index); }
   // In the order of expansion.
   std::span<const ScoredNode> get_expanded_nodes() const { return expanded_; }
   // These count from start_search, over all layers.
@@ -51,18 +51,21 @@ class GraphWalk {
   // Visits get_index(0) to get_index(count - 1).
   template <typename GetIndex>
   void visit_nodes(std::size_t count, GetIndex get_index);
+  // Removes the nodes of the next round from the frontier.
+  std::span<const ScoredNode> take_nearest_nodes(float max_distance);
   float get_distance_limit(float max_distance) const;
   void add_to_beam(float distance);
 
   simd::Int16Query query_{};
   const Layer* layer_ = nullptr;
-  simd::HugeArray<std::uint64_t> visited_bits_{kMaxNodeCount / 64};
+  RecentNodeSet visited_;
+  // Exact, so a node that is scored twice is still expanded once.
+  simd::HugeArray<std::uint64_t> expanded_bits_{kMaxNodeCount / 64, kMaxNodeCount / 64};
   // The sizes of the next three buffers are capacities.
-  std::vector<std::uint32_t> visited_;
+  std::vector<std::uint32_t> unscored_;
   std::vector<float> cosines_;
   std::vector<ScoredNode> frontier_;
-  std::size_t visited_count_ = 0;
-  std::size_t scored_count_ = 0;  // A prefix of the visited nodes.
+  std::size_t unscored_count_ = 0;
   std::size_t frontier_size_ = 0;
   std::vector<ScoredNode> expanded_;
   std::vector<ScoredNode> entry_points_;

@@ -1,30 +1,33 @@
 #include "hot/graph_search.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace kestrel::hot {
 namespace {
 
-// At an effort of 1, nodes up to this much farther than the last hit are expanded.
-constexpr float kRelativeMargin = 0.1F;
+// At an effort of 1, a node is expanded if it is farther than the last hit by a fraction of at most
+// kMarginScale / sqrt(expanded node count). The more nodes are expanded, the more edges lead to
+// each remaining neighbor, so filtered searches and large limits need only a small margin.
+constexpr float kMarginScale = 2.1F;
 // The beam carries a search to the query's neighborhood when the score bound is already tight.
-constexpr float kBeamWidth = 12;
+constexpr float kMinBeamWidth = 12;
 constexpr float kMaxBeamWidth = 256;
 constexpr std::uint32_t kPendingNodesPerRound = 1024;
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, const simd::Int16Query& query, float /*routing_gap*/)
+GraphSearch::GraphSearch(RowMatcher& matcher, float /*routing_gap*/)
     : matcher_(matcher),
       data_(matcher.get_data()),
-      query_(query),
       walk_(graph::GraphWalk::get_thread_instance()),
       buffers_(get_thread_buffers()),
       pending_begin_(data_.graph.layers[0].linked_count),
       pending_end_(data_.graph.layers[0].nodes.size()) {
   const float beam_width =
-      std::min(kMaxBeamWidth, kBeamWidth * std::max(1.0F, matcher.get_query().effort));
-  walk_.start_search(data_.graph, 0, query, static_cast<std::size_t>(beam_width));
+      std::min(kMaxBeamWidth, kMinBeamWidth * std::max(1.0F, matcher.get_query().effort));
+  walk_.start_search(data_.graph, 0, matcher.get_components(),
+                     static_cast<std::size_t>(beam_width));
 }
 
 GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
@@ -33,8 +36,9 @@ GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
 }
 
 float GraphSearch::get_max_distance() const {
-  const float margin = kRelativeMargin * matcher_.get_query().effort;
-  return (1 - matcher_.get_score_bound()) * (1 + margin) + max_member_gain_;
+  const float distance = 1 - matcher_.get_score_bound();
+  const float margin = kMarginScale / std::sqrt(1.0F + walk_.get_expanded_nodes().size());
+  return distance * (1 + margin * matcher_.get_query().effort);
 }
 
 // Each step prefetches for a later one: the rows of one round are read during the next.
@@ -74,33 +78,28 @@ void GraphSearch::prefetch_members(std::span<const graph::ScoredNode> nodes) {
 
 void GraphSearch::score_members(std::span<const graph::ScoredNode> nodes) {
   buffers_.member_scores.resize(buffers_.members.size());
-  simd::gather_cosines(query_, data_.member_vectors.data(), buffers_.members,
+  simd::gather_cosines(matcher_.get_components(), data_.member_vectors.data(), buffers_.members,
                        buffers_.member_scores.data());
   member_distance_count_ += buffers_.members.size();
   const float bound = matcher_.get_score_bound();
   const auto add_candidate = [&](VectorId vector_id, float score) {
     if (score < bound) return;
-    buffers_.candidates.push_back({data_.get_newest_row(vector_id), score});
+    buffers_.candidates.push_back({data_.get_newest_row(vector_id), vector_id, score});
     matcher_.prefetch_row(buffers_.candidates.back().newest_row);
   };
   std::size_t rank = 0;
   for (const graph::ScoredNode& scored : nodes) {
     const std::size_t member_count = data_.graph.layers[0].nodes[scored.index].payload_size;
-    // A distance has lost the low bits of its cosine, so the score is computed again.
-    if (member_count == 0 && scored.distance <= 1 - bound) {
-      add_candidate(scored.index, simd::compute_cosine(query_, data_.get_vector(scored.index)));
-    }
+    if (member_count == 0) add_candidate(scored.index, 1 - scored.distance);
     for (const std::size_t end = rank + member_count; rank < end; ++rank) {
-      const float score = buffers_.member_scores[rank];
-      max_member_gain_ = std::max(max_member_gain_, scored.distance - (1 - score));
-      add_candidate(kFirstMemberId + buffers_.members[rank], score);
+      add_candidate(kFirstMemberId + buffers_.members[rank], buffers_.member_scores[rank]);
     }
   }
 }
 
 void GraphSearch::offer_candidates() {
   for (const Candidate& candidate : buffers_.candidates)
-    matcher_.offer_copies(candidate.newest_row, candidate.score);
+    matcher_.offer_copies(candidate.newest_row, candidate.vector_id, candidate.score);
   buffers_.candidates.clear();
 }
 

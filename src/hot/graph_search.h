@@ -13,7 +13,7 @@ namespace kestrel::hot {
 // Borrows its arguments and the calling thread's GraphWalk.
 class GraphSearch {
  public:
-  GraphSearch(RowMatcher& matcher, const simd::Int16Query& query, float routing_gap);
+  GraphSearch(RowMatcher& matcher, float routing_gap);
 
   // Continues until the search converges, and then returns true, or until it has computed
   // `max_distance_count` distances in total.
@@ -27,6 +27,7 @@ class GraphSearch {
  private:
   struct Candidate {
     std::uint32_t newest_row;
+    VectorId vector_id;
     float score;
   };
   // Reused by the searches of one thread.
@@ -44,14 +45,11 @@ class GraphSearch {
 
   RowMatcher& matcher_;
   const IndexData& data_;
-  const simd::Int16Query& query_;
   graph::GraphWalk& walk_;
   Buffers& buffers_;
   // The nodes that were unlinked at the start and have not been scored yet.
   std::uint32_t pending_begin_;
   std::uint32_t pending_end_;
-  // The most by which a member was nearer to the query than its node's centroid.
-  float max_member_gain_ = 0;
   std::size_t member_distance_count_ = 0;
 };
 

@@ -103,8 +103,9 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
   for (const ImageRow& row : rows) codes.push_back(simd::quantize_vector(row.vector));
   const VectorIds vector_ids = add_vectors(rows, codes, *data_);
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    data_->add_row(rows[index], vector_ids.at(view_array_bytes(codes[index])),
-                   hash_vector(codes[index]));
+    data_->add_row(rows[index],
+                   {vector_ids.at(view_array_bytes(codes[index])), hash_vector(codes[index]),
+                    simd::compute_refinement(rows[index].vector)});
   }
   return {};
 }

@@ -9,8 +9,9 @@
 
 namespace kestrel::hot {
 
-// An upper bound on the resident memory of a HotIndex per row, for capacity planning.
-inline constexpr std::size_t kResidentBytesPerRow = 260;
+// An upper bound on the resident memory of a HotIndex per row, for capacity planning. It is
+// reached when no two rows share a graph node; four photos per product take about 195 bytes each.
+inline constexpr std::size_t kResidentBytesPerRow = 276;
 
 struct IndexData;
 

@@ -39,7 +39,7 @@ TEST_F(HotIndexTest, UnlinkedRowsAreSearchable) {
   dataset::SearchResults actual;
   for (const Vector& query : data_.queries) actual.push_back(search_vector(query));
   EXPECT_GE(dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual),
-            0.95);
+            0.97);
 }
 
 TEST_F(HotIndexTest, ReplacementIsVisibleFromItsPosition) {

@@ -42,7 +42,7 @@ VectorId IndexData::add_node(const simd::Int8Vector& centroid,
   return kFirstMemberId + first_member;
 }
 
-void IndexData::add_row(const ImageRow& row, VectorId vector_id, std::uint64_t vector_hash) {
+void IndexData::add_row(const ImageRow& row, const RowVector& vector) {
   const std::uint32_t row_index = rows.size();
   if (row_index > 0) {
     const StoredRow& previous = rows[row_index - 1];
@@ -50,21 +50,21 @@ void IndexData::add_row(const ImageRow& row, VectorId vector_id, std::uint64_t v
                   row.position, LogPosition{previous.position});
     if (row.uploaded_at_ms < previous.uploaded_at_ms) is_time_ordered = false;
   }
-  std::atomic<std::uint32_t>& newest_row = vector_id < kFirstMemberId
-                                               ? graph.layers[0].nodes[vector_id].payload
-                                               : member_rows[vector_id - kFirstMemberId];
+  std::atomic<std::uint32_t>& newest_row = vector.id < kFirstMemberId
+                                               ? graph.layers[0].nodes[vector.id].payload
+                                               : member_rows[vector.id - kFirstMemberId];
   const std::uint32_t merchant_index = merchants.add_merchant(row.merchant_id);
   if (row.is_delisted != 0) states.initialize_delisted(row_index);
-  row_vector_ids.push_back(vector_id);
+  row_vector_ids.push_back(vector.id);
   rows.push_back({row.image_id, row.product_id, row.position, row.uploaded_at_ms, merchant_index,
-                  newest_row != kNoRow});
+                  newest_row != kNoRow, vector.refinement});
 
   merchants.add_row(merchant_index, row_index);
   rows_by_image.add_item(mix_bits(row.image_id),
                          [&](std::uint32_t item) { return mix_bits(rows[item].image_id); });
   rows_by_product.add_item(mix_bits(row.product_id),
                            [&](std::uint32_t item) { return mix_bits(rows[item].product_id); });
-  rows_by_vector.add_item(vector_hash, [&](std::uint32_t item) {
+  rows_by_vector.add_item(vector.hash, [&](std::uint32_t item) {
     return hash_vector(get_vector(row_vector_ids[item]));
   });
   newest_row.store(row_index, std::memory_order_release);  // Matches the load in get_newest_row.

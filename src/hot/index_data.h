@@ -25,22 +25,29 @@ inline constexpr std::uint32_t kNoRow = UINT32_MAX;
 using VectorId = std::uint32_t;
 inline constexpr VectorId kFirstMemberId = kMaxRowCount;
 
-// Half a cache line.
-struct [[gnu::packed]] alignas(8) StoredRow {
+struct StoredRow {
   ImageId image_id;
   ProductId product_id;
   LogPosition position : 51;
-  TimeMs uploaded_at_ms : 50;
+  [[gnu::packed]] TimeMs uploaded_at_ms : 50;
   std::uint32_t merchant_index : 26;
   bool has_older_copy : 1;  // An earlier row has the same vector.
+  simd::Refinement refinement;
 };
-static_assert(sizeof(StoredRow) == 32);
+static_assert(sizeof(StoredRow) == 48);
 
 // Returns kInvalidArgument if a position or upload time does not fit a StoredRow, and
 // kResourceExhausted if an index with `existing_row_count` rows cannot take `rows`.
 Status validate_rows(std::span<const ImageRow> rows, std::size_t existing_row_count);
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector);
+
+// What a row stores of its vector.
+struct RowVector {
+  VectorId id;
+  std::uint64_t hash;
+  simd::Refinement refinement;
+};
 
 struct RowRange {
   std::uint32_t begin = 0;
@@ -56,7 +63,7 @@ struct IndexData {
   VectorId add_node(const simd::Int8Vector& centroid, std::span<const simd::Int8Vector> vectors,
                     std::span<const std::uint32_t> members);
   // Requires a validated row whose position exceeds all others. Ignores row.vector.
-  void add_row(const ImageRow& row, VectorId vector_id, std::uint64_t vector_hash);
+  void add_row(const ImageRow& row, const RowVector& vector);
 
   std::optional<VectorId> find_vector(const simd::Int8Vector& vector) const;
   const simd::Int8Vector& get_vector(VectorId id) const {

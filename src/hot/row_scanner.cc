@@ -43,11 +43,12 @@ void RowScanner::score_batch() {
     vectors[index] = data.get_vector(data.row_vector_ids[batch_[index]]);
   }
   std::array<float, kBatchSize> scores;
-  simd::compute_cosines(query_, vectors.data(), sizeof(simd::Int8Vector), batch_size_,
-                        scores.data());
+  simd::compute_cosines(matcher_.get_components(), vectors.data(), sizeof(simd::Int8Vector),
+                        batch_size_, scores.data());
   const float bound = matcher_.get_score_bound();
   for (std::size_t index = 0; index < batch_size_; ++index) {
-    if (scores[index] >= bound) matcher_.offer_row(batch_[index], scores[index]);
+    if (scores[index] < bound) continue;
+    matcher_.offer_row(batch_[index], data.row_vector_ids[batch_[index]], scores[index]);
   }
   statistics_.distance_count += batch_size_;
   batch_size_ = 0;

@@ -10,9 +10,8 @@ namespace kestrel::hot {
 // kDeadlineExceeded.
 class RowScanner {
  public:
-  RowScanner(RowMatcher& matcher, const simd::Int16Query& query,
-             index::SearchStatistics& statistics)
-      : matcher_(matcher), query_(query), statistics_(statistics) {}
+  RowScanner(RowMatcher& matcher, index::SearchStatistics& statistics)
+      : matcher_(matcher), statistics_(statistics) {}
 
   Status scan_all_rows();
   Status scan_merchants(std::span<const std::uint32_t> merchant_indexes);
@@ -25,7 +24,6 @@ class RowScanner {
   void score_batch();
 
   RowMatcher& matcher_;
-  const simd::Int16Query& query_;
   index::SearchStatistics& statistics_;
   Status status_;
   std::array<std::uint32_t, kBatchSize> batch_;

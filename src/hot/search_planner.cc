@@ -19,17 +19,13 @@ constexpr std::size_t kAlwaysScannedRowCount = 4096;
 constexpr double kMinGraphDistanceCount = 500;
 constexpr std::size_t kDistancesPerDeadlineCheck = 16'384;
 
-struct EncodedQuery {
-  simd::Int16Query components;
-  simd::Int8Vector code;  // The code that an upload of the query's vector has.
-};
-
 class IndexSearch {
  public:
-  IndexSearch(RowMatcher matcher, const EncodedQuery& query, index::SearchStatistics& statistics)
+  IndexSearch(RowMatcher matcher, const simd::Int8Vector& query_code,
+              index::SearchStatistics& statistics)
       : matcher_(matcher),
         data_(matcher.get_data()),
-        query_(query),
+        query_code_(query_code),
         statistics_(statistics),
         scan_row_count_(matcher.get_row_range().size()) {}
 
@@ -42,7 +38,7 @@ class IndexSearch {
       if (is_complete) return {};
       list_visible_merchants();
     }
-    RowScanner scanner(matcher_, query_.components, statistics_);
+    RowScanner scanner(matcher_, statistics_);
     return scan_row_count_ < matcher_.get_row_range().size()
                ? scanner.scan_merchants(merchant_indexes_)
                : scanner.scan_all_rows();
@@ -51,8 +47,8 @@ class IndexSearch {
  private:
   // Returns false if a scan must follow.
   Result<bool> search_graph(float routing_gap) {
-    data_.rows_by_vector.prefetch_bucket(hash_vector(query_.code));
-    GraphSearch search(matcher_, query_.components, routing_gap);
+    data_.rows_by_vector.prefetch_bucket(hash_vector(query_code_));
+    GraphSearch search(matcher_, routing_gap);
     bool has_converged = false;
     while (search.get_distance_count() < scan_row_count_) {
       has_converged = search.run_until(
@@ -65,9 +61,9 @@ class IndexSearch {
     statistics_.distance_count += search.get_distance_count();
     statistics_.round_count += search.get_hop_count();
     // The hash lookup guarantees that a row is found by its own vector, whatever the edges are.
-    if (const std::optional<VectorId> vector_id = data_.find_vector(query_.code)) {
-      matcher_.offer_copies(data_.get_newest_row(*vector_id),
-                            simd::compute_cosine(query_.components, query_.code));
+    if (const std::optional<VectorId> vector_id = data_.find_vector(query_code_)) {
+      matcher_.offer_copies(data_.get_newest_row(*vector_id), *vector_id,
+                            simd::compute_cosine(matcher_.get_components(), query_code_));
     }
     // Without a bound the search has run out of edges, and other rows may still pass.
     return has_converged && std::isfinite(matcher_.get_score_bound());
@@ -96,7 +92,7 @@ class IndexSearch {
 
   RowMatcher matcher_;
   const IndexData& data_;
-  const EncodedQuery& query_;
+  const simd::Int8Vector& query_code_;  // The code that an upload of the query's vector has.
   index::SearchStatistics& statistics_;
   std::size_t scan_row_count_;  // The cost of the cheapest known scan.
   bool has_listed_merchants_ = false;
@@ -108,12 +104,12 @@ class IndexSearch {
 index::SearchStatistics search_indexes(const index::SearchQuery& query,
                                        std::span<index::SearchTarget> targets,
                                        index::HitCollector& hits) {
-  const EncodedQuery encoded{.components = simd::quantize_query(query.vector),
-                             .code = simd::quantize_vector(encode_half_vector(query.vector))};
+  const simd::Int16Query components = simd::quantize_query(query.vector);
+  const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query.vector));
   index::SearchStatistics statistics;
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
-    target.status = IndexSearch(RowMatcher(data, query, hits), encoded, statistics)
+    target.status = IndexSearch(RowMatcher(data, query, components, hits), code, statistics)
                         .run_search(target.routing_gap);
   }
   return statistics;

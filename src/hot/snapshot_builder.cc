@@ -16,10 +16,9 @@ namespace {
 
 constexpr std::size_t kChunkSize = 4096;
 
-struct RowVector {
+struct EncodedRow {
   const ImageRow* row;
-  VectorId vector_id;
-  std::uint64_t vector_hash;
+  RowVector vector;
 };
 
 // Adds the nodes in an order that keeps graph neighbors near in memory. Returns each photo's ID.
@@ -40,8 +39,8 @@ std::vector<VectorId> add_nodes(const Photos& photos, std::size_t thread_count, 
   return vector_ids;
 }
 
-simd::HugeArray<RowVector> add_vectors(std::span<const ImageRow> rows, std::size_t thread_count,
-                                       IndexData& data) {
+simd::HugeArray<EncodedRow> add_vectors(std::span<const ImageRow> rows, std::size_t thread_count,
+                                        IndexData& data) {
   const graph::DuplicateGroups duplicates = graph::group_duplicates(rows, thread_count);
   simd::HugeArray<ProductId> product_ids(duplicates.vectors.size());
   for (std::size_t index = rows.size(); index-- > 0;) {
@@ -49,31 +48,32 @@ simd::HugeArray<RowVector> add_vectors(std::span<const ImageRow> rows, std::size
   }
   const std::vector<VectorId> vector_ids =
       add_nodes({duplicates.vectors, product_ids}, thread_count, data);
-  simd::HugeArray<RowVector> row_vectors(rows.size());
+  simd::HugeArray<EncodedRow> encoded_rows(rows.size());
   run_in_parallel(thread_count, rows.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t index = begin; index < end; ++index) {
       const std::uint32_t photo = duplicates.group_indexes[index];
-      row_vectors[index] = {&rows[index], vector_ids[photo],
-                            hash_vector(duplicates.vectors[photo])};
+      encoded_rows[index] = {&rows[index],
+                             {vector_ids[photo], hash_vector(duplicates.vectors[photo]),
+                              simd::compute_refinement(rows[index].vector)}};
     }
   });
-  return row_vectors;
+  return encoded_rows;
 }
 
-void add_rows(simd::HugeArray<RowVector> entries, IndexData& data) {
+void add_rows(simd::HugeArray<EncodedRow> entries, IndexData& data) {
   constexpr std::size_t kPrefetchDistance = 8;
-  const auto get_position = [](const RowVector& entry) { return entry.row->position; };
+  const auto get_position = [](const EncodedRow& entry) { return entry.row->position; };
   if (!std::ranges::is_sorted(entries, {}, get_position))
     std::ranges::sort(entries, {}, get_position);
   for (HashChains* chains : {&data.rows_by_image, &data.rows_by_product, &data.rows_by_vector}) {
     chains->reserve_items(entries.size());
   }
   for (std::size_t index = 0; index < entries.size(); ++index) {
-    const RowVector& upcoming = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
+    const EncodedRow& upcoming = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
     data.rows_by_image.prefetch_bucket(mix_bits(upcoming.row->image_id));
     data.rows_by_product.prefetch_bucket(mix_bits(upcoming.row->product_id));
-    data.rows_by_vector.prefetch_bucket(upcoming.vector_hash);
-    data.add_row(*entries[index].row, entries[index].vector_id, entries[index].vector_hash);
+    data.rows_by_vector.prefetch_bucket(upcoming.vector.hash);
+    data.add_row(*entries[index].row, entries[index].vector);
   }
 }
 
@@ -82,10 +82,10 @@ void add_rows(simd::HugeArray<RowVector> entries, IndexData& data) {
 Status build_snapshot(std::span<const ImageRow> rows, const Path& path, std::size_t thread_count) {
   RETURN_IF_ERROR(validate_rows(rows, 0));
   const auto data = std::make_unique<IndexData>();
-  simd::HugeArray<RowVector> row_vectors = add_vectors(rows, thread_count, *data);
+  simd::HugeArray<EncodedRow> encoded_rows = add_vectors(rows, thread_count, *data);
   // Linking sets the peak memory, so the rows are added after it.
   graph::link_all_nodes(data->graph, thread_count);
-  add_rows(std::move(row_vectors), *data);
+  add_rows(std::move(encoded_rows), *data);
   return write_snapshot_file(*data, path);
 }
 
