@@ -1,5 +1,7 @@
 // Measures the log alone: append and delivery latency under open-loop load, the replicas' CPU use,
 // replay, bootstrap and visibility lookups. Start only the log nodes of a new cluster first.
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 
 #include <latch>
@@ -162,6 +164,25 @@ void measure_replay(LogClient& client, const log_client::RecordRange& range) {
              range.through_position / ((Clock::now() - started_at) / 1.0s));
 }
 
+void measure_rule_changes(std::shared_ptr<const catalog::RuleSet> rules, std::size_t change_count) {
+  constexpr std::size_t kVersionCount = 100;
+  std::vector versions = {std::move(rules)};
+  const std::size_t start_bytes = mallinfo2().uordblks;
+  const auto started_at = Clock::now();
+  for (std::uint64_t seed = 0; versions.size() <= kVersionCount;) {
+    pb::VisibilityChanges changes;
+    for (std::size_t index = 0; index < change_count; ++index) {
+      pb::VisibilityChange& change = *changes.add_changes();
+      change.set_merchant_id(1 + mix_bits(++seed) % synthetic::kMerchantCount);
+      change.add_block_buyers(seed);
+    }
+    versions.push_back(versions.back()->apply_changes(changes));
+  }
+  fmt::print("version with {} rule changes: {:.0f} us, {} KB\n", change_count,
+             (Clock::now() - started_at) / 1.0us / kVersionCount,
+             (mallinfo2().uordblks - start_bytes) / kVersionCount / 1000);
+}
+
 void measure_rules(LogClient& client) {
   constexpr std::uint64_t kQueryCount = 20'000;
   constexpr std::uint64_t kLookupsPerQuery = 100;
@@ -182,6 +203,7 @@ void measure_rules(LogClient& client) {
   fmt::print("visibility lookup: {:.0f} ns, {:.0f}% visible\n",
              (Clock::now() - started_at) / 1.0ns / kLookupCount,
              100 * visible_count / kLookupCount);
+  for (const std::size_t change_count : {1, 1000}) measure_rule_changes(state.rules, change_count);
 }
 
 }  // namespace

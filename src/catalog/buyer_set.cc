@@ -46,6 +46,12 @@ bool BuyerSet::contains(BuyerId buyer_id) const {
          std::binary_search(leaf->ids.get(), leaf->ids.get() + leaf->size, buyer_id);
 }
 
+std::size_t BuyerSet::count_buyers() const {
+  std::size_t buyer_count = 0;
+  for (const Leaf& leaf : leaves_) buyer_count += leaf.size;
+  return buyer_count;
+}
+
 std::vector<BuyerId> BuyerSet::list_buyers() const {
   std::vector<BuyerId> ids;
   for (const Leaf& leaf : leaves_)

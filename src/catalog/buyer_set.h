@@ -13,7 +13,7 @@ namespace kestrel::catalog {
 class BuyerSet {
  public:
   bool contains(BuyerId buyer_id) const;
-  bool is_empty() const { return leaves_.empty(); }
+  std::size_t count_buyers() const;
   // Ascending.
   std::vector<BuyerId> list_buyers() const;
 

@@ -57,6 +57,36 @@ TEST(RuleSetTest, BloomFilterCollisionsHideNothing) {
   }
 }
 
+TEST(RuleSetTest, ListsOfEverySizeAreExactForManyMerchants) {
+  constexpr MerchantId kMerchantCount = 20'000;
+  const auto get_list_size = [](MerchantId id) { return id < 4 ? 20'000 : id % 50; };
+  pb::VisibilityChanges changes;
+  for (MerchantId id = 0; id < kMerchantCount; ++id) {
+    pb::VisibilityChange& change = *changes.add_changes();
+    change.set_merchant_id(id);
+    for (BuyerId index = 0; index < get_list_size(id); ++index) {
+      (id % 2 == 0 ? change.mutable_block_buyers() : change.mutable_approve_buyers())
+          ->Add(2 * index);
+    }
+  }
+  const Rules lists_only = RuleSet().apply_changes(changes);
+  for (pb::VisibilityChange& change : *changes.mutable_changes()) {
+    change.clear_block_buyers();
+    change.clear_approve_buyers();
+    change.set_mode(change.merchant_id() % 2 == 0 ? pb::MERCHANT_MODE_PUBLIC
+                                                  : pb::MERCHANT_MODE_APPROVED_ONLY);
+  }
+  const Rules rules = lists_only->apply_changes(changes);
+  for (BuyerId buyer_id = 0; buyer_id < 100; ++buyer_id) {
+    const BuyerFilter filter(*rules, buyer_id, "");
+    for (MerchantId id = 0; id < kMerchantCount + 1000; ++id) {
+      const bool is_listed = buyer_id % 2 == 0 && buyer_id / 2 < get_list_size(id);
+      ASSERT_EQ(filter.is_visible(id), id < kMerchantCount && is_listed == (id % 2 == 1)) << id;
+      ASSERT_FALSE(lists_only->has_mode(id));
+    }
+  }
+}
+
 TEST(RuleSetTest, ExportedShardsRecreateTheRule) {
   const Rules rules = apply_change(
       "mode: MERCHANT_MODE_SUSPENDED approve_buyers: [9, 5] block_buyers: 6 exclude_regions: 'FR'");
