@@ -6,7 +6,7 @@ must also equal the model at the position that it states, in every range that it
 
 from tests.checker.coverage import Coverage
 from tests.checker.history import Exchange
-from tests.checker.model import Image, get_owner_id
+from tests.checker.model import Image, MerchantState, MerchantTimeline, get_owner_id
 from tests.checker.report import Report, Violation
 from tests.checker.write_log import REMOVAL_BOUND_S, WriteLog
 from tests.harness.images import compute_cosine, get_hit_ids
@@ -33,9 +33,9 @@ class SearchCheck:
         """`query_image_id` is the image that has or had the query vector, if there is one."""
         self._check_hit_list()
         for hit in self.hits:
-            if image := self._check_visibility(int(hit["image_id"])):
-                self._check_hit_fields(hit, image)
-        if "image_id" in self.request:
+            if timeline := self._check_visibility(int(hit["image_id"])):
+                self._check_hit(hit, timeline.get_state(self.coverage.as_of_position))
+        if "image_id" in self.request:  # A separate read resolves it, at its own position.
             self._check_visibility(self.request["image_id"])
         if "merchant_ids" in self.request and len(self.hits) < self.request.get("limit", 10):
             for merchant_id in self.request["merchant_ids"]:
@@ -61,25 +61,26 @@ class SearchCheck:
         if allowed_ids and any(int(hit["merchant_id"]) not in allowed_ids for hit in self.hits):
             self._add_violation(Violation.WRONG_ANSWER, f"hit outside merchant_ids={allowed_ids}")
 
-    def _check_visibility(self, image_id: int) -> Image | None:
-        """Return the model's image if the answer is right to show `image_id`."""
+    def _check_visibility(self, image_id: int) -> MerchantTimeline | None:
+        """Return the merchant's timeline if `image_id` was visible within the removal bound."""
         timeline = self.log.find_timeline(get_owner_id(image_id), self.exchange)
         if timeline is None:
             return None
         self.report.counts["checked_hits"] += 1
         allowed_states = self.log.get_allowed_states(timeline, self.exchange, REMOVAL_BOUND_S)
-        stated_state = timeline.get_state(self.coverage.as_of_position)
         if not any(state.is_listed(image_id) for state in allowed_states):
             self._add_violation(Violation.REMOVED_ITEM_SHOWN, f"image {image_id}")
         elif not any(state.is_visible(image_id, self.buyer) for state in allowed_states):
             self._add_violation(Violation.HIDDEN_ITEM_SHOWN, f"image {image_id} for {self.buyer}")
-        elif not stated_state.is_visible(image_id, self.buyer):
-            self._add_violation(Violation.WRONG_ANSWER, f"image {image_id} is not visible")
         else:
-            return stated_state.images[image_id]
+            return timeline
         return None
 
-    def _check_hit_fields(self, hit: Json, image: Image) -> None:
+    def _check_hit(self, hit: Json, stated_state: MerchantState) -> None:
+        if not stated_state.is_visible(int(hit["image_id"]), self.buyer):
+            self._add_violation(Violation.WRONG_ANSWER, f"hit {hit} is not visible")
+            return
+        image = stated_state.images[int(hit["image_id"])]
         description = f"hit {hit} of position {image.position}"
         if hit["tier"] != self.coverage.get_tier(image.position):
             self._add_violation(Violation.BOTH_TIERS_OR_NEITHER, f"{description}: wrong tier")
