@@ -39,11 +39,26 @@ The plain gap wins, so per-query adaptation buys nothing. The needed margin does
 of the corpus: for 8 partitions it was 0.50 at 2,000 products, 0.32 at 100,000 and 0.23 at 4M,
 which is 0.62 to 0.65 times the mean squared 10th-neighbor distance in each case.
 
-The first round cannot know that distance, so it takes gaps up to 0.34 times the squared distance to
-the query's own centroid. That is slightly generous for large corpora, where a second round trip is
-expensive. The gateway then widens to gaps up to 0.58 times the squared distance of the last hit,
-which covers small corpora, large limits and selective filters. Both are ratios, so neither is
-tuned per data set.
+The first rule therefore used two fixed ratios: a first round with gaps up to 0.34 times the squared
+distance to the query's centroid, widened to 0.58 times the squared distance of the last hit.
+
+## Wrong guess: fixed ratios need no tuning
+
+An integration test with rank-10 Gaussian data, written without knowledge of the rule, measured
+recall 0.941 after splits. Offline, with 8 partitions and 400 queries:
+
+| Data | Rows | Neighbors kept by the fixed rule | Gap for 99% | Gap / squared hit distance | Gap / (hit distance x centroid distance) |
+|---|---|---|---|---|---|
+| Rank 10 | 24,000 | 0.931 | 0.307 | 1.41 | 0.94 |
+| Rank 10 | 300,000 | 0.974 | 0.215 | 1.67 | 0.87 |
+| Reference | 24,000 | 0.986 | 0.351 | 0.61 | 0.55 |
+| Reference | 300,000 | 0.987 | 0.289 | 0.62 | 0.50 |
+
+With a low intrinsic dimension, more of the offset to a neighbor points across the boundary. Raising
+the constants to 0.38 and 0.8 only reached 0.945 there and cost 26% more partitions on the reference
+data. The last column barely depends on size but does depend on the data, so training now measures
+it on the sample and stores it in the routing node. The first round assumes a hit distance of 0.8
+times the centroid distance, and the gateway widens if the real one is larger.
 
 ## Splits
 

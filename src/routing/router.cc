@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <numeric>
 
@@ -13,10 +14,13 @@
 namespace kestrel::routing {
 namespace {
 
-// Both margins are ratios of squared distances, so they need no tuning per data set. Together they
-// keep about 99% of the 10 nearest products; see journal/routing.md.
-constexpr float kInitialGapPerCentroidDistance = 0.34F;
-constexpr float kWidenedGapPerHitDistance = 0.58F;
+// These keep about 99% of the 10 nearest products; see journal/routing.md.
+// The lower bound covers data that drifts onto a boundary that was empty during training.
+constexpr float kMinGapRatio = 0.55F;
+// A corpus is denser than its training sample, which lowers the ratio.
+constexpr float kCorpusGapFactor = 0.85F;
+// The first round assumes this distance to the last hit.
+constexpr float kHitDistancePerCentroidDistance = 0.8F;
 constexpr std::size_t kMaxWidenedCount = 32;
 
 constexpr float kDistanceScale = 1.0F / (kFixedPointScale * kFixedPointScale);
@@ -60,10 +64,11 @@ struct Router::Node {
   std::size_t first_child_index = 0;
   std::size_t child_count = 0;  // 0 for a partition.
   std::vector<FixedPointVector> centroids;
+  float gap_ratio = 0;
 };
 
 std::size_t Route::get_widened_count(float lowest_score) const {
-  const float max_gap = kWidenedGapPerHitDistance * (2 - 2 * lowest_score);
+  const float max_gap = gap_per_hit_distance * std::sqrt(std::max(0.0F, 2 - 2 * lowest_score));
   return std::max(initial_count,
                   std::min(count_partitions_within(partitions, max_gap), kMaxWidenedCount));
 }
@@ -89,6 +94,7 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
       continue;
     }
     ASSIGN_OR_RETURN(nodes[index].centroids, decode_centroids(*entry.mapped()));
+    nodes[index].gap_ratio = entry.mapped()->gap_ratio();
     nodes[index].first_child_index = nodes.size();
     nodes[index].child_count = entry.mapped()->child_ids_size();
     for (const PartitionId child_id : entry.mapped()->child_ids()) nodes.push_back({child_id});
@@ -113,6 +119,7 @@ Route Router::route_query(const HalfVector& vector) const {
   // A node's gap is the largest along its path. Only the query's own path has gap 0.
   std::vector<std::int32_t> gaps(nodes_.size());
   std::int32_t own_distance = 0;
+  float gap_ratio = kMinGapRatio;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
     if (node.child_count == 0) {
@@ -124,7 +131,10 @@ Route Router::route_query(const HalfVector& vector) const {
     };
     const std::size_t nearest_child = node.select_child(vector, point);
     const std::int32_t nearest_distance = compute_distance(nearest_child);
-    if (gaps[index] == 0) own_distance = nearest_distance;
+    if (gaps[index] == 0) {
+      own_distance = nearest_distance;
+      gap_ratio = std::max(gap_ratio, node.gap_ratio);
+    }
     for (std::size_t child = 0; child < node.child_count; ++child) {
       const std::int32_t gap =
           child == nearest_child ? 0 : std::max(1, compute_distance(child) - nearest_distance);
@@ -132,8 +142,11 @@ Route Router::route_query(const HalfVector& vector) const {
     }
   }
   std::ranges::sort(route.partitions, {}, &RankedPartition::gap);
-  const float max_gap = (1 + kInitialGapPerCentroidDistance * own_distance) * kDistanceScale;
-  route.initial_count = count_partitions_within(route.partitions, max_gap);
+  const float centroid_distance = std::sqrt(own_distance * kDistanceScale);
+  route.gap_per_hit_distance = kCorpusGapFactor * gap_ratio * centroid_distance;
+  const float max_gap =
+      route.gap_per_hit_distance * kHitDistancePerCentroidDistance * centroid_distance;
+  route.initial_count = count_partitions_within(route.partitions, max_gap + kDistanceScale);
   return route;
 }
 

@@ -22,6 +22,8 @@ struct Route {
   std::vector<RankedPartition> partitions;
   // The first round searches this many.
   std::size_t initial_count = 0;
+  // The largest useful gap, per unit of distance between the query and its last hit.
+  float gap_per_hit_distance = 0;
 
   // Returns how many partitions (>= initial_count) a search needs, given the lowest score of its
   // full result. A search whose result is not full needs all of them.
