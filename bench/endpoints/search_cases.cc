@@ -67,8 +67,9 @@ std::string describe_answers(const load::CatalogModel& model,
     text += fmt::format(", {:.0f} page reads", page_read_count / answers.size());
   if (partial_count > 0) text += fmt::format(", {} partial", partial_count);
   if (measures_recall) {
-    text += fmt::format(", recall {:.3f}",
-                        load::measure_recall(model, answers, std::thread::hardware_concurrency()));
+    text +=
+        fmt::format(", recall {:.3f}",
+                    load::measure_recall(model, answers, std::thread::hardware_concurrency()).mean);
   }
   return text;
 }

@@ -166,14 +166,14 @@ TEST_F(AnswerCheckerTest, RecallCountsMissedProductsWithEveryInstructionSet) {
   }
   for (const simd::InstructionSet instruction_set : simd::get_supported_instruction_sets()) {
     simd::set_instruction_set(instruction_set);
-    EXPECT_DOUBLE_EQ(measure_recall(model, exact_samples, 3), 1);
-    EXPECT_NEAR(measure_recall(model, degraded_samples, 3), 0.8, 1e-9);
+    EXPECT_DOUBLE_EQ(measure_recall(model, exact_samples, 3).mean, 1);
+    EXPECT_NEAR(measure_recall(model, degraded_samples, 3).mean, 0.8, 1e-9);
   }
 }
 
 TEST_F(AnswerCheckerTest, RecallCountsShortAnswer) {
   answered.answer.hits.resize(3);
-  EXPECT_DOUBLE_EQ(measure_recall(model, {&answered, 1}, 1), 0.3);
+  EXPECT_DOUBLE_EQ(measure_recall(model, {&answered, 1}, 1).mean, 0.3);
 }
 
 }  // namespace

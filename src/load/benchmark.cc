@@ -23,7 +23,10 @@ void add_recall(const CatalogModel& model, TrialResult& trial) {
     if (samples.empty()) continue;
     const spdlog::stopwatch stopwatch;
     pb::SearchClassReport& searches = trial.report.mutable_searches()->at(kClassNames[index]);
-    searches.set_recall(measure_recall(model, samples, std::thread::hardware_concurrency()));
+    const RecallEstimate recall =
+        measure_recall(model, samples, std::thread::hardware_concurrency());
+    searches.set_recall(recall.mean);
+    searches.set_recall_standard_error(recall.standard_error);
     searches.set_recall_samples(samples.size());
     spdlog::info("exact search: tiers={} sample_count={} elapsed_s={:.1f}", kClassNames[index],
                  samples.size(), stopwatch.elapsed().count());

@@ -8,7 +8,7 @@
 namespace kestrel::load {
 namespace {
 
-constexpr std::size_t kConnectionLimit = 64;
+constexpr PoolSize kPoolSize{4, 64};
 constexpr auto kProbeInterval = std::chrono::milliseconds(200);
 // The interval grows to a tenth of the probe's age.
 constexpr Clock::duration kMinPollingInterval = std::chrono::milliseconds(4);
@@ -19,7 +19,7 @@ constexpr auto kProbeTimeout = std::chrono::seconds(10);
 }  // namespace
 
 EffectProber::EffectProber(BenchContext& context, rpc::EventLoop& loop)
-    : context_(context), loop_(loop), client_(loop, context.access, kConnectionLimit) {}
+    : context_(context), loop_(loop), client_(loop, context.access, kPoolSize) {}
 
 void EffectProber::probe_upload(ImageId image_id, BuyerId buyer_id, LogPosition position) {
   const ImageState state = context_.model.get_image_state(image_id, buyer_id, position);

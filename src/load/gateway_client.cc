@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <algorithm>
 #include <future>
+#include <thread>
 
 #include "base/secrets.h"
 
@@ -13,6 +15,11 @@ constexpr auto kTimeoutCheckInterval = std::chrono::milliseconds(50);
 // A timeout closes the connection. Without this minimum, a backlog of nearly expired requests would
 // each cost a reconnection, and the client would never catch up.
 constexpr auto kMinReplyTimeout = std::chrono::seconds(1);
+// A TLS handshake costs as much CPU as about 30 requests.
+constexpr std::size_t kMaxOpeningCount = 2;
+constexpr std::size_t kSpareConnectionCount = 4;
+constexpr auto kOpeningTimeout = std::chrono::seconds(3);
+constexpr auto kReconnectionDelay = std::chrono::milliseconds(200);
 constexpr auto kRecoveryDelay = std::chrono::seconds(1);
 
 std::string serialize_request(const HttpRequest& request, const std::string& authority,
@@ -37,11 +44,20 @@ Result<GatewayAccess> load_gateway_access(const std::vector<std::string>& urls,
   return access;
 }
 
-GatewayClient::GatewayClient(rpc::EventLoop& loop, const GatewayAccess& access,
-                             std::size_t connection_limit)
-    : loop_(loop), api_key_(access.api_key), connection_limit_(connection_limit) {
+GatewayClient::GatewayClient(rpc::EventLoop& loop, const GatewayAccess& access, PoolSize pool_size)
+    : loop_(loop), api_key_(access.api_key), pool_size_(pool_size) {
   for (const GatewayAddress& address : access.addresses) gateways_.push_back({.address = address});
-  loop_.post([this] { cancel_expired_calls(); });
+  loop_.post([this] { cancel_expired_operations(); });
+}
+
+void GatewayClient::wait_for_connections() {
+  const auto is_opening = [](const Gateway& gateway) {
+    return !gateway.opening_connections.empty();
+  };
+  for (bool is_ready = false; !is_ready;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    loop_.run_and_wait([&] { is_ready = std::ranges::none_of(gateways_, is_opening); });
+  }
 }
 
 void GatewayClient::send_request(HttpRequest request, Deadline deadline, ReplyCallback callback) {
@@ -50,40 +66,69 @@ void GatewayClient::send_request(HttpRequest request, Deadline deadline, ReplyCa
 }
 
 GatewayClient::Gateway* GatewayClient::select_gateway(Clock::time_point now) {
-  const auto get_cost = [&](const Gateway& gateway) {
-    return std::pair(now < gateway.recovery_time, gateway.pending_calls.size());
+  const auto is_healthy = [&](const Gateway& gateway) {
+    return now >= gateway.recovery_time && gateway.get_open_count() > 0;
   };
-  Gateway* best = &gateways_[rotation_++ % gateways_.size()];
-  for (Gateway& gateway : gateways_) {
-    if (get_cost(gateway) < get_cost(*best)) best = &gateway;
+  const bool has_healthy_gateway = std::ranges::any_of(gateways_, is_healthy);
+  Gateway* best = nullptr;
+  ++rotation_;
+  for (std::size_t offset = 0; offset < gateways_.size(); ++offset) {
+    Gateway& gateway = gateways_[(rotation_ + offset) % gateways_.size()];
+    if (gateway.idle_connections.empty() || is_healthy(gateway) != has_healthy_gateway) continue;
+    if (!best || gateway.pending_calls.size() < best->pending_calls.size()) best = &gateway;
   }
-  return best->pending_calls.size() < connection_limit_ ? best : nullptr;
+  return best;
 }
 
 void GatewayClient::dispatch_calls() {
+  const Clock::time_point now = Clock::now();
   while (!waiting_calls_.empty()) {
-    const Clock::time_point now = Clock::now();
     const bool is_expired = now >= waiting_calls_.front().deadline;
     Gateway* gateway = select_gateway(now);
-    if (gateway == nullptr && !is_expired) return;
+    if (gateway == nullptr && !is_expired) break;
     Call call = std::move(waiting_calls_.front());
     waiting_calls_.pop_front();
     if (is_expired) {
-      call.callback(absl::DeadlineExceededError("the request expired before it was sent"));
+      call.callback(last_opening_status_.ok()
+                        ? absl::DeadlineExceededError("the request expired before it was sent")
+                        : last_opening_status_);
       continue;
     }
 
     call.deadline = std::max(call.deadline, now + kMinReplyTimeout);
-    if (gateway->idle_connections.empty()) {
-      gateway->idle_connections.push_back(HttpConnection::create(loop_, gateway->address));
-    }
-    const ConnectionPointer connection = std::move(gateway->idle_connections.back());
-    gateway->idle_connections.pop_back();
+    const ConnectionPointer connection = std::move(gateway->idle_connections.front());
+    gateway->idle_connections.pop_front();
     connection->send_request(serialize_request(call.request, gateway->address.authority, api_key_),
                              std::bind_front(&GatewayClient::finish_attempt, this,
                                              std::ref(*gateway), connection.get()));
     gateway->pending_calls.emplace(connection, std::move(call));
   }
+  for (Gateway& gateway : gateways_) grow_pool(gateway, now);
+}
+
+void GatewayClient::grow_pool(Gateway& gateway, Clock::time_point now) {
+  const std::size_t target_count = std::clamp(gateway.pending_calls.size() + kSpareConnectionCount,
+                                              pool_size_.minimum, pool_size_.maximum);
+  auto& opening = gateway.opening_connections;
+  while (gateway.get_open_count() + opening.size() < target_count &&
+         opening.size() < kMaxOpeningCount && now >= gateway.next_connection_time) {
+    const ConnectionPointer connection = HttpConnection::create(loop_, gateway.address);
+    opening.emplace(connection, now + kOpeningTimeout);
+    connection->open_session(
+        std::bind_front(&GatewayClient::finish_opening, this, std::ref(gateway), connection.get()));
+  }
+}
+
+void GatewayClient::finish_opening(Gateway& gateway, HttpConnection* connection,
+                                   const Result<HttpReply>& result) {
+  const auto entry = gateway.opening_connections.extract(connection);
+  last_opening_status_ = result.status();
+  if (result.ok()) {
+    gateway.idle_connections.push_back(entry.key());
+  } else {
+    gateway.next_connection_time = make_deadline(kReconnectionDelay);
+  }
+  dispatch_calls();
 }
 
 void GatewayClient::finish_attempt(Gateway& gateway, HttpConnection* connection,
@@ -107,17 +152,20 @@ void GatewayClient::finish_attempt(Gateway& gateway, HttpConnection* connection,
   dispatch_calls();
 }
 
-void GatewayClient::cancel_expired_calls() {
+void GatewayClient::cancel_expired_operations() {
   const Clock::time_point now = Clock::now();
   std::vector<ConnectionPointer> expired_connections;
   for (const Gateway& gateway : gateways_) {
+    for (const auto& [connection, deadline] : gateway.opening_connections) {
+      if (now >= deadline) expired_connections.push_back(connection);
+    }
     for (const auto& [connection, call] : gateway.pending_calls) {
       if (now >= call.deadline) expired_connections.push_back(connection);
     }
   }
-  for (const ConnectionPointer& connection : expired_connections) connection->cancel_request();
+  for (const ConnectionPointer& connection : expired_connections) connection->cancel_operation();
   dispatch_calls();
-  loop_.post_after(kTimeoutCheckInterval, [this] { cancel_expired_calls(); });
+  loop_.post_after(kTimeoutCheckInterval, [this] { cancel_expired_operations(); });
 }
 
 Result<HttpReply> BlockingClient::send_request(const HttpRequest& request,

@@ -34,10 +34,8 @@ class StreamConnection final : public HttpConnection,
     buffer_.reserve(kReadBufferBytes);
   }
 
-  void send_request(std::string request, ReplyCallback callback) override {
-    request_ = std::move(request);
+  void open_session(ReplyCallback callback) override {
     callback_ = std::move(callback);
-    if (stream_.lowest_layer().is_open()) return write_request();
     resolver_.async_resolve(address_.host, address_.port, make_handler([this](const auto& hosts) {
                               asio::async_connect(
                                   stream_.lowest_layer(), hosts,
@@ -45,15 +43,22 @@ class StreamConnection final : public HttpConnection,
                             }));
   }
 
-  void cancel_request() override { fail_request(StatusCode::kDeadlineExceeded, "timeout"); }
+  void send_request(std::string serialized_request, ReplyCallback callback) override {
+    request_ = std::move(serialized_request);
+    callback_ = std::move(callback);
+    asio::async_write(stream_, asio::buffer(request_),
+                      make_handler([this](std::size_t) { read_reply(); }));
+  }
+
+  void cancel_operation() override { fail_operation(StatusCode::kDeadlineExceeded, "timeout"); }
 
  private:
-  // Returns a completion handler that runs `next_step` unless the request has failed.
+  // Returns a completion handler that runs `next_step` unless the operation has failed.
   template <typename Step>
   auto make_handler(Step next_step) {
     return [self = this->shared_from_this(), next_step](ErrorCode error, const auto&... results) {
       if (!self->callback_) return;
-      if (error) return self->fail_request(StatusCode::kUnavailable, error.message());
+      if (error) return self->fail_operation(StatusCode::kUnavailable, error.message());
       next_step(results...);
     };
   }
@@ -63,30 +68,29 @@ class StreamConnection final : public HttpConnection,
     stream_.lowest_layer().set_option(asio::ip::tcp::no_delay(true), error);
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       stream_.set_verify_callback(asio::ssl::host_name_verification(address_.host));
-      stream_.async_handshake(TlsStream::client, make_handler([this] { write_request(); }));
+      stream_.async_handshake(TlsStream::client,
+                              make_handler([this] { finish_operation(HttpReply()); }));
     } else {
-      write_request();
+      finish_operation(HttpReply());
     }
-  }
-
-  void write_request() {
-    asio::async_write(stream_, asio::buffer(request_),
-                      make_handler([this](std::size_t) { read_reply(); }));
   }
 
   void read_reply() {
     auto& parser = parser_.emplace();
     http::async_read(stream_, buffer_, parser, make_handler([this, &parser](std::size_t) {
                        HttpReply reply{parser.get().result_int(), std::move(parser.get().body())};
-                       std::exchange(callback_, nullptr)(std::move(reply));
+                       finish_operation(std::move(reply));
                      }));
   }
 
-  void fail_request(StatusCode code, const std::string& reason) {
+  void finish_operation(Result<HttpReply> reply) {
+    std::exchange(callback_, nullptr)(std::move(reply));
+  }
+
+  void fail_operation(StatusCode code, const std::string& reason) {
     ErrorCode error;
     stream_.lowest_layer().close(error);
-    std::exchange(callback_,
-                  nullptr)(make_error(code, "gateway {}: {}", address_.authority, reason));
+    finish_operation(make_error(code, "gateway {}: {}", address_.authority, reason));
   }
 
   const GatewayAddress address_;

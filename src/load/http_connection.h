@@ -28,16 +28,18 @@ struct GatewayAddress {
 // Parses http(s)://host:port. HTTPS trusts `ca_file`, or the system's authorities if it is empty.
 Result<GatewayAddress> parse_gateway_url(const std::string& url, const Path& ca_file);
 
-// One keep-alive HTTP/1.1 connection, opened by its first request. Used only on its loop's thread.
+// One keep-alive HTTP/1.1 connection. Used only on its loop's thread.
 class HttpConnection {
  public:
   static std::shared_ptr<HttpConnection> create(rpc::EventLoop& loop, GatewayAddress address);
   virtual ~HttpConnection() = default;
 
-  // Sends one serialized request. Requires that no request is pending and that none has failed.
-  virtual void send_request(std::string request, ReplyCallback callback) = 0;
-  // The callback of a pending request receives kDeadlineExceeded before this returns.
-  virtual void cancel_request() = 0;
+  // The next two methods require that no operation is pending and that none has failed.
+  // Connects and completes the TLS handshake. `callback` receives an empty reply or an error.
+  virtual void open_session(ReplyCallback callback) = 0;
+  virtual void send_request(std::string serialized_request, ReplyCallback callback) = 0;
+  // The callback of the pending operation receives kDeadlineExceeded before this returns.
+  virtual void cancel_operation() = 0;
 };
 
 }  // namespace kestrel::load

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "base/parallel.h"
 #include "load/score_filter.h"
@@ -121,8 +122,8 @@ double compute_recall(const BestScores& returned_scores, const BestScores& exact
 
 }  // namespace
 
-double measure_recall(const CatalogModel& model, std::span<const AnsweredSearch> samples,
-                      std::size_t thread_count) {
+RecallEstimate measure_recall(const CatalogModel& model, std::span<const AnsweredSearch> samples,
+                              std::size_t thread_count) {
   std::vector<BestScores> returned_scores(samples.size());
   LogPosition after_position = kLatestPosition;
   for (std::size_t index = 0; index < samples.size(); ++index) {
@@ -143,14 +144,19 @@ double measure_recall(const CatalogModel& model, std::span<const AnsweredSearch>
                   });
 
   double recall_sum = 0;
+  double squared_recall_sum = 0;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     BestScores exact_scores;
     for (const CorpusScanner& scanner : scanners) {
       for (const float score : scanner.get_best_scores(index)) add_score(score, exact_scores);
     }
-    recall_sum += compute_recall(returned_scores[index], exact_scores);
+    const double recall = compute_recall(returned_scores[index], exact_scores);
+    recall_sum += recall;
+    squared_recall_sum += recall * recall;
   }
-  return recall_sum / samples.size();
+  const double mean = recall_sum / samples.size();
+  const double variance = std::max(0.0, squared_recall_sum / samples.size() - mean * mean);
+  return {mean, std::sqrt(variance / samples.size())};
 }
 
 }  // namespace kestrel::load

@@ -51,6 +51,7 @@ std::string format_searches(const pb::LoadReport& report) {
   add_row("page reads per search", 1, &Class::page_reads_per_search);
   add_row("distances per search", 0, &Class::distances_per_search);
   add_row("extra attempts", 0, &Class::extra_attempts);
+  add_row("recall standard error", 4, &Class::recall_standard_error);
   add_row("recall samples", 0, &Class::recall_samples);
   return text;
 }

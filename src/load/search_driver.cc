@@ -8,23 +8,27 @@
 namespace kestrel::load {
 namespace {
 
-// For all search threads together, to each gateway.
-constexpr std::size_t kConnectionLimit = 1024;
-constexpr std::size_t kInitialConnectionCount = 128;
+// For all search threads together.
+constexpr PoolSize kTotalPoolSize{256, 2048};
 // A gateway replies within the API's default timeout of 400 ms.
 constexpr auto kReplyTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
 SearchDriver::SearchDriver(BenchContext& context, const BenchOptions& options,
-                           const TrialSchedule& schedule, LogPosition watermark)
+                           LogPosition watermark)
     : context_(context),
       options_(options),
-      schedule_(schedule),
       generator_(context.model, watermark, options.cold_share),
-      client_(loop_, context.access, kConnectionLimit / options.search_thread_count) {
-  loop_.post([this] {
-    open_connections();
+      client_(loop_, context.access,
+              {kTotalPoolSize.minimum / options.search_thread_count,
+               kTotalPoolSize.maximum / options.search_thread_count}) {
+  client_.wait_for_connections();
+}
+
+void SearchDriver::start_searches(const TrialSchedule& schedule) {
+  loop_.post([this, schedule] {
+    schedule_ = schedule;
     arrivals_ = std::make_unique<ArrivalProcess>(
         loop_, options_.search_rate / options_.search_thread_count, schedule_.start_time,
         schedule_.end_time, std::bind_front(&SearchDriver::send_search, this));
@@ -39,15 +43,6 @@ const SearchResults& SearchDriver::collect_results() {
   while (pending_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   loop_.stop();
   return results_;
-}
-
-// A web tier keeps its connections open, so the first burst must not pay for TLS handshakes.
-void SearchDriver::open_connections() {
-  const std::size_t request_count =
-      kInitialConnectionCount * context_.access.addresses.size() / options_.search_thread_count;
-  for (std::size_t index = 0; index < request_count; ++index) {
-    client_.send_request({"GET", "/livez"}, make_deadline(kReplyTimeout), [](const auto&) {});
-  }
 }
 
 void SearchDriver::send_search(Clock::time_point scheduled_time) {

@@ -11,9 +11,7 @@
 namespace kestrel::load {
 namespace {
 
-constexpr double kSearchRatePerThread = 6'000;
-// Leaves time to open connections.
-constexpr auto kStartDelay = std::chrono::milliseconds(300);
+constexpr double kSearchRatePerThread = 4'000;
 constexpr auto kInterruptCheckInterval = std::chrono::milliseconds(50);
 constexpr auto kStatusInterval = std::chrono::seconds(1);
 // The share of the measured interval that precedes the handoff request.
@@ -77,7 +75,7 @@ std::vector<CatalogWrite> list_unresolved_writes(const StateFile& state_file) {
 }
 
 TrialSchedule make_schedule(const BenchOptions& options) {
-  const Clock::time_point start_time = make_deadline(kStartDelay);
+  const Clock::time_point start_time = Clock::now();
   const Clock::time_point measurement_time = start_time + convert_seconds(options.warmup_s);
   return {start_time, measurement_time, measurement_time + convert_seconds(options.duration_s)};
 }
@@ -92,12 +90,14 @@ Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
   }
   ASSIGN_OR_RETURN(const ClusterStatus initial_status, context.api.get_status());
   spdlog::info("running search_rate={:.0f} duration_s={}", options.search_rate, options.duration_s);
-  const TrialSchedule schedule = make_schedule(options);
-  WriteDriver write_driver(context, options, schedule);
+  WriteDriver write_driver(context);
   std::list<SearchDriver> search_drivers;
   while (search_drivers.size() < options.search_thread_count) {
-    search_drivers.emplace_back(context, options, schedule, initial_status.watermark);
+    search_drivers.emplace_back(context, options, initial_status.watermark);
   }
+  const TrialSchedule schedule = make_schedule(options);
+  write_driver.start_writes(options, schedule);
+  for (SearchDriver& driver : search_drivers) driver.start_searches(schedule);
 
   TrialResult result;
   pb::LoadReport& report = result.report;

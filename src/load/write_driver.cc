@@ -16,7 +16,7 @@ constexpr double kDelistingRate = 60;
 constexpr double kRelistingRate = 30;
 constexpr double kRuleChangeRate = 10;
 
-constexpr std::size_t kConnectionLimit = 512;
+constexpr PoolSize kPoolSize{32, 512};
 // Beyond this many, a scheduled write is counted but not sent.
 constexpr std::uint32_t kMaxPendingWriteCount = 4096;
 constexpr auto kAttemptTimeout = std::chrono::seconds(5);
@@ -25,9 +25,12 @@ constexpr auto kDrainTimeout = std::chrono::seconds(30);
 
 }  // namespace
 
-WriteDriver::WriteDriver(BenchContext& context, const BenchOptions& options,
-                         const TrialSchedule& schedule)
-    : context_(context), client_(loop_, context.access, kConnectionLimit), prober_(context, loop_) {
+WriteDriver::WriteDriver(BenchContext& context)
+    : context_(context), client_(loop_, context.access, kPoolSize), prober_(context, loop_) {
+  client_.wait_for_connections();
+}
+
+void WriteDriver::start_writes(const BenchOptions& options, const TrialSchedule& schedule) {
   loop_.run_and_wait([&] { start_arrivals(options, schedule); });
 }
 

@@ -11,10 +11,12 @@ namespace kestrel::load {
 // A write is retried with its idempotency key until its outcome is definite.
 class WriteDriver {
  public:
-  // Starts at once. Borrows `context`, whose state file and write generator it alone may use.
-  WriteDriver(BenchContext& context, const BenchOptions& options, const TrialSchedule& schedule);
+  // Blocks until it has connected. Borrows `context`, whose state file and write generator it alone
+  // may use.
+  explicit WriteDriver(BenchContext& context);
   ~WriteDriver() { loop_.stop(); }
 
+  void start_writes(const BenchOptions& options, const TrialSchedule& schedule);
   // Sends no write scheduled at or after `end_time`, which has passed.
   void stop_writes(Clock::time_point end_time);
   // Waits a limited time for pending writes and probes. Call it after stop_writes. Fails if the

@@ -1,0 +1,72 @@
+"""`kestrel bench` against a real cluster: its history across runs, and that it detects faults."""
+
+import json
+import subprocess
+
+import pytest
+
+from tests.faults.peak_load import import_images
+from tests.harness.polling import wait_until
+
+IMAGE_COUNT = 20_000
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    started_cluster = start_cluster()
+    import_images(started_cluster, IMAGE_COUNT)
+    return started_cluster
+
+
+def make_command(cluster, duration_s=2, state_name="bench.state", image_count=IMAGE_COUNT):
+    return [
+        *(str(cluster.binary), "bench", "--json", "--search-rate=300", "--upload-rate=200"),
+        *("--warmup-s=0", f"--duration-s={duration_s}", f"--images={image_count}"),
+        "--gateway=" + ",".join(gateway.url for gateway in cluster.gateways),
+        f"--key-file={cluster.directory / 'admin.key'}",
+        f"--state-file={cluster.directory / state_name}",
+    ]
+
+
+def run_bench(cluster, **options):
+    command = make_command(cluster, **options)
+    return subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+
+
+def test_run_after_a_killed_run_is_exact_and_avoids_a_dead_gateway(cluster):
+    state_path = cluster.directory / "bench.state"
+    with subprocess.Popen(make_command(cluster, duration_s=300)) as process:
+        try:
+            wait_until(lambda: state_path.exists() and state_path.stat().st_size > 20_000, "writes")
+        finally:
+            process.kill()
+    cluster.kill_nodes("gateway-0")
+
+    report = json.loads(run_bench(cluster).stdout)
+
+    assert report["violations"]["total"] == 0, report["violation_examples"]
+    assert report["writes"]["acknowledged"] == report["writes"]["scheduled"] > 0
+    for searches in report["searches"].values():
+        assert searches["failed"] == 0
+        assert searches["recall"] >= 0.95
+
+
+def test_items_that_the_model_hides_fail_the_run(cluster):
+    changes = [{"merchant_id": merchant_id, "mode": "public"} for merchant_id in range(1, 1001)]
+    cluster.gateway.send_request("POST", "/v1/merchants/visibility", {"changes": changes})
+
+    result = run_bench(cluster)
+
+    assert result.returncode == 1
+    assert json.loads(result.stdout)["violations"]["hidden"] > 0
+
+
+def test_wrong_description_of_the_cluster_is_refused(cluster):
+    larger_run = run_bench(cluster, state_name="larger.state", image_count=IMAGE_COUNT + 100)
+    assert "is not imported" in larger_run.stderr
+    run_bench(cluster)
+
+    result = run_bench(cluster, state_name="new.state")
+
+    assert result.returncode == 1
+    assert "state file of earlier runs" in result.stderr
