@@ -49,6 +49,9 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
   {
     const std::lock_guard lock(mutex_);
     for (const Index segment : segments) segments_[segment] = files_.get_size(segment);
+    // Offsets after a gap are provisional, so those of an earlier scan are dropped.
+    ++truncation_count_;
+    checkpoints_.clear();
     // While the log has a gap, peers may still fetch the entries after it.
     end_.index = std::numeric_limits<Index>::max();
   }
@@ -79,18 +82,16 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     if (frame->sequence < std::max(scan.end.index, segment)) continue;
     ASSIGN_OR_RETURN(const raft::wire::Entry entry, parse_entry(*frame));
     const raft::EntryId id = raft::get_entry_id(entry);
-    const bool follows_gap = id.index > scan.end.index;
-    if (id.index == scan.snapshot_entry.index)
-      scan.contradicts_snapshot = id != scan.snapshot_entry;
-    // A gap that the snapshot covers does not delay the start. The scrubber reports it.
+    scan.contradicts_snapshot |= id.index == scan.snapshot_entry.index && id != scan.snapshot_entry;
+    // A misplaced block can hold the next entry at the wrong offset.
+    const bool follows_gap =
+        id.index > scan.end.index || offset != (segment == scan.end.segment ? scan.end.offset : 0);
+    if (follows_gap && !scan.gap) scan.gap = LogGap{scan.end.index, id};
     if (id.index > scan.snapshot_entry.index && !scan.gap && !scan.contradicts_snapshot) {
-      if (follows_gap) {
-        scan.gap = LogGap{scan.end.index, id};
-      } else {
-        raft::extend_summary(scan.summary, entry);
-      }
+      raft::extend_summary(scan.summary, entry);
     }
     scan.end = {id.index + 1, segment, reader.get_offset()};
+    if (scan.gap && scan.gap->first_index == id.index) continue;
     const std::lock_guard lock(mutex_);
     if (follows_gap) checkpoints_[id.index] = offset;
     add_checkpoint({id.index, segment, offset});

@@ -26,8 +26,8 @@ class SegmentStore {
  public:
   SegmentStore(const Path& directory, std::uint64_t checksum_seed, std::uint64_t segment_bytes);
 
-  // Verifies the entries that follow the snapshot described by `summary`, extends `summary` with
-  // them, and removes a torn tail. If it returns a gap, only reads, overwrite_entries and
+  // Verifies the segments from the snapshot described by `summary` on, extends `summary` with the
+  // later entries, and removes a torn tail. If it returns a gap, only reads, overwrite_entries and
   // truncate_suffix are allowed until a later call returns none.
   Result<std::optional<LogGap>> scan_entries(raft::wire::LogSummary& summary);
 

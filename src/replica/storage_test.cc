@@ -119,6 +119,16 @@ TEST_F(StorageTest, EntriesBetweenGapsOfOneSegmentStayReadable) {
   EXPECT_EQ(read_command(10).value(), 10);
 }
 
+TEST_F(StorageTest, EntryAtWrongOffsetIsAGap) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 2, 1)}));
+  std::string bytes = read_file(get_segment_path(1)).value();
+  ASSERT_OK(write_file_atomically(get_segment_path(1), bytes.insert(kFrameBytes, "garbage")));
+  EXPECT_EQ(reopen_and_get_gap().first_index, 2);
+  ASSERT_OK(storage_->get_segments().overwrite_entries(make_entries(2, 2, 1)));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 2}));
+  EXPECT_EQ(read_command(2).value(), 2);
+}
+
 TEST_F(StorageTest, DiscardingGapKeepsPrefix) {
   write_three_segments();
   flip_file_byte(get_segment_path(6), kFrameBytes);

@@ -77,7 +77,8 @@ class ClusterSimulation {
     log_faults.stop_faults();
     for (TimeMs elapsed_ms = 0; !has_recovered(); elapsed_ms += 100) {
       if (elapsed_ms > kRecoveryTimeoutMs) {
-        throw Violation("the cluster did not recover: " + get_manifest().ShortDebugString());
+        throw Violation("the cluster did not recover: " + get_manifest().ShortDebugString() +
+                        cluster_.log.describe_replicas());
       }
       scheduler_.run_for(100);
     }

@@ -43,6 +43,7 @@ void LogFaultInjector::stop_faults() {
   log_.network = {};
   for (int index = 0; index < log_.get_machine_count(); ++index) {
     log_.get_machine(index).max_write_latency_ms = ReplicaMachine().max_write_latency_ms;
+    log_.get_machine(index).wall_clock_error_ms = 0;
     log_.start_replica(index);
   }
 }

@@ -40,22 +40,6 @@ bool has_converged(SimulatedLog& log) {
   return true;
 }
 
-std::string describe_replicas(const SimulatedLog& log) {
-  std::string text;
-  for (int index = 0; index < log.get_machine_count(); ++index) {
-    const raft::Consensus& replica = log.get_consensus(index);
-    const raft::EntryId last_entry = replica.get_log().get_last_id();
-    text += fmt::format(
-        "\n  {}: term={} leader={} is_recovering={} last_entry={}:{} commit_index={}",
-        SimulatedLog::get_name(index), replica.get_term(), replica.get_leader_name(),
-        replica.is_recovering(), last_entry.term, last_entry.index, replica.get_commit_index());
-    for (const auto& member : replica.get_log().get_configuration().members()) {
-      text += fmt::format(" {}={}", member.is_voter() ? "voter" : "learner", member.name());
-    }
-  }
-  return text;
-}
-
 }  // namespace
 
 std::unique_ptr<replica::StateMachine> make_hash_chain() { return std::make_unique<HashChain>(); }
@@ -92,7 +76,7 @@ Counters simulate_log(std::uint64_t seed) {
       [&] { return last_acknowledged_command > count_during_faults && has_converged(log); },
       kRecoveryTimeoutMs);
   check_property(has_recovered, "the log did not recover within {} ms:{}", kRecoveryTimeoutMs,
-                 describe_replicas(log));
+                 log.describe_replicas());
   return scheduler.counters;
 }
 

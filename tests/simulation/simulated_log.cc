@@ -53,6 +53,22 @@ int SimulatedLog::find_leader() const {
   return leader;
 }
 
+std::string SimulatedLog::describe_replicas() const {
+  std::string text;
+  for (int index = 0; index < get_machine_count(); ++index) {
+    const raft::Consensus& replica = get_consensus(index);
+    const raft::EntryId last_entry = replica.get_log().get_last_id();
+    text += fmt::format(
+        "\n  {}: term={} leader={} is_recovering={} last_entry={}:{} commit_index={}",
+        SimulatedLog::get_name(index), replica.get_term(), replica.get_leader_name(),
+        replica.is_recovering(), last_entry.term, last_entry.index, replica.get_commit_index());
+    for (const auto& member : replica.get_log().get_configuration().members()) {
+      text += fmt::format(" {}={}", member.is_voter() ? "voter" : "learner", member.name());
+    }
+  }
+  return text;
+}
+
 void SimulatedLog::start_replica(int index) {
   ReplicaMachine& machine = machines_[index];
   if (machine.process) return;

@@ -73,6 +73,8 @@ class SimulatedLog {
   // Returns the running leader with the highest term, or -1.
   int find_leader() const;
   raft::Index get_commit_index() const { return checker_.get_commit_index(); }
+  // Requires every replica to be running.
+  std::string describe_replicas() const;
 
   void start_replica(int index);
   // Loses a random suffix of the write in progress.
