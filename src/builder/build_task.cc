@@ -2,9 +2,8 @@
 
 #include <cmath>
 #include <numeric>
-#include <random>
 
-#include "base/parallel.h"
+#include "base/bytes.h"
 #include "builder/change_set.h"
 #include "builder/segment_writer.h"
 #include "builder/task_input.h"
@@ -22,13 +21,8 @@ constexpr double kMinSplitFill = 0.75;
 constexpr double kMaxChildFill = 0.65;
 // A split that leaves more of the rows than this in one child would be repeated without end.
 constexpr double kMaxChildFraction = 0.9;
-constexpr std::size_t kAssignmentChunkSize = 4096;
 
-struct Split {
-  pb::RoutingNode node;
-  std::vector<std::uint8_t> child_indexes;  // One per row.
-  std::vector<std::size_t> child_row_counts;
-};
+using RowFilter = std::function<bool(const ImageRow&)>;
 
 Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
   if (required_bytes <= context.memory_budget_bytes) return {};
@@ -69,22 +63,30 @@ Status replay_changes(const TaskContext& context, LogPosition after_position,
   return {};
 }
 
-Result<std::vector<ImageRow>> load_rows(const TaskContext& context, LogPosition through_position) {
+LogPosition get_through_position(const TaskContext& context) {
+  const pb::BuildSpec& spec = context.task.build();
+  return spec.is_hot() ? context.state.position : spec.through_position();
+}
+
+// Returns the partition's rows that pass `filter`, as of context.state.position.
+Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
   ASSIGN_OR_RETURN(const auto router, create_router(context));
   std::vector<ImageRow> rows;
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
   rows.reserve(std::min(2 * context.task.estimated_row_count(),
                         context.memory_budget_bytes / sizeof(ImageRow) / 2));
   const auto add_stored_rows = [&](std::span<const ImageRow> input) {
-    rows.insert(rows.end(), input.begin(), input.end());
-    return check_memory(context, rows.size() * sizeof(ImageRow));
+    std::ranges::copy_if(input, std::back_inserter(rows), std::cref(filter));
+    return check_memory(context, 2 * rows.size() * sizeof(ImageRow));
   };
   const auto add_logged_rows = [&](std::span<const ImageRow> input) {
-    std::ranges::copy_if(input, std::back_inserter(rows), [&](const ImageRow& row) {
-      return router->assign_partition(row.vector) == context.task.build().partition_id();
-    });
-    return check_memory(context, rows.size() * sizeof(ImageRow));
+    for (const ImageRow& row : input) {
+      if (router->assign_partition(row.vector) != context.task.build().partition_id()) continue;
+      RETURN_IF_ERROR(add_stored_rows({&row, 1}));
+    }
+    return Status();
   };
+  const LogPosition through_position = get_through_position(context);
   RETURN_IF_ERROR(
       read_task_input(context, {through_position}, add_stored_rows, add_logged_rows).status());
   RETURN_IF_ERROR(
@@ -92,95 +94,97 @@ Result<std::vector<ImageRow>> load_rows(const TaskContext& context, LogPosition 
   return rows;
 }
 
-std::vector<HalfVector> sample_vectors(std::span<const ImageRow> rows) {
-  std::vector<HalfVector> sample;
-  std::mt19937_64 random(rows.size());
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    if (random() % (rows.size() - index) < routing::kTrainingSampleSize - sample.size()) {
-      sample.push_back(rows[index].vector);
-    }
-  }
-  return sample;
+// Builds the rows that pass `filter` as the next partition of `result`.
+Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
+                  pb::TaskResult& result) {
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, filter));
+  RETURN_IF_ERROR(check_memory(context, rows.size() * get_build_bytes_per_row(context.task)));
+  const SegmentId segment_id = context.task.build().first_segment_id() + result.partitions_size();
+  pb::Partition& partition = *result.add_partitions();
+  partition.set_id(partition_id);
+  ASSIGN_OR_RETURN(*partition.add_segments(),
+                   write_segment(context, segment_id, get_through_position(context), rows));
+  return {};
 }
 
+struct SplitPlan {
+  std::uint64_t estimated_row_count = 0;
+  bool is_unsplittable = false;
+  // Both are empty if the partition stays whole.
+  pb::RoutingNode node;
+  std::shared_ptr<const routing::Router> router;
+};
+
 // Returns kFailedPrecondition if too many vectors are identical.
-Result<Split> compute_split(const TaskContext& context, std::span<const ImageRow> rows) {
+Status train_split(const TaskContext& context, std::span<const HalfVector> sample,
+                   SplitPlan& plan) {
   const pb::BuildSpec& spec = context.task.build();
   const double child_rows = context.state.manifest->partition_max_rows() * kMaxChildFill;
-  std::vector<PartitionId> child_ids(
-      std::clamp<std::size_t>(std::ceil(rows.size() / child_rows), 2, spec.max_child_count()));
+  std::vector<PartitionId> child_ids(std::clamp<std::size_t>(
+      std::ceil(plan.estimated_row_count / child_rows), 2, spec.max_child_count()));
   std::iota(child_ids.begin(), child_ids.end(), spec.first_child_id());
 
   const std::lock_guard lock(context.compute_mutex);
-  Split split{.child_indexes = std::vector<std::uint8_t>(rows.size()),
-              .child_row_counts = std::vector<std::size_t>(child_ids.size())};
-  ASSIGN_OR_RETURN(split.node,
-                   routing::train_routing_node(spec.partition_id(), child_ids, sample_vectors(rows),
-                                               context.thread_count));
-  if (context.uses_hash_routing) split.node.clear_centroids();
   pb::RoutingTree subtree;
   subtree.set_root_id(spec.partition_id());
-  *subtree.add_nodes() = split.node;
+  pb::RoutingNode& node = *subtree.add_nodes();
+  ASSIGN_OR_RETURN(node, routing::train_routing_node(spec.partition_id(), child_ids, sample,
+                                                     context.thread_count));
+  if (context.uses_hash_routing) node.clear_centroids();
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(subtree));
-  run_in_parallel(context.thread_count, rows.size(), kAssignmentChunkSize,
-                  [&](std::size_t begin, std::size_t end, std::size_t) {
-                    for (std::size_t index = begin; index < end; ++index) {
-                      split.child_indexes[index] =
-                          router->assign_partition(rows[index].vector) - spec.first_child_id();
-                    }
-                  });
-  for (const std::uint8_t child_index : split.child_indexes) ++split.child_row_counts[child_index];
-  if (std::ranges::max(split.child_row_counts) > rows.size() * kMaxChildFraction) {
-    return absl::FailedPreconditionError("one child would hold almost every row");
+  absl::flat_hash_map<PartitionId, std::size_t> row_counts;
+  for (const HalfVector& vector : sample) {
+    if (++row_counts[router->assign_partition(vector)] > sample.size() * kMaxChildFraction) {
+      return absl::FailedPreconditionError("one child would hold almost every row");
+    }
   }
-  return split;
+  plan.node = node;
+  plan.router = router;
+  return {};
 }
 
-Result<pb::TaskResult> write_children(const TaskContext& context, LogPosition through_position,
-                                      std::span<const ImageRow> rows, const Split& split) {
-  const pb::BuildSpec& spec = context.task.build();
-  const std::size_t max_row_count = std::ranges::max(split.child_row_counts);
-  RETURN_IF_ERROR(check_memory(
-      context, rows.size_bytes() + max_row_count * get_build_bytes_per_row(context.task)));
-  pb::TaskResult result;
-  *result.mutable_routing_node() = split.node;
-  std::vector<ImageRow> child_rows;
-  child_rows.reserve(max_row_count);
-  for (std::size_t child_index = 0; child_index < split.child_row_counts.size(); ++child_index) {
-    child_rows.clear();
-    for (std::size_t index = 0; index < rows.size(); ++index) {
-      if (split.child_indexes[index] == child_index) child_rows.push_back(rows[index]);
-    }
-    pb::Partition& child = *result.add_partitions();
-    child.set_id(spec.first_child_id() + child_index);
-    ASSIGN_OR_RETURN(*child.add_segments(),
-                     write_segment(context, spec.first_segment_id() + child_index, through_position,
-                                   child_rows));
+Result<SplitPlan> plan_split(const TaskContext& context) {
+  if (context.task.build().max_child_count() == 0) return SplitPlan();
+  const std::uint64_t sample_size = std::min(
+      routing::kTrainingSampleSize, context.memory_budget_bytes / sizeof(ImageRow) / 8 + 1);
+  const std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, [&](const ImageRow& row) {
+                     return mix_bits(row.position) % stride == 0;
+                   }));
+  SplitPlan plan{.estimated_row_count = rows.size() * stride};
+  if (plan.estimated_row_count <= context.state.manifest->partition_max_rows() * kMinSplitFill) {
+    return plan;
   }
-  return result;
+  std::vector<HalfVector> sample(rows.size());
+  std::ranges::transform(rows, sample.begin(), &ImageRow::vector);
+  const Status status = train_split(context, sample, plan);
+  plan.is_unsplittable = absl::IsFailedPrecondition(status);
+  if (!plan.is_unsplittable) RETURN_IF_ERROR(status);
+  return plan;
 }
 
 }  // namespace
 
 Result<pb::TaskResult> run_build_task(const TaskContext& context) {
-  const pb::BuildSpec& spec = context.task.build();
-  const LogPosition through_position =
-      spec.is_hot() ? context.state.position : spec.through_position();
-  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, through_position));
-
+  ASSIGN_OR_RETURN(const SplitPlan plan, plan_split(context));
   pb::TaskResult result;
-  pb::Partition& partition = *result.add_partitions();
-  partition.set_id(spec.partition_id());
-  if (spec.max_child_count() > 0 &&
-      rows.size() > context.state.manifest->partition_max_rows() * kMinSplitFill) {
-    const Result<Split> split = compute_split(context, rows);
-    if (split.ok()) return write_children(context, through_position, rows, *split);
-    if (!absl::IsFailedPrecondition(split.status())) return split.status();
-    partition.set_unsplittable_row_count(rows.size());
+  if (plan.router == nullptr) {
+    const auto accept_row = [](const ImageRow&) { return true; };
+    RETURN_IF_ERROR(add_output(context, context.task.build().partition_id(), accept_row, result));
+    if (plan.is_unsplittable) {
+      pb::Partition& partition = *result.mutable_partitions(0);
+      partition.set_unsplittable_row_count(manifest::count_built_rows(partition));
+    }
+    return result;
   }
-  RETURN_IF_ERROR(check_memory(context, rows.size() * get_build_bytes_per_row(context.task)));
-  ASSIGN_OR_RETURN(*partition.add_segments(),
-                   write_segment(context, spec.first_segment_id(), through_position, rows));
+  // Reading the input again for each child bounds memory, however far the partition has grown.
+  *result.mutable_routing_node() = plan.node;
+  for (const PartitionId child_id : plan.node.child_ids()) {
+    const auto is_in_child = [&](const ImageRow& row) {
+      return plan.router->assign_partition(row.vector) == child_id;
+    };
+    RETURN_IF_ERROR(add_output(context, child_id, is_in_child, result));
+  }
   return result;
 }
 

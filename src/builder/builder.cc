@@ -41,8 +41,7 @@ MemoryEstimate estimate_memory(const pb::Task& task) {
   const std::uint64_t row_bytes = task.estimated_row_count() * sizeof(ImageRow);
   const std::uint64_t transfer_bytes = std::min(2 * row_bytes, kMaxTransferBytes);
   if (task.has_shuffle()) return {.input_bytes = transfer_bytes};
-  // A split also holds a copy of one child's rows.
-  return {.input_bytes = transfer_bytes + row_bytes * (task.build().max_child_count() > 0 ? 2 : 1),
+  return {.input_bytes = transfer_bytes + row_bytes,
           .compute_bytes = task.estimated_row_count() * get_build_bytes_per_row(task) - row_bytes};
 }
 

@@ -198,6 +198,19 @@ TEST_F(TaskRunnerTest, SplitPutsEachRowWhereTheRouterSendsIt) {
   EXPECT_EQ(image_ids.size(), 1800);
 }
 
+TEST_F(TaskRunnerTest, PartitionLargerThanTheMemoryBudgetIsSplit) {
+  upload_images(0, 8000);
+  memory_budget_bytes = 7000 * sizeof(ImageRow);
+  pb::Task task =
+      planner::make_rewrite_task(current, Tier::kHot, current.hot().partitions(0), true);
+  task.set_estimated_row_count(8000);
+  const Result<pb::TaskResult> result = run_attempt(task);
+  ASSERT_OK(result);
+  std::uint64_t row_count = 0;
+  for (const auto& child : result->partitions()) row_count += manifest::count_built_rows(child);
+  EXPECT_EQ(row_count, 8000);
+}
+
 TEST_F(TaskRunnerTest, MostlyIdenticalVectorsAreReportedUnsplittable) {
   upload_images(0, 1500, true);
   upload_images(1500, 1520);

@@ -34,18 +34,11 @@ bool is_any_node_unknown(const ClusterView& view, const pb::Manifest& manifest) 
 }
 
 std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Manifest& manifest) {
-  std::uint64_t max_rows = view.settings.partition_max_rows;
+  std::uint64_t max_rows =
+      std::min(view.settings.partition_max_rows, get_build_limit_rows(view, manifest));
   for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "hot")) {
     max_rows =
         std::min(max_rows, get_node_capacity_rows(*node, Tier::kHot) / kMinPartitionsPerHotNode);
-  }
-  std::uint64_t builder_bytes = 0;
-  for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "builder")) {
-    builder_bytes = std::max(builder_bytes, node->memory_capacity_bytes());
-  }
-  if (builder_bytes > 0) {
-    max_rows =
-        std::min<std::uint64_t>(max_rows, builder_bytes * kBuildMemoryFraction / kBuildBytesPerRow);
   }
   return std::max<std::uint64_t>(max_rows, 2);
 }
@@ -96,6 +89,15 @@ std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, Tier tier) {
   std::uint64_t disk_bytes = node.disk_free_bytes();
   for (const auto& segment : node.segments()) disk_bytes += segment.disk_bytes();
   return std::min(memory_bytes / kColdMemoryBytesPerRow, disk_bytes / kColdDiskBytesPerRow);
+}
+
+std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest) {
+  std::uint64_t builder_bytes = 0;
+  for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "builder")) {
+    builder_bytes = std::max(builder_bytes, node->memory_capacity_bytes());
+  }
+  if (builder_bytes == 0) return UINT64_MAX;
+  return builder_bytes * kBuildMemoryFraction / kBuildBytesPerRow;
 }
 
 std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {

@@ -140,6 +140,21 @@ void cancel_failing_cold_rewrites(pb::Manifest& manifest) {
 
 }  // namespace
 
+void refresh_rewrite_task(const ClusterView& view, const pb::Manifest& manifest, pb::Job& job) {
+  if (is_cold_rewrite(job)) return;
+  const pb::Partition& partition =
+      *manifest::find_by_id(manifest.hot().partitions(), job.partition_id());
+  if (select_rewrite(view, manifest, Tier::kHot, partition) == pb::JOB_KIND_SPLIT) {
+    job.set_kind(pb::JOB_KIND_SPLIT);
+  }
+  pb::Task task =
+      make_rewrite_task(manifest, Tier::kHot, partition, job.kind() == pb::JOB_KIND_SPLIT);
+  task.set_estimated_row_count(view.nodes.get_usage(partition).row_count);
+  task.set_failure_count(job.tasks(0).failure_count());
+  task.set_last_error(job.tasks(0).last_error());
+  *job.mutable_tasks(0) = std::move(task);
+}
+
 void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest& manifest) {
   start_rewrites(view, Tier::kHot, manifest);
   if (manifest.has_pending_import() || manifest::find_job(manifest, pb::JOB_KIND_HANDOFF)) return;

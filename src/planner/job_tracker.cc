@@ -2,6 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <numeric>
+
+#include "planner/capacity.h"
 #include "planner/job_commit.h"
 #include "planner/task_factory.h"
 
@@ -33,6 +36,24 @@ bool is_staged(const pb::Job& job, const pb::Task& task) {
 pb::Partition select_new_segment(pb::Partition staged) {
   staged.mutable_segments()->DeleteSubrange(0, staged.segments_size() - 1);
   return staged;
+}
+
+// Skewed rows can send one partition more than a builder can build. The handoff then shuffles half
+// of its range instead, and the queued request covers the rest.
+void shorten_oversized_handoff(const ClusterView& view, const pb::Manifest& manifest,
+                               pb::Job& job) {
+  if (job.kind() != pb::JOB_KIND_HANDOFF) return;
+  pb::Task& task = *job.mutable_tasks(0);
+  const std::uint64_t limit_rows =
+      std::max(get_build_limit_rows(view, manifest), manifest.partition_max_rows());
+  if (std::ranges::none_of(task.result().partitions(), [&](const pb::Partition& shuffled) {
+        return manifest::count_built_rows(shuffled) > limit_rows;
+      })) {
+    return;
+  }
+  task.mutable_shuffle()->mutable_request()->set_max_position(
+      std::midpoint(task.result().watermark(), task.after_position()));
+  task.clear_result();
 }
 
 void add_build_tasks(const pb::Manifest& manifest, pb::Job& job) {
@@ -180,6 +201,7 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
   for (const std::uint64_t job_id : job_ids) {
     pb::Job* job = manifest::find_by_id(*manifest.mutable_jobs(), job_id);
     if (job == nullptr) continue;
+    shorten_oversized_handoff(view, manifest, *job);
     add_build_tasks(manifest, *job);
     for (pb::Task& task : *job->mutable_tasks()) {
       if (!task.has_build() || !task.has_result()) continue;

@@ -78,6 +78,30 @@ TEST_F(PlannerTest, LargeHandoffSplitsColdTierBetweenSteps) {
   }
 }
 
+TEST_F(PlannerTest, HandoffIsShortenedToFitTheBuilders) {
+  for (const char* name : {"builder-0", "builder-1"}) {
+    nodes[name].status.set_memory_capacity_bytes(256 << 20);  // 251,658 rows.
+  }
+  start_with_rows(900'000);
+  request_handoff(800'000);
+  while (current.watermark() == 0 && now_ms < 100'000) run_for_seconds(0.5);
+  EXPECT_EQ(current.watermark(), 200'000);
+  run_for_seconds(100);
+  EXPECT_EQ(current.watermark(), 800'000);
+}
+
+TEST_F(PlannerTest, WaitingSnapshotBecomesASplitIfThePartitionOutgrowsIt) {
+  nodes["builder-0"].is_silent = nodes["builder-1"].is_silent = true;
+  start_with_rows(1000);
+  edit_manifest(manifest::request_rebuild);
+  run_for_seconds(1);
+  upload_rows(500'000);
+  nodes["builder-0"].is_silent = false;
+  run_for_seconds(0.5);
+  EXPECT_GT(current.jobs(0).tasks(0).build().max_child_count(), 0);
+  EXPECT_EQ(current.jobs(0).tasks(0).estimated_row_count(), 501'000);
+}
+
 TEST_F(PlannerTest, HandoffByAgeRunsInWeeklyBatches) {
   start_with_rows(1000);
   const auto advance_days = [&](int day_count) {

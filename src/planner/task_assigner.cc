@@ -1,6 +1,7 @@
 #include "planner/task_assigner.h"
 
 #include "planner/capacity.h"
+#include "planner/job_policy.h"
 
 namespace kestrel::planner {
 namespace {
@@ -110,6 +111,7 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
       pb::Task& task = *job.mutable_tasks(index);
       if (task.attempt_id() != 0 || task.has_result() || is_backing_off(view, job, index)) continue;
       if (BuilderQueue* queue = select_builder(queues, task)) {
+        if (job.partition_id() != 0) refresh_rewrite_task(view, manifest, job);
         start_attempt(*queue->status, task, manifest);
         queue->add_task(task);
       }

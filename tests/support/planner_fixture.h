@@ -150,7 +150,8 @@ class PlannerFixture : public testing::Test {
       output.set_id(partition.id());
       pb::Segment& segment = *output.add_segments();
       segment.set_through_position(result.watermark());
-      segment.set_row_count(task.estimated_row_count() / current.cold().partitions_size());
+      segment.set_row_count((result.watermark() - task.after_position()) /
+                            current.cold().partitions_size());
     }
     return result;
   }
