@@ -202,7 +202,10 @@ def open_glassppy(workload: Workload, path: Path, encoding: str) -> Search:
 
     level = {"SQ8": 1, "SQ4+FP32": 2}[encoding]
     graph = glassppy.Graph(str(path))
-    return wrap_glass_searcher(glassppy.Searcher(graph, workload.base, "L2", level))
+    # Its 4-bit encoding needs non-negative components, and a translation preserves distances.
+    offset = -workload.base.min()
+    search = wrap_glass_searcher(glassppy.Searcher(graph, workload.base + offset, "L2", level))
+    return lambda queries, count, beam_width: search(queries + offset, count, beam_width)
 
 
 # "glass" is version 2.1 built for AVX2. "glassppy" is the authors' own AVX-512 wheel of version

@@ -53,7 +53,7 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t layer_index,
     ++level;
   }
   enter_layer(graph.layers[level], level == layer_index ? beam_width : kUpperBeamWidth);
-  add_entry_points(0, layer_->linked_count, 0);
+  add_entry_points(0, layer_->linked_count, 1, 0);
   while (level > layer_index) {
     run_beam_search();
     entry_points_ = expanded_;
@@ -74,8 +74,10 @@ void GraphWalk::enter_layer(const Layer& layer, std::size_t beam_width) {
   beam_.assign(beam_width, std::numeric_limits<float>::infinity());
 }
 
-void GraphWalk::add_entry_points(std::uint32_t begin, std::uint32_t end, float max_distance) {
-  visit_nodes(end - begin, [=](std::size_t rank) { return begin + rank; });
+void GraphWalk::add_entry_points(std::uint32_t begin, std::uint32_t end, std::uint32_t stride,
+                                 float max_distance) {
+  visit_nodes((end - begin + stride - 1) / stride,
+              [=](std::size_t rank) { return begin + rank * stride; });
   finish_round(max_distance);
 }
 

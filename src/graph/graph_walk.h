@@ -25,8 +25,9 @@ class GraphWalk {
   // `graph` must outlive the search.
   void start_search(const SearchGraph& graph, std::size_t layer_index,
                     const simd::Int16Query& query, std::size_t beam_width);
-  // Adds the unvisited nodes of [begin, end) to the frontier.
-  void add_entry_points(std::uint32_t begin, std::uint32_t end, float max_distance);
+  // Adds every `stride`-th node of [begin, end) to the frontier, unless it was visited.
+  void add_entry_points(std::uint32_t begin, std::uint32_t end, std::uint32_t stride,
+                        float max_distance);
 
   // Expands the nearest nodes of the frontier and prefetches their neighbors' vectors. Returns
   // those nodes, or none if the search has converged.

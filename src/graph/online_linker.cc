@@ -72,7 +72,7 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
   GraphWalk& walk = GraphWalk::get_thread_instance();
   walk.start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth);
   walk.run_beam_search();
-  walk.add_entry_points(first_concurrent_index, index, 0);
+  walk.add_entry_points(first_concurrent_index, index, 1, 0);
   walk.run_beam_search();
 
   const std::span<const ScoredNode> expanded = walk.get_expanded_nodes();

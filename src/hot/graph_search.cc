@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace kestrel::hot {
 namespace {
@@ -10,6 +11,17 @@ namespace {
 // kMarginScale / sqrt(expanded node count). The more nodes are expanded, the more edges lead to
 // each remaining neighbor, so filtered searches and large limits need only a small margin.
 constexpr float kMarginScale = 2.1F;
+// The margin beyond the median hit. It matters when all hits are about equally far, as they are
+// around a delisted neighborhood.
+constexpr float kMedianMargin = 0.13F;
+// If another node searches a nearer partition, the final bound is tighter than the local one. A
+// routing gap equal to the last hit's distance counts as this many expanded nodes.
+constexpr float kHopsPerRelativeGap = 1000;
+// A walk this long has usually left the query's own cluster, and edges between distant clusters are
+// sparse. It then also scores an even sample of all nodes.
+constexpr std::size_t kMinSampledHopCount = 400;
+constexpr std::size_t kHopsPerHit = 3;
+constexpr std::size_t kSamplesPerHop = 6;
 // The beam carries a search to the query's neighborhood when the score bound is already tight.
 constexpr float kMinBeamWidth = 12;
 constexpr float kMaxBeamWidth = 256;
@@ -17,11 +29,13 @@ constexpr std::uint32_t kPendingNodesPerRound = 1024;
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, float /*routing_gap*/)
+GraphSearch::GraphSearch(RowMatcher& matcher, float routing_gap)
     : matcher_(matcher),
       data_(matcher.get_data()),
       walk_(graph::GraphWalk::get_thread_instance()),
       buffers_(get_thread_buffers()),
+      routing_gap_(routing_gap),
+
       pending_begin_(data_.graph.layers[0].linked_count),
       pending_end_(data_.graph.layers[0].nodes.size()) {
   const float beam_width =
@@ -36,9 +50,30 @@ GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
 }
 
 float GraphSearch::get_max_distance() const {
+  const float effort = matcher_.get_query().effort;
   const float distance = 1 - matcher_.get_score_bound();
-  const float margin = kMarginScale / std::sqrt(1.0F + walk_.get_expanded_nodes().size());
-  return distance * (1 + margin * matcher_.get_query().effort);
+  if (distance <= 0) return 0;
+  const float hop_count =
+      1 + walk_.get_expanded_nodes().size() + kHopsPerRelativeGap * routing_gap_ / distance;
+  const float max_distance = distance * (1 + effort * kMarginScale / std::sqrt(hop_count));
+  const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
+  if (hits.empty()) return max_distance;
+  return std::max(max_distance, (1 - hits[hits.size() / 2].score) * (1 + effort * kMedianMargin));
+}
+
+bool GraphSearch::add_late_entry_points() {
+  if (pending_begin_ < pending_end_) {
+    const std::uint32_t end = std::min(pending_end_, pending_begin_ + kPendingNodesPerRound);
+    walk_.add_entry_points(std::exchange(pending_begin_, end), end, 1, get_max_distance());
+    return true;
+  }
+  if (has_sampled_nodes_ ||
+      get_hop_count() < kMinSampledHopCount + kHopsPerHit * matcher_.get_query().limit)
+    return false;
+  has_sampled_nodes_ = true;
+  walk_.add_entry_points(0, pending_end_, 1 + pending_end_ / (kSamplesPerHop * get_hop_count()),
+                         get_max_distance());
+  return true;
 }
 
 // Each step prefetches for a later one: the rows of one round are read during the next.
@@ -50,13 +85,9 @@ bool GraphSearch::run_until(std::size_t max_distance_count) {
     if (!nodes.empty()) {
       walk_.finish_round(get_max_distance());
       score_members(nodes);
-      continue;
+    } else if (!add_late_entry_points()) {
+      return true;
     }
-    // Unlinked nodes come last, because they would fill the beam without leading anywhere.
-    if (pending_begin_ == pending_end_) return true;
-    const std::uint32_t end = std::min(pending_end_, pending_begin_ + kPendingNodesPerRound);
-    walk_.add_entry_points(pending_begin_, end, get_max_distance());
-    pending_begin_ = end;
   }
   offer_candidates();
   return false;

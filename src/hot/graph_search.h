@@ -13,6 +13,7 @@ namespace kestrel::hot {
 // Borrows its arguments and the calling thread's GraphWalk.
 class GraphSearch {
  public:
+  // `routing_gap` is that of the nearest partition whose hits the collector receives.
   GraphSearch(RowMatcher& matcher, float routing_gap);
 
   // Continues until the search converges, and then returns true, or until it has computed
@@ -39,6 +40,9 @@ class GraphSearch {
 
   static Buffers& get_thread_buffers();
   float get_max_distance() const;
+  // Adds entry points that would mislead the walk before it has converged once. Returns false if
+  // none are left.
+  bool add_late_entry_points();
   void prefetch_members(std::span<const graph::ScoredNode> nodes);
   void score_members(std::span<const graph::ScoredNode> nodes);
   void offer_candidates();
@@ -47,9 +51,11 @@ class GraphSearch {
   const IndexData& data_;
   graph::GraphWalk& walk_;
   Buffers& buffers_;
+  const float routing_gap_;
   // The nodes that were unlinked at the start and have not been scored yet.
   std::uint32_t pending_begin_;
   std::uint32_t pending_end_;
+  bool has_sampled_nodes_ = false;
   std::size_t member_distance_count_ = 0;
 };
 

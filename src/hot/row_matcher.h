@@ -21,6 +21,7 @@ class RowMatcher {
   float get_score_bound() const { return score_bound_; }
   // The rows outside this range fail the position or time filter.
   RowRange get_row_range() const { return range_; }
+  const index::HitCollector& get_collector() const { return hits_; }
   const IndexData& get_data() const { return data_; }
   const index::SearchQuery& get_query() const { return query_; }
   const simd::Int16Query& get_components() const { return components_; }

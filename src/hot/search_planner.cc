@@ -110,7 +110,7 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     target.status = IndexSearch(RowMatcher(data, query, components, hits), code, statistics)
-                        .run_search(target.routing_gap);
+                        .run_search(targets.front().routing_gap);
   }
   return statistics;
 }
