@@ -4,6 +4,7 @@ CXX_FILES = $(shell find src tests bench experiments -name '*.cc' -o -name '*.h'
 CORE_COUNT := $(shell nproc)
 SEED_COUNT ?= 1000
 FUZZ_SECONDS ?= 10
+PYTHON_3_10 ?= python3.10
 
 export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
 export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)
@@ -12,7 +13,7 @@ export CTEST_PARALLEL_LEVEL ?= $(CORE_COUNT)
 .NOTPARALLEL:
 .PHONY: build demo package test lint format test-unit test-sanitizers test-python \
         test-simulation test-models test-fuzz \
-        build-all build-packages test-tools
+        bench-peers build-all build-packages test-tools
 
 build: build-packages
 	cmake --preset release
@@ -63,6 +64,16 @@ test-fuzz: test-tools
 	cmake --preset fuzz
 	cmake --build --preset fuzz --target fuzz
 	tests/fuzz/run.sh $(FUZZ_SECONDS)
+
+# Example: make bench-peers PEER_OPTIONS="--rows 16000000". The authors' wheel of Glass needs
+# Python 3.10; without that interpreter the results list glassppy under peers_not_run.
+bench-peers: build test-tools
+	cmake --build --preset release --target export_dataset hot_benchmark
+	/usr/bin/python3 -m venv build/peers-venv
+	build/peers-venv/bin/pip install --quiet --requirement bench/peers/requirements.txt
+	-$(PYTHON_3_10) -m venv build/glassppy-venv && \
+	    build/glassppy-venv/bin/pip install --quiet glassppy==1.0.5 'numpy<2'
+	PYTHONPATH=bench build/peers-venv/bin/python -m peers $(PEER_OPTIONS)
 
 build-all: build test-tools
 	cmake --build --preset release

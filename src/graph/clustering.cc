@@ -12,6 +12,11 @@ namespace {
 using Vectors = std::span<const simd::Int8Vector>;
 using Members = std::span<const std::uint32_t>;
 
+// The k-means tree of order_by_similarity.
+constexpr std::size_t kLeafSize = 16;
+constexpr std::size_t kBranchCount = 32;
+constexpr std::size_t kIterationCount = 2;
+
 // Draws one member from each of `count` equal strata.
 Cluster draw_sample(Members members, std::size_t count, std::uint64_t seed) {
   Cluster sample(count);
@@ -52,13 +57,11 @@ std::vector<Cluster> assign_members(Vectors vectors, Members members, Vectors le
 }
 
 void order_members(Vectors vectors, Cluster& members, std::size_t thread_count) {
-  constexpr std::size_t kLeafSize = 16;
-  constexpr std::size_t kBranchCount = 32;
   if (members.size() < 2 * kLeafSize) return;
   std::vector<Cluster> clusters =
       split_cluster(vectors, members,
                     {.leader_count = std::min(kBranchCount, members.size() / kLeafSize),
-                     .iteration_count = 2,
+                     .iteration_count = kIterationCount,
                      .seed = members.size(),
                      .thread_count = thread_count});
   run_in_parallel(thread_count, clusters.size(), 1,

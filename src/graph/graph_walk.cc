@@ -21,6 +21,32 @@ void reserve_buffer(std::vector<T>& buffer, std::size_t size) {
     buffer.resize(2 * size);
 }
 
+// Moves the `count` nearest nodes to the end. A quickselect without data-dependent branches in its
+// partition loop. Nodes are nearly distinct, so it needs no handling of equal ones.
+void move_nearest_to_end(std::span<ScoredNode> nodes, std::size_t count) {
+  while (count > 0 && count < nodes.size()) {
+    // The nearest of this many nodes has an expected rank of about 2 * count.
+    const std::size_t sample_count = 1 + nodes.size() / (2 * count + 2);
+    const auto sample = nodes.subspan((nodes.size() - sample_count) / 2, sample_count);
+    std::swap(*std::min_element(sample.begin(), sample.end()), nodes.front());
+    const ScoredNode pivot = nodes.front();
+    std::size_t boundary = nodes.size() - 1;
+    for (std::size_t index = boundary; index > 0; --index) {
+      const ScoredNode node = nodes[index];
+      nodes[index] = nodes[boundary];
+      nodes[boundary] = node;
+      boundary -= node < pivot;
+    }
+    std::swap(nodes.front(), nodes[boundary]);
+    if (const std::size_t near_count = nodes.size() - boundary; near_count <= count) {
+      count -= near_count;
+      nodes = nodes.first(boundary);
+    } else {
+      nodes = nodes.subspan(boundary + 1);
+    }
+  }
+}
+
 }  // namespace
 
 GraphWalk& GraphWalk::get_thread_instance() {
@@ -103,12 +129,7 @@ std::span<const ScoredNode> GraphWalk::take_nearest_nodes(float max_distance) {
   }
   const std::size_t count = std::min(size, std::max(std::min(kMinNodesPerRound, beam_.size()),
                                                     expanded_.size() / kRoundGrowthDivisor));
-  const auto last = std::make_reverse_iterator(frontier + size);
-  if (count <= kMinNodesPerRound) {
-    std::partial_sort(last, last + count, last + size);
-  } else {
-    std::nth_element(last, last + count, last + size);
-  }
+  move_nearest_to_end({frontier, size}, count);
   frontier_size_ = size - count;
   return {frontier + frontier_size_, count};
 }

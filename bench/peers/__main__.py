@@ -1,0 +1,68 @@
+"""Runs the peer comparison and writes its results as JSON, with a plot beside it."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from peers.hot_comparison import build_peers, measure_round, summarize_rounds
+from peers.hot_peers import PEERS
+from peers.plot import plot_curves
+from peers.workload import Workload
+
+QUERY_COUNT = 5000
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--dataset", default="reference")
+    parser.add_argument("--rows", type=int, default=1_000_000)
+    parser.add_argument(
+        "--threads", type=int, default=len(os.sched_getaffinity(0)), help="for builds"
+    )
+    parser.add_argument("--rounds", type=int, default=3, help="0 only builds the peers' indexes")
+    parser.add_argument("--hot-peers", nargs="*", choices=PEERS, default=list(PEERS))
+    parser.add_argument(
+        "--glassppy-python", type=Path, default=Path("build/glassppy-venv/bin/python")
+    )
+    parser.add_argument("--cache-directory", type=Path, default=Path("build/peers"))
+    parser.add_argument("--output", type=Path, default=Path("build/peer_comparison.json"))
+    return parser.parse_args()
+
+
+def export_workload(arguments: argparse.Namespace) -> Workload:
+    directory = arguments.cache_directory / f"{arguments.dataset}-{arguments.rows}"
+    workload = Workload(directory, dataset_name=arguments.dataset, thread_count=arguments.threads)
+    if not (directory / "truth_scores.fbin").exists():
+        options = [
+            f"--{name}={getattr(arguments, name)}" for name in ("dataset", "rows", "threads")
+        ]
+        options += [f"--queries={QUERY_COUNT}", f"--output-directory={directory}"]
+        subprocess.run([workload.binary_directory / "export_dataset", *options], check=True)
+    return workload
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    workload = export_workload(arguments)
+    interpreters = {
+        name: arguments.glassppy_python if name == "glassppy" else Path(sys.executable)
+        for name in arguments.hot_peers
+    }
+    errors = build_peers(workload, interpreters)
+    interpreters = {name: path for name, path in interpreters.items() if name not in errors}
+    rounds = [measure_round(workload, interpreters) for _ in range(arguments.rounds)]
+    summary: dict[str, object] = {"row_count": workload.row_count, "peers_not_run": errors}
+    if rounds:
+        summary |= summarize_rounds(rounds)
+        title = f"In-memory indexes, {workload.row_count:,} {workload.dataset_name} images"
+        plot_curves(rounds[-1], title, arguments.output.with_suffix(".png"))
+    arguments.output.write_text(json.dumps(summary | {"hot_rounds": rounds}, indent=2))
+    for key, value in summary.items():
+        print(f"{key}: {json.dumps(value)}")
+
+
+if __name__ == "__main__":
+    main()
