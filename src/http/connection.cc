@@ -23,26 +23,17 @@ void Exchange::send_response(const Response& response) const {
   connection_->send_response(response);
 }
 
-Connection::Connection(Socket socket, Shard& shard, SharedResources& resources)
+Connection::Connection(Socket socket, TlsSession session, Shard& shard, SharedResources& resources)
     : socket_(std::move(socket)), shard_(shard), resources_(resources), limits_(resources.limits) {
-  ++shard_.connection_count;
+  if (session) tls_stream_.emplace(socket_, session.release());
 }
 
 void Connection::start(bool is_over_limit) {
   shard_.connections.insert(shared_from_this());
-  error_code ignored;
-  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  const auto on_established = [this, self = shared_from_this(), is_over_limit](error_code error) {
-    if (error || is_closed_) return close();
-    if (!is_over_limit) return begin_request();
-    refuse_request(make_error_response(
-        429, "overloaded",
-        fmt::format("the limit of {} connections is reached", limits_.max_connections)));
-  };
-  if (!resources_.tls_context) return on_established({});
-  tls_stream_.emplace(socket_, *resources_.tls_context)
-      .async_handshake(asio::ssl::stream_base::server, on_established);
-  enter_phase(Phase::kHandshake, limits_.header_timeout);
+  if (!is_over_limit) return begin_request();
+  refuse_request(make_error_response(
+      429, "overloaded",
+      fmt::format("the limit of {} connections is reached", limits_.max_connections)));
 }
 
 void Connection::begin_request() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 
@@ -10,11 +9,9 @@
 
 #include "http/request_parser.h"
 #include "http/server.h"
+#include "http/socket.h"
 
 namespace kestrel::http {
-
-using Socket =
-    boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
 
 // What every connection of a server shares.
 struct SharedResources {
@@ -28,13 +25,14 @@ struct Shard : LoopHandler {
   explicit Shard(const LoopHandler& handler) : LoopHandler(handler) {}
 
   absl::flat_hash_set<std::shared_ptr<Connection>> connections;
-  std::atomic<std::size_t> connection_count = 0;  // Includes those still being handed over.
+  std::atomic<std::size_t> connection_count = 0;  // Includes pending TLS handshakes.
 };
 
 // Used only on its shard's loop. After close() it touches neither `shard` nor `resources`.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Socket socket, Shard& shard, SharedResources& resources);
+  // `session` is established, or null for plain HTTP. close() decrements shard.connection_count.
+  Connection(Socket socket, TlsSession session, Shard& shard, SharedResources& resources);
 
   // If `is_over_limit`, it responds with 429 and closes.
   void start(bool is_over_limit);
@@ -45,7 +43,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
 
  private:
-  enum class Phase { kHandshake, kIdle, kHeaders, kBody, kHandling, kWriting, kDraining };
+  enum class Phase { kIdle, kHeaders, kBody, kHandling, kWriting, kDraining };
 
   void begin_request();
   void parse_input();
@@ -72,7 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Request request_;
   std::optional<RequestParser> parser_;
   std::size_t reserved_body_bytes_ = 0;
-  Phase phase_ = Phase::kHandshake;
+  Phase phase_ = Phase::kIdle;
   Deadline deadline_ = Deadline::max();
   bool keeps_alive_ = false;
   bool is_closed_ = false;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "http/connection.h"
+#include "http/handshake_thread.h"
 #include "rpc/address.h"
 
 namespace kestrel::http {
@@ -51,8 +52,12 @@ class Server::State : public std::enable_shared_from_this<State> {
     }
     endpoint = acceptor_->local_endpoint();
     if (options.always_use_tls || !endpoint.address().is_loopback()) {
-      RETURN_IF_ERROR(
-          load_certificate(options, resources.tls_context.emplace(ssl::context::tls_server)));
+      ssl::context& context = resources.tls_context.emplace(ssl::context::tls_server);
+      RETURN_IF_ERROR(load_certificate(options, context));
+      // One per two loops, so that handshakes cannot take most of the CPU time.
+      while (2 * handshake_threads_.size() < shards_.size()) {
+        handshake_threads_.emplace_back(context.native_handle(), options.limits.header_timeout);
+      }
     }
     for (Shard& shard : shards_) schedule_timeout_check(shard);
     accept_loop_.post([self = shared_from_this()] { self->accept_connection(); });
@@ -61,7 +66,10 @@ class Server::State : public std::enable_shared_from_this<State> {
 
   void close() {
     is_closed_ = true;
-    accept_loop_.run_and_wait([this] { acceptor_.reset(); });
+    accept_loop_.run_and_wait([this] {
+      acceptor_.reset();
+      handshake_threads_.clear();
+    });
     for (Shard& shard : shards_) {
       shard.loop->run_and_wait([&shard] {
         for (const auto& connection : list_connections(shard)) connection->close();
@@ -108,19 +116,38 @@ class Server::State : public std::enable_shared_from_this<State> {
     }
     const std::size_t max_count = resources.limits.max_connections;
     if (is_closed_ || total_count >= max_count + kMaxRefusedConnections) return;
-    rpc::EventLoop& loop = *least_loaded->loop;
-    auto connection = std::make_shared<Connection>(
-        Socket(loop.get_io_context(), endpoint.protocol(), socket.release()), *least_loaded,
-        resources);
-    loop.post([self = shared_from_this(), connection = std::move(connection),
-               is_over_limit = total_count >= max_count] {
-      if (!self->is_closed_) connection->start(is_over_limit);
-    });
+    ++least_loaded->connection_count;
+    boost::system::error_code ignored;
+    socket.set_option(tcp::no_delay(true), ignored);
+    const bool is_over_limit = total_count >= max_count;
+    if (handshake_threads_.empty())
+      return start_connection(std::move(socket), nullptr, *least_loaded, is_over_limit);
+    const auto on_handshake = [this, least_loaded, is_over_limit](Socket established,
+                                                                  TlsSession session) {
+      if (session)
+        return start_connection(std::move(established), std::move(session), *least_loaded,
+                                is_over_limit);
+      --least_loaded->connection_count;
+    };
+    handshake_threads_[handshake_count_++ % handshake_threads_.size()].add_handshake(
+        std::move(socket), on_handshake);
+  }
+
+  template <typename SourceSocket>
+  void start_connection(SourceSocket socket, TlsSession session, Shard& shard, bool is_over_limit) {
+    auto connection = std::make_shared<Connection>(move_socket(std::move(socket), *shard.loop),
+                                                   std::move(session), shard, resources);
+    shard.loop->post(
+        [self = shared_from_this(), connection = std::move(connection), is_over_limit] {
+          if (!self->is_closed_) connection->start(is_over_limit);
+        });
   }
 
   rpc::EventLoop& accept_loop_;
   std::deque<Shard> shards_;
   std::unique_ptr<tcp::acceptor> acceptor_;
+  std::deque<HandshakeThread> handshake_threads_;  // Empty for plain HTTP.
+  std::size_t handshake_count_ = 0;
   std::atomic<bool> is_closed_ = false;
 };
 

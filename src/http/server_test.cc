@@ -152,19 +152,39 @@ TEST_F(HttpServerTest, SlowClientsAreDisconnected) {
   EXPECT_EQ(exchange_text(open_connection(), ""), "");
 }
 
-TEST_F(HttpServerTest, ServesHttpsWithTheConfiguredCertificate) {
-  const TemporaryDirectory directory;
-  const rpc::Identity authority = rpc::create_certificate_authority("test-ca").value();
-  const rpc::Identity identity = rpc::issue_certificate(authority, "test", {"127.0.0.1"}).value();
-  options = {options.address, directory.get_path() / "crt", directory.get_path() / "key", true};
-  ASSERT_OK(write_file_atomically(options.certificate_chain_path, identity.certificate_pem));
-  ASSERT_OK(write_file_atomically(options.private_key_path, identity.private_key_pem));
+class HttpsServerTest : public HttpServerTest {
+ protected:
+  void SetUp() override {
+    const rpc::Identity authority = rpc::create_certificate_authority("test-ca").value();
+    const rpc::Identity identity = rpc::issue_certificate(authority, "test", {"127.0.0.1"}).value();
+    options = {options.address, directory.get_path() / "crt", directory.get_path() / "key", true};
+    ASSERT_OK(write_file_atomically(options.certificate_chain_path, identity.certificate_pem));
+    ASSERT_OK(write_file_atomically(options.private_key_path, identity.private_key_pem));
+    tls_context.add_certificate_authority(asio::buffer(authority.certificate_pem));
+    tls_context.set_verify_mode(asio::ssl::verify_peer);
+  }
 
-  asio::ssl::context tls_context(asio::ssl::context::tls_client);
-  tls_context.add_certificate_authority(asio::buffer(authority.certificate_pem));
-  tls_context.set_verify_mode(asio::ssl::verify_peer);
-  asio::ssl::stream<tcp::socket> stream(open_connection(), tls_context);
-  stream.handshake(asio::ssl::stream_base::client);
+  asio::ssl::stream<tcp::socket> open_tls_connection() {
+    asio::ssl::stream<tcp::socket> stream(open_connection(), tls_context);
+    stream.handshake(asio::ssl::stream_base::client);
+    return stream;
+  }
+
+  TemporaryDirectory directory;
+  asio::ssl::context tls_context{asio::ssl::context::tls_client};
+};
+
+TEST_F(HttpsServerTest, HandshakeThatTimesOutFreesItsConnectionSlot) {
+  options.limits.header_timeout = 1s;
+  options.limits.max_connections = 1;
+  tcp::socket silent_client = open_connection();
+  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 429"));
+  EXPECT_EQ(exchange_text(silent_client, ""), "");
+  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpsServerTest, ServesPipelinedAndLargeRequests) {
+  auto stream = open_tls_connection();
   const std::string body(7 << 20, 'x');
   EXPECT_TRUE(exchange_text(stream, make_headers(2, "") + "ab" + make_headers(body.size()) + body)
                   .ends_with(body));
