@@ -15,7 +15,6 @@ using simd::CentroidTile;
 using simd::Int8Vector;
 using Vectors = std::span<const Int8Vector>;
 
-constexpr std::size_t kRowsPerCell = 256;
 constexpr std::size_t kSampleRowsPerCentroid = 512;
 constexpr int kIterationCount = 6;
 
@@ -89,14 +88,14 @@ std::vector<Vector> train_centroids(Vectors vectors, std::size_t centroid_count,
 }
 
 // Returns the cell centroids of all groups in order, and sets tree.groups.
-std::vector<Vector> train_cells(Vectors vectors, const Buckets& groups, std::size_t thread_count,
-                                CentroidTree& tree) {
+std::vector<Vector> train_cells(Vectors vectors, const Buckets& groups, std::size_t mean_cell_size,
+                                std::size_t thread_count, CentroidTree& tree) {
   std::vector<std::vector<Vector>> centroids_by_group(groups.get_bucket_count());
   run_in_parallel(thread_count, centroids_by_group.size(), 1, [&](auto group, auto, auto) {
     std::vector<Int8Vector> members;
     members.reserve(groups.get_members(group).size());
     for (const std::uint32_t index : groups.get_members(group)) members.push_back(vectors[index]);
-    const std::size_t cell_count = divide_rounding_up(members.size(), kRowsPerCell);
+    const std::size_t cell_count = divide_rounding_up(members.size(), mean_cell_size);
     centroids_by_group[group] =
         train_centroids(members, std::min(cell_count, kMaxCellsPerGroup), 1);
   });
@@ -226,19 +225,19 @@ Vector compute_mean_vector(Vectors vectors, std::span<const std::uint32_t> membe
 }
 
 Clustering cluster_vectors(Vectors vectors, std::span<const ProductId> product_ids,
-                           std::size_t thread_count) {
+                           std::size_t mean_cell_size, std::size_t thread_count) {
   Clustering clustering;
   CentroidTree& tree = clustering.tree;
   // This group count minimizes the centroids scored per vector: all groups, then the cells of
   // kHomeGroupCount of them.
-  const std::size_t cell_count = divide_rounding_up(vectors.size(), kRowsPerCell);
+  const std::size_t cell_count = divide_rounding_up(vectors.size(), mean_cell_size);
   const auto group_count =
       std::min<std::size_t>(divide_rounding_up(cell_count, simd::kCentroidsPerTile),
                             std::sqrt(cell_count * kHomeGroupCount));
   const std::vector<Vector> group_centroids = train_centroids(vectors, group_count, thread_count);
   tree.group_tiles = copy_to_huge_array(simd::pack_centroids(group_centroids));
   const Buckets groups(assign_nearest(vectors, group_centroids, thread_count), group_count);
-  std::vector<Vector> centroids = train_cells(vectors, groups, thread_count, tree);
+  std::vector<Vector> centroids = train_cells(vectors, groups, mean_cell_size, thread_count, tree);
   clustering.cell_count = centroids.size();
   clustering.cell_indexes.resize(vectors.size());
 

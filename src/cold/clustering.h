@@ -21,6 +21,7 @@ Vector compute_mean_vector(std::span<const simd::Int8Vector> vectors,
 // Vectors with the same product_ids[i] share a cell wherever the invariant of CentroidTree allows,
 // so a search reads one page per product. The result does not depend on `thread_count`.
 Clustering cluster_vectors(std::span<const simd::Int8Vector> vectors,
-                           std::span<const ProductId> product_ids, std::size_t thread_count);
+                           std::span<const ProductId> product_ids, std::size_t mean_cell_size,
+                           std::size_t thread_count);
 
 }  // namespace kestrel::cold

@@ -15,8 +15,18 @@ constexpr std::uint32_t kMinCopyBatchSize = 16;
 constexpr float kIdenticalDeviationCount = 7;
 constexpr float kMinIdenticalEstimate = 0.96F;
 
-void prefetch_codes(const simd::ResidualCode* codes, std::size_t code_count) {
-  for (std::size_t index = 0; index < code_count; index += 2) __builtin_prefetch(codes + index);
+void prefetch_codes(std::span<const simd::CodeBlock> blocks) {
+  const std::string_view bytes = view_array_bytes(blocks);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += 64)
+    __builtin_prefetch(&bytes[offset]);
+  __builtin_prefetch(&bytes.back());
+}
+
+// Returns the blocks from the one that holds `first_row`.
+std::span<const simd::CodeBlock> get_blocks(const ResidentSections& resident,
+                                            std::uint32_t first_row,
+                                            std::uint32_t row_count = kRowsPerBlock) {
+  return {&resident.code_blocks[first_row / kRowsPerBlock], row_count / kRowsPerBlock};
 }
 
 void prefetch_cell(const Cell& cell) {
@@ -100,7 +110,7 @@ void CodeScanner::add_older_copies(std::uint32_t row_index, float estimate, floa
 void CodeScanner::scan_range(const CodeRange& range) {
   std::array<simd::CodeMatch, kMaxRangeRowCount> matches;
   const std::size_t match_count =
-      simd::scan_codes(query_.code_query, {&resident_.codes[range.first_row], range.row_count},
+      simd::scan_codes(query_.code_query, get_blocks(resident_, range.first_row, range.row_count),
                        make_threshold(range.cell_index), matches.data());
   if (pending_matches_.size() >= kPendingMatchCount) filter_pending_matches();
   for (simd::CodeMatch& match : std::span(matches).first(match_count)) {
@@ -127,7 +137,7 @@ void CodeScanner::scan_ranges() {
   for (const CodeRange& range : ranges_) {
     for (; next_prefetch != ranges_.end() && prefetched_row_count < kPrefetchRowCount;
          ++next_prefetch) {
-      prefetch_codes(&resident_.codes[next_prefetch->first_row], next_prefetch->row_count);
+      prefetch_codes(get_blocks(resident_, next_prefetch->first_row, next_prefetch->row_count));
       prefetched_row_count += next_prefetch->row_count;
     }
     scan_range(range);
@@ -179,7 +189,7 @@ void CodeScanner::scan_rows(std::span<const LookupEntry> entries) {
     const std::uint32_t later_row =
         entries[std::min(index + kPrefetchDistance, entries.size() - 1)].row_index;
     if (resident_.is_graph_row(later_row)) {
-      prefetch_codes(&resident_.codes[later_row - later_row % kRowsPerBlock], kRowsPerBlock);
+      prefetch_codes(get_blocks(resident_, later_row));
       prefetch_cell(resident_.cells[resident_.first_cell_by_page[later_row / kRowsPerPage]]);
     }
     const std::uint32_t row = entries[index].row_index;
@@ -188,9 +198,8 @@ void CodeScanner::scan_rows(std::span<const LookupEntry> entries) {
     const simd::CodeThreshold threshold = make_threshold(resident_.find_cell(graph_row));
     const std::uint32_t slot = graph_row % kRowsPerBlock;
     std::array<simd::CodeMatch, kRowsPerBlock> matches;
-    const std::size_t match_count =
-        simd::scan_codes(query_.code_query, {&resident_.codes[graph_row - slot], kRowsPerBlock},
-                         threshold, matches.data());
+    const std::size_t match_count = simd::scan_codes(
+        query_.code_query, get_blocks(resident_, graph_row), threshold, matches.data());
     for (const simd::CodeMatch& match : std::span(matches).first(match_count)) {
       if (match.index != slot) continue;
       pool_.add_candidate({compute_upper_bound(match), match.estimate, row, target_index_});

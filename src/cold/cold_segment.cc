@@ -27,11 +27,7 @@ std::vector<KeyRange> make_key_ranges(std::span<const std::uint64_t> ids) {
 
 Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
   ASSIGN_OR_RETURN(SegmentFile file, SegmentFile::open(path));
-  // Both calls only save memory and CPU time. On a file system that refuses O_DIRECT, reads go
-  // through the page cache.
-  const int descriptor = file.pages.file.get_descriptor();
-  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-  ::fcntl(descriptor, F_SETFL, O_DIRECT);
+  file.pages.bypass_page_cache();
   return std::make_unique<ColdSegment>(std::move(file));
 }
 

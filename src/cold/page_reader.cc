@@ -21,6 +21,11 @@ Status verify_page(const PageRead& read, const char* page) {
 
 }  // namespace
 
+void PageFile::bypass_page_cache() const {
+  ::posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  ::fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
+}
+
 PageReader& PageReader::get_thread_instance() {
   thread_local PageReader reader(/*use_io_uring=*/true);
   return reader;

@@ -15,6 +15,9 @@ struct io_uring;
 namespace kestrel::cold {
 
 struct PageFile {
+  // Drops the cached pages and selects O_DIRECT, unless the file system refuses it.
+  void bypass_page_cache() const;
+
   File file;
   std::uint64_t salt = 0;
 };

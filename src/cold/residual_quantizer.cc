@@ -10,22 +10,20 @@ namespace {
 
 using Array = Eigen::Array<float, kDimension, 1>;
 using Matrix = Eigen::Matrix<float, kDimension, kDimension>;
-using simd::kCodeBytes;
 
 // Scales are tried downwards from the lowest one that clips no axis.
-constexpr int kScaleTrialCount = 4;
+constexpr int kScaleTrialCount = 5;
 constexpr int kMaxAdjustmentCount = 6;
 // The cost of squared error along the vector, relative to squared error across it.
-constexpr float kParallelErrorWeight = 40;
+constexpr float kParallelErrorWeight = 25;
 
 Eigen::Map<const Array> view_array(const Vector& vector) {
   return Eigen::Map<const Array>(vector.data());
 }
 
 Array make_axis_values(float four_bit_value, float three_bit_value) {
-  Array values;
-  values.head<kCodeBytes>() = four_bit_value;
-  values.tail<kCodeBytes>() = three_bit_value;
+  Array values = Array::Constant(three_bit_value);
+  values.head<simd::kFineAxisCount>() = four_bit_value;
   return values;
 }
 
@@ -95,12 +93,13 @@ ResidualQuantizer ResidualQuantizer::train(std::span<const Vector> vectors,
   for (std::size_t index = 0; index < vectors.size(); ++index) {
     const Vector vector = quantizer.rotate_vector(vectors[index]);
     const Vector centroid = quantizer.rotate_vector(centroids[index]);
-    const simd::ResidualCode code = quantizer.encode_vector(vector, centroid, 0);
-    const Vector residual = quantizer.decode_residual(code);
+    simd::CodeBlock block{};
+    quantizer.encode_vector(vector, centroid, 0, 0, block);
+    const Vector residual = quantizer.decode_residual(block, 0);
     const Array error = view_array(centroid) + view_array(residual) - view_array(vector);
     squared_error += error.square().mean();
     squared_parallel_error += std::pow((error * view_array(vector)).sum(), 2.0F);
-    squared_scale += std::pow(simd::decode_scale(simd::extract_tag(code)), 2.0F);
+    squared_scale += std::pow(simd::decode_scale(block.tags[0]), 2.0F);
   }
   quantizer.error_variance = squared_error / squared_scale;
   quantizer.parallel_error_variance = squared_parallel_error / squared_scale;
@@ -114,11 +113,12 @@ Vector ResidualQuantizer::rotate_vector(const Vector& vector) const {
   return rotated;
 }
 
-simd::ResidualCode ResidualQuantizer::encode_vector(const Vector& vector, const Vector& centroid,
-                                                    std::uint32_t tag) const {
+void ResidualQuantizer::encode_vector(const Vector& vector, const Vector& centroid,
+                                      std::uint32_t tag, std::size_t slot,
+                                      simd::CodeBlock& block) const {
   const Array residual = view_array(vector) - view_array(centroid);
   const Array step_counts = residual / view_array(steps);
-  const int max_scale_code = encode_scale((step_counts.abs() / (kMidLevels + 0.25F)).maxCoeff());
+  const int max_scale_code = encode_scale((step_counts.abs() / (kMidLevels + 0.5F)).maxCoeff());
   Array best_levels = Array::Zero();
   int best_scale_code = max_scale_code;
   float min_error = std::numeric_limits<float>::infinity();
@@ -137,24 +137,18 @@ simd::ResidualCode ResidualQuantizer::encode_vector(const Vector& vector, const 
   cancel_parallel_error(view_array(vector), residual,
                         view_array(steps) * simd::decode_scale(best_scale_code), best_levels);
 
-  tag = (tag & ~simd::kScaleMask) | best_scale_code;
-  simd::ResidualCode code;
-  for (std::size_t axis = 0; axis < kCodeBytes; ++axis) {
-    code.bytes[axis] = static_cast<int>(best_levels[axis] + 16 * best_levels[kCodeBytes + axis]) |
-                       (tag >> axis & 1) << 7;
-  }
-  return code;
+  block.tags[slot] = (tag & ~simd::kScaleMask) | best_scale_code;
+  simd::CodeLevels levels;
+  std::copy(best_levels.begin(), best_levels.end(), levels.begin());
+  block.set_levels(slot, levels);
 }
 
-Vector ResidualQuantizer::decode_residual(const simd::ResidualCode& code) const {
+Vector ResidualQuantizer::decode_residual(const simd::CodeBlock& block, std::size_t slot) const {
   Array levels;
-  for (std::size_t axis = 0; axis < kCodeBytes; ++axis) {
-    levels[axis] = code.bytes[axis] & 15;
-    levels[kCodeBytes + axis] = code.bytes[axis] >> 4 & 7;
-  }
+  std::ranges::copy(block.get_levels(slot), levels.data());
   Vector residual;
   Eigen::Map<Array>(residual.data()) =
-      (levels - kMidLevels) * view_array(steps) * simd::decode_scale(simd::extract_tag(code));
+      (levels - kMidLevels) * view_array(steps) * simd::decode_scale(block.tags[slot]);
   return residual;
 }
 
@@ -163,9 +157,9 @@ QuantizedQuery ResidualQuantizer::quantize_query(const Vector& query) const {
   const Array exact_weights = view_array(rotated) * view_array(steps);
   const float unit = exact_weights.abs().maxCoeff() / 127;
   const Array weights = (exact_weights / unit).rint();
-  // A rounding error has variance unit^2 / 12, and a row's squared levels add up to about 384.
+  // A rounding error has variance unit^2 / 12, and a row's squared levels add up to about 288.
   QuantizedQuery quantized{.code_variance = error_variance,
-                           .constant_variance = 32 * unit * unit + parallel_error_variance};
+                           .constant_variance = 24 * unit * unit + parallel_error_variance};
   std::copy(weights.begin(), weights.end(), quantized.code_query.weights);
   quantized.code_query.unit = unit;
   quantized.code_query.offset = -unit * (weights * kMidLevels).sum();

@@ -1,6 +1,6 @@
-// Encodes the difference between a unit vector and its cell's centroid in 3.5 bits per axis.
+// Encodes the difference between a unit vector and its cell's centroid in 26 bytes.
 //
-// Residuals are rotated to their principal axes. The 32 axes of highest variance get 16 uniform
+// Residuals are rotated to their principal axes. The 16 axes of highest variance get 16 uniform
 // levels, the others 8, and each row has its own scale. The encoder makes the quantization error
 // orthogonal to the vector, so the error of an estimated score is proportional to the distance
 // between query and row, and no norm needs to be stored.
@@ -32,10 +32,10 @@ struct ResidualQuantizer {
 
   Vector rotate_vector(const Vector& vector) const;
   // Both vectors must be rotated. The code's tag is `tag` with a non-zero scale in its low bits.
-  simd::ResidualCode encode_vector(const Vector& vector, const Vector& centroid,
-                                   std::uint32_t tag) const;
+  void encode_vector(const Vector& vector, const Vector& centroid, std::uint32_t tag,
+                     std::size_t slot, simd::CodeBlock& block) const;
   // Returns the rotated residual.
-  Vector decode_residual(const simd::ResidualCode& code) const;
+  Vector decode_residual(const simd::CodeBlock& block, std::size_t slot) const;
   QuantizedQuery quantize_query(const Vector& query) const;
 
   std::array<Vector, kDimension> rotation;  // [input axis][principal axis]

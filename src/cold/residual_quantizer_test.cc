@@ -19,10 +19,10 @@ class ColdKernelTest : public testing::TestWithParam<simd::InstructionSet> {
       vectors_.push_back(perturb_vector(center_, 0.5, index));
     for (const Vector& vector : vectors_) add_scaled_vector(vector, 1.0F / kVectorCount, centroid_);
     quantizer_ = ResidualQuantizer::train(vectors_, std::vector(kVectorCount, centroid_));
-    for (const Vector& vector : vectors_) {
-      codes_.push_back(quantizer_.encode_vector(quantizer_.rotate_vector(vector),
-                                                quantizer_.rotate_vector(centroid_),
-                                                mix_bits(codes_.size())));
+    for (std::size_t index = 0; index < kVectorCount; ++index) {
+      quantizer_.encode_vector(quantizer_.rotate_vector(vectors_[index]),
+                               quantizer_.rotate_vector(centroid_), mix_bits(index),
+                               index % kRowsPerBlock, codes_[index / kRowsPerBlock]);
     }
   }
   ~ColdKernelTest() override {
@@ -31,7 +31,7 @@ class ColdKernelTest : public testing::TestWithParam<simd::InstructionSet> {
 
   std::vector<simd::CodeMatch> scan_codes(const Vector& query, float margin,
                                           float min_score) const {
-    std::vector<simd::CodeMatch> matches(codes_.size());
+    std::vector<simd::CodeMatch> matches(kVectorCount);
     matches.resize(simd::scan_codes(quantizer_.quantize_query(query).code_query, codes_,
                                     {compute_dot_product(query, centroid_), margin, min_score},
                                     matches.data()));
@@ -42,11 +42,12 @@ class ColdKernelTest : public testing::TestWithParam<simd::InstructionSet> {
   Vector centroid_{};
   std::vector<Vector> vectors_;
   ResidualQuantizer quantizer_;
-  std::vector<simd::ResidualCode> codes_;
+  std::vector<simd::CodeBlock> codes_{kVectorCount / kRowsPerBlock};
 };
 
 TEST_P(ColdKernelTest, EstimatesHaveThePredictedDeviation) {
   constexpr std::size_t kQueryCount = 30;
+  double sum = 0;
   double squared_sum = 0;
   for (std::size_t seed = 0; seed < kQueryCount; ++seed) {
     const Vector query = perturb_vector(center_, 0.5, ~seed);
@@ -58,10 +59,15 @@ TEST_P(ColdKernelTest, EstimatesHaveThePredictedDeviation) {
                 static_cast<std::uint32_t>(mix_bits(match.index)) | simd::kScaleMask);
       const float score = compute_dot_product(query, vectors_[match.index]);
       const float deviation = simd::decode_scale(match.tag) * quantized.compute_deviation(score);
+      sum += (match.estimate - score) / deviation;
       squared_sum += std::pow((match.estimate - score) / deviation, 2);
     }
   }
-  EXPECT_NEAR(std::sqrt(squared_sum / kVectorCount / kQueryCount), 1, 0.2);
+  // Quantization shrinks residuals, which biases the estimates upwards for a query in the same
+  // cell.
+  const double bias = sum / kVectorCount / kQueryCount;
+  EXPECT_THAT(bias, testing::AllOf(testing::Gt(0), testing::Lt(1)));
+  EXPECT_NEAR(std::sqrt(squared_sum / kVectorCount / kQueryCount - bias * bias), 1, 0.2);
 }
 
 TEST_P(ColdKernelTest, ScanEqualsThePortableKernel) {

@@ -14,6 +14,7 @@ namespace {
 
 using Vectors = std::span<const simd::Int8Vector>;
 
+constexpr std::size_t kMeanCellSize = 256;
 // Bounds the quadratic packing of a cell that k-means could not split.
 constexpr std::size_t kMaxComparedBlockCount = 512;
 
@@ -114,7 +115,7 @@ void pack_cell(std::span<const std::uint32_t> members, Vectors vectors,
 std::vector<std::uint32_t> arrange_graph_rows(Vectors vectors,
                                               std::span<const ProductId> product_ids,
                                               std::size_t thread_count, RowLayout& layout) {
-  Clustering clustering = cluster_vectors(vectors, product_ids, thread_count);
+  Clustering clustering = cluster_vectors(vectors, product_ids, kMeanCellSize, thread_count);
   const Buckets members(clustering.cell_indexes, clustering.cell_count);
   layout.tree = std::move(clustering.tree);
   for (std::size_t cell = 0; cell < clustering.cell_count; ++cell) {

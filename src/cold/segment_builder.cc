@@ -207,7 +207,8 @@ class SegmentWriter {
   void encode_rows() {
     resident_.quantizer = simd::HugeArray<ResidualQuantizer>(1);
     const ResidualQuantizer& quantizer = resident_.quantizer[0] = train_quantizer();
-    resident_.codes = simd::HugeArray<simd::ResidualCode>(layout_.graph_row_count);
+    resident_.code_blocks =
+        simd::HugeArray<simd::CodeBlock>(layout_.graph_row_count / kRowsPerBlock);
     run_in_parallel(thread_count_, layout_.cells.size(), 1, [&](auto index, auto, auto) {
       const Cell& cell = layout_.cells[index];
       const Vector centroid = quantizer.rotate_vector(decode_centroid(cell));
@@ -215,8 +216,9 @@ class SegmentWriter {
         if (layout_.input_indexes[row] == kPaddingRow) continue;
         const Vector vector =
             quantizer.rotate_vector(simd::dequantize_vector(layout_.vectors[row]));
-        resident_.codes[row] =
-            quantizer.encode_vector(vector, centroid, std::bit_cast<std::uint32_t>(tags_[row]));
+
+        quantizer.encode_vector(vector, centroid, std::bit_cast<std::uint32_t>(tags_[row]),
+                                row % kRowsPerBlock, resident_.code_blocks[row / kRowsPerBlock]);
       }
     });
     tags_.erase(tags_.begin(), tags_.begin() + layout_.graph_row_count);

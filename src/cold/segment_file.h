@@ -18,16 +18,19 @@ struct ResidentSections {
   template <typename Visitor>
   void visit_sections(const Visitor& visit) {
     const auto visit_each = [&](auto&... arrays) { (visit(arrays), ...); };
-    visit_each(codes, copy_tags, duplicate_sets, cells, first_cell_by_page, tree.group_tiles,
+    visit_each(code_blocks, copy_tags, duplicate_sets, cells, first_cell_by_page, tree.group_tiles,
                tree.cell_tiles, tree.groups, quantizer, merchant_ids, merchant_row_counts,
                time_bounds, delisted_masks);
     for (LookupIndex& lookup : lookups) visit_each(lookup.first_keys, lookup.filter);
   }
 
-  bool is_graph_row(std::uint32_t row_index) const { return row_index < codes.size(); }
+  std::uint32_t get_graph_row_count() const { return code_blocks.size() * kRowsPerBlock; }
+  bool is_graph_row(std::uint32_t row_index) const { return row_index < get_graph_row_count(); }
   RowTag get_tag(std::uint32_t row_index) const {
-    return is_graph_row(row_index) ? std::bit_cast<RowTag>(simd::extract_tag(codes[row_index]))
-                                   : copy_tags[row_index - codes.size()];
+    return is_graph_row(row_index)
+               ? std::bit_cast<RowTag>(
+                     code_blocks[row_index / kRowsPerBlock].tags[row_index % kRowsPerBlock])
+               : copy_tags[row_index - get_graph_row_count()];
   }
   // Requires a graph row.
   std::uint32_t find_cell(std::uint32_t row_index) const {
@@ -52,7 +55,7 @@ struct ResidentSections {
     return std::ranges::upper_bound(time_bounds, time_ms) - time_bounds.begin();
   }
 
-  simd::HugeArray<simd::ResidualCode> codes;     // One per graph row.
+  simd::HugeArray<simd::CodeBlock> code_blocks;  // One code per graph row.
   simd::HugeArray<RowTag> copy_tags;             // One per later row.
   simd::HugeArray<DuplicateSet> duplicate_sets;  // Ascending in both fields.
   simd::HugeArray<Cell> cells;
@@ -81,7 +84,9 @@ struct SegmentFile {
   static Result<SegmentFile> open(const Path& path);
 
   // Padding rows included.
-  std::uint32_t get_row_count() const { return resident.codes.size() + resident.copy_tags.size(); }
+  std::uint32_t get_row_count() const {
+    return resident.get_graph_row_count() + resident.copy_tags.size();
+  }
   LookupTable get_lookup_table(LookupKind kind) const {
     return {pages, header.first_lookup_pages[kind], resident.lookups[kind]};
   }

@@ -20,6 +20,8 @@ namespace kestrel::cold {
 
 static_assert(std::endian::native == std::endian::little);
 
+static_assert(kRowsPerBlock == simd::kCodesPerBlock);
+
 inline constexpr std::array<char, 8> kSegmentMagic = {'K', 'S', 'T', 'R', 'C', 'O', 'L', 'D'};
 inline constexpr std::uint32_t kSegmentVersion = 1;
 
@@ -80,7 +82,7 @@ inline std::uint64_t compute_page_checksum(const void* page, std::uint64_t salt,
   return compute_checksum(bytes.substr(sizeof(std::uint64_t)), salt + page_index);
 }
 
-// What a search knows of a row without a read: the tag of its simd::ResidualCode.
+// What a search knows of a row without a read: the tag of its code in a simd::CodeBlock.
 struct RowTag {
   std::uint32_t scale : 7;            // 0 for a padding row.
   std::uint32_t has_older_copy : 1;   // Another row has the same vector and a lower position.

@@ -29,8 +29,12 @@ constexpr float kEdgelessExtraWidth = 0.4F;
 constexpr float kRoutingGapWeight = 0.5F;
 // The edges of blocks within this many search radii are followed.
 constexpr float kEdgeSourceRadius = 1.25F;
+// A node without the query's own partition contributes only its best hits to the merged result. It
+// raises its score bound by this share of its lowest routing gap, up to a share of the distance.
+constexpr float kRemoteBoundWeight = 0.15F;
+constexpr float kMaxRemoteBoundShare = 0.25F;
 // A cell whose centroid is within this many search radii is scanned whatever its gap.
-constexpr float kCentroidRadius = 1.2F;
+constexpr float kCentroidRadius = 1.35F;
 constexpr std::size_t kCandidatesPerHit = 4;
 
 constexpr float kExhaustiveDeviationCount = 5;
@@ -83,6 +87,8 @@ class BeamSearch {
       if (target.status.ok())
         segments_.emplace_back(query, target, segments_.size(), pool_, counters_);
     }
+    if (!std::ranges::all_of(segments_, &SegmentSearch::is_exhaustive))
+      remote_bound_offset_ = kRemoteBoundWeight * targets[0].routing_gap;
   }
 
   // Returns false if the pool was too small to prove the result.
@@ -103,9 +109,14 @@ class BeamSearch {
  private:
   float get_score_bound() const { return std::max(hits_.get_score_bound(), query_.min_score); }
 
+  float anticipate_remote_hits(float score_bound) const {
+    return score_bound + std::min(remote_bound_offset_, kMaxRemoteBoundShare * (1 - score_bound));
+  }
+
   void update_pool_bound() {
     const float relaxed_min_score = 1 - kMinScoreSlack * (1 - query_.min_score);
-    pool_.raise_score_bound(std::max(hits_.get_score_bound(), relaxed_min_score));
+    pool_.raise_score_bound(
+        std::max(anticipate_remote_hits(hits_.get_score_bound()), relaxed_min_score));
   }
 
   bool is_read_limit_reached() const {
@@ -158,7 +169,7 @@ class BeamSearch {
   // within its scan width.
   bool scan_next_cells() {
     const float score_bound = predict_score_bound();
-    const float radius = convert_to_distance(score_bound);
+    const float radius = convert_to_distance(anticipate_remote_hits(score_bound));
     // Only the pages of passing rows are read, so the fewer rows pass, the less the edges find.
     const float passed_count = counters_.passed_block_count + 1;
     const float pass_rate = passed_count / (passed_count + counters_.rejected_block_count);
@@ -234,7 +245,8 @@ class BeamSearch {
                    scores[index]);
     }
     update_pool_bound();
-    const float min_source_score = 1 - kEdgeSourceRadius * (1 - predict_score_bound());
+    const float min_source_score =
+        1 - kEdgeSourceRadius * (1 - anticipate_remote_hits(predict_score_bound()));
     for (std::size_t index = 0; index < reads_.size(); ++index) {
       if (!reads_[index].status.ok()) continue;
       collect_edges(*read_segments_[index], reader.get_page<RowPage>(index), scores[index],
@@ -289,6 +301,7 @@ class BeamSearch {
   ScanCounters counters_;
   std::deque<SegmentSearch> segments_;
 
+  float remote_bound_offset_ = 0;
   std::size_t row_page_count_ = 0;
   bool is_expired_ = false;
   bool has_planned_by_visibility_ = false;

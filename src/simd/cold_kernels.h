@@ -12,8 +12,8 @@ using CentroidKeyKernel = void(const CentroidQuery& query, const CentroidTile* t
 // Returns the minimum of key - min_key, modulo 2^32.
 using KeyDifferenceKernel = std::uint32_t(const CentroidKey* keys, std::size_t key_count,
                                           CentroidKey min_key);
-using CodeScanKernel = std::size_t(const CodeQuery& query, const ResidualCode* codes,
-                                   std::size_t code_count, CodeThreshold threshold,
+using CodeScanKernel = std::size_t(const CodeQuery& query, const CodeBlock* blocks,
+                                   std::size_t block_count, CodeThreshold threshold,
                                    CodeMatch* matches);
 
 CentroidKeyKernel compute_centroid_keys_avx2, compute_centroid_keys_avx512;

@@ -9,23 +9,37 @@ __m256i load_bytes(const void* address) {
   return _mm256_loadu_si256(static_cast<const __m256i*>(address));
 }
 
-// Returns 16 partial sums of magnitude at most 2 * 127 * (15 + 7), so four of them fit 16 bits.
+// Returns 16 partial sums of magnitude at most 2 * 127 * (7 + 7), so nine of them fit 16 bits.
 __m256i multiply_levels(__m256i code, __m256i low_weights, __m256i high_weights) {
-  const __m256i low_levels = _mm256_and_si256(code, _mm256_set1_epi8(15));
-  const __m256i high_levels = _mm256_and_si256(_mm256_srli_epi16(code, 4), _mm256_set1_epi8(7));
+  const __m256i low_levels = _mm256_and_si256(code, _mm256_set1_epi8(7));
+  const __m256i high_levels = _mm256_and_si256(_mm256_srli_epi16(code, 3), _mm256_set1_epi8(7));
   return _mm256_add_epi16(_mm256_maddubs_epi16(low_levels, low_weights),
                           _mm256_maddubs_epi16(high_levels, high_weights));
 }
 
-// Returns the total of each of the four vectors of partial sums.
-__m128i reduce_sums(const __m256i* sums) {
+// Repeats weights 0-3 in the low half of the result and weights 4-7 in the high half.
+__m256i spread_weights(const std::int8_t* weights) {
+  return _mm256_permutevar8x32_epi32(load_bytes(weights),
+                                     _mm256_setr_epi32(0, 0, 0, 0, 1, 1, 1, 1));
+}
+
+// Returns 16-bit partial sums. In each half of the result, 32-bit lane j belongs to code j.
+__m256i multiply_high_bits(std::uint32_t word, __m256i weights) {
+  const __m256i shifted = _mm256_srlv_epi32(_mm256_set1_epi32(static_cast<int>(word)),
+                                            _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
+  return _mm256_maddubs_epi16(shifted & _mm256_set1_epi8(1), weights);
+}
+
+// Returns the total of each of the four codes.
+__m128i reduce_sums(const __m256i* sums, __m256i high_bit_sums) {
   const __m256i first = _mm256_add_epi16(_mm256_unpacklo_epi32(sums[0], sums[1]),
                                          _mm256_unpackhi_epi32(sums[0], sums[1]));
   const __m256i second = _mm256_add_epi16(_mm256_unpacklo_epi32(sums[2], sums[3]),
                                           _mm256_unpackhi_epi32(sums[2], sums[3]));
   const __m256i pairs =
       _mm256_add_epi16(_mm256_unpacklo_epi64(first, second), _mm256_unpackhi_epi64(first, second));
-  const __m256i totals = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+  const __m256i totals = _mm256_madd_epi16(
+      _mm256_add_epi16(pairs, _mm256_slli_epi16(high_bit_sums, 3)), _mm256_set1_epi16(1));
   return _mm_add_epi32(_mm256_castsi256_si128(totals), _mm256_extracti128_si256(totals, 1));
 }
 
@@ -74,30 +88,38 @@ std::uint32_t find_min_difference_avx2(const CentroidKey* keys, std::size_t key_
   return _mm_cvtsi128_si32(_mm_min_epu32(half, _mm_shuffle_epi32(half, _MM_SHUFFLE(2, 3, 0, 1))));
 }
 
-std::size_t scan_codes_avx2(const CodeQuery& query, const ResidualCode* codes,
-                            std::size_t code_count, CodeThreshold threshold, CodeMatch* matches) {
+std::size_t scan_codes_avx2(const CodeQuery& query, const CodeBlock* blocks,
+                            std::size_t block_count, CodeThreshold threshold, CodeMatch* matches) {
   const __m256i low_weights = load_bytes(query.weights);
-  const __m256i high_weights = load_bytes(query.weights + kCodeBytes);
+  const __m256i high_weights = load_bytes(query.weights + kAxisPairCount);
+  const __m256i fine_weights[] = {spread_weights(query.weights), spread_weights(query.weights + 8)};
   const __m128 unit = _mm_set1_ps(query.unit);
   const __m128 offset = _mm_set1_ps(query.offset);
   std::size_t match_count = 0;
-  for (std::uint32_t index = 0; index < code_count; index += 4) {
-    __m256i sums[4];
-    int tags[4];
-    for (std::size_t lane = 0; lane < 4; ++lane) {
-      const __m256i code = load_bytes(codes + index + lane);
-      sums[lane] = multiply_levels(code, low_weights, high_weights);
-      tags[lane] = _mm256_movemask_epi8(code);
+  for (std::uint32_t index = 0; index < block_count; ++index) {
+    const CodeBlock& block = blocks[index];
+    __m256i sums[kCodesPerBlock];
+    __m256i last_code = _mm256_setzero_si256();
+    for (int part = 0; part < 3; ++part) {
+      const __m256i code = load_bytes(block.pairs[part]);
+      sums[part] = multiply_levels(code, low_weights, high_weights);
+      last_code |= _mm256_srli_epi16(code & _mm256_set1_epi8(~63), 6 - 2 * part);
     }
-    const __m128 scales = decode_scales(_mm_setr_epi32(tags[0], tags[1], tags[2], tags[3]));
+    sums[3] = multiply_levels(last_code, low_weights, high_weights);
+    const __m256i high_bit_sums =
+        _mm256_add_epi16(multiply_high_bits(block.high_bits[0], fine_weights[0]),
+                         multiply_high_bits(block.high_bits[1], fine_weights[1]));
+    const __m128 scales =
+        decode_scales(_mm_loadu_si128(reinterpret_cast<const __m128i*>(block.tags)));
     const __m128 estimates =
-        threshold.centroid_score + scales * (unit * _mm_cvtepi32_ps(reduce_sums(sums)) + offset);
+        threshold.centroid_score +
+        scales * (unit * _mm_cvtepi32_ps(reduce_sums(sums, high_bit_sums)) + offset);
     unsigned lanes = _mm_movemask_ps(
         _mm_cmpge_ps(estimates + scales * threshold.margin, _mm_set1_ps(threshold.min_score)));
     for (; lanes != 0; lanes &= lanes - 1) {
       const unsigned lane = __builtin_ctz(lanes);
-      const std::uint32_t tag = _mm256_movemask_epi8(load_bytes(codes + index + lane));
-      matches[match_count++] = {index + lane, tag, estimates[lane]};
+
+      matches[match_count++] = {4 * index + lane, block.tags[lane], estimates[lane]};
     }
   }
   return match_count;

@@ -1,24 +1,38 @@
-// The 32-byte code that the cold tier keeps in memory for each vector, and the scan over it. Every
+// The 30-byte code that the cold tier keeps in memory for each vector, and the scan over it. Every
 // function is thread-safe and gives bit-identical results for every instruction set.
 #pragma once
 
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
+
 #include <span>
 
 #include "base/vector.h"
 
 namespace kestrel::simd {
 
-inline constexpr std::size_t kCodeBytes = kDimension / 2;
+inline constexpr std::size_t kCodesPerBlock = 4;
+inline constexpr std::size_t kAxisPairCount = kDimension / 2;
+// The levels of the first axes have 4 bits, the others 3.
+inline constexpr std::size_t kFineAxisCount = 16;
 
-// Byte i holds the level of axis i in bits 0-3, the level of axis 32 + i in bits 4-6, and bit i of
-// a 32-bit tag in bit 7. The low 7 bits of the tag encode the scale; the others are the caller's.
-struct alignas(kCodeBytes) ResidualCode {
-  std::uint8_t bytes[kCodeBytes];
+using CodeLevels = std::array<std::uint8_t, kDimension>;
+
+// Four codes. The low 3 bits of the levels of axes i and 32 + i form a 6-bit pair.
+struct CodeBlock {
+  CodeLevels get_levels(std::size_t slot) const;
+  // Requires that the slot's levels are all 0.
+  void set_levels(std::size_t slot, const CodeLevels& levels);
+
+  // The low 7 bits of a tag encode the code's scale. The others are the caller's.
+  std::uint32_t tags[kCodesPerBlock];
+  // pairs[j][i] holds pair i of code j in bits 0-5, and bits 2j and 2j + 1 of pair i of code 3.
+  std::uint8_t pairs[kCodesPerBlock - 1][kAxisPairCount];
+  // The fourth bit of axis i of code j is bit 8 * (i % 4) + (i & 4) + j of word i / 8.
+  std::uint32_t high_bits[kFineAxisCount / 8];
 };
+static_assert(sizeof(CodeBlock) == 120);
 
 // A scale is a float with 4 exponent bits and 3 mantissa bits, in [2^-11, 2^5).
 inline constexpr std::uint32_t kScaleMask = 0x7F;
@@ -27,17 +41,6 @@ inline constexpr std::uint32_t kMinScaleBits = (127U - 11U) << 23;
 
 inline float decode_scale(std::uint32_t tag) {
   return std::bit_cast<float>(((tag & kScaleMask) << kScaleShift) + kMinScaleBits);
-}
-
-inline std::uint32_t extract_tag(const ResidualCode& code) {
-  std::uint32_t tag = 0;
-  for (std::size_t offset = 0; offset < kCodeBytes; offset += 8) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, code.bytes + offset, sizeof(word));
-    // The multiplication gathers the top bit of each byte in the top byte.
-    tag |= (((word & 0x8080808080808080ULL) * 0x0002040810204081ULL) >> 56) << offset;
-  }
-  return tag;
 }
 
 // estimate = centroid_score + scale * (unit * (weights . levels) + offset).
@@ -60,9 +63,9 @@ struct CodeMatch {
   float estimate;
 };
 
-// Writes the matches in ascending index and returns their count. The size of `codes` must be a
-// multiple of 4, and `matches` must have room for all of them.
-std::size_t scan_codes(const CodeQuery& query, std::span<const ResidualCode> codes,
+// Writes the matches in ascending index and returns their count. `matches` must have room for
+// every code.
+std::size_t scan_codes(const CodeQuery& query, std::span<const CodeBlock> blocks,
                        CodeThreshold threshold, CodeMatch* matches);
 
 }  // namespace kestrel::simd

@@ -1,0 +1,34 @@
+// A plain inverted file: the design that the cold index was measured against and that lost (see
+// journal/cold-index.md). Memory holds only centroids. A search reads the whole posting list of
+// each near centroid. It shares the cold index's k-means, page reader and score.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/image_row.h"
+#include "cold/centroid_tree.h"
+#include "cold/page_reader.h"
+#include "index/hit_collector.h"
+
+namespace kestrel::ivf {
+
+// Immutable and thread-safe. Has no masks, ID lookups or time filter, and cannot be reopened.
+class IvfIndex {
+ public:
+  // Writes the posting lists to `path`.
+  static Result<IvfIndex> build(std::span<const ImageRow> rows, std::size_t mean_list_size,
+                                const Path& path, std::size_t thread_count);
+
+  // Reads the lists whose centroids are within query.effort search radii of the nearest one's
+  // distance. The only filter is query.visibility.
+  Result<index::SearchStatistics> search_lists(const index::SearchQuery& query,
+                                               index::HitCollector& hits) const;
+
+ private:
+  cold::PageFile pages_;
+  cold::CentroidTree tree_;
+  std::vector<std::uint32_t> first_rows_;  // One per list, and a sentinel.
+};
+
+}  // namespace kestrel::ivf
