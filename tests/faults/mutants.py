@@ -46,13 +46,13 @@ MUTATIONS = {
         "",
         Violation.REMOVED_ITEM_SHOWN,
     ),
-    "watermark_one_too_low": Mutation(
-        "src/search_node/read_executor.cc",
-        "? request.watermark() :",
-        "? request.watermark() - (request.watermark() > 0) :",
+    "hot_tier_includes_watermark": Mutation(
+        "src/index/row_filter.h",
+        "position > view.after_position",
+        "position >= view.after_position",
         Violation.BOTH_TIERS_OR_NEITHER,
     ),
-    "watermark_one_too_high": Mutation(
+    "hot_tier_skips_one_position": Mutation(
         "src/search_node/read_executor.cc",
         "? request.watermark() :",
         "? request.watermark() + 1 :",

@@ -57,7 +57,9 @@ def run_peak_load(cluster: Cluster, image_count: int, **options: float) -> Itera
             yield report
             assert process.poll() is None, f"kestrel bench exited: {log_path.read_text()}"
             process.send_signal(signal.SIGINT)
-            report.update(json.loads(process.communicate(timeout=120)[0]))
+            output = process.communicate(timeout=120)[0]
+            log.write(output)
+            report.update(json.loads(output))
         finally:
             process.kill()
-    assert report["violations"]["total"] == 0, report["violations"]
+    assert report["violations"]["total"] == 0, (report["violations"], report["violation_examples"])
