@@ -43,7 +43,7 @@ the last listing record wins. A build therefore merges row files of different ag
 the oldest, and the shuffle applies no changes at all.
 
 Remaining cost: each build replays the log by itself. In the 100-process run, 200 builds each read
-the same visibility records, which was most of the 1.4 GB that the log sent. At full scale, a week
+the same visibility records, by estimate most of the 1.4 GB that the log sent. At full scale, a week
 of IDs is 0.8 GB per cold partition and a week of vectors 5 GB per hot partition (calculated).
 Shuffling the log once per round of snapshots would remove the second, but would make the last
 partition of a staggered round replay for longer.

@@ -31,7 +31,7 @@ class Importer {
     ASSIGN_OR_RETURN(pb::ManifestResponse state, wait_for_first_manifest());
     source_.set_start_time(state.log_time_ms());
     if (is_cluster_empty(state)) {
-      const Status status = reserve_positions(state);
+      Status status = reserve_positions(state);
       ASSIGN_OR_RETURN(state, get_manifest());
       // Otherwise another shard or a live upload came first.
       if (is_cluster_empty(state)) return status;
