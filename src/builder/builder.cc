@@ -193,9 +193,6 @@ class Builder {
 }  // namespace
 
 Status run_builder(const config::NodeContext& context) {
-  // By default glibc raises this threshold to 32 MB, and each thread's arena then keeps freed
-  // blocks below it, which malloc_trim does not release.
-  ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
   const Path temporary_directory = context.node.data_directory / "builds";
   std::filesystem::remove_all(temporary_directory);
   Builder(context).run_workers(temporary_directory);

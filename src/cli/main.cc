@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -12,6 +13,9 @@ namespace {
 
 void configure_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  // By default glibc raises this threshold to 32 MB, and each thread's arena then keeps freed
+  // blocks below it, which malloc_trim does not release.
+  ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
   rlimit descriptor_limit{};
   ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
