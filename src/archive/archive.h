@@ -20,6 +20,7 @@ struct ChunkRange {
   LogPosition last_position = 0;
   LogPosition after_position = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): reports the 0 in the generated comparison.
   auto operator<=>(const ChunkRange&) const = default;
   std::string get_key() const;
 };

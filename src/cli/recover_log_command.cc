@@ -29,8 +29,9 @@ std::vector<std::string> survey_replicas(const config::ClusterConfig& cluster,
 Status recover_log(const RecoverLogOptions& options) {
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(options.config_path));
   log_client::LogClient client(context);
+  const bool is_available = client.confirm_commit(make_deadline(3s)).ok();
   const std::vector<std::string> addresses = survey_replicas(context.cluster, client);
-  if (client.confirm_commit(make_deadline(3s)).ok()) {
+  if (is_available) {
     fmt::print("The log is available. No recovery was forced.\n");
     return {};
   }

@@ -44,6 +44,7 @@ class FileSource final : public bulk_import::RowSource {
     ImageId image_id;
     std::uint64_t spool_index;
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): reports the 0 in the generated comparison.
     auto operator<=>(const RowKey&) const = default;
   };
 
