@@ -197,15 +197,11 @@ def build_glassppy(workload: Workload, path: Path) -> None:
     index.build(workload.base).save(str(path))
 
 
-def open_glassppy(workload: Workload, path: Path, encoding: str) -> Search:
+def open_glassppy(workload: Workload, path: Path, _encoding: str) -> Search:
     import glassppy
 
-    level = {"SQ8": 1, "SQ4+FP32": 2}[encoding]
-    graph = glassppy.Graph(str(path))
-    # Its 4-bit encoding needs non-negative components, and a translation preserves distances.
-    offset = -workload.base.min()
-    search = wrap_glass_searcher(glassppy.Searcher(graph, workload.base + offset, "L2", level))
-    return lambda queries, count, beam_width: search(queries + offset, count, beam_width)
+    # Level 1 is SQ8. Level 2 (SQ4) reaches a recall of only 0.33 on the reference data.
+    return wrap_glass_searcher(glassppy.Searcher(glassppy.Graph(str(path)), workload.base, "L2", 1))
 
 
 # "glass" is version 2.1 built for AVX2. "glassppy" is the authors' own AVX-512 wheel of version
@@ -216,5 +212,5 @@ PEERS = {
     "usearch": Peer(build_usearch, open_usearch, ("int8",)),
     "svs": Peer(build_svs, open_svs, ("int8", "float16")),
     "glass": Peer(build_glass, open_glass, ("SQ8U+FP16", "SQ4U+FP16")),
-    "glassppy": Peer(build_glassppy, open_glassppy, ("SQ8", "SQ4+FP32")),
+    "glassppy": Peer(build_glassppy, open_glassppy, ("SQ8",)),
 }

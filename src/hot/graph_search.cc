@@ -11,9 +11,11 @@ namespace {
 // kMarginScale / sqrt(expanded node count). The more nodes are expanded, the more edges lead to
 // each remaining neighbor, so filtered searches and large limits need only a small margin.
 constexpr float kMarginScale = 2.1F;
-// The margin beyond the median hit. It matters when all hits are about equally far, as they are
-// around a delisted neighborhood.
-constexpr float kMedianMargin = 0.13F;
+// The margin beyond the hit at the first quartile. It matters when all hits are about equally far,
+// as they are around a delisted neighborhood. It ends after kMaxQuartileHopCount hops, because it
+// can cover the whole index if the query is far from every row.
+constexpr float kQuartileMargin = 0.23F;
+constexpr std::size_t kMaxQuartileHopCount = 8000;
 // If another node searches a nearer partition, the final bound is tighter than the local one. A
 // routing gap equal to the last hit's distance counts as this many expanded nodes.
 constexpr float kHopsPerRelativeGap = 1000;
@@ -57,8 +59,8 @@ float GraphSearch::get_max_distance() const {
       1 + walk_.get_expanded_nodes().size() + kHopsPerRelativeGap * routing_gap_ / distance;
   const float max_distance = distance * (1 + effort * kMarginScale / std::sqrt(hop_count));
   const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
-  if (hits.empty()) return max_distance;
-  return std::max(max_distance, (1 - hits[hits.size() / 2].score) * (1 + effort * kMedianMargin));
+  if (hits.empty() || get_hop_count() > kMaxQuartileHopCount) return max_distance;
+  return std::max(max_distance, (1 - hits[hits.size() / 4].score) * (1 + effort * kQuartileMargin));
 }
 
 bool GraphSearch::add_late_entry_points() {
