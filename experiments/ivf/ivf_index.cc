@@ -101,13 +101,15 @@ Result<index::SearchStatistics> IvfIndex::search_lists(const index::SearchQuery&
                                                        index::HitCollector& hits) const {
   const simd::Int16Query vector = simd::quantize_query(query.vector);
   const simd::CentroidQuery centroid_query(simd::quantize_vector(query.vector));
-  cold::CellFrontier frontier(tree_, centroid_query, 0);
+  cold::CellFrontier frontier(tree_, centroid_query);
   index::SearchStatistics statistics;
   absl::flat_hash_set<std::uint32_t> requested_pages;
   std::vector<std::uint32_t> queued_pages;
   constexpr std::size_t kBatchSize = cold::PageReader::kMaxBatchSize;
   while (true) {
-    const float max_gap = query.effort * (2 - 2 * hits.get_score_bound());
+    const float radius = 2 - 2 * hits.get_score_bound();
+const float width = query.effort * radius;
+const float max_gap = std::max(width, frontier.compute_gap(radius + width));
     while (queued_pages.size() < kBatchSize && frontier.get_next_gap() < max_gap) {
       for (const std::uint32_t list : frontier.pop_cells(1, max_gap)) {
         const std::uint32_t end_page =

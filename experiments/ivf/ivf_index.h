@@ -20,8 +20,8 @@ class IvfIndex {
   static Result<IvfIndex> build(std::span<const ImageRow> rows, std::size_t mean_list_size,
                                 const Path& path, std::size_t thread_count);
 
-  // Reads the lists whose centroids are within query.effort search radii of the nearest one's
-  // distance. The only filter is query.visibility.
+  // Reads the lists whose centroids are within 1 + query.effort search radii, as the cold index
+// scans its cells. The only filter is query.visibility.
   Result<index::SearchStatistics> search_lists(const index::SearchQuery& query,
                                                index::HitCollector& hits) const;
 

@@ -4,10 +4,10 @@ namespace kestrel::cold {
 namespace {
 
 constexpr std::size_t kQueryCount = 400;
-constexpr double kTargetRecall = 0.98;
-constexpr float kMinScanWidth = 0.35F;
-constexpr float kMaxScanWidth = 1.4F;
-constexpr float kScanWidthFactor = 1.12F;
+constexpr double kTargetRecall = 0.982;
+constexpr float kMinScanWidth = 0.4F;
+constexpr float kMaxScanWidth = 1.3F;
+constexpr float kScanWidthFactor = 1.08F;
 // Ends the sampling in a segment where searches are slow, such as one with a few huge products.
 constexpr std::uint64_t kMaxReferenceReadCount = 100 * kQueryCount;
 

@@ -4,16 +4,15 @@
 
 namespace kestrel::cold {
 
-CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query,
-                           float gap_offset)
+CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query)
     : tree_(tree), query_(query), group_keys_(tree.group_tiles.size() * simd::kCentroidsPerTile) {
   simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
   next_group_key_ = simd::find_next_key(group_keys_, 0);
-  group_origin_ = simd::get_key_distance(next_group_key_) - gap_offset;
+  group_origin_ = simd::get_key_distance(next_group_key_);
   for (std::size_t count = 0; count < kHomeGroupCount && simd::is_valid_key(next_group_key_);
        ++count)
     open_next_group();
-  if (!open_groups_.empty()) cell_origin_ = get_next_cell_gap() - gap_offset;
+  if (!open_groups_.empty()) cell_origin_ = get_next_cell_gap();
 }
 
 float CellFrontier::get_next_group_gap() const {

@@ -11,12 +11,12 @@ namespace kestrel::cold {
 
 inline constexpr float kInfiniteDistance = std::numeric_limits<float>::infinity();
 
-// The gap of a cell or group is the squared distance of its centroid, less that of the nearest one,
-// plus `gap_offset`. A group is opened before any cell with a higher gap is returned.
+// The gap of a cell or group is the squared distance of its centroid, less that of the nearest one.
+// A group is opened before any cell with a higher gap is returned.
 // Borrows `tree` and `query`. Not thread-safe.
 class CellFrontier {
  public:
-  CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query, float gap_offset);
+  CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query);
 
   // Returns the lowest gap of a remaining cell or group, or kInfiniteDistance.
   float get_next_gap() const { return std::min(get_next_cell_gap(), get_next_group_gap()); }

@@ -5,9 +5,8 @@ namespace {
 
 // The pool's threshold is refreshed after this many codes.
 constexpr std::uint32_t kMaxRangeRowCount = 64;
-constexpr std::size_t kPrefetchRowCount = 128;
-// Matches wait until there are this many, so that the prefetches for their filters complete.
-constexpr std::size_t kPendingMatchCount = 16;
+constexpr std::size_t kPrefetchRowCount = 256;
+
 constexpr std::size_t kSeenBlockTableSize = 2048;
 constexpr std::uint32_t kMinCopyBatchSize = 16;
 // A row whose estimate is within this many deviations of 1 may be the query's own vector, and is
@@ -15,10 +14,12 @@ constexpr std::uint32_t kMinCopyBatchSize = 16;
 constexpr float kIdenticalDeviationCount = 7;
 constexpr float kMinIdenticalEstimate = 0.96F;
 
-void prefetch_codes(std::span<const simd::CodeBlock> blocks) {
+// g++ deletes calls to a function that only prefetches, unless it inlines them first.
+[[gnu::always_inline]] inline void prefetch_codes(std::span<const simd::CodeBlock> blocks) {
   const std::string_view bytes = view_array_bytes(blocks);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += 64)
+  for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
     __builtin_prefetch(&bytes[offset]);
+  }
   __builtin_prefetch(&bytes.back());
 }
 
@@ -29,7 +30,7 @@ std::span<const simd::CodeBlock> get_blocks(const ResidentSections& resident,
   return {&resident.code_blocks[first_row / kRowsPerBlock], row_count / kRowsPerBlock};
 }
 
-void prefetch_cell(const Cell& cell) {
+[[gnu::always_inline]] inline void prefetch_cell(const Cell& cell) {
   __builtin_prefetch(&cell.direction);
   __builtin_prefetch(&cell.row_count);
 }
@@ -81,8 +82,10 @@ void CodeScanner::add_best_match(std::span<const simd::CodeMatch> matches) {
       add_older_copies(match.index, match.estimate, compute_upper_bound(match));
     }
   }
-  ++(best != nullptr ? counters_.passed_block_count : counters_.rejected_block_count);
-  if (best == nullptr) return;
+  if (best == nullptr) {
+    ++counters_.rejected_block_count;
+    return;
+  }
 
   pool_.add_candidate({compute_upper_bound(*best), best->estimate, best->index, target_index_});
 }
@@ -112,7 +115,8 @@ void CodeScanner::scan_range(const CodeRange& range) {
   const std::size_t match_count =
       simd::scan_codes(query_.code_query, get_blocks(resident_, range.first_row, range.row_count),
                        make_threshold(range.cell_index), matches.data());
-  if (pending_matches_.size() >= kPendingMatchCount) filter_pending_matches();
+  // Matches wait for one range, so that the prefetches for their filters complete.
+  filter_pending_matches();
   for (simd::CodeMatch& match : std::span(matches).first(match_count)) {
     match.index += range.first_row;
     filter_.prefetch_row(match.index, std::bit_cast<RowTag>(match.tag));

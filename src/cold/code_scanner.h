@@ -14,9 +14,7 @@ namespace kestrel::cold {
 
 struct ScanCounters {
   std::uint64_t code_count = 0;
-  // The blocks that were near enough for the pool, by the verdict of the filter.
-  std::uint64_t passed_block_count = 0;
-  std::uint64_t rejected_block_count = 0;
+  std::uint64_t rejected_block_count = 0;  // Near enough for the pool, but failed the filter.
 };
 
 // Borrows its reference arguments for one search. Not thread-safe.

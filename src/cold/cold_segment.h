@@ -37,8 +37,8 @@ class ColdSegment final : public index::SegmentIndex {
 
   // True if the segment is so small that a search scans every code and is effectively exact.
   bool is_scanned_exhaustively() const { return file_.resident.get_graph_row_count() <= 32'768; }
-  // An unfiltered search scans the cells whose centroids are within this many search radii of the
-  // nearest centroid's distance. Only the build sets it; that is not thread-safe.
+  // An unfiltered search scans the cells whose centroids are within 1 + this many search radii.
+  // Only the build sets it; that is not thread-safe.
   float get_scan_width() const { return scan_width_; }
   void set_scan_width(float scan_width) { scan_width_ = scan_width; }
 

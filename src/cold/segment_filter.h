@@ -28,7 +28,7 @@ class SegmentFilter {
            row_states_.is_searchable(row_index, query_.view.read_position);
   }
 
-  void prefetch_row(std::uint32_t row_index, RowTag tag) const {
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index, RowTag tag) const {
     if (get_verdict(tag.merchant_class) == Verdict::kFails) return;
     __builtin_prefetch(&file_.resident.merchant_ids[tag.merchant_class]);
     row_states_.prefetch_row(row_index);

@@ -23,18 +23,16 @@ using index::SearchTarget;
 
 // A page is read if a row's estimate is within this many standard deviations of the bound.
 constexpr float kDeviationCount = 1.5F;
-// Where edges cannot complete the result, the scan is wider by this many search radii.
-constexpr float kEdgelessExtraWidth = 0.4F;
-// A cell's gap includes this share of its partition's routing gap.
-constexpr float kRoutingGapWeight = 0.5F;
+
 // The edges of blocks within this many search radii are followed.
 constexpr float kEdgeSourceRadius = 1.25F;
 // A node without the query's own partition contributes only its best hits to the merged result. It
 // raises its score bound by this share of its lowest routing gap, up to a share of the distance.
 constexpr float kRemoteBoundWeight = 0.15F;
 constexpr float kMaxRemoteBoundShare = 0.25F;
-// A cell whose centroid is within this many search radii is scanned whatever its gap.
-constexpr float kCentroidRadius = 1.35F;
+// Cells are also scanned up to a gap of this share of the scan width, which matters when even the
+// nearest centroid is farther than the hits.
+constexpr float kMinGapShare = 0.7F;
 constexpr std::size_t kCandidatesPerHit = 4;
 
 constexpr float kExhaustiveDeviationCount = 5;
@@ -138,10 +136,10 @@ class BeamSearch {
 
   void start_segment(SegmentSearch& segment) {
     if (const auto plan = segment.filter.plan_query_lookup()) return list_rows(segment, *plan);
-    const float routing_gap = segment.target.routing_gap;
-    segment.frontier.emplace(segment.file.resident.tree, centroid_query_,
-                             kRoutingGapWeight * routing_gap);
-    if (routing_gap == 0) segment.scanner.scan_cells(segment.frontier->pop_home_cells());
+
+    segment.frontier.emplace(segment.file.resident.tree, centroid_query_);
+    if (segment.target.routing_gap == 0)
+      segment.scanner.scan_cells(segment.frontier->pop_home_cells());
   }
 
   void list_rows(SegmentSearch& segment, const LookupPlan& plan) {
@@ -170,21 +168,16 @@ class BeamSearch {
   bool scan_next_cells() {
     const float score_bound = predict_score_bound();
     const float radius = convert_to_distance(anticipate_remote_hits(score_bound));
-    // Only the pages of passing rows are read, so the fewer rows pass, the less the edges find.
-    const float passed_count = counters_.passed_block_count + 1;
-    const float pass_rate = passed_count / (passed_count + counters_.rejected_block_count);
-    const float extra_width = score_bound > query_.min_score
-                                  ? kEdgelessExtraWidth * (1 - std::sqrt(pass_rate))
-                                  : kMinScoreExtraWidth;
+    const float extra_width = score_bound > query_.min_score ? 0 : kMinScoreExtraWidth;
     SegmentSearch* nearest = nullptr;
     float nearest_max_gap = 0;
     for (SegmentSearch& segment : segments_) {
       if (!segment.frontier || !segment.target.status.ok()) continue;
+      const float width = query_.effort * (segment.index.get_scan_width() + extra_width) * radius;
       const float max_gap =
           segment.is_exhaustive
               ? kInfiniteDistance
-              : query_.effort * std::max((segment.index.get_scan_width() + extra_width) * radius,
-                                         segment.frontier->compute_gap(kCentroidRadius * radius));
+              : std::max(kMinGapShare * width, segment.frontier->compute_gap(radius + width));
       const float gap = segment.frontier->get_next_gap();
       if (gap < max_gap && (nearest == nullptr || gap < nearest->frontier->get_next_gap())) {
         nearest = &segment;
@@ -214,9 +207,12 @@ class BeamSearch {
   void select_reads(std::size_t max_count) {
     reads_.clear();
     read_segments_.clear();
+    // A candidate below the predicted bound waits, because this round will probably eliminate it.
     const float predicted_bound = predict_score_bound();
+    const float min_upper_bound =
+        predicted_bound > query_.min_score ? predicted_bound : kLowestScore;
     pool_.take_candidates([&](const Candidate& candidate) {
-      if (!reads_.empty() && candidate.upper_bound < predicted_bound) return false;
+      if (!reads_.empty() && candidate.upper_bound < min_upper_bound) return false;
       if (reads_.size() == std::min(max_count, PageReader::kMaxBatchSize)) return false;
       SegmentSearch& segment = segments_[candidate.target_index];
       if (segment.target.status.ok() && segment.scanner.mark_page_requested(candidate.row_index)) {
