@@ -6,10 +6,10 @@
 #include "archive/archive.h"
 #include "archive/markers.h"
 #include "base/secrets.h"
-#include "log_client/replica_set.h"
 #include "manifest/layout.h"
 #include "manifest/retention.h"
 #include "manifest/update.h"
+#include "rpc/wait_for_result.h"
 
 namespace kestrel::log {
 namespace {
@@ -18,9 +18,9 @@ constexpr std::size_t kRestoreBatchBytes = 1 << 20;
 constexpr const char* kAdminKeyName = "admin";
 
 Status commit_command(replica::Replica& replica, const pb::LogCommand& command) {
-  ASSIGN_OR_RETURN(const std::string bytes,
-                   log_client::wait_for_result<std::string>(
-                       [&](auto done) { replica.propose(command.SerializeAsString(), done); }));
+  ASSIGN_OR_RETURN(const std::string bytes, rpc::wait_for_result<std::string>([&](auto done) {
+                     replica.propose(command.SerializeAsString(), done);
+                   }));
   pb::AppendResponse response;
   response.ParseFromString(bytes);
   if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) return {};

@@ -46,7 +46,7 @@ void LogClient::append(pb::Write write, const AppendOptions& options,
 }
 
 Result<pb::AppendResponse> LogClient::append(pb::Write write, const AppendOptions& options) {
-  return wait_for_result<pb::AppendResponse>(
+  return rpc::wait_for_result<pb::AppendResponse>(
       [&](auto done) { append(std::move(write), options, done); });
 }
 
@@ -55,7 +55,7 @@ void LogClient::confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfir
 }
 
 Result<pb::CommitConfirmation> LogClient::confirm_commit(Deadline deadline) {
-  return wait_for_result<pb::CommitConfirmation>(
+  return rpc::wait_for_result<pb::CommitConfirmation>(
       [&](auto done) { confirm_commit(deadline, done); });
 }
 

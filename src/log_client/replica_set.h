@@ -1,7 +1,6 @@
 // Internal to log_client.
 #pragma once
 
-#include <future>
 #include <map>
 #include <mutex>
 #include <set>
@@ -10,20 +9,12 @@
 
 #include "proto/log_methods.h"
 #include "rpc/channel.h"
+#include "rpc/wait_for_result.h"
 
 namespace kestrel::log_client {
 
 // The pause after a failed attempt on one replica.
 inline constexpr std::chrono::milliseconds kRetryDelay{20};
-
-// Calls start(callback) and blocks until the callback has run.
-template <typename Response, typename Start>
-Result<Response> wait_for_result(const Start& start) {
-  auto promise = std::make_shared<std::promise<Result<Response>>>();
-  auto future = promise->get_future();
-  start([promise](Result<Response> result) { promise->set_value(std::move(result)); });
-  return future.get();
-}
 
 // The connections to the log's replicas, with discovery of the leader and the members.
 // Thread-safe. Callbacks run on get_loop().
@@ -52,7 +43,7 @@ class ReplicaSet {
   template <typename M>
   Result<typename M::Response> call_leader_and_wait(const M& method, typename M::Request request,
                                                     Deadline deadline) {
-    return wait_for_result<typename M::Response>([&](auto done) {
+    return rpc::wait_for_result<typename M::Response>([&](auto done) {
       call_leader(method, std::make_shared<typename M::Request>(std::move(request)), deadline,
                   done);
     });
@@ -62,7 +53,7 @@ class ReplicaSet {
   template <typename M>
   Result<typename M::Response> call_replica(const std::string& address, const M& method,
                                             const typename M::Request& request, Deadline deadline) {
-    return wait_for_result<typename M::Response>([&](auto done) {
+    return rpc::wait_for_result<typename M::Response>([&](auto done) {
       loop_.post([&, done] { get_peer(address).channel.call(method, request, deadline, done); });
     });
   }
