@@ -16,7 +16,7 @@ from typing import NamedTuple
 from tests.checker.check import check_history
 from tests.checker.report import Bounds, Report, Violation
 from tests.checker.workload import Workload
-from tests.faults.injectors import FAULTS
+from tests.faults.campaign import Round, run_round
 from tests.harness.isolated_cluster import IsolatedCluster
 from tests.harness.processes import CORE_COUNT, REPOSITORY_ROOT, run_command
 
@@ -97,6 +97,17 @@ def find_position_inside_upload(workload: Workload) -> int:
     )
 
 
+def destroy_leader_without_followers(cluster: IsolatedCluster) -> None:
+    """Lose every write that only the leader has saved."""
+    leader = cluster.gateway.get_log_leader()
+    cluster.pause_nodes(*set(cluster.get_node_names("log")) - {leader})
+    time.sleep(2)
+    cluster.kill_nodes(*cluster.nodes)
+    shutil.rmtree(cluster.nodes[leader].data_directory)
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_until_ready()
+
+
 def check_binary(binary: Path, directory: Path) -> Report:
     with (
         IsolatedCluster(directory / "cluster", binary=binary) as cluster,
@@ -107,16 +118,9 @@ def check_binary(binary: Path, directory: Path) -> Report:
             time.sleep(2)
             gateway.run_handoff(find_position_inside_upload(workload))
         gateway.run_rebuild()
-        for kind, names, duration_s in (
-            ("partition", ["gateway-1"], 10),
-            ("pause", cluster.get_node_names("cold"), 2),
-            ("partition", [gateway.get_log_leader(), "gateway-1"], 4),
-        ):
-            with FAULTS[kind](cluster, names, random.Random(0)):
-                time.sleep(duration_s)
-                # A leader with a diverged log would abort when it rejoins.
-                cluster.restart_nodes(*names, erase_disk=True)
-            cluster.wait_until_ready()
+        for fault_round in (Round([("partition", "gateway-1")], 15), Round([("pause", "cold")], 2)):
+            run_round(cluster, fault_round, random.Random(0))
+        destroy_leader_without_followers(cluster)
     return check_history(workload.history, Bounds(searchable_p95_s=math.inf), is_only_writer=True)
 
 
