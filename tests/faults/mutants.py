@@ -17,6 +17,7 @@ from tests.checker.check import check_history
 from tests.checker.report import Bounds, Report, Violation
 from tests.checker.workload import Workload
 from tests.faults.campaign import Round, run_round
+from tests.harness.handoff_steps import hold_handoff
 from tests.harness.isolated_cluster import IsolatedCluster
 from tests.harness.processes import CORE_COUNT, REPOSITORY_ROOT, run_command
 
@@ -47,9 +48,9 @@ MUTATIONS = {
         Violation.REMOVED_ITEM_SHOWN,
     ),
     "hot_tier_includes_watermark": Mutation(
-        "src/index/row_filter.h",
-        "position > view.after_position",
-        "position >= view.after_position",
+        "src/hot/index_data.cc",
+        "count_rows_up_to(view.after_position)",
+        "count_rows_up_to(view.after_position - (view.after_position > 0))",
         Violation.BOTH_TIERS_OR_NEITHER,
     ),
     "hot_tier_skips_one_position": Mutation(
@@ -116,7 +117,8 @@ def check_binary(binary: Path, directory: Path) -> Report:
         gateway = cluster.gateway
         for _ in range(5):
             time.sleep(2)
-            gateway.run_handoff(find_position_inside_upload(workload))
+            with hold_handoff(cluster, find_position_inside_upload(workload), "committed"):
+                time.sleep(1)
         gateway.run_rebuild()
         for fault_round in (Round([("partition", "gateway-1")], 15), Round([("pause", "cold")], 2)):
             run_round(cluster, fault_round, random.Random(0))
