@@ -13,7 +13,7 @@ enum class AttemptKind : std::uint8_t { kFirst, kHedge, kRetry };
 // kMinExtraAttempts if that is more. Hedges stop earlier, which leaves credit for retries.
 class AttemptBudget {
  public:
-  static constexpr std::uint64_t kMinExtraAttempts = 10;
+  static constexpr std::uint64_t kMinExtraAttempts = 50;
 
   void record_attempt(AttemptKind kind, Clock::time_point now);
   bool allows_attempt(AttemptKind kind, Clock::time_point now) const;

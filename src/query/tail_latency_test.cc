@@ -49,6 +49,16 @@ class TailLatencyTest : public testing::Test, public FakeSearchCluster {
     return report;
   }
 
+  int count_full_answers_of_burst(int search_count) {
+    int full_count = 0;
+    for (int index = 0; index < search_count; ++index) {
+      start_read(make_search(),
+                 [&](const auto& result) { full_count += result->coverage.is_full(); });
+    }
+    advance_time(400ms);
+    return full_count;
+  }
+
   void expect_tolerated(const LoadReport& report) const {
     EXPECT_EQ(report.partial_count, 0);
     EXPECT_LE(report.p99_latency.count(), 2 * healthy_report.p99_latency.count());
@@ -64,19 +74,19 @@ TEST_F(TailLatencyTest, HealthyReplicasShareLoadWithFewHedges) {
 }
 
 TEST_F(TailLatencyTest, BurstToResponsiveNodesIsNotShed) {
-  int full_count = 0;
-  for (int index = 0; index < 2000; ++index) {
-    start_read(make_search(),
-               [&](const auto& result) { full_count += result->coverage.is_full(); });
-  }
-  advance_time(400ms);
-  EXPECT_EQ(full_count, 2000);
+  EXPECT_EQ(count_full_answers_of_burst(2000), 2000);
 }
 
 TEST_F(TailLatencyTest, PausedNodeIsTolerated) {
   nodes["cold-0"].paused_until = now.steady + 1h;
   expect_tolerated(run_load(15s));
   EXPECT_LT(nodes["cold-0"].requests.size(), 20);
+}
+
+TEST_F(TailLatencyTest, BurstAfterAnIdlePeriodToleratesAPausedNode) {
+  advance_time(20s);
+  nodes["cold-0"].paused_until = now.steady + 1h;
+  EXPECT_EQ(count_full_answers_of_burst(64), 64);
 }
 
 TEST_F(TailLatencyTest, DeadNodeIsTolerated) {
