@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 #include <thread>
+#include <utility>
 
 #include "base/secrets.h"
 
@@ -12,9 +13,10 @@ namespace kestrel::load {
 namespace {
 
 constexpr auto kTimeoutCheckInterval = std::chrono::milliseconds(50);
-// A timeout closes the connection. Without this minimum, a backlog of nearly expired requests would
-// each cost a reconnection, and the client would never catch up.
 constexpr auto kMinReplyTimeout = std::chrono::seconds(1);
+// How long a connection outlives its request's timeout. Reconnecting after every timeout would keep
+// a gateway that has stalled once busy with handshakes.
+constexpr auto kLateReplyTimeout = std::chrono::seconds(10);
 // A TLS handshake costs as much CPU as about 30 requests.
 constexpr std::size_t kMaxOpeningCount = 2;
 constexpr std::size_t kSpareConnectionCount = 4;
@@ -144,6 +146,7 @@ void GatewayClient::finish_attempt(Gateway& gateway, HttpConnection* connection,
   if (!reply.ok() || reply->status_code == 503) {
     gateway.recovery_time = make_deadline(kRecoveryDelay);
   }
+  if (!call.callback) return dispatch_calls();
   if (absl::IsUnavailable(reply.status()) && ++call.failure_count <= gateways_.size()) {
     waiting_calls_.push_front(std::move(call));
   } else {
@@ -155,13 +158,21 @@ void GatewayClient::finish_attempt(Gateway& gateway, HttpConnection* connection,
 void GatewayClient::cancel_expired_operations() {
   const Clock::time_point now = Clock::now();
   std::vector<ConnectionPointer> expired_connections;
-  for (const Gateway& gateway : gateways_) {
+  std::vector<ReplyCallback> expired_callbacks;
+  for (Gateway& gateway : gateways_) {
     for (const auto& [connection, deadline] : gateway.opening_connections) {
       if (now >= deadline) expired_connections.push_back(connection);
     }
-    for (const auto& [connection, call] : gateway.pending_calls) {
-      if (now >= call.deadline) expired_connections.push_back(connection);
+    for (auto& [connection, call] : gateway.pending_calls) {
+      if (now >= call.deadline && call.callback) {
+        expired_callbacks.push_back(std::exchange(call.callback, nullptr));
+        gateway.recovery_time = now + kRecoveryDelay;
+      }
+      if (now >= call.deadline + kLateReplyTimeout) expired_connections.push_back(connection);
     }
+  }
+  for (const ReplyCallback& callback : expired_callbacks) {
+    callback(absl::DeadlineExceededError("the gateway did not reply in time"));
   }
   for (const ConnectionPointer& connection : expired_connections) connection->cancel_operation();
   dispatch_calls();

@@ -49,7 +49,7 @@ class GatewayClient {
   struct Call {
     HttpRequest request;
     Deadline deadline;
-    ReplyCallback callback;
+    ReplyCallback callback;  // Null after a timeout, while the connection awaits the late reply.
     std::size_t failure_count = 0;
   };
   using ConnectionPointer = std::shared_ptr<HttpConnection>;

@@ -127,8 +127,14 @@ void ReadScheduler::enqueue_read(Read read) {
   queued_read_count_.fetch_add(1, std::memory_order_relaxed);
   WorkerPool& pool = read.is_expensive ? expensive_pool_ : cheap_pool_;
   const auto queued_read = std::make_shared<Read>(std::move(read));
-  const bool is_accepted = pool.try_submit(
-      [this, queued_read] { run_read(*queued_read, table_.get_state(), Clock::now()); });
+  const bool is_accepted = pool.try_submit([this, queued_read, enqueued_at = Clock::now()] {
+    LoadShedder& shedder = queued_read->is_expensive ? expensive_shedder_ : cheap_shedder_;
+    const Clock::time_point now = Clock::now();
+    if (shedder.should_shed(enqueued_at, queued_read->deadline, now)) {
+      return send_rejection(*queued_read, pb::TARGET_OUTCOME_OVERLOADED);
+    }
+    run_read(*queued_read, table_.get_state(), now);
+  });
   if (!is_accepted) send_rejection(*queued_read, pb::TARGET_OUTCOME_OVERLOADED);
 }
 

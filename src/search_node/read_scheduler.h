@@ -9,6 +9,7 @@
 #include "proto/search.pb.h"
 #include "rpc/event_loop.h"
 #include "rpc/method.h"
+#include "search_node/load_shedder.h"
 #include "search_node/segment_table.h"
 #include "search_node/worker_pool.h"
 
@@ -20,7 +21,8 @@ namespace kestrel::search_node {
 // - A cheap hot read runs on the caller's thread, unless that thread is saturated. If it
 //   exceeds its time slice, it restarts as an expensive read.
 // - Other cheap reads and expensive reads run in separate pools.
-// - A full queue answers OVERLOADED. A read that expires in a queue is answered without running.
+// - A full or persistently slow queue answers OVERLOADED. A read that expires in a queue is
+//   answered without running.
 class ReadScheduler {
  public:
   // Borrows both arguments.
@@ -61,6 +63,8 @@ class ReadScheduler {
   std::multimap<LogPosition, Read> waiting_reads_;
   bool is_expiry_scheduled_ = false;
 
+  LoadShedder expensive_shedder_;
+  LoadShedder cheap_shedder_;
   WorkerPool expensive_pool_;
   WorkerPool cheap_pool_;  // Submits to expensive_pool_, so it is destroyed first.
   rpc::EventLoop expiry_loop_;

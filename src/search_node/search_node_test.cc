@@ -19,6 +19,15 @@ using testing::Not;
 class BothTiersTest : public SearchNodeFixture, public testing::WithParamInterface<Tier> {
  protected:
   BothTiersTest() : SearchNodeFixture(GetParam()) {}
+
+  void expect_corrupt_object_report() {
+    create_node();
+    EXPECT_TRUE(wait_until([&] {
+      const pb::NodeStatus status = get_status();
+      return status.segments_size() == 1 && status.segments(0).is_object_corrupt();
+    }));
+    EXPECT_FALSE(get_status().is_ready());
+  }
 };
 INSTANTIATE_TEST_SUITE_P(, BothTiersTest, testing::Values(Tier::kHot, Tier::kCold),
                          [](const auto& info) {
@@ -179,12 +188,17 @@ TEST_P(BothTiersTest, CorruptCachedFileIsFetchedAgainAtStart) {
 
 TEST_P(BothTiersTest, CorruptStoreObjectIsReported) {
   overwrite_file(directory.get_path() / "store" / "index");
-  create_node();
-  EXPECT_TRUE(wait_until([&] {
-    const pb::NodeStatus status = get_status();
-    return status.segments_size() == 1 && status.segments(0).is_object_corrupt();
-  }));
-  EXPECT_FALSE(get_status().is_ready());
+  expect_corrupt_object_report();
+}
+
+TEST_P(BothTiersTest, StoreObjectOfUnknownFormatIsReported) {
+  const std::string bytes(8192, 'x');
+  ASSERT_OK(options.store->put_object("index", bytes));
+  pb::ObjectReference& object =
+      *get_layout().mutable_partitions(0)->mutable_segments(0)->mutable_index_file();
+  object.set_size_bytes(bytes.size());
+  object.set_checksum(compute_checksum(bytes));
+  expect_corrupt_object_report();
 }
 
 TEST_F(ColdNodeTest, CorruptPageIsNotCoveredAndIsRepaired) {

@@ -11,6 +11,13 @@ namespace {
 
 constexpr char kCorruptObjectPayload[] = "kestrel/corrupt_object";
 
+Status attribute_to_object(Status status) {
+  if (absl::IsNotFound(status) || absl::IsDataLoss(status)) {
+    status.SetPayload(kCorruptObjectPayload, {});
+  }
+  return status;
+}
+
 void remove_path(const Path& path) {
   std::error_code error;
   std::filesystem::remove(path, error);
@@ -34,8 +41,15 @@ Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
                         assignment.partition_id);
     }
   }
-  if (assignment.segment.has_index_file()) RETURN_IF_ERROR(download_file(assignment.segment));
-  return ServedSegment::open(options_.tier, assignment, router, get_path(assignment.segment));
+  const Path path = get_path(assignment.segment);
+  std::error_code error;
+  const bool needs_download =
+      assignment.segment.has_index_file() &&
+      std::filesystem::file_size(path, error) != assignment.segment.index_file().size_bytes();
+  if (needs_download) RETURN_IF_ERROR(attribute_to_object(download_file(assignment.segment)));
+  auto segment = ServedSegment::open(options_.tier, assignment, router, path);
+  if (segment.ok() || !needs_download) return segment;
+  return attribute_to_object(segment.status());
 }
 
 Path SegmentCache::get_checkpoint_path(const pb::Segment& segment) const {
@@ -72,8 +86,6 @@ Status SegmentCache::download_file(const pb::Segment& segment) const {
   const pb::ObjectReference& object = segment.index_file();
   const Path path = get_path(segment);
   std::error_code error;
-  if (std::filesystem::file_size(path, error) == object.size_bytes()) return {};
-
   remove_path(path);
   RETURN_IF_ERROR(create_directories_durably(options_.cache_directory));
   const auto free_bytes = std::filesystem::space(options_.cache_directory, error).available;
@@ -82,12 +94,8 @@ Status SegmentCache::download_file(const pb::Segment& segment) const {
                       "disk is full: directory={} free_bytes={} required_bytes={}",
                       options_.cache_directory.string(), free_bytes, object.size_bytes());
   }
-  Status status =
-      options_.store->download_file(object.key(), {object.size_bytes(), object.checksum()}, path);
-  if (absl::IsNotFound(status) || absl::IsDataLoss(status)) {
-    status.SetPayload(kCorruptObjectPayload, {});
-  }
-  return status;
+  return options_.store->download_file(object.key(), {object.size_bytes(), object.checksum()},
+                                       path);
 }
 
 Result<std::shared_ptr<const routing::Router>> SegmentCache::get_router(

@@ -8,7 +8,8 @@
 
 namespace kestrel::search_node {
 
-// True if SegmentCache::open_segment failed because the store's copy is missing or corrupt.
+// True if SegmentCache::open_segment failed because the store's copy is missing, is corrupt,
+// or cannot be opened, so that only a rebuild helps.
 bool is_object_corrupt(const Status& error);
 
 // The node's local copies of index files. They survive a restart, and can all be downloaded again.
