@@ -87,6 +87,13 @@ TEST_F(AnswerCheckerTest, DetectsMerchantThatHasNotApprovedBuyer) {
   EXPECT_EQ(check_answer(), ViolationKind::kHidden);
 }
 
+TEST_F(AnswerCheckerTest, DeleteBeforeUploadHasNoEffect) {
+  model.add_write({WriteKind::kDelete, hit.image_id}, kCorpus.first_position - 1, now);
+  EXPECT_EQ(check_answer(), std::nullopt);
+  model.add_write({WriteKind::kDelist, hit.product_id}, kCorpus.first_position - 2, now);
+  EXPECT_EQ(check_answer(), ViolationKind::kRemoved);
+}
+
 TEST_F(AnswerCheckerTest, DetectsStaleReadPosition) {
   model.add_write({WriteKind::kDelete, hit.image_id}, kReadPosition + 1, now - 3900ms);
   EXPECT_EQ(check_answer(), std::nullopt);

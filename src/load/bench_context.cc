@@ -27,9 +27,9 @@ Status resolve_unknown_writes(ClusterApi& api, StateFile& state_file) {
     HttpRequest request = make_write_request(state_file.get_writes()[index].write);
     request.idempotency_key = state_file.get_idempotency_key(index);
     ASSIGN_OR_RETURN(const LogPosition position, api.send_write(request));
-    RETURN_IF_ERROR(state_file.set_outcome(index, position));
+    state_file.set_outcome(index, position);
   }
-  return {};
+  return state_file.flush_changes();
 }
 
 // Derives the import's positions from its last undeleted image.

@@ -59,7 +59,8 @@ ImageState CatalogModel::get_image_state(ImageId image_id, BuyerId buyer_id,
   const std::shared_lock lock(mutex_);
   const std::optional<LogPosition> position = find_position(image_id);
   if (!position || *position > as_of_position) return {};
-  if (is_set(WriteKind::kDelete, image_id) ||
+  // A delete that precedes the upload has no effect, unlike a delisting.
+  if (is_flag_set(WriteKind::kDelete, image_id, 0, as_of_position, *position) ||
       is_set(WriteKind::kDelist, synthetic::get_product_id(image_id))) {
     return {Visibility::kRemoved, *position};
   }
@@ -103,13 +104,14 @@ void CatalogModel::add_flag_change(const CatalogWrite& write, LogPosition positi
 }
 
 bool CatalogModel::is_flag_set(WriteKind kind, std::uint64_t subject, std::uint64_t argument,
-                               LogPosition as_of_position) const {
+                               LogPosition as_of_position, LogPosition min_position) const {
   const FlagHistories& histories = flags_by_kind_[static_cast<std::size_t>(kind)];
   const auto entry = histories.find({subject, argument});
   if (entry == histories.end()) return false;
   const auto next = std::ranges::partition_point(
       entry->second, [&](const FlagChange& change) { return change.position <= as_of_position; });
-  return next != entry->second.begin() && std::prev(next)->is_set;
+  return next != entry->second.begin() && std::prev(next)->is_set &&
+         std::prev(next)->position >= min_position;
 }
 
 std::optional<LogPosition> CatalogModel::find_position(ImageId image_id) const {

@@ -74,7 +74,7 @@ class CatalogModel {
   // The next three methods require mutex_.
   void add_flag_change(const CatalogWrite& write, LogPosition position);
   bool is_flag_set(WriteKind kind, std::uint64_t subject, std::uint64_t argument,
-                   LogPosition as_of_position) const;
+                   LogPosition as_of_position, LogPosition min_position = 0) const;
   std::optional<LogPosition> find_position(ImageId image_id) const;
 
   const ImportedCorpus corpus_;

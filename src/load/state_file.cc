@@ -58,15 +58,15 @@ Result<Block> parse_block(const Path& path, std::string_view contents, std::size
 
 Result<StateFile> StateFile::open(const Path& path, std::uint64_t imported_image_count) {
   StateFile state;
-  ASSIGN_OR_RETURN(state.file_, File::open(path, O_RDWR | O_CREAT));
-  if (::flock(state.file_.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+  ASSIGN_OR_RETURN(state.writer_->file, File::open(path, O_RDWR | O_CREAT));
+  if (::flock(state.writer_->file.get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
     return make_error(StatusCode::kFailedPrecondition, "another run uses state file {}",
                       path.string());
   }
   ASSIGN_OR_RETURN(const std::string contents, read_file(path));
   if (contents.empty()) {
     state.nonce_ = mix_bits(get_wall_time_ms()) ^ std::random_device()();
-    RETURN_IF_ERROR(write_block(state.file_, 0,
+    RETURN_IF_ERROR(write_block(state.writer_->file, 0,
                                 HeaderBlock{kMagic, imported_image_count, state.nonce_, kVersion}));
   } else {
     RETURN_IF_ERROR(state.read_contents(contents, imported_image_count));
@@ -75,7 +75,7 @@ Result<StateFile> StateFile::open(const Path& path, std::uint64_t imported_image
 }
 
 Status StateFile::read_contents(std::string_view contents, std::uint64_t imported_image_count) {
-  const Path& path = file_.get_path();
+  const Path& path = writer_->file.get_path();
   ASSIGN_OR_RETURN(const auto header, parse_block<HeaderBlock>(path, contents, 0));
   if (header.magic != kMagic || header.version != kVersion) {
     return make_error(StatusCode::kFailedPrecondition, "state file {} has version={}, expected {}",
@@ -95,18 +95,24 @@ Status StateFile::read_contents(std::string_view contents, std::uint64_t importe
   return {};
 }
 
-Result<std::size_t> StateFile::add_write(const CatalogWrite& write) {
+std::size_t StateFile::add_write(const CatalogWrite& write) {
   writes_.push_back({write});
-  RETURN_IF_ERROR(set_outcome(writes_.size() - 1, kOutcomeUnknown));
+  set_outcome(writes_.size() - 1, kOutcomeUnknown);
   return writes_.size() - 1;
 }
 
-Status StateFile::set_outcome(std::size_t write_index, LogPosition outcome) {
+void StateFile::set_outcome(std::size_t write_index, LogPosition outcome) {
   writes_[write_index].outcome = outcome;
   const CatalogWrite& write = writes_[write_index].write;
-  return write_block(
-      file_, write_index + 1,
-      WriteBlock{write.subject, write.argument, outcome, write.kind, write.clears_flag});
+  const WriteBlock block{write.subject, write.argument, outcome, write.kind, write.clears_flag};
+  writer_->loop.post([writer = writer_.get(), write_index, block] {
+    writer->status.Update(write_block(writer->file, write_index + 1, block));
+  });
+}
+
+Status StateFile::flush_changes() {
+  writer_->loop.run_and_wait([] {});
+  return writer_->status;
 }
 
 std::string StateFile::get_idempotency_key(std::size_t write_index) const {

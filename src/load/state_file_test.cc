@@ -24,7 +24,8 @@ TEST_F(StateFileTest, ExtendsGoldenFile) {
   {
     Result<StateFile> state = StateFile::open(path, 1000);
     ASSERT_OK(state);
-    ASSERT_OK(state->set_outcome(state->add_write(deletion).value(), kOutcomeRejected));
+    state->set_outcome(state->add_write(deletion), kOutcomeRejected);
+    ASSERT_OK(state->flush_changes());
   }
   const Result<StateFile> state = StateFile::open(path, 1000);
   ASSERT_OK(state);

@@ -19,6 +19,8 @@ constexpr double kRuleChangeRate = 10;
 constexpr PoolSize kPoolSize{32, 512};
 // Beyond this many, a scheduled write is counted but not sent.
 constexpr std::uint32_t kMaxPendingWriteCount = 4096;
+// The schedule is shifted by this much, so that a write reaches the state file before it is sent.
+constexpr auto kRecordingDelay = std::chrono::milliseconds(250);
 constexpr auto kAttemptTimeout = std::chrono::seconds(5);
 constexpr auto kRetryDelay = std::chrono::milliseconds(250);
 constexpr auto kDrainTimeout = std::chrono::seconds(30);
@@ -47,7 +49,7 @@ Result<pb::WriteReport> WriteDriver::collect_report() {
     loop_.run_and_wait([&] { is_idle = report_.unresolved() + prober_.get_pending_count() == 0; });
   }
   loop_.stop();
-  RETURN_IF_ERROR(state_file_status_);
+  RETURN_IF_ERROR(context_.state_file.flush_changes());
   *report_.mutable_acknowledgement() = latencies_.make_report();
   prober_.fill_report(report_);
   return report_;
@@ -98,11 +100,12 @@ void WriteDriver::start_removal(
 void WriteDriver::start_write(Clock::time_point scheduled_time, const CatalogWrite& write,
                               const std::optional<RemovalTarget>& removed_target) {
   report_.set_scheduled(report_.scheduled() + 1);
-  if (report_.unresolved() >= kMaxPendingWriteCount || !state_file_status_.ok()) return;
-  const Result<std::size_t> write_index = context_.state_file.add_write(write);
-  if (!write_index.ok()) return state_file_status_.Update(write_index.status());
+  if (report_.unresolved() >= kMaxPendingWriteCount) return;
+  const std::size_t write_index = context_.state_file.add_write(write);
   report_.set_unresolved(report_.unresolved() + 1);
-  send_attempt({*write_index, scheduled_time, removed_target});
+  const PendingWrite pending{write_index, scheduled_time + kRecordingDelay, removed_target};
+  loop_.post_after(pending.scheduled_time - Clock::now(),
+                   [this, pending] { send_attempt(pending); });
 }
 
 void WriteDriver::send_attempt(const PendingWrite& pending) {
@@ -131,7 +134,7 @@ void WriteDriver::handle_reply(PendingWrite pending, const Result<HttpReply>& re
 }
 
 void WriteDriver::finish_write(const PendingWrite& pending, LogPosition outcome) {
-  state_file_status_.Update(context_.state_file.set_outcome(pending.write_index, outcome));
+  context_.state_file.set_outcome(pending.write_index, outcome);
   report_.set_unresolved(report_.unresolved() - 1);
   if (outcome == kOutcomeRejected) return report_.set_rejected(report_.rejected() + 1);
 

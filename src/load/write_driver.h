@@ -49,7 +49,6 @@ class WriteDriver {
   std::list<ArrivalProcess> arrivals_;
   LatencyHistogram latencies_;
   pb::WriteReport report_;
-  Status state_file_status_;
 };
 
 }  // namespace kestrel::load

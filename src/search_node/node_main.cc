@@ -1,6 +1,5 @@
 #include "search_node/node_main.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include <optional>
@@ -33,10 +32,6 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
 }
 
 Status run_node(Tier tier, const config::NodeContext& context) {
-  // glibc's adaptive threshold would let every thread's arena keep freed download buffers.
-  ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
-  ::mallopt(M_TRIM_THRESHOLD, 2 << 20);
-
   log_client::LogClient client(context);
   std::optional<log_client::HeartbeatReporter> reporter;
   NodeOptions options = make_node_options(tier, context, client);
