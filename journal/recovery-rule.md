@@ -71,7 +71,10 @@ entry in a tree, and keeping messages as sets that outlive their senders, avoids
 | Replicas | Terms | New entries | Campaigns | Restarts | States |
 |---|---|---|---|---|---|
 | 3 | 3 | 2 | 2 | 2 | 8,034,204 |
+| 3 | 3 | 2 | 2 | 3 | 59,460,887 |
+| 3 | 3 | 3 | 3 | 1 | 5,477,367 |
 | 5 | 2 | 1 | 2 | 1 | 1,077,296 |
+| 5 | 2 | 2 | 2 | 1 | 31,594,023 |
 | 5 | 2 | 1 | 1 | 2 | 17,699,609 |
 
 The bounds are small. They are large enough that removing any one of five rules gives a violation.

@@ -27,7 +27,8 @@ def remove_each_rule(check: Check, rules: list[str]) -> list[Check]:
 
 CHECKS = [
     *remove_each_rule(
-        Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=2"), ["SINGLE_POLL_ROUND"]
+        Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=2"),
+        ["SINGLE_POLL_ROUND"],
     ),
     *remove_each_rule(
         Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=2 RESTARTS=1"), ["POLL_MAJORITY"]
