@@ -68,11 +68,13 @@ test-fuzz: test-tools
 # Example: make bench-peers PEER_OPTIONS="--rows 16000000". The authors' wheel of Glass needs
 # Python 3.10; without that interpreter the results list glassppy under peers_not_run.
 bench-peers: build test-tools
-	cmake --build --preset release --target export_dataset hot_benchmark
+	cmake --build --preset release --target export_dataset hot_benchmark cold_benchmark
 	/usr/bin/python3 -m venv build/peers-venv
 	build/peers-venv/bin/pip install --quiet --requirement bench/peers/requirements.txt
 	-$(PYTHON_3_10) -m venv build/glassppy-venv && \
 	    build/glassppy-venv/bin/pip install --quiet glassppy==1.0.5 'numpy<2'
+	/usr/bin/python3 -m venv build/diskann-venv
+	build/diskann-venv/bin/pip install --quiet diskannpy==0.7.0
 	PYTHONPATH=bench build/peers-venv/bin/python -m peers $(PEER_OPTIONS)
 
 build-all: build test-tools

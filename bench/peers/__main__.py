@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from peers.cold_comparison import compare_cold
 from peers.hot_comparison import build_peers, measure_round, summarize_rounds
 from peers.hot_peers import PEERS
 from peers.plot import plot_curves
@@ -27,7 +28,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--glassppy-python", type=Path, default=Path("build/glassppy-venv/bin/python")
     )
-    parser.add_argument("--cache-directory", type=Path, default=Path("build/peers"))
+    parser.add_argument(
+        "--diskann-python", type=Path, default=Path("build/diskann-venv/bin/python")
+    )
+    parser.add_argument("--skip-cold", action="store_true")
+    parser.add_argument(
+        "--cache-directory", type=Path, default=Path("build/peers"), help="on a real disk"
+    )
     parser.add_argument("--output", type=Path, default=Path("build/peer_comparison.json"))
     return parser.parse_args()
 
@@ -53,13 +60,24 @@ def main() -> None:
     }
     errors = build_peers(workload, interpreters)
     interpreters = {name: path for name, path in interpreters.items() if name not in errors}
-    rounds = [measure_round(workload, interpreters) for _ in range(arguments.rounds)]
+    rounds = [
+        measure_round(workload, interpreters) for _ in range(arguments.rounds) if interpreters
+    ]
     summary: dict[str, object] = {"row_count": workload.row_count, "peers_not_run": errors}
     if rounds:
         summary |= summarize_rounds(rounds)
         title = f"In-memory indexes, {workload.row_count:,} {workload.dataset_name} images"
         plot_curves(rounds[-1], title, arguments.output.with_suffix(".png"))
-    arguments.output.write_text(json.dumps(summary | {"hot_rounds": rounds}, indent=2))
+    details: dict[str, object] = {"hot_rounds": rounds}
+    if not arguments.skip_cold:
+        try:
+            cold_summary, details["cold_rounds"] = compare_cold(
+                workload, arguments.diskann_python, arguments.rounds
+            )
+            summary |= cold_summary
+        except (OSError, subprocess.CalledProcessError) as error:
+            errors["diskann"] = str(error)
+    arguments.output.write_text(json.dumps(summary | details, indent=2))
     for key, value in summary.items():
         print(f"{key}: {json.dumps(value)}")
 

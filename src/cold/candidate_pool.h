@@ -24,8 +24,8 @@ class CandidatePool {
 
   // A candidate with a lower upper bound is not kept.
   float get_threshold() const { return std::max(score_bound_, overflow_bound_); }
-  // True if a candidate that can enter the result may have been dropped for lack of capacity.
-  bool has_overflowed() const { return overflow_bound_ > score_bound_; }
+  // True if a candidate that would probably enter the result was dropped for lack of capacity.
+  bool has_overflowed() const { return max_dropped_estimate_ > score_bound_; }
   const std::vector<Candidate>& get_candidates() const { return candidates_; }
 
   void add_candidate(const Candidate& candidate) {
@@ -34,7 +34,9 @@ class CandidatePool {
     if (candidates_.size() < capacity_ + capacity_ / 2) return;
     std::ranges::nth_element(candidates_, candidates_.begin() + capacity_, RanksBefore());
     overflow_bound_ = std::max(overflow_bound_, candidates_[capacity_].upper_bound);
-    candidates_.resize(capacity_);
+    for (; candidates_.size() > capacity_; candidates_.pop_back()) {
+      max_dropped_estimate_ = std::max(max_dropped_estimate_, candidates_.back().estimate);
+    }
   }
 
   // Drops the candidates that cannot reach `score_bound`.
@@ -65,6 +67,7 @@ class CandidatePool {
   std::vector<Candidate> candidates_;
   float score_bound_ = kLowestScore;
   float overflow_bound_ = kLowestScore;
+  float max_dropped_estimate_ = kLowestScore;
 };
 
 }  // namespace kestrel::cold

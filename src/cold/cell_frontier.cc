@@ -1,8 +1,12 @@
 #include "cold/cell_frontier.h"
 
-#include <limits>
-
 namespace kestrel::cold {
+namespace {
+
+// A group's cells spread around its centroid, so it is opened somewhat before its own gap.
+constexpr float kGroupGapWeight = 0.75F;
+
+}  // namespace
 
 CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query)
     : tree_(tree), query_(query), group_keys_(tree.group_tiles.size() * simd::kCentroidsPerTile) {
@@ -17,7 +21,7 @@ CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& 
 
 float CellFrontier::get_next_group_gap() const {
   if (!simd::is_valid_key(next_group_key_)) return kInfiniteDistance;
-  return simd::get_key_distance(next_group_key_) - group_origin_;
+  return (simd::get_key_distance(next_group_key_) - group_origin_) * kGroupGapWeight;
 }
 
 float CellFrontier::get_next_cell_gap() const {

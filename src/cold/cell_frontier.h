@@ -12,8 +12,7 @@ namespace kestrel::cold {
 inline constexpr float kInfiniteDistance = std::numeric_limits<float>::infinity();
 
 // The gap of a cell or group is the squared distance of its centroid, less that of the nearest one.
-// A group is opened before any cell with a higher gap is returned.
-// Borrows `tree` and `query`. Not thread-safe.
+// Groups are opened as the gap grows. Borrows `tree` and `query`. Not thread-safe.
 class CellFrontier {
  public:
   CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query);

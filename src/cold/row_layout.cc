@@ -90,7 +90,7 @@ void pack_cell(std::span<const std::uint32_t> members, Vectors vectors,
   const Vector centroid = compute_mean_vector(vectors, members);
   const float squared_length = compute_dot_product(centroid, centroid);
   cell.length = std::sqrt(squared_length);
-  cell.radius = std::sqrt(std::max(0.0F, 1 - squared_length));
+
   cell.direction = squared_length > 0 ? simd::quantize_vector(centroid) : simd::Int8Vector{1};
 
   std::vector<Block> blocks =

@@ -94,7 +94,7 @@ struct RowTag {
 struct Cell {
   simd::Int8Vector direction;
   float length;  // The centroid is the unit vector of `direction` times `length`.
-  float radius;  // The root mean square distance of the rows from the centroid.
+  std::uint32_t reserved;
   std::uint32_t first_row;
   std::uint32_t row_count;  // A multiple of kRowsPerBlock.
 };

@@ -5,7 +5,7 @@
 // candidates, scores their rows exactly, and follows the edges of the near blocks to candidates
 // outside the scanned cells. Every limit is a multiple of the search radius, the squared distance
 // of the worst hit, so no setting depends on the scale of the data.
-#include <cmath>
+
 #include <deque>
 
 #include "cold/cell_frontier.h"
@@ -14,7 +14,6 @@
 #include "index/row_filter.h"
 
 namespace kestrel::cold {
-
 namespace {
 
 using index::SearchQuery;
@@ -23,7 +22,7 @@ using index::SearchTarget;
 
 // A page is read if a row's estimate is within this many standard deviations of the bound.
 constexpr float kDeviationCount = 1.5F;
-
+constexpr float kExhaustiveDeviationCount = 5;
 // The edges of blocks within this many search radii are followed.
 constexpr float kEdgeSourceRadius = 1.25F;
 // A node without the query's own partition contributes only its best hits to the merged result. It
@@ -35,13 +34,12 @@ constexpr float kMaxRemoteBoundShare = 0.25F;
 constexpr float kMinGapShare = 0.7F;
 constexpr std::size_t kCandidatesPerHit = 4;
 
-constexpr float kExhaustiveDeviationCount = 5;
 // No other hit replaces one that is missed above min_score, so that search radius is multiplied by
 // kMinScoreSlack and its scan is wider.
 constexpr float kMinScoreSlack = 1.1F;
 constexpr float kMinScoreExtraWidth = 0.6F;
 constexpr std::size_t kCellsPerStep = 8;
-// Ends a search among rows that neither their codes nor their 8-bit vectors tell apart.
+// Ends a search among rows that neither their codes nor their stored vectors tell apart.
 constexpr std::size_t kMaxReadsPerHit = 16;
 constexpr std::size_t kMinReadLimit = 256;
 
@@ -82,23 +80,25 @@ class BeamSearch {
         statistics_(statistics),
         pool_(pool_capacity) {
     for (SearchTarget& target : targets) {
-      if (target.status.ok())
-        segments_.emplace_back(query, target, segments_.size(), pool_, counters_);
+      if (!target.status.ok()) continue;
+      segments_.emplace_back(query, target, segments_.size(), pool_, counters_);
     }
-    if (!std::ranges::all_of(segments_, &SegmentSearch::is_exhaustive))
+    if (!std::ranges::all_of(segments_, &SegmentSearch::is_exhaustive)) {
       remote_bound_offset_ = kRemoteBoundWeight * targets[0].routing_gap;
+    }
   }
 
-  // Returns false if the pool was too small to prove the result.
+  // Returns false if the pool was too small, so that the search must be repeated.
   bool run_search() {
     update_pool_bound();
     for (SegmentSearch& segment : segments_) start_segment(segment);
-    for (bool is_first_round = true; !is_read_limit_reached(); is_first_round = false) {
+    while (!is_read_limit_reached()) {
       while (scan_next_cells() && check_deadline()) {
       }
-      select_reads(is_first_round ? query_.limit : PageReader::kMaxBatchSize);
-      if (reads_.empty() || !check_deadline()) break;
-      read_round();
+      if (pool_.get_candidates().empty() || !check_deadline()) break;
+      // Candidates on pages already read yield no read, but may have ended the scan too early.
+      select_reads(row_page_count_ == 0 ? query_.limit : PageReader::kMaxBatchSize);
+      if (!reads_.empty()) read_round();
     }
     statistics_.distance_count += counters_.code_count;
     return is_expired_ || is_read_limit_reached() || !pool_.has_overflowed();
@@ -138,8 +138,9 @@ class BeamSearch {
     if (const auto plan = segment.filter.plan_query_lookup()) return list_rows(segment, *plan);
 
     segment.frontier.emplace(segment.file.resident.tree, centroid_query_);
-    if (segment.target.routing_gap == 0)
-      segment.scanner.scan_cells(segment.frontier->pop_home_cells());
+    if (segment.target.routing_gap > 0) return;
+
+    segment.scanner.scan_cells(segment.frontier->pop_home_cells());
   }
 
   void list_rows(SegmentSearch& segment, const LookupPlan& plan) {
@@ -163,8 +164,7 @@ class BeamSearch {
   }
 
   // Scans a few cells of the segment that has the lowest gap. Returns false if no segment has a
-  // cell
-  // within its scan width.
+  // cell within its scan width.
   bool scan_next_cells() {
     const float score_bound = predict_score_bound();
     const float radius = convert_to_distance(anticipate_remote_hits(score_bound));
@@ -302,7 +302,6 @@ class BeamSearch {
   bool is_expired_ = false;
   bool has_planned_by_visibility_ = false;
   // Scratch space.
-
   std::vector<float> scores_;
   std::vector<PageRead> reads_;
   std::vector<SegmentSearch*> read_segments_;
@@ -316,8 +315,9 @@ SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarge
   SearchStatistics statistics;
   // The pool overflows when most candidates yield no hit, such as the photos of one product.
   std::size_t pool_capacity = kCandidatesPerHit * query.limit + 16;
-  while (!BeamSearch(query, targets, pool_capacity, hits, statistics).run_search())
+  while (!BeamSearch(query, targets, pool_capacity, hits, statistics).run_search()) {
     pool_capacity *= 8;
+  }
   return statistics;
 }
 

@@ -1,4 +1,6 @@
+#include <numeric>
 #include <set>
+#include <thread>
 
 #include "support/cold_segment_fixture.h"
 
@@ -68,6 +70,23 @@ TEST_F(SegmentSearchTest, SharedBeamReachesRecallWithFewReads) {
   EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.limit = 100; }), 0.95);
   EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.group_by_product = false; }), 0.95);
   EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.min_score = 0.8F; }), 0.95);
+}
+
+TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
+  const auto make_uniform_vector = [](std::uint64_t seed) {
+    std::array<double, kDimension> components{};
+    std::copy_n(perturb_vector({}, 1, seed).begin(), 24, components.begin());
+    return normalize_vector(components).value();
+  };
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  for (ImageRow& row : rows) {
+    row.product_id = row.image_id;
+    row.vector = encode_half_vector(make_uniform_vector(row.image_id));
+  }
+  EXPECT_GT(add_segment(rows).get_scan_width(), 0.5);
+  EXPECT_GE(measure_recall(
+                [&](SearchQuery& query, auto seed) { query.vector = make_uniform_vector(~seed); }),
+            0.95);
 }
 
 TEST_F(SegmentSearchTest, FiltersKeepRecall) {
@@ -202,6 +221,15 @@ TEST_F(SegmentSearchTest, HonorsTheViewAndExcludedProducts) {
   expect_exact_result(query);
   query.view = {4500, 4520};
   expect_exact_result(query);
+}
+
+TEST_F(SegmentSearchTest, ConcurrentMasksDoNotAffectAnEarlierReadPosition) {
+  ColdSegment& segment = add_segment(make_rows(2000));
+  const std::jthread writer([&] {
+    for (ImageId id = 0; id < 500; ++id)
+      EXPECT_OK(segment.apply_changes(index::RowChange::kMaskImage, {&id, 1}, 2001 + id));
+  });
+  EXPECT_EQ(measure_recall([](SearchQuery& query, auto) { query.view.read_position = 2000; }), 1);
 }
 
 TEST_F(SegmentSearchTest, ExpiredDeadlineFailsBeforeAnyRead) {
