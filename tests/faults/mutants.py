@@ -16,7 +16,7 @@ from typing import NamedTuple
 from tests.checker.check import check_history
 from tests.checker.report import Bounds, Report, Violation
 from tests.checker.workload import Workload
-from tests.faults.campaign import Round, run_round
+from tests.faults.injectors import FAULTS
 from tests.harness.handoff_steps import hold_handoff
 from tests.harness.isolated_cluster import IsolatedCluster
 from tests.harness.processes import CORE_COUNT, REPOSITORY_ROOT, run_command
@@ -63,7 +63,7 @@ MUTATIONS = {
         "src/query/freshness.cc",
         "return get_staleness_ms(",
         "return true || get_staleness_ms(",
-        Violation.HIDDEN_ITEM_SHOWN,
+        Violation.STALE_ANSWER,
     ),
     "false_coverage": Mutation(
         "src/query/tier_read.cc",
@@ -120,8 +120,13 @@ def check_binary(binary: Path, directory: Path) -> Report:
             with hold_handoff(cluster, find_position_inside_upload(workload), "committed"):
                 time.sleep(1)
         gateway.run_rebuild()
-        for fault_round in (Round([("partition", "gateway-1")], 15), Round([("pause", "cold")], 2)):
-            run_round(cluster, fault_round, random.Random(0))
+        for kind, names, duration_s in (
+            ("partition", ["gateway-1", "hot-1", "cold-1"], 12),
+            ("pause", cluster.get_node_names("cold"), 2),
+        ):
+            with FAULTS[kind](cluster, names, random.Random(0)):
+                time.sleep(duration_s)
+            cluster.wait_until_ready()
         destroy_leader_without_followers(cluster)
     return check_history(workload.history, Bounds(searchable_p95_s=math.inf), is_only_writer=True)
 

@@ -30,14 +30,14 @@ class IsolatedCluster(ServedCluster):
         return self.network.add_host(name), volume.mount_point / "data"
 
     def _spawn_node(self, node: Node) -> int:
-        # sudo forks, so the node's process ID is not that of the child.
+        # sudo stops itself when its child is paused, so setsid detaches the node from it.
         pid_path = self.directory / f"{node.name}.pid"
         pid_path.write_text("")
         command = [
             *ROOT_PREFIX,
             *("nsenter", f"--net=/run/netns/{self.network.get_namespace(node.name)}"),
             *(f"--setuid={os.getuid()}", f"--setgid={os.getgid()}"),
-            *("sh", "-c", 'echo $$ > "$0" && exec "$@"', str(pid_path)),
+            *("setsid", "--fork", "sh", "-c", 'echo $$ > "$0" && exec "$@"', str(pid_path)),
             *node.command,
         ]
         self._spawn_process(command, self.get_log_path(node.name))

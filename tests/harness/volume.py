@@ -66,6 +66,12 @@ class Volume:
         """Mount again, which replays the journal. No process may use the volume."""
         # The kernel releases an exited process's io_uring files asynchronously.
         wait_until(self._try_unmount, f"unmount of {self.mount_point}")
+        # The mount namespace of a concurrent `ip netns exec` keeps the stopped file system alive,
+        # and mount would attach it again.
+        wait_until(
+            lambda: not run_as_root("losetup", "--associated", self._image_path),
+            f"release of {self._image_path}",
+        )
         self._mount()
 
     def _try_unmount(self) -> bool:

@@ -113,3 +113,12 @@ def test_damaged_replica_is_repaired_from_its_peers(cluster, damage):
         cluster.restart_nodes(name, erase_disk=True)
         cluster.wait_until_ready()
     assert_log_holds(cluster, IMAGES)
+
+
+def test_log_is_not_created_again_after_every_replica_lost_its_disk(cluster):
+    fill_tiers(cluster, IMAGES[:100], IMAGES[100:])
+    cluster.restart_nodes(*cluster.get_node_names("log"), erase_disk=True)
+    time.sleep(2)
+    response = cluster.gateway.send_request("POST", "/v1/images/delete", {"image_ids": [1]})
+    assert response.error == (503, "log_unavailable")
+    assert not cluster.gateway.is_ready()

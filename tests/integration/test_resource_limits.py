@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from tests.harness.images import make_images
+from tests.harness.images import get_hit_ids, make_images
 from tests.harness.polling import wait_until
 from tests.harness.processes import list_file_sizes
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
@@ -61,3 +61,28 @@ def test_repeated_builds_stay_within_the_memory_budget_and_leave_no_files(start_
     assert peak_kb < memory_mb * 1024
     wait_until(lambda: sum(list_file_sizes(builder.data_directory).values()) < 4096, "cleanup")
     assert sum(gateway.count_images()) == 200_000
+
+
+def test_hot_nodes_that_run_out_of_memory_say_so_and_keep_applying_removals(start_cluster):
+    cluster = start_cluster({"hot:node.memory_mb": 6, "hot.capacity_rows": 10**7})
+    gateway = cluster.gateway
+    images = make_images(range(1000))
+    position = fill_tiers(cluster, [], images)
+    cluster.pause_nodes("builder-0")
+    while True:
+        answer = gateway.search_vector(
+            images[-1]["vector"], min_log_position=position, timeout_ms=10_000
+        )
+        if answer["partial"]:
+            break
+        assert get_hit_ids(answer)[0] == images[-1]["image_id"]
+        assert len(images) < 60_000, "the hot nodes exceeded node.memory_mb"
+        images += make_images(range(len(images), len(images) + 1000))
+        position = gateway.upload_images(images[-1000:])
+
+    position = gateway.delete_images([0])
+    answer = gateway.search_vector(images[0]["vector"], min_log_position=position)
+    assert 0 not in get_hit_ids(answer)
+    cluster.resume_nodes("builder-0")
+    gateway.run_handoff(position)
+    assert gateway.count_images(position) == (0, len(images) - 1)

@@ -8,6 +8,7 @@ from tests.harness.gateway import DEFAULT_BUYER
 from tests.harness.handoff_steps import HANDOFF_STEPS, hold_handoff
 from tests.harness.images import get_hit_ids, make_images
 from tests.harness.polling import wait_until
+from tests.harness.processes import list_file_sizes
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 
 IMAGES = make_images(range(3000))
@@ -43,13 +44,17 @@ def test_removal_during_a_handoff_survives_rebuild_and_restart(start_cluster, st
 @pytest.mark.parametrize("role", ["hot", "cold"])
 @pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
 def test_replica_that_missed_deletes_catches_up_before_it_answers(start_cluster, role, is_killed):
-    cluster = start_cluster({"log.trim": True, "controller.gc_delay_s": 1})
+    cluster = start_cluster({"log.trim": True, "log.chunk_kb": 8})
     gateway = cluster.gateway
     fill_tiers(cluster, IMAGES[:1500], IMAGES[1500:])
     stale_node, peer = cluster.get_node_names(role)
     (cluster.kill_nodes if is_killed else cluster.pause_nodes)(stale_node)
     gateway.delete_images(range(0, 3000, 3))
+    # These replacements make the log trim the deletes.
+    gateway.upload_images(IMAGES[1501::3] * 40)
     time.sleep(5)
+    log_nodes = [node for node in gateway.get_status()["nodes"] if node["role"] == "log"]
+    assert all(node["metrics"]["log_first_entry_index"] > 1 for node in log_nodes)
     cluster.kill_nodes(peer)
     (cluster.start_nodes if is_killed else cluster.resume_nodes)(stale_node)
     deleted_image = IMAGES[0 if role == "cold" else 1500]
@@ -63,3 +68,23 @@ def test_replica_that_missed_deletes_catches_up_before_it_answers(start_cluster,
 
     wait_until(is_answer_complete, f"complete answer from {stale_node}", interval_s=0)
     assert gateway.count_images() == (1000, 1000)
+
+
+@pytest.mark.parametrize("damage", ["delete", "overwrite"])
+def test_segments_rebuilt_from_the_log_keep_their_removals(cluster, damage):
+    gateway = cluster.gateway
+    fill_tiers(cluster, IMAGES[:1500], IMAGES[1500:])
+    gateway.delete_images(range(0, 3000, 30))
+    gateway.delist_products(range(1, 3000, 30))
+    gateway.run_rebuild()
+    cluster.kill_nodes(*cluster.nodes)
+    for path, size in list_file_sizes(cluster.directory / "store/builds").items():
+        if damage == "delete":
+            path.unlink()
+        else:
+            path.write_bytes(path.read_bytes()[: size // 2].ljust(size, b"\xa5"))
+    cluster.restart_nodes("hot-0", "hot-1", "cold-0", "cold-1", erase_disk=True)
+    cluster.restart_nodes(*cluster.nodes)
+    assert gateway.count_images() == (1450, 1450)
+    assert_absent(gateway, IMAGES[::30] + IMAGES[1::30])
+    assert_found(gateway, IMAGES[2::30])
