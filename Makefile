@@ -12,7 +12,7 @@ export CTEST_PARALLEL_LEVEL ?= $(CORE_COUNT)
 
 .NOTPARALLEL:
 .PHONY: build demo package test lint format test-unit test-sanitizers test-python \
-        test-simulation test-models test-fuzz \
+        test-asan test-tsan test-simulation test-models test-fuzz \
         bench-peers build-all build-packages test-tools
 
 build: build-packages
@@ -42,12 +42,15 @@ format: test-tools
 test-unit: build-all
 	ctest --preset release
 
+test-sanitizers: test-asan test-tsan
+
 # The sanitizer runtimes of GCC 12 cannot map their shadow memory under high-entropy ASLR.
-test-sanitizers: test-tools
-	for preset in asan tsan; do \
-	    cmake --preset $$preset && cmake --build --preset $$preset && \
-	    setarch -R ctest --preset $$preset || exit; \
-	done
+test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/cmake/tsan-suppressions.txt
+test-asan test-tsan: test-%: test-tools
+	cmake --preset $*
+	cmake --build --preset $* --target kestrel unit_tests
+	setarch -R ctest --preset $*
+	KESTREL_BINARY=build/$*/bin/kestrel setarch -R pytest tests/integration/test_main_job.py
 
 test-python: build test-tools
 	pytest -n auto

@@ -1,3 +1,5 @@
+add_custom_target(unit_tests)
+
 # kestrel_add_test(NAME SOURCES file... DEPENDS target...)
 function(kestrel_add_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
@@ -6,6 +8,7 @@ function(kestrel_add_test name)
   target_compile_definitions(${name} PRIVATE KESTREL_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name})
+  add_dependencies(unit_tests ${name})
 endfunction()
 
 # kestrel_add_library(NAME DEPENDS target... [TEST_DEPENDS target...])

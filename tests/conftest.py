@@ -13,7 +13,7 @@ from tests.harness.local_cluster import LocalCluster
 from tests.harness.minio import MinioServer
 from tests.harness.processes import CORE_COUNT, reserve_ports
 
-pytest.register_assert_rewrite("tests.integration.scenarios")
+pytest.register_assert_rewrite("tests.integration.main_job", "tests.integration.scenarios")
 
 
 @pytest.fixture

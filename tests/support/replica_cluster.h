@@ -12,17 +12,9 @@
 #include "replica/replica.h"
 #include "support/temporary_directory.h"
 #include "support/test_credentials.h"
+#include "support/wait_until.h"
 
 namespace kestrel::replica {
-
-inline bool wait_until(const std::function<bool()>& predicate,
-                       Clock::duration timeout = std::chrono::seconds(60)) {
-  for (const Deadline deadline = make_deadline(timeout); Clock::now() < deadline;) {
-    if (predicate()) return true;
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
-  return false;
-}
 
 // Calls start(callback) and returns the callback's argument.
 template <typename Value, typename Function>
