@@ -147,8 +147,7 @@ Status read_csv_file(const Path& path, VectorFile& vectors, const RowVisitor& vi
     if (!row) break;
     if (row_count >= vectors.get_row_count()) continue;
     ASSIGN_OR_RETURN(row->vector, vectors.read_vector(row_count));
-    Status status =
-        add_row_context(visit(*row, reader.get_row_number()), reader.get_row_number());
+    Status status = add_row_context(visit(*row, reader.get_row_number()), reader.get_row_number());
     if (status.ok()) continue;
     if (normalize_vector(row->vector).ok()) return status;
     return make_error(status.code(), "{} (index {} of {})", get_message(status), row_count,
