@@ -62,7 +62,8 @@ void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
       entry = advance_entry(entry->second) ? entries_.erase(entry) : std::next(entry);
     }
     const auto is_unused = [](const auto& segment) { return segment.use_count() == 1; };
-    if (std::erase_if(unloaded_segments_, is_unused) > 0) ::malloc_trim(0);
+    if (std::erase_if(unloaded_segments_, is_unused) > 0 || have_segments_changed_)
+      ::malloc_trim(0);
     if (options_.tier == Tier::kHot) enforce_memory_limit();
     start_loads();
     publish_status();
