@@ -9,8 +9,6 @@
 namespace kestrel::log {
 namespace {
 
-using replica::wait_until;
-
 class ArchiverTest : public testing::Test, public LogCluster {
  protected:
   ArchiverTest() {

@@ -16,7 +16,6 @@ namespace {
 using namespace std::chrono_literals;
 using log_client::Follower;
 using log_client::LogState;
-using replica::wait_until;
 
 class LogNodeTest : public testing::Test, public LogCluster {
  protected:

@@ -12,7 +12,6 @@ namespace kestrel::log_client {
 namespace {
 
 using namespace std::chrono_literals;
-using replica::wait_until;
 
 // Record p has the single position p. Leads if `term` is positive.
 class FakeReplica {
