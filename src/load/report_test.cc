@@ -1,7 +1,6 @@
 #include "load/report.h"
 
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
 
 #include "load/benchmark.h"
 #include "load/latency_histogram.h"
@@ -13,14 +12,20 @@ using testing::ElementsAre;
 
 pb::LoadReport make_report_at_limits() {
   pb::LoadReport report;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(R"(
-      searches { key: "hot" value { scheduled: 1000 complete: 999 p99_ms: 50 recall: 0.95 } }
-      searches { key: "all" value { scheduled: 1000 complete: 999 p99_ms: 150 recall: 0.95 } }
-      writes { scheduled: 1000 acknowledged: 999
-               upload_to_searchable { p95_ms: 1000 } removal { p99_ms: 5000 } }
-      violations { key: "total" value: 0 }
-      handoff_s: 10)",
-                                                            &report));
+  for (const auto& [name, p99_ms] : {std::pair("hot", 50), std::pair("all", 150)}) {
+    pb::SearchClassReport& searches = (*report.mutable_searches())[name];
+    searches.set_scheduled(1000);
+    searches.set_complete(999);
+    searches.set_p99_ms(p99_ms);
+    searches.set_recall(0.95);
+  }
+  pb::WriteReport& writes = *report.mutable_writes();
+  writes.set_scheduled(1000);
+  writes.set_acknowledged(999);
+  writes.mutable_upload_to_searchable()->set_p95_ms(1000);
+  writes.mutable_removal()->set_p99_ms(5000);
+  (*report.mutable_violations())["total"] = 0;
+  report.set_handoff_s(10);
   return report;
 }
 

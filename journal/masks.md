@@ -1,0 +1,51 @@
+# Masks and listing state
+
+## Problem
+
+A search reads both tiers at one log position R, but each node has applied some later position. If a
+node used its current masks, a cold image that is replaced just after R would be in neither tier: the
+cold node has masked it, and the hot node ignores the new copy because it follows R. So each row's
+deleted and delisted flags must be readable as of any position of the last few seconds.
+
+The cold tier has a budget of 36 bytes per row, of which the index takes about 34.
+
+## Options
+
+These were compared by arithmetic. Only the last was built.
+
+| Option | Bytes per row | Cost |
+|---|---|---|
+| Mask position in each row | 8 | Exceeds the budget, and cannot hold a delisting followed by a relisting |
+| Copy-on-write bitmap for each record | 0.25 | Each change copies a block and a page table, and each read pins a version |
+| Make every node wait at R | 0.25 | Gateways read at different positions, and a slow read would stall the log |
+| Current flags, plus an undo history | 0.5 | A lock for rows that changed recently |
+
+A row has 4 bits: masked, delisted, and "has history" (one is spare). A reader locks only if the row
+has history and the segment has some change after R. The second condition matters after a
+100,000-product delisting, when 400,000 rows have history for 10 s: once R passes the last change,
+none of them needs the lock.
+
+History expires without waiting for readers. The node publishes the oldest readable position first,
+and a read compares its position with that value again when it ends. A read that lost the race is
+discarded. This needs no reader registration, and a stuck read cannot hold memory.
+
+## Checkpoints
+
+The first version had none: a loading segment replayed the log from the position of its build. That
+is instant in every test and benchmark, because their segments are minutes old. The gap showed only
+in reading the build planner, which lets a cold segment fall 128 million positions behind before it
+rebuilds it. A restarted node would have read that much log once for each of its segments.
+
+| Option | Verdict |
+|---|---|
+| Rebuild more often | Rewrites 2.7 GB per 16M-row segment to save 4 MB of flags |
+| One shared replay for all of a node's segments | Divides the log reads by about 10; still unbounded in time |
+| Local checkpoint only | Does not help a replacement node, which is when a replica is missing |
+| Local and object store checkpoints | Chosen. Replay is about a million positions at most |
+
+A checkpoint is an optimization and never the only copy, so any doubt about one means a full replay.
+One hazard was found while designing it. After a forced log recovery, positions are reused for other
+records, and a checkpoint from the lost suffix would make a node skip real deletes. So a checkpoint
+stores its last record's time, and the node compares that with the log before using it.
+
+Hot segments have no checkpoint. They must replay uploads anyway, and builders snapshot them often.
