@@ -1,5 +1,6 @@
 // Measures the build time, size, recall, reads and CPU time of the cold index.
 #include <numeric>
+#include <unordered_map>
 
 #include "base/parallel.h"
 #include "cold/cold_segment.h"
@@ -100,6 +101,17 @@ Result<index::SearchStatistics> search_tier(const Tier& tier, const SearchQuery&
   return statistics;
 }
 
+// Returns the merchants by descending row count.
+std::vector<MerchantId> rank_merchants(std::span<const ImageRow> rows) {
+  std::unordered_map<MerchantId, std::size_t> row_counts;
+  std::vector<MerchantId> ids;
+  for (const ImageRow& row : rows) {
+    if (++row_counts[row.merchant_id] == 1) ids.push_back(row.merchant_id);
+  }
+  std::ranges::stable_sort(ids, std::greater(), [&](MerchantId id) { return row_counts[id]; });
+  return ids;
+}
+
 Status measure_filters(const dataset::Dataset& data, const Options& options, const Tier& tier,
                        const Searcher& search) {
   for (const double share : {0.8, 0.5, 0.1, 0.01, 0.0001}) {
@@ -108,9 +120,10 @@ Status measure_filters(const dataset::Dataset& data, const Options& options, con
                                      {.visibility = &visibility}, search));
   }
   const dataset::SampledMerchantFilter visibility;
-  // In the reference data set, merchant 1 is the largest and merchant 20,000 a typical one.
-  for (const MerchantId id : {1, 30, 100, 20'000}) {
-    RETURN_IF_ERROR(measure_searches(fmt::format("merchant {}", id), data, options,
+  const std::vector<MerchantId> merchant_ids = rank_merchants(data.rows);
+  for (const std::size_t rank : {1, 30, 100, 20'000}) {
+    const MerchantId id = merchant_ids[std::min(rank, merchant_ids.size()) - 1];
+    RETURN_IF_ERROR(measure_searches(fmt::format("merchant of rank {}", rank), data, options,
                                      {.visibility = &visibility, .merchant_ids = {&id, 1}},
                                      search));
   }

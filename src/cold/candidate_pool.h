@@ -20,7 +20,7 @@ struct Candidate {
 // Keeps at least the `capacity` candidates with the highest upper bounds. Not thread-safe.
 class CandidatePool {
  public:
-  explicit CandidatePool(std::size_t capacity) : capacity_(capacity) {}
+  explicit CandidatePool(std::size_t capacity) : initial_capacity_(capacity), capacity_(capacity) {}
 
   // A candidate with a lower upper bound is not kept.
   float get_threshold() const { return std::max(score_bound_, overflow_bound_); }
@@ -31,12 +31,7 @@ class CandidatePool {
   void add_candidate(const Candidate& candidate) {
     if (candidate.upper_bound < get_threshold()) return;
     candidates_.push_back(candidate);
-    if (candidates_.size() < capacity_ + capacity_ / 2) return;
-    std::ranges::nth_element(candidates_, candidates_.begin() + capacity_, RanksBefore());
-    overflow_bound_ = std::max(overflow_bound_, candidates_[capacity_].upper_bound);
-    for (; candidates_.size() > capacity_; candidates_.pop_back()) {
-      max_dropped_estimate_ = std::max(max_dropped_estimate_, candidates_.back().estimate);
-    }
+    if (candidates_.size() >= capacity_ + capacity_ / 2) prune_or_grow();
   }
 
   // Drops the candidates that cannot reach `score_bound`.
@@ -63,6 +58,25 @@ class CandidatePool {
     }
   };
 
+  void prune_or_grow() {
+    std::ranges::nth_element(candidates_, candidates_.begin() + capacity_, RanksBefore());
+    const float cutoff = candidates_[capacity_].upper_bound;
+    // Among near ties, few candidates are clearly better than those that would be dropped.
+    const std::size_t better_count = std::ranges::count_if(
+        candidates_, [&](const Candidate& other) { return other.estimate >= cutoff; });
+    if (better_count < initial_capacity_ / 4 && capacity_ < kMaxGrowthFactor * initial_capacity_) {
+      capacity_ *= 2;
+      return;
+    }
+    overflow_bound_ = std::max(overflow_bound_, cutoff);
+    for (; candidates_.size() > capacity_; candidates_.pop_back()) {
+      max_dropped_estimate_ = std::max(max_dropped_estimate_, candidates_.back().estimate);
+    }
+  }
+
+  static constexpr std::size_t kMaxGrowthFactor = 8;
+
+  const std::size_t initial_capacity_;
   std::size_t capacity_;
   std::vector<Candidate> candidates_;
   float score_bound_ = kLowestScore;

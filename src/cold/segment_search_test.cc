@@ -178,6 +178,23 @@ TEST_F(SegmentSearchTest, NearlyIdenticalPhotosKeepRecall) {
             0.95);
 }
 
+TEST_F(SegmentSearchTest, NearTiesBeyondTheCodesPrecisionKeepRecall) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  const Vector center = synthetic::embed_query(kLargeRowCount, 0);
+  std::uint64_t seed = 0;
+  for (std::size_t index = 0; index < 1200; index += 4) {
+    Vector vector{};
+    while (std::abs(compute_dot_product(center, vector) - 0.9F) > 0.003F)
+      vector = perturb_vector(center, 0.48, ++seed);
+    rows[index].vector = encode_half_vector(vector);
+  }
+  add_segment(rows);
+  EXPECT_GE(measure_recall([&](SearchQuery& query, auto query_seed) {
+              query.vector = perturb_vector(center, 0.01, ~query_seed);
+            }),
+            0.95);
+}
+
 TEST_F(SegmentSearchTest, ResultIsFullNextToAProductWithThousandsOfPhotos) {
   std::vector<ImageRow> rows = make_rows(kLargeRowCount);
   const Vector center = synthetic::embed_image(0);
