@@ -37,6 +37,13 @@ INSTANTIATE_TEST_SUITE_P(, BothTiersTest, testing::Values(Tier::kHot, Tier::kCol
 class HotNodeTest : public SearchNodeFixture {
  protected:
   HotNodeTest() : SearchNodeFixture(Tier::kHot) {}
+
+  void start_with_memory_for_one_segment() {
+    start_node();
+    ASSERT_TRUE(wait_until([&] { return get_status().is_ready(); }));
+    options.index_memory_limit_bytes = get_status().segments(0).memory_bytes() * 3 / 2;
+    start_node();
+  }
 };
 
 class ColdNodeTest : public SearchNodeFixture {
@@ -270,13 +277,22 @@ TEST_F(HotNodeTest, FullNodeKeepsMaskingAndDoesNotCoverUnindexedRows) {
 }
 
 TEST_F(HotNodeTest, NewerSnapshotDisplacesOlderOneIfBothDoNotFit) {
-  start_node();
-  ASSERT_TRUE(wait_until([&] { return get_status().is_ready(); }));
-  options.index_memory_limit_bytes = get_status().segments(0).memory_bytes() * 3 / 2;
-  start_node();
+  start_with_memory_for_one_segment();
   stage_segment(2);
   EXPECT_TRUE(wait_until(
       [&] { return testing::Value(node->answer_probe().ready_segment_ids(), ElementsAre(2)); }));
+}
+
+TEST_F(HotNodeTest, SplitDisplacesItsParentIfBothDoNotFit) {
+  start_with_memory_for_one_segment();
+  pb::Job& job = *manifest.add_jobs() = parse_text<pb::Job>(R"(partition_id: 1 staged_hot {
+      routing { root_id: 1 nodes { id: 1 child_ids: [2, 3] } }
+      partitions { id: 2 replicas: "node" } })");
+  pb::Segment& child = *job.mutable_staged_hot()->mutable_partitions(0)->add_segments() =
+      get_layout().partitions(0).segments(0);
+  child.set_id(2);
+  commit_manifest();
+  EXPECT_TRUE(wait_until_served(2));
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ namespace kestrel::search_node {
 struct SegmentAssignment {
   pb::Segment segment;
   PartitionId partition_id = 0;
+  // The partition that a staged segment replaces. Differs from partition_id in a split.
+  PartitionId replaced_partition_id = 0;
   // False while the segment is staged or the node is a pending replica.
   bool is_live = false;
   // A tree in which partition_id is a leaf.

@@ -216,7 +216,7 @@ bool SegmentManager::is_superseded(const Entry& entry) const {
   return entry.assignment.is_live && std::ranges::any_of(entries_, [&](const auto& other) {
            const SegmentAssignment& assignment = other.second.assignment;
            return !other.second.retirement_time && !assignment.is_live &&
-                  assignment.partition_id == entry.assignment.partition_id;
+                  assignment.replaced_partition_id == entry.assignment.partition_id;
          });
 }
 
