@@ -26,17 +26,27 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   using Text = boost::beast::string_view;
   using Verb = boost::beast::http::verb;
 
+  // RFC 9112 section 3.2.2: a server accepts a target such as "http://host/path".
+  static std::string_view remove_authority(std::string_view target) {
+    if (!target.starts_with("http://") && !target.starts_with("https://")) return target;
+    const std::size_t path_index = target.find_first_of("/?", target.find("//") + 2);
+    return path_index == std::string_view::npos ? "/" : target.substr(path_index);
+  }
+
   void on_request_impl(Verb verb, Text method, Text target, int version, Error&) override {
     is_head_ = verb == Verb::head;
     is_version_1_0_ = version == 10;
     request_.method = is_head_ ? std::string_view("GET") : std::string_view(method);
-    request_.target = std::string_view(target);
+    request_.target = remove_authority(target);
   }
 
-  void on_field_impl(Field field, Text name, Text value, Error&) override {
+  void on_field_impl(Field field, Text name, Text value, Error& error) override {
     if (is_header_done()) return;  // A trailer.
     if (field == Field::authorization) {
       request_.authorization = std::string_view(value);
+    } else if (field == Field::transfer_encoding && !boost::beast::iequals(value, "chunked")) {
+      // Beast would ignore the coding, and parse the body as the next request.
+      error = boost::beast::http::error::bad_transfer_encoding;
     } else if (field == Field::expect) {
       expects_continue_ = boost::beast::iequals(value, "100-continue");
     } else if (field == Field::unknown && boost::beast::iequals(name, "Idempotency-Key")) {

@@ -7,6 +7,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
+#include "http/request_parser.h"
 #include "rpc/credentials.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -194,6 +195,26 @@ TEST_F(HttpServerTest, NonLoopbackAddressNeedsACertificate) {
   options.address = "0.0.0.0:0";
   EXPECT_THAT(get_message(Server::start(options, {{&loops[0], this}}).status()),
               HasSubstr("cannot load certificate"));
+}
+
+TEST_F(HttpServerTest, TransferCodingOtherThanChunkedGets400) {
+  for (const std::string coding : {"gzip", "chunked, gzip", "gzip, chunked"}) {
+    EXPECT_THAT(exchange_text(open_connection(), "POST / HTTP/1.1\r\nTransfer-Encoding: " + coding +
+                                                     "\r\nConnection: close\r\n\r\n0\r\n\r\n"),
+                StartsWith("HTTP/1.1 400"));
+  }
+}
+
+TEST(RequestParserTest, AbsoluteTargetIsReducedToItsPath) {
+  for (const auto& [target, expected] : {std::pair("http://host:80/a?b=c", "/a?b=c"),
+                                         {"https://host", "/"},
+                                         {"/a?b=http://c/d", "/a?b=http://c/d"}}) {
+    Request request;
+    boost::system::error_code error;
+    const std::string text = fmt::format("GET {} HTTP/1.1\r\n\r\n", target);
+    RequestParser(request).put(asio::buffer(text), error);
+    EXPECT_EQ(request.target, expected);
+  }
 }
 
 }  // namespace
