@@ -89,9 +89,9 @@ def build_binary(tree: Path, mutation: Mutation | None, job_count: int) -> Path:
 
 def find_position_inside_upload(workload: Workload) -> int:
     """Return the position of a recent image that is followed by another image."""
-    return next(
+    return max(
         int(exchange.parse_response()["log_position"]) - 1
-        for exchange in reversed(workload.history)
+        for exchange in workload.history
         if exchange.path == "/v1/images"
         and exchange.status == 200
         and len(exchange.parse_request()["images"]) > 1
