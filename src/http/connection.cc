@@ -1,5 +1,6 @@
 #include "http/connection.h"
 
+#include <absl/time/time.h>
 #include <fmt/compile.h>
 #include <simdjson.h>
 #include <boost/asio/write.hpp>
@@ -14,6 +15,16 @@ using boost::system::error_code;
 
 constexpr std::size_t kHeaderReadBytes = 4 << 10;
 constexpr std::size_t kBodyReadBytes = 64 << 10;
+
+const std::string& get_date_header() {
+  thread_local std::time_t formatted_time = 0;
+  thread_local std::string header;
+  if (const std::time_t now = std::time(nullptr); now != std::exchange(formatted_time, now)) {
+    header = absl::FormatTime("Date: %a, %d %b %Y %H:%M:%S GMT\r\n", absl::FromTimeT(now),
+                              absl::UTCTimeZone());
+  }
+  return header;
+}
 
 }  // namespace
 
@@ -127,6 +138,7 @@ void Connection::send_response(const Response& response) {
                  FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n{}"),
                  response.status, reason, response.content_type, response.body.size(),
                  response.headers);
+  output_ += get_date_header();
   if (!keeps_alive_) {
     output_ += "Connection: close\r\n";
   } else if (parser_ && parser_->is_version_1_0()) {
