@@ -102,7 +102,7 @@ def main() -> int:
     parser.add_argument("--pause", type=float, default=60, help="seconds to pause one node")
     arguments = parser.parse_args()
     figures: list[Figure] = []
-    settings = {"partition.max_rows": arguments.images // 4}
+    settings = {"partition.max_rows": arguments.images // 4, "node.threads": 4}
     with IsolatedCluster(arguments.directory.resolve() / "cluster", settings) as cluster:
         import_images(cluster, arguments.images)
         for name in ("cold-0", "hot-0"):
