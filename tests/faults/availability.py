@@ -55,7 +55,7 @@ def measure_paused_cold_tier(cluster: IsolatedCluster, image_count: int) -> Iter
     pause_s = 20
     cold_nodes = cluster.get_node_names("cold")
     with (
-        assert_promises(cluster, is_only_writer=False),
+        assert_promises(cluster, is_only_writer=False) as run,
         run_peak_load(cluster, image_count, search_rate=3200, cold_share=0.5) as report,
     ):
         cluster.pause_nodes(*cold_nodes)
@@ -71,7 +71,10 @@ def measure_paused_cold_tier(cluster: IsolatedCluster, image_count: int) -> Iter
         if row["complete"] < 0.99 * row["scheduled"]
     ]
     max_ms = max(searches[tiers]["max_ms"] for tiers in ("hot", "all"))
-    yield Figure("cold tier paused: slowest answer, ms", max_ms, 400)
+    checker_max_ms = 1000 * max(run.report.search_latencies_s)
+    # The benchmark's latency includes its wait for a free connection.
+    yield Figure("cold tier paused: slowest answer to the benchmark, ms", max_ms, 400)
+    yield Figure("cold tier paused: slowest answer to the checker, ms", checker_max_ms, 400)
     yield Figure("cold tier paused: tiers=all searches without a partial answer", unmarked_count, 0)
     yield Figure("cold tier paused: tiers=hot p99, ms", searches["hot"]["p99_ms"], 50)
     yield Figure(
