@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "store/file_transfer.h"
 
@@ -12,17 +13,21 @@ namespace {
 
 class DirectoryStore final : public ObjectStore {
  public:
-  explicit DirectoryStore(Path root) : root_(std::move(root)) {}
+  explicit DirectoryStore(Path root) : root_(std::move(root)) { check_root().IgnoreError(); }
 
   Status put_object(const std::string& key, std::string_view bytes) override {
-    RETURN_IF_ERROR(create_directories_durably((root_ / key).parent_path()));
+    RETURN_IF_ERROR(create_parent_directory(key));
     return write_file_atomically(root_ / key, bytes);
   }
 
-  Result<std::string> get_object(const std::string& key) override { return read_file(root_ / key); }
+  Result<std::string> get_object(const std::string& key) override {
+    RETURN_IF_ERROR(check_root());
+    return read_file(root_ / key);
+  }
 
   Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
                                        std::uint64_t size) override {
+    RETURN_IF_ERROR(check_root());
     ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
     return read_file_range(file, offset, size);
   }
@@ -30,7 +35,7 @@ class DirectoryStore final : public ObjectStore {
   Result<ObjectDigest> upload_file(const std::string& key, const Path& source) override {
     ASSIGN_OR_RETURN(const File input, File::open(source, O_RDONLY));
     ASSIGN_OR_RETURN(const ObjectDigest digest, compute_file_digest(input));
-    RETURN_IF_ERROR(create_directories_durably((root_ / key).parent_path()));
+    RETURN_IF_ERROR(create_parent_directory(key));
     RETURN_IF_ERROR(create_file_atomically(root_ / key, [&](const File& output) {
       return transfer_parts(digest.size_bytes, [&](auto offset, auto size) {
         const Result<std::string> bytes = read_file_range(input, offset, size);
@@ -41,6 +46,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    RETURN_IF_ERROR(check_root());
     std::vector<ObjectInfo> objects;
     RETURN_IF_ERROR(list_directory(prefix.substr(0, prefix.rfind('/') + 1), prefix, objects));
     std::ranges::sort(objects, {}, &ObjectInfo::key);
@@ -48,6 +54,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Status delete_object(const std::string& key) override {
+    RETURN_IF_ERROR(check_root());
     const Path path = root_ / key;
     if (::unlink(path.c_str()) == 0 || errno == ENOENT) return {};
     return make_file_error(errno, "unlink", path);
@@ -56,6 +63,26 @@ class DirectoryStore final : public ObjectStore {
  private:
   // A temporary file of this age belongs to a writer that crashed.
   static constexpr TimeMs kMaxTemporaryFileAgeMs = 3'600'000;
+
+  // A root that disappears, for example with its file system, says nothing about the objects.
+  // Creating it again would put new objects where no other node finds them.
+  Status check_root() {
+    const bool is_expected = has_seen_root_;
+    std::error_code error;
+    if (std::filesystem::is_directory(root_, error)) {
+      has_seen_root_ = true;
+    } else if (is_expected) {
+      return make_error(StatusCode::kUnavailable, "the store's directory={} has disappeared",
+                        root_.string());
+    }
+    return {};
+  }
+
+  Status create_parent_directory(const std::string& key) {
+    RETURN_IF_ERROR(check_root());
+    RETURN_IF_ERROR(create_directories_durably((root_ / key).parent_path()));
+    return check_root();
+  }
 
   // `directory_key` is empty or ends with '/'.
   Status list_directory(const std::string& directory_key, const std::string& prefix,
@@ -82,6 +109,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   const Path root_;
+  std::atomic<bool> has_seen_root_ = false;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <curl/curl.h>
 #include <pugixml.hpp>
 
+#include <algorithm>
 #include <chrono>
 #include <thread>
 
@@ -19,7 +20,13 @@ constexpr long kConnectTimeoutSeconds = 5;
 // A transfer times out if it stays below kMinBytesPerSecond for kStallTimeoutSeconds.
 constexpr long kMinBytesPerSecond = 1024;
 constexpr long kStallTimeoutSeconds = 20;
+// CompleteMultipartUpload can send only white space for minutes.
+constexpr long kCompletionTimeoutSeconds = 600;
+constexpr long kKeepAliveSeconds = 3;
 constexpr long kTransferBufferBytes = 512 << 10;
+// NoSuchUpload follows a completion whose response was lost. Uploading the object again succeeds.
+constexpr std::string_view kTransientErrorCodes[] = {"IncompleteBody", "NoSuchUpload",
+                                                     "RequestTimeout", "XAmzContentSHA256Mismatch"};
 
 std::string escape_component(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> escaped(
@@ -45,8 +52,9 @@ StatusCode classify_error(long http_status, std::string_view error_code) {
   if (error_code == "NoSuchKey") return StatusCode::kNotFound;
   if (http_status == 416) return StatusCode::kDataLoss;
   if (http_status == 507) return StatusCode::kResourceExhausted;
-  const bool is_transient = http_status == 200 || http_status == 429 || http_status >= 500 ||
-                            error_code == "RequestTimeout";
+  const bool is_transient = http_status == 200 || http_status == 408 || http_status == 409 ||
+                            http_status == 429 || http_status >= 500 ||
+                            std::ranges::count(kTransientErrorCodes, error_code) > 0;
   return is_transient ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition;
 }
 
@@ -109,7 +117,12 @@ Result<S3Response> S3Client::send_attempt(void* handle, const S3Request& request
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  const bool is_completion = request.method == "POST" && request.parameters.contains("uploadId");
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME,
+                   is_completion ? kCompletionTimeoutSeconds : kStallTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepAliveSeconds);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_to_body);
@@ -131,6 +144,7 @@ Result<S3Response> S3Client::send_attempt(void* handle, const S3Request& request
   long http_status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &http_status);
   RETURN_IF_ERROR(check_response(request, http_status, response.body));
+  response.is_partial = http_status == 206;
   curl_header* etag = nullptr;
   if (curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK) {
     response.etag = etag->value;

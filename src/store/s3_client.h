@@ -23,6 +23,7 @@ struct S3Request {
 struct S3Response {
   std::string body;
   std::string etag;
+  bool is_partial = false;  // A server may ignore byte_range and send the whole object.
 };
 
 // Sends signed requests to one bucket over reused connections. Thread-safe.

@@ -51,6 +51,9 @@ class S3Store final : public ObjectStore {
                             .key = key_prefix_ + key,
                             .byte_range = fmt::format("{}-{}", offset, offset + size - 1)};
     ASSIGN_OR_RETURN(S3Response response, client_.send_request(request));
+    if (!response.is_partial) {
+      response.body = response.body.substr(std::min(offset, response.body.size()), size);
+    }
     if (response.body.size() == size) return std::move(response.body);
     return make_error(StatusCode::kDataLoss, "key={} offset={}: expected {} bytes, got {}", key,
                       offset, size, response.body.size());
@@ -82,9 +85,15 @@ class S3Store final : public ObjectStore {
         objects.push_back({key.substr(key_prefix_.size()), entry.child("Size").text().as_ullong(),
                            absl::ToUnixMillis(modified_at)});
       }
-      if (!page.child("IsTruncated").text().as_bool()) return objects;
-      request.parameters["continuation-token"] = page.child_value("NextContinuationToken");
+      if (!page.child("IsTruncated").text().as_bool()) break;
+      const std::string token = page.child_value("NextContinuationToken");
+      if (token.empty()) {
+        return absl::FailedPreconditionError("truncated S3 listing has no NextContinuationToken");
+      }
+      request.parameters["continuation-token"] = token;
     }
+    std::ranges::sort(objects, {}, &ObjectInfo::key);
+    return objects;
   }
 
   Status delete_object(const std::string& key) override {
@@ -137,7 +146,9 @@ class S3Store final : public ObjectStore {
     };
     RETURN_IF_ERROR(transfer_parts(size_bytes, upload_part));
     const std::string part_list = format_part_list(etags);
-    return client_.send_request({"POST", full_key, {{"uploadId", upload_id}}, part_list}).status();
+    return request_document({"POST", full_key, {{"uploadId", upload_id}}, part_list},
+                            "CompleteMultipartUploadResult")
+        .status();
   }
 
   S3Client client_;
