@@ -10,7 +10,7 @@ namespace kestrel::archive {
 // their disks do not start an empty cluster.
 inline constexpr const char* kCreationMarkerKey = "log/created";
 // A descriptor of the backup that a new log must replay. Its position is 0 while `kestrel restore`
-// is copying objects.
+// is copying objects. Deleted before the log accepts its first write.
 inline constexpr const char* kRestoreMarkerKey = "log/restore";
 
 Status write_descriptor(store::ObjectStore& store, const std::string& key,

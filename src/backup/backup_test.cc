@@ -73,5 +73,22 @@ TEST_F(BackupTest, ClusterWaitsUntilAFailedRestoreIsRepeated) {
   EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
 }
 
+TEST_F(BackupTest, ForcedRecoveryOfEmptyReplicasDoesNotReplayAnOldRestore) {
+  ASSERT_OK(restore_backup(restored.context, *backup));
+  restored.start_nodes();
+  restored.commit_write(make_delete_write(1));
+  restored.stop_nodes();
+  for (const auto& node : restored.context.cluster.nodes) {
+    std::filesystem::remove_all(node.data_directory);
+  }
+  restored.start_nodes();
+  log_client::LogClient& client = restored.get_client();
+  for (const auto& node : restored.context.cluster.nodes) {
+    ASSERT_TRUE(wait_until(
+        [&] { return client.force_recovery(node.address, LogCluster::get_deadline()).ok(); }));
+  }
+  EXPECT_FALSE(client.confirm_commit(make_deadline(std::chrono::seconds(4))).ok());
+}
+
 }  // namespace
 }  // namespace kestrel::backup

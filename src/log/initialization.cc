@@ -113,7 +113,10 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
                       replica::Replica& replica) {
   const auto backup = archive::read_descriptor(*context.store, archive::kRestoreMarkerKey);
   if (absl::IsNotFound(backup.status())) {
-    RETURN_IF_ERROR(check_store_has_no_data(*context.store));
+    // Records without a marker are those of a restore that an earlier leader finished.
+    if (state_machine.get_summary().state.position == 0) {
+      RETURN_IF_ERROR(check_store_has_no_data(*context.store));
+    }
   } else {
     RETURN_IF_ERROR(backup.status());
     if (backup->position() == 0)
@@ -122,6 +125,8 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
   }
   RETURN_IF_ERROR(
       context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));
+  // Once the log has accepted writes, replaying the backup again would undo them.
+  RETURN_IF_ERROR(context.store->delete_object(archive::kRestoreMarkerKey));
   pb::LogCommand command;
   command.mutable_open_log();
   return commit_command(replica, command);
