@@ -102,7 +102,7 @@ TEST_F(LogNodeTest, BootstrapPagesLargeRuleSets) {
     commit_write(write);
   }
   const LogState state = get_client().get_state(get_deadline()).value();
-  ASSERT_NE(state.export_page(0).next_shard(), 0);
+  ASSERT_NE(state.export_page(0).next_cursor(), 0);
   EXPECT_EQ(state.manifest->version(), 1);
   const catalog::BuyerFilter filter(*state.rules, kFirstBuyerId + 19'999, "DE");
   for (MerchantId id = 100; id < 120; ++id) EXPECT_TRUE(filter.is_visible(id)) << id;

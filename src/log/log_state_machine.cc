@@ -4,8 +4,6 @@ namespace kestrel::log {
 namespace {
 
 constexpr std::uint32_t kSnapshotFormatVersion = 1;
-// About 2.4 GB, or twice an evening peak of single-image uploads that each have a key.
-constexpr std::size_t kMaxKeyCount = 64'000'000;
 
 pb::AppendResponse make_acceptance(LogPosition last_position) {
   pb::AppendResponse response;
@@ -85,9 +83,9 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
   const pb::AppendIdentity& identity = command.identity();
   const bool has_key = !identity.key_hash().empty();
-  if (has_key && command.write().has_upload_images() && keys_.get_size() >= kMaxKeyCount) {
+  if (has_key && command.write().has_upload_images() && keys_.get_size() >= max_key_count_) {
     return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
-                          fmt::format("more than {} idempotency keys in 24 hours", kMaxKeyCount));
+                          fmt::format("more than {} idempotency keys in 24 hours", max_key_count_));
   }
   pb::AppendResponse response = apply_write(std::move(*command.mutable_write()), time_ms);
   if (has_key && response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
@@ -188,13 +186,13 @@ StateSummary LogStateMachine::get_summary() const {
 replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   std::vector<SnapshotPart> parts;
   parts.emplace_back([state = state_](const SnapshotSink& sink) {
-    std::uint32_t shard_index = 0;
+    std::uint64_t cursor = 0;
     do {
       pb::LogSnapshotBlock block;
-      *block.mutable_state_page() = state.export_page(shard_index);
-      shard_index = block.state_page().next_shard();
+      *block.mutable_state_page() = state.export_page(cursor);
+      cursor = block.state_page().next_cursor();
       RETURN_IF_ERROR(sink(std::move(block)));
-    } while (shard_index != 0);
+    } while (cursor != 0);
     return Status();
   });
   parts.push_back(delisted_products_.capture_snapshot());

@@ -12,6 +12,9 @@ namespace kestrel::log {
 
 using log_client::LogState;
 
+// About 2.4 GB, or twice an evening peak of single-image uploads that each have a key.
+inline constexpr std::size_t kMaxKeyCount = 64'000'000;
+
 struct StateSummary {
   LogState state;
   bool is_open = false;
@@ -32,7 +35,9 @@ class LogStateMachine final : public replica::StateMachine {
   // no records, and the position may have jumped.
   using RecordListener = std::function<void(std::span<pb::Record> records, LogPosition position)>;
 
-  explicit LogStateMachine(RecordListener listener = {}) : listener_(std::move(listener)) {}
+  // `max_key_count` must be equal on every replica.
+  explicit LogStateMachine(RecordListener listener = {}, std::size_t max_key_count = kMaxKeyCount)
+      : listener_(std::move(listener)), max_key_count_(max_key_count) {}
 
   // Returns a serialized pb::AppendResponse.
   std::string apply_entry(const replica::CommittedEntry& entry) override;
@@ -58,6 +63,7 @@ class LogStateMachine final : public replica::StateMachine {
   void publish_changes();
 
   const RecordListener listener_;
+  const std::size_t max_key_count_;
   LogState state_;
   bool is_open_ = false;
   ProductSet delisted_products_;

@@ -228,5 +228,44 @@ TEST_F(LogStateMachineTest, IndexDerivesEveryRecordFromItsCommand) {
   }
 }
 
+TEST_F(LogStateMachineTest, RulesOfOneMerchantSpanStatePages) {
+  for (BuyerId buyer_id = UINT64_MAX - 1'000'000; buyer_id < UINT64_MAX;) {
+    pb::Write write = make_mode_write(99, pb::MERCHANT_MODE_APPROVED_ONLY);
+    pb::VisibilityChange& change = *write.mutable_change_visibility()->mutable_changes(0);
+    for (int index = 0; index < 200'000; ++index) change.add_approve_buyers(buyer_id++);
+    for (int index = 0; index < 50'000; ++index) change.add_block_buyers(buyer_id++);
+    change.add_exclude_regions(std::to_string(buyer_id));
+    apply_write(write);
+  }
+  const LogState state = machine->get_summary().state;
+  LogState imported;
+  pb::StatePage page;
+  do {
+    page = state.export_page(page.next_cursor());
+    EXPECT_LT(page.ByteSizeLong(), 4 << 20);
+    imported.import_page(page);
+  } while (page.next_cursor() != 0);
+  const catalog::MerchantRule& expected = *state.rules->find_rule(99);
+  const catalog::MerchantRule& actual = *imported.rules->find_rule(99);
+  EXPECT_EQ(actual.mode, expected.mode);
+  EXPECT_EQ(actual.approved_buyers.list_buyers(), expected.approved_buyers.list_buyers());
+  EXPECT_EQ(actual.blocked_buyers.list_buyers(), expected.blocked_buyers.list_buyers());
+  EXPECT_EQ(actual.excluded_regions, expected.excluded_regions);
+}
+
+TEST_F(LogStateMachineTest, FullKeyTableRefusesOnlyUploadsWithNewKeysUntilKeysExpire) {
+  machine = std::make_unique<LogStateMachine>(nullptr, /*max_key_count=*/1);
+  apply_write(make_first_manifest_write(kUploadLimit));
+  apply_write(make_mode_write());
+  const pb::Write upload = make_upload_write(1, 1);
+  EXPECT_EQ(apply_write(upload, "first").last_position(), 3);
+  EXPECT_EQ(apply_write(upload, "second").outcome(), pb::APPEND_OUTCOME_UPLOAD_LIMIT);
+  EXPECT_EQ(apply_write(upload, "first").last_position(), 3);
+  EXPECT_EQ(apply_write(upload).last_position(), 4);
+  EXPECT_EQ(apply_write(make_delete_write(1), "third").last_position(), 5);
+  time_ms += 25 * kHourMs;
+  EXPECT_EQ(apply_write(upload, "second").last_position(), 6);
+}
+
 }  // namespace
 }  // namespace kestrel::log

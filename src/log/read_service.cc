@@ -14,7 +14,7 @@ ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
   server.add_handler(log_methods::kGetStatePage, [this](const auto& request, const auto& respond) {
     state_workers_.submit_request(respond, [this, request]() -> Result<pb::StatePage> {
       ASSIGN_OR_RETURN(const LogState state, select_state(request));
-      return state.export_page(request.first_shard());
+      return state.export_page(request.cursor());
     });
   });
 }
@@ -54,7 +54,7 @@ Result<LogState> ReadService::select_state(const pb::StatePageRequest& request) 
   constexpr std::size_t kMaxPagedStateCount = 64;
   RETURN_IF_ERROR(check_serving());
   const std::lock_guard lock(mutex_);
-  if (request.first_shard() > 0) {
+  if (request.cursor() > 0) {
     const auto iterator = paged_states_.find(request.position());
     if (iterator != paged_states_.end()) return iterator->second;
     return make_error(StatusCode::kUnavailable, "the state at position={} has expired",

@@ -24,8 +24,8 @@ Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
                                            make_deadline(page_timeout)));
     state.import_page(page);
     request.set_position(page.position());
-    request.set_first_shard(page.next_shard());
-  } while (request.first_shard() != 0);
+    request.set_cursor(page.next_cursor());
+  } while (request.cursor() != 0);
   return state;
 }
 

@@ -19,8 +19,8 @@ struct LogState {
   // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
   Status apply_record(const pb::Record& record);
 
-  // Serializes about 1 MiB of rules. The page with `first_shard` 0 also holds the manifest.
-  pb::StatePage export_page(std::uint32_t first_shard) const;
+  // Serializes about 1 MiB of rules. The page with `cursor` 0 also holds the manifest.
+  pb::StatePage export_page(std::uint64_t cursor) const;
   // Importing every page into an empty state recreates the exported state.
   void import_page(const pb::StatePage& page);
 };
