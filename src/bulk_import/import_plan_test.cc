@@ -47,7 +47,7 @@ TEST_F(ImportPlanTest, NewestQuarterOfTwentyMonthsIsHot) {
 TEST_F(ImportPlanTest, RecentRowsBeyondHotCapacityAreCold) {
   current.set_hot_capacity_rows(500);
   ASSERT_OK(reserve_import("0:4000"));
-  EXPECT_EQ(current.jobs(0).import_plan().cold_row_count(), 3600);
+  EXPECT_EQ(current.jobs(0).import_plan().cold_row_count(), 3750);
 }
 
 TEST_F(ImportPlanTest, RejectsFutureUploadTimes) {

@@ -14,6 +14,8 @@ constexpr double kIndexMemoryFraction = 0.9;
 constexpr double kBuildMemoryFraction = 0.75;
 // Two six-hour evenings at 1,500 uploads per second.
 constexpr std::uint64_t kMaxHeadroomRows = 65'000'000;
+// Twice the largest upload, which could otherwise be refused without a handoff ever being due.
+constexpr std::uint64_t kMinHeadroomRows = 2000;
 constexpr std::uint64_t kMinPartitionsPerHotNode = 4;
 
 std::vector<const pb::NodeStatus*> list_usable_nodes(const ClusterView& view,
@@ -101,7 +103,9 @@ std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& 
 }
 
 std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {
-  return std::min(manifest.hot_capacity_rows() / 5, kMaxHeadroomRows);
+  const std::uint64_t capacity_rows = manifest.hot_capacity_rows();
+  return std::min(std::clamp(capacity_rows / 5, kMinHeadroomRows, kMaxHeadroomRows),
+                  capacity_rows / 2);
 }
 
 void update_limits(const ClusterView& view, pb::Manifest& manifest) {

@@ -216,5 +216,28 @@ TEST_F(PlannerTest, CorruptStagedSegmentIsBuiltAgain) {
   EXPECT_NE(current.cold().partitions(0).segments(0).id(), corrupt_id);
 }
 
+TEST_F(PlannerTest, ColdRebuildThatCrashesItsBuilderBlocksNoHandoff) {
+  start_with_rows(10'000);
+  request_handoff(5000);
+  run_for_seconds(10);
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
+  edit_manifest(manifest::request_rebuild);
+  run_for_seconds(1);
+  request_handoff(6000);
+  for (int incarnation = 100; incarnation < 110; ++incarnation) {
+    for (const char* name : {"builder-0", "builder-1"}) {
+      nodes[name].status.set_incarnation(incarnation);
+    }
+    run_for_seconds(10);
+  }
+  EXPECT_NE(manifest::find_job(current, pb::JOB_KIND_HANDOFF), nullptr);
+}
+
+TEST_F(PlannerTest, SmallHotTierMakesRoomForTheLargestUpload) {
+  settings.hot_capacity_rows = 2500;
+  start_with_rows(2000);
+  EXPECT_GE(current.upload_limit(), log.uploaded_image_count + 1000);
+}
+
 }  // namespace
 }  // namespace kestrel::planner

@@ -1,5 +1,6 @@
 #include "planner/task_assigner.h"
 
+#include "manifest/tasks.h"
 #include "planner/capacity.h"
 #include "planner/job_policy.h"
 
@@ -32,11 +33,14 @@ struct BuilderQueue {
 
 using BuilderQueues = std::map<std::string, BuilderQueue>;
 
-bool is_attempt_lost(const ClusterView& view, const pb::Task& task, bool has_other_builder) {
+bool has_builder_restarted(const ClusterView& view, const pb::Task& task) {
   const pb::NodeStatus* status = view.nodes.find_status(task.builder());
-  return (status != nullptr && status->incarnation() != task.builder_incarnation()) ||
-         (has_other_builder && (view.nodes.get_silence_ms(task.builder()) >= kBuilderTimeoutMs ||
-                                view.is_node_dead(task.builder())));
+  return status != nullptr && status->incarnation() != task.builder_incarnation();
+}
+
+bool is_builder_silent(const ClusterView& view, const pb::Task& task) {
+  return view.nodes.get_silence_ms(task.builder()) >= kBuilderTimeoutMs ||
+         view.is_node_dead(task.builder());
 }
 
 BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
@@ -80,7 +84,7 @@ void start_attempt(const pb::NodeStatus& builder, pb::Task& task, pb::Manifest& 
 
 bool TaskAssigner::is_backing_off(const ClusterView& view, const pb::Job& job, int task_index) {
   const std::uint32_t failure_count = job.tasks(task_index).failure_count();
-  if (failure_count == 0) return false;
+  if (failure_count <= 1) return false;
   const TimeMs now_ms = view.nodes.get_observed_time_ms();
   failure_times_ms_.erase({job.id(), task_index, failure_count - 1});
   const TimeMs failure_time_ms =
@@ -99,7 +103,10 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
   for (pb::Job& job : *manifest.mutable_jobs()) {
     for (pb::Task& task : *job.mutable_tasks()) {
       if (task.attempt_id() == 0) continue;
-      if (is_attempt_lost(view, task, !queues.empty())) {
+      if (has_builder_restarted(view, task)) {
+        // The task may be the cause, for example by exhausting the builder's memory.
+        manifest::fail_attempt(manifest, task.attempt_id(), "the builder restarted").IgnoreError();
+      } else if (!queues.empty() && is_builder_silent(view, task)) {
         task.clear_attempt_id();
       } else if (const auto queue = queues.find(task.builder()); queue != queues.end()) {
         queue->second.add_task(task);

@@ -17,7 +17,7 @@ class TaskAssigner {
   void assign_tasks(const ClusterView& view, pb::Manifest& manifest);
 
  private:
-  // Delays the retry of a failed task exponentially.
+  // Delays every retry after the first exponentially.
   bool is_backing_off(const ClusterView& view, const pb::Job& job, int task_index);
 
   // The observed time of each failure, by job ID, task index and failure count.
