@@ -53,7 +53,7 @@ Status replay_changes(const TaskContext& context, LogPosition after_position,
                                       .through_position = context.state.position,
                                       .with_vectors = false};
   RETURN_IF_ERROR(context.read_records(range, [&](const pb::Record& record) {
-    changes.add_record(record);
+    changes.add_record(record, *context.state.manifest);
     if (changes.get_entry_count() >= kMaxChangeSetEntries) {
       std::exchange(changes, {}).apply_to_rows(rows);
     }

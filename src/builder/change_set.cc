@@ -1,11 +1,28 @@
 #include "builder/change_set.h"
 
-namespace kestrel::builder {
+#include <algorithm>
 
-void ChangeSet::add_record(const pb::Record& record) {
+namespace kestrel::builder {
+namespace {
+
+// A delete between an import's start and its reservation counts as following the imported rows.
+// No upload precedes a reservation, so it masks nothing else.
+LogPosition get_min_mask_position(const pb::Record& record, const pb::Manifest& manifest) {
+  if (!manifest.has_import_start_position() ||
+      record.first_position() <= manifest.import_start_position()) {
+    return 0;
+  }
+  return std::max(manifest.imported_through_position(), manifest.pending_import().last_position()) +
+         1;
+}
+
+}  // namespace
+
+void ChangeSet::add_record(const pb::Record& record, const pb::Manifest& manifest) {
+  const LogPosition min_position = get_min_mask_position(record, manifest);
   const auto add_masks = [&](const auto& ids, MaskPositions& masks) {
     LogPosition position = record.first_position();
-    for (const std::uint64_t id : ids) masks[id] = position++;
+    for (const std::uint64_t id : ids) masks[id] = std::max(position++, min_position);
   };
   const pb::Write& write = record.write();
   add_masks(write.upload_images().image_ids(), image_masks_);

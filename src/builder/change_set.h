@@ -12,8 +12,8 @@ namespace kestrel::builder {
 
 class ChangeSet {
  public:
-  // Requires ascending positions.
-  void add_record(const pb::Record& record);
+  // Requires ascending positions. `manifest` says which deletes override a bulk import.
+  void add_record(const pb::Record& record, const pb::Manifest& manifest);
   std::size_t get_entry_count() const;
 
   // Removes the rows that a later delete or upload masks, and sets the listing state of the rest.

@@ -9,6 +9,7 @@
 #include "cold/cold_segment.h"
 #include "manifest/retention.h"
 #include "manifest/update.h"
+#include "planner/job_commit.h"
 #include "planner/job_policy.h"
 #include "planner/task_factory.h"
 #include "routing/router.h"
@@ -119,6 +120,49 @@ class TaskRunnerTest : public testing::Test {
       if (row.is_delisted == is_delisted) image_ids.push_back(row.image_id);
     }
     return image_ids;
+  }
+
+  // Imports the cold images [0, 300) and the hot images [300, 400), 50 to a file.
+  void start_import() {
+    const TimeMs start_time_ms = planner::convert_days_to_ms(1000);
+    const auto source = bulk_import::make_synthetic_source("0:400", 600).value();
+    source->set_start_time(start_time_ms);
+    bulk_import::PreparedImport prepared =
+        bulk_import::prepare_import(
+            *source, current,
+            {start_time_ms, planner::convert_days_to_ms(150), {.start_position = position}})
+            .value();
+    prepared.plan.set_rows_per_file(50);
+    prepared.plan.set_file_count(8);
+    pb::ManifestUpdate update{};
+    update.set_expected_version(current.version());
+    *update.mutable_manifest() = current;
+    add_import_job(prepared, update);
+    current = manifest::apply_update(current, update, position + 1).value();
+    add_record(401);
+    const pb::Job& job = current.jobs(0);
+    ASSERT_OK(write_import_files(*store, *source, job, current.pending_import().first_position(),
+                                 bulk_import::list_missing_files(*store, job.import_plan()).value(),
+                                 1));
+  }
+
+  pb::Segment build_imported_segment(Tier tier) {
+    pb::Job& job = *current.mutable_jobs(0);
+    pb::Partition& partition =
+        *manifest::get_mutable_staged_layout(job, tier).mutable_partitions(0);
+    partition = run_attempt(planner::make_import_task(current, job, tier, partition.id()))
+                    .value()
+                    .partitions(0);
+    return partition.segments(0);
+  }
+
+  // Returns the key prefix of the import's files.
+  std::string commit_import() {
+    start_import();
+    for (const Tier tier : manifest::kTiers) build_imported_segment(tier);
+    const pb::Job job = current.jobs(0);
+    planner::commit_job(job.id(), current);
+    return job.import_plan().key_prefix();
   }
 
   TemporaryDirectory directory;
@@ -238,30 +282,12 @@ TEST_F(TaskRunnerTest, BuildAboveTheMemoryBudgetFails) {
 TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
   add_record(1).mutable_delist_products()->add_ids(synthetic::get_product_id(20));
   add_record(1).mutable_delete_images()->add_ids(30);
-  const TimeMs start_time_ms = planner::convert_days_to_ms(1000);
-  const auto source = bulk_import::make_synthetic_source("0:400", 600).value();
-  source->set_start_time(start_time_ms);
-  pb::ManifestUpdate update = manifest::make_update(current, current);
-  add_import_job(bulk_import::prepare_import(*source, current,
-                                             {start_time_ms, planner::convert_days_to_ms(150)})
-                     .value(),
-                 update);
-  current = manifest::apply_update(current, update, position + 1).value();
-  add_record(401);
-  const pb::Job job = current.jobs(0);
-  ASSERT_OK(write_import_files(*store, *source, job, 3, std::vector<std::uint64_t>{0}, 1));
+  start_import();
   add_record(1).mutable_delete_images()->add_ids(0);
   upload_images(1, 2);
 
-  const auto build_tier = [&](Tier tier) {
-    const PartitionId partition_id = manifest::get_staged_layout(job, tier).partitions(0).id();
-    return run_attempt(planner::make_import_task(current, job, tier, partition_id))
-        .value()
-        .partitions(0)
-        .segments(0);
-  };
-  EXPECT_EQ(build_tier(Tier::kHot).row_count(), 101);
-  const pb::Segment segment = build_tier(Tier::kCold);
+  EXPECT_EQ(build_imported_segment(Tier::kHot).row_count(), 101);
+  const pb::Segment segment = build_imported_segment(Tier::kCold);
   EXPECT_EQ(segment.row_count(), 298);
   const auto index =
       cold::ColdSegment::open(directory.get_path() / segment.index_file().key()).value();
@@ -269,6 +295,50 @@ TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
   EXPECT_THAT(index->find_image(20, view).value(),
               testing::Optional(testing::Field(&ImageRow::is_delisted, 1)));
   EXPECT_TRUE(index->find_image(30, view).value()) << "the delete precedes the import";
+}
+
+TEST_F(TaskRunnerTest, DeleteDuringAnAbortedImportWinsOverTheNextImport) {
+  start_import();
+  add_record(1).mutable_delete_images()->add_ids(399);
+  ASSERT_OK(bulk_import::remove_import_job(current));
+  commit_import();
+  EXPECT_EQ(current.hot().partitions(0).segments(0).row_count(), 99);
+  EXPECT_EQ(build_cold_segment(position).row_count(), 99);
+  upload_images(399, 400);
+  EXPECT_EQ(commit_snapshot().row_count(), 100);
+}
+
+TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
+  const std::string key_prefix = commit_import();
+  ASSERT_OK(store->delete_object(manifest::make_row_file_key(key_prefix, 0)));
+  ASSERT_OK(store->put_object(manifest::make_row_file_key(key_prefix, 6), std::string(500, 'x')));
+  for (const ImageId id : {1, 301}) add_record(1).mutable_delete_images()->add_ids(id);
+  upload_images(400, 410);
+  for (const Tier tier : manifest::kTiers) {
+    const auto result = run_attempt(planner::make_rewrite_task(
+        current, tier, manifest::get_layout(current, tier).partitions(0), false));
+    ASSERT_OK(result);
+    const std::vector<ImageRow> rows = read_rows(result->partitions(0).segments(0));
+    EXPECT_EQ(rows.size(), tier == Tier::kHot ? 109 : 299);
+    for (const ImageRow& row : rows) {
+      const Vector expected = synthetic::embed_image(row.image_id);
+      EXPECT_GT(compute_dot_product(decode_half_vector(row.vector), expected), 0.999);
+      const bool was_lost = row.image_id % 300 < 50;
+      EXPECT_TRUE(was_lost || row.vector == encode_half_vector(expected)) << row.image_id;
+    }
+  }
+  EXPECT_EQ(build_cold_segment(position).row_count(), 109);
+}
+
+TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsIsShuffledAgain) {
+  commit_import();
+  const pb::Segment shuffled = shuffle_rows(position).partitions(0).segments(0);
+  ASSERT_OK(
+      store->delete_object(manifest::make_row_file_key(shuffled.row_sets(0).key_prefix(), 0)));
+  const auto result =
+      run_attempt(planner::make_handoff_build_task(current.cold().partitions(0), shuffled));
+  ASSERT_OK(result);
+  EXPECT_EQ(result->partitions(0).segments(0).row_count(), 100);
 }
 
 }  // namespace

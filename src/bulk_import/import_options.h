@@ -13,6 +13,8 @@ struct ImportOptions {
   // 0 derives the count from the partition size limit.
   std::uint64_t hot_partition_count = 0;
   std::uint64_t cold_partition_count = 0;
+  // The commit position before the source was read. Later deletes mask imported rows.
+  std::uint64_t start_position = 0;
 };
 
 }  // namespace kestrel::bulk_import

@@ -96,7 +96,8 @@ Result<PreparedImport> prepare_import(const RowSource& source, const pb::Manifes
   const std::uint64_t cold_count = row_count - std::min(row_count - aged_count, max_hot_count);
   ASSIGN_OR_RETURN(const ImageRow last_cold_row, read_row(source, std::max(cold_count, 1UL) - 1));
 
-  PreparedImport prepared{.start_time_ms = options.start_time_ms,
+  PreparedImport prepared{.start_position = options.import_options.start_position,
+                          .start_time_ms = options.start_time_ms,
                           .first_time_ms = first_row.uploaded_at_ms,
                           .last_time_ms = last_row.uploaded_at_ms};
   pb::ImportPlan& plan = prepared.plan;
@@ -120,6 +121,9 @@ Result<PreparedImport> prepare_import(const RowSource& source, const pb::Manifes
 void add_import_job(const PreparedImport& prepared, pb::ManifestUpdate& update) {
   update.set_reserved_position_count(prepared.plan.row_count());
   pb::Manifest& manifest = *update.mutable_manifest();
+  if (!manifest.has_import_start_position()) {
+    manifest.set_import_start_position(prepared.start_position);
+  }
   manifest.mutable_pending_import()->set_first_time_ms(prepared.first_time_ms);
   manifest.mutable_pending_import()->set_last_time_ms(prepared.last_time_ms);
   // The cluster has no images, so earlier bounds stay true and its jobs have nothing to build.

@@ -10,6 +10,7 @@ namespace kestrel::bulk_import {
 // An import job before it has IDs. Training takes long, so it is kept across version conflicts.
 struct PreparedImport {
   pb::ImportPlan plan;
+  LogPosition start_position = 0;
   TimeMs start_time_ms = 0;
   TimeMs first_time_ms = 0;
   TimeMs last_time_ms = 0;

@@ -168,6 +168,12 @@ class Importer {
 
 }  // namespace
 
+Result<LogPosition> get_start_position(const config::ClusterContext& context) {
+  ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
+                   log_client::LogClient(context).confirm_commit(make_deadline(kLogTimeout)));
+  return confirmation.commit_position();
+}
+
 Status import_rows(const config::ClusterContext& context, RowSource& source,
                    const ImportOptions& options) {
   const spdlog::stopwatch stopwatch;

@@ -7,6 +7,9 @@
 
 namespace kestrel::bulk_import {
 
+// Returns the value for ImportOptions::start_position.
+Result<LogPosition> get_start_position(const config::ClusterContext& context);
+
 // Starts, joins or resumes the import of `source`, and returns once it is committed. A cluster
 // that already has images receives the rows as uploads. Prints progress to standard error.
 Status import_rows(const config::ClusterContext& context, RowSource& source,

@@ -46,7 +46,8 @@ Status run_import(const ImportArguments& arguments) {
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
-  ASSIGN_OR_RETURN(const bulk_import::ImportOptions options, parse_options(arguments));
+  ASSIGN_OR_RETURN(bulk_import::ImportOptions options, parse_options(arguments));
+  ASSIGN_OR_RETURN(options.start_position, bulk_import::get_start_position(context));
   ASSIGN_OR_RETURN(const auto source, open_source(arguments));
   return bulk_import::import_rows(context, *source, options);
 }

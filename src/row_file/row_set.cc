@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxDownloadCount = 6;
 constexpr std::size_t kMaxUploadCount = 3;
 
+}  // namespace
+
 Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const std::string& key,
                                              std::uint64_t section_id,
                                              const SectionFilter& should_read) {
@@ -22,8 +24,6 @@ Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const st
   if (section == sections->end() || !should_read(*section)) return std::vector<ImageRow>();
   return read_section(store, key, *section);
 }
-
-}  // namespace
 
 Status read_row_set(store::ObjectStore& store, const pb::RowSet& row_set,
                     const SectionFilter& should_read, const RowVisitor& visit) {

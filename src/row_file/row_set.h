@@ -14,6 +14,11 @@ namespace kestrel::row_file {
 using SectionFilter = std::function<bool(const Section&)>;
 using RowVisitor = std::function<Status(std::span<const ImageRow>)>;
 
+// Returns one section of one file, or no rows if it has none. A missing file is kDataLoss.
+Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const std::string& key,
+                                             std::uint64_t section_id,
+                                             const SectionFilter& should_read);
+
 // Passes the row set's section of each file to `visit`, in file order, on the calling thread.
 // A missing file is kDataLoss.
 Status read_row_set(store::ObjectStore& store, const pb::RowSet& row_set,
