@@ -13,6 +13,7 @@ static_assert(CLOCKS_PER_SEC == 1'000'000);
 void add_benchmark_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--index", options.index_path, "The index file, on the disk to measure")
       ->required();
+  app.add_option("--case", options.case_prefix, "Measure only the cases with this prefix");
   app.add_option("--efforts", options.efforts)->delimiter(',');
   app.add_option("--dataset", options.dataset.name, "reference, clustered or fashion-mnist");
   app.add_option("--rows", options.dataset.row_count);
@@ -33,6 +34,7 @@ Status measure_build(std::size_t row_count, const std::function<Status()>& build
 Status measure_searches(std::string_view case_name, const dataset::Dataset& data,
                         const BenchmarkOptions& options, index::SearchQuery query,
                         const Searcher& search, std::span<const ProductId> delisted_ids) {
+  if (!case_name.starts_with(options.case_prefix)) return {};
   const auto passes_filters = [&](const ImageRow& row) {
     return passes_merchant_filters(query, row.merchant_id) &&
            passes_row_filters(query,

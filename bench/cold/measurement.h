@@ -15,6 +15,7 @@ struct BenchmarkOptions {
   dataset::DatasetOptions dataset{.query_seed = 1,
                                   .thread_count = std::thread::hardware_concurrency()};
   std::string index_path;
+  std::string case_prefix;
   std::vector<float> efforts = {1};
 };
 

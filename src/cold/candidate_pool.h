@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -26,6 +27,12 @@ class CandidatePool {
   float get_threshold() const { return std::max(score_bound_, overflow_bound_); }
   // True if a candidate that would probably enter the result was dropped for lack of capacity.
   bool has_overflowed() const { return max_dropped_estimate_ > score_bound_; }
+  // Multiplies the margin of new candidates. Among near ties every hit lies at the score bound,
+  // where
+  // the usual margin misses the most.
+  float get_margin_factor() const {
+    return capacity_ > initial_capacity_ ? kNearTieMarginFactor : 1;
+  }
   const std::vector<Candidate>& get_candidates() const { return candidates_; }
 
   void add_candidate(const Candidate& candidate) {
@@ -65,7 +72,12 @@ class CandidatePool {
     const std::size_t better_count = std::ranges::count_if(
         candidates_, [&](const Candidate& other) { return other.estimate >= cutoff; });
     if (better_count < initial_capacity_ / 4 && capacity_ < kMaxGrowthFactor * initial_capacity_) {
+      const float previous_factor = get_margin_factor();
       capacity_ *= 2;
+      for (Candidate& other : candidates_) {
+        other.upper_bound =
+            std::lerp(other.estimate, other.upper_bound, get_margin_factor() / previous_factor);
+      }
       return;
     }
     overflow_bound_ = std::max(overflow_bound_, cutoff);
@@ -75,6 +87,7 @@ class CandidatePool {
   }
 
   static constexpr std::size_t kMaxGrowthFactor = 8;
+  static constexpr float kNearTieMarginFactor = 1.6F;
 
   const std::size_t initial_capacity_;
   std::size_t capacity_;

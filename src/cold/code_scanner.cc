@@ -51,6 +51,10 @@ CodeScanner::CodeScanner(const ResidentSections& resident, const Vector& query,
       counters_(counters),
       is_cell_scanned_(resident.cells.size()) {}
 
+float CodeScanner::compute_margin(float score) const {
+  return deviation_count_ * pool_.get_margin_factor() * query_.compute_deviation(score);
+}
+
 simd::CodeThreshold CodeScanner::make_threshold(std::uint32_t cell_index) {
   CentroidScore& cached = centroid_scores_[cell_index % centroid_scores_.size()];
   if (cached.cell_index != cell_index) {
@@ -58,7 +62,7 @@ simd::CodeThreshold CodeScanner::make_threshold(std::uint32_t cell_index) {
     cached = {cell_index, cell.length * simd::compute_cosine(centroid_query_, cell.direction)};
   }
   const float min_score = pool_.get_threshold();
-  const float margin = deviation_count_ * query_.compute_deviation(min_score);
+  const float margin = compute_margin(min_score);
   return {
       .centroid_score = cached.score,
       .margin = min_score < kMinIdenticalEstimate ? margin : std::max(margin, identical_margin_),
@@ -68,7 +72,7 @@ simd::CodeThreshold CodeScanner::make_threshold(std::uint32_t cell_index) {
 float CodeScanner::compute_upper_bound(const simd::CodeMatch& match) const {
   const float scale = simd::decode_scale(match.tag);
   if (const float bound = match.estimate + scale * identical_margin_; bound >= 1) return bound;
-  return match.estimate + scale * deviation_count_ * query_.compute_deviation(match.estimate);
+  return match.estimate + scale * compute_margin(match.estimate);
 }
 
 void CodeScanner::add_best_match(std::span<const simd::CodeMatch> matches) {

@@ -55,6 +55,8 @@ class CodeScanner {
     float score = 0;
   };
 
+  // Returns the distance from estimate to upper bound for a code of scale 1.
+  float compute_margin(float score) const;
   simd::CodeThreshold make_threshold(std::uint32_t cell_index);
   float compute_upper_bound(const simd::CodeMatch& match) const;
   void scan_range(const CodeRange& range);
