@@ -1,5 +1,6 @@
 """Holds a handoff at one of its steps, by pausing the role that would take the next one."""
 
+import json
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -30,12 +31,13 @@ def _advance_handoff(cluster: Cluster, position: int) -> Iterator[str]:
     def get_builds() -> list[Json]:
         return [build for build in gateway.get_status()["builds"] if build["kind"] == "handoff"]
 
-    def count_cold_segments() -> int:
-        nodes = gateway.get_status()["nodes"]
-        return sum(int(node["segments"]) for node in nodes if node["role"] == "cold")
+    def get_newest_cold_segment_id() -> int:
+        nodes = json.loads(cluster.run_cli("status", "--json"))["cluster"]["nodes"]
+        segments = [row for node in nodes if node["role"] == "cold" for row in node["segments"]]
+        return max((int(row["segment_id"]) for row in segments if row["is_ready"]), default=0)
 
     gateway.wait_for_builds()
-    segment_count = count_cold_segments()
+    segment_id = get_newest_cold_segment_id()
     cluster.pause_nodes(*controllers, *builders)
     gateway.request_handoff(position)
     yield "requested"
@@ -62,7 +64,7 @@ def _advance_handoff(cluster: Cluster, position: int) -> Iterator[str]:
 
     cluster.pause_nodes(*controllers)
     cluster.resume_nodes(*cold_nodes)
-    wait_until(lambda: count_cold_segments() > segment_count, "loaded segment")
+    wait_until(lambda: get_newest_cold_segment_id() > segment_id, "loaded segment")
     yield "loaded"
 
     cluster.pause_nodes(*builders)
