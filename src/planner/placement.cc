@@ -1,5 +1,6 @@
 #include "planner/placement.h"
 
+#include <cmath>
 #include <map>
 #include <set>
 #include <tuple>
@@ -63,9 +64,14 @@ class LayoutPlacer {
 
   void place_partitions() {
     // One replica of every partition per pass: a node's run continues where the last one ended.
-    for (bool has_added = true; has_added;) {
-      has_added = false;
-      for (int index = 0; index < partitions_.size(); ++index) has_added |= add_replica(index);
+    // Each pass starts part of a run later. Nodes then overlap instead of mirroring each other, so
+    // a busy or failed node's load spreads over several others.
+    const int run_offset = std::lround(partitions_.size() / std::max<double>(hosts_.size(), 1));
+    bool has_added = true;
+    for (int first_index = 0; std::exchange(has_added, false); first_index += run_offset) {
+      for (int step = 0; step < partitions_.size(); ++step) {
+        has_added |= add_replica((first_index + step) % partitions_.size());
+      }
     }
     while (move_replica()) {
     }

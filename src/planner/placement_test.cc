@@ -43,6 +43,17 @@ TEST_F(PlacementTest, NodesGetEqualRunsOfAdjacentPartitions) {
   EXPECT_EQ(current.version(), version);
 }
 
+TEST_F(PlacementTest, NodeSharesItsPartitionsWithSeveralNodes) {
+  start_with_hot_nodes(6);
+  std::map<std::string, std::set<std::string>> peers;
+  for (const auto& partition : current.hot().partitions()) {
+    peers[partition.replicas(0)].insert(partition.replicas(1));
+    peers[partition.replicas(1)].insert(partition.replicas(0));
+  }
+  ASSERT_EQ(peers.size(), 6U);
+  for (const auto& [name, names] : peers) EXPECT_GE(names.size(), 2U) << name;
+}
+
 TEST_F(PlacementTest, LoadFollowsMemory) {
   nodes["hot-0"].status.set_memory_capacity_bytes(64ULL << 30);
   start_with_hot_nodes(5);
