@@ -1,3 +1,4 @@
+include(GoogleTest)
 add_custom_target(unit_tests)
 
 # kestrel_add_test(NAME SOURCES file... DEPENDS target...)
@@ -7,7 +8,7 @@ function(kestrel_add_test name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE KESTREL_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name})
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES)
   add_dependencies(unit_tests ${name})
 endfunction()
 

@@ -14,8 +14,7 @@ namespace {
 constexpr std::size_t kInputCount = 1000;
 
 std::string add_padding(std::string body) {
-  body.append(simdjson::SIMDJSON_PADDING, ' ');
-  body.resize(body.size() - simdjson::SIMDJSON_PADDING);
+  body.reserve(body.size() + simdjson::SIMDJSON_PADDING);
   return body;
 }
 
