@@ -41,7 +41,7 @@ rebuilds it. A restarted node would have read that much log once for each of its
 | Rebuild more often | Rewrites 2.7 GB per 16M-row segment to save 4 MB of flags |
 | One shared replay for all of a node's segments | Divides the log reads by about 10; still unbounded in time |
 | Local checkpoint only | Does not help a replacement node, which is when a replica is missing |
-| Local and object store checkpoints | Chosen. Replay is about a million positions at most |
+| Local and object store checkpoints | Chosen. Replay is about 250,000 positions at most |
 
 A checkpoint is an optimization and never the only copy, so any doubt about one means a full replay.
 One hazard was found while designing it. After a forced log recovery, positions are reused for other

@@ -38,7 +38,7 @@ struct Settings {
   double controller_scrub_interval_s = 86'400;
 
   // Search nodes.
-  std::uint64_t cold_checkpoint_positions = 1'000'000;
+  std::uint64_t cold_checkpoint_positions = 250'000;
   std::uint64_t search_queue_limit = 4096;
 
   // Gateways.

@@ -32,7 +32,7 @@ struct NodeOptions {
   // The limit on the total memory of hot indexes.
   std::uint64_t index_memory_limit_bytes = UINT64_MAX;
   // The positions between mask checkpoints of a cold segment.
-  LogPosition checkpoint_interval = 1'000'000;
+  LogPosition checkpoint_interval = 250'000;
   // How long a position stays readable after the node has applied a later one.
   Clock::duration history_duration = std::chrono::seconds(10);
   // How long a segment is served after it leaves the manifest. It exceeds the 4 s by which a

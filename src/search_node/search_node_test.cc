@@ -101,6 +101,18 @@ TEST_P(BothTiersTest, SegmentThatLoadsDuringWritesMissesNone) {
   EXPECT_EQ(count_images(position - 100, 2), kRowCount / 2 + 100);
 }
 
+TEST_P(BothTiersTest, LargeRecordReachesEverySegment) {
+  start_node();
+  stage_segment(2);
+  ASSERT_TRUE(wait_until_served(2));
+  pb::Write write;
+  for (ImageId image_id = 0; image_id < 500; ++image_id)
+    write.mutable_delete_images()->add_ids(image_id);
+  const LogPosition position = append_record(write, 500);
+  EXPECT_EQ(count_images(position, 1), kRowCount - 500);
+  EXPECT_EQ(count_images(position, 2), kRowCount - 500);
+}
+
 TEST_P(BothTiersTest, ReadWaitsForItsPosition) {
   start_node();
   auto response = submit_read(make_request("count {}", state.position + 1));

@@ -1,5 +1,7 @@
 #include "search_node/segment_table.h"
 
+#include <latch>
+
 #include "base/parallel.h"
 
 namespace kestrel::search_node {
@@ -10,12 +12,16 @@ constexpr LogPosition kRetainedPositionCount = 32'768;
 // A joining segment applies at most this many positions while it blocks the live stream.
 constexpr LogPosition kMaxBlockingPositionCount = 1'000;
 constexpr std::size_t kRowsPerLinkThread = 1'024;
+// Each item can cost a cold segment one disk read.
+constexpr LogPosition kMinParallelItemCount = 64;
 constexpr auto kExpiryInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
 SegmentTable::SegmentTable(const NodeOptions& options)
-    : options_(options), state_{.segments = std::make_shared<SegmentMap>()} {}
+    : options_(options),
+      apply_pool_("record-apply", options.tier == Tier::kCold ? options.thread_count : 0, SIZE_MAX),
+      state_{.segments = std::make_shared<SegmentMap>()} {}
 
 void SegmentTable::bootstrap(const log_client::LogState& state) {
   const std::lock_guard lock(writer_mutex_);
@@ -25,9 +31,14 @@ void SegmentTable::bootstrap(const log_client::LogState& state) {
 
 void SegmentTable::apply_record(const pb::Record& record, const log_client::LogState& state) {
   const std::lock_guard lock(writer_mutex_);
-  RoutedRecord routed_record(record);
-  for (const auto& [segment_id, segment] : *state_.segments) {
-    segment->apply_record(routed_record, is_memory_full_);
+  const LogPosition item_count = record.last_position() - record.first_position() + 1;
+  if (options_.tier == Tier::kCold && item_count >= kMinParallelItemCount) {
+    apply_in_parallel(record);
+  } else {
+    RoutedRecord routed_record(record);
+    for (const auto& [segment_id, segment] : *state_.segments) {
+      segment->apply_record(routed_record, is_memory_full_);
+    }
   }
   publish_position(state);
   retain_record(record);
@@ -91,6 +102,19 @@ void SegmentTable::replay_record(ServedSegment& segment, const pb::Record& recor
   RoutedRecord routed_record(record);
   segment.apply_record(routed_record, is_memory_full_);
   segment.expire_history(std::min(record.last_position(), get_oldest_readable_position()));
+}
+
+void SegmentTable::apply_in_parallel(const pb::Record& record) {
+  const auto latch = std::make_shared<std::latch>(state_.segments->size());
+  for (const auto& entry : *state_.segments) {
+    // The queue has no limit, because it holds one task per segment at most.
+    apply_pool_.try_submit([&record, latch, segment = entry.second.get()] {
+      RoutedRecord routed_record(record);
+      segment->apply_record(routed_record, /*is_memory_full=*/false);
+      latch->count_down();
+    });
+  }
+  latch->wait();
 }
 
 void SegmentTable::publish_position(const log_client::LogState& state) {

@@ -10,6 +10,7 @@
 
 #include "catalog/rule_history.h"
 #include "search_node/served_segment.h"
+#include "search_node/worker_pool.h"
 
 namespace kestrel::search_node {
 
@@ -60,7 +61,8 @@ class SegmentTable {
   };
 
   void replay_record(ServedSegment& segment, const pb::Record& record);
-  // The next four methods require writer_mutex_.
+  // The next five methods require writer_mutex_.
+  void apply_in_parallel(const pb::Record& record);
   void publish_position(const log_client::LogState& state);
   // Removes the entry if `segment` is null.
   void publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment);
@@ -73,6 +75,7 @@ class SegmentTable {
   std::atomic<LogPosition> oldest_readable_position_ = 0;
   std::atomic<bool> is_memory_full_ = false;
   std::deque<PositionSample> position_samples_;
+  WorkerPool apply_pool_;
 
   std::mutex writer_mutex_;  // Serializes writes to served segments, and guards recent_records_.
   std::deque<RecordPointer> recent_records_;  // Consecutive, and ending at the applied position.
