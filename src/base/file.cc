@@ -137,8 +137,11 @@ Result<File> lock_directory(const Path& directory) {
 
 Status create_directories_durably(const Path& directory) {
   std::error_code error;
-  if (std::filesystem::is_directory(directory, error)) return {};
   const Path parent = get_parent_directory(directory);
+  if (std::filesystem::is_directory(directory, error)) {
+    // Its creator may be another thread, or may have crashed, before syncing the parent.
+    return ::access(parent.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent) : Status();
+  }
   RETURN_IF_ERROR(create_directories_durably(parent));
   if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) {
     return make_file_error(errno, "mkdir", directory);
