@@ -86,3 +86,16 @@ def test_hot_nodes_that_run_out_of_memory_say_so_and_keep_applying_removals(star
     cluster.resume_nodes("builder-0")
     gateway.run_handoff(position)
     assert gateway.count_images(position) == (0, len(images) - 1)
+
+
+def test_partition_that_filled_hot_memory_is_split_once_builds_resume(start_cluster):
+    cluster = start_cluster({"hot:node.memory_mb": 24})
+    gateway = cluster.gateway
+    image_count = gateway.get_status()["tiers"]["hot"]["capacity_rows"]
+    images = make_images(range(image_count + 1000))
+    cluster.pause_nodes("builder-0")
+    fill_tiers(cluster, [], images[:image_count])
+    cluster.restart_nodes("builder-0")
+    position = wait_until(lambda: gateway.upload_images(images[image_count:]), "early handoff")
+    wait_until(lambda: gateway.get_status()["pending_builds"] == 0, "end of the builds")
+    assert sum(gateway.count_images(position)) == len(images)
