@@ -4,7 +4,7 @@
 #include "log/node_table.h"
 #include "log/proposal_batcher.h"
 #include "log/record_reader.h"
-#include "log/worker_pool.h"
+#include "log/request_pool.h"
 
 namespace kestrel::log {
 
@@ -32,7 +32,7 @@ class LeaderService {
   const RecordReader reader_;
   ProposalBatcher batcher_;
   NodeTable nodes_;
-  WorkerPool workers_{1};
+  RequestPool workers_{1};
 };
 
 }  // namespace kestrel::log

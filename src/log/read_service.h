@@ -4,8 +4,8 @@
 
 #include "log/log_state_machine.h"
 #include "log/record_reader.h"
+#include "log/request_pool.h"
 #include "log/tail_cache.h"
-#include "log/worker_pool.h"
 
 namespace kestrel::log {
 
@@ -29,8 +29,8 @@ class ReadService {
   std::mutex mutex_;
   std::map<LogPosition, LogState> paged_states_;  // Guarded by mutex_. Recent bootstraps.
   // Separate pools, so that reads blocked by a store outage do not delay a bootstrap.
-  WorkerPool record_workers_{4};
-  WorkerPool state_workers_{2};
+  RequestPool record_workers_{4};
+  RequestPool state_workers_{2};
 };
 
 }  // namespace kestrel::log

@@ -5,13 +5,13 @@
 #include <map>
 #include <mutex>
 
+#include "base/worker_pool.h"
 #include "proto/node_status.pb.h"
 #include "proto/search.pb.h"
 #include "rpc/event_loop.h"
 #include "rpc/method.h"
 #include "search_node/load_shedder.h"
 #include "search_node/segment_table.h"
-#include "search_node/worker_pool.h"
 
 namespace kestrel::search_node {
 

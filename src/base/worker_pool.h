@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-namespace kestrel::search_node {
+namespace kestrel {
 
 // Runs tasks in submission order on a fixed set of threads. It wakes the thread that became idle
 // last, so a light load stays on a few threads whose buffers are in cache. Thread-safe.
@@ -34,4 +34,4 @@ class WorkerPool {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace kestrel::search_node
+}  // namespace kestrel

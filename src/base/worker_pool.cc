@@ -1,8 +1,8 @@
-#include "search_node/worker_pool.h"
+#include "base/worker_pool.h"
 
 #include <pthread.h>
 
-namespace kestrel::search_node {
+namespace kestrel {
 
 WorkerPool::WorkerPool(const char* thread_name, std::size_t thread_count, std::size_t queue_limit)
     : queue_limit_(queue_limit), conditions_(thread_count) {
@@ -54,4 +54,4 @@ void WorkerPool::run_tasks(std::size_t thread_index) {
   }
 }
 
-}  // namespace kestrel::search_node
+}  // namespace kestrel
