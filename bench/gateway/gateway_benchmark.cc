@@ -13,9 +13,11 @@ namespace {
 // Enough distinct inputs that the branch predictor cannot learn them.
 constexpr std::size_t kInputCount = 1000;
 
-std::string add_padding(std::string body) {
-  body.reserve(body.size() + simdjson::SIMDJSON_PADDING);
-  return body;
+std::string add_padding(const std::string& body) {
+  std::string padded_body;
+  padded_body.reserve(body.size() + simdjson::SIMDJSON_PADDING);
+  padded_body += body;
+  return padded_body;
 }
 
 std::string make_upload_body() {
