@@ -43,6 +43,9 @@ rebuilds it. A restarted node would have read that much log once for each of its
 | Local checkpoint only | Does not help a replacement node, which is when a replica is missing |
 | Local and object store checkpoints | Chosen. Replay is about 250,000 positions at most |
 
+Measured on a saturated 32-vCPU virtual machine, with four 750,000-row segments loading at once:
+replaying about 840,000 positions took 15 to 18 s, and a restart with checkpoints took 1 to 3 s.
+
 A checkpoint is an optimization and never the only copy, so any doubt about one means a full replay.
 One hazard was found while designing it. After a forced log recovery, positions are reused for other
 records, and a checkpoint from the lost suffix would make a node skip real deletes. So a checkpoint

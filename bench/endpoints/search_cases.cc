@@ -143,6 +143,18 @@ std::vector<MerchantId> select_merchants(std::uint64_t percent) {
   return selected_ids;
 }
 
+// Returns the largest merchant that the buyer sees. An earlier run may have left some suspended.
+MerchantId find_largest_merchant(const load::CatalogModel& model, BuyerId buyer_id) {
+  MerchantId merchant_id = kMerchantCount;
+  for (ImageId image_id = 0; image_id < 10'000; ++image_id) {
+    if (model.get_image_state(image_id, buyer_id, load::kLatestPosition).visibility ==
+        load::Visibility::kVisible) {
+      merchant_id = std::min(merchant_id, synthetic::get_merchant_id(image_id));
+    }
+  }
+  return merchant_id;
+}
+
 // These cases use buyers above kBuyerCount, whom the evening peak workload never uses.
 Status time_restricted_searches(CaseTimer& timer) {
   load::BenchContext& context = timer.get_context();
@@ -159,8 +171,9 @@ Status time_restricted_searches(CaseTimer& timer) {
   }
 
   BuyerId buyer_id = 2 * kBuyerCount;
+  const MerchantId largest_id = find_largest_merchant(context.model, buyer_id + 1);
   for (const auto& [name, merchant_ids] :
-       {std::pair("largest merchant", make_id_range(1, 1)),
+       {std::pair("largest merchant", make_id_range(largest_id, 1)),
         std::pair("smallest merchant", make_id_range(kMerchantCount, 1)),
         std::pair("10 merchants", make_id_range(100, 10)),
         std::pair("1,000 small merchants", make_id_range(30'000, 1000)),
