@@ -22,7 +22,7 @@ Status run_benchmark(const cold::BenchmarkOptions& options, std::size_t mean_lis
 }  // namespace kestrel::ivf
 
 int main(int argc, char** argv) {
-  kestrel::cold::BenchmarkOptions options{.efforts = {0.5F, 0.6F, 0.7F, 0.8F, 0.9F}};
+  kestrel::cold::BenchmarkOptions options{.efforts = {0.3F, 0.35F, 0.4F, 0.5F}};
   std::size_t mean_list_size = 32;
   CLI::App app("Builds and measures a plain inverted file");
   add_benchmark_options(app, options);
