@@ -8,9 +8,9 @@
 #include <mutex>
 #include <stop_token>
 
+#include "base/worker_pool.h"
 #include "catalog/rule_history.h"
 #include "search_node/served_segment.h"
-#include "search_node/worker_pool.h"
 
 namespace kestrel::search_node {
 
