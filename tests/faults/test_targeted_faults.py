@@ -71,7 +71,8 @@ def test_nearly_full_log_disks_reject_uploads_but_accept_removals(start_cluster)
 
     for volume in volumes:
         volume.free_space()
-    position = wait_until(lambda: gateway.upload_images(IMAGES[1000:]), "accepted upload")
+    wait_until(lambda: gateway.send_request(*upload).status == 200, "accepted upload")
+    position = gateway.upload_images(IMAGES[1000:])
     assert sum(gateway.count_images(position)) == len(IMAGES) - 2
 
 
