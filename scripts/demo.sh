@@ -13,8 +13,8 @@ directory=$(mktemp -d -t kestrel-demo.XXXXXX)
 
 "$kestrel" local --data-dir "$directory" --port "$port" &
 cluster_pid=$!
-trap 'kill "$cluster_pid" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
-trap 'exit 0' INT TERM
+trap 'trap "" INT TERM; kill "$cluster_pid" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+trap 'trap "" INT TERM; exit 0' INT TERM
 
 post_json() {
   curl --silent --show-error --fail-with-body --header "@$directory/authorization" \
@@ -59,7 +59,7 @@ append_write /v1/products/relist '{"product_ids": ['"$new_product_id"']}' >/dev/
 cat <<EOF
 
 == The product is listed again. Try:
-curl -H @$directory/authorization $url/v1/search --json '{"image_id": "$new_image_id", "buyer": {"id": "7", "region": "DE"}}'
+curl -s -H @$directory/authorization $url/v1/search --json '{"image_id": "$new_image_id", "buyer": {"id": "7", "region": "DE"}}'
 
 Console: $url/ (the key is in $directory/admin.key). Press Ctrl-C to stop.
 EOF

@@ -4,6 +4,7 @@ Each model must hold within its bounds, and must fail with any one rule removed.
 """
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -99,7 +100,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--large", action="store_true", help="use larger bounds (9 GB of memory)")
     is_large = parser.parse_args().large
-    with ThreadPoolExecutor(1 if is_large else 3) as executor:
+    with ThreadPoolExecutor(1 if is_large else min(os.cpu_count() or 1, 8)) as executor:
         results = list(executor.map(run_check, LARGE_CHECKS if is_large else CHECKS))
     return 0 if all(results) else 1
 
