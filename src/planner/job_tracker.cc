@@ -164,6 +164,20 @@ void discard_corrupt_output(const ClusterView& view, pb::Job& job, pb::Task& tas
   task.set_last_error("the index file is missing or corrupt in the object store");
 }
 
+// A staged hot rewrite that predates a handoff still holds the handed-off rows. If it does not fit
+// in memory, it blocks the snapshot that would free them.
+bool is_blocking_eviction(const ClusterView& view, const pb::Manifest& manifest,
+                          const pb::Job& job) {
+  if (job.partition_id() == 0 || job.tasks(0).after_position() >= manifest.watermark()) {
+    return false;
+  }
+  return std::ranges::any_of(job.staged_hot().partitions(), [&](const pb::Partition& partition) {
+    return std::ranges::any_of(partition.replicas(), [&](const std::string& name) {
+      return view.nodes.is_out_of_memory(name);
+    });
+  });
+}
+
 }  // namespace
 
 bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Job& job) {
@@ -213,6 +227,9 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
     }
     if (is_ready_to_commit(view, *job)) commit_job(job_id, manifest);
   }
+  manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
+    return is_blocking_eviction(view, manifest, job);
+  });
   std::erase_if(available_times_ms_, [&](const auto& entry) {
     return manifest::find_by_id(manifest.jobs(), entry.first) == nullptr;
   });

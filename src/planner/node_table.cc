@@ -106,4 +106,11 @@ bool NodeTable::has_corrupt_object(const pb::Partition& partition) const {
   return false;
 }
 
+bool NodeTable::is_out_of_memory(const std::string& name) const {
+  const pb::NodeStatus* status = find_status(name);
+  if (status == nullptr) return false;
+  const auto metric = status->metrics().find("segments_out_of_memory");
+  return metric != status->metrics().end() && metric->second > 0;
+}
+
 }  // namespace kestrel::planner

@@ -49,6 +49,8 @@ class NodeTable {
   PartitionUsage get_usage(const pb::Partition& partition) const;
   // True if a node found one of the partition's index files missing or corrupt in the store.
   bool has_corrupt_object(const pb::Partition& partition) const;
+  // True if the node has a segment that it cannot load or extend for lack of memory.
+  bool is_out_of_memory(const std::string& name) const;
 
  private:
   struct Entry {

@@ -53,6 +53,21 @@ TEST_F(PlannerTest, HandoffEvictsHotRows) {
   EXPECT_EQ(manifest::count_pending_builds(current), 0);
 }
 
+TEST_F(PlannerTest, SplitThatDoesNotFitInMemoryRestartsAfterAHandoff) {
+  start_with_rows(1000);
+  nodes["hot-0"].is_stalled = nodes["hot-1"].is_stalled = true;
+  nodes["hot-0"].status.mutable_segments(0)->set_row_count(2 * settings.partition_max_rows);
+  run_for_seconds(5);
+  request_handoff(900);
+  run_for_seconds(10);
+  ASSERT_EQ(current.jobs_size(), 1);
+  EXPECT_EQ(current.jobs(0).tasks(0).after_position(), 0);
+  (*nodes["hot-0"].status.mutable_metrics())["segments_out_of_memory"] = 1;
+  run_for_seconds(5);
+  ASSERT_EQ(current.jobs_size(), 1);
+  EXPECT_EQ(current.jobs(0).tasks(0).after_position(), 900);
+}
+
 TEST_F(PlannerTest, ColdPartitionKeepsAtMostTwoSegmentsAndMergesThem) {
   start_with_rows(50'000);
   std::multiset<int> segment_counts;
