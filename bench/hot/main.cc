@@ -1,7 +1,6 @@
 // Measures the build time, memory, recall and search time of one hot index. Prints JSON Lines.
 #include <CLI/CLI.hpp>
 #include <ctime>
-#include <numeric>
 
 #include "base/parallel.h"
 #include "dataset/ground_truth.h"
@@ -54,8 +53,10 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
     const double start_us = get_cpu_time_us();
     RETURN_IF_ERROR(build_snapshot(rows.first(built_count), options.snapshot_path,
                                    options.dataset.thread_count));
-    fmt::print("{{\"build_core_us_per_row\": {:.2f}}}\n",
-               (get_cpu_time_us() - start_us) / std::max<std::size_t>(built_count, 1));
+    const double build_us = get_cpu_time_us() - start_us;
+    if (built_count > 0) {
+      fmt::print("{{\"build_core_us_per_row\": {:.2f}}}\n", build_us / built_count);
+    }
   }
   const auto load_start = Clock::now();
   ASSIGN_OR_RETURN(auto index, HotIndex::load_snapshot(options.snapshot_path));
