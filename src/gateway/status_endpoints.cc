@@ -123,9 +123,11 @@ void handle_get_status(const Call& call) {
 void handle_get_liveness(const Call& call) { call.send_response({.body = R"({"live":true})"}); }
 
 void handle_get_readiness(const Call& call) {
-  if (call.worker->reads.get_coordinator().is_ready(read_clocks())) {
-    return call.send_response({.body = R"({"ready":true})"});
+  const query::ReadCoordinator& coordinator = call.worker->reads.get_coordinator();
+  if (coordinator.is_connecting(Clock::now())) {
+    return call.send_error(503, "incomplete_coverage", "the gateway is connecting to search nodes");
   }
+  if (coordinator.is_ready(read_clocks())) return call.send_response({.body = R"({"ready":true})"});
   call.send_error(503, "visibility_unconfirmed", "the gateway cannot confirm its visibility state");
 }
 

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kProbeInterval = 100ms;
+constexpr auto kMaxConnectingDuration = 1s;
 constexpr Clock::duration kMinPollInterval = 250us;
 constexpr Clock::duration kMaxPollInterval = 20ms;
 
@@ -42,6 +43,10 @@ void ReadCoordinator::set_topology(std::shared_ptr<const Topology> topology) {
 
 bool ReadCoordinator::is_ready(const Instant& now) const {
   return view_ && !history_.is_empty() && freshness_.is_fresh(history_.get_newest().position, now);
+}
+
+bool ReadCoordinator::is_connecting(Clock::time_point now) const {
+  return now < connecting_until_ && !std::ranges::all_of(nodes_, &NodeHealth::has_finished_call);
 }
 
 void ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback, const Instant& now) {
@@ -203,6 +208,7 @@ void ReadCoordinator::schedule_read(Read& read, Deadline wakeup) {
 void ReadCoordinator::send_probes(Clock::time_point now) {
   next_probe_at_ = now + kProbeInterval;
   if (!view_ || history_.is_empty()) return;
+  connecting_until_ = std::min(connecting_until_, now + kMaxConnectingDuration);
   for (NodeHealth* node : view_->nodes) {
     if (!node->is_probe_due(now)) continue;
     node->start_probe(now);

@@ -42,6 +42,8 @@ class ReadCoordinator {
   FreshnessTracker& get_freshness() { return freshness_; }
   // Whether the gateway's applied position is fresh.
   bool is_ready(const Instant& now) const;
+  // True until the first probes, which open the connections, finish or have run for a second.
+  bool is_connecting(Clock::time_point now) const;
 
   // Runs `callback` exactly once, possibly inside this call. The callback may start reads.
   void start_read(ReadSpec spec, ReadCallback callback, const Instant& now);
@@ -93,6 +95,7 @@ class ReadCoordinator {
   ReadMap reads_;  // The driver bounds it: a gateway has one read per client connection.
   absl::flat_hash_map<AttemptId, PendingAttempt> pending_attempts_;
   std::uint64_t next_id_ = 1;
+  Deadline connecting_until_ = Deadline::max();
   Deadline next_probe_at_;
   Deadline next_wakeup_;
 };

@@ -1,9 +1,12 @@
 """An answer arrives in time and states exactly what it covered, whichever search nodes fail."""
 
+import time
+
 import pytest
 
 from tests.harness.gateway import DEFAULT_BUYER
 from tests.harness.images import get_hit_ids, make_images
+from tests.harness.polling import wait_until
 from tests.integration.scenarios import (
     assert_found,
     fill_tiers,
@@ -61,3 +64,11 @@ def test_one_failed_replica_leaves_answers_complete(cluster, stop_nodes, tier):
     assert all(answer["coverage"]["full"] for answer in answers)
     assert {get_hit_ids(answer)[0] for answer in answers} == {image["image_id"]}
     assert sum(answer["stats"]["extra_attempts"] for answer in answers) <= 0.1 * len(answers)
+
+
+def test_started_gateway_waits_a_second_for_connections_before_it_is_ready(cluster):
+    cluster.pause_nodes("cold-0")
+    started_at = time.monotonic()
+    cluster.restart_nodes("gateway-0")
+    wait_until(cluster.gateway.is_ready, "ready gateway")
+    assert time.monotonic() - started_at >= 1
