@@ -1,5 +1,6 @@
 """Checks of per-tier counts, which expose a tier overlap that deduplicated hits would hide."""
 
+import bisect
 import itertools
 from collections import Counter
 
@@ -7,6 +8,12 @@ from tests.checker.coverage import Coverage
 from tests.checker.history import Exchange
 from tests.checker.report import Report, Violation
 from tests.checker.write_log import WriteLog
+
+
+def count_model_images(log: WriteLog, coverage: Coverage) -> Counter[str]:
+    states = [timeline.get_state(coverage.as_of_position) for timeline in log.timelines.values()]
+    cold_count = sum(bisect.bisect(state.sorted_positions, coverage.watermark) for state in states)
+    return Counter(cold=cold_count, hot=sum(len(state.images) for state in states) - cold_count)
 
 
 def check_counts(
@@ -23,11 +30,7 @@ def check_counts(
         coverage = Coverage(answer)
         if not all(log.find_timeline(merchant_id, exchange) for merchant_id in log.timelines):
             continue
-        expected = Counter(
-            coverage.get_tier(image.position)
-            for timeline in log.timelines.values()
-            for image in timeline.get_state(coverage.as_of_position).images.values()
-        )
+        expected = count_model_images(log, coverage)
         report.counts["checked_counts"] += 1
         incomplete_tiers = {row["tier"] for row in coverage.ranges if row["status"] != "covered"}
         for tier in ("hot", "cold"):

@@ -7,6 +7,7 @@ import bisect
 import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Any
 
 from tests.harness.transport import Json
@@ -70,6 +71,10 @@ class MerchantState:
     images: Mapping[int, Image] = field(default_factory=dict)
     delisted_products: frozenset[int] = frozenset()
     rules: Rules = field(default_factory=Rules)
+
+    @cached_property
+    def sorted_positions(self) -> list[int]:
+        return sorted(image.position for image in self.images.values())
 
     def is_listed(self, image_id: int) -> bool:
         image = self.images.get(image_id)

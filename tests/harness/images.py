@@ -1,6 +1,7 @@
 """Deterministic test images, independent of the server's synthetic generator."""
 
 import math
+import operator
 import random
 from collections.abc import Iterable, Sequence
 
@@ -26,7 +27,7 @@ def make_images(image_ids: Iterable[int], **fields: object) -> list[Json]:
 
 
 def compute_cosine(left: Sequence[float], right: Sequence[float]) -> float:
-    dot_product = sum(x * y for x, y in zip(left, right, strict=True))
+    dot_product: float = sum(map(operator.mul, left, right))
     return dot_product / (math.hypot(*left) * math.hypot(*right))
 
 
