@@ -108,8 +108,8 @@ Result<index::SearchStatistics> IvfIndex::search_lists(const index::SearchQuery&
   constexpr std::size_t kBatchSize = cold::PageReader::kMaxBatchSize;
   while (true) {
     const float radius = 2 - 2 * hits.get_score_bound();
-const float width = query.effort * radius;
-const float max_gap = std::max(width, frontier.compute_gap(radius + width));
+    const float width = query.effort * radius;
+    const float max_gap = std::max(width, frontier.compute_gap(radius + width));
     while (queued_pages.size() < kBatchSize && frontier.get_next_gap() < max_gap) {
       for (const std::uint32_t list : frontier.pop_cells(1, max_gap)) {
         const std::uint32_t end_page =

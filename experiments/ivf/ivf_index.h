@@ -21,7 +21,7 @@ class IvfIndex {
                                 const Path& path, std::size_t thread_count);
 
   // Reads the lists whose centroids are within 1 + query.effort search radii, as the cold index
-// scans its cells. The only filter is query.visibility.
+  // scans its cells. The only filter is query.visibility.
   Result<index::SearchStatistics> search_lists(const index::SearchQuery& query,
                                                index::HitCollector& hits) const;
 
