@@ -43,9 +43,9 @@ The first run had 2M images, the second 4.6M. Medians are in milliseconds; a def
 
 | Case | First run | Second run | Change between them |
 |---|---|---|---|
-| Buyer sees 1%, `hot` | 25 | 11 | A flatter rule table, and work on filtered walks |
+| Buyer sees 1%, `hot` | 25 | 11 | A flatter rule table and changes to filtered walks, not measured separately |
 | Buyer sees 1%, `all` | 36 | 32 | The same; still the worst search |
-| Largest merchant, `all` | 13, p99 270 | 6, p99 24 | Work on the cold search |
+| Largest merchant, `all` | 13, p99 270 | 6, p99 24 | Not comparable: the second run used the next largest merchant |
 | List 1,000 images | 46 | 36 | Open |
 | 1,000 rule changes | 61 | 106 | Open. Each version copied 2.9 MB, now 1.5 MB; the latency did not improve under this load |
 | Applying a 100,000-product delisting, after its last acknowledgement | 1,276 | 646 | See [search-node.md](search-node.md) |
