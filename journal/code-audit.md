@@ -45,7 +45,7 @@ The simulation began to correct all clocks when faults end, after 4 of 5,000 see
 with half of the voters a year behind. The test was wrong: log time must not pass a majority's
 clocks, so no image can age there. But the change was wider than its reason, and stopped checking
 recovery with a wrong minority. Now only clocks that are behind are corrected, and only in runs with
-membership changes.
+membership changes. Cluster seeds 1 to 5,000 and log seeds 1 to 1,000 pass that way.
 
 A majority that steps forward and returns is not simulated. `test_clock_steps.py` moves every
 process 400 days forward and back. Writes, deletes, searches and handoffs work, and the test passed

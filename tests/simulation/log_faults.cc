@@ -1,5 +1,7 @@
 #include "simulation/log_faults.h"
 
+#include <algorithm>
+
 namespace kestrel::simulation {
 
 LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, TimeMs mean_interval_ms)
@@ -39,11 +41,16 @@ LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, Time
 }
 
 void LogFaultInjector::stop_faults() {
+  // A membership change can leave half of the voters with a clock that is behind. Log time must
+  // then stand still, so only such runs get those clocks corrected.
+  const bool corrects_clocks =
+      std::ranges::count(faults_, &LogFaultInjector::change_membership) > 0;
   faults_.clear();
   log_.network = {};
   for (int index = 0; index < log_.get_machine_count(); ++index) {
     log_.get_machine(index).max_write_latency_ms = ReplicaMachine().max_write_latency_ms;
-    log_.get_machine(index).wall_clock_error_ms = 0;
+    TimeMs& clock_error_ms = log_.get_machine(index).wall_clock_error_ms;
+    if (corrects_clocks && clock_error_ms < 0) clock_error_ms = 0;
     log_.start_replica(index);
   }
 }

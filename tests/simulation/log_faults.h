@@ -10,7 +10,7 @@ class LogFaultInjector {
  public:
   LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, TimeMs mean_interval_ms);
 
-  // Heals the network, the disks and the clocks, and starts every replica.
+  // Heals the network and the disks, and starts every replica. A minority's clocks may stay wrong.
   void stop_faults();
 
  private:
