@@ -53,6 +53,12 @@ std::optional<http::Response> ApiHandler::check_access(const http::Request& requ
   return response;
 }
 
+bool ApiHandler::is_connected() {
+  const query::ReadCoordinator& coordinator = worker_.reads.get_coordinator();
+  const query::Instant now = read_clocks();
+  return coordinator.is_ready(now) && !coordinator.is_connecting(now.steady);
+}
+
 std::optional<http::Response> ApiHandler::check_key(const std::string& authorization,
                                                     const Route& route) {
   if (!absl::StartsWithIgnoreCase(authorization, kBearerPrefix)) {

@@ -14,6 +14,8 @@ class ApiHandler final : public http::Handler {
 
   std::optional<http::Response> check_headers(const http::Request& request) override;
   void handle_request(http::Exchange exchange) override;
+  // Whether reads are fresh and need no new connection. Call it on the handler's loop.
+  bool is_connected();
 
  private:
   // Each returns the refusal, if there is one.
