@@ -10,7 +10,6 @@ export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
 export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)
 export CTEST_PARALLEL_LEVEL ?= $(CORE_COUNT)
 
-.NOTPARALLEL:
 .PHONY: build demo package test lint format test-unit test-sanitizers test-python \
         test-asan test-tsan test-simulation test-models test-fuzz \
         bench-peers build-all build-packages test-tools
@@ -25,7 +24,10 @@ demo: build
 package: build
 	scripts/package.sh build/release/bin/kestrel dist
 
-test: lint test-unit test-sanitizers test-python test-simulation test-models test-fuzz
+# Only the stages that do not depend on real time run concurrently.
+test: build-all
+	$(MAKE) --jobs=3 lint test-simulation test-models
+	$(MAKE) --jobs=1 test-unit test-sanitizers test-fuzz test-python
 
 lint: build-all
 	@clang-format --dry-run --Werror $(CXX_FILES)
