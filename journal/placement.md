@@ -22,6 +22,22 @@ ends of runs. A move must gain a quarter of the partition's size, which prevents
 Adjacency is one-dimensional (the order that training gives a node's children), so it captures only
 part of the similarity. Its effect on messages per search was not measured separately.
 
+## Wrong guess: equal row counts balance the load
+
+On real machines with 100M images, 3 hot, 3 cold and 1 gateway machines passed 11,773 searches/s, and
+twice as many passed only 14,050, with half of the cold tier's CPU unused. `kestrel status` showed
+why: the second pass had reproduced the first one's runs, so nodes formed mirrored pairs. Zipf traffic
+and uneven machines saturated one pair, and no other node could take its work.
+
+Draining half the nodes and adding them back left an overlapping layout, which passed 20,000 on the
+same machines and data (21,000 failed), with the six cold nodes 70% to 87% busy. These are single
+runs, minutes apart, on hosts whose speed varies. Each pass now starts half a run later, which gives
+that overlap from the start.
+
+The doubling factor is still 1.7, not 1.8. With three nodes per tier, one node holds most of a
+search's partitions and prunes them with one bound. With six, a search of both tiers sends 3.7
+messages instead of 2.6 and reads 32 pages instead of 26.
+
 ## Failure detection
 
 There are two timeouts. After 3 s a node gets no new work and no commit waits for it, which is cheap

@@ -68,3 +68,28 @@ can replay the log into a staged or retired partition without knowing which mani
 
 Centroids were first specified as int8. They are int16 because int8 cannot separate a partition
 full of near-identical photos, and with one centroid per partition the width costs nothing.
+
+## Centroids against hash partitions in the running system
+
+Measured once each at commit f8c861a: 12M images in 6 hot and 9 cold partitions, on 3 hot machines of
+3 cores, 3 cold machines of 2 cores and 2 gateways of 3 cores, over HTTPS. Traffic is the evening peak
+workload, whose target products are Zipf-distributed. Hash partitioning is
+`partition.hash_routing=true`.
+
+| | Centroids | Hash, scatter-gather |
+|---|---|---|
+| Highest passing searches/s | 13,665 | 6,000 |
+| Recall, hot / all | 0.987 / 0.987 | 0.995 / 0.972 |
+| Partitions per search, hot / all | 2.2 / 4.8 | 6 / 15 |
+| Messages per search, hot / all | 1.3 / 2.6 | 2.1 / 4.1 |
+| Page reads per cold search | 23 | 50 |
+| Hot + cold CPU us per search at 4,000/s | 379 + 283 | 711 + 469 |
+| p99 ms at 4,000/s, hot / all | 11.9 / 14.7 | 11.2 / 17.9 |
+| The same with a cold machine paused for 15 of 25 s | 18.1 / 19.4 | 11.9 / 29.4 |
+| Partial answers during that pause | 0 | 0 |
+| Import, s | 153 | 164 |
+| Handoff of 300,000 images, s | 41 | 57 |
+
+Centroid routing gives 2.3 times the rate, although skewed traffic favors hashing. Rebuild cost does
+not separate them, because a handoff touches every partition in both designs. The differences in the
+last two rows are probably noise: the object store was serving another import meanwhile.
