@@ -9,6 +9,8 @@ from tests.harness.gateway import Gateway
 from tests.harness.images import get_hit_ids
 from tests.harness.transport import Json
 
+FRESHNESS_BOUND_S = 4
+
 
 def fill_tiers(cluster: Cluster, cold_images: Sequence[Json], hot_images: Sequence[Json]) -> int:
     """Make the images' merchants public and store the images. Return the last log position."""
@@ -23,6 +25,11 @@ def fill_tiers(cluster: Cluster, cold_images: Sequence[Json], hot_images: Sequen
     for each_gateway in cluster.gateways:
         each_gateway.count_images(position)
     return position
+
+
+def wait_for_freshness_bound() -> None:
+    """Wait until searches without min_log_position must reflect every acknowledged write."""
+    time.sleep(FRESHNESS_BOUND_S)
 
 
 def find_ids(gateway: Gateway, image: Json, position: int = 0, **fields: Any) -> list[int]:

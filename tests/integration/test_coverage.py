@@ -12,6 +12,7 @@ from tests.integration.scenarios import (
     fill_tiers,
     get_range_statuses,
     search_within_timeout,
+    wait_for_freshness_bound,
 )
 
 IMAGES = make_images(range(400))
@@ -21,6 +22,7 @@ IMAGE_BY_TIER = {"cold": IMAGES[0], "hot": IMAGES[-1]}
 @pytest.fixture(params=["kill_nodes", "pause_nodes"])
 def stop_nodes(request, cluster):
     fill_tiers(cluster, IMAGES[:200], IMAGES[200:])
+    wait_for_freshness_bound()
     cluster.gateway.wait_for_builds()
     return getattr(cluster, request.param)
 

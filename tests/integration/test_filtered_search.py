@@ -7,7 +7,7 @@ import pytest
 
 from tests.harness.images import make_image, make_vector
 from tests.integration.recall import VectorSource, measure_recall
-from tests.integration.scenarios import fill_tiers, find_ids
+from tests.integration.scenarios import fill_tiers, find_ids, wait_for_freshness_bound
 
 IMAGE_COUNT = 100_000
 MERCHANT_COUNT = 100
@@ -27,6 +27,7 @@ def images(module_cluster):
         image["merchant_id"] = SMALL_MERCHANT_ID
     stored += STOCK_COPIES
     fill_tiers(module_cluster, stored[::2], stored[1::2])
+    wait_for_freshness_bound()
     return stored
 
 
@@ -100,6 +101,6 @@ def test_near_duplicates_do_not_delay_indexing_or_builds(cluster):
         assert find_ids(gateway, batch[-1], position)[0] == batch[-1]["image_id"]
         assert time.monotonic() - acknowledged_at < 5
     queries = VectorSource(1).sample_vectors(30_200)[30_000:]
-    assert measure_recall(gateway, stream, queries) >= 0.95
+    assert measure_recall(gateway, stream, queries, min_log_position=position) >= 0.95
     gateway.run_handoff(position)
     assert measure_recall(gateway, stream, queries) >= 0.95

@@ -7,7 +7,13 @@ import pytest
 
 from tests.harness.gateway import DEFAULT_BUYER
 from tests.harness.images import compute_cosine, get_hit_ids, make_image, make_vector
-from tests.integration.scenarios import assert_found, fill_tiers, find_ids, get_range_statuses
+from tests.integration.scenarios import (
+    assert_found,
+    fill_tiers,
+    find_ids,
+    get_range_statuses,
+    wait_for_freshness_bound,
+)
 
 IMAGES = [
     make_image(
@@ -24,6 +30,7 @@ COLD_IMAGE, HOT_IMAGE = IMAGES[10], IMAGES[310]
 @pytest.fixture(scope="module")
 def gateway(module_cluster):
     fill_tiers(module_cluster, IMAGES[:200], IMAGES[200:])
+    wait_for_freshness_bound()
     return module_cluster.gateways[1]
 
 

@@ -27,7 +27,8 @@ def test_recall_and_counts_hold_while_an_empty_cluster_splits(start_cluster, has
     def assert_search_quality(position, source):
         assert sum(gateway.count_images(position)) == len(images)
         assert_found(gateway, images[::200], position)
-        assert measure_recall(gateway, images, source.sample_vectors(200)) >= 0.95
+        queries = source.sample_vectors(200)
+        assert measure_recall(gateway, images, queries, min_log_position=position) >= 0.95
 
     for source in sources:
         images += source.sample_images(range(len(images), len(images) + ROUND_ROWS))

@@ -6,7 +6,12 @@ import pytest
 
 from tests.harness.gateway import DEFAULT_BUYER
 from tests.harness.images import get_hit_ids, make_image, make_images
-from tests.integration.scenarios import assert_absent, fill_tiers, find_ids
+from tests.integration.scenarios import (
+    assert_absent,
+    fill_tiers,
+    find_ids,
+    wait_for_freshness_bound,
+)
 
 COLD_IMAGE, HOT_IMAGE = make_images([1, 2])
 OTHER_IMAGES = make_images(range(100, 300), merchant_id=2)
@@ -26,6 +31,7 @@ READS = [
 
 def store_images(cluster):
     fill_tiers(cluster, [COLD_IMAGE, *OTHER_IMAGES[:100]], [HOT_IMAGE, *OTHER_IMAGES[100:]])
+    wait_for_freshness_bound()
 
 
 @pytest.fixture(scope="module")
