@@ -42,6 +42,10 @@ constexpr std::size_t kCellsPerStep = 8;
 // Ends a search among rows that neither their codes nor their stored vectors tell apart.
 constexpr std::size_t kMaxReadsPerHit = 16;
 constexpr std::size_t kMinReadLimit = 256;
+// Ends the scan for a query that is unlike every stored vector, to which all cells are about
+// equally near. An ordinary search scores under 5% of this. See journal/scale.md.
+constexpr std::size_t kMinCodeLimit = 2'000'000;
+constexpr std::size_t kMaxCodesPerHit = 20'000;
 
 // Returns the squared distance between unit vectors with this cosine.
 float convert_to_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
@@ -122,6 +126,13 @@ class BeamSearch {
            row_page_count_ >= (kMinReadLimit + kMaxReadsPerHit * query_.limit) * query_.effort;
   }
 
+  // The limit applies only while the hits and candidates can fill the result.
+  bool is_code_limit_reached() const {
+    return counters_.code_count >=
+               (kMinCodeLimit + kMaxCodesPerHit * query_.limit) * query_.effort &&
+           hits_.get_hits().size() + pool_.get_candidates().size() >= query_.limit;
+  }
+
   // Returns false, and fails every target, once the deadline has passed.
   bool check_deadline() {
     if (Clock::now() < query_.deadline) return true;
@@ -164,8 +175,9 @@ class BeamSearch {
   }
 
   // Scans a few cells of the segment that has the lowest gap. Returns false if no segment has a
-  // cell within its scan width.
+  // cell within its scan width, or at the code limit.
   bool scan_next_cells() {
+    if (is_code_limit_reached()) return false;
     const float score_bound = predict_score_bound();
     const float radius = convert_to_distance(anticipate_remote_hits(score_bound));
     const float extra_width = score_bound > query_.min_score ? 0 : kMinScoreExtraWidth;
