@@ -26,7 +26,7 @@ Simulated, on a 32-vCPU AMD EPYC virtual machine. A `log` seed takes about 14 ms
 | Command | Commit | Events | Violations |
 |---|---|---|---|
 | `simulate log --seeds 100000` | b248423 | 9.7M faults, 2.7M crashes, 389,990 empty or old disks, 162,740 torn writes, 127,588 membership changes, 77,239 snapshot installations, 13.1M acknowledged commands | 0 |
-| `simulate cluster --seeds 20000` | 27510f2 | 1.8M faults, 117,723 handoffs, 105,665 splits (69,151 with a handoff pending), 1.8M stale manifest updates, 8.2M checked answers | 0 |
+| `simulate cluster --seeds 100000`, in 20 batches | 27510f2 | 9.0M faults, 588,149 handoffs, 525,920 splits (343,330 with a handoff pending), 9.1M stale manifest updates, 40.9M checked answers | 0 |
 
 ## What it found
 
