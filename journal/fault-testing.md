@@ -56,6 +56,9 @@ now waits for the loop device's release. Tests that searched right after a write
 `min_log_position`, failed at once, because reads are not monotonic within the 4 s bound.
 `docs/guarantees.md` now says so.
 
+Two test changes had a second reader, who accepted both because they match the documented 4 s bound:
+holding a query image to the time bound, and waiting for that bound in the setup of search tests.
+
 ## Campaigns
 
 `docs/testing.md` has the totals: 703 faults and 258 handoffs at 2,000 searches/s and 1,500

@@ -72,6 +72,16 @@ TEST_F(SegmentSearchTest, SharedBeamReachesRecallWithFewReads) {
   EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.min_score = 0.8F; }), 0.95);
 }
 
+TEST_F(SegmentSearchTest, CodeLimitNeverShortensResult) {
+  add_segment(make_rows(kLargeRowCount));
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SearchQuery query = make_query(synthetic::embed_query(seed * 1000, seed));
+    query.limit = 100;
+    query.effort = 1e-6F;  // Scales the limit to 4 codes.
+    EXPECT_EQ(search_index(query).size(), query.limit);
+  }
+}
+
 TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
   const auto make_uniform_vector = [](std::uint64_t seed) {
     std::array<double, kDimension> components{};
