@@ -89,7 +89,6 @@ Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
         1 + options.search_rate / kSearchRatePerThread, std::thread::hardware_concurrency());
   }
   ASSIGN_OR_RETURN(const ClusterStatus initial_status, context.api.get_status());
-  spdlog::info("running search_rate={:.0f} duration_s={}", options.search_rate, options.duration_s);
   WriteDriver write_driver(context);
   std::list<SearchDriver> search_drivers;
   while (search_drivers.size() < options.search_thread_count) {
@@ -98,6 +97,8 @@ Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
   const TrialSchedule schedule = make_schedule(options);
   write_driver.start_writes(options, schedule);
   for (SearchDriver& driver : search_drivers) driver.start_searches(schedule);
+  // Fault injection scripts wait for this message, so it must follow the connection setup.
+  spdlog::info("running search_rate={:.0f} duration_s={}", options.search_rate, options.duration_s);
 
   TrialResult result;
   pb::LoadReport& report = result.report;

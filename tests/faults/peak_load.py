@@ -41,8 +41,9 @@ def run_peak_load(cluster: Cluster, image_count: int, **options: float) -> Itera
         command.append(f"--{option}-file={cluster.directory / name}")
 
     report: Json = {}
-    first_count = sum(cluster.gateway.count_images())
     log_path = cluster.get_log_path("bench")
+    log_path.touch()
+    log_offset = log_path.stat().st_size
     with (
         log_path.open("ab") as log,
         subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process,
@@ -50,10 +51,10 @@ def run_peak_load(cluster: Cluster, image_count: int, **options: float) -> Itera
 
         def has_started() -> bool:
             assert process.poll() is None, f"kestrel bench exited: {log_path.read_text()}"
-            return sum(cluster.gateway.count_images()) > first_count
+            return b"running search_rate=" in log_path.read_bytes()[log_offset:]
 
         try:
-            wait_until(has_started, "first upload of kestrel bench")
+            wait_until(has_started, "start of the load from kestrel bench")
             yield report
             assert process.poll() is None, f"kestrel bench exited: {log_path.read_text()}"
             process.send_signal(signal.SIGINT)
