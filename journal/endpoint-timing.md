@@ -53,3 +53,7 @@ The first run had 2M images, the second 4.6M. Medians are in milliseconds; a def
 15,000 uploads/s beside 2,000 searches/s failed on this machine (82% of hot answers complete,
 upload-to-searchable p95 6.3 s, no wrong answer). The default workload also misses its p99 limit
 under the same external load, so that run does not show the service's capacity.
+
+On an idle machine with 4M images, a buyer who sees 1% took 3.7 (`hot`) and 11 ms (`all`), with p99s
+of 38 and 40 ms against 117 and 152 ms under load. Listing 1,000 images and 1,000 rule changes took
+17 ms each.
