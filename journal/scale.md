@@ -39,6 +39,12 @@ overflows. Such queries still cost 50 to 200 times the mean.
 Not done: a tighter limit that grows with the rejected rows, and per-key cost accounting. The
 20-minute run was repeated at 2,000 searches/s only, and filtered recall was not measured at 300M.
 
+That repeat, at `346cccb` and with a hot machine destroyed, met every limit. Hot recall was 0.964, 0.959
+and 0.953 in three successive runs on this cluster (standard error 0.003). The benchmark keeps removing
+the neighbors of popular queries, which may explain the decline; we did not test that. Eight of the
+checker's 91,694 searches took over 400 ms, at most 861 ms. Its slowest write took as long while the
+benchmark's slowest request took 198 ms, which suggests a pause in the checker's own process.
+
 ## Faults
 
 Four campaigns ran on 12 machines (3 log, 3 hot, 3 cold, 2 gateways, 1 builder), starting from 2M
