@@ -13,9 +13,8 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 enable_testing()
 
-file(GLOB component_lists CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt
-     experiments/*/CMakeLists.txt)
+file(GLOB_RECURSE component_lists CONFIGURE_DEPENDS
+     src/CMakeLists.txt tests/CMakeLists.txt bench/CMakeLists.txt experiments/CMakeLists.txt)
 foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

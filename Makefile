@@ -31,6 +31,7 @@ test: build-all
 
 lint: build-all
 	@clang-format --dry-run --Werror $(CXX_FILES)
+	python scripts/check_layers.py src
 	ruff format --check .
 	ruff check .
 	mypy

@@ -30,11 +30,12 @@ function(kestrel_add_library name)
 endfunction()
 
 # kestrel_add_proto(NAME [imported_name...])
-# Builds src/proto/NAME.proto as kestrel_proto_NAME, included as "proto/NAME.pb.h".
+# Builds src/cluster/proto/NAME.proto as kestrel_proto_NAME, included as "cluster/proto/NAME.pb.h".
 function(kestrel_add_proto name)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
-  set(outputs ${output_directory}/proto/${name}.pb.cc ${output_directory}/proto/${name}.pb.h)
-  set(input ${PROJECT_SOURCE_DIR}/src/proto/${name}.proto)
+  set(outputs ${output_directory}/cluster/proto/${name}.pb.cc
+              ${output_directory}/cluster/proto/${name}.pb.h)
+  set(input ${PROJECT_SOURCE_DIR}/src/cluster/proto/${name}.proto)
   add_custom_command(
     OUTPUT ${outputs} DEPENDS ${input}
     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${input})

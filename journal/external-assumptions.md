@@ -6,7 +6,7 @@ Nothing was run against Amazon's S3: the tests use MinIO and a scripted mock ser
 
 ## S3 and libcurl
 
-Each row with a test in `src/store/s3_errors_test.cc` and a change failed before that change.
+Each row with a test in `src/io/store/s3_errors_test.cc` and a change failed before that change.
 
 | Assumption | Source | Result |
 |---|---|---|

@@ -7,7 +7,7 @@ Unless stated, figures are measured on a 32-vCPU AMD EPYC virtual machine at loa
 A search runs on one thread from the first byte to the last. Each event loop has its own client
 connections, node channels, node health, counters and copy of the cluster state, which it refreshes
 when one atomic version changes. One timer per loop serves all reads, and a periodic sweep enforces
-client timeouts. The decisions are in `src/query`, which has no I/O.
+client timeouts. The decisions are in `src/roles/gateway/query`, which has no I/O.
 
 - `min_score` is not sent in the first round. With it, a short result could mean "nothing is
   similar" or "few rows are visible", and only the second needs every partition.

@@ -13,7 +13,7 @@ the best rank it runs a greedy set cover, weighted by (1 + outstanding) x latenc
 the tier's 98th percentile. Ejection is only a preference: if every replica is ejected the request
 still goes out, so a wrong ejection costs no coverage.
 
-Simulated with the fixture of `src/query/tail_latency_test.cc`: one loop, 1,000 searches/s for 15 s,
+Simulated with the fixture of `src/roles/gateway/query/tail_latency_test.cc`: one loop, 1,000 searches/s for 15 s,
 node latency 3 ms plus an exponential with mean 1 ms. Healthy p99 is 8.3 ms. Each row removes one
 mechanism by a temporary edit.
 

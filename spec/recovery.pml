@@ -1,4 +1,4 @@
-/* Raft with the recovery rule of src/raft, on disks that can be rolled back.
+/* Raft with the recovery rule of src/roles/log/raft, on disks that can be rolled back.
  *
  * Checked: each term has one leader, and each leader holds every entry committed in earlier terms.
  * Assumed: at any instant, only a minority has lost state and not yet recovered.

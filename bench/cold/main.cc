@@ -3,11 +3,11 @@
 #include <unordered_map>
 
 #include "base/parallel.h"
-#include "cold/cold_segment.h"
-#include "cold/measurement.h"
-#include "cold/segment_builder.h"
-#include "routing/router.h"
-#include "routing/training.h"
+#include "cluster/routing/router.h"
+#include "cluster/routing/training.h"
+#include "index/cold/cold_segment.h"
+#include "index/cold/measurement.h"
+#include "index/cold/segment_builder.h"
 
 namespace kestrel::cold {
 namespace {

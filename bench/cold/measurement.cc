@@ -1,9 +1,9 @@
-#include "cold/measurement.h"
+#include "index/cold/measurement.h"
 
 #include <ctime>
 
-#include "index/row_filter.h"
-#include "simd/instruction_set.h"
+#include "index/common/row_filter.h"
+#include "index/simd/instruction_set.h"
 
 namespace kestrel::cold {
 

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "dataset/ground_truth.h"
-#include "index/hit_collector.h"
+#include "index/common/hit_collector.h"
 
 namespace kestrel::cold {
 

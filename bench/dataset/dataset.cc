@@ -4,7 +4,7 @@
 #include "base/parallel.h"
 #include "dataset/clustered.h"
 #include "dataset/fashion_mnist.h"
-#include "synthetic/embedding.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::dataset {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "index/hit_collector.h"
-#include "simd/quantization.h"
+#include "index/common/hit_collector.h"
+#include "index/simd/quantization.h"
 
 namespace kestrel::dataset {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "dataset/dataset.h"
-#include "index/search_query.h"
+#include "index/common/search_query.h"
 
 namespace kestrel::dataset {
 
@@ -25,7 +25,7 @@ double compute_recall(const Dataset& dataset, const SearchResults& expected,
                       const SearchResults& actual);
 
 // Shows a pseudo-random share of the merchants.
-class SampledMerchantFilter final : public index::MerchantFilter {
+class SampledMerchantFilter final : public MerchantFilter {
  public:
   explicit SampledMerchantFilter(double visible_share = 1) : visible_share_(visible_share) {}
   bool is_visible(MerchantId merchant_id) const override;

@@ -1,6 +1,6 @@
 #include "endpoints/case_timer.h"
 
-#include "load/latency_histogram.h"
+#include "tools/load/latency_histogram.h"
 
 namespace kestrel::endpoints {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "load/bench_context.h"
+#include "tools/load/bench_context.h"
 
 namespace kestrel::endpoints {
 

@@ -2,8 +2,8 @@
 
 #include "base/bytes.h"
 #include "endpoints/case_timer.h"
-#include "load/latency_histogram.h"
-#include "synthetic/embedding.h"
+#include "tools/load/latency_histogram.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::endpoints {
 namespace {

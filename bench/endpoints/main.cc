@@ -1,7 +1,7 @@
 // Times every endpoint and search option on a cluster that holds the synthetic corpus.
-#include "cli/bench_cluster_options.h"
-#include "cli/command.h"
 #include "endpoints/case_timer.h"
+#include "tools/cli/bench_cluster_options.h"
+#include "tools/cli/command.h"
 
 namespace kestrel::endpoints {
 namespace {

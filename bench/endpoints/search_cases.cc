@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "endpoints/case_timer.h"
-#include "load/api_requests.h"
-#include "load/recall.h"
-#include "synthetic/merchant_rules.h"
+#include "tools/load/api_requests.h"
+#include "tools/load/recall.h"
+#include "tools/synthetic/merchant_rules.h"
 
 namespace kestrel::endpoints {
 namespace {

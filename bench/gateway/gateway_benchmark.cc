@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/bytes.h"
-#include "gateway/search_json.h"
-#include "gateway/write_json.h"
-#include "synthetic/embedding.h"
+#include "roles/gateway/search_json.h"
+#include "roles/gateway/write_json.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::gateway {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "base/parallel.h"
 #include "dataset/ground_truth.h"
-#include "hot/hot_index.h"
-#include "hot/snapshot_builder.h"
-#include "index/row_filter.h"
-#include "simd/instruction_set.h"
+#include "index/common/row_filter.h"
+#include "index/hot/hot_index.h"
+#include "index/hot/snapshot_builder.h"
+#include "index/simd/instruction_set.h"
 
 namespace kestrel::hot {
 namespace {

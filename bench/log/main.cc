@@ -8,9 +8,9 @@
 #include <list>
 
 #include "base/bytes.h"
-#include "log_client/follower.h"
-#include "manifest/layout.h"
-#include "synthetic/merchant_rules.h"
+#include "cluster/log_client/follower.h"
+#include "cluster/manifest/layout.h"
+#include "tools/synthetic/merchant_rules.h"
 
 namespace kestrel {
 namespace {
@@ -164,7 +164,8 @@ void measure_replay(LogClient& client, const log_client::RecordRange& range) {
              range.through_position / ((Clock::now() - started_at) / 1.0s));
 }
 
-void measure_rule_changes(std::shared_ptr<const catalog::RuleSet> rules, std::size_t change_count) {
+void measure_rule_changes(std::shared_ptr<const visibility::RuleSet> rules,
+                          std::size_t change_count) {
   constexpr std::size_t kVersionCount = 100;
   std::vector versions = {std::move(rules)};
   const std::size_t start_bytes = mallinfo2().uordblks;
@@ -192,8 +193,8 @@ void measure_rules(LogClient& client) {
   started_at = Clock::now();
   std::uint64_t visible_count = 0;
   for (BuyerId buyer_id = 1; buyer_id <= kQueryCount; ++buyer_id) {
-    const catalog::BuyerFilter filter(*state.rules, buyer_id,
-                                      synthetic::get_buyer_region(buyer_id));
+    const visibility::BuyerFilter filter(*state.rules, buyer_id,
+                                         synthetic::get_buyer_region(buyer_id));
     for (std::uint64_t index = 0; index < kLookupsPerQuery; ++index) {
       visible_count += filter.is_visible(1 + mix_bits(buyer_id * kLookupsPerQuery + index) %
                                                  synthetic::kMerchantCount);

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/parallel.h"
-#include "cold/arrays.h"
-#include "cold/cell_frontier.h"
-#include "cold/clustering.h"
+#include "index/cold/arrays.h"
+#include "index/cold/cell_frontier.h"
+#include "index/cold/clustering.h"
 
 namespace kestrel::ivf {
 namespace {

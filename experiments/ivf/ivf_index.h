@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "cold/centroid_tree.h"
-#include "cold/page_reader.h"
-#include "index/hit_collector.h"
+#include "index/cold/centroid_tree.h"
+#include "index/cold/page_reader.h"
+#include "index/common/hit_collector.h"
 
 namespace kestrel::ivf {
 

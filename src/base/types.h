@@ -23,6 +23,8 @@ using Deadline = Clock::time_point;
 
 inline Deadline make_deadline(Clock::duration timeout) { return Clock::now() + timeout; }
 
+inline TimeMs convert_days_to_ms(double days) { return days * 86'400'000; }
+
 inline TimeMs get_wall_time_ms() {
   const auto elapsed = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::milliseconds>(elapsed).count();

@@ -36,37 +36,37 @@ class Mutation(NamedTuple):
 
 MUTATIONS = {
     "acknowledgement_before_quorum": Mutation(
-        "src/raft/consensus_leader.cc",
+        "src/roles/log/raft/consensus_leader.cc",
         "get_acknowledged_value(log_.get_durable_index(), &Progress::match_index)",
         "log_.get_durable_index()",
         Violation.LOST_WRITE,
     ),
     "mask_dropped_in_rebuild": Mutation(
-        "src/builder/change_set.cc",
+        "src/roles/builder/change_set.cc",
         "add_masks(write.delete_images().ids(), image_masks_);",
         "",
         Violation.REMOVED_ITEM_SHOWN,
     ),
     "hot_tier_includes_watermark": Mutation(
-        "src/hot/index_data.cc",
+        "src/index/hot/index_data.cc",
         "count_rows_up_to(view.after_position)",
         "count_rows_up_to(view.after_position - (view.after_position > 0))",
         Violation.BOTH_TIERS_OR_NEITHER,
     ),
     "hot_tier_skips_one_position": Mutation(
-        "src/search_node/read_executor.cc",
+        "src/roles/search_node/read_executor.cc",
         "? request.watermark() :",
         "? request.watermark() + 1 :",
         Violation.BOTH_TIERS_OR_NEITHER,
     ),
     "no_freshness_check": Mutation(
-        "src/query/freshness.cc",
+        "src/roles/gateway/query/freshness.cc",
         "return get_staleness_ms(",
         "return true || get_staleness_ms(",
         Violation.STALE_ANSWER,
     ),
     "false_coverage": Mutation(
-        "src/query/tier_read.cc",
+        "src/roles/gateway/query/tier_read.cc",
         "if (incomplete == targets_.end())",
         "if (incomplete == targets_.end() || tier_ == kCold)",
         Violation.OVERSTATED_COVERAGE,

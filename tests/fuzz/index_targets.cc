@@ -1,9 +1,9 @@
 // A damaged file must either fail or give the answers of the undamaged one.
 #include "base/bytes.h"
-#include "cold/cold_segment.h"
+#include "cluster/row_file/row_file.h"
 #include "fuzz/targets.h"
-#include "hot/hot_index.h"
-#include "row_file/row_file.h"
+#include "index/cold/cold_segment.h"
+#include "index/hot/hot_index.h"
 #include "support/temporary_directory.h"
 
 namespace kestrel::fuzz {
@@ -11,7 +11,7 @@ namespace {
 
 using Answers = std::vector<Result<std::string>>;
 
-struct AllMerchants : index::MerchantFilter {
+struct AllMerchants : MerchantFilter {
   bool is_visible(MerchantId) const override { return true; }
 };
 

@@ -1,14 +1,14 @@
 // The log's files, commands and manifests. Targets add valid checksums to reach the parsers.
 #include <absl/strings/str_split.h>
 
-#include "archive/archive.h"
 #include "base/bytes.h"
+#include "cluster/archive/archive.h"
+#include "cluster/manifest/layout.h"
 #include "fuzz/targets.h"
-#include "log/log_state_machine.h"
-#include "manifest/layout.h"
-#include "query/topology.h"
-#include "replica/segment_store.h"
-#include "replica/snapshot_store.h"
+#include "roles/gateway/query/topology.h"
+#include "roles/log/log_state_machine.h"
+#include "roles/log/replica/segment_store.h"
+#include "roles/log/replica/snapshot_store.h"
 #include "support/temporary_directory.h"
 
 namespace kestrel::fuzz {

@@ -3,13 +3,13 @@
 #include <numeric>
 
 #include "base/bytes.h"
+#include "cluster/routing/router.h"
 #include "fuzz/targets.h"
-#include "gateway/search_json.h"
-#include "gateway/write_json.h"
-#include "import_file/file_source.h"
-#include "routing/router.h"
-#include "rpc/frame.h"
+#include "io/rpc/frame.h"
+#include "roles/gateway/search_json.h"
+#include "roles/gateway/write_json.h"
 #include "support/temporary_directory.h"
+#include "tools/import/file/file_source.h"
 
 namespace kestrel::fuzz {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "raft/consensus.h"
+#include "roles/log/raft/consensus.h"
 #include "simulation/scheduler.h"
 
 namespace kestrel::simulation {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "replica/state_machine.h"
+#include "roles/log/replica/state_machine.h"
 #include "simulation/scheduler.h"
 
 namespace kestrel::simulation {

@@ -7,8 +7,8 @@
 #include <set>
 
 #include "base/vector.h"
-#include "log_client/log_state.h"
-#include "query/read.h"
+#include "cluster/log_client/log_state.h"
+#include "roles/gateway/query/read.h"
 #include "simulation/scheduler.h"
 
 namespace kestrel::simulation {

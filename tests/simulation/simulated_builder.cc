@@ -1,7 +1,7 @@
 #include "simulation/simulated_builder.h"
 
-#include "manifest/tasks.h"
-#include "routing/router.h"
+#include "cluster/manifest/tasks.h"
+#include "cluster/routing/router.h"
 
 namespace kestrel::simulation {
 namespace {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <limits>
 
-#include "raft/consensus.h"
+#include "roles/log/raft/consensus.h"
 
 namespace kestrel::simulation {
 

@@ -1,7 +1,7 @@
 // Drives the production query::ReadCoordinator and checks each of its answers.
 #pragma once
 
-#include "query/read_coordinator.h"
+#include "roles/gateway/query/read_coordinator.h"
 #include "simulation/simulated_search_node.h"
 
 namespace kestrel::simulation {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "replica/replica.h"
+#include "roles/log/replica/replica.h"
 #include "simulation/log_checker.h"
 #include "simulation/simulated_disk.h"
 

@@ -1,7 +1,7 @@
 #include "simulation/simulated_node.h"
 
-#include "log/log_state_machine.h"
-#include "manifest/update.h"
+#include "cluster/manifest/update.h"
+#include "roles/log/log_state_machine.h"
 
 namespace kestrel::simulation {
 

@@ -1,7 +1,7 @@
 // What the nodes of a simulated cluster share, and the behavior common to every role but the log.
 #pragma once
 
-#include "proto/log_storage.pb.h"
+#include "cluster/proto/log_storage.pb.h"
 #include "simulation/record_history.h"
 #include "simulation/simulated_log.h"
 

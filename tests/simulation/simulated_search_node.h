@@ -2,9 +2,9 @@
 // log on them, and answers count and list reads.
 #pragma once
 
-#include "proto/search.pb.h"
-#include "routing/router.h"
-#include "search_node/segment_assignment.h"
+#include "cluster/proto/search.pb.h"
+#include "cluster/routing/router.h"
+#include "roles/search_node/segment_assignment.h"
 #include "simulation/simulated_node.h"
 
 namespace kestrel::simulation {

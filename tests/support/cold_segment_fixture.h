@@ -5,12 +5,12 @@
 #include <functional>
 #include <random>
 
-#include "cold/cold_segment.h"
-#include "cold/segment_builder.h"
-#include "index/row_filter.h"
+#include "index/cold/cold_segment.h"
+#include "index/cold/segment_builder.h"
+#include "index/common/row_filter.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
-#include "synthetic/embedding.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::cold {
 
@@ -42,7 +42,7 @@ inline std::vector<ImageId> get_image_ids(const auto& images) {
   return ids;
 }
 
-class ColdSegmentFixture : public testing::Test, public index::MerchantFilter {
+class ColdSegmentFixture : public testing::Test, public MerchantFilter {
  protected:
   bool is_visible(MerchantId merchant_id) const override { return visibility_(merchant_id); }
 

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/bytes.h"
-#include "query/read_coordinator.h"
+#include "roles/gateway/query/read_coordinator.h"
 
 namespace kestrel::query {
 

@@ -4,8 +4,8 @@
 
 #include "base/parallel.h"
 #include "dataset/ground_truth.h"
-#include "hot/hot_index.h"
-#include "hot/snapshot_builder.h"
+#include "index/hot/hot_index.h"
+#include "index/hot/snapshot_builder.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
 

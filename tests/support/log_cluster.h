@@ -1,8 +1,8 @@
 // Log nodes in one process, with real sockets, files and a directory store.
 #pragma once
 
-#include "log/log_node.h"
-#include "log_client/log_client.h"
+#include "cluster/log_client/log_client.h"
+#include "roles/log/log_node.h"
 #include "support/log_writes.h"
 #include "support/replica_cluster.h"
 

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/vector.h"
-#include "manifest/layout.h"
-#include "proto/record.pb.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/proto/record.pb.h"
 
 namespace kestrel {
 

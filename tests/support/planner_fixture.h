@@ -6,11 +6,11 @@
 
 #include <set>
 
-#include "manifest/layout.h"
-#include "manifest/requests.h"
-#include "manifest/tasks.h"
-#include "manifest/update.h"
-#include "planner/planner.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/requests.h"
+#include "cluster/manifest/tasks.h"
+#include "cluster/manifest/update.h"
+#include "roles/controller/planner/planner.h"
 
 namespace kestrel::planner {
 

@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "replica/replica.h"
+#include "roles/log/replica/replica.h"
 #include "support/temporary_directory.h"
 #include "support/test_credentials.h"
 #include "support/wait_until.h"

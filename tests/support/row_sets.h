@@ -1,6 +1,6 @@
 #pragma once
 
-#include "row_file/row_set.h"
+#include "cluster/row_file/row_set.h"
 
 namespace kestrel {
 

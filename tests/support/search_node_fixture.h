@@ -6,13 +6,13 @@
 #include <future>
 
 #include "base/bytes.h"
-#include "cold/segment_builder.h"
-#include "hot/snapshot_builder.h"
-#include "search_node/search_node.h"
+#include "index/cold/segment_builder.h"
+#include "index/hot/snapshot_builder.h"
+#include "roles/search_node/search_node.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
-#include "synthetic/embedding.h"
+#include "tools/synthetic/embedding.h"
 
 namespace kestrel::search_node {
 

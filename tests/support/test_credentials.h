@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/credentials.h"
+#include "io/rpc/credentials.h"
 
 namespace kestrel {
 

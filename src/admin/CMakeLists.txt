@@ -1,1 +1,0 @@
-kestrel_add_library(admin DEPENDS kestrel_gateway kestrel_log_client kestrel_manifest)

@@ -1,1 +1,0 @@
-kestrel_add_library(catalog DEPENDS kestrel_base kestrel_index kestrel_proto_record)

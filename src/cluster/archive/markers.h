@@ -1,0 +1,20 @@
+// Objects that record how a store's log began.
+#pragma once
+
+#include "cluster/proto/log_storage.pb.h"
+#include "io/store/object_store.h"
+
+namespace kestrel::archive {
+
+// Holds the cluster ID. Written before the log accepts its first write, so replicas that all lost
+// their disks do not start an empty cluster.
+inline constexpr const char* kCreationMarkerKey = "log/created";
+// A descriptor of the backup that a new log must replay. Its position is 0 while `kestrel restore`
+// is copying objects. Deleted before the log accepts its first write.
+inline constexpr const char* kRestoreMarkerKey = "log/restore";
+
+Status write_descriptor(store::ObjectStore& store, const std::string& key,
+                        const pb::BackupDescriptor& descriptor);
+Result<pb::BackupDescriptor> read_descriptor(store::ObjectStore& store, const std::string& key);
+
+}  // namespace kestrel::archive

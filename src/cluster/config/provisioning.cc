@@ -1,0 +1,158 @@
+#include "cluster/config/provisioning.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <sstream>
+
+#include "base/secrets.h"
+#include "cluster/config/config_document.h"
+#include "io/rpc/address.h"
+
+namespace kestrel::config {
+namespace {
+
+std::pair<std::string, std::string> split_once(const std::string& text, char separator) {
+  return absl::StrSplit(text, absl::MaxSplits(separator, 1));
+}
+
+toml::table& get_subtable(toml::table& table, std::string_view key) {
+  return *table.emplace<toml::table>(key).first->second.as_table();
+}
+
+// Stores `text` with the type of setting `key`. Text that does not parse as that type is stored
+// as a string, which validation then reports.
+void store_setting(toml::table& settings, const std::string& key, const std::string& text) {
+  const auto components = split_once(key, '.');
+  const bool has_group = !components.second.empty() && !settings[components.first].is_value();
+  toml::table& group = has_group ? get_subtable(settings, components.first) : settings;
+  const std::string& name = has_group ? components.second : key;
+  settings.erase(key);
+  group.insert_or_assign(name, text);
+  Settings().visit_fields([&]<typename T>(std::string_view field_key, T& field) {
+    if (field_key != key) return;
+    if constexpr (std::is_same_v<T, bool>) {
+      if (absl::SimpleAtob(text, &field)) group.insert_or_assign(name, field);
+    } else if constexpr (std::is_same_v<T, double>) {
+      if (absl::SimpleAtod(text, &field)) group.insert_or_assign(name, field);
+    } else if constexpr (std::is_same_v<T, std::uint64_t>) {
+      if (std::int64_t value = 0; absl::SimpleAtoi(text, &value)) {
+        group.insert_or_assign(name, value);
+      }
+    }
+  });
+}
+
+Status apply_assignment(toml::table& document, const std::string& assignment) {
+  if (assignment.find('=') == std::string::npos) {
+    return make_error(StatusCode::kInvalidArgument, "'{}' is not [NODE_OR_ROLE:]KEY=VALUE",
+                      assignment);
+  }
+  const auto [target, text] = split_once(assignment, '=');
+  const auto [scope, key] = split_once(target, ':');
+  if (key.empty()) {
+    store_setting(get_subtable(document, "settings"), target, text);
+  } else if (toml::table* node = document["nodes"][scope].as_table()) {
+    store_setting(get_subtable(*node, "settings"), key, text);
+  } else if (parse_role(scope).ok()) {
+    store_setting(get_subtable(get_subtable(document, "role_settings"), scope), key, text);
+  } else {
+    return make_error(StatusCode::kInvalidArgument, "'{}' is neither a node nor a role", scope);
+  }
+  return {};
+}
+
+Result<ClusterConfig> apply_change(toml::table& document, const ConfigChange& change,
+                                   const Path& config_path) {
+  toml::table& nodes = get_subtable(document, "nodes");
+  for (const std::string& name : change.removed_node_names) nodes.erase(name);
+  for (const NodeDefinition& definition : change.nodes) {
+    toml::table& node = get_subtable(nodes, definition.name);
+    node.insert_or_assign("address", definition.address);
+    node.insert("role", get_role_name(definition.role));
+    node.insert("data_dir", definition.data_directory.empty() ? "nodes/" + definition.name
+                                                              : definition.data_directory.string());
+    if (!definition.machine.empty()) node.insert("machine", definition.machine);
+  }
+  for (const std::string& assignment : change.setting_assignments) {
+    RETURN_IF_ERROR(apply_assignment(document, assignment));
+  }
+  return parse_config_document(document, config_path);
+}
+
+Status write_identity(const ClusterConfig& cluster, const std::string& name,
+                      const Result<rpc::Identity>& identity) {
+  RETURN_IF_ERROR(identity.status());
+  RETURN_IF_ERROR(
+      write_file_atomically(cluster.get_private_key_path(name), identity->private_key_pem));
+  return write_file_atomically(cluster.get_certificate_path(name), identity->certificate_pem);
+}
+
+// Issues certificates to the nodes that `previous` lacks, then writes the configuration file.
+Status write_config(const ClusterConfig& cluster, const ClusterConfig& previous,
+                    const toml::table& document, const Path& config_path) {
+  for (const NodeConfig& node : cluster.nodes) {
+    if (previous.find_node(node.name).ok()) continue;
+    ASSIGN_OR_RETURN(const rpc::Identity authority, cluster.read_identity("ca"));
+    ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(node.address));
+    RETURN_IF_ERROR(write_identity(cluster, node.name,
+                                   rpc::issue_certificate(authority, node.name, {address.host})));
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  return write_file_atomically(config_path, text.str());
+}
+
+}  // namespace
+
+Result<NodeDefinition> parse_node_definition(const std::string& text) {
+  const auto [name, description] = split_once(text, '=');
+  const auto [role_name, location] = split_once(description, '@');
+  const auto [address, data_directory] = split_once(location, ',');
+  if (address.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "node '{}' is not NAME=ROLE@HOST:PORT[,DATA_DIRECTORY]", text);
+  }
+  ASSIGN_OR_RETURN(const Role role, parse_role(role_name));
+  return NodeDefinition{name, role, address, "", data_directory};
+}
+
+Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& change) {
+  const Path config_path = directory / kConfigFileName;
+  if (std::filesystem::exists(config_path)) {
+    return make_error(StatusCode::kAlreadyExists, "{} already exists", config_path.string());
+  }
+  toml::array log_members;
+  for (const NodeDefinition& node : change.nodes) {
+    if (std::ranges::count(change.nodes, node.name, &NodeDefinition::name) > 1) {
+      return make_error(StatusCode::kInvalidArgument, "node '{}' is defined twice", node.name);
+    }
+    if (node.role == Role::kLog) log_members.push_back(node.name);
+  }
+  const std::string admin_key = generate_random_token(32);
+  toml::table document{{"version", kConfigVersion},
+                       {"cluster_id", generate_random_token(16)},
+                       {"admin_key_sha256", absl::BytesToHexString(compute_sha256(admin_key))},
+                       {"initial_log_members", log_members}};
+  ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, change, config_path));
+
+  RETURN_IF_ERROR(create_directories_durably(cluster.get_certificate_path("ca").parent_path()));
+  const auto authority = rpc::create_certificate_authority("kestrel-" + cluster.cluster_id);
+  RETURN_IF_ERROR(write_identity(cluster, "ca", authority));
+  RETURN_IF_ERROR(
+      write_identity(cluster, "admin", rpc::issue_certificate(*authority, "admin", {})));
+  RETURN_IF_ERROR(write_file_atomically(directory / kAdminKeyFileName, admin_key));
+  RETURN_IF_ERROR(write_config(cluster, {}, document, config_path));
+  return cluster;
+}
+
+Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change) {
+  ASSIGN_OR_RETURN(toml::table document, read_config_document(config_path));
+  ASSIGN_OR_RETURN(const ClusterConfig previous, parse_config_document(document, config_path));
+  ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, change, config_path));
+  RETURN_IF_ERROR(write_config(cluster, previous, document, config_path));
+  return cluster;
+}
+
+}  // namespace kestrel::config

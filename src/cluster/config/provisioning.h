@@ -1,0 +1,41 @@
+// Creates and changes a cluster's configuration directory. A change is validated before it is
+// written, and replaces the file atomically. Comments in the file are not preserved.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/config/cluster_config.h"
+
+namespace kestrel::config {
+
+inline constexpr std::string_view kConfigFileName = "cluster.toml";
+inline constexpr std::string_view kAdminKeyFileName = "admin.key";
+
+struct NodeDefinition {
+  std::string name;
+  Role role = Role::kLog;
+  std::string address;
+  std::string machine;  // Empty: the host of `address`.
+  Path data_directory;  // Empty: nodes/NAME beside the configuration file.
+};
+
+// Parses NAME=ROLE@HOST:PORT[,DATA_DIRECTORY].
+Result<NodeDefinition> parse_node_definition(const std::string& text);
+
+struct ConfigChange {
+  // A new node gets a certificate. For an existing node only the address changes.
+  std::vector<NodeDefinition> nodes;
+  std::vector<std::string> removed_node_names;
+  // Each is [NODE_OR_ROLE:]KEY=VALUE.
+  std::vector<std::string> setting_assignments;
+};
+
+// Creates a new cluster identity in `directory`: the configuration file, the admin key and the
+// certificates. Returns kAlreadyExists if the directory has a configuration file.
+Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& change);
+
+// Adding a node requires tls/ca.key.
+Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change);
+
+}  // namespace kestrel::config

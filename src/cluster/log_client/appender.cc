@@ -1,0 +1,98 @@
+#include "cluster/log_client/appender.h"
+
+#include <openssl/rand.h>
+
+#include <array>
+
+#include "base/bytes.h"
+#include "base/secrets.h"
+
+namespace kestrel::log_client {
+namespace {
+
+constexpr std::size_t kIdBytes = 16;
+constexpr std::chrono::hours kMaxTimeout{1};
+// Bounds the log's table of request IDs even while its clock stands still.
+constexpr std::uint64_t kDeadlineEntryCount = 1'000'000;
+
+pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& options) {
+  pb::AppendIdentity identity;
+  std::array<unsigned char, kIdBytes> bytes;
+  KESTREL_CHECK(RAND_bytes(bytes.data(), kIdBytes) == 1, "no random bytes for request_id");
+  identity.set_request_id(bytes.data(), kIdBytes);
+  if (!options.idempotency_key.empty()) {
+    identity.set_key_hash(compute_sha256(options.idempotency_key).substr(0, kIdBytes));
+    identity.set_fingerprint(options.fingerprint != 0
+                                 ? options.fingerprint
+                                 : compute_checksum(write.SerializeAsString()));
+  }
+  return identity;
+}
+
+}  // namespace
+
+struct Appender::Operation {
+  pb::AppendRequest request;
+  Deadline deadline;
+  rpc::Callback<pb::AppendResponse> done;
+  std::size_t attempt_count = 0;
+};
+
+void Appender::append(pb::Write write, const AppendOptions& options,
+                      rpc::Callback<pb::AppendResponse> done) {
+  auto operation = std::make_shared<Operation>();
+  *operation->request.mutable_identity() = make_identity(write, options);
+  *operation->request.mutable_write() = std::move(write);
+  operation->deadline = std::min(options.deadline, make_deadline(kMaxTimeout));
+  operation->done = std::move(done);
+  replicas_.get_loop().post([this, operation] { send_append(operation); });
+}
+
+void Appender::confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done) {
+  replicas_.call_leader(log_methods::kConfirm, std::make_shared<pb::EmptyMessage>(), deadline,
+                        [this, done = std::move(done)](Result<pb::CommitConfirmation> response) {
+                          if (response.ok())
+                            clock_sample_ = {response->log_time_ms(), response->entry_index()};
+                          done(std::move(response));
+                        });
+}
+
+void Appender::send_append(const std::shared_ptr<Operation>& operation) {
+  if (!clock_sample_) {
+    return confirm_commit(operation->deadline, [this, operation](const auto& confirmation) {
+      confirmation.ok() ? send_append(operation) : operation->done(confirmation.status());
+    });
+  }
+  const auto timeout = std::chrono::floor<std::chrono::milliseconds>(operation->deadline -
+                                                                     clock_sample_->received_at);
+  pb::AppendIdentity& identity = *operation->request.mutable_identity();
+  identity.set_deadline_ms(clock_sample_->log_time_ms + timeout.count());
+  identity.set_deadline_entry_index(clock_sample_->entry_index + kDeadlineEntryCount);
+  replicas_.call_leader(
+      log_methods::kAppend, {operation, &operation->request}, operation->deadline,
+      [this, operation](Result<pb::AppendResponse> response) {
+        if (!response.ok()) return operation->done(response.status());
+        handle_response(operation, *std::move(response));
+      },
+      [operation] { ++operation->attempt_count; });
+}
+
+void Appender::handle_response(const std::shared_ptr<Operation>& operation,
+                               pb::AppendResponse response) {
+  // A refusal without an entry is not remembered, so it says nothing about other attempts.
+  const bool has_entry = response.entry_index() != 0;
+  if (has_entry) clock_sample_ = {response.log_time_ms(), response.entry_index()};
+  const bool is_expired = response.outcome() == pb::APPEND_OUTCOME_EXPIRED;
+  if (has_entry && !is_expired) return operation->done(std::move(response));
+
+  if (--operation->attempt_count > 0) {
+    return operation->done(
+        absl::UnavailableError("the outcome of an attempt sent to an earlier leader is unknown"));
+  }
+  if (!is_expired) return operation->done(std::move(response));
+  // The log's clock has jumped past the sample. The only attempt was rejected, so a retry is safe.
+  if (Clock::now() < operation->deadline) return send_append(operation);
+  operation->done(absl::UnavailableError("the write reached the log after its deadline"));
+}
+
+}  // namespace kestrel::log_client

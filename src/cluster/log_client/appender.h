@@ -1,0 +1,37 @@
+// Internal to log_client.
+#pragma once
+
+#include <optional>
+
+#include "cluster/log_client/log_client.h"
+#include "cluster/log_client/replica_set.h"
+
+namespace kestrel::log_client {
+
+// Gives each append an identity, and a deadline on the log's clock. That deadline is the log time
+// of the latest response plus a duration on the local monotonic clock, so the local wall clock has
+// no effect. Thread-safe.
+class Appender {
+ public:
+  explicit Appender(ReplicaSet& replicas) : replicas_(replicas) {}
+
+  void append(pb::Write write, const AppendOptions& options,
+              rpc::Callback<pb::AppendResponse> done);
+  void confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done);
+
+ private:
+  struct Operation;
+  struct ClockSample {
+    TimeMs log_time_ms;
+    std::uint64_t entry_index;
+    Clock::time_point received_at = Clock::now();
+  };
+
+  void send_append(const std::shared_ptr<Operation>& operation);
+  void handle_response(const std::shared_ptr<Operation>& operation, pb::AppendResponse response);
+
+  ReplicaSet& replicas_;
+  std::optional<ClockSample> clock_sample_;  // Used only on the loop's thread.
+};
+
+}  // namespace kestrel::log_client

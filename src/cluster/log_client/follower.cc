@@ -1,0 +1,131 @@
+#include "cluster/log_client/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+#include "cluster/log_client/record_fetcher.h"
+
+namespace kestrel::log_client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kBootstrapTimeout = 2s;
+constexpr auto kTailTimeout = 250ms;
+constexpr auto kConfirmationInterval = 150ms;
+constexpr auto kConfirmationTimeout = 2s;
+// After this long without a response, the follower reads its last record again and compares it.
+constexpr auto kMaxUnverifiedGap = 500ms;
+
+// Samples the commit position, because a partitioned replica cannot tell that it lags.
+class CommitMonitor {
+ public:
+  explicit CommitMonitor(LogClient& client) : client_(client) {}
+
+  // Does not block. Returns kDataLoss if the log ends before a position that the follower applied.
+  Status sample_commit_position(LogPosition applied_position) {
+    if (Clock::now() < next_sample_at_) return {};
+    if (confirmation_.valid()) {
+      if (confirmation_.wait_for(0s) != std::future_status::ready) return {};
+      const Result<pb::CommitConfirmation> confirmation = confirmation_.get();
+      if (confirmation.ok()) commit_position_ = confirmation->commit_position();
+      if (confirmation.ok() && commit_position_ < position_at_request_) {
+        return make_error(StatusCode::kDataLoss, "commit_position={} precedes applied_position={}",
+                          commit_position_, position_at_request_);
+      }
+    }
+    auto promise = std::make_shared<std::promise<Result<pb::CommitConfirmation>>>();
+    confirmation_ = promise->get_future();
+    position_at_request_ = applied_position;
+    next_sample_at_ = make_deadline(kConfirmationInterval);
+    client_.confirm_commit(make_deadline(kConfirmationTimeout),
+                           [promise](auto result) { promise->set_value(std::move(result)); });
+    return {};
+  }
+
+  // About kConfirmationInterval old, so a healthy replica has applied it.
+  LogPosition get_commit_position() const { return commit_position_; }
+
+ private:
+  LogClient& client_;
+  std::future<Result<pb::CommitConfirmation>> confirmation_;
+  Deadline next_sample_at_;
+  LogPosition position_at_request_ = 0;
+  LogPosition commit_position_ = 0;
+};
+
+Status verify_last_record(const pb::Record& record, const LogState& state) {
+  if (record.last_position() == state.position && record.time_ms() == state.time_ms) return {};
+  return make_error(StatusCode::kDataLoss, "the record at position={} has changed", state.position);
+}
+
+}  // namespace
+
+Follower::Follower(LogClient& client, FollowerOptions options)
+    : client_(client),
+      options_(std::move(options)),
+      thread_([this](const std::stop_token& stop_token) { follow_log(stop_token); }) {}
+
+std::optional<LogState> Follower::get_state() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+void Follower::publish_state(const LogState& state) {
+  const std::lock_guard lock(mutex_);
+  state_ = state;
+}
+
+void Follower::follow_log(const std::stop_token& stop_token) {
+  Result<LogState> state;
+  while (!(state = client_.get_state(make_deadline(kBootstrapTimeout))).ok()) {
+    if (stop_token.stop_requested()) return;
+    spdlog::info("waiting for the log: {}", get_message(state.status()));
+  }
+  if (options_.on_bootstrap) options_.on_bootstrap(*state);
+  publish_state(*state);
+
+  const Status status = tail_records(*std::move(state), stop_token);
+  if (status.ok()) return;
+  if (options_.on_divergence) return options_.on_divergence(status);
+  spdlog::critical("exiting, because the log has lost records that this process applied: {}",
+                   get_message(status));
+  std::_Exit(EXIT_FAILURE);
+}
+
+Status Follower::tail_records(LogState state, const std::stop_token& stop_token) {
+  RecordFetcher fetcher(*client_.replicas_, kTailTimeout);
+  CommitMonitor monitor(client_);
+  for (auto verified_at = Clock::now(); !stop_token.stop_requested();) {
+    RETURN_IF_ERROR(monitor.sample_commit_position(state.position));
+    const auto requested_at = Clock::now();
+    const bool must_verify = state.position > 0 && requested_at - verified_at > kMaxUnverifiedGap;
+    const Result<RecordBatch> batch =
+        fetcher.fetch_records({.after_position = state.position - (must_verify ? 1 : 0),
+                               .with_vectors = options_.with_vectors});
+    if (!batch.ok()) continue;
+    const bool is_replica_lagging = batch->applied_position < monitor.get_commit_position();
+    if (is_replica_lagging) fetcher.switch_replica();
+    if (batch->applied_position < state.position) continue;
+
+    std::span<const pb::Record> records = batch->records;
+    if (must_verify) {
+      if (records.empty()) continue;
+      RETURN_IF_ERROR(verify_last_record(records.front(), state));
+      records = records.subspan(1);
+    }
+    verified_at = requested_at;
+    for (const pb::Record& record : records) {
+      RETURN_IF_ERROR(state.apply_record(record));
+      if (options_.on_record) options_.on_record(record, state);
+      publish_state(state);
+    }
+    const bool is_caught_up = !is_replica_lagging && state.position >= batch->applied_position;
+    if (options_.on_batch_end) options_.on_batch_end(state, is_caught_up);
+    if (is_caught_up) std::this_thread::sleep_until(requested_at + options_.poll_interval);
+  }
+  return {};
+}
+
+}  // namespace kestrel::log_client

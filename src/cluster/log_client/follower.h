@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "cluster/log_client/log_client.h"
+
+namespace kestrel::log_client {
+
+// The callbacks are optional. They run on the follower's thread, and may block to slow it down.
+struct FollowerOptions {
+  bool with_vectors = false;
+  // Runs once, before any record, with a state that reflects every write acknowledged before the
+  // follower was constructed.
+  std::function<void(const LogState& state)> on_bootstrap = {};
+  // Runs for each later record, in order and without gaps. `state` includes the record.
+  std::function<void(const pb::Record& record, const LogState& state)> on_record = {};
+  // Runs after each batch of records, and about every 100 ms while the log is idle. `is_caught_up`
+  // is true if the replica had no more records.
+  std::function<void(const LogState& state, bool is_caught_up)> on_batch_end = {};
+  // Runs if the log no longer contains a delivered record, which only a forced recovery causes.
+  // The follower has stopped. If unset, the process exits.
+  std::function<void(const Status& error)> on_divergence = {};
+  // The minimum time between requests once caught up. It bounds the replicas' cost per follower,
+  // and is the most that batching adds to a record's latency.
+  Clock::duration poll_interval = std::chrono::milliseconds(5);
+};
+
+// Loads the manifest and the rules at one position, then tails the log on its own thread. It
+// retries forever, and leaves a silent or lagging replica within about 400 ms.
+class Follower {
+ public:
+  // Callbacks may run before the constructor returns. `client` must outlive the follower.
+  Follower(LogClient& client, FollowerOptions options);
+
+  // The state after the last record whose callback has returned, or nothing before on_bootstrap
+  // has returned. Thread-safe.
+  std::optional<LogState> get_state() const;
+
+ private:
+  void follow_log(const std::stop_token& stop_token);
+  Status tail_records(LogState state, const std::stop_token& stop_token);
+  void publish_state(const LogState& state);
+
+  LogClient& client_;
+  const FollowerOptions options_;
+  mutable std::mutex mutex_;
+  std::optional<LogState> state_;  // Guarded by mutex_.
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::log_client

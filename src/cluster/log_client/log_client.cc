@@ -1,0 +1,187 @@
+#include "cluster/log_client/log_client.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <thread>
+
+#include "cluster/log_client/appender.h"
+#include "cluster/log_client/record_fetcher.h"
+#include "cluster/manifest/update.h"
+
+namespace kestrel::log_client {
+namespace {
+
+constexpr std::chrono::seconds kBulkReadTimeout{1};
+
+Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
+                             LogPosition min_position, Clock::duration page_timeout) {
+  LogState state;
+  pb::StatePageRequest request;
+  request.set_min_position(min_position);
+  do {
+    ASSIGN_OR_RETURN(const pb::StatePage page,
+                     replicas.call_replica(address, log_methods::kGetStatePage, request,
+                                           make_deadline(page_timeout)));
+    state.import_page(page);
+    request.set_position(page.position());
+    request.set_cursor(page.next_cursor());
+  } while (request.cursor() != 0);
+  return state;
+}
+
+}  // namespace
+
+LogClient::LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses)
+    : replicas_(std::make_unique<ReplicaSet>(std::move(credentials), std::move(seed_addresses))),
+      appender_(std::make_unique<Appender>(*replicas_)) {}
+
+LogClient::LogClient(const config::ClusterContext& context)
+    : LogClient(context.credentials, context.cluster.get_addresses(config::Role::kLog)) {}
+
+LogClient::~LogClient() { replicas_->get_loop().stop(); }
+
+void LogClient::append(pb::Write write, const AppendOptions& options,
+                       rpc::Callback<pb::AppendResponse> done) {
+  appender_->append(std::move(write), options, std::move(done));
+}
+
+Result<pb::AppendResponse> LogClient::append(pb::Write write, const AppendOptions& options) {
+  return rpc::wait_for_result<pb::AppendResponse>(
+      [&](auto done) { append(std::move(write), options, done); });
+}
+
+void LogClient::confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done) {
+  appender_->confirm_commit(deadline, std::move(done));
+}
+
+Result<pb::CommitConfirmation> LogClient::confirm_commit(Deadline deadline) {
+  return rpc::wait_for_result<pb::CommitConfirmation>(
+      [&](auto done) { confirm_commit(deadline, done); });
+}
+
+void LogClient::get_cluster_status(Deadline deadline, rpc::Callback<pb::ClusterStatus> done) {
+  replicas_->call_leader(log_methods::kGetStatus, std::make_shared<pb::EmptyMessage>(), deadline,
+                         std::move(done));
+}
+
+Result<pb::ClusterStatus> LogClient::get_cluster_status(Deadline deadline) {
+  return replicas_->call_leader_and_wait(log_methods::kGetStatus, {}, deadline);
+}
+
+void LogClient::send_heartbeat(pb::NodeStatus status, Deadline deadline) {
+  replicas_->call_leader(log_methods::kHeartbeat,
+                         std::make_shared<pb::NodeStatus>(std::move(status)), deadline,
+                         [](const auto&) {});
+}
+
+Result<pb::ManifestResponse> LogClient::get_manifest(Deadline deadline) {
+  return replicas_->call_leader_and_wait(log_methods::kGetManifest, {}, deadline);
+}
+
+Result<LogState> LogClient::get_state(Deadline deadline) {
+  ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation, confirm_commit(deadline));
+  for (Clock::duration page_timeout = kBulkReadTimeout;;) {
+    const std::string address = replicas_->get_read_address();
+    auto state = fetch_state(*replicas_, address, confirmation.commit_position(), page_timeout);
+    if (state.ok()) return state;
+    replicas_->skip_read_address(address);
+    if (Clock::now() >= deadline) return absl::UnavailableError(state.status().message());
+    if (absl::IsDeadlineExceeded(state.status())) page_timeout *= 2;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Deadline deadline) {
+  while (true) {
+    ASSIGN_OR_RETURN(const pb::ManifestResponse latest, get_manifest(deadline));
+    const pb::Manifest& current = latest.manifest();
+    pb::ManifestUpdate update;
+    *update.mutable_manifest() = current;
+    RETURN_IF_ERROR(edit(update));
+    const std::uint64_t reserved_count = update.reserved_position_count();
+    if (reserved_count == 0 &&
+        google::protobuf::util::MessageDifferencer::Equals(update.manifest(), current)) {
+      return current;
+    }
+    update = manifest::make_update(current, std::move(*update.mutable_manifest()));
+    update.set_reserved_position_count(reserved_count);
+    pb::Write write;
+    *write.mutable_update_manifest() = update;
+    ASSIGN_OR_RETURN(const pb::AppendResponse response,
+                     append(std::move(write), {.deadline = deadline}));
+    if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
+      return manifest::apply_update(current, update, response.last_position() - reserved_count);
+    }
+    if (response.outcome() == pb::APPEND_OUTCOME_INVALID) {
+      return absl::InvalidArgumentError(response.message());
+    }
+    if (response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+}
+
+Status LogClient::read_records(const RecordRange& range, const RecordVisitor& visit) {
+  RecordFetcher fetcher(*replicas_, kBulkReadTimeout);
+  Deadline deadline = make_deadline(range.idle_timeout);
+  for (RecordRange remaining = range; remaining.after_position < range.through_position;) {
+    const Result<RecordBatch> batch = fetcher.fetch_records(remaining);
+    if (batch.ok() && !batch->records.empty()) {
+      for (const pb::Record& record : batch->records) RETURN_IF_ERROR(visit(record));
+      remaining.after_position = batch->records.back().last_position();
+      deadline = make_deadline(range.idle_timeout);
+      continue;
+    }
+    fetcher.switch_replica();
+    if (Clock::now() >= deadline) {
+      return make_error(StatusCode::kUnavailable, "cannot read the log after position={}: {}",
+                        remaining.after_position,
+                        batch.ok() ? "no such record" : get_message(batch.status()));
+    }
+  }
+  return {};
+}
+
+Result<pb::Record> LogClient::read_record(LogPosition position, Deadline deadline) {
+  if (position == 0) return absl::InvalidArgumentError("no record contains position=0");
+  pb::Record result;
+  RETURN_IF_ERROR(read_records({position - 1, position, false, deadline - Clock::now()},
+                               [&](const pb::Record& record) {
+                                 result = record;
+                                 return Status();
+                               }));
+  return result;
+}
+
+Result<LogPosition> LogClient::find_position_before(TimeMs time_ms, Deadline deadline) {
+  pb::FindPositionRequest request;
+  request.set_time_ms(time_ms);
+  ASSIGN_OR_RETURN(const pb::FindPositionResponse response,
+                   replicas_->call_leader_and_wait(log_methods::kFindPosition, request, deadline));
+  return response.position();
+}
+
+Status LogClient::add_member(const std::string& name, const std::string& address,
+                             Deadline deadline) {
+  pb::LogMember member;
+  member.set_name(name);
+  member.set_address(address);
+  return replicas_->call_leader_and_wait(log_methods::kAddMember, member, deadline).status();
+}
+
+Status LogClient::remove_member(const std::string& name, Deadline deadline) {
+  pb::LogMember member;
+  member.set_name(name);
+  return replicas_->call_leader_and_wait(log_methods::kRemoveMember, member, deadline).status();
+}
+
+Result<pb::ReplicaDescription> LogClient::describe_replica(const std::string& address,
+                                                           Deadline deadline) {
+  return replicas_->call_replica(address, log_methods::kDescribe, {}, deadline);
+}
+
+Status LogClient::force_recovery(const std::string& address, Deadline deadline) {
+  return replicas_->call_replica(address, log_methods::kForceRecovery, {}, deadline).status();
+}
+
+}  // namespace kestrel::log_client

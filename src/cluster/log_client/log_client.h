@@ -1,0 +1,105 @@
+// The client of the replicated log. One per process is enough.
+//
+// It finds the leader and the current members from any reachable replica, and retries each call
+// until its deadline. While a call is unanswered it looks for a newer leader, so a paused or
+// partitioned leader delays a call only until the election ends.
+//
+// Thread-safe. Callbacks run once, on the client's own thread, never inside the call, and must not
+// block. Overloads without a callback block, and must not be called from a callback. Pending
+// callbacks are dropped on destruction. A call that reaches its deadline returns kUnavailable.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/config/node_context.h"
+#include "cluster/log_client/log_state.h"
+#include "cluster/proto/log.pb.h"
+#include "io/rpc/method.h"
+
+namespace kestrel::log_client {
+
+class Appender;
+class ReplicaSet;
+
+struct AppendOptions {
+  // The user's key, which the log remembers for 24 hours after an accepted write. Leave it empty
+  // if there is none: the client's own retries are deduplicated regardless.
+  std::string idempotency_key = {};
+  // Identifies the body that belongs to the key. If 0, a hash of the write is used.
+  std::uint64_t fingerprint = 0;
+  // The log does not accept the write after this time, whatever the local wall clock says.
+  Deadline deadline = make_deadline(std::chrono::seconds(10));
+};
+
+struct RecordRange {
+  // Selects the records that overlap (after_position, through_position]. They are returned whole,
+  // so the first and the last may extend beyond the range.
+  LogPosition after_position = 0;
+  LogPosition through_position = 0;
+  bool with_vectors = true;
+  // The read fails if no replica returns a record for this long.
+  Clock::duration idle_timeout = std::chrono::seconds(30);
+};
+
+class LogClient {
+ public:
+  using RecordVisitor = std::function<Status(const pb::Record&)>;
+  // Edits `update.manifest`, a copy of the current manifest. The versions are set by the client.
+  using ManifestEditor = std::function<Status(pb::ManifestUpdate& update)>;
+
+  LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses);
+  explicit LogClient(const config::ClusterContext& context);
+  ~LogClient();
+
+  // A response is definite: see pb::AppendOutcome. After an error the write may or may not have
+  // been applied. It is never applied twice.
+  void append(pb::Write write, const AppendOptions& options,
+              rpc::Callback<pb::AppendResponse> done);
+  Result<pb::AppendResponse> append(pb::Write write, const AppendOptions& options = {});
+
+  // Uses a quorum round that begins after this call.
+  void confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done);
+  Result<pb::CommitConfirmation> confirm_commit(Deadline deadline);
+
+  // The heartbeat table, leader and members, from a leader confirmed by a quorum.
+  void get_cluster_status(Deadline deadline, rpc::Callback<pb::ClusterStatus> done);
+  Result<pb::ClusterStatus> get_cluster_status(Deadline deadline);
+  // Does not block or report failure.
+  void send_heartbeat(pb::NodeStatus status, Deadline deadline);
+
+  // Both reflect every write acknowledged before the call.
+  Result<pb::ManifestResponse> get_manifest(Deadline deadline);
+  Result<LogState> get_state(Deadline deadline);
+
+  // Reads the manifest, calls `edit` and appends the result, again after each version conflict.
+  // Returns the committed manifest, or the current one if `edit` changed nothing. Returns the
+  // error of `edit` unchanged, and kInvalidArgument if the log rejects the manifest.
+  Result<pb::Manifest> update_manifest(const ManifestEditor& edit, Deadline deadline);
+
+  // Calls `visit` for each record in order, on the calling thread, and stops at its first error.
+  // Waits for positions that are not committed yet. Trimmed records come from the archive.
+  Status read_records(const RecordRange& range, const RecordVisitor& visit);
+  // Returns the record that contains `position`, without vectors.
+  Result<pb::Record> read_record(LogPosition position, Deadline deadline);
+  // Returns the last position of the last record with a time before `time_ms`, or 0.
+  Result<LogPosition> find_position_before(TimeMs time_ms, Deadline deadline);
+
+  // Adds a replica, which votes once it has caught up, or changes its address. Both idempotent.
+  Status add_member(const std::string& name, const std::string& address, Deadline deadline);
+  Status remove_member(const std::string& name, Deadline deadline);
+  // The next two make one attempt on the replica at `address`, and need no leader.
+  Result<pb::ReplicaDescription> describe_replica(const std::string& address, Deadline deadline);
+  // See replica::Replica::force_recovery. May lose acknowledged writes.
+  Status force_recovery(const std::string& address, Deadline deadline);
+
+ private:
+  friend class Follower;
+
+  std::unique_ptr<ReplicaSet> replicas_;
+  std::unique_ptr<Appender> appender_;
+};
+
+}  // namespace kestrel::log_client

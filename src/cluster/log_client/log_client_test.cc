@@ -1,0 +1,150 @@
+// Tests failover against scripted replicas. src/roles/log tests the client against real ones.
+#include "cluster/log_client/log_client.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/log_client/follower.h"
+#include "cluster/proto/log_methods.h"
+#include "support/log_writes.h"
+#include "support/replica_cluster.h"
+
+namespace kestrel::log_client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Record p has the single position p. Leads if `term` is positive.
+class FakeReplica {
+ public:
+  explicit FakeReplica(const rpc::Credentials& credentials) : server_({&loop_}, credentials) {
+    add_method(log_methods::kDescribe, [this](auto&, auto& response) {
+      response.set_is_leader(term > 0);
+      response.set_term(term);
+    });
+    add_method(log_methods::kConfirm, [this](auto&, auto& response) {
+      response.set_commit_position(position);
+      response.set_log_time_ms(time_ms);
+    });
+    add_method(log_methods::kAppend, [this](auto& request, auto& response) {
+      const bool is_expired = request.identity().deadline_ms() < time_ms;
+      response.set_outcome(is_expired ? pb::APPEND_OUTCOME_EXPIRED : pb::APPEND_OUTCOME_ACCEPTED);
+      response.set_entry_index(1);
+      response.set_log_time_ms(time_ms);
+      deadline_ms = request.identity().deadline_ms();
+      request_id_hash = std::hash<std::string>()(request.identity().request_id());
+    });
+    add_method(log_methods::kGetStatePage,
+               [this](auto&, auto& page) { page.set_position(position); });
+    add_method(log_methods::kReadRecords, [this](auto& request, auto& response) {
+      ++read_count;
+      response.set_applied_position(position);
+      pb::Record record;
+      record.set_first_position(request.after_position() + 1);
+      record.set_last_position(request.after_position() + 1);
+      if (request.after_position() < position) response.add_records(record.SerializeAsString());
+    });
+    address = fmt::format("127.0.0.1:{}", server_.listen("127.0.0.1:0").value());
+  }
+
+  std::string address;
+  std::atomic<bool> is_silent = false;
+  std::atomic<std::uint64_t> term = 0;
+  std::atomic<LogPosition> position = 0;
+  std::atomic<TimeMs> time_ms = 1000;
+  // Of the last append.
+  std::atomic<TimeMs> deadline_ms = 0;
+  std::atomic<std::size_t> request_id_hash = 0;
+  std::atomic<int> read_count = 0;
+
+ private:
+  template <typename M, typename Fill>
+  void add_method(const M& method, Fill fill_response) {
+    server_.add_handler(method, [this, fill_response](auto request, auto respond) {
+      typename M::Response response;
+      fill_response(request, response);
+      if (!is_silent) respond(response);
+    });
+  }
+
+  rpc::EventLoop loop_;
+  rpc::Server server_;
+};
+
+class LogClientTest : public testing::Test {
+ protected:
+  LogClientTest() {
+    first.term = 1;
+    EXPECT_TRUE(client.confirm_commit(make_deadline(60s)).ok());
+  }
+
+  // Returns once the first replica has received the append, which it never answers.
+  std::future<Result<pb::AppendResponse>> append_to_silent_leader() {
+    first.is_silent = true;
+    auto response = std::async(std::launch::async, [this] {
+      return client.append(make_delete_write(1), {.deadline = make_deadline(60s)});
+    });
+    EXPECT_TRUE(wait_until([&] { return first.request_id_hash != 0; }));
+    return response;
+  }
+
+  // Returns the replica that the follower reads from, then the other one.
+  std::pair<FakeReplica&, FakeReplica&> wait_for_tailing() {
+    EXPECT_TRUE(wait_until([&] { return first.read_count + second.read_count > 0; }));
+    if (first.read_count > 0) return {first, second};
+    return {second, first};
+  }
+
+  const rpc::Credentials credentials = make_test_credentials();
+  FakeReplica first{credentials};
+  FakeReplica second{credentials};
+  LogClient client{credentials, {first.address, second.address}};
+};
+
+TEST_F(LogClientTest, AppendMovesFromASilentLeaderWithTheSameRequestId) {
+  auto response = append_to_silent_leader();
+  second.term = 2;
+  EXPECT_EQ(response.get().value().outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  EXPECT_EQ(second.request_id_hash, first.request_id_hash);
+}
+
+TEST_F(LogClientTest, AppendFailsAtItsDeadlineWithoutALeader) {
+  first.is_silent = true;
+  const auto response = client.append(make_delete_write(1), {.deadline = make_deadline(100ms)});
+  EXPECT_EQ(response.status().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(LogClientTest, DeadlineFollowsAJumpOfTheLogClock) {
+  first.time_ms = 9'000'000;
+  const auto response = client.append(make_delete_write(1), {.deadline = make_deadline(60s)});
+  EXPECT_EQ(response.value().outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  EXPECT_LE(first.deadline_ms, 9'060'000);
+}
+
+TEST_F(LogClientTest, ExpiredAppendIsNotRenewedAfterAnAttemptWithUnknownOutcome) {
+  auto response = append_to_silent_leader();
+  second.time_ms = 9'000'000;
+  second.term = 2;
+  EXPECT_EQ(response.get().status().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(LogClientTest, FollowerLeavesASilentReplica) {
+  const Follower follower(client, {});
+  const auto [source, other] = wait_for_tailing();
+  source.is_silent = true;
+  source.position = other.position = 3;
+  EXPECT_TRUE(wait_until([&] { return follower.get_state().value_or(LogState()).position == 3; }));
+}
+
+TEST_F(LogClientTest, FollowerLeavesAReplicaThatAnswersButLags) {
+  const Follower follower(client, {});
+  const auto [source, other] = wait_for_tailing();
+  other.term = 2;
+  other.time_ms = 2000;
+  ASSERT_TRUE(wait_until(
+      [&] { return client.confirm_commit(make_deadline(60s)).value().log_time_ms() == 2000; }));
+  other.position = 3;
+  EXPECT_TRUE(wait_until([&] { return follower.get_state().value_or(LogState()).position == 3; }));
+}
+
+}  // namespace
+}  // namespace kestrel::log_client

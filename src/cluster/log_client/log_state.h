@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/proto/log.pb.h"
+#include "cluster/visibility/rule_set.h"
+
+namespace kestrel::log_client {
+
+// The manifest and the rules after the record that ends at `position`. Cheap to copy. The pointers
+// are never null, and change only when a record changes what they point to.
+struct LogState {
+  LogPosition position = 0;
+  TimeMs time_ms = 0;
+  std::uint64_t uploaded_image_count = 0;
+  std::shared_ptr<const pb::Manifest> manifest = std::make_shared<pb::Manifest>();
+  std::shared_ptr<const visibility::RuleSet> rules = std::make_shared<visibility::RuleSet>();
+
+  // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
+  Status apply_record(const pb::Record& record);
+
+  // Serializes about 1 MiB of rules. The page with `cursor` 0 also holds the manifest.
+  pb::StatePage export_page(std::uint64_t cursor) const;
+  // Importing every page into an empty state recreates the exported state.
+  void import_page(const pb::StatePage& page);
+};
+
+}  // namespace kestrel::log_client

@@ -1,0 +1,41 @@
+#include "cluster/log_client/record_fetcher.h"
+
+#include <thread>
+
+namespace kestrel::log_client {
+namespace {
+
+constexpr std::chrono::milliseconds kLongPollDuration{100};
+constexpr int kMaxTimeoutFactor = 8;
+
+}  // namespace
+
+Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range) {
+  pb::ReadRecordsRequest request;
+  request.set_after_position(range.after_position);
+  request.set_through_position(range.through_position);
+  request.set_with_vectors(range.with_vectors);
+  request.set_wait_ms(kLongPollDuration.count());
+  address_ = replicas_.get_read_address();
+  const auto response = replicas_.call_replica(address_, log_methods::kReadRecords, request,
+                                               make_deadline(kLongPollDuration + timeout_));
+  if (!response.ok()) {
+    if (absl::IsDeadlineExceeded(response.status())) {
+      timeout_ = std::min(2 * timeout_, kMaxTimeoutFactor * initial_timeout_);
+    }
+    switch_replica();
+    std::this_thread::sleep_for(kRetryDelay);
+    return response.status();
+  }
+  timeout_ = initial_timeout_;
+  RecordBatch batch{{}, response->applied_position()};
+  batch.records.reserve(response->records_size());
+  for (const std::string& bytes : response->records()) {
+    if (!batch.records.emplace_back().ParseFromString(bytes)) {
+      return make_error(StatusCode::kInternal, "malformed record from address={}", address_);
+    }
+  }
+  return batch;
+}
+
+}  // namespace kestrel::log_client

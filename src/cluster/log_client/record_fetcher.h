@@ -1,0 +1,33 @@
+// Internal to log_client.
+#pragma once
+
+#include "cluster/log_client/log_client.h"
+#include "cluster/log_client/replica_set.h"
+
+namespace kestrel::log_client {
+
+struct RecordBatch {
+  std::vector<pb::Record> records;
+  LogPosition applied_position = 0;  // Of the replica that answered.
+};
+
+// Makes blocking reads from the process's current replica. Not thread-safe.
+class RecordFetcher {
+ public:
+  RecordFetcher(ReplicaSet& replicas, Clock::duration initial_timeout)
+      : replicas_(replicas), initial_timeout_(initial_timeout), timeout_(initial_timeout) {}
+
+  // Makes one attempt, which waits up to 100 ms for a record. A failure selects the next replica.
+  // Consecutive timeouts double the timeout, so that a slow link still makes progress.
+  Result<RecordBatch> fetch_records(const RecordRange& range);
+  // Leaves the replica that the last attempt used.
+  void switch_replica() { replicas_.skip_read_address(address_); }
+
+ private:
+  ReplicaSet& replicas_;
+  const Clock::duration initial_timeout_;
+  Clock::duration timeout_;
+  std::string address_;
+};
+
+}  // namespace kestrel::log_client

@@ -1,0 +1,96 @@
+#include "cluster/manifest/layout.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+namespace kestrel::manifest {
+
+namespace {
+
+std::vector<const pb::Partition*> concatenate_partitions(const pb::TierLayout& hot,
+                                                         const pb::TierLayout& cold) {
+  std::vector<const pb::Partition*> partitions;
+  for (const pb::TierLayout* layout : {&hot, &cold}) {
+    for (const auto& partition : layout->partitions()) partitions.push_back(&partition);
+  }
+  return partitions;
+}
+
+}  // namespace
+
+pb::Manifest make_initial_manifest() {
+  pb::Manifest manifest;
+  for (const Tier tier : kTiers) {
+    pb::TierLayout& layout = get_mutable_layout(manifest, tier);
+    pb::Partition& partition = *layout.add_partitions();
+    partition.set_id(allocate_ids(manifest));
+    layout.mutable_routing()->set_root_id(partition.id());
+    if (tier == Tier::kHot) partition.add_segments()->set_id(allocate_ids(manifest));
+  }
+  return manifest;
+}
+
+std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count) {
+  const std::uint64_t first_id = manifest.last_id() + 1;
+  manifest.set_last_id(manifest.last_id() + id_count);
+  return first_id;
+}
+
+std::vector<const pb::Partition*> list_partitions(const pb::Manifest& manifest) {
+  return concatenate_partitions(manifest.hot(), manifest.cold());
+}
+
+std::vector<const pb::Partition*> list_staged_partitions(const pb::Job& job) {
+  return concatenate_partitions(job.staged_hot(), job.staged_cold());
+}
+
+std::uint64_t count_built_rows(const pb::Partition& partition) {
+  std::uint64_t row_count = 0;
+  for (const auto& segment : partition.segments()) row_count += segment.row_count();
+  return row_count;
+}
+
+std::size_t count_assigned_partitions(const pb::Manifest& manifest, const std::string& node_name) {
+  const auto count_in_layout = [&](const pb::TierLayout& layout) {
+    return std::ranges::count_if(layout.partitions(), [&](const pb::Partition& partition) {
+      return contains_name(partition.replicas(), node_name) ||
+             contains_name(partition.pending_replicas(), node_name);
+    });
+  };
+  std::size_t partition_count = count_in_layout(manifest.hot()) + count_in_layout(manifest.cold());
+  for (const auto& job : manifest.jobs()) {
+    partition_count += count_in_layout(job.staged_hot()) + count_in_layout(job.staged_cold());
+  }
+  return partition_count;
+}
+
+std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier) {
+  const pb::ImportPlan& plan = job.import_plan();
+  const std::uint64_t row_count =
+      tier == Tier::kCold ? plan.cold_row_count() : plan.row_count() - plan.cold_row_count();
+  return row_count / std::max(get_staged_layout(job, tier).partitions_size(), 1);
+}
+
+const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind) {
+  for (const auto& job : manifest.jobs()) {
+    if (job.kind() == kind) return &job;
+  }
+  return nullptr;
+}
+
+const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId partition_id) {
+  for (const auto& job : manifest.jobs()) {
+    if (job.partition_id() == partition_id) return &job;
+  }
+  return nullptr;
+}
+
+std::string get_job_kind_name(pb::JobKind kind) {
+  return absl::AsciiStrToLower(absl::StripPrefix(pb::JobKind_Name(kind), "JOB_KIND_"));
+}
+
+std::size_t count_completed_tasks(const pb::Job& job) {
+  return std::ranges::count_if(job.tasks(), &pb::Task::has_result);
+}
+
+}  // namespace kestrel::manifest

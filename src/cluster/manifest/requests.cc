@@ -1,0 +1,138 @@
+#include "cluster/manifest/requests.h"
+
+#include <absl/strings/ascii.h>
+
+#include "cluster/manifest/layout.h"
+
+namespace kestrel::manifest {
+namespace {
+
+constexpr int kMaxHandoffRequestCount = 256;
+constexpr std::size_t kMaxKeyNameLength = 64;
+
+Status add_handoff_request(pb::Manifest& manifest, const pb::HandoffRequest& request) {
+  if (request.max_position() <= manifest.watermark()) return {};
+  for (const auto& queued : manifest.handoff_requests()) {
+    if (queued.SerializeAsString() == request.SerializeAsString()) return {};
+  }
+  if (manifest.handoff_requests_size() >= kMaxHandoffRequestCount) {
+    return make_error(StatusCode::kResourceExhausted, "{} handoff requests are already queued",
+                      kMaxHandoffRequestCount);
+  }
+  *manifest.add_handoff_requests() = request;
+  return {};
+}
+
+bool is_valid_key_name(const std::string& name) {
+  return !name.empty() && name.size() <= kMaxKeyNameLength &&
+         std::ranges::all_of(name, [](char character) {
+           return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+                  character == '.';
+         });
+}
+
+}  // namespace
+
+Status request_handoff_to_position(pb::Manifest& manifest, LogPosition position,
+                                   LogPosition commit_position) {
+  if (position > commit_position) {
+    return make_error(StatusCode::kInvalidArgument, "up_to_position={} exceeds commit_position={}",
+                      position, commit_position);
+  }
+  pb::HandoffRequest request;
+  request.set_max_position(position);
+  return add_handoff_request(manifest, request);
+}
+
+Status request_handoff_before_time(pb::Manifest& manifest, TimeMs before_time_ms,
+                                   LogPosition commit_position) {
+  if (before_time_ms <= manifest.watermark_time_ms()) return {};
+  pb::HandoffRequest request;
+  request.set_max_position(commit_position);
+  request.set_before_time_ms(before_time_ms);
+  return add_handoff_request(manifest, request);
+}
+
+void request_rebuild(pb::Manifest& manifest) {
+  for (const Tier tier : kTiers) {
+    for (auto& partition : *get_mutable_layout(manifest, tier).mutable_partitions()) {
+      partition.set_needs_rebuild(!partition.segments().empty());
+    }
+  }
+}
+
+bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id) {
+  for (const Tier tier : kTiers) {
+    for (auto& partition : *get_mutable_layout(manifest, tier).mutable_partitions()) {
+      if (find_by_id(partition.segments(), segment_id) == nullptr) continue;
+      partition.set_needs_rebuild(true);
+      return true;
+    }
+  }
+  return false;
+}
+
+std::uint64_t count_pending_builds(const pb::Manifest& manifest) {
+  std::uint64_t build_count = manifest.jobs_size() + manifest.handoff_requests_size();
+  // A request stays queued while its job runs.
+  if (!manifest.handoff_requests().empty() && find_job(manifest, pb::JOB_KIND_HANDOFF)) {
+    --build_count;
+  }
+  for (const auto& partition : manifest.cold().partitions()) {
+    build_count += partition.needs_rebuild();
+  }
+  for (const auto& partition : manifest.hot().partitions()) {
+    const bool needs_eviction = partition.segments(0).after_position() < manifest.watermark() &&
+                                !find_partition_job(manifest, partition.id());
+    build_count += partition.needs_rebuild() || needs_eviction;
+  }
+  return build_count;
+}
+
+void set_node_draining(pb::Manifest& manifest, const std::string& node_name, bool is_draining) {
+  erase_matching(*manifest.mutable_draining_nodes(),
+                 [&](const std::string& name) { return name == node_name; });
+  if (is_draining) manifest.add_draining_nodes(node_name);
+  for (auto& node : *manifest.mutable_nodes()) {
+    if (node.name() == node_name) node.set_is_draining(is_draining);
+  }
+}
+
+Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key) {
+  if (!is_valid_key_name(key.name())) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "key name must be 1 to {} letters, digits, '-', '_' or '.'",
+                      kMaxKeyNameLength);
+  }
+  if (key.scopes().empty()) return absl::InvalidArgumentError("a key needs at least one scope");
+  for (const auto& scope : key.scopes()) {
+    if (scope != "search" && scope != "write" && scope != "admin") {
+      return make_error(StatusCode::kInvalidArgument,
+                        "unknown scope \"{}\": expected search, write or admin", scope);
+    }
+  }
+  for (const auto& existing : manifest.api_keys()) {
+    if (existing.name() != key.name()) continue;
+    if (existing.sha256() == key.sha256()) return {};
+    return make_error(StatusCode::kAlreadyExists, "key \"{}\" already exists", key.name());
+  }
+  *manifest.add_api_keys() = key;
+  return {};
+}
+
+Status revoke_api_key(pb::Manifest& manifest, const std::string& name) {
+  const auto has_name = [&](const pb::ApiKey& key) { return key.name() == name; };
+  if (std::ranges::none_of(manifest.api_keys(), has_name)) {
+    return make_error(StatusCode::kNotFound, "key \"{}\" does not exist", name);
+  }
+  if (std::ranges::none_of(manifest.api_keys(), [&](const pb::ApiKey& key) {
+        return !has_name(key) && contains_name(key.scopes(), "admin");
+      })) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "key \"{}\" is the last with the admin scope; create another first", name);
+  }
+  erase_matching(*manifest.mutable_api_keys(), has_name);
+  return {};
+}
+
+}  // namespace kestrel::manifest

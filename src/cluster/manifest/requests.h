@@ -1,0 +1,38 @@
+// Operator requests. Each function edits a copy of the current manifest; the caller appends
+// make_update(current, copy) and starts again from the newer manifest after kAborted.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "cluster/proto/manifest.pb.h"
+
+namespace kestrel::manifest {
+
+// Asks for the watermark to reach exactly `position`, which may lie inside a record or the
+// imported range. Changes nothing if it already has. kInvalidArgument if `position` exceeds
+// `commit_position`; kResourceExhausted if too many handoffs are queued.
+Status request_handoff_to_position(pb::Manifest& manifest, LogPosition position,
+                                   LogPosition commit_position);
+// Asks for a handoff of the images through `commit_position` that were uploaded before
+// `before_time_ms`. A builder resolves the position.
+Status request_handoff_before_time(pb::Manifest& manifest, TimeMs before_time_ms,
+                                   LogPosition commit_position);
+
+// Asks for every partition of both tiers to be rewritten as one segment without deleted rows.
+void request_rebuild(pb::Manifest& manifest);
+// Does so for the partition of one committed segment. Returns false if there is none.
+bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id);
+
+// Counts running jobs, queued requests and hot snapshots that still hold handed-off rows.
+std::uint64_t count_pending_builds(const pb::Manifest& manifest);
+
+void set_node_draining(pb::Manifest& manifest, const std::string& node_name, bool is_draining);
+
+// kAlreadyExists for a duplicate name; kInvalidArgument for an invalid name or scope.
+Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key);
+// kNotFound for an unknown name; kFailedPrecondition for the last key with the admin scope.
+Status revoke_api_key(pb::Manifest& manifest, const std::string& name);
+
+}  // namespace kestrel::manifest

@@ -1,0 +1,125 @@
+#include "cluster/manifest/retention.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <cstring>
+#include <limits>
+
+#include "cluster/manifest/layout.h"
+
+namespace kestrel::manifest {
+namespace {
+
+struct References {
+  std::vector<const pb::Segment*> segments;
+  std::vector<pb::RowSet> row_sets;
+
+  void add_partition(const pb::Partition& partition) {
+    for (const auto& segment : partition.segments()) {
+      segments.push_back(&segment);
+      row_sets.insert(row_sets.end(), segment.row_sets().begin(), segment.row_sets().end());
+    }
+  }
+};
+
+// Every staged segment is also a committed segment or a task result.
+References collect_references(const pb::Manifest& manifest) {
+  References references;
+  for (const auto* partition : list_partitions(manifest)) references.add_partition(*partition);
+  for (const auto& job : manifest.jobs()) {
+    for (const auto& task : job.tasks()) {
+      for (const auto& row_set : task.row_sets()) references.row_sets.push_back(row_set);
+      for (const auto& partition : task.result().partitions()) references.add_partition(partition);
+    }
+    if (job.has_import_plan()) {
+      const pb::ImportPlan& plan = job.import_plan();
+      pb::RowSet& row_set = references.row_sets.emplace_back();
+      row_set.set_key_prefix(plan.key_prefix());
+      row_set.set_file_count(plan.are_files_written() ? plan.file_count() : 0);
+    }
+  }
+  return references;
+}
+
+}  // namespace
+
+std::string make_build_prefix(std::uint64_t build_id) {
+  return fmt::format("{}{}-", kBuildKeyPrefix, build_id);
+}
+
+std::optional<std::uint64_t> parse_build_id(const std::string& key) {
+  if (!key.starts_with(kBuildKeyPrefix)) return std::nullopt;
+  std::uint64_t build_id = 0;
+  const auto [end, error] =
+      std::from_chars(key.data() + std::strlen(kBuildKeyPrefix), key.data() + key.size(), build_id);
+  if (error != std::errc() || *end != '-') return std::nullopt;
+  return build_id;
+}
+
+std::string make_row_file_key(const std::string& key_prefix, std::uint64_t file_index) {
+  return fmt::format("{}-{:06}.rows", key_prefix, file_index);
+}
+
+std::set<std::string> list_referenced_keys(const pb::Manifest& manifest) {
+  const References references = collect_references(manifest);
+  std::set<std::string> keys;
+  for (const pb::Segment* segment : references.segments) {
+    if (segment->has_index_file()) keys.insert(segment->index_file().key());
+  }
+  for (const pb::RowSet& row_set : references.row_sets) {
+    for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+      keys.insert(make_row_file_key(row_set.key_prefix(), index));
+    }
+  }
+  return keys;
+}
+
+std::set<std::uint64_t> list_needed_build_ids(const pb::Manifest& manifest) {
+  std::set<std::uint64_t> build_ids;
+  const auto add_key = [&](const std::string& key) {
+    if (const auto build_id = parse_build_id(key)) build_ids.insert(*build_id);
+  };
+  const References references = collect_references(manifest);
+  for (const pb::Segment* segment : references.segments) add_key(segment->index_file().key());
+  for (const pb::RowSet& row_set : references.row_sets) add_key(row_set.key_prefix());
+  for (const auto& job : manifest.jobs()) {
+    for (const auto& task : job.tasks()) build_ids.insert(task.attempt_id());
+  }
+  for (const auto& pin : manifest.pins()) {
+    build_ids.insert(pin.build_ids().begin(), pin.build_ids().end());
+  }
+  return build_ids;
+}
+
+LogPosition get_oldest_replay_position(const pb::Manifest& manifest) {
+  const References references = collect_references(manifest);
+  if (references.segments.empty()) return 0;
+  LogPosition position = std::numeric_limits<LogPosition>::max();
+  for (const pb::Segment* segment : references.segments) {
+    position = std::min(position, segment->reflected_position());
+  }
+  for (const pb::RowSet& row_set : references.row_sets) {
+    position = std::min(position, row_set.reflected_position());
+  }
+  for (const auto& pin : manifest.pins()) position = std::min(position, pin.replay_position());
+  return position;
+}
+
+void add_pin(pb::Manifest& manifest, const std::string& name, TimeMs expires_at_ms) {
+  for (auto& pin : *manifest.mutable_pins()) {
+    if (pin.name() == name) return pin.set_expires_at_ms(expires_at_ms);
+  }
+  pb::Pin pin;
+  pin.set_name(name);
+  pin.set_expires_at_ms(expires_at_ms);
+  for (const std::uint64_t build_id : list_needed_build_ids(manifest)) pin.add_build_ids(build_id);
+  pin.set_replay_position(get_oldest_replay_position(manifest));
+  *manifest.add_pins() = std::move(pin);
+}
+
+void remove_pin(pb::Manifest& manifest, const std::string& name) {
+  erase_matching(*manifest.mutable_pins(), [&](const pb::Pin& pin) { return pin.name() == name; });
+}
+
+}  // namespace kestrel::manifest

@@ -1,0 +1,95 @@
+#include "cluster/manifest/task_factory.h"
+
+namespace kestrel::manifest {
+namespace {
+
+constexpr std::uint32_t kMaxSplitChildCount = 64;
+
+void add_input_segment(const pb::Segment& segment, pb::Task& task) {
+  task.mutable_row_sets()->MergeFrom(segment.row_sets());
+  task.set_estimated_row_count(task.estimated_row_count() + segment.row_count());
+}
+
+// `through_position` is the end of the task's row sets.
+pb::Task make_build_task(Tier tier, PartitionId partition_id, LogPosition after_position,
+                         LogPosition through_position) {
+  pb::Task task;
+  task.set_after_position(after_position);
+  task.set_log_after_position(std::max(after_position, through_position));
+  pb::BuildSpec& spec = *task.mutable_build();
+  spec.set_is_hot(tier == Tier::kHot);
+  spec.set_partition_id(partition_id);
+  if (tier == Tier::kCold) spec.set_through_position(through_position);
+  return task;
+}
+
+}  // namespace
+
+pb::Task make_rewrite_task(const pb::Manifest& manifest, Tier tier, const pb::Partition& partition,
+                           bool may_split) {
+  pb::Task task =
+      make_build_task(tier, partition.id(), tier == Tier::kHot ? manifest.watermark() : 0,
+                      partition.segments().rbegin()->through_position());
+  for (const auto& segment : partition.segments()) add_input_segment(segment, task);
+  if (may_split) task.mutable_build()->set_max_child_count(kMaxSplitChildCount);
+  return task;
+}
+
+pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffRequest& request) {
+  pb::Task task;
+  *task.mutable_shuffle()->mutable_request() = request;
+  // Every hot snapshot's row sets reach this position.
+  LogPosition stored_position = request.max_position();
+  for (const auto& partition : manifest.hot().partitions()) {
+    stored_position = std::min(stored_position, partition.segments(0).through_position());
+  }
+  if (stored_position > manifest.watermark()) {
+    for (const auto& partition : manifest.hot().partitions()) {
+      add_input_segment(partition.segments(0), task);
+    }
+  }
+  task.set_after_position(manifest.watermark());
+  task.set_log_after_position(std::max(stored_position, manifest.watermark()));
+  task.set_estimated_row_count(request.max_position() - manifest.watermark());
+  return task;
+}
+
+pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled) {
+  const bool keeps_first = !partition.segments().empty() && partition.segments(0).row_count() > 0;
+  const LogPosition after_position = keeps_first ? partition.segments(0).through_position() : 0;
+  pb::Task task =
+      make_build_task(Tier::kCold, partition.id(), after_position, shuffled.through_position());
+  for (const auto& segment : partition.segments()) {
+    if (segment.through_position() > after_position) add_input_segment(segment, task);
+  }
+  add_input_segment(shuffled, task);
+  return task;
+}
+
+pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier tier,
+                          PartitionId partition_id) {
+  const pb::ImportPlan& plan = job.import_plan();
+  const LogPosition watermark = get_import_watermark(manifest, job);
+  pb::Task task = tier == Tier::kCold ? make_build_task(tier, partition_id, 0, watermark)
+                                      : make_build_task(tier, partition_id, watermark,
+                                                        manifest.pending_import().last_position());
+  pb::RowSet& row_set = *task.add_row_sets();
+  row_set.set_key_prefix(plan.key_prefix());
+  row_set.set_file_count(plan.file_count());
+  row_set.set_section_id(partition_id);
+  row_set.set_after_position(task.after_position());
+  row_set.set_through_position(task.log_after_position());
+  // Replaying from the start also applies the delistings that precede the reservation.
+  row_set.set_reflected_position(0);
+  task.mutable_build()->set_keeps_row_sets(true);
+  task.set_estimated_row_count(estimate_imported_partition_rows(job, tier));
+  return task;
+}
+
+LogPosition get_import_watermark(const pb::Manifest& manifest, const pb::Job& job) {
+  const std::uint64_t cold_row_count = job.import_plan().cold_row_count();
+  if (cold_row_count == 0) return manifest.watermark();
+  return manifest.pending_import().first_position() + cold_row_count - 1;
+}
+
+}  // namespace kestrel::manifest

@@ -1,0 +1,24 @@
+// Derives the inputs of tasks from a manifest.
+#pragma once
+
+#include "cluster/manifest/layout.h"
+
+namespace kestrel::manifest {
+
+// Rewrites the whole partition. A hot partition loses its rows at or before the watermark.
+pb::Task make_rewrite_task(const pb::Manifest& manifest, Tier tier, const pb::Partition& partition,
+                           bool may_split);
+
+pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffRequest& request);
+
+// Builds the shuffled rows of one cold partition, together with the rows of its second segment,
+// so that the partition has at most two segments afterwards.
+pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled);
+
+pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier tier,
+                          PartitionId partition_id);
+
+// The watermark after an import job commits.
+LogPosition get_import_watermark(const pb::Manifest& manifest, const pb::Job& job);
+
+}  // namespace kestrel::manifest

@@ -1,0 +1,47 @@
+#include "cluster/manifest/tasks.h"
+
+#include <absl/strings/escaping.h>
+
+namespace kestrel::manifest {
+namespace {
+
+constexpr std::size_t kMaxErrorLength = 300;
+
+Result<pb::Task*> end_attempt(pb::Manifest& manifest, std::uint64_t attempt_id) {
+  auto* task = const_cast<pb::Task*>(find_attempt(manifest, attempt_id));
+  if (task == nullptr) {
+    return make_error(StatusCode::kNotFound, "attempt_id={} is no longer assigned", attempt_id);
+  }
+  task->clear_attempt_id();
+  task->clear_builder_incarnation();
+  return task;
+}
+
+}  // namespace
+
+const pb::Task* find_attempt(const pb::Manifest& manifest, std::uint64_t attempt_id) {
+  for (const auto& job : manifest.jobs()) {
+    for (const auto& task : job.tasks()) {
+      if (attempt_id != 0 && task.attempt_id() == attempt_id) return &task;
+    }
+  }
+  return nullptr;
+}
+
+Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
+                        const pb::TaskResult& result) {
+  ASSIGN_OR_RETURN(auto* task, end_attempt(manifest, attempt_id));
+  *task->mutable_result() = result;
+  task->clear_last_error();
+  return {};
+}
+
+Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const std::string& error) {
+  ASSIGN_OR_RETURN(auto* task, end_attempt(manifest, attempt_id));
+  task->set_failure_count(task->failure_count() + 1);
+  // A protobuf string must be valid UTF-8.
+  task->set_last_error(absl::CHexEscape(error.substr(0, kMaxErrorLength)));
+  return {};
+}
+
+}  // namespace kestrel::manifest

@@ -1,0 +1,19 @@
+// How a builder reports the outcome of a task attempt. Both functions return kNotFound if the
+// attempt was reassigned or its job ended, so a stale builder changes nothing.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "cluster/proto/manifest.pb.h"
+
+namespace kestrel::manifest {
+
+// Returns nullptr unless the attempt is assigned and incomplete.
+const pb::Task* find_attempt(const pb::Manifest& manifest, std::uint64_t attempt_id);
+
+Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
+                        const pb::TaskResult& result);
+Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const std::string& error);
+
+}  // namespace kestrel::manifest

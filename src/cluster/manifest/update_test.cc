@@ -1,0 +1,187 @@
+#include "cluster/manifest/update.h"
+
+#include "base/file.h"
+#include "cluster/manifest/layout.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::manifest {
+namespace {
+
+constexpr LogPosition kRecordPosition = 1000;
+
+class UpdateTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    next = make_initial_manifest();
+    ASSERT_OK(commit_next());
+  }
+
+  Status commit_next(std::uint64_t reserved_position_count = 0) {
+    pb::ManifestUpdate update = make_update(current, next);
+    update.set_reserved_position_count(reserved_position_count);
+    ASSIGN_OR_RETURN(current, apply_update(current, update, kRecordPosition));
+    next = current;
+    return {};
+  }
+
+  void expect_rejection() { EXPECT_EQ(commit_next().code(), StatusCode::kFailedPrecondition); }
+
+  void add_cold_segment(LogPosition after_position, LogPosition through_position) {
+    pb::Segment& segment = *next.mutable_cold()->mutable_partitions(0)->add_segments();
+    segment.set_id(allocate_ids(next));
+    segment.set_after_position(after_position);
+    segment.set_through_position(through_position);
+    segment.set_reflected_position(900);
+    next.set_watermark(through_position);
+  }
+
+  void split_cold_root() {
+    pb::RoutingNode& node = *next.mutable_cold()->mutable_routing()->add_nodes();
+    node.set_id(next.cold().routing().root_id());
+    node.set_centroids(std::string(6400, 'c'));
+    next.mutable_cold()->clear_partitions();
+    for (int index = 0; index < 2; ++index) {
+      node.add_child_ids(allocate_ids(next));
+      next.mutable_cold()->add_partitions()->set_id(node.child_ids(index));
+    }
+  }
+
+  pb::Segment& get_hot_snapshot() {
+    return *next.mutable_hot()->mutable_partitions(0)->mutable_segments(0);
+  }
+
+  pb::Manifest current;
+  pb::Manifest next;
+};
+
+TEST_F(UpdateTest, StaleVersionIsAborted) {
+  const pb::ManifestUpdate stale_update = make_update(current, next);
+  ASSERT_OK(commit_next());
+  EXPECT_EQ(current.version(), 2);
+  EXPECT_EQ(apply_update(current, stale_update, kRecordPosition).status().code(),
+            StatusCode::kAborted);
+}
+
+TEST_F(UpdateTest, AcceptsColdSegmentsThatTileTheWatermark) {
+  add_cold_segment(0, 40);
+  add_cold_segment(40, 70);
+  ASSERT_OK(commit_next());
+  EXPECT_EQ(current.watermark(), 70);
+}
+
+TEST_F(UpdateTest, RejectsGapOrOverlapBetweenColdSegments) {
+  for (const LogPosition after_position : {39, 41}) {
+    next = current;
+    add_cold_segment(0, 40);
+    add_cold_segment(after_position, 70);
+    expect_rejection();
+  }
+}
+
+TEST_F(UpdateTest, RejectsWatermarkThatIsOffByOne) {
+  add_cold_segment(0, 40);
+  for (const LogPosition watermark : {39, 41}) {
+    next.set_watermark(watermark);
+    expect_rejection();
+  }
+}
+
+TEST_F(UpdateTest, RejectsDecreasingWatermark) {
+  add_cold_segment(0, 40);
+  ASSERT_OK(commit_next());
+  next.mutable_cold()->mutable_partitions(0)->clear_segments();
+  add_cold_segment(0, 30);
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, RejectsHotSnapshotThatStartsAfterTheWatermark) {
+  add_cold_segment(0, 40);
+  pb::Segment& snapshot = get_hot_snapshot();
+  snapshot.set_id(allocate_ids(next));
+  snapshot.set_through_position(50);
+  snapshot.set_reflected_position(50);
+  snapshot.set_after_position(41);
+  expect_rejection();
+  snapshot.set_after_position(40);
+  EXPECT_OK(commit_next());
+}
+
+TEST_F(UpdateTest, RejectsChangedSegmentWithTheSameId) {
+  get_hot_snapshot().mutable_index_file()->set_checksum(1);
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, RejectsLeafWithoutPartition) {
+  split_cold_root();
+  next.mutable_cold()->mutable_partitions()->RemoveLast();
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, RejectsCycleInRoutingTree) {
+  split_cold_root();
+  next.mutable_cold()->mutable_routing()->mutable_nodes(0)->add_child_ids(
+      next.cold().routing().root_id());
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, KnownRoutingNodeIsElidedAndRestored) {
+  split_cold_root();
+  EXPECT_GT(make_update(current, next).ByteSizeLong(), 6400);
+  ASSERT_OK(commit_next());
+  EXPECT_LT(make_update(current, next).ByteSizeLong(), 100);
+  ASSERT_OK(commit_next());
+  EXPECT_EQ(current.cold().routing().nodes(0).centroids(), std::string(6400, 'c'));
+}
+
+TEST_F(UpdateTest, UnchangedPartitionsAndTasksAreElidedAndRestored) {
+  const std::string long_text(1000, 'x');
+  next.add_nodes()->set_name(long_text);
+  next.mutable_hot()->mutable_partitions(0)->add_replicas(long_text);
+  pb::Job& job = *next.add_jobs();
+  job.mutable_staged_cold()->add_partitions()->add_replicas(long_text);
+  job.add_tasks()->set_builder(long_text);
+  job.add_tasks();
+  ASSERT_OK(commit_next());
+  next.mutable_jobs(0)->mutable_tasks(1)->set_attempt_id(9);
+  EXPECT_LT(make_update(current, next).ByteSizeLong(), 100);
+  pb::Manifest expected = next;
+  expected.set_version(current.version() + 1);
+  ASSERT_OK(commit_next());
+  EXPECT_EQ(current.DebugString(), expected.DebugString());
+}
+
+TEST_F(UpdateTest, RejectsReferenceToUnknownTask) {
+  next.add_jobs()->add_tasks()->set_is_unchanged(true);
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, RejectsChangedRoutingNode) {
+  split_cold_root();
+  ASSERT_OK(commit_next());
+  next.mutable_cold()->mutable_routing()->mutable_nodes(0)->mutable_centroids()->front() = 'x';
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, ReservationFillsPendingImportOnce) {
+  ASSERT_OK(commit_next(500));
+  EXPECT_EQ(current.pending_import().first_position(), 1000);
+  EXPECT_EQ(current.pending_import().last_position(), 1499);
+  EXPECT_EQ(commit_next(500).code(), StatusCode::kFailedPrecondition);
+  next.mutable_pending_import()->set_last_position(1500);
+  expect_rejection();
+}
+
+TEST(StoredUpdateTest, GoldenUpdateStillApplies) {
+  const Result<std::string> bytes = read_file(KESTREL_TEST_DATA "/manifest_update_v1.bin");
+  ASSERT_OK(bytes);
+  pb::ManifestUpdate update;
+  ASSERT_TRUE(update.ParseFromString(*bytes));
+  const Result<pb::Manifest> manifest = apply_update({}, update, kRecordPosition);
+  ASSERT_OK(manifest);
+  EXPECT_EQ(manifest->watermark(), 900);
+  EXPECT_EQ(manifest->cold().partitions(0).segments(0).index_file().key(), "builds/7-8.cold");
+  EXPECT_EQ(manifest->hot().partitions(0).replicas(1), "hot-1");
+}
+
+}  // namespace
+}  // namespace kestrel::manifest

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "base/vector.h"
+#include "cluster/proto/routing.pb.h"
+
+namespace kestrel::routing {
+
+struct RankedPartition {
+  PartitionId partition_id;
+  // Squared distance to the partition's nearest centroid, less that to the nearest centroid of
+  // all. It is 0 for the query's own partition; useful partitions are typically below 0.2.
+  float gap;
+};
+
+struct Route {
+  // Every partition of the tier in ascending gap. The first is the query's own partition.
+  std::vector<RankedPartition> partitions;
+  // The first round searches this many.
+  std::size_t initial_count = 0;
+  // The largest useful gap, per unit of distance between the query and its last hit.
+  float gap_per_hit_distance = 0;
+
+  // Returns how many partitions (>= initial_count) a search needs, given the lowest score of its
+  // full result. A search whose result is not full needs all of them.
+  std::size_t get_widened_count(float lowest_score) const;
+};
+
+// Evaluates a RoutingTree. Immutable and thread-safe.
+class Router {
+ public:
+  // Returns kInvalidArgument if `tree` is malformed.
+  static Result<std::shared_ptr<const Router>> create(const pb::RoutingTree& tree);
+  ~Router();
+
+  // An exact integer function of `vector`, with ties to the lowest centroid index.
+  PartitionId assign_partition(const HalfVector& vector) const;
+  Route route_query(const HalfVector& vector) const;
+  const std::vector<PartitionId>& get_partition_ids() const { return partition_ids_; }
+
+ private:
+  struct Node;
+  Router();
+
+  std::vector<Node> nodes_;  // Breadth-first order.
+  std::vector<PartitionId> partition_ids_;
+};
+
+}  // namespace kestrel::routing

@@ -1,0 +1,100 @@
+#include "cluster/routing/router.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/routing/training.h"
+#include "tools/synthetic/embedding.h"
+
+namespace kestrel::routing {
+namespace {
+
+using Ids = std::vector<PartitionId>;
+
+class RouterTest : public testing::Test {
+ protected:
+  RouterTest() {
+    for (ProductId product_id = 0; product_id < 8000; ++product_id) {
+      vectors.push_back(encode_half_vector(synthetic::embed_image(4 * product_id)));
+    }
+    tree.set_root_id(1);
+    *tree.add_nodes() = train_routing_node(1, Ids{2, 3, 4, 5, 6, 7, 8, 9}, vectors, 2).value();
+    router = Router::create(tree).value();
+  }
+
+  std::vector<HalfVector> vectors;
+  pb::RoutingTree tree;
+  std::shared_ptr<const Router> router;
+};
+
+TEST_F(RouterTest, PartitionsAreBalanced) {
+  std::map<PartitionId, int> row_counts;
+  for (const HalfVector& vector : vectors) ++row_counts[router->assign_partition(vector)];
+  ASSERT_EQ(row_counts.size(), 8U);
+  for (const auto& [partition_id, row_count] : row_counts) EXPECT_NEAR(row_count, 1000, 300);
+}
+
+TEST_F(RouterTest, SplitMovesOnlyItsOwnRowsAndQueriesStartInTheirPartition) {
+  *tree.add_nodes() = train_routing_node(2, Ids{10, 11}, vectors, 1).value();
+  const auto split_router = Router::create(tree).value();
+  for (const HalfVector& vector : vectors) {
+    const PartitionId partition_id = split_router->assign_partition(vector);
+    EXPECT_EQ(partition_id >= 10 ? 2 : partition_id, router->assign_partition(vector));
+    const Route route = split_router->route_query(vector);
+    ASSERT_EQ(route.partitions.size(), 9U);
+    EXPECT_EQ(route.partitions[0].partition_id, partition_id);
+    EXPECT_GE(route.initial_count, 1U);
+  }
+}
+
+TEST_F(RouterTest, RouteCoversNearestNeighborsWithFewPartitions) {
+  constexpr int kQueryCount = 200;
+  double covered_count = 0;
+  double partition_count = 0;
+  for (int query_id = 0; query_id < kQueryCount; ++query_id) {
+    const Vector query = synthetic::embed_query(query_id * 40, query_id);
+    std::vector<std::pair<float, const HalfVector*>> scores;
+    scores.reserve(vectors.size());
+    for (const HalfVector& vector : vectors) {
+      scores.emplace_back(compute_dot_product(query, decode_half_vector(vector)), &vector);
+    }
+    std::ranges::partial_sort(scores, scores.begin() + 10, std::greater());
+    Route route = router->route_query(encode_half_vector(query));
+    route.partitions.resize(route.get_widened_count(scores[9].first));
+    partition_count += route.partitions.size();
+    for (const auto& [score, vector] : std::span(scores).first(10)) {
+      covered_count += std::ranges::count(route.partitions, router->assign_partition(*vector),
+                                          &RankedPartition::partition_id);
+    }
+  }
+  EXPECT_GE(covered_count / (10 * kQueryCount), 0.97);
+  EXPECT_LE(partition_count / kQueryCount, 4);
+}
+
+TEST_F(RouterTest, HashNodeSearchesEveryChild) {
+  tree.mutable_nodes(0)->clear_centroids();
+  router = Router::create(tree).value();
+  const Route route = router->route_query(vectors[0]);
+  EXPECT_EQ(route.initial_count, 8U);
+  EXPECT_EQ(route.partitions[0].partition_id, router->assign_partition(vectors[0]));
+}
+
+TEST_F(RouterTest, IdenticalVectorsCannotBeSplit) {
+  EXPECT_EQ(train_routing_node(1, Ids{2, 3}, std::vector(100, vectors[0]), 1).status().code(),
+            StatusCode::kFailedPrecondition);
+}
+
+TEST_F(RouterTest, RejectsCycle) {
+  tree.mutable_nodes(0)->set_child_ids(0, 1);
+  EXPECT_EQ(Router::create(tree).status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(RouterTest, RejectsTruncatedCentroids) {
+  tree.mutable_nodes(0)->mutable_centroids()->pop_back();
+  EXPECT_EQ(Router::create(tree).status().code(), StatusCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace kestrel::routing

@@ -1,0 +1,33 @@
+// A stored object of ImageRow values in one section per partition, each readable on its own.
+// docs/formats/row-file.md describes the format. Every read verifies checksums (kDataLoss).
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/image_row.h"
+#include "io/store/object_store.h"
+
+namespace kestrel::row_file {
+
+struct Section {
+  std::uint64_t id = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t row_count = 0;
+  std::uint64_t checksum = 0;
+  LogPosition min_position = 0;
+  LogPosition max_position = 0;
+  TimeMs min_time_ms = 0;
+};
+
+// Returns a file with rows[i] in section section_ids[i]. Sections keep the order of their rows.
+std::string encode_row_file(std::span<const ImageRow> rows,
+                            std::span<const std::uint64_t> section_ids);
+
+// Returns the non-empty sections in ascending ID.
+Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key);
+Result<std::vector<ImageRow>> read_section(store::ObjectStore& store, const std::string& key,
+                                           const Section& section);
+
+}  // namespace kestrel::row_file

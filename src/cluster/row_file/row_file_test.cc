@@ -1,0 +1,72 @@
+#include "cluster/row_file/row_file.h"
+
+#include "support/row_sets.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::row_file {
+namespace {
+
+ImageRow make_row(std::uint64_t index) {
+  ImageRow row{100 + index, 200 + index, 300, index + 1, 5000 + static_cast<TimeMs>(index),
+               index % 2,   {}};
+  row.vector[index % kDimension] = 0x3C00;
+  return row;
+}
+
+Result<std::vector<ImageRow>> read_rows(store::ObjectStore& store, const std::string& key_prefix,
+                                        std::uint64_t file_count, std::uint64_t section_id) {
+  pb::RowSet row_set;
+  row_set.set_key_prefix(key_prefix);
+  row_set.set_file_count(file_count);
+  row_set.set_section_id(section_id);
+  return read_all_rows(store, row_set);
+}
+
+class RowFileTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  std::shared_ptr<store::ObjectStore> store =
+      *store::open_object_store({.url = directory.get_path()});
+};
+
+TEST_F(RowFileTest, SectionSpansFilesInOrder) {
+  RowSetWriter writer(*store, "set", 16);
+  std::vector<ImageRow> expected_rows;
+  for (std::uint64_t index = 0; index < 200; ++index) {
+    ASSERT_OK(writer.add_row(make_row(index), index % 25));
+    if (index % 25 == 3) expected_rows.push_back(make_row(index));
+  }
+  ASSERT_EQ(writer.finish_files()->file_count(), 13);
+  EXPECT_EQ(*read_rows(*store, "set", 13, 3), expected_rows);
+  EXPECT_TRUE(read_rows(*store, "set", 13, 25)->empty());
+}
+
+TEST_F(RowFileTest, EveryFlippedByteAndTruncationIsDataLoss) {
+  const std::string bytes =
+      encode_row_file(std::vector{make_row(0)}, std::vector<std::uint64_t>{7});
+  const Result<File> file =
+      File::open(directory.get_path() / "set-000000.rows", O_CREAT | O_WRONLY);
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    std::string corrupt_bytes = bytes;
+    corrupt_bytes[offset] ^= 1;
+    ASSERT_OK(file->write_at(0, corrupt_bytes));
+    ASSERT_TRUE(absl::IsDataLoss(read_rows(*store, "set", 1, 7).status())) << offset;
+    ASSERT_OK(file->truncate(offset));
+    ASSERT_TRUE(absl::IsDataLoss(read_rows(*store, "set", 1, 7).status())) << offset;
+  }
+}
+
+TEST_F(RowFileTest, MissingFileIsDataLoss) {
+  EXPECT_TRUE(absl::IsDataLoss(read_rows(*store, "set", 1, 7).status()));
+}
+
+TEST_F(RowFileTest, ReadsGoldenFile) {
+  const auto golden_store = *store::open_object_store({.url = KESTREL_TEST_DATA});
+  const auto rows = read_rows(*golden_store, "row_file_v1", 1, 7);
+  ASSERT_OK(rows);
+  EXPECT_EQ(*rows, (std::vector{make_row(0), make_row(2)}));
+}
+
+}  // namespace
+}  // namespace kestrel::row_file

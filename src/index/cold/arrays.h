@@ -1,0 +1,49 @@
+// Array operations that several build steps share.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <numeric>
+#include <span>
+#include <vector>
+
+#include "base/vector.h"
+#include "index/simd/huge_array.h"
+
+namespace kestrel::cold {
+
+template <typename T>
+simd::HugeArray<T> copy_to_huge_array(const std::vector<T>& values) {
+  simd::HugeArray<T> array(values.size());
+  std::ranges::copy(values, array.begin());
+  return array;
+}
+
+inline void add_scaled_vector(const Vector& vector, float factor, Vector& sum) {
+  for (std::size_t axis = 0; axis < kDimension; ++axis) sum[axis] += factor * vector[axis];
+}
+
+// The indexes of `labels` grouped by label, ascending within each bucket.
+class Buckets {
+ public:
+  Buckets(std::span<const std::uint32_t> labels, std::size_t bucket_count)
+      : offsets_(bucket_count + 1), members_(labels.size()) {
+    for (const std::uint32_t label : labels) ++offsets_[label];
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+    for (std::size_t index = labels.size(); index-- > 0;) {
+      members_[--offsets_[labels[index]]] = index;
+    }
+  }
+
+  std::size_t get_bucket_count() const { return offsets_.size() - 1; }
+  std::span<const std::uint32_t> get_members(std::size_t bucket) const {
+    return get_all_members().subspan(offsets_[bucket], offsets_[bucket + 1] - offsets_[bucket]);
+  }
+  std::span<const std::uint32_t> get_all_members() const { return members_; }
+
+ private:
+  std::vector<std::uint32_t> offsets_;
+  std::vector<std::uint32_t> members_;
+};
+
+}  // namespace kestrel::cold

@@ -1,0 +1,252 @@
+#include "index/cold/clustering.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <cmath>
+
+#include "base/parallel.h"
+#include "index/cold/arrays.h"
+
+namespace kestrel::cold {
+namespace {
+
+using simd::CentroidKey;
+using simd::CentroidTile;
+using simd::Int8Vector;
+using Vectors = std::span<const Int8Vector>;
+
+constexpr std::size_t kSampleRowsPerCentroid = 512;
+constexpr int kIterationCount = 6;
+
+constexpr std::size_t kChunkSize = 2048;
+constexpr std::size_t kPrefetchDistance = 8;
+// Bounds the quadratic choice of a common cell for a product with many photos.
+constexpr std::size_t kMaxJointVectorCount = 16;
+
+// The cells that may hold one vector, nearest first. Missing entries repeat the last cell.
+struct HomeCells {
+  std::array<std::uint32_t, kHomeCellCount> cells;
+  std::array<float, kHomeCellCount> distances;
+};
+
+void append_keys(const simd::CentroidQuery& query, std::span<const CentroidTile> tiles,
+                 std::vector<CentroidKey>& keys) {
+  const std::size_t first_index = keys.size();
+  keys.resize(first_index + tiles.size() * simd::kCentroidsPerTile);
+  simd::compute_centroid_keys(query, tiles, first_index, keys.data() + first_index);
+}
+
+std::vector<std::uint32_t> assign_nearest(Vectors vectors, std::span<const Vector> centroids,
+                                          std::size_t thread_count) {
+  const std::vector<CentroidTile> tiles = simd::pack_centroids(centroids);
+  std::vector<std::uint32_t> labels(vectors.size());
+  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
+    std::vector<CentroidKey> keys(tiles.size() * simd::kCentroidsPerTile);
+    for (std::size_t index = begin; index < end; ++index) {
+      simd::compute_centroid_keys(simd::CentroidQuery(vectors[index]), tiles, 0, keys.data());
+      labels[index] = simd::get_key_index(simd::find_next_key(keys, 0));
+    }
+  });
+  return labels;
+}
+
+// Moves each centroid that has members to their mean.
+void update_centroids(Vectors vectors, std::span<const std::uint32_t> labels,
+                      std::span<Vector> centroids, std::size_t thread_count) {
+  const Buckets buckets(labels, centroids.size());
+  run_in_parallel(thread_count, centroids.size(), 16, [&](auto begin, auto end, auto) {
+    for (std::size_t index = begin; index < end; ++index) {
+      const auto members = buckets.get_members(index);
+      if (!members.empty()) centroids[index] = compute_mean_vector(vectors, members);
+    }
+  });
+}
+
+// Returns up to `sample_count` vectors, one from each of as many equal strata.
+std::vector<Int8Vector> sample_vectors(Vectors vectors, std::size_t sample_count) {
+  std::vector<Int8Vector> sample(std::min(sample_count, vectors.size()));
+  for (std::size_t index = 0; index < sample.size(); ++index) {
+    const std::size_t offset = mix_bits(index) % (vectors.size() / sample.size());
+    sample[index] = vectors[index * vectors.size() / sample.size() + offset];
+  }
+  return sample;
+}
+
+// Lloyd's algorithm on a sample.
+std::vector<Vector> train_centroids(Vectors vectors, std::size_t centroid_count,
+                                    std::size_t thread_count) {
+  const auto sample = sample_vectors(vectors, centroid_count * kSampleRowsPerCentroid);
+  std::vector<Vector> centroids;
+  for (const Int8Vector& seed : sample_vectors(sample, centroid_count)) {
+    centroids.push_back(simd::dequantize_vector(seed));
+  }
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    update_centroids(sample, assign_nearest(sample, centroids, thread_count), centroids,
+                     thread_count);
+  }
+  return centroids;
+}
+
+// Returns the cell centroids of all groups in order, and sets tree.groups.
+std::vector<Vector> train_cells(Vectors vectors, const Buckets& groups, std::size_t mean_cell_size,
+                                std::size_t thread_count, CentroidTree& tree) {
+  std::vector<std::vector<Vector>> centroids_by_group(groups.get_bucket_count());
+  run_in_parallel(thread_count, centroids_by_group.size(), 1, [&](auto group, auto, auto) {
+    std::vector<Int8Vector> members;
+    members.reserve(groups.get_members(group).size());
+    for (const std::uint32_t index : groups.get_members(group)) members.push_back(vectors[index]);
+    const std::size_t cell_count = divide_rounding_up(members.size(), mean_cell_size);
+    centroids_by_group[group] =
+        train_centroids(members, std::min(cell_count, kMaxCellsPerGroup), 1);
+  });
+  std::vector<Vector> centroids;
+  tree.groups = simd::HugeArray<CellGroup>(centroids_by_group.size() + 1);
+  for (std::size_t group = 0; group < centroids_by_group.size(); ++group) {
+    const std::vector<Vector>& cells = centroids_by_group[group];
+    centroids.insert(centroids.end(), cells.begin(), cells.end());
+    tree.groups[group + 1].first_cell = centroids.size();
+    tree.groups[group + 1].first_tile =
+        tree.groups[group].first_tile + divide_rounding_up(cells.size(), simd::kCentroidsPerTile);
+  }
+  return centroids;
+}
+
+void pack_cell_tiles(std::span<const Vector> centroids, CentroidTree& tree) {
+  std::vector<CentroidTile> tiles;
+  for (std::size_t group = 0; group + 1 < tree.groups.size(); ++group) {
+    std::ranges::copy(simd::pack_centroids({centroids.data() + tree.groups[group].first_cell,
+                                            centroids.data() + tree.groups[group + 1].first_cell}),
+                      std::back_inserter(tiles));
+  }
+  tree.cell_tiles = copy_to_huge_array(tiles);
+}
+
+// `keys` is scratch space.
+HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
+                          std::vector<CentroidKey>& keys) {
+  const simd::CentroidQuery query(vector);
+  keys.clear();
+  append_keys(query, tree.group_tiles, keys);
+  absl::InlinedVector<std::uint32_t, kHomeGroupCount> groups;
+  for (CentroidKey key = 0; groups.size() < kHomeGroupCount; ++key) {
+    key = simd::find_next_key(keys, key);
+    if (!simd::is_valid_key(key)) break;
+    groups.push_back(simd::get_key_index(key));
+  }
+  keys.clear();
+  absl::InlinedVector<std::uint32_t, kHomeGroupCount> first_indexes;
+  for (const std::uint32_t group : groups) {
+    first_indexes.push_back(keys.size());
+    append_keys(query, tree.get_cell_tiles(group), keys);
+  }
+  HomeCells home{};
+  CentroidKey key = simd::find_next_key(keys, 0);
+  for (std::size_t rank = 0; rank < kHomeCellCount; ++rank) {
+    if (rank > 0) {
+      const CentroidKey next_key = simd::find_next_key(keys, key + 1);
+      if (simd::is_valid_key(next_key)) key = next_key;
+    }
+    const std::uint32_t index = simd::get_key_index(key);
+    const auto slot =
+        std::ranges::count_if(first_indexes, [&](auto first) { return first <= index; }) - 1;
+    home.cells[rank] = tree.groups[groups[slot]].first_cell + index - first_indexes[slot];
+    home.distances[rank] = simd::get_key_distance(key);
+  }
+  return home;
+}
+
+// Visits the vectors in `order`, which keeps the tiles of neighboring groups in the CPU cache.
+void rank_cells(Vectors vectors, std::span<const std::uint32_t> order, const CentroidTree& tree,
+                std::size_t thread_count, std::span<HomeCells> homes) {
+  run_in_parallel(thread_count, order.size(), kChunkSize, [&](auto begin, auto end, auto) {
+    std::vector<CentroidKey> keys;
+    for (std::size_t index = begin; index < end; ++index) {
+      __builtin_prefetch(&vectors[order[std::min(index + kPrefetchDistance, end - 1)]]);
+      __builtin_prefetch(&homes[order[index]]);
+      homes[order[index]] = find_home_cells(tree, vectors[order[index]], keys);
+    }
+  });
+}
+
+// Returns the home cell of members[0] that the most members share, then the nearest one in total.
+std::uint32_t choose_common_cell(std::span<const std::uint32_t> members,
+                                 std::span<const HomeCells> homes) {
+  std::pair<int, float> best_merit{0, 0};
+  std::uint32_t best_cell = 0;
+  for (const std::uint32_t cell : homes[members[0]].cells) {
+    std::pair<int, float> merit{0, 0};
+    for (const std::uint32_t member : members) {
+      const HomeCells& home = homes[member];
+      const std::size_t rank = std::ranges::find(home.cells, cell) - home.cells.begin();
+      if (rank < kHomeCellCount) merit = {merit.first + 1, merit.second - home.distances[rank]};
+    }
+    if (merit > best_merit) {
+      best_merit = merit;
+      best_cell = cell;
+    }
+  }
+  return best_cell;
+}
+
+void assign_products(std::span<const ProductId> product_ids, std::span<const HomeCells> homes,
+                     std::span<std::uint32_t> cell_indexes) {
+  std::vector<std::pair<ProductId, std::uint32_t>> order(product_ids.size());
+  for (std::uint32_t index = 0; index < order.size(); ++index) {
+    order[index] = {product_ids[index], index};
+  }
+  std::ranges::stable_sort(order);
+  std::vector<std::uint32_t> members;
+  for (auto entry = order.begin(); entry != order.end();) {
+    const ProductId product_id = entry->first;
+    for (; entry != order.end() && entry->first == product_id &&
+           members.size() < kMaxJointVectorCount;
+         ++entry) {
+      members.push_back(entry->second);
+    }
+    while (!members.empty()) {
+      const std::uint32_t cell = choose_common_cell(members, homes);
+      for (const std::uint32_t member : members) cell_indexes[member] = cell;
+      std::erase_if(members,
+                    [&](auto member) { return std::ranges::count(homes[member].cells, cell) > 0; });
+    }
+  }
+}
+
+}  // namespace
+
+Vector compute_mean_vector(Vectors vectors, std::span<const std::uint32_t> members) {
+  Vector mean{};
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    __builtin_prefetch(&vectors[members[std::min(index + kPrefetchDistance, members.size() - 1)]]);
+    add_scaled_vector(simd::dequantize_vector(vectors[members[index]]), 1.0F / members.size(),
+                      mean);
+  }
+  return mean;
+}
+
+Clustering cluster_vectors(Vectors vectors, std::span<const ProductId> product_ids,
+                           std::size_t mean_cell_size, std::size_t thread_count) {
+  Clustering clustering;
+  CentroidTree& tree = clustering.tree;
+  // This group count minimizes the centroids scored per vector: all groups, then the cells of
+  // kHomeGroupCount of them.
+  const std::size_t cell_count = divide_rounding_up(vectors.size(), mean_cell_size);
+  const auto group_count =
+      std::min<std::size_t>(divide_rounding_up(cell_count, simd::kCentroidsPerTile),
+                            std::sqrt(cell_count * kHomeGroupCount));
+  const std::vector<Vector> group_centroids = train_centroids(vectors, group_count, thread_count);
+  tree.group_tiles = copy_to_huge_array(simd::pack_centroids(group_centroids));
+  const Buckets groups(assign_nearest(vectors, group_centroids, thread_count), group_count);
+  std::vector<Vector> centroids = train_cells(vectors, groups, mean_cell_size, thread_count, tree);
+  clustering.cell_count = centroids.size();
+  clustering.cell_indexes.resize(vectors.size());
+
+  simd::HugeArray<HomeCells> homes(vectors.size());
+
+  pack_cell_tiles(centroids, tree);
+  rank_cells(vectors, groups.get_all_members(), tree, thread_count, homes);
+  assign_products(product_ids, homes, clustering.cell_indexes);
+  return clustering;
+}
+
+}  // namespace kestrel::cold

@@ -1,0 +1,171 @@
+#include "index/cold/cold_segment.h"
+
+#include <numeric>
+
+#include "index/common/row_filter.h"
+
+namespace kestrel::cold {
+namespace {
+
+using index::RowChange;
+
+LookupKind get_lookup_kind(RowChange change) {
+  if (change == RowChange::kMaskImage) return kByImage;
+  return change == RowChange::kMaskMerchant ? kByMerchant : kByProduct;
+}
+
+std::vector<KeyRange> make_key_ranges(std::span<const std::uint64_t> ids) {
+  std::vector<KeyRange> ranges;
+  ranges.reserve(ids.size());
+  for (const std::uint64_t id : ids) ranges.push_back({id, id});
+  std::ranges::sort(ranges, {}, &KeyRange::min_key);
+
+  return ranges;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
+  ASSIGN_OR_RETURN(SegmentFile file, SegmentFile::open(path));
+  file.pages.bypass_page_cache();
+  return std::make_unique<ColdSegment>(std::move(file));
+}
+
+ColdSegment::ColdSegment(SegmentFile file)
+    : file_(std::move(file)), row_states_(file_.get_row_count()) {
+  const auto& masks = file_.resident.delisted_masks;
+  for (std::uint32_t page = 0; page < masks.size(); ++page) {
+    for (std::uint32_t mask = masks[page]; mask != 0; mask &= mask - 1) {
+      row_states_.initialize_delisted(page * kRowsPerPage + std::countr_zero(mask));
+    }
+  }
+}
+
+Status ColdSegment::apply_changes(RowChange change, std::span<const std::uint64_t> ids,
+                                  LogPosition first_position) {
+  // Every read precedes the first change, so an error leaves the segment as it was.
+  ASSIGN_OR_RETURN(
+      const std::vector<LookupEntry> entries,
+      file_.get_lookup_table(get_lookup_kind(change)).find_entries(make_key_ranges(ids)));
+  const bool is_mask = change != RowChange::kDelistProduct && change != RowChange::kRelistProduct;
+  // Row positions matter only for a mask from within the segment's own range of the log.
+  std::vector<StoredRow> rows;
+  if (is_mask && first_position <= file_.header.max_position) {
+    ASSIGN_OR_RETURN(rows, file_.read_rows(entries));
+  }
+  for (std::size_t id_index = 0; id_index < ids.size(); ++id_index) {
+    const LogPosition position = first_position + id_index;
+    auto entry = std::ranges::lower_bound(entries, ids[id_index], {}, &LookupEntry::key);
+    for (; entry != entries.end() && entry->key == ids[id_index]; ++entry) {
+      if (!is_mask) {
+        row_states_.set_delisted(entry->row_index, change == RowChange::kDelistProduct, position);
+      } else if (rows.empty() || rows[entry - entries.begin()].hit.position < position) {
+        row_states_.mask_row(entry->row_index, position);
+      }
+    }
+  }
+  return {};
+}
+
+void ColdSegment::expire_history(LogPosition position) { row_states_.expire_history(position); }
+
+Result<std::vector<LookupEntry>> ColdSegment::find_unmasked_entries(
+    LookupKind kind, std::uint64_t key, LogPosition read_position) const {
+  const KeyRange range{key, key};
+  ASSIGN_OR_RETURN(auto entries, file_.get_lookup_table(kind).find_entries({&range, 1}));
+  std::erase_if(entries, [&](const LookupEntry& entry) {
+    return row_states_.is_masked(entry.row_index, read_position);
+  });
+  return entries;
+}
+
+ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_index,
+                                     LogPosition read_position) const {
+  const index::Hit& hit = row.hit;
+  return {.image_id = hit.image_id,
+          .product_id = hit.product_id,
+          .merchant_id = hit.merchant_id,
+          .position = hit.position,
+          .uploaded_at_ms = hit.uploaded_at_ms,
+          .is_delisted = row_states_.get_state(row_index, read_position).is_delisted};
+}
+
+Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
+                                                        index::ReadView view) const {
+  ASSIGN_OR_RETURN(const auto entries,
+                   find_unmasked_entries(kByImage, image_id, view.read_position));
+  ASSIGN_OR_RETURN(const auto rows, file_.read_rows(entries));
+  std::optional<ImageRow> newest;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const ImageRow image =
+        make_image_row(rows[index], entries[index].row_index, view.read_position);
+    if (contains_position(view, image.position) && (!newest || image.position > newest->position)) {
+      newest = image;
+      newest->vector = encode_half_vector(simd::dequantize_vector(rows[index].vector));
+    }
+  }
+  return newest;
+}
+
+std::uint64_t ColdSegment::count_images(index::ReadView view) const {
+  const SegmentHeader& header = file_.header;
+  if (view.after_position >= header.max_position || view.read_position < header.min_position)
+    return 0;
+  if (view.after_position < header.min_position && view.read_position >= header.max_position) {
+    return header.image_count - row_states_.count_masked(view.read_position);
+  }
+  // No manifest has a watermark inside a cold segment, so this scan is not on the serving path.
+  std::vector<std::uint32_t> page_indexes(file_.get_row_count() / kRowsPerPage);
+  std::iota(page_indexes.begin(), page_indexes.end(), get_row_page_index(0));
+  std::uint64_t image_count = 0;
+  const auto count_page = [&](std::size_t index, const RowPage& page) {
+    for (std::size_t slot = 0; slot < kRowsPerPage; ++slot) {
+      const std::uint32_t row = index * kRowsPerPage + slot;
+      image_count += file_.resident.get_tag(row).scale != 0 &&
+                     contains_position(view, file_.make_hit(page, slot, 0).position) &&
+                     !row_states_.is_masked(row, view.read_position);
+    }
+  };
+  const Status status = visit_pages<RowPage>(file_.pages, page_indexes, count_page);
+  KESTREL_CHECK(status.ok(), "cannot count part of a cold segment: {}", get_message(status));
+  return image_count;
+}
+
+Result<std::vector<ImageRow>> ColdSegment::list_merchant_images(MerchantId merchant_id,
+                                                                ImageId min_image_id,
+                                                                std::size_t limit,
+                                                                index::ReadView view) const {
+  ASSIGN_OR_RETURN(const auto entries,
+                   find_unmasked_entries(kByMerchant, merchant_id, view.read_position));
+  // The entries ascend by image ID, but only the row pages hold it.
+  Status status;
+  const auto precedes_min_image = [&](const LookupEntry& entry) {
+    const auto rows = file_.read_rows({&entry, 1});
+    status.Update(rows.status());
+    return rows.ok() && rows->front().hit.image_id < min_image_id;
+  };
+  auto next = min_image_id == 0 ? entries.begin()
+                                : std::ranges::partition_point(entries, precedes_min_image);
+  RETURN_IF_ERROR(status);
+  std::vector<ImageRow> images;
+  while (next != entries.end() && images.size() < limit) {
+    const auto row_count = std::min<std::size_t>(limit - images.size(), entries.end() - next);
+    ASSIGN_OR_RETURN(const auto rows, file_.read_rows({next, row_count}));
+    for (const StoredRow& row : rows) {
+      const ImageRow image = make_image_row(row, next++->row_index, view.read_position);
+      if (contains_position(view, image.position)) images.push_back(image);
+    }
+  }
+  return images;
+}
+
+index::IndexUsage ColdSegment::get_usage() const {
+  std::uint64_t memory_bytes = sizeof(*this) + row_states_.get_memory_bytes(file_.get_row_count());
+  for (const SectionExtent& section : file_.header.sections) memory_bytes += section.byte_count;
+  return {.row_count = file_.header.image_count,
+          .masked_row_count = row_states_.count_masked(index::ReadView().read_position),
+          .memory_bytes = memory_bytes,
+          .disk_bytes = file_.header.page_count * kPageBytes};
+}
+
+}  // namespace kestrel::cold

@@ -1,0 +1,64 @@
+// An open cold segment: a graph index whose vectors and edges stay on disk, with its masks.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/file.h"
+#include "index/cold/segment_file.h"
+#include "index/common/row_states.h"
+#include "index/common/segment_index.h"
+
+namespace kestrel::cold {
+
+// Thread safety is that of index::SegmentIndex. Methods that take IDs block on disk reads.
+// Masks live in memory: a new instance has the state that the rows had when the file was built.
+class ColdSegment final : public index::SegmentIndex {
+ public:
+  // Loads and verifies the resident sections. Pages are verified whenever they are read.
+  // Returns kDataLoss for a corrupt or truncated file.
+  static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
+  explicit ColdSegment(SegmentFile file);
+
+  Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,
+                       LogPosition first_position) override;
+  void expire_history(LogPosition position) override;
+  Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
+  std::uint64_t count_images(index::ReadView view) const override;
+  Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
+                                                     std::size_t limit,
+                                                     index::ReadView view) const override;
+  index::IndexUsage get_usage() const override;
+
+  const SegmentFile& get_file() const { return file_; }
+  // Covers rows [0, get_file().get_row_count()).
+  const index::RowStates& get_row_states() const { return row_states_; }
+  index::RowStates& get_row_states() { return row_states_; }
+
+  // True if the segment is so small that a search scans every code and is effectively exact.
+  bool is_scanned_exhaustively() const { return file_.resident.get_graph_row_count() <= 32'768; }
+  // An unfiltered search scans the cells whose centroids are within 1 + this many search radii.
+  // Only the build sets it; that is not thread-safe.
+  float get_scan_width() const { return scan_width_; }
+  void set_scan_width(float scan_width) { scan_width_ = scan_width; }
+
+ private:
+  // Returns the entries of `key` whose rows are not masked at `read_position`.
+  Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
+                                                         LogPosition read_position) const;
+  // Returns the image without its vector.
+  ImageRow make_image_row(const StoredRow& row, std::uint32_t row_index,
+                          LogPosition read_position) const;
+
+  const SegmentFile file_;
+  index::RowStates row_states_;
+  float scan_width_ = file_.header.scan_width;
+};
+
+// The cold tier's index::SearchFunction. Every target must be a ColdSegment. One beam is shared by
+// all targets. Blocks on the calling thread's own io_uring.
+index::SearchStatistics search_segments(const index::SearchQuery& query,
+                                        std::span<index::SearchTarget> targets,
+                                        index::HitCollector& hits);
+
+}  // namespace kestrel::cold

@@ -1,0 +1,57 @@
+// A sorted multimap from 64-bit keys to row indexes. The entries stay on disk; memory holds the
+// first key of each page and an optional Bloom filter.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "index/cold/page_reader.h"
+
+namespace kestrel::cold {
+
+struct LookupEntry {
+  std::uint64_t key;
+  std::uint32_t row_index;
+};
+
+// Both ends are inclusive.
+struct KeyRange {
+  std::uint64_t min_key;
+  std::uint64_t max_key;
+};
+
+// The resident part of a table.
+struct LookupIndex {
+  using FilterBlock = std::array<std::uint64_t, 8>;
+
+  simd::HugeArray<std::uint64_t> first_keys;
+  // A split-block Bloom filter: a key sets one bit in each word of one block. May be empty.
+  simd::HugeArray<FilterBlock> filter;
+};
+
+// Encodes `entries`, which must be sorted by key. Fills `index` and returns the pages, whose
+// checksums are not set.
+std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries, bool has_filter,
+                                            LookupIndex& index);
+
+// A thread-safe view that borrows `source` and `index`.
+class LookupTable {
+ public:
+  LookupTable(const PageFile& source, std::uint32_t first_page, const LookupIndex& index)
+      : source_(source), first_page_(first_page), index_(index) {}
+
+  // Returns the pages that find_entries reads. Both ends of `ranges` must be in ascending order.
+  std::vector<std::uint32_t> select_pages(std::span<const KeyRange> ranges) const;
+  // Returns the entries within `ranges` in stored order. Blocks on batched reads.
+  Result<std::vector<LookupEntry>> find_entries(std::span<const KeyRange> ranges) const;
+
+ private:
+  bool may_contain(std::uint64_t key) const;
+
+  const PageFile& source_;
+  std::uint32_t first_page_;
+  const LookupIndex& index_;
+};
+
+}  // namespace kestrel::cold

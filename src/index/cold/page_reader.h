@@ -1,0 +1,82 @@
+// Batched, verified reads of a segment's pages.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/file.h"
+#include "index/cold/segment_format.h"
+#include "index/simd/huge_array.h"
+
+struct io_uring;
+
+namespace kestrel::cold {
+
+struct PageFile {
+  // Drops the cached pages and selects O_DIRECT, unless the file system refuses it.
+  void bypass_page_cache() const;
+
+  File file;
+  std::uint64_t salt = 0;
+};
+
+struct PageRead {
+  const PageFile* source;
+  std::uint32_t page_index;
+  Status status;  // Output: kDataLoss for a device error, a short read or a checksum mismatch.
+};
+
+// Owns an io_uring and its buffers. Only the thread that constructed it may use it.
+class PageReader {
+ public:
+  static constexpr std::size_t kMaxBatchSize = 64;
+
+  static PageReader& get_thread_instance();
+
+  // Uses pread if `use_io_uring` is false or the kernel refuses to create a ring.
+  explicit PageReader(bool use_io_uring);
+  ~PageReader();
+  PageReader(const PageReader&) = delete;
+  PageReader& operator=(const PageReader&) = delete;
+
+  // Blocks until all of at most kMaxBatchSize reads have finished.
+  void read_pages(std::span<PageRead> reads);
+
+  // Returns the page of a successful reads[read_index]. Valid until the next read_pages.
+  template <typename Page>
+  const Page& get_page(std::size_t read_index) const {
+    return *reinterpret_cast<const Page*>(&buffers_[read_index * kPageBytes]);
+  }
+
+ private:
+  // Returns a bit mask of the reads that filled their buffer.
+  std::uint64_t read_through_ring(std::span<const PageRead> reads);
+
+  simd::HugeArray<char> buffers_{kMaxBatchSize * kPageBytes};
+  std::unique_ptr<io_uring> ring_;
+};
+
+// Reads `page_indexes` in batches on the thread's PageReader, and calls visit(index, page) for
+// each in order. `visit` must not read pages. Stops at the first error.
+template <typename Page, typename Visitor>
+Status visit_pages(const PageFile& source, std::span<const std::uint32_t> page_indexes,
+                   const Visitor& visit) {
+  PageReader& reader = PageReader::get_thread_instance();
+  std::vector<PageRead> reads;
+  for (std::size_t begin = 0; begin < page_indexes.size(); begin += reads.size()) {
+    reads.resize(std::min(PageReader::kMaxBatchSize, page_indexes.size() - begin));
+    for (std::size_t index = 0; index < reads.size(); ++index) {
+      reads[index] = {&source, page_indexes[begin + index]};
+    }
+    reader.read_pages(reads);
+    for (std::size_t index = 0; index < reads.size(); ++index) {
+      RETURN_IF_ERROR(reads[index].status);
+      visit(begin + index, reader.get_page<Page>(index));
+    }
+  }
+  return {};
+}
+
+}  // namespace kestrel::cold

@@ -1,0 +1,188 @@
+#include "index/cold/row_layout.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <cmath>
+
+#include "base/parallel.h"
+#include "index/cold/arrays.h"
+#include "index/cold/clustering.h"
+#include "index/graph/duplicate_groups.h"
+
+namespace kestrel::cold {
+namespace {
+
+using Vectors = std::span<const simd::Int8Vector>;
+
+constexpr std::size_t kMeanCellSize = 256;
+// Bounds the quadratic packing of a cell that k-means could not split.
+constexpr std::size_t kMaxComparedBlockCount = 512;
+
+struct Block {
+  absl::InlinedVector<std::uint32_t, kRowsPerBlock> members;
+  Vector mean;
+};
+
+// Removes and returns the block with the highest merit among the last kMaxComparedBlockCount.
+template <typename MeritFunction>
+Block take_best_block(std::vector<Block>& blocks, const MeritFunction& compute_merit) {
+  auto best = blocks.end() - std::min(blocks.size(), kMaxComparedBlockCount);
+  auto best_merit = compute_merit(*best);
+  for (auto block = best + 1; block != blocks.end(); ++block) {
+    if (const auto merit = compute_merit(*block); merit > best_merit) {
+      best = block;
+      best_merit = merit;
+    }
+  }
+  std::iter_swap(best, blocks.end() - 1);
+  Block block = std::move(blocks.back());
+  blocks.pop_back();
+  return block;
+}
+
+// Returns blocks that each hold vectors of one product.
+std::vector<Block> split_by_product(std::vector<std::uint32_t> members, Vectors vectors,
+                                    std::span<const ProductId> product_ids) {
+  std::ranges::stable_sort(members, {}, [&](auto member) { return product_ids[member]; });
+  std::vector<Block> blocks;
+  for (const std::uint32_t member : members) {
+    if (blocks.empty() || blocks.back().members.size() == kRowsPerBlock ||
+        product_ids[blocks.back().members[0]] != product_ids[member]) {
+      blocks.emplace_back();
+    }
+    blocks.back().members.push_back(member);
+  }
+  for (Block& block : blocks) block.mean = compute_mean_vector(vectors, block.members);
+  return blocks;
+}
+
+// Fills each partial block from the nearest partial ones, preferring those that fit whole. Leaves
+// only full blocks in `blocks`, and returns the remaining vectors.
+Block merge_partial_blocks(std::vector<Block>& blocks, Vectors vectors) {
+  const auto is_partial = [](const Block& block) { return block.members.size() < kRowsPerBlock; };
+  std::vector<Block> partial_blocks;
+  std::ranges::copy_if(blocks, std::back_inserter(partial_blocks), is_partial);
+  std::erase_if(blocks, is_partial);
+  while (!partial_blocks.empty()) {
+    Block block =
+        take_best_block(partial_blocks, [](const Block& other) { return other.members.size(); });
+    while (is_partial(block)) {
+      if (partial_blocks.empty()) return block;
+      Block source = take_best_block(partial_blocks, [&](const Block& other) {
+        return std::pair(block.members.size() + other.members.size() <= kRowsPerBlock,
+                         compute_dot_product(block.mean, other.mean));
+      });
+      for (; is_partial(block) && !source.members.empty(); source.members.pop_back()) {
+        block.members.push_back(source.members.back());
+      }
+      if (!source.members.empty()) partial_blocks.push_back(source);
+      block.mean = compute_mean_vector(vectors, block.members);
+    }
+    blocks.push_back(block);
+  }
+  return {};
+}
+
+// Sets the geometry of `cell`, and writes its members to its range of `vector_indexes`.
+void pack_cell(std::span<const std::uint32_t> members, Vectors vectors,
+               std::span<const ProductId> product_ids, Cell& cell,
+               std::span<std::uint32_t> vector_indexes) {
+  const Vector centroid = compute_mean_vector(vectors, members);
+  const float squared_length = compute_dot_product(centroid, centroid);
+  cell.length = std::sqrt(squared_length);
+
+  cell.direction = squared_length > 0 ? simd::quantize_vector(centroid) : simd::Int8Vector{1};
+
+  std::vector<Block> blocks =
+      split_by_product({members.begin(), members.end()}, vectors, product_ids);
+  const Block remainder = merge_partial_blocks(blocks, vectors);
+  std::uint32_t row = cell.first_row;
+  // A page starts with the block farthest from the centroid and grows around its own mean.
+  for (Vector page_sum{}; !blocks.empty(); row += kRowsPerBlock) {
+    const bool starts_page = row == cell.first_row || row % kRowsPerPage == 0;
+    if (starts_page) page_sum = {};
+    const Block block = take_best_block(blocks, [&](const Block& other) {
+      return starts_page ? -compute_dot_product(centroid, other.mean)
+                         : compute_dot_product(page_sum, other.mean);
+    });
+    add_scaled_vector(block.mean, 1, page_sum);
+    std::ranges::copy(block.members, vector_indexes.begin() + row);
+  }
+  std::ranges::copy(remainder.members, vector_indexes.begin() + row);
+}
+
+// Sets the cells and the tree of `layout`. Returns the vector index of each graph row.
+std::vector<std::uint32_t> arrange_graph_rows(Vectors vectors,
+                                              std::span<const ProductId> product_ids,
+                                              std::size_t thread_count, RowLayout& layout) {
+  Clustering clustering = cluster_vectors(vectors, product_ids, kMeanCellSize, thread_count);
+  const Buckets members(clustering.cell_indexes, clustering.cell_count);
+  layout.tree = std::move(clustering.tree);
+  for (std::size_t cell = 0; cell < clustering.cell_count; ++cell) {
+    const std::uint32_t row_count =
+        divide_rounding_up(members.get_members(cell).size(), kRowsPerBlock) * kRowsPerBlock;
+    layout.cells.push_back({.first_row = layout.graph_row_count, .row_count = row_count});
+    layout.graph_row_count += row_count;
+  }
+  std::vector vector_indexes(layout.graph_row_count, kPaddingRow);
+  run_in_parallel(thread_count, layout.cells.size(), 1, [&](auto cell, auto, auto) {
+    pack_cell(members.get_members(cell), vectors, product_ids, layout.cells[cell], vector_indexes);
+  });
+  return vector_indexes;
+}
+
+void pad_to_page(RowLayout& layout) {
+  const auto row_count =
+      divide_rounding_up(layout.input_indexes.size(), kRowsPerPage) * kRowsPerPage;
+  layout.input_indexes.resize(row_count, kPaddingRow);
+  layout.has_older_copy.resize(row_count);
+}
+
+}  // namespace
+
+RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t thread_count) {
+  const graph::DuplicateGroups groups = graph::group_duplicates(rows, thread_count);
+  const Buckets copies(groups.group_indexes, groups.vectors.size());
+  const auto get_position = [&](std::uint32_t input_index) { return rows[input_index].position; };
+  std::vector<ProductId> product_ids(groups.vectors.size());
+  for (std::size_t index = 0; index < product_ids.size(); ++index) {
+    product_ids[index] =
+        rows[std::ranges::max(copies.get_members(index), {}, get_position)].product_id;
+  }
+
+  RowLayout layout;
+  layout.input_indexes = arrange_graph_rows(groups.vectors, product_ids, thread_count, layout);
+  pad_to_page(layout);
+  // Replaces each vector index with its newest input row, and appends the older ones.
+  std::vector<std::uint32_t> newest_first;
+  for (std::uint32_t row = 0; row < layout.graph_row_count; ++row) {
+    if (layout.input_indexes[row] == kPaddingRow) continue;
+    const auto members = copies.get_members(layout.input_indexes[row]);
+    layout.input_indexes[row] = members[0];
+    if (members.size() == 1) continue;
+    newest_first.assign(members.begin(), members.end());
+    std::ranges::sort(newest_first, std::greater(), get_position);
+    layout.input_indexes[row] = newest_first[0];
+    layout.has_older_copy[row] = true;
+    layout.duplicate_sets.push_back({row, static_cast<std::uint32_t>(layout.input_indexes.size())});
+    for (std::size_t rank = 1; rank < newest_first.size(); ++rank) {
+      layout.input_indexes.push_back(newest_first[rank]);
+      layout.has_older_copy.push_back(rank + 1 < newest_first.size());
+    }
+  }
+  pad_to_page(layout);
+
+  layout.vectors = simd::HugeArray<simd::Int8Vector>(layout.input_indexes.size());
+  run_in_parallel(thread_count, layout.vectors.size(), 1 << 16, [&](auto begin, auto end, auto) {
+    // No page starts with a padding row, so row - 1 is in the same chunk.
+    for (std::size_t row = begin; row < end; ++row) {
+      const std::uint32_t input_index = layout.input_indexes[row];
+      layout.vectors[row] = input_index == kPaddingRow
+                                ? layout.vectors[row - 1]
+                                : groups.vectors[groups.group_indexes[input_index]];
+    }
+  });
+  return layout;
+}
+
+}  // namespace kestrel::cold

@@ -1,0 +1,53 @@
+// The inputs and outputs of a search, common to both tiers.
+#pragma once
+
+#include <limits>
+#include <span>
+
+#include "base/merchant_filter.h"
+#include "base/types.h"
+#include "base/vector.h"
+
+namespace kestrel::index {
+
+// Selects rows with positions in (after_position, read_position], with the masks and listing
+// state that they had at exactly read_position.
+struct ReadView {
+  LogPosition after_position = 0;
+  LogPosition read_position = std::numeric_limits<LogPosition>::max();
+};
+
+// Borrows its spans and `visibility` for the duration of the search.
+struct SearchQuery {
+  Vector vector;  // Unit length.
+  ReadView view;
+  std::uint32_t limit = 10;
+  bool group_by_product = true;
+  const MerchantFilter* visibility = nullptr;       // Required.
+  std::span<const MerchantId> merchant_ids;         // Sorted. Empty means every merchant.
+  std::span<const ProductId> excluded_product_ids;  // Sorted.
+  TimeMs min_uploaded_at_ms = std::numeric_limits<TimeMs>::min();  // Inclusive.
+  TimeMs max_uploaded_at_ms = std::numeric_limits<TimeMs>::max();  // Inclusive.
+  float min_score = -std::numeric_limits<float>::infinity();
+  // Scales the stopping margin. At 1, one index reaches a recall@10 of about 0.975, which leaves
+  // room for routing loss.
+  float effort = 1;
+  Deadline deadline = Deadline::max();
+};
+
+struct Hit {
+  ImageId image_id;
+  ProductId product_id;
+  MerchantId merchant_id;
+  LogPosition position;
+  TimeMs uploaded_at_ms;
+  float score;  // Cosine similarity.
+};
+
+struct SearchStatistics {
+  std::uint64_t distance_count = 0;
+  std::uint64_t page_read_count = 0;
+  std::uint64_t round_count = 0;  // Graph hops in the hot tier, I/O rounds in the cold tier.
+};
+
+}  // namespace kestrel::index

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/image_row.h"
+#include "base/status.h"
+#include "index/common/hit_collector.h"
+#include "index/common/search_query.h"
+
+namespace kestrel::index {
+
+enum class RowChange { kMaskImage, kMaskProduct, kMaskMerchant, kDelistProduct, kRelistProduct };
+
+struct IndexUsage {
+  std::uint64_t row_count = 0;  // Masked rows included.
+  std::uint64_t masked_row_count = 0;
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t disk_bytes = 0;
+};
+
+// A loaded hot graph or cold segment with its masks.
+//
+// One writer at a time calls the non-const methods, in log order. Any number of threads call the
+// const methods meanwhile, with a read_position that the writer has applied and not expired.
+// kDataLoss from any method means that the local file is corrupt and must be fetched again.
+class SegmentIndex {
+ public:
+  virtual ~SegmentIndex() = default;
+
+  // Applies `change` for ids[i] at position first_position + i. A mask affects only rows with a
+  // lower position. A listing change affects every row of the product. Unknown IDs are ignored.
+  virtual Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
+                               LogPosition first_position) = 0;
+  // Frees the history that only reads before `position` need. Such a read that is still running
+  // may see later changes, so its caller must discard the result.
+  virtual void expire_history(LogPosition position) = 0;
+
+  // The next three methods skip masked rows and include delisted ones.
+  virtual Result<std::optional<ImageRow>> find_image(ImageId image_id, ReadView view) const = 0;
+  virtual std::uint64_t count_images(ReadView view) const = 0;
+  // Returns the `limit` lowest image IDs >= min_image_id in ascending order, without vectors.
+  virtual Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id,
+                                                             ImageId min_image_id,
+                                                             std::size_t limit,
+                                                             ReadView view) const = 0;
+  virtual IndexUsage get_usage() const = 0;
+};
+
+struct SearchTarget {
+  const SegmentIndex* index;
+  float routing_gap = 0;  // See routing::RankedPartition.
+  Status status;          // Output: OK only if the search of this index finished.
+};
+
+// Searches indexes of one tier, given in ascending routing_gap, and blocks until it is done. The
+// result is full whenever enough rows pass the filters. Each tier provides one such function.
+using SearchFunction = SearchStatistics (*)(const SearchQuery& query,
+                                            std::span<SearchTarget> targets, HitCollector& hits);
+
+}  // namespace kestrel::index

@@ -1,0 +1,94 @@
+#include "index/graph/bulk_linker.h"
+
+#include "base/parallel.h"
+#include "index/graph/graph_walk.h"
+#include "index/graph/neighbor_lists.h"
+#include "index/graph/online_linker.h"
+#include "index/graph/pruning.h"
+
+namespace kestrel::graph {
+namespace {
+
+constexpr std::uint32_t kNeighborCount = 48;
+constexpr std::uint32_t kLeavesPerVector = 16;
+constexpr std::size_t kForwardDegree = 24;
+constexpr std::size_t kVerificationBeamWidth = 8;
+constexpr std::size_t kChunkSize = 256;
+
+template <typename Body>
+void for_each_node(const Layer& layer, std::size_t thread_count, const Body& body) {
+  run_in_parallel(thread_count, layer.nodes.size(), kChunkSize, [&](auto begin, auto end, auto) {
+    for (std::uint32_t index = begin; index < end; ++index) body(index);
+  });
+}
+
+void add_forward_edges(Layer& layer, std::size_t thread_count) {
+  const NeighborLists lists =
+      build_neighbor_lists(layer.vectors.get_span(), {.neighbor_count = kNeighborCount,
+                                                      .leaves_per_vector = kLeavesPerVector,
+                                                      .thread_count = thread_count});
+  for_each_node(layer, thread_count, [&](std::uint32_t index) {
+    std::vector<std::uint32_t> candidates(lists.counts[index]);
+    std::ranges::transform(lists.get_neighbors(index), candidates.begin(), &Neighbor::index);
+    layer.set_edges(index, prune_edges(layer, index, candidates, kForwardDegree));
+  });
+}
+
+void add_reverse_edges(Layer& layer, std::size_t thread_count) {
+  // A counting sort by target. Node i finally has sources[offsets[i], offsets[i + 1]).
+  simd::HugeArray<std::atomic<std::uint32_t>> offsets(layer.nodes.size() + 1);
+  for_each_node(layer, thread_count, [&](std::uint32_t index) {
+    for (const std::uint32_t target : layer.get_edges(index)) ++offsets[target];
+  });
+  std::uint32_t edge_count = 0;
+  for (auto& offset : offsets) {
+    edge_count += offset;
+    offset.store(edge_count, std::memory_order_relaxed);
+  }
+  simd::HugeArray<std::uint32_t> sources(edge_count);
+  for_each_node(layer, thread_count, [&](std::uint32_t index) {
+    for (const std::uint32_t target : layer.get_edges(index)) sources[--offsets[target]] = index;
+  });
+
+  for_each_node(layer, thread_count, [&](std::uint32_t index) {
+    std::vector<std::uint32_t> edges = layer.get_edges(index);
+    edges.insert(edges.end(), sources.data() + offsets[index], sources.data() + offsets[index + 1]);
+    std::ranges::sort(edges);
+    edges.erase(std::unique(edges.begin(), edges.end()), edges.end());
+    if (edges.size() > kMaxDegree) edges = prune_edges(layer, index, edges, kMaxDegree);
+    layer.set_edges(index, edges);
+  });
+}
+
+bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::uint32_t index) {
+  GraphWalk& walk = GraphWalk::get_thread_instance();
+  walk.start_search(graph, layer_index,
+                    simd::widen_to_query(graph.layers[layer_index].vectors[index]),
+                    kVerificationBeamWidth);
+  while (!walk.begin_round(0).empty() && !walk.is_visited(index)) walk.finish_round(0);
+  return walk.is_visited(index);
+}
+
+}  // namespace
+
+void link_all_nodes(SearchGraph& graph, std::size_t thread_count) {
+  for (std::size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
+    const Layer& lower = graph.layers[layer_index - 1];
+    for (std::size_t index = 0; index < lower.nodes.size(); index += kLayerRatio) {
+      graph.layers[layer_index].add_node(lower.vectors[index]);
+    }
+  }
+  OnlineLinker linker(graph);
+  for (std::size_t layer_index = kLayerCount; layer_index-- > 0;) {
+    Layer& layer = graph.layers[layer_index];
+    add_forward_edges(layer, thread_count);
+    add_reverse_edges(layer, thread_count);
+    layer.linked_count = layer.nodes.size();
+    for_each_node(layer, thread_count, [&](std::uint32_t index) {
+      if (is_found_by_search(graph, layer_index, index)) return;
+      linker.link_node(layer_index, index);
+    });
+  }
+}
+
+}  // namespace kestrel::graph

@@ -1,0 +1,107 @@
+#include "index/graph/online_linker.h"
+
+#include <algorithm>
+
+#include "index/graph/graph_walk.h"
+#include "index/graph/pruning.h"
+
+namespace kestrel::graph {
+namespace {
+
+constexpr std::size_t kBeamWidth = 64;
+// Pruning leaves free slots, so that most reverse edges are added without pruning.
+constexpr std::size_t kPrunedDegree = 26;
+// Free slots retain the pruned edges whose targets would have fewer incoming edges than this.
+constexpr std::uint16_t kMinInDegree = 3;
+// The preceding unlinked nodes that a search also scores. Other threads are linking them.
+constexpr std::uint32_t kMaxConcurrentNodeCount = 64;
+
+bool contains_index(std::span<const std::uint32_t> indexes, std::uint32_t index) {
+  return std::ranges::find(indexes, index) != indexes.end();
+}
+
+}  // namespace
+
+std::optional<std::vector<ScoredNode>> OnlineLinker::link_next_node() {
+  const std::optional<std::uint32_t> index = take_pending_node(0);
+  if (!index) return std::nullopt;
+  std::vector<ScoredNode> expanded = link_node(0, *index);
+  mark_linked(0, *index);
+  for (std::size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
+    while (const std::optional<std::uint32_t> upper_index = take_pending_node(layer_index)) {
+      link_node(layer_index, *upper_index);
+      mark_linked(layer_index, *upper_index);
+    }
+  }
+  return expanded;
+}
+
+std::size_t OnlineLinker::get_pending_count() const {
+  const std::lock_guard lock(progress_mutex_);
+  const Layer& layer = graph_.layers[0];
+  return layer.nodes.size() - layer.linked_count - completion_flags_[0].size();
+}
+
+std::optional<std::uint32_t> OnlineLinker::take_pending_node(std::size_t layer_index) {
+  const std::lock_guard lock(progress_mutex_);
+  const Layer& layer = graph_.layers[layer_index];
+  const std::uint32_t index = layer.linked_count + completion_flags_[layer_index].size();
+  if (index == layer.nodes.size()) return std::nullopt;
+  completion_flags_[layer_index].push_back(false);
+  return index;
+}
+
+// A node enters the layer above only once it is linked, so a descent never ends without edges.
+void OnlineLinker::mark_linked(std::size_t layer_index, std::uint32_t index) {
+  const std::lock_guard lock(progress_mutex_);
+  Layer& layer = graph_.layers[layer_index];
+  std::deque<bool>& flags = completion_flags_[layer_index];
+  flags[index - layer.linked_count] = true;
+  for (; !flags.empty() && flags.front(); flags.pop_front()) {
+    const std::uint32_t linked_index = layer.linked_count++;
+    if (linked_index % kLayerRatio == 0 && layer_index + 1 < kLayerCount) {
+      graph_.layers[layer_index + 1].add_node(layer.vectors[linked_index]);
+    }
+  }
+}
+
+std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::uint32_t index) {
+  Layer& layer = graph_.layers[layer_index];
+  const std::uint32_t first_concurrent_index = std::clamp(
+      layer.linked_count.load(), index - std::min(index, kMaxConcurrentNodeCount), index);
+  GraphWalk& walk = GraphWalk::get_thread_instance();
+  walk.start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth);
+  walk.run_beam_search();
+  walk.add_entry_points(first_concurrent_index, index, 1, 0);
+  walk.run_beam_search();
+
+  const std::span<const ScoredNode> expanded = walk.get_expanded_nodes();
+  std::vector<std::uint32_t> candidates(expanded.size());
+  std::ranges::transform(expanded, candidates.begin(), &ScoredNode::index);
+  const std::vector<std::uint32_t> targets = prune_edges(layer, index, candidates, kPrunedDegree);
+  add_edges(layer, index, targets);
+  for (const std::uint32_t target : targets) add_edges(layer, target, {&index, 1});
+  return {expanded.begin(), expanded.end()};
+}
+
+void OnlineLinker::add_edges(Layer& layer, std::uint32_t owner,
+                             std::span<const std::uint32_t> targets) {
+  const std::lock_guard lock(edge_mutexes_[owner % edge_mutexes_.size()]);
+  std::vector<std::uint32_t> candidates = layer.get_edges(owner);
+  const std::size_t old_degree = candidates.size();
+  for (const std::uint32_t target : targets) {
+    if (!contains_index(candidates, target)) candidates.push_back(target);
+  }
+  if (candidates.size() <= kMaxDegree) return layer.set_edges(owner, candidates);
+
+  std::vector<std::uint32_t> edges = prune_edges(layer, owner, candidates, kPrunedDegree);
+  for (std::size_t rank = 0; rank < candidates.size() && edges.size() < kMaxDegree; ++rank) {
+    if (contains_index(edges, candidates[rank])) continue;
+    const int remaining_in_degree =
+        layer.nodes[candidates[rank]].in_degree - (rank < old_degree ? 1 : 0);
+    if (remaining_in_degree < kMinInDegree) edges.push_back(candidates[rank]);
+  }
+  layer.set_edges(owner, edges);
+}
+
+}  // namespace kestrel::graph

@@ -1,0 +1,43 @@
+// Links nodes into a SearchGraph one at a time, while it is being searched.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "index/graph/search_graph.h"
+
+namespace kestrel::graph {
+
+// Thread-safe. A graph has at most one linker at a time, and must outlive it. No method holds two
+// mutexes at once.
+class OnlineLinker {
+ public:
+  explicit OnlineLinker(SearchGraph& graph) : graph_(graph) {}
+
+  // Links the first node of layer 0 that no call has taken, and any upper nodes that become due.
+  // Returns the nodes that its search expanded, or nothing if no node was pending.
+  std::optional<std::vector<ScoredNode>> link_next_node();
+  // Counts the nodes of layer 0 that no call has taken.
+  std::size_t get_pending_count() const;
+
+  // Gives a node, new or linked, edges to and from the nodes that a search for it finds. Returns
+  // the nodes that the search expanded.
+  std::vector<ScoredNode> link_node(std::size_t layer_index, std::uint32_t index);
+
+ private:
+  std::optional<std::uint32_t> take_pending_node(std::size_t layer_index);
+  void mark_linked(std::size_t layer_index, std::uint32_t index);
+  // Adds edges from `owner` to `targets`, and prunes them if there are too many.
+  void add_edges(Layer& layer, std::uint32_t owner, std::span<const std::uint32_t> targets);
+
+  SearchGraph& graph_;
+  std::array<std::mutex, 256> edge_mutexes_;  // Each serializes the writers of one residue class.
+  // Guards completion_flags_, and makes one thread the writer of linked_count and upper layers.
+  mutable std::mutex progress_mutex_;
+  // Per layer, one flag for each taken node from linked_count on.
+  std::array<std::deque<bool>, kLayerCount> completion_flags_;
+};
+
+}  // namespace kestrel::graph

@@ -1,0 +1,61 @@
+// One hot partition: an in-memory graph index that accepts new rows, with its masks.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/file.h"
+#include "index/common/segment_index.h"
+
+namespace kestrel::hot {
+
+// An upper bound on the resident memory of a HotIndex per row, for capacity planning. It is
+// reached when no two rows share a graph node; four photos per product take about 195 bytes each.
+inline constexpr std::size_t kResidentBytesPerRow = 276;
+
+struct IndexData;
+
+// Thread safety is that of index::SegmentIndex, except that any threads may call
+// link_pending_rows at any time. Searches take no lock.
+class HotIndex final : public index::SegmentIndex {
+ public:
+  static std::unique_ptr<HotIndex> create_empty();
+  // Reads and verifies the whole file, which is not needed afterwards. Returns kDataLoss for a
+  // corrupt or truncated file.
+  static Result<std::unique_ptr<HotIndex>> load_snapshot(const Path& path);
+  explicit HotIndex(std::unique_ptr<IndexData> data);
+  ~HotIndex() override;
+
+  // Adds rows whose positions ascend and exceed every position in the index. They are searchable
+  // on return. Older copies of their images stay unmasked until the caller applies kMaskImage.
+  // Returns kResourceExhausted, and adds nothing, if the index would exceed its maximum row count.
+  Status append_rows(std::span<const ImageRow> rows);
+  // Inserts up to `max_row_count` appended rows into the graph and returns their number. Every
+  // search scans the rows that are still pending, so call this promptly after append_rows.
+  std::size_t link_pending_rows(std::size_t max_row_count);
+  // Counts the appended rows that no link_pending_rows call has taken.
+  // In both methods, rows that share a graph node count once, and copies of known photos do not.
+  std::size_t get_pending_row_count() const;
+
+  Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,
+                       LogPosition first_position) override;
+  void expire_history(LogPosition position) override;
+  Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
+  std::uint64_t count_images(index::ReadView view) const override;
+  Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
+                                                     std::size_t limit,
+                                                     index::ReadView view) const override;
+  index::IndexUsage get_usage() const override;
+
+  const IndexData& get_data() const { return *data_; }
+
+ private:
+  std::unique_ptr<IndexData> data_;
+};
+
+// The hot tier's index::SearchFunction. Every target must be a HotIndex.
+index::SearchStatistics search_indexes(const index::SearchQuery& query,
+                                       std::span<index::SearchTarget> targets,
+                                       index::HitCollector& hits);
+
+}  // namespace kestrel::hot

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "base/status.h"
+#include "index/simd/huge_array.h"
+
+namespace kestrel::simd {
+
+// An append-only array whose elements never move. It reserves address space for `capacity`
+// zero-initialized elements, and only the used part becomes resident. One writer at a time grows
+// it, while any threads read the elements below size().
+template <typename T>
+class GrowingArray {
+ public:
+  explicit GrowingArray(std::size_t capacity) : elements_(capacity, kSmallPageBytes / sizeof(T)) {}
+
+  // The acquire load matches the release store in resize.
+  std::size_t size() const { return size_.load(std::memory_order_acquire); }
+  std::size_t capacity() const { return elements_.size(); }
+  T* data() { return elements_.data(); }
+  const T* data() const { return elements_.data(); }
+  T& operator[](std::size_t index) { return elements_[index]; }
+  const T& operator[](std::size_t index) const { return elements_[index]; }
+  std::span<const T> get_span() const { return {data(), size()}; }
+
+  // Publishes the elements below `new_size`. The writer may assign them beforehand.
+  void resize(std::size_t new_size) {
+    KESTREL_CHECK(new_size <= capacity(), "new_size={} capacity={}", new_size, capacity());
+    size_.store(new_size, std::memory_order_release);
+  }
+
+  void push_back(const T& element) {
+    const std::size_t index = size();
+    KESTREL_CHECK(index < capacity(), "capacity={}", capacity());
+    elements_[index] = element;
+    resize(index + 1);
+  }
+
+ private:
+  static constexpr std::size_t kSmallPageBytes = 1 << 20;
+
+  HugeArray<T> elements_;
+  std::atomic<std::size_t> size_ = 0;
+};
+
+}  // namespace kestrel::simd

@@ -1,0 +1,27 @@
+#include "index/simd/huge_array.h"
+
+#include <sys/mman.h>
+
+#include <cerrno>
+
+#include "base/status.h"
+
+namespace kestrel::simd {
+
+void MappingDeleter::operator()(void* address) const { ::munmap(address, byte_count); }
+
+void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes) {
+  constexpr std::size_t kPageBytes = 4096;
+  if (byte_count == 0) return nullptr;
+  void* address = ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  KESTREL_CHECK(address != MAP_FAILED, "mmap failed: byte_count={} errno={}", byte_count, errno);
+  const std::size_t offset = small_page_bytes / kPageBytes * kPageBytes;
+  // The advice affects only speed, so a kernel without transparent huge pages is not an error.
+  if (offset < byte_count) {
+    ::madvise(static_cast<char*>(address) + offset, byte_count - offset, MADV_HUGEPAGE);
+  }
+  return address;
+}
+
+}  // namespace kestrel::simd

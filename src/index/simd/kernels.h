@@ -1,0 +1,29 @@
+// The kernel table that each instruction set implements. Internal to this library; quantization.h
+// and nearest_columns.h document the functions.
+#pragma once
+
+#include "index/simd/instruction_set.h"
+#include "index/simd/nearest_columns.h"
+#include "index/simd/quantization.h"
+
+namespace kestrel::simd {
+
+struct Kernels {
+  void (*compute_cosines)(const Int16Query& query, const Int8Vector* first_row,
+                          std::size_t stride_bytes, std::size_t row_count, float* cosines);
+  void (*gather_cosines)(const Int16Query& query, const Int8Vector* rows,
+                         const std::uint32_t* indexes, std::size_t index_count, float* cosines);
+  void (*find_nearest_columns)(const Int8Vector* rows, std::size_t row_count,
+                               const Int8Vector* columns, std::size_t column_count,
+                               NearestColumns* results);
+};
+
+extern const Kernels kPortableKernels;
+extern const Kernels kAvx2Kernels;
+extern const Kernels kAvx512Kernels;
+
+inline const Kernels& get_kernels() {
+  return *select_kernel(&kPortableKernels, &kAvx2Kernels, &kAvx512Kernels);
+}
+
+}  // namespace kestrel::simd

@@ -1,0 +1,223 @@
+#include "io/http/connection.h"
+
+#include <absl/time/time.h>
+#include <fmt/compile.h>
+#include <simdjson.h>
+#include <boost/asio/write.hpp>
+#include <boost/beast/http/status.hpp>
+
+namespace kestrel::http {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast_http = boost::beast::http;
+using boost::system::error_code;
+
+constexpr std::size_t kHeaderReadBytes = 4 << 10;
+constexpr std::size_t kBodyReadBytes = 64 << 10;
+
+const std::string& get_date_header() {
+  thread_local std::time_t formatted_time = 0;
+  thread_local std::string header;
+  if (const std::time_t now = std::time(nullptr); now != std::exchange(formatted_time, now)) {
+    header = absl::FormatTime("Date: %a, %d %b %Y %H:%M:%S GMT\r\n", absl::FromTimeT(now),
+                              absl::UTCTimeZone());
+  }
+  return header;
+}
+
+}  // namespace
+
+const Request& Exchange::get_request() const { return connection_->get_request(); }
+
+void Exchange::send_response(const Response& response) const {
+  connection_->send_response(response);
+}
+
+Connection::Connection(Socket socket, TlsSession session, Shard& shard, SharedResources& resources)
+    : socket_(std::move(socket)), shard_(shard), resources_(resources), limits_(resources.limits) {
+  if (session) tls_stream_.emplace(socket_, session.release());
+}
+
+void Connection::start(bool is_over_limit) {
+  shard_.connections.insert(shared_from_this());
+  if (!is_over_limit) return begin_request();
+  refuse_request(make_error_response(
+      429, "overloaded",
+      fmt::format("the limit of {} connections is reached", limits_.max_connections)));
+}
+
+void Connection::begin_request() {
+  RequestParser& parser = parser_.emplace(request_);
+  parser.header_limit(limits_.max_header_bytes);
+  parser.body_limit(limits_.max_body_bytes);
+  enter_phase(Phase::kIdle, limits_.idle_timeout);
+  parse_input();
+}
+
+void Connection::parse_input() {
+  if (!parser_) return;
+  RequestParser& parser = *parser_;
+  while (!parser.is_done()) {
+    if (input_.size() == 0) return read_input();
+    if (phase_ == Phase::kIdle) enter_phase(Phase::kHeaders, limits_.header_timeout);
+    error_code error;
+    input_.consume(parser.put(input_.cdata(), error));
+    if (error == beast_http::error::need_more) {
+      // Beast does not limit chunk extensions and trailers.
+      if (input_.size() <= limits_.max_header_bytes) return read_input();
+      error = beast_http::error::header_limit;
+    }
+    if (error) return refuse_malformed_request(error);
+    if (phase_ == Phase::kHeaders && parser.is_header_done() && !begin_body(parser)) return;
+    const bool is_large_chunked_body =
+        reserved_body_bytes_ == 0 && request_.body.size() > limits_.small_body_bytes;
+    if (is_large_chunked_body && !reserve_large_body(limits_.max_body_bytes)) return;
+  }
+  keeps_alive_ = parser.keep_alive();
+  phase_ = Phase::kHandling;
+  deadline_ = Deadline::max();
+  request_.received_at = Clock::now();
+  shard_.handler->handle_request(Exchange(shared_from_this()));
+}
+
+bool Connection::begin_body(const RequestParser& parser) {
+  enter_phase(Phase::kBody, limits_.body_timeout);
+  const std::size_t body_bytes = parser.content_length().value_or(0);
+  if (body_bytes > limits_.small_body_bytes && !reserve_large_body(body_bytes)) return false;
+  // With this padding, simdjson parses the body without copying it.
+  request_.body.reserve(body_bytes + simdjson::SIMDJSON_PADDING);
+  if (!parser.expects_continue() || parser.is_done()) return true;
+  output_ = "HTTP/1.1 100 Continue\r\n\r\n";
+  write_output(&Connection::parse_input);
+  return false;
+}
+
+bool Connection::reserve_large_body(std::size_t byte_count) {
+  std::optional<Response> refusal = shard_.handler->check_headers(request_);
+  if (!refusal) {
+    reserved_body_bytes_ = byte_count;
+    if ((resources_.large_body_bytes += byte_count) <= limits_.max_large_body_total_bytes)
+      return true;
+    refusal = make_error_response(429, "overloaded", "too many large requests are in progress");
+  }
+  refuse_request(*refusal);
+  return false;
+}
+
+void Connection::release_large_body() {
+  if (reserved_body_bytes_ == 0) return;
+  resources_.large_body_bytes -= std::exchange(reserved_body_bytes_, 0);
+  std::string().swap(request_.body);
+}
+
+void Connection::refuse_malformed_request(const error_code& error) {
+  if (error == beast_http::error::body_limit) {
+    refuse_request(make_error_response(
+        413, "body_too_large", fmt::format("the body exceeds {} bytes", limits_.max_body_bytes)));
+  } else if (error == beast_http::error::header_limit) {
+    refuse_request(
+        make_error_response(431, "headers_too_large",
+                            fmt::format("the headers exceed {} bytes", limits_.max_header_bytes)));
+  } else {
+    refuse_request(
+        make_error_response(400, "invalid_argument", "malformed HTTP: " + error.message()));
+  }
+}
+
+void Connection::refuse_request(const Response& response) {
+  keeps_alive_ = false;
+  send_response(response);
+}
+
+void Connection::send_response(const Response& response) {
+  if (is_closed_) return;
+  release_large_body();
+  const std::string_view reason = obsolete_reason(static_cast<beast_http::status>(response.status));
+  fmt::format_to(std::back_inserter(output_),
+                 FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n{}"),
+                 response.status, reason, response.content_type, response.body.size(),
+                 response.headers);
+  output_ += get_date_header();
+  if (!keeps_alive_) {
+    output_ += "Connection: close\r\n";
+  } else if (parser_ && parser_->is_version_1_0()) {
+    output_ += "Connection: keep-alive\r\n";
+  }
+  output_ += "\r\n";
+  if (!parser_ || !parser_->is_head()) output_ += response.body;
+  enter_phase(Phase::kWriting, limits_.body_timeout);
+  write_output(&Connection::finish_response);
+}
+
+void Connection::finish_response() {
+  if (output_.capacity() > limits_.small_body_bytes) output_.shrink_to_fit();
+  if (keeps_alive_) return begin_request();
+  enter_phase(Phase::kDraining, limits_.header_timeout);
+  const auto on_shutdown = [this, self = shared_from_this()](error_code ignored) {
+    socket_.shutdown(Socket::shutdown_send, ignored);
+    drain_input();
+  };
+  if (!tls_stream_) return on_shutdown({});
+  // Sends close_notify without waiting for the client's.
+  SSL_set_shutdown(tls_stream_->native_handle(), SSL_RECEIVED_SHUTDOWN);
+  tls_stream_->async_shutdown(on_shutdown);
+}
+
+// Closing a socket with unread input resets the connection, and the client may lose the response.
+void Connection::drain_input() {
+  socket_.async_read_some(input_.prepare(kBodyReadBytes),
+                          [self = shared_from_this()](error_code error, std::size_t) {
+                            error ? self->close() : self->drain_input();
+                          });
+}
+
+void Connection::check_timeout(Clock::time_point now) {
+  if (now < deadline_) return;
+  const bool is_reading = (phase_ == Phase::kHeaders || phase_ == Phase::kBody) && output_.empty();
+  if (!is_reading) return close();
+  // Ends the pending read, whose handler responds.
+  enter_phase(Phase::kWriting, limits_.header_timeout);
+  error_code ignored;
+  socket_.cancel(ignored);
+}
+
+void Connection::close() {
+  if (std::exchange(is_closed_, true)) return;
+  release_large_body();
+  error_code ignored;
+  socket_.close(ignored);
+  --shard_.connection_count;
+  shard_.connections.erase(shared_from_this());
+}
+
+void Connection::enter_phase(Phase phase, Clock::duration timeout) {
+  phase_ = phase;
+  deadline_ = make_deadline(timeout);
+}
+
+void Connection::read_input() {
+  auto on_read = [this, self = shared_from_this()](error_code error, std::size_t byte_count) {
+    if (phase_ == Phase::kWriting) {
+      return refuse_request(
+          make_error_response(408, "request_timeout", "the request was sent too slowly"));
+    }
+    if (error || is_closed_) return close();
+    input_.commit(byte_count);
+    parse_input();
+  };
+  const auto buffer = input_.prepare(phase_ == Phase::kBody ? kBodyReadBytes : kHeaderReadBytes);
+  tls_stream_ ? tls_stream_->async_read_some(buffer, std::move(on_read))
+              : socket_.async_read_some(buffer, std::move(on_read));
+}
+
+void Connection::write_output(void (Connection::*continuation)()) {
+  auto on_written = [this, self = shared_from_this(), continuation](error_code error, std::size_t) {
+    output_.clear();
+    error || is_closed_ ? close() : (this->*continuation)();
+  };
+  tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(output_), std::move(on_written))
+              : asio::async_write(socket_, asio::buffer(output_), std::move(on_written));
+}
+
+}  // namespace kestrel::http

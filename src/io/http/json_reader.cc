@@ -1,0 +1,223 @@
+#include "io/http/json_reader.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace kestrel::http {
+namespace {
+
+namespace dom = simdjson::dom;
+namespace ondemand = simdjson::ondemand;
+
+constexpr std::size_t kMaxReportedKeyBytes = 64;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+std::string append_key(const std::string& path, std::string_view key) {
+  return fmt::format("{}{}{}", path, path.empty() ? "" : ".", key.substr(0, kMaxReportedKeyBytes));
+}
+
+Status make_path_error(const std::string& path, std::string_view message) {
+  return make_error(StatusCode::kInvalidArgument, "{}: {}", path.empty() ? "body" : path, message);
+}
+
+// The DOM parser reports no location, so a second parser finds the path of a token such as NaN.
+std::optional<std::string> find_invalid_token(ondemand::value value, const std::string& path,
+                                              std::size_t depth, dom::parser& token_parser) {
+  ondemand::json_type type{};
+  if (depth > JsonReader::kMaxDepth || value.type().get(type)) return path;
+  ondemand::value child;
+  if (type == ondemand::json_type::array) {
+    std::size_t index = 0;
+    for (auto item : value.get_array()) {
+      if (item.get(child)) return path;
+      const std::string child_path = fmt::format("{}[{}]", path, index++);
+      if (auto found = find_invalid_token(child, child_path, depth + 1, token_parser)) return found;
+    }
+  } else if (type == ondemand::json_type::object) {
+    for (auto field : value.get_object()) {
+      std::string_view key;
+      if (field.unescaped_key().get(key) || field.value().get(child)) return path;
+      const std::string child_path = append_key(path, key);
+      if (auto found = find_invalid_token(child, child_path, depth + 1, token_parser)) return found;
+    }
+  } else if (const auto token = value.raw_json_token();
+             token_parser.parse(token.data(), token.size()).error()) {
+    return path;
+  }
+  return std::nullopt;
+}
+
+Status describe_parse_error(const std::string& text, simdjson::error_code error) {
+  if (error == simdjson::DEPTH_ERROR) {
+    return make_path_error("",
+                           fmt::format("JSON nesting exceeds {} levels", JsonReader::kMaxDepth));
+  }
+  const simdjson::padded_string padded_text(text);
+  ondemand::parser parser;
+  dom::parser token_parser;
+  ondemand::document document;
+  ondemand::value root;
+  std::string path;
+  if (!parser.iterate(padded_text).get(document) && !document.get_value().get(root)) {
+    path = find_invalid_token(root, "", 0, token_parser).value_or("");
+  }
+  return make_path_error(
+      path, fmt::format("invalid JSON: {}",
+                        error == simdjson::NUMBER_ERROR ? "malformed or out-of-range number"
+                        : error == simdjson::TAPE_ERROR ? "unexpected token or end of input"
+                                                        : simdjson::error_message(error)));
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> parse_decimal(std::string_view text) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return value;
+}
+
+void JsonValue::read_object(std::initializer_list<JsonField> fields) const {
+  dom::object object;
+  if (element_.get(object)) return report_error("expected an object");
+  std::uint64_t seen_bits = 0;
+  const auto get_bit = [&](const JsonField* field) { return 1ULL << (field - fields.begin()); };
+  for (const auto [key, element] : object) {
+    if (has_error()) return;
+    const JsonValue value(element, status_, this, key);
+    const JsonField* field = std::ranges::find(fields, key, &JsonField::name);
+    if (field == fields.end()) return value.report_error("unknown field");
+    if (seen_bits & get_bit(field)) return value.report_error("duplicate field");
+    if (element.is_null()) return value.report_error("must not be null");
+    seen_bits |= get_bit(field);
+    field->visit(value);
+  }
+  for (const JsonField& field : fields) {
+    if (field.presence == kRequired && !(seen_bits & get_bit(&field))) {
+      JsonValue(element_, status_, this, field.name).report_error("required field is missing");
+    }
+  }
+}
+
+void JsonValue::read_array(std::size_t min_size, std::size_t max_size, JsonVisitor visit) const {
+  dom::array array;
+  if (element_.get(array)) return report_error("expected an array");
+  if (array.size() < min_size || array.size() > max_size) {
+    return report_error(
+        fmt::format("expected {} to {} items, got {}", min_size, max_size, array.size()));
+  }
+  std::size_t index = 0;
+  for (const dom::element element : array) {
+    if (has_error()) return;
+    visit(JsonValue(element, status_, this, std::nullopt, index++));
+  }
+}
+
+void JsonValue::read_numbers(std::span<double> numbers) const {
+  dom::array array;
+  if (element_.get(array)) return report_error("expected an array of numbers");
+  if (array.size() != numbers.size()) {
+    return report_error(fmt::format("expected {} numbers, got {}", numbers.size(), array.size()));
+  }
+  std::size_t index = 0;
+  for (const dom::element element : array) {
+    if (element.get(numbers[index])) {
+      return JsonValue(element, status_, this, std::nullopt, index)
+          .report_error("expected a number");
+    }
+    ++index;
+  }
+}
+
+std::uint64_t JsonValue::read_id() const {
+  if (std::uint64_t id = 0; !element_.get(id)) return id;
+  if (std::string_view text; !element_.get(text)) {
+    if (const auto id = parse_decimal(text)) return *id;
+  }
+  report_error("expected an unsigned 64-bit integer or its decimal string");
+  return 0;
+}
+
+std::uint32_t JsonValue::read_integer(std::uint32_t min_value, std::uint32_t max_value) const {
+  double value = 0;
+  if (!element_.get(value) && value >= min_value && value <= max_value &&
+      value == std::floor(value)) {
+    return static_cast<std::uint32_t>(value);
+  }
+  report_error(fmt::format("expected an integer from {} to {}", min_value, max_value));
+  return min_value;
+}
+
+double JsonValue::read_number(double min_value, double max_value) const {
+  double value = 0;
+  if (!element_.get(value) && value >= min_value && value <= max_value) return value;
+  report_error(fmt::format("expected a number from {} to {}", min_value, max_value));
+  return min_value;
+}
+
+bool JsonValue::read_bool() const {
+  bool value = false;
+  if (element_.get(value)) report_error("expected true or false");
+  return value;
+}
+
+std::string_view JsonValue::read_string() const {
+  std::string_view value;
+  if (element_.get(value)) report_error("expected a string");
+  return value;
+}
+
+std::size_t JsonValue::read_choice(std::span<const std::string_view> choices) const {
+  if (std::string_view value; !element_.get(value)) {
+    const auto choice = std::ranges::find(choices, value);
+    if (choice != choices.end()) return choice - choices.begin();
+  }
+  report_error(fmt::format("expected one of \"{}\"", fmt::join(choices, "\", \"")));
+  return 0;
+}
+
+absl::Time JsonValue::read_time() const {
+  const std::string text(read_string());
+  absl::Time time;
+  // Abseil also accepts "infinite-future" and years of any length.
+  const bool has_year = text.size() > 4 && text[4] == '-' && absl::ascii_isdigit(text[0]);
+  if (!has_year || !absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    report_error("expected an RFC 3339 time, such as 2027-01-08T19:00:00Z");
+  }
+  return time;
+}
+
+void JsonValue::report_error(std::string_view message) const {
+  if (!has_error()) status_ = make_path_error(get_path(), message);
+}
+
+std::string JsonValue::get_path() const {
+  if (parent_ == nullptr) return "";
+  const std::string parent_path = parent_->get_path();
+  return key_ ? append_key(parent_path, *key_) : fmt::format("{}[{}]", parent_path, index_);
+}
+
+JsonReader::JsonReader() {
+  // simdjson counts the document as one level.
+  const simdjson::error_code error = parser_.allocate(4096, kMaxDepth + 1);
+  KESTREL_CHECK(!error, "{}", simdjson::error_message(error));
+}
+
+Status JsonReader::read_document(const std::string& text, JsonVisitor visit) {
+  if (text.empty()) return read_document("{}", visit);
+  const std::size_t offset = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  const bool needs_copy = text.capacity() - text.size() < simdjson::SIMDJSON_PADDING;
+  dom::element root;
+  if (const auto error =
+          parser_.parse(text.data() + offset, text.size() - offset, needs_copy).get(root)) {
+    return describe_parse_error(text.substr(offset), error);
+  }
+  Status status;
+  visit(JsonValue(root, status));
+  return status;
+}
+
+}  // namespace kestrel::http

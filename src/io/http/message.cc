@@ -1,0 +1,17 @@
+#include "io/http/message.h"
+
+#include "io/http/json_writer.h"
+
+namespace kestrel::http {
+
+Response make_error_response(int status, std::string_view code, std::string_view message) {
+  JsonWriter writer;
+  writer.begin_object().add_key("error").begin_object();
+  writer.add_key("code").add_string(code).add_key("message").add_string(message);
+  writer.end_object().end_object();
+  return {.status = status,
+          .body = writer.take_text(),
+          .headers = status == 429 ? "Retry-After: 1\r\n" : ""};
+}
+
+}  // namespace kestrel::http

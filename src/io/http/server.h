@@ -1,0 +1,61 @@
+// An HTTP/1.1 server. A connection stays on one event loop and has one request in progress.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/file.h"
+#include "io/http/message.h"
+#include "io/rpc/event_loop.h"
+
+namespace kestrel::http {
+
+struct Limits {
+  std::size_t max_header_bytes = 16 << 10;
+  std::size_t max_body_bytes = 8 << 20;
+  // A larger body must pass Handler::check_headers, and counts toward max_large_body_total_bytes
+  // until its response is sent. Large uploads therefore cannot exclude searches and deletes.
+  std::size_t small_body_bytes = 64 << 10;
+  std::size_t max_large_body_total_bytes = 512 << 20;
+  std::size_t max_connections = 4096;
+  Clock::duration header_timeout = std::chrono::seconds(5);  // Also for the TLS handshake.
+  Clock::duration body_timeout = std::chrono::seconds(30);   // Also for writing a response.
+  Clock::duration idle_timeout = std::chrono::seconds(120);
+};
+
+struct ServerOptions {
+  std::string address;  // "host:port"
+  // PEM files. They are used if `always_use_tls` is set or the address is not a loopback address.
+  Path certificate_chain_path;
+  Path private_key_path;
+  bool always_use_tls = false;
+  Limits limits;
+};
+
+struct LoopHandler {
+  rpc::EventLoop* loop;
+  Handler* handler;
+};
+
+class Server {
+ public:
+  // Assigns each connection to the loop that has the fewest. Loops and handlers must outlive the
+  // server.
+  static Result<std::unique_ptr<Server>> start(const ServerOptions& options,
+                                               const std::vector<LoopHandler>& handlers);
+  // Closes every connection. No handler is called after this returns.
+  ~Server();
+
+  std::uint16_t get_port() const;
+  bool uses_tls() const;
+
+ private:
+  class State;
+  Server() = default;
+
+  // Its own thread, because accept() can block while the kernel grows the descriptor table.
+  rpc::EventLoop accept_loop_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace kestrel::http

@@ -1,0 +1,127 @@
+#include "io/rpc/channel.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "io/rpc/connection.h"
+
+namespace kestrel::rpc {
+
+class Channel::State : public std::enable_shared_from_this<State> {
+ public:
+  struct PendingCall {
+    Deadline deadline;
+    Callback<std::string_view> callback;
+  };
+
+  State(EventLoop& loop, Credentials credentials, std::string address)
+      : loop(loop),
+        address(std::move(address)),
+        credentials_(std::move(credentials)),
+        timeout_timer_(loop) {}
+
+  void start_call(std::uint64_t call_id, std::string frame, PendingCall call) {
+    if (is_closed_) return;
+    schedule_timeout(call.deadline);
+    calls_.emplace(call_id, std::move(call));
+    if (frame.size() - sizeof(FrameHeader) > kMaxMessageBytes) {
+      return loop.post([self = shared_from_this(), call_id, size = frame.size()] {
+        self->finish_call(call_id, make_error(StatusCode::kInvalidArgument,
+                                              "request size={} exceeds the limit", size));
+      });
+    }
+    if (!connection_) open_connection();
+    connection_->send_frame(std::move(frame));
+  }
+
+  void close() {
+    is_closed_ = true;
+    if (connection_) std::exchange(connection_, nullptr)->close();
+    timeout_timer_.cancel();
+    std::exchange(calls_, {}).clear();
+  }
+
+  EventLoop& loop;
+  const std::string address;
+  std::atomic<std::uint64_t> next_call_id = 1;
+
+ private:
+  // A callback may destroy the channel, so every event handler holds a reference.
+  void open_connection() {
+    connection_ = std::make_shared<Connection>(loop, credentials_, Socket(loop.get_io_context()));
+    connection_->start_client(
+        address,
+        [this](const FrameHeader& header, std::string_view payload) {
+          if (header.code == 0) return shared_from_this()->finish_call(header.call_id, payload);
+          shared_from_this()->finish_call(
+              header.call_id, Status(static_cast<StatusCode>(header.code), std::string(payload)));
+        },
+        [this](const std::string& reason) {
+          connection_ = nullptr;
+          shared_from_this()->fail_calls(
+              Deadline::max(),
+              make_error(StatusCode::kUnavailable, "address={}: {}", address, reason));
+        });
+  }
+
+  void finish_call(std::uint64_t call_id, Result<std::string_view> result) {
+    const auto entry = calls_.extract(call_id);
+    if (entry) entry.mapped().callback(std::move(result));
+  }
+
+  // Fails the calls with a deadline up to `max_deadline`, in the order in which they started.
+  void fail_calls(Deadline max_deadline, const Status& status) {
+    std::vector<std::uint64_t> call_ids;
+    for (const auto& [call_id, call] : calls_) {
+      if (call.deadline <= max_deadline) call_ids.push_back(call_id);
+    }
+    std::sort(call_ids.begin(), call_ids.end());
+    for (const std::uint64_t call_id : call_ids) finish_call(call_id, status);
+  }
+
+  // One timer serves all calls and is not reset when a call succeeds, which saves a system call.
+  void schedule_timeout(Deadline deadline) {
+    if (deadline >= timer_deadline_) return;
+    timer_deadline_ = deadline;
+    timeout_timer_.schedule(deadline, [this] { shared_from_this()->expire_calls(); });
+  }
+
+  void expire_calls() {
+    const Deadline now = Clock::now();
+    timer_deadline_ = Deadline::max();
+    fail_calls(now, make_error(StatusCode::kDeadlineExceeded, "address={}: timeout", address));
+    Deadline next_deadline = Deadline::max();
+    for (const auto& [id, call] : calls_) next_deadline = std::min(next_deadline, call.deadline);
+    schedule_timeout(std::max(next_deadline, now + std::chrono::milliseconds(1)));
+  }
+
+  Credentials credentials_;
+  std::shared_ptr<Connection> connection_;
+  absl::flat_hash_map<std::uint64_t, PendingCall> calls_;
+  Timer timeout_timer_;
+  Deadline timer_deadline_ = Deadline::max();
+  bool is_closed_ = false;
+};
+
+Channel::Channel(EventLoop& loop, Credentials credentials, std::string address)
+    : state_(std::make_shared<State>(loop, std::move(credentials), std::move(address))) {}
+
+Channel::~Channel() {
+  state_->loop.run_and_wait([this] { std::exchange(state_, nullptr)->close(); });
+}
+
+const std::string& Channel::get_address() const { return state_->address; }
+
+void Channel::send_request(std::uint32_t method_id, const google::protobuf::MessageLite& request,
+                           Deadline deadline, Callback<std::string_view> callback) {
+  const std::uint64_t call_id = state_->next_call_id.fetch_add(1, std::memory_order_relaxed);
+  auto start = [state = state_, call_id, frame = encode_frame(call_id, method_id, request),
+                call = State::PendingCall{deadline, std::move(callback)}]() mutable {
+    state->start_call(call_id, std::move(frame), std::move(call));
+  };
+  state_->loop.is_current_thread() ? start() : state_->loop.post(std::move(start));
+}
+
+}  // namespace kestrel::rpc

@@ -1,0 +1,134 @@
+#include "io/rpc/credentials.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ssl/context.hpp>
+
+namespace kestrel::rpc {
+namespace {
+
+namespace asio = boost::asio;
+
+template <auto kFree>
+struct Deleter {
+  template <typename T>
+  void operator()(T* pointer) const {
+    kFree(pointer);
+  }
+};
+using Bio = std::unique_ptr<BIO, Deleter<BIO_free>>;
+using Certificate = std::unique_ptr<X509, Deleter<X509_free>>;
+using Extension = std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_free>>;
+using Key = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
+using ExtensionValues = std::vector<std::pair<int, std::string>>;
+
+constexpr long kSecondsPerDay = 86'400;
+constexpr long kValiditySeconds = 3650 * kSecondsPerDay;
+
+Status make_openssl_error(std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  return make_error(StatusCode::kInvalidArgument, "cannot {}: {}", operation,
+                    reason != nullptr ? reason : "unknown OpenSSL error");
+}
+
+Bio open_text(const std::string& text) { return Bio(BIO_new_mem_buf(text.data(), text.size())); }
+
+std::string get_text(const Bio& bio) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(bio.get(), &data);
+  return {data, static_cast<std::size_t>(size)};
+}
+
+// Creates a key and its certificate, which is self-signed if `issuer` is null.
+Result<Identity> create_identity(const std::string& name, ExtensionValues extensions, X509* issuer,
+                                 EVP_PKEY* issuer_key) {
+  const Key key(EVP_EC_gen("P-256"));
+  const Certificate owner(X509_new());
+  X509* certificate = owner.get();
+  if (issuer == nullptr) {
+    issuer = certificate;
+    issuer_key = key.get();
+  }
+  std::uint64_t serial = 0;
+  bool is_ok =
+      key && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&
+      X509_set_version(certificate, X509_VERSION_3) &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) &&
+      X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) &&
+      X509_gmtime_adj(X509_getm_notAfter(certificate), kValiditySeconds) &&
+      X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
+                                 reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
+      X509_set_pubkey(certificate, key.get());
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  for (const auto& [id, value] : extensions) {
+    const Extension extension(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
+    is_ok = is_ok && extension && X509_add_ext(certificate, extension.get(), -1);
+  }
+
+  const Bio certificate_pem(BIO_new(BIO_s_mem()));
+  const Bio key_pem(BIO_new(BIO_s_mem()));
+  is_ok = is_ok && X509_sign(certificate, issuer_key, EVP_sha256()) > 0 &&
+          PEM_write_bio_X509(certificate_pem.get(), certificate) &&
+          PEM_write_bio_PrivateKey(key_pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  if (!is_ok) return make_openssl_error(fmt::format("create the certificate of name={}", name));
+  return Identity{get_text(certificate_pem), get_text(key_pem)};
+}
+
+}  // namespace
+
+Result<Identity> create_certificate_authority(const std::string& name) {
+  return create_identity(
+      name, {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}},
+      nullptr, nullptr);
+}
+
+Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
+                                   const std::vector<std::string>& hosts) {
+  const Certificate issuer(
+      PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr));
+  const Key issuer_key(PEM_read_bio_PrivateKey(open_text(authority.private_key_pem).get(), nullptr,
+                                               nullptr, nullptr));
+  if (!issuer || !issuer_key) return make_openssl_error("parse the certificate authority");
+
+  ExtensionValues extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                {NID_key_usage, "critical,digitalSignature"},
+                                {NID_ext_key_usage, "serverAuth,clientAuth"}};
+  std::string alternative_names;
+  for (const std::string& host : hosts) {
+    boost::system::error_code parse_error;
+    asio::ip::make_address(host, parse_error);
+    alternative_names += fmt::format(",{}:{}", parse_error ? "DNS" : "IP", host);
+  }
+  if (!hosts.empty()) extensions.emplace_back(NID_subject_alt_name, alternative_names.substr(1));
+  return create_identity(name, extensions, issuer.get(), issuer_key.get());
+}
+
+Result<Credentials> make_credentials(const std::string& authority_certificate_pem,
+                                     const Identity& identity) {
+  try {
+    auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13);
+    context->add_certificate_authority(asio::buffer(authority_certificate_pem));
+    context->use_certificate_chain(asio::buffer(identity.certificate_pem));
+    context->use_private_key(asio::buffer(identity.private_key_pem), asio::ssl::context::pem);
+    context->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+    SSL_CTX_set_num_tickets(context->native_handle(), 0);
+    SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");
+    // A wrong wall clock must not disconnect a node, so peers ignore validity periods.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context->native_handle()),
+                                X509_V_FLAG_NO_CHECK_TIME);
+    return context;
+  } catch (const boost::system::system_error& error) {
+    return make_error(StatusCode::kInvalidArgument, "invalid TLS identity: {}", error.what());
+  }
+}
+
+}  // namespace kestrel::rpc

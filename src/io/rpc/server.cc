@@ -1,0 +1,144 @@
+#include "io/rpc/server.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+
+#include "io/rpc/address.h"
+#include "io/rpc/connection.h"
+
+namespace kestrel::rpc {
+namespace {
+
+using boost::asio::ip::tcp;
+
+// Applies after a failed accept, for example when no file descriptor is free.
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string frame) {
+  std::shared_ptr<Connection> connection = weak_connection.lock();
+  if (!connection) return;
+  EventLoop& loop = connection->get_loop();
+  if (loop.is_current_thread()) return connection->send_frame(std::move(frame));
+  loop.post([connection = std::move(connection), frame = std::move(frame)]() mutable {
+    connection->send_frame(std::move(frame));
+  });
+}
+
+}  // namespace
+
+class Server::State : public std::enable_shared_from_this<State> {
+ public:
+  State(const std::vector<EventLoop*>& loops, Credentials credentials)
+      : credentials_(std::move(credentials)), acceptor_(loops.at(0)->get_io_context()) {
+    for (EventLoop* loop : loops) shards_.push_back({loop, {}});
+  }
+
+  Result<std::uint16_t> listen(const std::string& address) {
+    ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+    try {
+      tcp::resolver resolver(acceptor_.get_executor());
+      const auto endpoints = resolver.resolve(parsed.host, std::to_string(parsed.port),
+                                              tcp::resolver::numeric_service);
+      acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoints.begin()->endpoint());
+    } catch (const boost::system::system_error& error) {
+      return make_error(StatusCode::kUnavailable, "cannot listen on address={}: {}", address,
+                        error.code().message());
+    }
+    const std::uint16_t port = acceptor_.local_endpoint().port();
+    shards_[0].loop->post([self = shared_from_this()] { self->accept_connection(); });
+    return port;
+  }
+
+  void close() {
+    is_closed_ = true;
+    shards_[0].loop->run_and_wait([this] { acceptor_.close(); });
+    for (Shard& shard : shards_) {
+      shard.loop->run_and_wait([&shard] {
+        for (const auto& [key, connection] : shard.connections) connection->close();
+        shard.connections.clear();
+      });
+    }
+    handlers.clear();
+  }
+
+  absl::flat_hash_map<std::uint32_t, PayloadHandler> handlers;
+
+ private:
+  // `connections` is used only on the thread of `loop`.
+  struct Shard {
+    EventLoop* loop;
+    absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections;
+  };
+
+  void accept_connection() {
+    if (is_closed_) return;
+    acceptor_.async_accept([self = shared_from_this()](auto error, tcp::socket socket) {
+      if (self->is_closed_) return;
+      if (error) {
+        return self->shards_[0].loop->post_after(kAcceptRetryDelay,
+                                                 [self] { self->accept_connection(); });
+      }
+      self->assign_socket(std::move(socket));
+      self->accept_connection();
+    });
+  }
+
+  void assign_socket(tcp::socket socket) {
+    Shard& shard = shards_[accepted_count_++ % shards_.size()];
+    const tcp protocol = acceptor_.local_endpoint().protocol();
+    auto connection = std::make_shared<Connection>(
+        *shard.loop, credentials_,
+        Socket(shard.loop->get_io_context(), protocol, socket.release()));
+    shard.loop->post([self = shared_from_this(), &shard, connection = std::move(connection)] {
+      if (!self->is_closed_) self->serve_connection(shard, connection);
+    });
+  }
+
+  void serve_connection(Shard& shard, const std::shared_ptr<Connection>& connection) {
+    Connection* key = connection.get();
+    shard.connections.emplace(key, connection);
+    connection->start_server(
+        [this, key](const FrameHeader& header, std::string_view payload) {
+          Call call{key->weak_from_this(), header.call_id};
+          const auto handler = handlers.find(header.code);
+          if (handler != handlers.end()) return handler->second(payload, std::move(call));
+          call.send_error(
+              make_error(StatusCode::kUnimplemented, "unknown method_id={}", header.code));
+        },
+        [&shard, key](const std::string&) { shard.connections.erase(key); });
+  }
+
+  Credentials credentials_;
+  tcp::acceptor acceptor_;
+  std::vector<Shard> shards_;
+  std::size_t accepted_count_ = 0;
+  std::atomic<bool> is_closed_ = false;
+};
+
+Server::Server(std::vector<EventLoop*> loops, Credentials credentials)
+    : state_(std::make_shared<State>(loops, std::move(credentials))) {}
+
+Server::~Server() { state_->close(); }
+
+Result<std::uint16_t> Server::listen(const std::string& address) { return state_->listen(address); }
+
+void Server::add_payload_handler(std::uint32_t method_id, PayloadHandler handler) {
+  const bool is_new = state_->handlers.emplace(method_id, std::move(handler)).second;
+  KESTREL_CHECK(is_new, "duplicate method_id={}", method_id);
+}
+
+void Server::Call::send_response(const google::protobuf::MessageLite& response) const {
+  std::string frame = encode_frame(id, 0, response);
+  if (frame.size() - sizeof(FrameHeader) > kMaxMessageBytes) {
+    return send_error(
+        make_error(StatusCode::kInternal, "response size={} exceeds the limit", frame.size()));
+  }
+  send_frame(connection, std::move(frame));
+}
+
+void Server::Call::send_error(const Status& status) const {
+  send_frame(connection, encode_error_frame(id, status));
+}
+
+}  // namespace kestrel::rpc

@@ -1,0 +1,121 @@
+#include "io/store/directory_store.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "io/store/file_transfer.h"
+
+namespace kestrel::store {
+namespace {
+
+class DirectoryStore final : public ObjectStore {
+ public:
+  explicit DirectoryStore(Path root) : root_(std::move(root)) { check_root().IgnoreError(); }
+
+  Status put_object(const std::string& key, std::string_view bytes) override {
+    RETURN_IF_ERROR(create_parent_directory(key));
+    return write_file_atomically(root_ / key, bytes);
+  }
+
+  Result<std::string> get_object(const std::string& key) override {
+    RETURN_IF_ERROR(check_root());
+    return read_file(root_ / key);
+  }
+
+  Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
+                                       std::uint64_t size) override {
+    RETURN_IF_ERROR(check_root());
+    ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
+    return read_file_range(file, offset, size);
+  }
+
+  Result<ObjectDigest> upload_file(const std::string& key, const Path& source) override {
+    ASSIGN_OR_RETURN(const File input, File::open(source, O_RDONLY));
+    ASSIGN_OR_RETURN(const ObjectDigest digest, compute_file_digest(input));
+    RETURN_IF_ERROR(create_parent_directory(key));
+    RETURN_IF_ERROR(create_file_atomically(root_ / key, [&](const File& output) {
+      return transfer_parts(digest.size_bytes, [&](auto offset, auto size) {
+        const Result<std::string> bytes = read_file_range(input, offset, size);
+        return bytes.ok() ? output.write_back_at(offset, *bytes) : bytes.status();
+      });
+    }));
+    return digest;
+  }
+
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    RETURN_IF_ERROR(check_root());
+    std::vector<ObjectInfo> objects;
+    RETURN_IF_ERROR(list_directory(prefix.substr(0, prefix.rfind('/') + 1), prefix, objects));
+    std::ranges::sort(objects, {}, &ObjectInfo::key);
+    return objects;
+  }
+
+  Status delete_object(const std::string& key) override {
+    RETURN_IF_ERROR(check_root());
+    const Path path = root_ / key;
+    if (::unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+    return make_file_error(errno, "unlink", path);
+  }
+
+ private:
+  // A temporary file of this age belongs to a writer that crashed.
+  static constexpr TimeMs kMaxTemporaryFileAgeMs = 3'600'000;
+
+  // A root that disappears, for example with its file system, says nothing about the objects.
+  // Creating it again would put new objects where no other node finds them.
+  Status check_root() {
+    const bool is_expected = has_seen_root_;
+    std::error_code error;
+    if (std::filesystem::is_directory(root_, error)) {
+      has_seen_root_ = true;
+    } else if (is_expected) {
+      return make_error(StatusCode::kUnavailable, "the store's directory={} has disappeared",
+                        root_.string());
+    }
+    return {};
+  }
+
+  Status create_parent_directory(const std::string& key) {
+    RETURN_IF_ERROR(check_root());
+    RETURN_IF_ERROR(create_directories_durably((root_ / key).parent_path()));
+    return check_root();
+  }
+
+  // `directory_key` is empty or ends with '/'.
+  Status list_directory(const std::string& directory_key, const std::string& prefix,
+                        std::vector<ObjectInfo>& objects) {
+    const Path directory = root_ / directory_key;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const std::string key = directory_key + entry->path().filename().string();
+      struct stat attributes {};
+      if (!key.starts_with(prefix) || ::stat(entry->path().c_str(), &attributes) != 0) continue;
+      const TimeMs modified_at_ms =
+          attributes.st_mtim.tv_sec * 1000 + attributes.st_mtim.tv_nsec / 1'000'000;
+      if (S_ISDIR(attributes.st_mode)) {
+        RETURN_IF_ERROR(list_directory(key + '/', prefix, objects));
+      } else if (!key.ends_with(kTemporaryFileSuffix)) {
+        objects.push_back({key, static_cast<std::uint64_t>(attributes.st_size), modified_at_ms});
+      } else if (get_wall_time_ms() - modified_at_ms > kMaxTemporaryFileAgeMs) {
+        RETURN_IF_ERROR(delete_object(key));
+      }
+    }
+    if (!error || error == std::errc::no_such_file_or_directory) return {};
+    return make_file_error(error.value(), "list", directory);
+  }
+
+  const Path root_;
+  std::atomic<bool> has_seen_root_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<ObjectStore> open_directory_store(const Path& root) {
+  return std::make_shared<DirectoryStore>(root);
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,80 @@
+#include "io/store/directory_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/bytes.h"
+#include "io/store/file_transfer.h"
+#include "support/file_corruption.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+class DirectoryStoreTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  const Path root = directory.get_path() / "store";
+  const Path local_path = directory.get_path() / "local";
+  std::shared_ptr<ObjectStore> store = open_directory_store(root);
+};
+
+TEST_F(DirectoryStoreTest, NewStoreIsEmpty) {
+  EXPECT_EQ(store->get_object("a").status().code(), StatusCode::kNotFound);
+  EXPECT_THAT(store->list_objects("").value(), IsEmpty());
+  EXPECT_OK(store->delete_object("a"));
+}
+
+TEST_F(DirectoryStoreTest, RangeBeyondTheObjectIsDataLoss) {
+  ASSERT_OK(store->put_object("a/b", "abcdef"));
+  EXPECT_EQ(store->get_object_range("a/b", 4, 2).value(), "ef");
+  EXPECT_EQ(store->get_object_range("a/b", 4, 3).status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(DirectoryStoreTest, ListingMatchesAPrefixInsideAName) {
+  for (const char* key : {"a/12", "a/1/x", "a/2", "b/1"}) ASSERT_OK(store->put_object(key, ""));
+  EXPECT_THAT(store->list_objects("a/1").value(),
+              ElementsAre(Field(&ObjectInfo::key, "a/1/x"), Field(&ObjectInfo::key, "a/12")));
+}
+
+TEST_F(DirectoryStoreTest, ListingHidesTemporaryFilesAndRemovesOldOnes) {
+  for (const char* key : {"new.tmp", "old.tmp"}) ASSERT_OK(store->put_object(key, ""));
+  std::filesystem::last_write_time(root / "old.tmp",
+                                   std::chrono::file_clock::now() - std::chrono::hours(2));
+  EXPECT_THAT(store->list_objects("").value(), IsEmpty());
+  EXPECT_TRUE(std::filesystem::exists(root / "new.tmp"));
+  EXPECT_FALSE(std::filesystem::exists(root / "old.tmp"));
+}
+
+TEST_F(DirectoryStoreTest, FileOfSeveralPartsIsDownloadedOnlyIfIntact) {
+  const std::string bytes = std::string(kPartBytes, 'x') + "tail";
+  ASSERT_OK(write_file_atomically(local_path, bytes));
+  const ObjectDigest digest = store->upload_file("a", local_path).value();
+  EXPECT_EQ(digest, (ObjectDigest{bytes.size(), compute_checksum(bytes)}));
+  std::filesystem::remove(local_path);
+  flip_file_byte(root / "a", kPartBytes);
+  EXPECT_EQ(store->download_file("a", digest, local_path).code(), StatusCode::kDataLoss);
+  EXPECT_FALSE(std::filesystem::exists(local_path));
+  flip_file_byte(root / "a", kPartBytes);
+  ASSERT_OK(store->download_file("a", digest, local_path));
+  EXPECT_TRUE(read_file(local_path).value() == bytes);
+}
+
+TEST_F(DirectoryStoreTest, RootThatDisappearsIsAnOutage) {
+  ASSERT_OK(store->put_object("a", "abc"));
+  std::filesystem::rename(root, local_path);
+  EXPECT_EQ(store->get_object("a").status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(store->get_object_range("a", 0, 1).status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(store->list_objects("").status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(store->delete_object("a").code(), StatusCode::kUnavailable);
+  ASSERT_EQ(store->put_object("b", "").code(), StatusCode::kUnavailable);
+  std::filesystem::rename(local_path, root);
+  EXPECT_EQ(store->get_object("a").value(), "abc");
+}
+
+}  // namespace
+}  // namespace kestrel::store

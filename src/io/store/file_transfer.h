@@ -1,0 +1,21 @@
+// The parts of a streamed transfer that both back ends share.
+#pragma once
+
+#include <functional>
+
+#include "io/store/object_store.h"
+
+namespace kestrel::store {
+
+// S3 requires at least 5 MiB per part and allows 10,000 parts, so objects can reach 156 GiB.
+inline constexpr std::uint64_t kPartBytes = 16 << 20;
+
+// Calls transfer_part(offset, size) for each part of `size_bytes` on several threads, and stops
+// at the first error.
+Status transfer_parts(std::uint64_t size_bytes,
+                      const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part);
+
+Result<std::string> read_file_range(const File& file, std::uint64_t offset, std::uint64_t size);
+Result<ObjectDigest> compute_file_digest(const File& file);
+
+}  // namespace kestrel::store

@@ -1,0 +1,166 @@
+// The S3 back end against scripted responses that a healthy server does not produce.
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <mutex>
+
+#include "io/store/file_transfer.h"
+#include "io/store/object_store.h"
+#include "support/mock_http_server.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::store {
+namespace {
+
+using Response = MockHttpServer::Response;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+
+Response make_s3_error(unsigned status, std::string_view code) {
+  return {status, fmt::format("<Error><Code>{}</Code></Error>", code)};
+}
+
+Response make_listing(std::string_view key, std::string_view other_elements = "") {
+  return {200, fmt::format("<ListBucketResult><Contents><Key>prefix/{}</Key><Size>3</Size>"
+                           "<LastModified>1970-01-01T00:00:01.000Z</LastModified></Contents>{}"
+                           "</ListBucketResult>",
+                           key, other_elements)};
+}
+
+class S3ErrorsTest : public testing::Test {
+ protected:
+  // libcurl would otherwise send the requests to a proxy that the environment names.
+  static void SetUpTestSuite() { ::setenv("no_proxy", "*", 1); }
+
+  S3ErrorsTest() {
+    const Path credentials_file = directory.get_path() / "credentials";
+    EXPECT_OK(write_file_atomically(credentials_file, "access:secret\n"));
+    store = open_object_store(
+                {.url = fmt::format("http://127.0.0.1:{}/bucket/prefix", server.get_port()),
+                 .credentials_file = credentials_file})
+                .value();
+  }
+
+  // Requests beyond the added responses get 403.
+  void add_response(const Response& response, std::size_t repeat_count = 1) {
+    const std::lock_guard lock(mutex);
+    responses.insert(responses.end(), repeat_count, response);
+  }
+
+  void accept_two_parts() {
+    add_response({200,
+                  "<InitiateMultipartUploadResult><UploadId>7</UploadId>"
+                  "</InitiateMultipartUploadResult>"});
+    add_response({.etag = "tag"}, 2);
+  }
+
+  Status put_two_parts() { return store->put_object("key", std::string(kPartBytes + 1, 'x')); }
+
+  std::vector<std::string> get_request_lines() {
+    const std::lock_guard lock(mutex);
+    return request_lines;
+  }
+
+  Response take_response(const MockHttpServer::Request& request) {
+    const std::lock_guard lock(mutex);
+    request_lines.push_back(std::string(request.method_string()) + " " +
+                            std::string(request.target()));
+    if (responses.empty()) return make_s3_error(403, "AccessDenied");
+    Response response = std::move(responses.front());
+    responses.pop_front();
+    return response;
+  }
+
+  std::mutex mutex;  // Guards the next two fields.
+  std::deque<Response> responses;
+  std::vector<std::string> request_lines;
+  MockHttpServer server{std::bind_front(&S3ErrorsTest::take_response, this)};
+  TemporaryDirectory directory;
+  std::shared_ptr<ObjectStore> store;
+};
+
+TEST_F(S3ErrorsTest, OnlyNoSuchKeyMeansThatAnObjectIsMissing) {
+  add_response(make_s3_error(404, "NoSuchKey"));
+  EXPECT_EQ(store->get_object("key").status().code(), StatusCode::kNotFound);
+  for (const Response& response : {make_s3_error(404, "NoSuchBucket"), Response{404, "<html/>"}}) {
+    add_response(response);
+    EXPECT_EQ(store->get_object("key").status().code(), StatusCode::kFailedPrecondition);
+  }
+}
+
+TEST_F(S3ErrorsTest, TransientErrorsAreRetried) {
+  for (const Response& response :
+       {make_s3_error(503, "SlowDown"), make_s3_error(400, "RequestTimeout"),
+        make_s3_error(400, "IncompleteBody"), make_s3_error(400, "XAmzContentSHA256Mismatch"),
+        make_s3_error(409, "OperationAborted"), Response{408}}) {
+    add_response(response);
+    add_response({});
+    ASSERT_OK(store->put_object("key", "abc"));
+  }
+}
+
+TEST_F(S3ErrorsTest, OutageIsUnavailableAfterThreeAttempts) {
+  add_response(make_s3_error(500, "InternalError"), 10);
+  EXPECT_EQ(store->get_object("key").status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(get_request_lines().size(), 3);
+}
+
+TEST_F(S3ErrorsTest, DeniedRequestIsNotRetried) {
+  EXPECT_EQ(store->put_object("a b/c+d", "").code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(get_request_lines(), ElementsAre("PUT /bucket/prefix/a%20b/c%2Bd"));
+}
+
+TEST_F(S3ErrorsTest, TruncatedObjectIsDataLoss) {
+  for (const Response& response : {Response{206, "c"}, make_s3_error(416, "InvalidRange")}) {
+    add_response(response);
+    EXPECT_EQ(store->get_object_range("key", 2, 2).status().code(), StatusCode::kDataLoss);
+  }
+}
+
+TEST_F(S3ErrorsTest, ServerMayIgnoreTheRange) {
+  add_response({200, "abcdef"});
+  EXPECT_EQ(store->get_object_range("key", 2, 2).value_or("error"), "cd");
+}
+
+TEST_F(S3ErrorsTest, ListingFollowsTokensAndIsSorted) {
+  add_response(make_listing(
+      "b", "<IsTruncated>true</IsTruncated><NextContinuationToken>x/=</NextContinuationToken>"));
+  add_response(make_listing("a"));
+  EXPECT_THAT(store->list_objects("").value(),
+              ElementsAre(Field(&ObjectInfo::key, "a"), Field(&ObjectInfo::key, "b")));
+  EXPECT_THAT(get_request_lines().back(), HasSubstr("?continuation-token=x%2F%3D&"));
+}
+
+TEST_F(S3ErrorsTest, TruncatedListingWithoutATokenFails) {
+  add_response(make_listing("a", "<IsTruncated>true</IsTruncated>"), 100);
+  EXPECT_FALSE(store->list_objects("").ok());
+  EXPECT_EQ(get_request_lines().size(), 1);
+}
+
+TEST_F(S3ErrorsTest, ErrorInsideACompletionAbortsTheUpload) {
+  accept_two_parts();
+  add_response({200, "\n  " + make_s3_error(200, "InternalError").body}, 3);
+  EXPECT_EQ(put_two_parts().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(get_request_lines().back(), "DELETE /bucket/prefix/key?uploadId=7");
+}
+
+TEST_F(S3ErrorsTest, OnlyACompletionResultConfirmsTheUpload) {
+  accept_two_parts();
+  add_response({200, "<html>Maintenance</html>"});
+  EXPECT_FALSE(put_two_parts().ok());
+  accept_two_parts();
+  add_response({200, "\n  <?xml version=\"1.0\"?><CompleteMultipartUploadResult/>"});
+  EXPECT_OK(put_two_parts());
+}
+
+TEST_F(S3ErrorsTest, CompletionWithALostResponseMayBeRepeatedByTheCaller) {
+  accept_two_parts();
+  add_response({504});
+  add_response(make_s3_error(404, "NoSuchUpload"), 3);
+  EXPECT_EQ(put_two_parts().code(), StatusCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace kestrel::store

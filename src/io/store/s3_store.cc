@@ -1,0 +1,182 @@
+#include "io/store/s3_store.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <pugixml.hpp>
+
+#include <sstream>
+
+#include "base/secrets.h"
+#include "io/store/file_transfer.h"
+#include "io/store/s3_client.h"
+
+namespace kestrel::store {
+namespace {
+
+std::string format_part_list(const std::vector<std::string>& etags) {
+  pugi::xml_document document;
+  pugi::xml_node root = document.append_child("CompleteMultipartUpload");
+  for (std::size_t index = 0; index < etags.size(); ++index) {
+    pugi::xml_node part = root.append_child("Part");
+    part.append_child("PartNumber").text() = index + 1;
+    part.append_child("ETag").text() = etags[index].c_str();
+  }
+  std::ostringstream output;
+  document.save(output, "", pugi::format_raw);
+  return output.str();
+}
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(std::string bucket_url, std::string key_prefix, const std::string& region,
+          std::string credentials)
+      : client_(std::move(bucket_url), region, std::move(credentials)),
+        key_prefix_(std::move(key_prefix)) {}
+
+  Status put_object(const std::string& key, std::string_view bytes) override {
+    return upload_object(key, bytes.size(), [&](auto offset, auto size) {
+      return std::string(bytes.substr(offset, size));
+    });
+  }
+
+  Result<std::string> get_object(const std::string& key) override {
+    ASSIGN_OR_RETURN(S3Response response, client_.send_request({"GET", key_prefix_ + key}));
+    return std::move(response.body);
+  }
+
+  Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
+                                       std::uint64_t size) override {
+    if (size == 0) return std::string();
+    const S3Request request{.method = "GET",
+                            .key = key_prefix_ + key,
+                            .byte_range = fmt::format("{}-{}", offset, offset + size - 1)};
+    ASSIGN_OR_RETURN(S3Response response, client_.send_request(request));
+    if (!response.is_partial) {
+      response.body = response.body.substr(std::min(offset, response.body.size()), size);
+    }
+    if (response.body.size() == size) return std::move(response.body);
+    return make_error(StatusCode::kDataLoss, "key={} offset={}: expected {} bytes, got {}", key,
+                      offset, size, response.body.size());
+  }
+
+  Result<ObjectDigest> upload_file(const std::string& key, const Path& source) override {
+    ASSIGN_OR_RETURN(const File file, File::open(source, O_RDONLY));
+    ASSIGN_OR_RETURN(const ObjectDigest digest, compute_file_digest(file));
+    RETURN_IF_ERROR(upload_object(key, digest.size_bytes, [&](auto offset, auto size) {
+      return read_file_range(file, offset, size);
+    }));
+    return digest;
+  }
+
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    std::vector<ObjectInfo> objects;
+    S3Request request{"GET", "", {{"list-type", "2"}, {"prefix", key_prefix_ + prefix}}};
+    while (true) {
+      ASSIGN_OR_RETURN(const auto document, request_document(request, "ListBucketResult"));
+      const pugi::xml_node page = document.document_element();
+      for (const pugi::xml_node entry : page.children("Contents")) {
+        const std::string key = entry.child_value("Key");
+        absl::Time modified_at;
+        if (!key.starts_with(key_prefix_) ||
+            !absl::ParseTime(absl::RFC3339_full, entry.child_value("LastModified"), &modified_at,
+                             nullptr)) {
+          return make_error(StatusCode::kUnavailable, "malformed S3 listing entry: key={}", key);
+        }
+        objects.push_back({key.substr(key_prefix_.size()), entry.child("Size").text().as_ullong(),
+                           absl::ToUnixMillis(modified_at)});
+      }
+      if (!page.child("IsTruncated").text().as_bool()) break;
+      const std::string token = page.child_value("NextContinuationToken");
+      if (token.empty()) {
+        return absl::FailedPreconditionError("truncated S3 listing has no NextContinuationToken");
+      }
+      request.parameters["continuation-token"] = token;
+    }
+    std::ranges::sort(objects, {}, &ObjectInfo::key);
+    return objects;
+  }
+
+  Status delete_object(const std::string& key) override {
+    const Status status = client_.send_request({"DELETE", key_prefix_ + key}).status();
+    return absl::IsNotFound(status) ? Status() : status;
+  }
+
+ private:
+  using PartReader = std::function<Result<std::string>(std::uint64_t offset, std::uint64_t size)>;
+
+  Result<pugi::xml_document> request_document(const S3Request& request, const char* root_name) {
+    ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
+    pugi::xml_document document;
+    if (document.load_string(response.body.c_str()) && document.child(root_name)) return document;
+    return make_error(StatusCode::kUnavailable, "S3 {} key={}: response has no {} element",
+                      request.method, request.key, root_name);
+  }
+
+  Status upload_object(const std::string& key, std::uint64_t size_bytes,
+                       const PartReader& read_part) {
+    const std::string full_key = key_prefix_ + key;
+    if (size_bytes <= kPartBytes) {
+      ASSIGN_OR_RETURN(const std::string bytes, read_part(0, size_bytes));
+      return client_.send_request({"PUT", full_key, {}, bytes}).status();
+    }
+    ASSIGN_OR_RETURN(const auto document, request_document({"POST", full_key, {{"uploads", ""}}},
+                                                           "InitiateMultipartUploadResult"));
+    const std::string upload_id = document.document_element().child_value("UploadId");
+    Status status = upload_parts(full_key, upload_id, size_bytes, read_part);
+    if (!status.ok()) {
+      client_.send_request({"DELETE", full_key, {{"uploadId", upload_id}}}).IgnoreError();
+    }
+    return status;
+  }
+
+  Status upload_parts(const std::string& full_key, const std::string& upload_id,
+                      std::uint64_t size_bytes, const PartReader& read_part) {
+    std::vector<std::string> etags((size_bytes + kPartBytes - 1) / kPartBytes);
+    const auto upload_part = [&](std::uint64_t offset, std::uint64_t size) -> Status {
+      const std::size_t index = offset / kPartBytes;
+      ASSIGN_OR_RETURN(const std::string bytes, read_part(offset, size));
+      const S3Request request{
+          .method = "PUT",
+          .key = full_key,
+          .parameters = {{"partNumber", std::to_string(index + 1)}, {"uploadId", upload_id}},
+          .body = bytes};
+      ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
+      etags[index] = response.etag;
+      return {};
+    };
+    RETURN_IF_ERROR(transfer_parts(size_bytes, upload_part));
+    const std::string part_list = format_part_list(etags);
+    return request_document({"POST", full_key, {{"uploadId", upload_id}}, part_list},
+                            "CompleteMultipartUploadResult")
+        .status();
+  }
+
+  S3Client client_;
+  const std::string key_prefix_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ObjectStore>> open_s3_store(const StoreOptions& options) {
+  const std::vector<std::string> components = absl::StrSplit(options.url, '/', absl::SkipEmpty());
+  if (components.size() < 3 || components[1].find('@') != std::string::npos) {
+    return absl::InvalidArgumentError("an S3 URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]");
+  }
+  std::string key_prefix;
+  for (std::size_t index = 3; index < components.size(); ++index) {
+    key_prefix += components[index] + '/';
+  }
+  if (options.credentials_file.empty()) {
+    return absl::InvalidArgumentError("an S3 store requires store.credentials_file");
+  }
+  ASSIGN_OR_RETURN(std::string credentials, read_secret_file(options.credentials_file));
+  if (credentials.find(':') == std::string::npos) {
+    return make_error(StatusCode::kInvalidArgument, "path={} must hold ACCESS_KEY:SECRET_KEY",
+                      options.credentials_file.string());
+  }
+  return std::make_shared<S3Store>(
+      fmt::format("{}//{}/{}", components[0], components[1], components[2]), key_prefix,
+      options.region, std::move(credentials));
+}
+
+}  // namespace kestrel::store

@@ -1,2 +1,0 @@
-kestrel_add_library(log_client DEPENDS kestrel_catalog kestrel_config kestrel_manifest
-                    kestrel_proto_log)

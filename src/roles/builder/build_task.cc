@@ -1,0 +1,191 @@
+#include "roles/builder/build_task.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/bytes.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/routing/router.h"
+#include "cluster/routing/training.h"
+#include "roles/builder/change_set.h"
+#include "roles/builder/segment_writer.h"
+#include "roles/builder/task_input.h"
+
+namespace kestrel::builder {
+namespace {
+
+// Bounds the memory of a replay, however long the log is.
+constexpr std::size_t kMaxChangeSetEntries = 3'000'000;
+// Fractions of partition_max_rows. Deletes and eviction can make a planned split unnecessary.
+constexpr double kMinSplitFill = 0.75;
+constexpr double kMaxChildFill = 0.65;
+// A split that leaves more of the rows than this in one child would be repeated without end.
+constexpr double kMaxChildFraction = 0.9;
+
+using RowFilter = std::function<bool(const ImageRow&)>;
+
+Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
+  if (required_bytes <= context.memory_budget_bytes) return {};
+  return make_error(StatusCode::kResourceExhausted,
+                    "partition_id={} needs at least {} MB, above the builder's budget of {} MB",
+                    context.task.build().partition_id(), required_bytes >> 20,
+                    context.memory_budget_bytes >> 20);
+}
+
+Result<std::shared_ptr<const routing::Router>> create_router(const TaskContext& context) {
+  const pb::Manifest& manifest = *context.state.manifest;
+  const pb::BuildSpec& spec = context.task.build();
+  const manifest::Tier tier = spec.is_hot() ? manifest::Tier::kHot : manifest::Tier::kCold;
+  if (const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT)) {
+    const pb::TierLayout& staged = manifest::get_staged_layout(*job, tier);
+    if (manifest::find_by_id(staged.partitions(), spec.partition_id())) {
+      return routing::Router::create(staged.routing());
+    }
+  }
+  return routing::Router::create(manifest::get_layout(manifest, tier).routing());
+}
+
+Status replay_changes(const TaskContext& context, LogPosition after_position,
+                      std::vector<ImageRow>& rows) {
+  if (rows.empty() || after_position >= context.state.position) return {};
+  ChangeSet changes;
+  const log_client::RecordRange range{.after_position = after_position,
+                                      .through_position = context.state.position,
+                                      .with_vectors = false};
+  RETURN_IF_ERROR(context.read_records(range, [&](const pb::Record& record) {
+    changes.add_record(record, *context.state.manifest);
+    if (changes.get_entry_count() >= kMaxChangeSetEntries) {
+      std::exchange(changes, {}).apply_to_rows(rows);
+    }
+    return context.check_assignment();
+  }));
+  changes.apply_to_rows(rows);
+  return {};
+}
+
+LogPosition get_through_position(const TaskContext& context) {
+  const pb::BuildSpec& spec = context.task.build();
+  return spec.is_hot() ? context.state.position : spec.through_position();
+}
+
+// Returns the partition's rows that pass `filter`, as of context.state.position.
+Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
+  ASSIGN_OR_RETURN(const auto router, create_router(context));
+  std::vector<ImageRow> rows;
+  // Untouched capacity costs no memory, whereas growing would hold the rows twice.
+  rows.reserve(std::min(2 * context.task.estimated_row_count(),
+                        context.memory_budget_bytes / sizeof(ImageRow) / 2));
+  const auto add_stored_rows = [&](std::span<const ImageRow> input) {
+    std::ranges::copy_if(input, std::back_inserter(rows), std::cref(filter));
+    return check_memory(context, 2 * rows.size() * sizeof(ImageRow));
+  };
+  const auto add_logged_rows = [&](std::span<const ImageRow> input) {
+    for (const ImageRow& row : input) {
+      if (router->assign_partition(row.vector) != context.task.build().partition_id()) continue;
+      RETURN_IF_ERROR(add_stored_rows({&row, 1}));
+    }
+    return Status();
+  };
+  const LogPosition through_position = get_through_position(context);
+  RETURN_IF_ERROR(
+      read_task_input(context, {through_position}, add_stored_rows, add_logged_rows).status());
+  RETURN_IF_ERROR(
+      replay_changes(context, get_input_reflected_position(context, through_position), rows));
+  return rows;
+}
+
+// Builds the rows that pass `filter` as the next partition of `result`.
+Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
+                  pb::TaskResult& result) {
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, filter));
+  RETURN_IF_ERROR(check_memory(context, rows.size() * get_build_bytes_per_row(context.task)));
+  const SegmentId segment_id = context.task.build().first_segment_id() + result.partitions_size();
+  pb::Partition& partition = *result.add_partitions();
+  partition.set_id(partition_id);
+  ASSIGN_OR_RETURN(*partition.add_segments(),
+                   write_segment(context, segment_id, get_through_position(context), rows));
+  return {};
+}
+
+struct SplitPlan {
+  std::uint64_t estimated_row_count = 0;
+  bool is_unsplittable = false;
+  // Both are empty if the partition stays whole.
+  pb::RoutingNode node;
+  std::shared_ptr<const routing::Router> router;
+};
+
+// Returns kFailedPrecondition if too many vectors are identical.
+Status train_split(const TaskContext& context, std::span<const HalfVector> sample,
+                   SplitPlan& plan) {
+  const pb::BuildSpec& spec = context.task.build();
+  const double child_rows = context.state.manifest->partition_max_rows() * kMaxChildFill;
+  std::vector<PartitionId> child_ids(std::clamp<std::size_t>(
+      std::ceil(plan.estimated_row_count / child_rows), 2, spec.max_child_count()));
+  std::iota(child_ids.begin(), child_ids.end(), spec.first_child_id());
+
+  const std::lock_guard lock(context.compute_mutex);
+  pb::RoutingTree subtree;
+  subtree.set_root_id(spec.partition_id());
+  pb::RoutingNode& node = *subtree.add_nodes();
+  ASSIGN_OR_RETURN(node, routing::train_routing_node(spec.partition_id(), child_ids, sample,
+                                                     context.thread_count));
+  if (context.uses_hash_routing) node.clear_centroids();
+  ASSIGN_OR_RETURN(const auto router, routing::Router::create(subtree));
+  absl::flat_hash_map<PartitionId, std::size_t> row_counts;
+  for (const HalfVector& vector : sample) {
+    if (++row_counts[router->assign_partition(vector)] > sample.size() * kMaxChildFraction) {
+      return absl::FailedPreconditionError("one child would hold almost every row");
+    }
+  }
+  plan.node = node;
+  plan.router = router;
+  return {};
+}
+
+Result<SplitPlan> plan_split(const TaskContext& context) {
+  if (context.task.build().max_child_count() == 0) return SplitPlan();
+  const std::uint64_t sample_size = std::min(
+      routing::kTrainingSampleSize, context.memory_budget_bytes / sizeof(ImageRow) / 8 + 1);
+  const std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, [&](const ImageRow& row) {
+                     return mix_bits(row.position) % stride == 0;
+                   }));
+  SplitPlan plan{.estimated_row_count = rows.size() * stride};
+  if (plan.estimated_row_count <= context.state.manifest->partition_max_rows() * kMinSplitFill) {
+    return plan;
+  }
+  std::vector<HalfVector> sample(rows.size());
+  std::ranges::transform(rows, sample.begin(), &ImageRow::vector);
+  const Status status = train_split(context, sample, plan);
+  plan.is_unsplittable = absl::IsFailedPrecondition(status);
+  if (!plan.is_unsplittable) RETURN_IF_ERROR(status);
+  return plan;
+}
+
+}  // namespace
+
+Result<pb::TaskResult> run_build_task(const TaskContext& context) {
+  ASSIGN_OR_RETURN(const SplitPlan plan, plan_split(context));
+  pb::TaskResult result;
+  if (plan.router == nullptr) {
+    const auto accept_row = [](const ImageRow&) { return true; };
+    RETURN_IF_ERROR(add_output(context, context.task.build().partition_id(), accept_row, result));
+    if (plan.is_unsplittable) {
+      pb::Partition& partition = *result.mutable_partitions(0);
+      partition.set_unsplittable_row_count(manifest::count_built_rows(partition));
+    }
+    return result;
+  }
+  // Reading the input again for each child bounds memory, however far the partition has grown.
+  *result.mutable_routing_node() = plan.node;
+  for (const PartitionId child_id : plan.node.child_ids()) {
+    const auto is_in_child = [&](const ImageRow& row) {
+      return plan.router->assign_partition(row.vector) == child_id;
+    };
+    RETURN_IF_ERROR(add_output(context, child_id, is_in_child, result));
+  }
+  return result;
+}
+
+}  // namespace kestrel::builder

@@ -1,0 +1,108 @@
+#include "roles/builder/row_recovery.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "cluster/manifest/retention.h"
+#include "cluster/row_file/row_set.h"
+#include "index/cold/cold_segment.h"
+#include "index/hot/hot_index.h"
+#include "index/hot/index_data.h"
+
+namespace kestrel::builder {
+namespace {
+
+struct OpenIndex {
+  std::unique_ptr<index::SegmentIndex> index;
+  std::vector<MerchantId> merchant_ids;
+};
+
+Result<OpenIndex> open_index(manifest::Tier tier, const Path& path) {
+  std::vector<MerchantId> merchant_ids;
+  if (tier == manifest::Tier::kCold) {
+    ASSIGN_OR_RETURN(auto segment, cold::ColdSegment::open(path));
+    const auto& stored_ids = segment->get_file().resident.merchant_ids;
+    merchant_ids.assign(stored_ids.begin(), stored_ids.end());
+    return OpenIndex{std::move(segment), std::move(merchant_ids)};
+  }
+  ASSIGN_OR_RETURN(auto snapshot, hot::HotIndex::load_snapshot(path));
+  const hot::MerchantLists& merchants = snapshot->get_data().merchants;
+  merchant_ids.resize(merchants.get_merchant_count());
+  for (std::size_t index = 0; index < merchant_ids.size(); ++index) {
+    merchant_ids[index] = merchants.get_merchant_id(index);
+  }
+  return OpenIndex{std::move(snapshot), std::move(merchant_ids)};
+}
+
+// Returns the sorted positions of the copied rows.
+Result<std::vector<LogPosition>> copy_intact_rows(const TaskContext& context,
+                                                  const pb::Segment& segment,
+                                                  row_file::RowSetWriter& writer) {
+  std::vector<LogPosition> positions;
+  for (const pb::RowSet& row_set : segment.row_sets()) {
+    for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+      RETURN_IF_ERROR(context.check_assignment());
+      const auto rows = row_file::read_file_rows(
+          context.store, manifest::make_row_file_key(row_set.key_prefix(), index),
+          row_set.section_id(), [](const row_file::Section&) { return true; });
+      if (absl::IsDataLoss(rows.status())) continue;
+      RETURN_IF_ERROR(rows.status());
+      for (const ImageRow& row : *rows) {
+        positions.push_back(row.position);
+        RETURN_IF_ERROR(writer.add_row(row, 0));
+      }
+    }
+  }
+  std::ranges::sort(positions);
+  return positions;
+}
+
+Status copy_lost_rows(const OpenIndex& source, index::ReadView view,
+                      std::span<const LogPosition> intact_positions,
+                      row_file::RowSetWriter& writer) {
+  for (const MerchantId merchant_id : source.merchant_ids) {
+    ASSIGN_OR_RETURN(const std::vector<ImageRow> images,
+                     source.index->list_merchant_images(merchant_id, 0, UINT32_MAX, view));
+    for (const ImageRow& image : images) {
+      if (std::ranges::binary_search(intact_positions, image.position)) continue;
+      ASSIGN_OR_RETURN(const auto row, source.index->find_image(image.image_id, view));
+      if (!row) {
+        return make_error(StatusCode::kInternal, "the index lists image_id={} but cannot find it",
+                          image.image_id);
+      }
+      RETURN_IF_ERROR(writer.add_row(*row, 0));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<pb::RowSet> recover_segment_rows(const TaskContext& context, manifest::Tier tier,
+                                        const pb::Segment& segment) {
+  spdlog::warn("recovering rows from the index file: segment_id={}", segment.id());
+  const std::string key_prefix = fmt::format(
+      "{}recovered-{}", manifest::make_build_prefix(context.task.attempt_id()), segment.id());
+  const Path path = context.temporary_directory / Path(key_prefix).filename();
+  const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
+  RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
+  const pb::ObjectReference& object = segment.index_file();
+  RETURN_IF_ERROR(
+      context.store.download_file(object.key(), {object.size_bytes(), object.checksum()}, path));
+  ASSIGN_OR_RETURN(const OpenIndex source, open_index(tier, path));
+
+  row_file::RowSetWriter writer(context.store, key_prefix, context.get_rows_per_file());
+  ASSIGN_OR_RETURN(const auto intact_positions, copy_intact_rows(context, segment, writer));
+  RETURN_IF_ERROR(copy_lost_rows(source, {.read_position = segment.reflected_position()},
+                                 intact_positions, writer));
+  ASSIGN_OR_RETURN(pb::RowSet row_set, writer.finish_files());
+  row_set.set_after_position(segment.after_position());
+  row_set.set_through_position(segment.through_position());
+  row_set.set_reflected_position(
+      std::ranges::min_element(segment.row_sets(), {}, &pb::RowSet::reflected_position)
+          ->reflected_position());
+  return row_set;
+}
+
+}  // namespace kestrel::builder

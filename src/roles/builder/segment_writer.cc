@@ -1,0 +1,110 @@
+#include "roles/builder/segment_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
+
+#include "cluster/manifest/retention.h"
+#include "cluster/row_file/row_set.h"
+#include "index/cold/cold_segment.h"
+#include "index/cold/segment_builder.h"
+#include "index/hot/hot_index.h"
+#include "index/hot/snapshot_builder.h"
+
+namespace kestrel::builder {
+namespace {
+
+Result<std::unique_ptr<index::SegmentIndex>> build_and_open_index(const TaskContext& context,
+                                                                  std::span<const ImageRow> rows,
+                                                                  const Path& path) {
+  if (context.task.build().is_hot()) {
+    RETURN_IF_ERROR(hot::build_snapshot(rows, path, context.thread_count));
+    return hot::HotIndex::load_snapshot(path);
+  }
+  RETURN_IF_ERROR(cold::build_segment(rows, path, context.thread_count));
+  return cold::ColdSegment::open(path);
+}
+
+Status build_index_file(const TaskContext& context, std::span<const ImageRow> rows,
+                        const Path& path) {
+  const std::lock_guard lock(context.compute_mutex);
+  // The next build's budget assumes that this one's memory has returned to the kernel.
+  const absl::Cleanup release_memory = [] { ::malloc_trim(0); };
+  RETURN_IF_ERROR(context.check_assignment());
+  const spdlog::stopwatch stopwatch;
+  const auto index = build_and_open_index(context, rows, path);
+  // Callers take kDataLoss to mean a corrupt input.
+  if (absl::IsDataLoss(index.status())) return absl::InternalError(index.status().message());
+  RETURN_IF_ERROR(index.status());
+  const std::uint64_t row_count = (*index)->get_usage().row_count;
+  if (row_count != rows.size()) {
+    return make_error(StatusCode::kInternal, "built index has row_count={}, expected {}", row_count,
+                      rows.size());
+  }
+  spdlog::info("built index: attempt_id={} row_count={} seconds={:.2f}", context.task.attempt_id(),
+               row_count, stopwatch);
+  return context.check_assignment();
+}
+
+Result<pb::ObjectReference> write_index_file(const TaskContext& context, const std::string& key,
+                                             std::span<const ImageRow> rows) {
+  const Path path = context.temporary_directory / Path(key).filename();
+  const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
+  RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
+  RETURN_IF_ERROR(build_index_file(context, rows, path));
+  ASSIGN_OR_RETURN(const store::ObjectDigest digest, context.store.upload_file(key, path));
+  pb::ObjectReference reference;
+  reference.set_key(key);
+  reference.set_size_bytes(digest.size_bytes);
+  reference.set_checksum(digest.checksum);
+  return reference;
+}
+
+Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& key_prefix,
+                                 LogPosition through_position, std::span<const ImageRow> rows) {
+  const pb::Task& task = context.task;
+  const LogPosition after_position =
+      task.build().keeps_row_sets() ? task.log_after_position() : task.after_position();
+  row_file::RowSetWriter writer(context.store, key_prefix, context.get_rows_per_file());
+  for (const ImageRow& row : rows) {
+    if (row.position > after_position) RETURN_IF_ERROR(writer.add_row(row, 0));
+  }
+  ASSIGN_OR_RETURN(pb::RowSet row_set, writer.finish_files());
+  row_set.set_after_position(after_position);
+  row_set.set_through_position(through_position);
+  row_set.set_reflected_position(context.state.position);
+  return row_set;
+}
+
+}  // namespace
+
+std::uint64_t get_build_bytes_per_row(const pb::Task& task) {
+  return task.build().is_hot() ? hot::kBuildMemoryBytesPerRow : cold::kBuildMemoryBytesPerRow;
+}
+
+Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,
+                                  LogPosition through_position, std::span<const ImageRow> rows) {
+  const pb::Task& task = context.task;
+  pb::Segment segment;
+  segment.set_id(segment_id);
+  segment.set_after_position(task.after_position());
+  segment.set_through_position(through_position);
+  segment.set_reflected_position(context.state.position);
+  segment.set_uploaded_image_count(context.state.uploaded_image_count);
+  segment.set_row_count(rows.size());
+  if (rows.empty()) return segment;
+
+  const std::string key_prefix =
+      fmt::format("{}{}", manifest::make_build_prefix(task.attempt_id()), segment_id);
+  auto row_set = std::async(std::launch::async, [&] {
+    return write_row_set(context, key_prefix, through_position, rows);
+  });
+  const std::string key = key_prefix + (task.build().is_hot() ? ".hot" : ".cold");
+  ASSIGN_OR_RETURN(*segment.mutable_index_file(), write_index_file(context, key, rows));
+  if (task.build().keeps_row_sets()) *segment.mutable_row_sets() = task.row_sets();
+  ASSIGN_OR_RETURN(*segment.add_row_sets(), row_set.get());
+  return segment;
+}
+
+}  // namespace kestrel::builder

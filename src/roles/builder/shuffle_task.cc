@@ -1,0 +1,54 @@
+#include "roles/builder/shuffle_task.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/manifest/retention.h"
+#include "cluster/routing/router.h"
+#include "roles/builder/task_input.h"
+
+namespace kestrel::builder {
+
+Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
+  const pb::Task& task = context.task;
+  const pb::TierLayout& cold = context.state.manifest->cold();
+  ASSIGN_OR_RETURN(const auto router, routing::Router::create(cold.routing()));
+  row_file::RowSetWriter writer(context.store,
+                                manifest::make_build_prefix(task.attempt_id()) + "shuffle",
+                                context.get_rows_per_file());
+  absl::flat_hash_map<PartitionId, std::uint64_t> row_counts;
+  const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {
+    for (const ImageRow& row : rows) {
+      const PartitionId partition_id = router->assign_partition(row.vector);
+      ++row_counts[partition_id];
+      RETURN_IF_ERROR(writer.add_row(row, partition_id));
+    }
+    return {};
+  };
+  const pb::HandoffRequest& request = task.shuffle().request();
+  InputLimit limit{.max_position = request.max_position()};
+  if (request.has_before_time_ms()) limit.before_time_ms = request.before_time_ms();
+  ASSIGN_OR_RETURN(const InputEnd end, read_task_input(context, limit, write_rows, write_rows));
+  ASSIGN_OR_RETURN(pb::RowSet row_set, writer.finish_files());
+
+  pb::TaskResult result;
+  result.set_watermark(end.position);
+  result.set_watermark_time_ms(end.time_ms);
+  if (end.position == task.after_position()) return result;
+  row_set.set_after_position(task.after_position());
+  row_set.set_through_position(end.position);
+  row_set.set_reflected_position(get_input_reflected_position(context, end.position));
+  for (const pb::Partition& partition : cold.partitions()) {
+    pb::Partition& output = *result.add_partitions();
+    output.set_id(partition.id());
+    pb::Segment& segment = *output.add_segments();
+    segment.set_after_position(task.after_position());
+    segment.set_through_position(end.position);
+    segment.set_reflected_position(row_set.reflected_position());
+    segment.set_row_count(row_counts[partition.id()]);
+    row_set.set_section_id(partition.id());
+    if (segment.row_count() > 0) *segment.add_row_sets() = row_set;
+  }
+  return result;
+}
+
+}  // namespace kestrel::builder

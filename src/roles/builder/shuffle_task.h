@@ -1,0 +1,11 @@
+#pragma once
+
+#include "roles/builder/task_context.h"
+
+namespace kestrel::builder {
+
+// Executes a pb::ShuffleSpec in one pass and bounded memory. If the request selects no position,
+// the result has no partitions and the watermark stays at task.after_position.
+Result<pb::TaskResult> run_shuffle_task(const TaskContext& context);
+
+}  // namespace kestrel::builder

@@ -1,0 +1,118 @@
+#include "roles/builder/task_input.h"
+
+#include <cstring>
+
+namespace kestrel::builder {
+namespace {
+
+Result<std::vector<ImageRow>> extract_rows(const pb::Record& record) {
+  const pb::ImageUpload& upload = record.write().upload_images();
+  std::vector<ImageRow> rows(upload.image_ids_size());
+  if (upload.vectors().size() != rows.size() * sizeof(HalfVector)) {
+    return make_error(StatusCode::kInternal, "record lacks vectors: first_position={}",
+                      record.first_position());
+  }
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    rows[index] = {.image_id = upload.image_ids(index),
+                   .product_id = upload.product_ids(index),
+                   .merchant_id = upload.merchant_ids(index),
+                   .position = record.first_position() + index,
+                   .uploaded_at_ms = record.time_ms()};
+    std::memcpy(&rows[index].vector, &upload.vectors()[index * sizeof(HalfVector)],
+                sizeof(HalfVector));
+  }
+  for (const std::uint32_t index : upload.delisted_indexes()) rows.at(index).is_delisted = 1;
+  return rows;
+}
+
+// Applies an InputLimit. Because times never decrease with position, the input ends just before
+// the first position that is too late.
+class InputSelector {
+ public:
+  InputSelector(LogPosition after_position, const InputLimit& limit)
+      : after_position_(after_position), limit_(limit), end_{.position = limit.max_position} {}
+
+  // Returns whether an item at this position and time is within the limit. Thread-safe.
+  bool observe_item(LogPosition position, TimeMs time_ms) {
+    if (position > limit_.max_position) return false;
+    const std::lock_guard lock(mutex_);
+    end_.time_ms = std::max(end_.time_ms, std::min(time_ms, limit_.before_time_ms));
+    if (time_ms < limit_.before_time_ms) return true;
+    end_.position = std::clamp(position - 1, after_position_, end_.position);
+    return false;
+  }
+
+  // Skips the rows outside (after_position, through_position], which another source provides.
+  Status visit_selected_rows(std::span<const ImageRow> rows, LogPosition after_position,
+                             LogPosition through_position, const row_file::RowVisitor& visit) {
+    std::size_t run_begin = 0;
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const ImageRow& row = rows[index];
+      if (row.position > after_position && row.position <= through_position &&
+          observe_item(row.position, row.uploaded_at_ms))
+        continue;
+      if (index > run_begin) RETURN_IF_ERROR(visit(rows.subspan(run_begin, index - run_begin)));
+      run_begin = index + 1;
+    }
+    return visit(rows.subspan(run_begin));
+  }
+
+  InputEnd get_end() {
+    const std::lock_guard lock(mutex_);
+    return end_;
+  }
+
+ private:
+  const LogPosition after_position_;
+  const InputLimit limit_;
+  std::mutex mutex_;
+  InputEnd end_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& limit,
+                                 const row_file::RowVisitor& visit_stored_rows,
+                                 const row_file::RowVisitor& visit_logged_rows) {
+  const pb::Task& task = context.task;
+  InputSelector selector(task.after_position(), limit);
+  const auto should_read = [&](const row_file::Section& section) {
+    return section.max_position > task.after_position() &&
+           section.min_position <= task.log_after_position() &&
+           selector.observe_item(section.min_position, section.min_time_ms);
+  };
+  for (const pb::RowSet& row_set : task.row_sets()) {
+    RETURN_IF_ERROR(row_file::read_row_set(context.store, row_set, should_read, [&](auto rows) {
+      RETURN_IF_ERROR(context.check_assignment());
+      return selector.visit_selected_rows(rows, task.after_position(), task.log_after_position(),
+                                          visit_stored_rows);
+    }));
+  }
+  if (selector.get_end().position <= task.log_after_position()) return selector.get_end();
+
+  bool has_reached_limit = false;
+  const Status status = context.read_records(
+      {.after_position = task.log_after_position(), .through_position = limit.max_position},
+      [&](const pb::Record& record) -> Status {
+        RETURN_IF_ERROR(context.check_assignment());
+        has_reached_limit = !selector.observe_item(record.first_position(), record.time_ms());
+        if (has_reached_limit) return absl::CancelledError("reached before_time_ms");
+        ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, extract_rows(record));
+        return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position,
+                                            visit_logged_rows);
+      });
+  if (!has_reached_limit) RETURN_IF_ERROR(status);
+  return selector.get_end();
+}
+
+LogPosition get_input_reflected_position(const TaskContext& context, LogPosition end_position) {
+  const pb::Task& task = context.task;
+  const bool has_logged_rows = end_position > task.log_after_position();
+  LogPosition position = has_logged_rows ? task.log_after_position() : context.state.position;
+  for (const pb::RowSet& row_set : task.row_sets()) {
+    position = std::min(position, row_set.reflected_position());
+  }
+  return position;
+}
+
+}  // namespace kestrel::builder

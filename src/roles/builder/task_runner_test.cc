@@ -1,0 +1,345 @@
+#include "roles/builder/task_runner.h"
+
+#include <gmock/gmock.h>
+
+#include "base/bytes.h"
+#include "cluster/manifest/retention.h"
+#include "cluster/manifest/task_factory.h"
+#include "cluster/manifest/update.h"
+#include "cluster/routing/router.h"
+#include "index/cold/cold_segment.h"
+#include "roles/controller/planner/job_commit.h"
+#include "roles/controller/planner/job_policy.h"
+#include "support/row_sets.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+#include "tools/import/import_files.h"
+#include "tools/import/import_plan.h"
+#include "tools/import/synthetic_source.h"
+#include "tools/synthetic/embedding.h"
+
+namespace kestrel::builder {
+namespace {
+
+using manifest::Tier;
+using testing::ElementsAre;
+
+class TaskRunnerTest : public testing::Test {
+ protected:
+  TaskRunnerTest() {
+    current.set_partition_max_rows(1000);
+    current.set_hot_capacity_rows(100'000);
+  }
+
+  // Record i has time (i + 1) * 1000.
+  pb::Write& add_record(std::uint64_t position_count) {
+    pb::Record& record = records.emplace_back();
+    record.set_first_position(position + 1);
+    record.set_last_position(position += position_count);
+    record.set_time_ms(records.size() * 1000);
+    return *record.mutable_write();
+  }
+
+  void upload_images(ImageId first_id, ImageId end_id, bool are_identical = false) {
+    pb::ImageUpload& upload = *add_record(end_id - first_id).mutable_upload_images();
+    for (ImageId id = first_id; id < end_id; ++id) {
+      upload.add_image_ids(id);
+      upload.add_product_ids(100 + id);
+      upload.add_merchant_ids(200 + id);
+      upload.mutable_vectors()->append(
+          view_object_bytes(encode_half_vector(synthetic::embed_image(are_identical ? 0 : id))));
+    }
+  }
+
+  Result<pb::TaskResult> run_attempt(pb::Task task) {
+    task.set_attempt_id(manifest::allocate_ids(current));
+    if (task.has_build()) {
+      task.mutable_build()->set_first_segment_id(manifest::allocate_ids(current, 64));
+      task.mutable_build()->set_first_child_id(manifest::allocate_ids(current, 64));
+    }
+    const auto read_records = [&](const log_client::RecordRange& range, const auto& visit) {
+      for (const pb::Record& record : records) {
+        if (record.last_position() > range.after_position &&
+            record.first_position() <= range.through_position) {
+          RETURN_IF_ERROR(visit(record));
+        }
+      }
+      return Status();
+    };
+    std::mutex compute_mutex;
+    log_client::LogState state;
+    state.position = position;
+    state.manifest = std::make_shared<pb::Manifest>(current);
+    return run_task({.task = task,
+                     .state = state,
+                     .store = *store,
+                     .read_records = read_records,
+                     .check_assignment = [] { return Status(); },
+                     .compute_mutex = compute_mutex,
+                     .temporary_directory = directory.get_path() / "temporary",
+                     .memory_budget_bytes = memory_budget_bytes});
+  }
+
+  Result<pb::TaskResult> rewrite_hot(bool may_split = false) {
+    return run_attempt(
+        manifest::make_rewrite_task(current, Tier::kHot, current.hot().partitions(0), may_split));
+  }
+
+  const pb::Segment& commit_snapshot() {
+    return *current.mutable_hot()->mutable_partitions(0)->mutable_segments(0) =
+               rewrite_hot().value().partitions(0).segments(0);
+  }
+
+  pb::TaskResult shuffle_rows(LogPosition max_position, std::optional<TimeMs> before_time_ms = {}) {
+    pb::HandoffRequest request;
+    request.set_max_position(max_position);
+    if (before_time_ms) request.set_before_time_ms(*before_time_ms);
+    return run_attempt(manifest::make_shuffle_task(current, request)).value();
+  }
+
+  pb::Segment build_cold_segment(LogPosition max_position) {
+    return run_attempt(manifest::make_handoff_build_task(
+                           current.cold().partitions(0),
+                           shuffle_rows(max_position).partitions(0).segments(0)))
+        .value()
+        .partitions(0)
+        .segments(0);
+  }
+
+  std::vector<ImageRow> read_rows(const pb::Segment& segment) {
+    std::vector<ImageRow> rows;
+    for (const pb::RowSet& row_set : segment.row_sets()) {
+      std::ranges::copy(read_all_rows(*store, row_set).value(), std::back_inserter(rows));
+    }
+    return rows;
+  }
+
+  std::vector<ImageId> read_image_ids(const pb::Segment& segment, bool is_delisted = false) {
+    std::vector<ImageId> image_ids;
+    for (const ImageRow& row : read_rows(segment)) {
+      if (row.is_delisted == is_delisted) image_ids.push_back(row.image_id);
+    }
+    return image_ids;
+  }
+
+  // Imports the cold images [0, 300) and the hot images [300, 400), 50 to a file.
+  void start_import() {
+    const TimeMs start_time_ms = convert_days_to_ms(1000);
+    const auto source = bulk_import::make_synthetic_source("0:400", 600).value();
+    source->set_start_time(start_time_ms);
+    bulk_import::PreparedImport prepared =
+        bulk_import::prepare_import(
+            *source, current,
+            {start_time_ms, convert_days_to_ms(150), {.start_position = position}})
+            .value();
+    prepared.plan.set_rows_per_file(50);
+    prepared.plan.set_file_count(8);
+    pb::ManifestUpdate update{};
+    update.set_expected_version(current.version());
+    *update.mutable_manifest() = current;
+    add_import_job(prepared, update);
+    current = manifest::apply_update(current, update, position + 1).value();
+    add_record(401);
+    const pb::Job& job = current.jobs(0);
+    ASSERT_OK(write_import_files(*store, *source, job, current.pending_import().first_position(),
+                                 bulk_import::list_missing_files(*store, job.import_plan()).value(),
+                                 1));
+  }
+
+  pb::Segment build_imported_segment(Tier tier) {
+    pb::Job& job = *current.mutable_jobs(0);
+    pb::Partition& partition =
+        *manifest::get_mutable_staged_layout(job, tier).mutable_partitions(0);
+    partition = run_attempt(manifest::make_import_task(current, job, tier, partition.id()))
+                    .value()
+                    .partitions(0);
+    return partition.segments(0);
+  }
+
+  // Returns the key prefix of the import's files.
+  std::string commit_import() {
+    start_import();
+    for (const Tier tier : manifest::kTiers) build_imported_segment(tier);
+    const pb::Job job = current.jobs(0);
+    planner::commit_job(job.id(), current);
+    return job.import_plan().key_prefix();
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<store::ObjectStore> store =
+      *store::open_object_store({.url = directory.get_path()});
+  pb::Manifest current = manifest::make_initial_manifest();
+  std::deque<pb::Record> records;
+  LogPosition position = 0;
+  std::uint64_t memory_budget_bytes = 1 << 30;
+};
+
+TEST_F(TaskRunnerTest, SnapshotReflectsEveryKindOfChange) {
+  upload_images(0, 7);
+  add_record(1).mutable_delete_images()->add_ids(0);
+  add_record(1).mutable_delete_products()->add_ids(101);
+  add_record(1).mutable_delete_merchants()->add_ids(202);
+  add_record(1).mutable_delist_products()->add_ids(103);
+  add_record(1).mutable_delist_products()->add_ids(104);
+  add_record(1).mutable_relist_products()->add_ids(104);
+  upload_images(5, 6);
+  upload_images(2, 3);
+  const pb::Segment& snapshot = commit_snapshot();
+  EXPECT_THAT(read_image_ids(snapshot), ElementsAre(4, 6, 5, 2));
+  EXPECT_THAT(read_image_ids(snapshot, true), ElementsAre(3));
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "temporary"));
+}
+
+TEST_F(TaskRunnerTest, WatermarkInsideARecordPutsEachImageInOneTier) {
+  upload_images(0, 2);
+  commit_snapshot();
+  upload_images(2, 6);
+  EXPECT_THAT(read_image_ids(build_cold_segment(1)), ElementsAre(0));
+  EXPECT_THAT(read_image_ids(build_cold_segment(4)), ElementsAre(0, 1, 2, 3));
+  current.set_watermark(4);
+  EXPECT_THAT(read_image_ids(commit_snapshot()), ElementsAre(4, 5));
+}
+
+TEST_F(TaskRunnerTest, ColdSegmentOmitsImageReplacedAfterTheWatermark) {
+  upload_images(0, 3);
+  commit_snapshot();
+  upload_images(1, 2);
+  const pb::Segment segment = build_cold_segment(3);
+  EXPECT_THAT(read_image_ids(segment), ElementsAre(0, 2));
+  EXPECT_EQ(segment.reflected_position(), 4);
+}
+
+TEST_F(TaskRunnerTest, ShuffleResolvesTimeInRowFilesAndInTheLog) {
+  upload_images(0, 10);
+  upload_images(10, 20);
+  commit_snapshot();
+  upload_images(20, 30);
+  upload_images(30, 40);
+  EXPECT_TRUE(shuffle_rows(40, 1000).partitions().empty());
+  for (const auto& [before_time_ms, expected_watermark] :
+       std::map<TimeMs, LogPosition>{{2000, 10}, {2001, 20}, {4000, 30}, {9000, 40}}) {
+    const pb::TaskResult result = shuffle_rows(40, before_time_ms);
+    EXPECT_EQ(result.watermark(), expected_watermark);
+    EXPECT_EQ(result.partitions(0).segments(0).row_count(), expected_watermark);
+    EXPECT_EQ(result.watermark_time_ms(), std::min<TimeMs>(before_time_ms, 4000));
+  }
+}
+
+TEST_F(TaskRunnerTest, SplitPutsEachRowWhereTheRouterSendsIt) {
+  upload_images(0, 1800);
+  const pb::TaskResult result = rewrite_hot(true).value();
+  pb::RoutingTree tree = current.hot().routing();
+  *tree.add_nodes() = result.routing_node();
+  const auto router = routing::Router::create(tree).value();
+  std::set<ImageId> image_ids;
+  for (const pb::Partition& child : result.partitions()) {
+    for (const ImageRow& row : read_rows(child.segments(0))) {
+      ASSERT_EQ(router->assign_partition(row.vector), child.id());
+      image_ids.insert(row.image_id);
+    }
+  }
+  EXPECT_EQ(result.partitions_size(), 3);
+  EXPECT_EQ(image_ids.size(), 1800);
+}
+
+TEST_F(TaskRunnerTest, PartitionLargerThanTheMemoryBudgetIsSplit) {
+  upload_images(0, 8000);
+  memory_budget_bytes = 7000 * sizeof(ImageRow);
+  pb::Task task =
+      manifest::make_rewrite_task(current, Tier::kHot, current.hot().partitions(0), true);
+  task.set_estimated_row_count(8000);
+  const Result<pb::TaskResult> result = run_attempt(task);
+  ASSERT_OK(result);
+  std::uint64_t row_count = 0;
+  for (const auto& child : result->partitions()) row_count += manifest::count_built_rows(child);
+  EXPECT_EQ(row_count, 8000);
+}
+
+TEST_F(TaskRunnerTest, MostlyIdenticalVectorsAreReportedUnsplittable) {
+  upload_images(0, 1500, true);
+  upload_images(1500, 1520);
+  const pb::TaskResult result = rewrite_hot(true).value();
+  EXPECT_FALSE(result.has_routing_node());
+  EXPECT_EQ(result.partitions(0).unsplittable_row_count(), 1520);
+}
+
+TEST_F(TaskRunnerTest, CorruptRowFileIsReplacedFromTheLog) {
+  upload_images(0, 3);
+  add_record(1).mutable_delete_images()->add_ids(1);
+  const std::string key =
+      manifest::make_row_file_key(commit_snapshot().row_sets(0).key_prefix(), 0);
+  ASSERT_OK(store->put_object(key, std::string(500, 'x')));
+  EXPECT_THAT(read_image_ids(build_cold_segment(4)), ElementsAre(0, 2));
+  EXPECT_THAT(read_image_ids(commit_snapshot()), ElementsAre(0, 2));
+}
+
+TEST_F(TaskRunnerTest, BuildAboveTheMemoryBudgetFails) {
+  upload_images(0, 100);
+  memory_budget_bytes = 100 * sizeof(ImageRow);
+  EXPECT_EQ(rewrite_hot().status().code(), StatusCode::kResourceExhausted);
+}
+
+TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
+  add_record(1).mutable_delist_products()->add_ids(synthetic::get_product_id(20));
+  add_record(1).mutable_delete_images()->add_ids(30);
+  start_import();
+  add_record(1).mutable_delete_images()->add_ids(0);
+  upload_images(1, 2);
+
+  EXPECT_EQ(build_imported_segment(Tier::kHot).row_count(), 101);
+  const pb::Segment segment = build_imported_segment(Tier::kCold);
+  EXPECT_EQ(segment.row_count(), 298);
+  const auto index =
+      cold::ColdSegment::open(directory.get_path() / segment.index_file().key()).value();
+  const index::ReadView view{.read_position = position};
+  EXPECT_THAT(index->find_image(20, view).value(),
+              testing::Optional(testing::Field(&ImageRow::is_delisted, 1)));
+  EXPECT_TRUE(index->find_image(30, view).value()) << "the delete precedes the import";
+}
+
+TEST_F(TaskRunnerTest, DeleteDuringAnAbortedImportWinsOverTheNextImport) {
+  start_import();
+  add_record(1).mutable_delete_images()->add_ids(399);
+  ASSERT_OK(bulk_import::remove_import_job(current));
+  commit_import();
+  EXPECT_EQ(current.hot().partitions(0).segments(0).row_count(), 99);
+  EXPECT_EQ(build_cold_segment(position).row_count(), 99);
+  upload_images(399, 400);
+  EXPECT_EQ(commit_snapshot().row_count(), 100);
+}
+
+TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
+  const std::string key_prefix = commit_import();
+  ASSERT_OK(store->delete_object(manifest::make_row_file_key(key_prefix, 0)));
+  ASSERT_OK(store->put_object(manifest::make_row_file_key(key_prefix, 6), std::string(500, 'x')));
+  for (const ImageId id : {1, 301}) add_record(1).mutable_delete_images()->add_ids(id);
+  upload_images(400, 410);
+  for (const Tier tier : manifest::kTiers) {
+    const auto result = run_attempt(manifest::make_rewrite_task(
+        current, tier, manifest::get_layout(current, tier).partitions(0), false));
+    ASSERT_OK(result);
+    const std::vector<ImageRow> rows = read_rows(result->partitions(0).segments(0));
+    EXPECT_EQ(rows.size(), tier == Tier::kHot ? 109 : 299);
+    for (const ImageRow& row : rows) {
+      const Vector expected = synthetic::embed_image(row.image_id);
+      EXPECT_GT(compute_dot_product(decode_half_vector(row.vector), expected), 0.999);
+      const bool was_lost = row.image_id % 300 < 50;
+      EXPECT_TRUE(was_lost || row.vector == encode_half_vector(expected)) << row.image_id;
+    }
+  }
+  EXPECT_EQ(build_cold_segment(position).row_count(), 109);
+}
+
+TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsIsShuffledAgain) {
+  commit_import();
+  const pb::Segment shuffled = shuffle_rows(position).partitions(0).segments(0);
+  ASSERT_OK(
+      store->delete_object(manifest::make_row_file_key(shuffled.row_sets(0).key_prefix(), 0)));
+  const auto result =
+      run_attempt(manifest::make_handoff_build_task(current.cold().partitions(0), shuffled));
+  ASSERT_OK(result);
+  EXPECT_EQ(result->partitions(0).segments(0).row_count(), 100);
+}
+
+}  // namespace
+}  // namespace kestrel::builder

@@ -1,0 +1,213 @@
+#include "roles/controller/controller.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "cluster/log_client/follower.h"
+#include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/manifest/requests.h"
+#include "cluster/manifest/update.h"
+#include "roles/controller/garbage_collector.h"
+#include "roles/controller/planner/planner.h"
+#include "roles/controller/scrubber.h"
+
+namespace kestrel::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kBusyPlanInterval = 50ms;
+constexpr auto kIdlePlanInterval = 500ms;
+// Replicas of small partitions report within this time of a change.
+constexpr auto kBusyPeriod = 2s;
+constexpr double kScrubBytesPerSecond = 20e6;
+
+Clock::duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(seconds));
+}
+
+void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
+  if (previous.controller() != next.controller()) spdlog::info("became the active controller");
+  if (previous.watermark() != next.watermark()) spdlog::info("watermark={}", next.watermark());
+  const auto log_jobs = [](const char* event, const pb::Manifest& with,
+                           const pb::Manifest& without) {
+    for (const pb::Job& job : with.jobs()) {
+      if (manifest::find_by_id(without.jobs(), job.id()) != nullptr) continue;
+      spdlog::info("{} {}: job_id={} partition_id={}", event,
+                   manifest::get_job_kind_name(job.kind()), job.id(), job.partition_id());
+    }
+  };
+  log_jobs("ended", previous, next);
+  log_jobs("started", next, previous);
+  for (const manifest::Tier tier : manifest::kTiers) {
+    for (const pb::Partition& partition : manifest::get_layout(next, tier).partitions()) {
+      const pb::Partition* before =
+          manifest::find_by_id(manifest::get_layout(previous, tier).partitions(), partition.id());
+      if (before != nullptr && std::ranges::equal(before->replicas(), partition.replicas()) &&
+          std::ranges::equal(before->pending_replicas(), partition.pending_replicas())) {
+        continue;
+      }
+      spdlog::info("placed partition_id={} replicas=[{}] pending=[{}]", partition.id(),
+                   fmt::join(partition.replicas(), ","),
+                   fmt::join(partition.pending_replicas(), ","));
+    }
+  }
+}
+
+class Controller {
+ public:
+  explicit Controller(const config::NodeContext& context)
+      : context_(context),
+        planner_({.controller_name = context.node.name,
+                  .admin_key_sha256 = absl::HexStringToBytes(context.cluster.admin_key_sha256),
+                  .settings = context.node.settings}),
+        client_(context),
+        reporter_(client_, context.node, [this](pb::NodeStatus& status) { fill_status(status); }),
+        follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
+                            .poll_interval = 20ms}) {}
+
+  [[noreturn]] void run_loops() {
+    const std::jthread collector([this] { run_garbage_collection(); });
+    const std::jthread scrubber([this] { run_scrubbing(); });
+    std::shared_ptr<const pb::Manifest> planned_manifest;
+    Deadline busy_deadline = Clock::now();
+    while (true) {
+      std::unique_lock lock(mutex_);
+      const auto interval = Clock::now() < busy_deadline ? kBusyPlanInterval : kIdlePlanInterval;
+      if (condition_.wait_for(lock, interval,
+                              [&] { return state_ && state_->manifest != planned_manifest; })) {
+        busy_deadline = make_deadline(kBusyPeriod);
+      }
+      if (!state_) continue;
+      const log_client::LogState state = *state_;
+      lock.unlock();
+      planned_manifest = state.manifest;
+      if (const Status status = plan_and_commit(state); !status.ok()) {
+        spdlog::warn("cannot plan: {}", get_message(status));
+      }
+    }
+  }
+
+ private:
+  void set_state(const log_client::LogState& state) {
+    const std::lock_guard lock(mutex_);
+    if (!state_ || state_->manifest != state.manifest) condition_.notify_one();
+    state_ = state;
+  }
+
+  void fill_status(pb::NodeStatus& status) {
+    auto& metrics = *status.mutable_metrics();
+    metrics["is_active"] = get_manifest_if_active() != nullptr;
+    metrics["deleted_objects_total"] = deleted_object_count_;
+    metrics["scrubbed_bytes_total"] = scrubbed_byte_count_;
+    metrics["corrupt_objects_total"] = corrupt_object_count_;
+    const std::lock_guard lock(mutex_);
+    status.set_is_ready(state_.has_value());
+    status.set_applied_position(state_ ? state_->position : 0);
+  }
+
+  std::shared_ptr<const pb::Manifest> get_manifest_if_active() {
+    const std::lock_guard lock(mutex_);
+    return state_ && state_->manifest->controller() == context_.node.name ? state_->manifest
+                                                                          : nullptr;
+  }
+
+  Status plan_and_commit(const log_client::LogState& state) {
+    ASSIGN_OR_RETURN(pb::ClusterStatus cluster, client_.get_cluster_status(make_deadline(2s)));
+    const std::vector<pb::NodeStatus> statuses(
+        std::make_move_iterator(cluster.mutable_nodes()->begin()),
+        std::make_move_iterator(cluster.mutable_nodes()->end()));
+    const std::optional<pb::Manifest> next = planner_.plan_next_manifest(
+        *state.manifest, {state.position, state.uploaded_image_count, cluster.log_time_ms()},
+        statuses, Clock::now().time_since_epoch() / 1ms);
+    if (!next) return {};
+    pb::Write write;
+    *write.mutable_update_manifest() = manifest::make_update(*state.manifest, *next);
+    ASSIGN_OR_RETURN(const pb::AppendResponse response,
+                     client_.append(std::move(write), {.deadline = make_deadline(5s)}));
+    if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
+      log_changes(*state.manifest, *next);
+    } else if (response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
+      return make_error(StatusCode::kInternal, "the log rejected a manifest: {}",
+                        response.message());
+    }
+    return {};
+  }
+
+  [[noreturn]] void run_garbage_collection() {
+    const Clock::duration delay = convert_seconds(context_.node.settings.controller_gc_delay_s);
+    GarbageCollector collector(*context_.store, delay);
+    while (true) {
+      std::this_thread::sleep_for(std::max<Clock::duration>(delay / 2, kIdlePlanInterval));
+      const auto manifest = get_manifest_if_active();
+      if (manifest == nullptr) continue;
+      const Result<std::uint64_t> deleted_count =
+          collector.collect_garbage(*manifest, Clock::now());
+      if (deleted_count.ok()) {
+        deleted_object_count_ += *deleted_count;
+      } else {
+        spdlog::warn("cannot collect garbage: {}", get_message(deleted_count.status()));
+      }
+    }
+  }
+
+  [[noreturn]] void run_scrubbing() {
+    const Clock::duration interval =
+        convert_seconds(context_.node.settings.controller_scrub_interval_s);
+    // The first pass starts early, so that frequent restarts do not prevent scrubbing.
+    for (auto delay = std::min<Clock::duration>(interval, 1h);; delay = interval) {
+      std::this_thread::sleep_for(std::max<Clock::duration>(delay, kIdlePlanInterval));
+      const auto manifest = get_manifest_if_active();
+      if (manifest == nullptr) continue;
+      for (const pb::Partition* partition : manifest::list_partitions(*manifest)) {
+        for (const pb::Segment& segment : partition->segments()) {
+          if (const Status status = scrub_and_repair(segment); !status.ok()) {
+            spdlog::warn("cannot scrub segment_id={}: {}", segment.id(), get_message(status));
+          }
+        }
+      }
+    }
+  }
+
+  Status scrub_and_repair(const pb::Segment& segment) {
+    Status status = scrub_segment(*context_.store, segment, [this](std::uint64_t byte_count) {
+      scrubbed_byte_count_ += byte_count;
+      std::this_thread::sleep_for(convert_seconds(byte_count / kScrubBytesPerSecond));
+    });
+    if (!absl::IsDataLoss(status)) return status;
+    // A segment that was replaced and deleted during the pass is no longer in the manifest.
+    bool is_committed = false;
+    const auto request_rebuild = [&](pb::ManifestUpdate& update) {
+      is_committed = manifest::request_segment_rebuild(*update.mutable_manifest(), segment.id());
+      return Status();
+    };
+    RETURN_IF_ERROR(client_.update_manifest(request_rebuild, make_deadline(10s)).status());
+    if (is_committed) {
+      ++corrupt_object_count_;
+      spdlog::error("rebuilding segment_id={}: {}", segment.id(), get_message(status));
+    }
+    return {};
+  }
+
+  const config::NodeContext& context_;
+  planner::Planner planner_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::optional<log_client::LogState> state_;  // Guarded by mutex_.
+  std::atomic<std::uint64_t> deleted_object_count_ = 0;
+  std::atomic<std::uint64_t> scrubbed_byte_count_ = 0;
+  std::atomic<std::uint64_t> corrupt_object_count_ = 0;
+
+  log_client::LogClient client_;
+  log_client::HeartbeatReporter reporter_;
+  log_client::Follower follower_;
+};
+
+}  // namespace
+
+Status run_controller(const config::NodeContext& context) { Controller(context).run_loops(); }
+
+}  // namespace kestrel::controller

@@ -1,0 +1,76 @@
+#include "roles/controller/planner/job_commit.h"
+
+#include "cluster/manifest/task_factory.h"
+
+namespace kestrel::planner {
+namespace {
+
+using manifest::Tier;
+
+void commit_import(const pb::Job& job, pb::Manifest& manifest) {
+  *manifest.mutable_hot() = job.staged_hot();
+  if (job.import_plan().cold_row_count() > 0) *manifest.mutable_cold() = job.staged_cold();
+  manifest.set_watermark(manifest::get_import_watermark(manifest, job));
+  manifest.set_watermark_time_ms(job.import_plan().watermark_time_ms());
+  manifest.set_imported_through_position(manifest.pending_import().last_position());
+  manifest.set_imported_source_fingerprint(job.import_plan().source_fingerprint());
+  manifest.clear_pending_import();
+  // Any other job rewrites a hot partition that no longer exists.
+  manifest.clear_jobs();
+}
+
+void commit_handoff(const pb::Job& job, pb::Manifest& manifest) {
+  for (const auto& staged : job.staged_cold().partitions()) {
+    *manifest::find_by_id(*manifest.mutable_cold()->mutable_partitions(), staged.id())
+         ->mutable_segments() = staged.segments();
+  }
+  const pb::TaskResult& shuffle = job.tasks(0).result();
+  manifest.set_watermark(shuffle.watermark());
+  manifest.set_watermark_time_ms(
+      std::max(manifest.watermark_time_ms(), shuffle.watermark_time_ms()));
+}
+
+void commit_rewrite(const pb::Job& job, pb::Manifest& manifest) {
+  const Tier tier = job.tasks(0).build().is_hot() ? Tier::kHot : Tier::kCold;
+  const pb::TierLayout& staged = manifest::get_staged_layout(job, tier);
+  pb::TierLayout& layout = manifest::get_mutable_layout(manifest, tier);
+  if (staged.has_routing()) {
+    *layout.mutable_routing()->add_nodes() =
+        *manifest::find_by_id(staged.routing().nodes(), job.partition_id());
+  }
+  google::protobuf::RepeatedPtrField<pb::Partition> previous_partitions;
+  previous_partitions.Swap(layout.mutable_partitions());
+  for (const pb::Partition& previous : previous_partitions) {
+    if (previous.id() != job.partition_id()) {
+      *layout.add_partitions() = previous;
+      continue;
+    }
+    // Children take the parent's index, placement and any rebuild requested meanwhile.
+    for (const pb::Partition& output : staged.partitions()) {
+      pb::Partition& partition = *layout.add_partitions() = previous;
+      partition.set_id(output.id());
+      *partition.mutable_segments() = output.segments();
+      if (job.kind() == pb::JOB_KIND_SPLIT) {
+        partition.set_unsplittable_row_count(output.unsplittable_row_count());
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void commit_job(std::uint64_t job_id, pb::Manifest& manifest) {
+  const pb::Job job = *manifest::find_by_id(manifest.jobs(), job_id);
+  manifest::erase_matching(*manifest.mutable_jobs(),
+                           [&](const pb::Job& other) { return other.id() == job_id; });
+  switch (job.kind()) {
+    case pb::JOB_KIND_IMPORT:
+      return commit_import(job, manifest);
+    case pb::JOB_KIND_HANDOFF:
+      return commit_handoff(job, manifest);
+    default:
+      return commit_rewrite(job, manifest);
+  }
+}
+
+}  // namespace kestrel::planner

@@ -1,0 +1,116 @@
+#include "roles/controller/planner/node_table.h"
+
+#include <algorithm>
+
+namespace kestrel::planner {
+namespace {
+
+// The most that one gap between observations adds to the observed clock.
+constexpr TimeMs kMaxObservationGapMs = 1000;
+
+}  // namespace
+
+void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
+                                TimeMs monotonic_time_ms) {
+  if (last_update_time_ms_ >= 0) {
+    observed_time_ms_ += std::min(monotonic_time_ms - last_update_time_ms_, kMaxObservationGapMs);
+  }
+  last_update_time_ms_ = monotonic_time_ms;
+  for (const pb::NodeStatus& status : statuses) {
+    Entry& entry = entries_[status.name()];
+    const auto has_become_ready = [&](const pb::SegmentStatus& segment) {
+      const pb::SegmentStatus* previous = find_segment(status.name(), segment.segment_id());
+      return segment.is_ready() && (previous == nullptr || !previous->is_ready());
+    };
+    if (entry.segments.empty() ||
+        std::ranges::all_of(status.segments(), &pb::SegmentStatus::is_ready) ||
+        std::ranges::any_of(status.segments(), has_become_ready)) {
+      entry.load_progress_time_ms = observed_time_ms_;
+    }
+    entry.status = status;
+    entry.heartbeat_time_ms = observed_time_ms_ - static_cast<TimeMs>(status.age_ms());
+    entry.segments.clear();
+    for (const auto& segment : entry.status.segments()) {
+      entry.segments.emplace(segment.segment_id(), &segment);
+    }
+  }
+}
+
+TimeMs NodeTable::get_silence_ms(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return observed_time_ms_ - (entry == entries_.end() ? 0 : entry->second.heartbeat_time_ms);
+}
+
+TimeMs NodeTable::get_load_stall_ms(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? 0 : observed_time_ms_ - entry->second.load_progress_time_ms;
+}
+
+const pb::NodeStatus* NodeTable::find_status(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : &entry->second.status;
+}
+
+std::vector<const pb::NodeStatus*> NodeTable::list_nodes(std::string_view role,
+                                                         TimeMs timeout_ms) const {
+  std::vector<const pb::NodeStatus*> nodes;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.status.role() == role && get_silence_ms(name) < timeout_ms) {
+      nodes.push_back(&entry.status);
+    }
+  }
+  return nodes;
+}
+
+const pb::SegmentStatus* NodeTable::find_segment(const std::string& name,
+                                                 SegmentId segment_id) const {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) return nullptr;
+  const auto segment = entry->second.segments.find(segment_id);
+  return segment == entry->second.segments.end() ? nullptr : segment->second;
+}
+
+bool NodeTable::is_partition_ready(const std::string& name, const pb::Partition& partition) const {
+  return find_status(name) != nullptr && is_responsive(name) &&
+         std::ranges::all_of(partition.segments(), [&](const pb::Segment& segment) {
+           const pb::SegmentStatus* status = find_segment(name, segment.id());
+           return status != nullptr && status->is_ready();
+         });
+}
+
+PartitionUsage NodeTable::get_usage(const pb::Partition& partition) const {
+  PartitionUsage total;
+  for (const auto& segment : partition.segments()) {
+    PartitionUsage usage{.row_count = segment.row_count()};
+    for (const auto& name : partition.replicas()) {
+      if (const pb::SegmentStatus* status = find_segment(name, segment.id())) {
+        usage.row_count = std::max(usage.row_count, status->row_count());
+        usage.masked_row_count = std::max(usage.masked_row_count, status->masked_row_count());
+      }
+    }
+    total.row_count += usage.row_count;
+    total.masked_row_count += usage.masked_row_count;
+  }
+  return total;
+}
+
+bool NodeTable::has_corrupt_object(const pb::Partition& partition) const {
+  for (const auto* names : {&partition.replicas(), &partition.pending_replicas()}) {
+    for (const auto& name : *names) {
+      for (const auto& segment : partition.segments()) {
+        const pb::SegmentStatus* status = find_segment(name, segment.id());
+        if (status != nullptr && status->is_object_corrupt()) return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool NodeTable::is_out_of_memory(const std::string& name) const {
+  const pb::NodeStatus* status = find_status(name);
+  if (status == nullptr) return false;
+  const auto metric = status->metrics().find("segments_out_of_memory");
+  return metric != status->metrics().end() && metric->second > 0;
+}
+
+}  // namespace kestrel::planner

@@ -1,0 +1,64 @@
+#include "roles/controller/planner/planner.h"
+
+#include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/job_policy.h"
+#include "roles/controller/planner/placement.h"
+
+namespace kestrel::planner {
+
+bool Planner::may_control(const pb::Manifest& manifest) const {
+  const std::string& active = manifest.controller();
+  const std::string& self = options_.controller_name;
+  return active.empty() || active == self || !nodes_.is_responsive(active) ||
+         (manifest::contains_name(manifest.draining_nodes(), active) &&
+          !manifest::contains_name(manifest.draining_nodes(), self));
+}
+
+// Gateways become ready with the first manifest, which should therefore have all its replicas.
+bool Planner::is_waiting_for_first_nodes() const {
+  return nodes_.get_observed_time_ms() < kUnresponsiveTimeoutMs &&
+         std::ranges::any_of(manifest::kTiers, [&](manifest::Tier tier) {
+           return nodes_.list_nodes(manifest::get_tier_name(tier), kUnresponsiveTimeoutMs).size() <
+                  options_.settings.partition_replicas;
+         });
+}
+
+pb::Manifest Planner::make_first_manifest(TimeMs time_ms) const {
+  pb::Manifest manifest = manifest::make_initial_manifest();
+  manifest.set_first_time_ms(time_ms);
+  manifest.set_watermark_time_ms(time_ms);
+  pb::ApiKey& key = *manifest.add_api_keys();
+  key.set_name("admin");
+  key.set_sha256(options_.admin_key_sha256);
+  for (const char* scope : {"search", "write", "admin"}) key.add_scopes(scope);
+  key.set_created_at_ms(time_ms);
+  return manifest;
+}
+
+std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& current,
+                                                        const LogProgress& log,
+                                                        std::span<const pb::NodeStatus> statuses,
+                                                        TimeMs monotonic_time_ms) {
+  nodes_.update_statuses(statuses, monotonic_time_ms);
+  const bool is_first = current.version() == 0;
+  if (!may_control(current) || (is_first && (log.time_ms == 0 || is_waiting_for_first_nodes()))) {
+    return std::nullopt;
+  }
+  pb::Manifest next = is_first ? make_first_manifest(log.time_ms) : current;
+  next.set_controller(options_.controller_name);
+
+  const ClusterView view{options_.settings, nodes_, log};
+  job_tracker_.advance_jobs(view, next);
+  traffic_monitor_.update_replica_counts(view, next);
+  update_placement(view, next);
+  update_limits(view, next);
+  start_jobs(view, next.watermark() != current.watermark(), next);
+  task_assigner_.assign_tasks(view, next);
+  manifest::erase_matching(*next.mutable_pins(),
+                           [&](const pb::Pin& pin) { return pin.expires_at_ms() < log.time_ms; });
+
+  if (next.SerializeAsString() == current.SerializeAsString()) return std::nullopt;
+  return next;
+}
+
+}  // namespace kestrel::planner

@@ -1,0 +1,132 @@
+#include "roles/controller/planner/task_assigner.h"
+
+#include "cluster/manifest/tasks.h"
+#include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/job_policy.h"
+
+namespace kestrel::planner {
+namespace {
+
+// A builder transfers one task's files while it computes the other. Small tasks queue deeper,
+// which saves a manifest update for each.
+constexpr std::size_t kMaxLargeTaskCount = 2;
+constexpr std::size_t kMaxSmallTaskCount = 64;
+constexpr std::uint64_t kMaxSmallTaskRows = 500'000;
+constexpr TimeMs kMinBackoffMs = 125;
+constexpr std::uint32_t kMaxBackoffDoublings = 7;
+
+struct BuilderQueue {
+  const pb::NodeStatus* status = nullptr;
+  std::size_t task_count = 0;
+  std::uint64_t row_count = 0;
+
+  void add_task(const pb::Task& task) {
+    ++task_count;
+    row_count += task.estimated_row_count();
+  }
+  bool has_room_for(const pb::Task& task) const {
+    return task_count < kMaxLargeTaskCount ||
+           (task_count < kMaxSmallTaskCount &&
+            row_count + task.estimated_row_count() <= kMaxSmallTaskRows);
+  }
+};
+
+using BuilderQueues = std::map<std::string, BuilderQueue>;
+
+bool has_builder_restarted(const ClusterView& view, const pb::Task& task) {
+  const pb::NodeStatus* status = view.nodes.find_status(task.builder());
+  return status != nullptr && status->incarnation() != task.builder_incarnation();
+}
+
+bool is_builder_silent(const ClusterView& view, const pb::Task& task) {
+  return view.nodes.get_silence_ms(task.builder()) >= kBuilderTimeoutMs ||
+         view.is_node_dead(task.builder());
+}
+
+BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
+  std::uint64_t largest_memory_bytes = 0;
+  for (const auto& [name, queue] : queues) {
+    largest_memory_bytes = std::max(largest_memory_bytes, queue.status->memory_capacity_bytes());
+  }
+  // A shuffle streams its rows. A split builds its children one at a time, so it may fit the
+  // largest builder even if the whole partition does not.
+  const std::uint64_t required_bytes = std::min(
+      task.has_build() ? task.estimated_row_count() * kBuildBytesPerRow : 0, largest_memory_bytes);
+  std::vector<BuilderQueue*> candidates;
+  for (auto& [name, queue] : queues) {
+    if (queue.status->memory_capacity_bytes() >= required_bytes) candidates.push_back(&queue);
+  }
+  if (candidates.empty()) return nullptr;
+  if (task.failure_count() > 0) {
+    // Retries visit the builders in turn: one that fails every task always has the shortest queue.
+    const auto next = std::ranges::find_if(
+        candidates, [&](const auto* queue) { return queue->status->name() > task.builder(); });
+    candidates = {next == candidates.end() ? candidates.front() : *next};
+  }
+  std::erase_if(candidates, [&](const auto* queue) { return !queue->has_room_for(task); });
+  if (candidates.empty()) return nullptr;
+  return *std::ranges::min_element(candidates, {}, [](const BuilderQueue* queue) {
+    return std::pair(queue->row_count, queue->task_count);
+  });
+}
+
+void start_attempt(const pb::NodeStatus& builder, pb::Task& task, pb::Manifest& manifest) {
+  task.set_attempt_id(manifest::allocate_ids(manifest));
+  task.set_builder(builder.name());
+  task.set_builder_incarnation(builder.incarnation());
+  if (!task.has_build()) return;
+  pb::BuildSpec& spec = *task.mutable_build();
+  spec.set_first_segment_id(manifest::allocate_ids(manifest, std::max(spec.max_child_count(), 1U)));
+  spec.set_first_child_id(manifest::allocate_ids(manifest, spec.max_child_count()));
+}
+
+}  // namespace
+
+bool TaskAssigner::is_backing_off(const ClusterView& view, const pb::Job& job, int task_index) {
+  const std::uint32_t failure_count = job.tasks(task_index).failure_count();
+  if (failure_count <= 1) return false;
+  const TimeMs now_ms = view.nodes.get_observed_time_ms();
+  failure_times_ms_.erase({job.id(), task_index, failure_count - 1});
+  const TimeMs failure_time_ms =
+      failure_times_ms_.try_emplace({job.id(), task_index, failure_count}, now_ms).first->second;
+  return now_ms <
+         failure_time_ms + (kMinBackoffMs << std::min(failure_count, kMaxBackoffDoublings));
+}
+
+void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest) {
+  BuilderQueues queues;
+  for (const auto* node : view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs)) {
+    if (!manifest::contains_name(manifest.draining_nodes(), node->name())) {
+      queues[node->name()].status = node;
+    }
+  }
+  for (pb::Job& job : *manifest.mutable_jobs()) {
+    for (pb::Task& task : *job.mutable_tasks()) {
+      if (task.attempt_id() == 0) continue;
+      if (has_builder_restarted(view, task)) {
+        // The task may be the cause, for example by exhausting the builder's memory.
+        manifest::fail_attempt(manifest, task.attempt_id(), "the builder restarted").IgnoreError();
+      } else if (!queues.empty() && is_builder_silent(view, task)) {
+        task.clear_attempt_id();
+      } else if (const auto queue = queues.find(task.builder()); queue != queues.end()) {
+        queue->second.add_task(task);
+      }
+    }
+  }
+  for (pb::Job& job : *manifest.mutable_jobs()) {
+    for (int index = 0; index < job.tasks_size(); ++index) {
+      pb::Task& task = *job.mutable_tasks(index);
+      if (task.attempt_id() != 0 || task.has_result() || is_backing_off(view, job, index)) continue;
+      if (BuilderQueue* queue = select_builder(queues, task)) {
+        if (job.partition_id() != 0) refresh_rewrite_task(view, manifest, job);
+        start_attempt(*queue->status, task, manifest);
+        queue->add_task(task);
+      }
+    }
+  }
+  std::erase_if(failure_times_ms_, [&](const auto& entry) {
+    return manifest::find_by_id(manifest.jobs(), std::get<0>(entry.first)) == nullptr;
+  });
+}
+
+}  // namespace kestrel::planner

@@ -1,0 +1,27 @@
+// Assigns tasks to builders. An attempt belongs to one process start of one builder, and has its
+// own object keys and segment IDs, so two attempts never write the same object. Not thread-safe.
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "roles/controller/planner/cluster_view.h"
+
+namespace kestrel::planner {
+
+// A builder that is silent for this long loses its tasks, if another builder can take them.
+inline constexpr TimeMs kBuilderTimeoutMs = 10'000;
+
+class TaskAssigner {
+ public:
+  void assign_tasks(const ClusterView& view, pb::Manifest& manifest);
+
+ private:
+  // Delays every retry after the first exponentially.
+  bool is_backing_off(const ClusterView& view, const pb::Job& job, int task_index);
+
+  // The observed time of each failure, by job ID, task index and failure count.
+  std::map<std::tuple<std::uint64_t, int, std::uint32_t>, TimeMs> failure_times_ms_;
+};
+
+}  // namespace kestrel::planner

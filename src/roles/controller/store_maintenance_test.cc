@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "base/bytes.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/retention.h"
+#include "cluster/row_file/row_set.h"
+#include "roles/controller/garbage_collector.h"
+#include "roles/controller/scrubber.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+class StoreMaintenanceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    current.set_last_id(20);
+    ASSERT_OK(store->put_object("builds/10-11.hot", "index"));
+    snapshot.mutable_index_file()->set_key("builds/10-11.hot");
+    snapshot.mutable_index_file()->set_size_bytes(5);
+    snapshot.mutable_index_file()->set_checksum(compute_checksum("index"));
+    row_file::RowSetWriter writer(*store, "builds/5-import", 100);
+    ASSERT_OK(writer.add_row({}, 0));
+    *snapshot.add_row_sets() = *writer.finish_files();
+  }
+
+  // Runs one pass before and one after the delay, and returns the number of deleted objects.
+  std::uint64_t collect_garbage() {
+    GarbageCollector collector(*store, 60s);
+    EXPECT_EQ(*collector.collect_garbage(current, Clock::time_point(1s)), 0);
+    EXPECT_EQ(*collector.collect_garbage(current, Clock::time_point(60s)), 0);
+    return *collector.collect_garbage(current, Clock::time_point(61s));
+  }
+
+  Status scrub_snapshot() {
+    return scrub_segment(*store, snapshot, [](std::uint64_t) {});
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<store::ObjectStore> store =
+      *store::open_object_store({.url = directory.get_path()});
+  pb::Manifest current = manifest::make_initial_manifest();
+  pb::Segment& snapshot = *current.mutable_hot()->mutable_partitions(0)->mutable_segments(0);
+};
+
+TEST_F(StoreMaintenanceTest, DeletesOnlyAbandonedBuilds) {
+  current.add_jobs()->add_tasks()->set_attempt_id(13);
+  for (const char* key : {"builds/12-abandoned", "builds/13-running", "builds/21-newer",
+                          "builds/other", "log/1-chunk"}) {
+    ASSERT_OK(store->put_object(key, "x"));
+  }
+  EXPECT_EQ(collect_garbage(), 1);
+  EXPECT_TRUE(absl::IsNotFound(store->get_object("builds/12-abandoned").status()));
+}
+
+TEST_F(StoreMaintenanceTest, TaskInputOutlivesItsSegment) {
+  *current.add_jobs()->add_tasks()->mutable_row_sets() = snapshot.row_sets();
+  snapshot.Clear();
+  EXPECT_EQ(collect_garbage(), 1);
+  EXPECT_OK(store->get_object("builds/5-import-000000.rows"));
+}
+
+TEST_F(StoreMaintenanceTest, PinKeepsObjectsAndLogUntilRemoved) {
+  EXPECT_THAT(manifest::list_referenced_keys(current),
+              testing::ElementsAre("builds/10-11.hot", "builds/5-import-000000.rows"));
+  manifest::add_pin(current, "backup", 1000);
+  snapshot.Clear();
+  snapshot.set_reflected_position(70);
+  manifest::add_pin(current, "backup", 2000);
+  EXPECT_EQ(collect_garbage(), 0);
+  EXPECT_EQ(manifest::get_oldest_replay_position(current), 0);
+  manifest::remove_pin(current, "backup");
+  EXPECT_EQ(collect_garbage(), 2);
+  EXPECT_EQ(manifest::get_oldest_replay_position(current), 70);
+}
+
+TEST_F(StoreMaintenanceTest, ScrubDetectsCorruptAndMissingObjects) {
+  for (const std::string& key : manifest::list_referenced_keys(current)) {
+    ASSERT_OK(scrub_snapshot());
+    const std::string bytes = *store->get_object(key);
+    ASSERT_OK(store->put_object(key, bytes.substr(0, bytes.size() - 1) + "!"));
+    EXPECT_TRUE(absl::IsDataLoss(scrub_snapshot())) << key;
+    ASSERT_OK(store->delete_object(key));
+    EXPECT_TRUE(absl::IsDataLoss(scrub_snapshot())) << key;
+    ASSERT_OK(store->put_object(key, bytes));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::controller

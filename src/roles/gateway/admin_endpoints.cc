@@ -1,0 +1,161 @@
+#include "base/secrets.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/requests.h"
+#include "roles/gateway/endpoints.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using http::kOptional;
+using http::kRequired;
+
+constexpr auto kAdminTimeout = std::chrono::seconds(5);
+constexpr std::size_t kKeyByteCount = 32;
+constexpr std::string_view kScopes[] = {"search", "write", "admin"};
+
+using ManifestEditor = std::function<Status(pb::Manifest& manifest, LogPosition commit_position)>;
+
+void send_admin_error(const Call& call, const Status& error) {
+  switch (error.code()) {
+    case StatusCode::kInvalidArgument:
+      return call.send_error(400, "invalid_argument", get_message(error));
+    case StatusCode::kNotFound:
+      return call.send_error(404, "not_found", get_message(error));
+    case StatusCode::kAlreadyExists:
+    case StatusCode::kFailedPrecondition:
+      return call.send_error(409, "conflict", get_message(error));
+    case StatusCode::kResourceExhausted:
+      return call.send_error(429, "overloaded", get_message(error));
+    default:
+      return call.send_error(503, "log_unavailable", get_message(error));
+  }
+}
+
+// Blocks. Returns a position that includes the change.
+Result<LogPosition> commit_edit(log_client::LogClient& log, const ManifestEditor& edit,
+                                Deadline deadline) {
+  ASSIGN_OR_RETURN(const pb::CommitConfirmation before, log.confirm_commit(deadline));
+  const auto edit_update = [&](pb::ManifestUpdate& update) {
+    return edit(*update.mutable_manifest(), before.commit_position());
+  };
+  RETURN_IF_ERROR(log.update_manifest(edit_update, deadline).status());
+  ASSIGN_OR_RETURN(const pb::CommitConfirmation after, log.confirm_commit(deadline));
+  return after.commit_position();
+}
+
+// Responds once this gateway has applied the change, so the client's next request observes it.
+void edit_manifest(const Call& call, ManifestEditor edit, http::Response response) {
+  const Deadline deadline = make_deadline(kAdminTimeout);
+  const auto finish = call.bind_to_loop(
+      [call, deadline, response = std::move(response)](const Result<LogPosition>& position) {
+        if (!position.ok()) return send_admin_error(call, position.status());
+        call.wait_for_position(*position, deadline,
+                               [call, response](bool) { call.send_response(response); });
+      });
+  const Services& services = call.worker->services;
+  services.admin_loop.post([&log = services.log, edit = std::move(edit), deadline, finish] {
+    finish(commit_edit(log, edit, deadline));
+  });
+}
+
+void write_key_fields(const pb::ApiKey& key, http::JsonWriter& writer) {
+  writer.add_key("name").add_string(key.name());
+  writer.add_key("scopes").begin_array();
+  for (const std::string& scope : key.scopes()) writer.add_string(scope);
+  writer.end_array().add_key("created_at").add_time(key.created_at_ms());
+}
+
+void read_key_request(const http::JsonValue& body, pb::ApiKey& key) {
+  const auto read_scope = [&](const http::JsonValue& item) {
+    const std::string scope(kScopes[item.read_choice(kScopes)]);
+    if (!manifest::contains_name(key.scopes(), scope)) key.add_scopes(scope);
+  };
+  body.read_object({
+      {"name", kRequired, [&](auto& value) { key.set_name(std::string(value.read_string())); }},
+      {"scopes", kRequired,
+       [&](auto& value) { value.read_array(1, std::size(kScopes), read_scope); }},
+  });
+}
+
+}  // namespace
+
+void handle_request_handoff(const Call& call) {
+  std::optional<LogPosition> position;
+  std::optional<absl::Time> time;
+  const auto read_request = [&](const http::JsonValue& body) {
+    body.read_object({
+        {"up_to_position", kOptional, [&](auto& value) { position = value.read_id(); }},
+        {"before_time", kOptional, [&](auto& value) { time = value.read_time(); }},
+    });
+    if (position.has_value() == time.has_value())
+      body.report_error("expected exactly one of up_to_position and before_time");
+  };
+  if (!call.read_body(read_request)) return;
+  http::JsonWriter writer;
+  writer.begin_object();
+  ManifestEditor edit;
+  if (position) {
+    writer.add_key("up_to_position").add_id(*position);
+    edit = [position = *position](pb::Manifest& manifest, LogPosition commit_position) {
+      return manifest::request_handoff_to_position(manifest, position, commit_position);
+    };
+  } else if (time) {
+    const TimeMs time_ms = absl::ToUnixMillis(*time - absl::Nanoseconds(1)) + 1;
+    edit = [time_ms](pb::Manifest& manifest, LogPosition commit_position) {
+      return manifest::request_handoff_before_time(manifest, time_ms, commit_position);
+    };
+  }
+  edit_manifest(call, std::move(edit), {202, writer.end_object().take_text()});
+}
+
+void handle_request_rebuild(const Call& call) {
+  if (!call.read_body([](const http::JsonValue& body) { body.read_object({}); })) return;
+  const auto edit = [](pb::Manifest& manifest, LogPosition) {
+    manifest::request_rebuild(manifest);
+    return Status();
+  };
+  edit_manifest(call, edit, {202, "{}"});
+}
+
+void handle_list_keys(const Call& call) {
+  const auto finish = call.bind_to_loop([call](const Result<pb::ManifestResponse>& response) {
+    if (!response.ok()) return send_admin_error(call, response.status());
+    http::JsonWriter writer;
+    writer.begin_object().add_key("keys").begin_array();
+    for (const pb::ApiKey& key : response->manifest().api_keys()) {
+      write_key_fields(key, writer.begin_object());
+      writer.end_object();
+    }
+    call.send_json(writer.end_array().end_object());
+  });
+  const Services& services = call.worker->services;
+  services.admin_loop.post([&log = services.log, deadline = make_deadline(kAdminTimeout), finish] {
+    finish(log.get_manifest(deadline));
+  });
+}
+
+void handle_create_key(const Call& call) {
+  pb::ApiKey key;
+  if (!call.read_body([&](const auto& body) { read_key_request(body, key); })) return;
+  const std::string secret = generate_random_token(kKeyByteCount);
+  key.set_sha256(compute_sha256(secret));
+  key.set_created_at_ms(get_wall_time_ms());
+  http::JsonWriter writer;
+  write_key_fields(key, writer.begin_object());
+  writer.add_key("key").add_string(secret).end_object();
+  const auto edit = [key](pb::Manifest& manifest, LogPosition) {
+    return manifest::add_api_key(manifest, key);
+  };
+  edit_manifest(
+      call, edit,
+      {.status = 201, .body = writer.take_text(), .headers = "Cache-Control: no-store\r\n"});
+}
+
+void handle_delete_key(const Call& call) {
+  const auto edit = [name = std::string(call.path_parameter)](pb::Manifest& manifest, LogPosition) {
+    return manifest::revoke_api_key(manifest, name);
+  };
+  edit_manifest(call, edit, {200, "{}"});
+}
+
+}  // namespace kestrel::gateway

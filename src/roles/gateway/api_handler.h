@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "roles/gateway/call.h"
+
+namespace kestrel::gateway {
+
+// Routes and authorizes the requests of one event loop. Destroy it after the loop has stopped.
+class ApiHandler final : public http::Handler {
+ public:
+  ApiHandler(const Services& services, rpc::EventLoop& loop, RequestMetrics& metrics)
+      : worker_{services, loop, metrics} {}
+
+  std::optional<http::Response> check_headers(const http::Request& request) override;
+  void handle_request(http::Exchange exchange) override;
+  // Whether reads are fresh and need no new connection. Call it on the handler's loop.
+  bool is_connected();
+
+ private:
+  // Each returns the refusal, if there is one.
+  std::optional<http::Response> check_access(const http::Request& request, const RouteMatch& match);
+  std::optional<http::Response> check_key(const std::string& authorization, const Route& route);
+  const pb::ApiKey* find_key(const std::string& authorization, const pb::Manifest& manifest);
+
+  Worker worker_;
+  // Maps valid Authorization headers to indexes of Manifest.api_keys, which saves a SHA-256.
+  absl::flat_hash_map<std::string, int> key_indexes_;
+  std::uint64_t key_manifest_version_ = 0;
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,82 @@
+#include "roles/gateway/api_values.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr std::size_t kMaxRegionLength = 32;
+constexpr std::uint32_t kMaxTimeoutMs = 60'000;
+
+}  // namespace
+
+void read_ids(const http::JsonValue& value, std::size_t min_count, std::size_t max_count,
+              IdField& ids) {
+  value.read_array(min_count, max_count, [&](const auto& item) { ids.Add(item.read_id()); });
+}
+
+Vector read_vector(const http::JsonValue& value) {
+  std::array<double, kDimension> components;
+  value.read_numbers(components);
+  if (value.has_error()) return {};
+  const Result<Vector> vector = normalize_vector(components);
+  if (vector.ok()) return *vector;
+  value.report_error(get_message(vector.status()));
+  return {};
+}
+
+// A region that could differ from an excluded one only by padding or by non-ASCII letter case would
+// bypass the exclusion, so both are rejected.
+std::string read_region(const http::JsonValue& value) {
+  std::string region(value.read_string());
+  if (region.empty() || region.size() > kMaxRegionLength || region.front() == ' ' ||
+      region.back() == ' ' || !std::ranges::all_of(region, absl::ascii_isprint)) {
+    value.report_error(fmt::format(
+        "expected 1 to {} printable ASCII characters without leading or trailing spaces",
+        kMaxRegionLength));
+  }
+  absl::AsciiStrToUpper(&region);
+  return region;
+}
+
+Clock::duration read_timeout(const http::JsonValue& value) {
+  return std::chrono::milliseconds(value.read_integer(1, kMaxTimeoutMs));
+}
+
+void write_image_fields(const query::Image& image, http::JsonWriter& writer) {
+  writer.add_key("image_id").add_id(image.image_id);
+  writer.add_key("product_id").add_id(image.product_id);
+  writer.add_key("merchant_id").add_id(image.merchant_id);
+  writer.add_key("tier").add_string(get_tier_name(image.tier));
+  writer.add_key("uploaded_at").add_time(image.uploaded_at_ms);
+}
+
+void write_range_bounds(const query::CoverageRange& range, http::JsonWriter& writer) {
+  writer.add_key("from_position").add_id(range.from_position);
+  writer.add_key("to_position").add_id(range.to_position);
+  writer.add_key("from_time").add_time(range.from_time_ms);
+  writer.add_key("to_time").add_time(range.to_time_ms);
+}
+
+void write_coverage_fields(const query::Coverage& coverage, http::JsonWriter& writer) {
+  writer.add_key("partial").add_bool(coverage.is_partial());
+  writer.add_key("coverage").begin_object();
+  writer.add_key("full").add_bool(coverage.is_full());
+  writer.add_key("watermark").add_id(coverage.watermark);
+  writer.add_key("as_of_position").add_id(coverage.read_position);
+  writer.add_key("ranges").begin_array();
+  for (const query::CoverageRange& range : coverage.ranges) {
+    writer.begin_object().add_key("tier").add_string(get_tier_name(range.tier));
+    write_range_bounds(range, writer);
+    writer.add_key("status").add_string(get_status_name(range.outcome.status));
+    if (range.outcome.failure != query::Failure::kNone) {
+      writer.add_key("reason").add_string(get_failure_name(range.outcome.failure));
+    }
+    writer.end_object();
+  }
+  writer.end_array().end_object();
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,30 @@
+// The JSON form of values that several endpoints share.
+#pragma once
+
+#include "io/http/json_reader.h"
+#include "io/http/json_writer.h"
+#include "roles/gateway/query/read.h"
+
+namespace kestrel::gateway {
+
+using IdField = google::protobuf::RepeatedField<std::uint64_t>;
+
+// The most items in a write, and the most IDs in a search filter.
+inline constexpr std::size_t kMaxItemCount = 1000;
+// Element i is the name of pb::MerchantMode i + 1.
+inline constexpr std::string_view kModeNames[] = {"public", "approved_only", "suspended"};
+
+void read_ids(const http::JsonValue& value, std::size_t min_count, std::size_t max_count,
+              IdField& ids);
+// Returns a unit vector.
+Vector read_vector(const http::JsonValue& value);
+// Returns the region in upper case.
+std::string read_region(const http::JsonValue& value);
+Clock::duration read_timeout(const http::JsonValue& value);
+
+// Each writes fields into an open object.
+void write_image_fields(const query::Image& image, http::JsonWriter& writer);
+void write_range_bounds(const query::CoverageRange& range, http::JsonWriter& writer);
+void write_coverage_fields(const query::Coverage& coverage, http::JsonWriter& writer);
+
+}  // namespace kestrel::gateway

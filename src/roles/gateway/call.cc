@@ -1,0 +1,55 @@
+#include "roles/gateway/call.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr auto kPositionPollInterval = std::chrono::milliseconds(2);
+
+}  // namespace
+
+bool Call::read_body(http::JsonVisitor visit) const {
+  const Status status = worker->json.read_document(get_request().body, visit);
+  if (!status.ok()) send_error(400, "invalid_argument", get_message(status));
+  return status.ok();
+}
+
+void Call::send_response(const http::Response& response) const {
+  worker->metrics.record_response(endpoint_name, response.status,
+                                  Clock::now() - get_request().received_at);
+  exchange.send_response(response);
+}
+
+void Call::send_json(http::JsonWriter& writer, int status) const {
+  send_response({.status = status, .body = writer.take_text()});
+}
+
+void Call::send_error(int status, std::string_view code, std::string_view message) const {
+  send_response(http::make_error_response(status, code, message));
+}
+
+void Call::send_read_error(const Status& error) const {
+  if (absl::IsDeadlineExceeded(error))
+    return send_error(503, "position_not_reached", get_message(error));
+  worker->metrics.record_refused_read();
+  send_error(503, "visibility_unconfirmed", get_message(error));
+}
+
+void Call::send_coverage_error(const query::Coverage& coverage) const {
+  const query::CoverageRange& range = *coverage.find_incomplete_range();
+  send_error(503, "incomplete_coverage",
+             fmt::format("positions {} to {} of the {} tier are not covered: {}",
+                         range.from_position, range.to_position, get_tier_name(range.tier),
+                         get_failure_name(range.outcome.failure)));
+}
+
+void Call::wait_for_position(LogPosition position, Deadline deadline,
+                             std::function<void(bool)> done) const {
+  const bool is_applied = worker->services.cluster.get_applied_position() >= position;
+  if (is_applied || Clock::now() >= deadline) return done(is_applied);
+  worker->loop.post_after(kPositionPollInterval,
+                          [*this, position, deadline, done = std::move(done)] {
+                            wait_for_position(position, deadline, done);
+                          });
+}
+
+}  // namespace kestrel::gateway

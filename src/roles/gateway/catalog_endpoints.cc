@@ -1,0 +1,137 @@
+#include "roles/gateway/api_values.h"
+#include "roles/gateway/endpoints.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr auto kCatalogReadTimeout = std::chrono::seconds(2);
+
+query::ReadSpec make_catalog_spec(const Call& call) {
+  return {.min_position = call.parameters.min_log_position,
+          .received_at = call.get_request().received_at,
+          .timeout = kCatalogReadTimeout};
+}
+
+// The read includes every write that this gateway has acknowledged.
+void start_catalog_read(const Call& call, query::ReadSpec spec,
+                        void (*send_result)(const Call&, const query::ReadResult&)) {
+  ClusterState& cluster = call.worker->services.cluster;
+  spec.min_position = std::max(spec.min_position, cluster.acknowledged_writes.get_position());
+  call.worker->reads.start_read(
+      std::move(spec), [call, send_result](const Result<query::ReadResult>& result) {
+        result.ok() ? send_result(call, *result) : call.send_read_error(result.status());
+      });
+}
+
+void write_record_fields(const query::Image& image, http::JsonWriter& writer) {
+  write_image_fields(image, writer);
+  writer.add_key("listed").add_bool(!image.is_delisted);
+  writer.add_key("log_position").add_id(image.position);
+}
+
+void send_image(const Call& call, const query::ReadResult& result) {
+  if (!result.vector) {
+    if (result.coverage.is_partial()) return call.send_coverage_error(result.coverage);
+    return call.send_error(404, "not_found",
+                           fmt::format("image {} does not exist", call.parameters.id));
+  }
+  http::JsonWriter writer;
+  write_record_fields(result.images[0], writer.begin_object());
+  writer.add_key("vector").begin_array();
+  for (const float component : decode_half_vector(*result.vector)) writer.add_number(component);
+  call.send_json(writer.end_array().end_object());
+}
+
+// The read asks for one more image than the page holds. Its ID is the next cursor.
+void send_image_page(const Call& call, const query::ReadResult& result) {
+  if (result.coverage.is_partial()) return call.send_coverage_error(result.coverage);
+  const std::size_t page_size = std::min(result.images.size(), call.parameters.limit);
+  http::JsonWriter writer;
+  writer.begin_object().add_key("images").begin_array();
+  for (const query::Image& image : std::span(result.images).first(page_size)) {
+    write_record_fields(image, writer.begin_object());
+    writer.end_object();
+  }
+  writer.end_array();
+  if (result.images.size() > page_size)
+    writer.add_key("next_cursor").add_id(result.images[page_size].image_id);
+  call.send_json(writer.end_object());
+}
+
+void write_buyers(const visibility::BuyerSet& buyers, http::JsonWriter& writer) {
+  writer.begin_array();
+  for (const BuyerId buyer_id : buyers.list_buyers()) writer.add_id(buyer_id);
+  writer.end_array();
+}
+
+void send_visibility(const Call& call, const query::ReadResult& result) {
+  const Result<std::shared_ptr<const visibility::RuleSet>> rules =
+      call.worker->services.cluster.get_rules(result.coverage.read_position);
+  if (!rules.ok()) return call.send_read_error(rules.status());
+  const visibility::MerchantRule* rule = (*rules)->find_rule(call.parameters.id);
+  if (rule == nullptr) {
+    return call.send_error(404, "not_found",
+                           fmt::format("merchant {} has no visibility rules", call.parameters.id));
+  }
+  http::JsonWriter writer;
+  writer.begin_object().add_key("merchant_id").add_id(call.parameters.id);
+  if (rule->mode != pb::MERCHANT_MODE_UNSPECIFIED)
+    writer.add_key("mode").add_string(kModeNames[rule->mode - 1]);
+  write_buyers(rule->approved_buyers, writer.add_key("approved_buyers"));
+  write_buyers(rule->blocked_buyers, writer.add_key("blocked_buyers"));
+  writer.add_key("excluded_regions").begin_array();
+  for (const std::string& region : rule->excluded_regions) writer.add_string(region);
+  call.send_json(writer.end_array().end_object());
+}
+
+void send_counts(const Call& call, const query::ReadResult& result) {
+  http::JsonWriter writer;
+  writer.begin_object();
+  for (const query::Tier tier : query::kTiers)
+    writer.add_key(get_tier_name(tier)).add_number(result.image_counts[tier]);
+  write_coverage_fields(result.coverage, writer);
+  call.send_json(writer.end_object());
+}
+
+}  // namespace
+
+void handle_get_image(const Call& call) {
+  query::ReadSpec spec = make_catalog_spec(call);
+  spec.request.mutable_lookup()->set_image_id(call.parameters.id);
+  start_catalog_read(call, std::move(spec), send_image);
+}
+
+void handle_list_images(const Call& call) {
+  if (call.parameters.limit < 1 || call.parameters.limit > kMaxItemCount) {
+    return call.send_error(400, "invalid_argument",
+                           fmt::format("limit: expected an integer from 1 to {}", kMaxItemCount));
+  }
+  query::ReadSpec spec = make_catalog_spec(call);
+  pb::ListOperation& list = *spec.request.mutable_list();
+  list.set_merchant_id(call.parameters.id);
+  list.set_min_image_id(call.parameters.cursor);
+  list.set_limit(call.parameters.limit + 1);
+  start_catalog_read(call, std::move(spec), send_image_page);
+}
+
+// The gateway holds the rules, so the read only establishes a fresh position.
+void handle_get_visibility(const Call& call) {
+  query::ReadSpec spec = make_catalog_spec(call);
+  spec.matches_nothing = true;
+  start_catalog_read(call, std::move(spec), send_visibility);
+}
+
+void handle_count_images(const Call& call) {
+  query::ReadSpec spec = make_catalog_spec(call);
+  spec.request.mutable_count();
+  const auto read_request = [&](const http::JsonValue& body) {
+    body.read_object({
+        {"min_log_position", http::kOptional,
+         [&](auto& value) { spec.min_position = value.read_id(); }},
+        {"timeout_ms", http::kOptional, [&](auto& value) { spec.timeout = read_timeout(value); }},
+    });
+  };
+  if (call.read_body(read_request)) start_catalog_read(call, std::move(spec), send_counts);
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,68 @@
+#include "roles/gateway/cluster_state.h"
+
+#include <ctime>
+
+namespace kestrel::gateway {
+
+query::Instant read_clocks() {
+  timespec boot_time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &boot_time);
+  return {Clock::now(), boot_time.tv_sec * 1000 + boot_time.tv_nsec / 1'000'000,
+          get_wall_time_ms()};
+}
+
+void ClusterState::add_log_state(const log_client::LogState& state) {
+  std::shared_ptr<const query::Topology> topology;
+  if (state.manifest != manifest_ && state.manifest->version() > 0) {
+    manifest_ = state.manifest;
+    // Only this thread writes topology_, so it reads it without the lock.
+    auto created = query::Topology::create(*manifest_, topology_.get());
+    KESTREL_CHECK(created.ok(), "manifest version={}: {}", manifest_->version(),
+                  get_message(created.status()));
+    topology = *std::move(created);
+  }
+  rules_.add_version(state.position, state.rules);
+  uploaded_image_count_ = state.uploaded_image_count;
+
+  std::unique_lock lock(mutex_);
+  if (topology) topology_.swap(topology);
+  history_.add_record({state.position, state.time_ms, Clock::now()});
+  const LogPosition oldest_position = history_.round_up(0).position;
+  ++version_;
+  lock.unlock();
+  rules_.expire_versions(oldest_position);
+}
+
+void ClusterState::add_confirmation(const query::Confirmation& confirmation) {
+  const std::lock_guard lock(mutex_);
+  freshness_.add_confirmation(confirmation);
+  freshness_version_ = ++version_;
+}
+
+void ClusterState::synchronize_coordinator(query::ReadCoordinator& coordinator,
+                                           std::uint64_t& version) const {
+  if (version == version_) return;
+  const std::lock_guard lock(mutex_);
+  if (coordinator.get_topology() != topology_.get()) coordinator.set_topology(topology_);
+  coordinator.get_history().add_newer_records(history_);
+  if (version < freshness_version_) coordinator.get_freshness().add_newer_confirmations(freshness_);
+  version = version_;
+}
+
+bool ClusterState::is_ready() const {
+  const std::lock_guard lock(mutex_);
+  return topology_ && freshness_.is_fresh(history_.get_newest().position, read_clocks());
+}
+
+LogPosition ClusterState::get_applied_position() const {
+  const std::lock_guard lock(mutex_);
+  return history_.is_empty() ? 0 : history_.get_newest().position;
+}
+
+Result<std::shared_ptr<const visibility::RuleSet>> ClusterState::get_rules(
+    LogPosition position) const {
+  if (auto rules = rules_.find_rules(position)) return rules;
+  return make_error(StatusCode::kUnavailable, "the rules at position={} have expired", position);
+}
+
+}  // namespace kestrel::gateway

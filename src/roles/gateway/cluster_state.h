@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "cluster/log_client/log_state.h"
+#include "cluster/visibility/rule_history.h"
+#include "roles/gateway/query/read_coordinator.h"
+
+namespace kestrel::gateway {
+
+query::Instant read_clocks();
+
+// The maximum of the positions given to it. Thread-safe.
+class MaxPosition {
+ public:
+  LogPosition get_position() const { return position_.load(std::memory_order_relaxed); }
+  void observe_position(LogPosition position) {
+    LogPosition current = get_position();
+    while (current < position && !position_.compare_exchange_weak(current, position)) {
+    }
+  }
+
+ private:
+  alignas(64) std::atomic<LogPosition> position_ = 0;
+};
+
+// What the gateway has learned from the log. The follower and confirmation threads write it. Each
+// event loop keeps a copy, and locks only to update that copy after a change. Thread-safe.
+class ClusterState {
+ public:
+  // Call it for the bootstrap state and after each record, from one thread.
+  void add_log_state(const log_client::LogState& state);
+  void add_confirmation(const query::Confirmation& confirmation);
+
+  // Updates `coordinator` and `version` unless `version` is current.
+  void synchronize_coordinator(query::ReadCoordinator& coordinator, std::uint64_t& version) const;
+  bool is_ready() const;
+  LogPosition get_applied_position() const;
+  // Returns the rules at an applied `position`, or kUnavailable if it is no longer fresh.
+  Result<std::shared_ptr<const visibility::RuleSet>> get_rules(LogPosition position) const;
+  std::uint64_t get_uploaded_image_count() const { return uploaded_image_count_; }
+
+  MaxPosition acknowledged_writes;
+  MaxPosition answered_reads;
+
+ private:
+  // Used only by the thread that calls add_log_state().
+  std::shared_ptr<const pb::Manifest> manifest_;
+
+  visibility::RuleHistory rules_;
+  std::atomic<std::uint64_t> uploaded_image_count_ = 0;
+
+  alignas(64) std::atomic<std::uint64_t> version_ = 0;  // Changes under mutex_.
+  alignas(64) mutable std::mutex mutex_;                // Guards the fields below.
+  std::shared_ptr<const query::Topology> topology_;     // Null before the first manifest.
+  query::PositionHistory history_;
+  query::FreshnessTracker freshness_;
+  std::uint64_t freshness_version_ = 0;
+};
+
+}  // namespace kestrel::gateway

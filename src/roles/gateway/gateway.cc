@@ -1,0 +1,116 @@
+#include "roles/gateway/gateway.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cluster/log_client/follower.h"
+#include "cluster/log_client/heartbeat_reporter.h"
+#include "io/http/server.h"
+#include "roles/gateway/api_handler.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr auto kConfirmationInterval = std::chrono::milliseconds(100);
+// Short, because a confirmation's age counts from the first attempt.
+constexpr auto kConfirmationTimeout = std::chrono::seconds(1);
+constexpr auto kMaxListenDelay = std::chrono::seconds(2);
+// One loop serves tens of thousands of searches per second, and fewer loops share more system calls
+// between requests.
+constexpr std::uint64_t kMaxDefaultLoopCount = 4;
+
+Result<http::ServerOptions> make_server_options(const config::NodeContext& context) {
+  const config::Settings& settings = context.node.settings;
+  http::ServerOptions options{context.node.address,
+                              context.cluster.get_certificate_path(context.node.name),
+                              context.cluster.get_private_key_path(context.node.name)};
+  options.limits.max_connections = settings.gateway_max_connections;
+  if (settings.gateway_certificate_file.empty() != settings.gateway_private_key_file.empty()) {
+    return absl::InvalidArgumentError(
+        "gateway.certificate_file and gateway.private_key_file must be set together");
+  }
+  if (!settings.gateway_certificate_file.empty()) {
+    options.certificate_chain_path = settings.gateway_certificate_file;
+    options.private_key_path = settings.gateway_private_key_file;
+    options.always_use_tls = true;
+  }
+  return options;
+}
+
+std::uint64_t choose_loop_count(const config::Settings& settings) {
+  if (settings.gateway_threads > 0) return settings.gateway_threads;
+  return std::min(settings.node_threads, kMaxDefaultLoopCount);
+}
+
+// Takes at least kConfirmationInterval.
+void confirm_commit_position(log_client::LogClient& log, ClusterState& cluster) {
+  const query::Instant asked_at = read_clocks();
+  const auto confirmation = log.confirm_commit(asked_at.steady + kConfirmationTimeout);
+  if (confirmation.ok()) {
+    cluster.add_confirmation(
+        {confirmation->commit_position(), confirmation->log_time_ms(), asked_at});
+  }
+  std::this_thread::sleep_until(asked_at.steady + kConfirmationInterval);
+}
+
+[[noreturn]] void confirm_commit_positions(log_client::LogClient& log, ClusterState& cluster) {
+  bool was_ready = false;
+  while (true) {
+    confirm_commit_position(log, cluster);
+    if (const bool is_ready = cluster.is_ready(); is_ready != std::exchange(was_ready, is_ready)) {
+      spdlog::log(is_ready ? spdlog::level::info : spdlog::level::warn,
+                  "visibility state is {}: applied_position={}",
+                  is_ready ? "confirmed" : "unconfirmed", cluster.get_applied_position());
+    }
+  }
+}
+
+}  // namespace
+
+Status run_gateway(const config::NodeContext& context) {
+  ASSIGN_OR_RETURN(const http::ServerOptions options, make_server_options(context));
+  ClusterState cluster;
+  log_client::LogClient log(context);
+  rpc::EventLoop admin_loop;
+  std::deque<rpc::EventLoop> loops(choose_loop_count(context.node.settings));
+  std::deque<RequestMetrics> loop_metrics;
+  const Services services{context, log, cluster, admin_loop, loop_metrics};
+  std::deque<ApiHandler> handlers;
+  const absl::Cleanup stop_loops = [&] { std::ranges::for_each(loops, &rpc::EventLoop::stop); };
+  std::vector<http::LoopHandler> loop_handlers;
+  loop_handlers.reserve(loops.size());
+  for (rpc::EventLoop& loop : loops) {
+    loop_handlers.push_back(
+        {&loop, &handlers.emplace_back(services, loop, loop_metrics.emplace_back())});
+  }
+
+  const log_client::Follower follower(
+      log,
+      {.on_bootstrap = [&](const auto& state) { cluster.add_log_state(state); },
+       .on_record = [&](const pb::Record&, const auto& state) { cluster.add_log_state(state); }});
+  // A refused connection sends a client to another gateway at once, whereas a search would wait for
+  // this gateway's first TLS handshakes with search nodes.
+  const Deadline listen_deadline = make_deadline(kMaxListenDelay);
+  for (std::size_t index = 0; index < loops.size() && Clock::now() < listen_deadline;) {
+    bool is_connected = false;
+    loops[index].run_and_wait([&] { is_connected = handlers[index].is_connected(); });
+    if (is_connected) {
+      ++index;
+    } else {
+      confirm_commit_position(log, cluster);
+    }
+  }
+  ASSIGN_OR_RETURN(const auto server, http::Server::start(options, loop_handlers));
+  spdlog::info("serving {}://{} on {} threads", server->uses_tls() ? "https" : "http",
+               options.address, loops.size());
+
+  const log_client::HeartbeatReporter reporter(log, context.node, [&](pb::NodeStatus& status) {
+    status.set_is_ready(cluster.is_ready());
+    status.set_applied_position(cluster.get_applied_position());
+  });
+  confirm_commit_positions(log, cluster);
+}
+
+}  // namespace kestrel::gateway

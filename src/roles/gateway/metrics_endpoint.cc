@@ -1,0 +1,139 @@
+#include <absl/strings/ascii.h>
+#include <prometheus/text_serializer.h>
+
+#include "cluster/manifest/requests.h"
+#include "cluster/summary/cluster_summary.h"
+#include "roles/gateway/endpoints.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using prometheus::MetricFamily;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+constexpr auto kHeartbeatTableTimeout = std::chrono::seconds(1);
+
+struct Exposition {
+  // A name that ends in "_total" is a counter, and any other a gauge.
+  void add_sample(const std::string& name, double value, const std::string& help,
+                  const Labels& labels = {}) {
+    const std::string full_name = "kestrel_" + name;
+    auto family = std::ranges::find(families, full_name, &MetricFamily::name);
+    if (family == families.end()) {
+      using enum prometheus::MetricType;
+      family =
+          families.insert(family, {full_name, help, name.ends_with("_total") ? Counter : Gauge});
+    }
+    family->metric.push_back({.label = labels, .counter = {value}, .gauge = {value}});
+  }
+
+  std::vector<MetricFamily> families;
+};
+
+void add_gateway_samples(query::ReadCoordinator& coordinator, Exposition& output) {
+  const query::Instant now = read_clocks();
+  const query::PositionHistory& history = coordinator.get_history();
+  const LogPosition position = history.is_empty() ? 0 : history.get_newest().position;
+  const std::int64_t staleness_ms = coordinator.get_freshness().get_staleness_ms(position, now);
+  output.add_sample("gateway_ready", coordinator.is_ready(now),
+                    "1 if this gateway can confirm its visibility state.");
+  output.add_sample("gateway_staleness_seconds",
+                    staleness_ms == INT64_MAX ? INFINITY : staleness_ms / 1000.0,
+                    "Age of the newest log confirmation that this gateway has applied.");
+}
+
+void add_manifest_samples(const pb::Manifest& manifest, std::uint64_t uploaded_image_count,
+                          Exposition& output) {
+  const TimeMs now_ms = get_wall_time_ms();
+  TimeMs oldest_start_ms = now_ms;
+  for (const pb::Job& job : manifest.jobs())
+    oldest_start_ms = std::min(oldest_start_ms, job.started_at_ms());
+  const std::uint64_t limit = manifest.upload_limit();
+  output.add_sample("watermark_position", manifest.watermark(), "Last position of the cold tier.");
+  output.add_sample("pending_builds", manifest::count_pending_builds(manifest),
+                    "Running and queued builds.");
+  output.add_sample("oldest_build_age_seconds", (now_ms - oldest_start_ms) / 1000.0,
+                    "Age of the oldest running build.");
+  output.add_sample("hot_capacity_images", manifest.hot_capacity_rows(),
+                    "Images that the hot tier can hold.");
+  output.add_sample("hot_headroom_images", limit - std::min(limit, uploaded_image_count),
+                    "Images that can be uploaded before uploads get 429.");
+}
+
+void add_node_samples(const pb::NodeStatus& node, Exposition& output) {
+  const Labels labels = {{"node", node.name()}, {"role", node.role()}};
+  const auto add_sample = [&](const std::string& name, double value, const std::string& help) {
+    output.add_sample("node_" + name, value, help, labels);
+  };
+  add_sample("ready", summary::is_node_ready(node), "1 if a recent heartbeat reported readiness.");
+  add_sample("heartbeat_age_seconds", node.age_ms() / 1000.0, "Age of the last heartbeat.");
+  if (node.incarnation() == 0) return;  // No heartbeat.
+  add_sample("applied_position", node.applied_position(), "Last log position applied.");
+  add_sample("cpu_seconds_total", node.cpu_seconds(), "CPU time of the process.");
+  add_sample("resident_bytes", node.resident_bytes(), "Resident memory.");
+  add_sample("memory_capacity_bytes", node.memory_capacity_bytes(), "Memory budget.");
+  add_sample("disk_free_bytes", node.disk_free_bytes(), "Free space in the data directory.");
+  add_sample("rows", summary::sum_segments(node).row_count(), "Rows held, masked rows included.");
+  for (const auto& [key, value] : node.metrics()) {
+    std::string name = node.role() + "_" + key;
+    std::ranges::replace_if(name, std::not_fn(absl::ascii_isalnum), '_');
+    add_sample(name, value, "Reported in the node's heartbeat.");
+  }
+}
+
+void add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinator& coordinator,
+                         std::uint64_t replica_count, Exposition& output) {
+  const query::Topology& topology = *coordinator.get_topology();
+  output.add_sample("commit_position", cluster.commit_position(), "Last committed log position.");
+  for (const query::Tier tier : query::kTiers) {
+    const summary::TierSummary summary =
+        summary::summarize_tier(topology.get_manifest_layout(tier), cluster, replica_count);
+    const Labels labels = {{"tier", std::string(get_tier_name(tier))}};
+    output.add_sample("tier_rows", summary.row_count, "Unmasked rows.", labels);
+    output.add_sample("partitions", topology.layouts[tier].partitions.size(), "Partitions.",
+                      labels);
+    output.add_sample("missing_replicas", summary.missing_replica_count,
+                      "Configured replicas that are not ready.", labels);
+    output.add_sample("unavailable_partitions", summary.unavailable_partition_count,
+                      "Partitions without a ready replica.", labels);
+  }
+  for (const pb::NodeStatus& node : summary::list_nodes(cluster, topology.manifest)) {
+    add_node_samples(node, output);
+    if (node.applied_position() == 0 || node.role() == "builder" || node.role() == "controller")
+      continue;
+    const auto reported_at = Clock::now() - std::chrono::milliseconds(node.age_ms());
+    const std::chrono::duration<double> lag =
+        coordinator.get_history().get_lag(node.applied_position(), reported_at);
+    output.add_sample("node_lag_seconds", std::max(lag.count(), 0.0),
+                      "Time by which the node trailed this gateway; a lower bound above 4.",
+                      {{"node", node.name()}, {"role", node.role()}});
+  }
+}
+
+void send_metrics(const Call& call, const Result<pb::ClusterStatus>& cluster) {
+  const Services& services = call.worker->services;
+  query::ReadCoordinator& coordinator = call.worker->reads.get_coordinator();
+  Exposition output{RequestMetrics::collect_families(services.loop_metrics)};
+  add_gateway_samples(coordinator, output);
+  output.add_sample("log_reachable", cluster.ok(),
+                    "1 if a log leader answered during this scrape.");
+  if (const query::Topology* topology = coordinator.get_topology()) {
+    add_manifest_samples(topology->manifest, services.cluster.get_uploaded_image_count(), output);
+    if (cluster.ok())
+      add_cluster_samples(*cluster, coordinator,
+                          services.context.cluster.settings.partition_replicas, output);
+  }
+  call.send_response({.body = prometheus::TextSerializer().Serialize(output.families),
+                      .content_type = "text/plain; version=0.0.4; charset=utf-8"});
+}
+
+}  // namespace
+
+void handle_get_metrics(const Call& call) {
+  call.worker->services.log.get_cluster_status(
+      make_deadline(kHeartbeatTableTimeout),
+      call.bind_to_loop(
+          [call](const Result<pb::ClusterStatus>& cluster) { send_metrics(call, cluster); }));
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,58 @@
+#include "roles/gateway/query/coverage.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+
+std::string_view get_status_name(RangeStatus status) {
+  static constexpr std::string_view kNames[] = {"not_requested", "covered", "partial", "missing"};
+  return kNames[static_cast<std::size_t>(status)];
+}
+
+std::string_view get_failure_name(Failure failure) {
+  static constexpr std::string_view kNames[] = {"none",       "timeout",       "unavailable",
+                                                "overloaded", "lagging",       "not_loaded",
+                                                "corrupt",    "import_pending"};
+  return kNames[static_cast<std::size_t>(failure)];
+}
+
+bool Coverage::is_full() const {
+  return std::ranges::all_of(
+      ranges, [](const auto& range) { return range.outcome.status == RangeStatus::kCovered; });
+}
+
+const CoverageRange* Coverage::find_incomplete_range() const {
+  for (const CoverageRange& range : ranges) {
+    if (range.outcome.failure != Failure::kNone) return &range;
+  }
+  return nullptr;
+}
+
+Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& read_record,
+                          const PerTier<TierOutcome>& outcomes) {
+  Coverage coverage{manifest.watermark(), read_record.position};
+  LogPosition next_position = 1;
+  const auto add_range = [&](Tier tier, LogPosition to_position, TimeMs from_time_ms,
+                             TimeMs to_time_ms, TierOutcome outcome) {
+    to_position = std::min(to_position, read_record.position);
+    if (to_position < next_position) return;
+    coverage.ranges.push_back({tier, next_position, to_position, std::min(from_time_ms, to_time_ms),
+                               to_time_ms, outcome});
+    next_position = to_position + 1;
+  };
+
+  add_range(kCold, manifest.watermark(), manifest.first_time_ms(), manifest.watermark_time_ms(),
+            outcomes[kCold]);
+  const TimeMs hot_time_ms = std::max(manifest.first_time_ms(), manifest.watermark_time_ms());
+  if (manifest.has_pending_import()) {
+    const pb::PendingImport& pending = manifest.pending_import();
+    // No image precedes the reserved positions.
+    add_range(kHot, pending.first_position() - 1, hot_time_ms, hot_time_ms, outcomes[kHot]);
+    add_range(kHot, pending.last_position(), pending.first_time_ms(), pending.last_time_ms(),
+              {RangeStatus::kMissing, Failure::kImportPending});
+  }
+  add_range(kHot, read_record.position, hot_time_ms, read_record.time_ms, outcomes[kHot]);
+  return coverage;
+}
+
+}  // namespace kestrel::query

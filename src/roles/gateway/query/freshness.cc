@@ -1,0 +1,58 @@
+#include "roles/gateway/query/freshness.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace kestrel::query {
+
+void FreshnessTracker::add_confirmation(const Confirmation& confirmation) {
+  const std::int64_t asked_at_ms = confirmation.asked_at.boot_ms;
+  if (!confirmations_.empty() && asked_at_ms <= confirmations_.back().asked_at.boot_ms) return;
+  confirmations_.push_back(confirmation);
+  while (asked_at_ms - confirmations_.front().asked_at.boot_ms > kFreshnessBoundMs) {
+    confirmations_.pop_front();
+  }
+}
+
+void FreshnessTracker::add_newer_confirmations(const FreshnessTracker& source) {
+  for (const Confirmation& confirmation : source.confirmations_) add_confirmation(confirmation);
+}
+
+void FreshnessTracker::observe_log_time(TimeMs time_ms) {
+  latest_log_time_ms_ = std::max(latest_log_time_ms_, time_ms);
+}
+
+bool FreshnessTracker::is_fresh(LogPosition read_position, const Instant& now) const {
+  return get_staleness_ms(read_position, now) < kFreshnessBoundMs;
+}
+
+bool FreshnessTracker::is_log_reachable(const Instant& now) const {
+  return !confirmations_.empty() &&
+         now.boot_ms - confirmations_.back().asked_at.boot_ms < kFreshnessBoundMs / 4;
+}
+
+LogPosition FreshnessTracker::get_confirmed_position(std::int64_t max_age_ms,
+                                                     const Instant& now) const {
+  for (const Confirmation& confirmation : confirmations_) {
+    if (get_age_ms(confirmation, now) <= max_age_ms) return confirmation.commit_position;
+  }
+  return confirmations_.empty() ? 0 : confirmations_.back().commit_position;
+}
+
+std::int64_t FreshnessTracker::get_staleness_ms(LogPosition read_position,
+                                                const Instant& now) const {
+  const auto newest = std::find_if(
+      confirmations_.rbegin(), confirmations_.rend(),
+      [&](const Confirmation& candidate) { return candidate.commit_position <= read_position; });
+  return newest == confirmations_.rend() ? std::numeric_limits<std::int64_t>::max()
+                                         : get_age_ms(*newest, now);
+}
+
+std::int64_t FreshnessTracker::get_age_ms(const Confirmation& confirmation,
+                                          const Instant& now) const {
+  return std::max({now.boot_ms - confirmation.asked_at.boot_ms,
+                   now.wall_ms - confirmation.asked_at.wall_ms,
+                   latest_log_time_ms_ - confirmation.log_time_ms});
+}
+
+}  // namespace kestrel::query

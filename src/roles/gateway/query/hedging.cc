@@ -1,0 +1,44 @@
+#include "roles/gateway/query/hedging.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+constexpr Clock::duration kMinHedgeDelay = std::chrono::milliseconds(2);
+constexpr Clock::duration kMaxHedgeDelay = std::chrono::milliseconds(100);
+
+std::int64_t get_second(Clock::time_point time) {
+  return std::chrono::duration_cast<std::chrono::seconds>(time.time_since_epoch()).count();
+}
+
+}  // namespace
+
+void AttemptBudget::record_attempt(AttemptKind kind, Clock::time_point now) {
+  const std::int64_t second = get_second(now);
+  Bucket& bucket = buckets_[second % buckets_.size()];
+  if (bucket.second != second) bucket = {second};
+  ++(kind == AttemptKind::kFirst ? bucket.first_count : bucket.extra_count);
+}
+
+bool AttemptBudget::allows_attempt(AttemptKind kind, Clock::time_point now) const {
+  if (kind == AttemptKind::kFirst) return true;
+  Bucket total;
+  for (const Bucket& bucket : buckets_) {
+    if (get_second(now) - bucket.second >= std::ssize(buckets_)) continue;
+    total.first_count += bucket.first_count;
+    total.extra_count += bucket.extra_count;
+  }
+  // One in 11 keeps a window that is not aligned with the buckets within 10%.
+  const std::uint64_t limit = std::max(total.first_count / 11, kMinExtraAttempts);
+  return total.extra_count < (kind == AttemptKind::kHedge ? limit * 4 / 5 : limit);
+}
+
+void HedgeDelay::add_latency(Clock::duration latency) {
+  // One step up balances 49 steps down, so the delay settles where 2% of latencies exceed it.
+  const Clock::duration step = delay_ / 500;
+  delay_ = std::clamp(latency > delay_ ? delay_ + 49 * step : delay_ - step, kMinHedgeDelay,
+                      kMaxHedgeDelay);
+}
+
+}  // namespace kestrel::query

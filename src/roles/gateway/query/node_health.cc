@@ -1,0 +1,121 @@
+#include "roles/gateway/query/node_health.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+constexpr auto kEjectionSilence = 250ms;
+constexpr auto kUnresponsiveSilence = 1s;
+constexpr auto kRecoveryDuration = 2s;
+constexpr auto kIdleProbeInterval = 1000ms;
+constexpr auto kLatencyLifetime = 100ms;
+constexpr auto kNegligibleLag = 2ms;
+constexpr auto kHighLag = 100ms;
+// A node is assumed to apply a record within this time of the gateway, plus its last known lag.
+constexpr auto kApplyMargin = 30ms;
+
+}  // namespace
+
+void NodeHealth::start_attempt(Clock::time_point now) {
+  ++outstanding_count_;
+  silent_since_ = silent_since_.value_or(now);
+}
+
+void NodeHealth::finish_attempt(bool has_response, Clock::time_point sent_at,
+                                Clock::time_point now) {
+  --outstanding_count_;
+  if (has_response) {
+    const auto latency = std::min<Clock::duration>(now - sent_at, kEjectionSilence);
+    const bool is_mean_outdated = now - latency_updated_at_ > kLatencyLifetime;
+    mean_latency_ += (latency - mean_latency_) / (is_mean_outdated ? 1 : 8);
+    latency_updated_at_ = now;
+  }
+  finish_call(has_response, now);
+}
+
+bool NodeHealth::is_probe_due(Clock::time_point now) const {
+  if (is_probing_) return false;
+  if (!last_call_finished_at_ || !unready_segment_ids_.empty()) return true;
+  const bool is_unhealthy = has_failed_ || lag_ > kHighLag;
+  return is_unhealthy || now - *last_call_finished_at_ >= kIdleProbeInterval;
+}
+
+void NodeHealth::start_probe(Clock::time_point now) {
+  is_probing_ = true;
+  silent_since_ = silent_since_.value_or(now);
+}
+
+void NodeHealth::finish_probe(bool has_response, Clock::time_point now) {
+  is_probing_ = false;
+  finish_call(has_response, now);
+}
+
+void NodeHealth::finish_call(bool has_response, Clock::time_point now) {
+  last_call_finished_at_ = now;
+  if (has_response) {
+    if (has_failed_ || get_silence(now) > kEjectionSilence) {
+      recovering_until_ = now + kRecoveryDuration;
+    }
+    silent_since_.reset();
+    if (outstanding_count_ > 0 || is_probing_) silent_since_ = now;
+  }
+  has_failed_ = !has_response;
+}
+
+void NodeHealth::observe_position(LogPosition applied_position, const PositionHistory& history,
+                                  Clock::time_point now) {
+  applied_position_ = applied_position;
+  position_reported_at_ = now;
+  lag_ = history.get_lag(applied_position, now);
+}
+
+NodeRank NodeHealth::get_rank(Clock::duration hedge_delay, double random_fraction,
+                              Clock::time_point now) const {
+  const Clock::duration silence = get_silence(now);
+  const std::uint32_t limit = is_unresponsive(now)         ? kMaxOutstandingWhileUnresponsive
+                              : silence > kEjectionSilence ? kMaxOutstandingWhileSilent
+                                                           : kMaxOutstanding;
+  if (outstanding_count_ >= limit) return NodeRank::kFull;
+  if (has_failed_ || silence > kEjectionSilence || is_too_far_behind()) return NodeRank::kEjected;
+  if (lag_ > kHighLag) return NodeRank::kLagging;
+  if (silence > hedge_delay) return NodeRank::kSuspect;
+  if (recovering_until_ - now > random_fraction * kRecoveryDuration) return NodeRank::kRecovering;
+  return NodeRank::kHealthy;
+}
+
+bool NodeHealth::has_unready_segment(std::span<const SegmentId> segment_ids) const {
+  return !unready_segment_ids_.empty() && std::ranges::any_of(segment_ids, [&](SegmentId id) {
+    return unready_segment_ids_.contains(id);
+  });
+}
+
+double NodeHealth::estimate_cost(Clock::duration hedge_delay, Clock::time_point now) const {
+  // The mean loses weight with age, so a node that was slow is tried again.
+  const double age = Seconds(now - latency_updated_at_).count();
+  const Seconds latency = Seconds(mean_latency_) / (1 + 4 * age) + hedge_delay / 2;
+  return (1 + outstanding_count_) * latency.count();
+}
+
+LogPosition NodeHealth::estimate_position(const PositionHistory& history,
+                                          LogPosition preferred_position,
+                                          Clock::time_point now) const {
+  const LogPosition position =
+      std::max(applied_position_, lag_ <= kNegligibleLag ? preferred_position : 0);
+  // A lagging node may have stalled, and is probed often enough to need no extrapolation.
+  if (lag_ > kHighLag || now - position_reported_at_ < kApplyMargin) return position;
+  return std::max(position, history.get_position_at(now - lag_ - kApplyMargin));
+}
+
+bool NodeHealth::is_unresponsive(Clock::time_point now) const {
+  return get_silence(now) > kUnresponsiveSilence;
+}
+
+Clock::duration NodeHealth::get_silence(Clock::time_point now) const {
+  return now - silent_since_.value_or(now);
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,65 @@
+// The input and output of one read: a search, count, lookup or list.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/vector.h"
+#include "cluster/proto/search.pb.h"
+#include "roles/gateway/query/coverage.h"
+
+namespace kestrel::query {
+
+enum class TierSelection : std::uint8_t { kHotOnly, kAll, kAuto };
+
+struct ReadSpec {
+  // Only the operation is set, without min_score. A search vector has kDimension components.
+  pb::ReadRequest request;
+  TierSelection tiers = TierSelection::kAll;
+  float match_score = 0.9F;      // kAuto reads the cold tier if no hot hit reaches this score.
+  bool matches_nothing = false;  // A filter is empty, so no partition is needed.
+  std::optional<float> min_score;
+  LogPosition min_position = 0;  // The read waits for this position.
+  // The read position of an earlier answer. The read goes below it only to avoid waiting for a
+  // node that is known to lag.
+  LogPosition preferred_position = 0;
+  Clock::time_point received_at;  // The start of `timeout`.
+  Clock::duration timeout = std::chrono::milliseconds(400);
+};
+
+struct Image {
+  ImageId image_id;
+  ProductId product_id;
+  MerchantId merchant_id;
+  LogPosition position;
+  TimeMs uploaded_at_ms;
+  float score;
+  bool is_delisted;
+  Tier tier;
+};
+
+struct ReadStatistics {
+  std::uint32_t partition_count = 0;  // Partitions that answered completely.
+  std::uint32_t node_count = 0;
+  std::uint32_t attempt_count = 0;
+  std::uint32_t extra_attempt_count = 0;  // Hedges and retries, included in attempt_count.
+  std::uint64_t page_read_count = 0;
+  std::uint64_t distance_count = 0;
+};
+
+struct ReadResult {
+  // Search: best first. List: ascending ID. Lookup: at most one, and the read ends when it is
+  // found, whatever the coverage is by then.
+  std::vector<Image> images;
+  std::optional<HalfVector> vector;  // Of the image that a lookup found.
+  PerTier<std::uint64_t> image_counts = {};
+  Coverage coverage;
+  ReadStatistics statistics;
+};
+
+// The error is kUnavailable if freshness is unconfirmed, and kDeadlineExceeded if the gateway did
+// not apply ReadSpec::min_position within the timeout.
+using ReadCallback = std::function<void(Result<ReadResult>)>;
+
+}  // namespace kestrel::query

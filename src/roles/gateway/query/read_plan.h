@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "roles/gateway/query/tier_read.h"
+
+namespace kestrel::query {
+
+// A topology with one event loop's knowledge of its nodes.
+struct ClusterView {
+  std::shared_ptr<const Topology> topology;
+  std::vector<NodeHealth*> nodes;  // Parallel to Topology::nodes.
+};
+
+// Returns the time after which a read stops waiting for `tier`.
+Deadline get_cutoff(const ReadSpec& spec, Tier tier);
+
+// One execution of a read, which pins one manifest version and one read position for both tiers.
+// Free of I/O. Borrows `spec` and `policies`.
+class ReadPlan {
+ public:
+  // The read position is the highest one that the selected nodes are expected to have applied, but
+  // at least `min_position`, which `history` must have reached.
+  ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view,
+           PerTier<TierPolicy>& policies, const PositionHistory& history, LogPosition min_position,
+           Clock::time_point now);
+
+  const Topology& get_topology() const { return *view_->topology; }
+  LogPosition get_read_position() const { return read_record_.position; }
+  // Returns null if the tier is not requested, or not yet.
+  TierRead* find_tier(Tier tier) { return active_tiers_[tier]; }
+
+  // Call after each response too.
+  void advance_clock(Clock::time_point now);
+  Deadline get_next_wakeup() const;
+  bool is_finished() const;
+  ReadResult make_result() const;
+
+ private:
+  Deadline get_latest_cold_start() const;
+
+  const ReadSpec& spec_;
+  const std::shared_ptr<const ClusterView> view_;
+  AppliedRecord read_record_;
+  PerTier<std::optional<TierRead>> tiers_;
+  PerTier<TierRead*> active_tiers_ = {};
+  TierRead* deferred_cold_tier_ = nullptr;  // With kAuto, until the hot hits decide.
+};
+
+}  // namespace kestrel::query

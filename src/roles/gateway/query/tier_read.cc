@@ -1,0 +1,291 @@
+#include "roles/gateway/query/tier_read.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "roles/gateway/query/image_merge.h"
+#include "roles/gateway/query/replica_selection.h"
+
+namespace kestrel::query {
+namespace {
+
+Failure convert_outcome(pb::TargetOutcome outcome) {
+  switch (outcome) {
+    case pb::TARGET_OUTCOME_COMPLETE:
+      return Failure::kNone;
+    case pb::TARGET_OUTCOME_NOT_HELD:
+    case pb::TARGET_OUTCOME_POSITION_EXPIRED:
+      return Failure::kNotLoaded;
+    case pb::TARGET_OUTCOME_LAGGING:
+      return Failure::kLagging;
+    case pb::TARGET_OUTCOME_TIMEOUT:
+      return Failure::kTimeout;
+    case pb::TARGET_OUTCOME_OVERLOADED:
+      return Failure::kOverloaded;
+    case pb::TARGET_OUTCOME_CORRUPT:
+      return Failure::kCorrupt;
+    default:
+      return Failure::kUnavailable;
+  }
+}
+
+HalfVector encode_query(const pb::SearchOperation& search) {
+  Vector vector;
+  KESTREL_CHECK(search.vector().size() == sizeof(vector), "size={}", search.vector().size());
+  std::memcpy(vector.data(), search.vector().data(), sizeof(vector));
+  return encode_half_vector(vector);
+}
+
+}  // namespace
+
+TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
+                   std::span<NodeHealth* const> nodes, TierPolicy& policy, Deadline cutoff,
+                   Clock::time_point now)
+    : tier_(tier),
+      spec_(spec),
+      topology_(topology),
+      nodes_(nodes),
+      policy_(policy),
+      cutoff_(cutoff),
+      hedge_delay_(&policy.broadcast_delay) {
+  if (!can_match()) return;
+  const routing::Router& router = *topology.layouts[tier].router;
+  if (spec.request.has_search() && spec.request.search().merchant_ids().empty()) {
+    route_ = router.route_query(encode_query(spec.request.search()));
+    hedge_delay_ = &policy.routed_delay;
+    can_widen_ = true;
+  } else {
+    for (const PartitionId id : router.get_partition_ids()) route_.partitions.push_back({id, 0});
+    route_.initial_count = route_.partitions.size();
+  }
+  add_targets(route_.initial_count, now);
+}
+
+bool TierRead::can_match() const {
+  if (spec_.matches_nothing) return false;
+  if (topology_.manifest.watermark() == 0) return tier_ == kHot;
+  const pb::SearchOperation& search = spec_.request.search();
+  const TimeMs boundary_ms = topology_.manifest.watermark_time_ms();
+  return tier_ == kHot
+             ? !search.has_max_uploaded_at_ms() || search.max_uploaded_at_ms() >= boundary_ms
+             : !search.has_min_uploaded_at_ms() || search.min_uploaded_at_ms() <= boundary_ms;
+}
+
+void TierRead::add_targets(std::size_t total_count, Clock::time_point now) {
+  TargetIndexes indexes;
+  for (std::size_t index = targets_.size(); index < total_count; ++index) {
+    const PartitionId partition_id = route_.partitions[index].partition_id;
+    targets_.push_back({&topology_.layouts[tier_].partitions.at(partition_id)});
+    indexes.push_back(index);
+  }
+  plan_attempts(indexes, AttemptKind::kFirst, now);
+}
+
+void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
+                             Clock::time_point now) {
+  if (indexes.empty() || now >= cutoff_) return;
+  absl::InlinedVector<ReplicaChoice, 8> choices;
+  for (const std::uint32_t index : indexes) {
+    choices.push_back({targets_[index].partition, targets_[index].first_node});
+  }
+  const SelectionOptions options{
+      .hedge_delay = hedge_delay_->get_delay(),
+      .max_rank = kind == AttemptKind::kHedge ? NodeRank::kLagging : NodeRank::kEjected,
+      .waits_for_position = spec_.min_position > 0};
+  select_replicas({choices.data(), choices.size()}, nodes_, options, policy_.random, now);
+
+  const std::size_t first_new_index = attempts_.size();
+  for (std::size_t choice_index = 0; choice_index < choices.size(); ++choice_index) {
+    const ReplicaChoice& choice = choices[choice_index];
+    Target& target = targets_[indexes[choice_index]];
+    if (choice.node == nullptr) {
+      if (kind == AttemptKind::kFirst) target.failure = choice.failure;
+      continue;
+    }
+    Attempt* attempt = std::ranges::find(attempts_.begin() + first_new_index, attempts_.end(),
+                                         choice.node, &Attempt::node);
+    if (attempt == attempts_.end()) {
+      if (!policy_.budget.allows_attempt(kind, now)) continue;
+      // A first attempt earns credit only when it is sent.
+      if (kind != AttemptKind::kFirst) policy_.budget.record_attempt(kind, now);
+      attempt = &attempts_.emplace_back();
+      attempt->node = choice.node;
+      attempt->kind = kind;
+      attempt->hedge_delay = hedge_delay_;
+    }
+    attempt->target_indexes.push_back(indexes[choice_index]);
+    if (target.attempt_count++ == 0) target.first_node = choice.node;
+    if (target.pending_count++ == 0) ++open_target_count_;
+  }
+}
+
+bool TierRead::plan_extra_attempts(std::size_t attempt_index, AttemptKind kind,
+                                   Clock::time_point now) {
+  const auto is_eligible = [&](std::uint32_t index) {
+    return !targets_[index].is_complete && targets_[index].attempt_count == 1;
+  };
+  TargetIndexes indexes;
+  std::ranges::copy_if(attempts_[attempt_index].target_indexes, std::back_inserter(indexes),
+                       is_eligible);
+  plan_attempts(indexes, kind, now);
+  return std::ranges::none_of(indexes, is_eligible);
+}
+
+LogPosition TierRead::estimate_position(const PositionHistory& history,
+                                        Clock::time_point now) const {
+  LogPosition position = history.get_newest().position;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.node->is_too_far_behind()) continue;
+    position =
+        std::min(position, attempt.node->estimate_position(history, spec_.preferred_position, now));
+  }
+  return position;
+}
+
+std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point now) {
+  Attempt& attempt = attempts_[sent_count_];
+  const Clock::duration remaining = std::max(cutoff_ - now, Clock::duration::zero());
+  attempt.sent_at = now;
+  if (attempt.kind == AttemptKind::kFirst) {
+    policy_.budget.record_attempt(attempt.kind, now);
+    attempt.hedge_at = now + std::min(attempt.hedge_delay->get_delay(), remaining / 2);
+  }
+  request.clear_targets();
+  for (const std::uint32_t index : attempt.target_indexes) {
+    for (const SegmentId segment_id : targets_[index].partition->segment_ids) {
+      pb::SegmentTarget& target = *request.add_targets();
+      target.set_segment_id(segment_id);
+      target.set_routing_gap(route_.partitions[index].gap);
+    }
+  }
+  // The node stops earlier, so that its completed targets and its reasons arrive by the cutoff.
+  request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining * 19 / 20).count());
+  if (score_bound_) {
+    request.mutable_search()->set_min_score(*score_bound_);
+  } else if (request.has_search()) {
+    request.mutable_search()->clear_min_score();
+  }
+  return sent_count_++;
+}
+
+void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse* response,
+                               Clock::time_point now) {
+  if (is_finished()) return;
+  Attempt& attempt = attempts_[attempt_index];
+  attempt.hedge_at = Deadline::max();
+  int segment_count = 0;
+  for (const std::uint32_t index : attempt.target_indexes) {
+    segment_count += targets_[index].partition->segment_ids.size();
+    targets_[index].failure = Failure::kUnavailable;
+  }
+  if (response != nullptr && response->outcomes_size() == segment_count &&
+      (!spec_.request.has_count() || response->image_counts_size() == segment_count ||
+       std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) == 0)) {
+    accept_response(attempt, *response);
+  }
+  for (const std::uint32_t index : attempt.target_indexes) {
+    if (--targets_[index].pending_count == 0 && !targets_[index].is_complete) --open_target_count_;
+  }
+  plan_extra_attempts(attempt_index, AttemptKind::kRetry, now);
+  if (can_widen_ && complete_target_count_ == targets_.size()) widen_search(now);
+}
+
+void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& response) {
+  page_read_count_ += response.page_read_count();
+  distance_count_ += response.distance_count();
+  const std::size_t previous_complete_count = complete_target_count_;
+  int outcome_index = 0;
+  for (const std::uint32_t index : attempt.target_indexes) {
+    Target& target = targets_[index];
+    target.failure = Failure::kNone;
+    std::uint64_t image_count = 0;
+    for (const SegmentId segment_id : target.partition->segment_ids) {
+      const Failure failure = convert_outcome(response.outcomes(outcome_index));
+      if (failure == Failure::kNotLoaded || failure == Failure::kCorrupt) {
+        attempt.node->mark_segment_unready(segment_id);
+      }
+      if (failure != Failure::kNone) {
+        target.failure = failure;
+      } else if (spec_.request.has_count()) {
+        image_count += response.image_counts(outcome_index);
+      }
+      ++outcome_index;
+    }
+    if (target.is_complete || target.failure != Failure::kNone) continue;
+    target.is_complete = true;
+    image_count_ += image_count;
+    ++complete_target_count_;
+    --open_target_count_;
+  }
+  if (complete_target_count_ > previous_complete_count) add_images(response);
+}
+
+void TierRead::add_images(const pb::ReadResponse& response) {
+  images_.reserve(images_.size() + response.images_size());
+  for (const pb::Image& image : response.images()) {
+    images_.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
+                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_});
+    if (image.vector().size() == sizeof(HalfVector)) {
+      std::memcpy(vector_.emplace().data(), image.vector().data(), sizeof(HalfVector));
+    }
+  }
+  merge_images(spec_.request, images_);
+}
+
+// The first round has no score bound, so a short result means that too few rows pass the filters.
+void TierRead::widen_search(Clock::time_point now) {
+  can_widen_ = false;
+  if (images_.size() < spec_.request.search().limit()) {
+    score_bound_ = spec_.min_score;
+    hedge_delay_ = &policy_.broadcast_delay;
+    return add_targets(route_.partitions.size(), now);
+  }
+  const float bound = std::max(images_.back().score, spec_.min_score.value_or(-1));
+  score_bound_ = bound;
+  add_targets(route_.get_widened_count(bound), now);
+}
+
+void TierRead::advance_clock(Clock::time_point now) {
+  if (now >= cutoff_) open_target_count_ = 0;
+  if (is_finished()) return;
+  for (std::size_t index = 0; index < sent_count_; ++index) {
+    if (now < attempts_[index].hedge_at) continue;
+    const bool is_hedged = plan_extra_attempts(index, AttemptKind::kHedge, now);
+    Attempt& attempt = attempts_[index];
+    const auto backoff = std::max((now - attempt.sent_at) / 2, attempt.hedge_delay->get_delay());
+    attempt.hedge_at = is_hedged ? Deadline::max() : now + backoff;
+  }
+}
+
+Deadline TierRead::get_next_wakeup() const {
+  if (is_finished()) return Deadline::max();
+  Deadline wakeup = cutoff_;
+  for (const Attempt& attempt : attempts_) wakeup = std::min(wakeup, attempt.hedge_at);
+  return wakeup;
+}
+
+TierOutcome TierRead::get_outcome() const {
+  const auto* incomplete = std::ranges::find(targets_, false, &Target::is_complete);
+  if (incomplete == targets_.end()) return {RangeStatus::kCovered};
+  return {complete_target_count_ > 0 ? RangeStatus::kPartial : RangeStatus::kMissing,
+          incomplete->failure};
+}
+
+void TierRead::add_to_result(ReadResult& result) const {
+  result.images.insert(result.images.end(), images_.begin(), images_.end());
+  if (vector_) result.vector = vector_;
+  result.image_counts[tier_] = image_count_;
+  ReadStatistics& statistics = result.statistics;
+  statistics.partition_count += complete_target_count_;
+  statistics.page_read_count += page_read_count_;
+  statistics.distance_count += distance_count_;
+  statistics.attempt_count += sent_count_;
+  for (const Attempt& attempt : std::span(attempts_.data(), sent_count_)) {
+    if (attempt.kind != AttemptKind::kFirst) ++statistics.extra_attempt_count;
+    if (std::ranges::find(attempts_, attempt.node, &Attempt::node) == &attempt) {
+      ++statistics.node_count;
+    }
+  }
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/proto/manifest.pb.h"
+#include "cluster/routing/router.h"
+
+namespace kestrel::query {
+
+// Unscoped, because it indexes PerTier.
+enum Tier : std::uint8_t { kHot, kCold };
+inline constexpr std::array kTiers = {kHot, kCold};
+template <typename T>
+using PerTier = std::array<T, kTiers.size()>;
+
+inline std::string_view get_tier_name(Tier tier) { return tier == kHot ? "hot" : "cold"; }
+
+// One manifest version, indexed for read planning. Immutable and thread-safe.
+struct Topology {
+  struct Node {
+    std::string name;
+    std::string address;
+    std::vector<SegmentId> segment_ids;
+  };
+  struct Partition {
+    std::vector<SegmentId> segment_ids;
+    std::vector<std::size_t> node_indexes;
+  };
+  struct Layout {
+    std::shared_ptr<const routing::Router> router;
+    absl::flat_hash_map<PartitionId, Partition> partitions;  // Has every leaf of `router`.
+  };
+
+  // Reuses the routers of `previous` (nullable) whose trees are unchanged. Returns
+  // kInvalidArgument for a malformed manifest, which includes version 0.
+  static Result<std::shared_ptr<const Topology>> create(pb::Manifest manifest,
+                                                        const Topology* previous = nullptr);
+
+  const pb::TierLayout& get_manifest_layout(Tier tier) const {
+    return tier == kHot ? manifest.hot() : manifest.cold();
+  }
+
+  pb::Manifest manifest;
+  std::vector<Node> nodes;
+  PerTier<Layout> layouts;
+  // The largest of the watermark and the segments' reflected positions.
+  LogPosition min_read_position = 0;
+};
+
+}  // namespace kestrel::query

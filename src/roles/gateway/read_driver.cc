@@ -1,0 +1,71 @@
+#include "roles/gateway/read_driver.h"
+
+#include "cluster/proto/search_methods.h"
+
+namespace kestrel::gateway {
+namespace {
+
+// Longer than any read, so an abandoned attempt counts against its node until the node answers.
+constexpr auto kAttemptTimeout = std::chrono::seconds(30);
+constexpr auto kProbeTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+ReadDriver::ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials,
+                       const ClusterState& cluster)
+    : loop_(loop),
+      credentials_(std::move(credentials)),
+      cluster_(cluster),
+      coordinator_(*this, std::random_device()()),
+      timer_(loop) {
+  loop_.post([this] { schedule_wakeup(); });
+}
+
+void ReadDriver::start_read(query::ReadSpec spec, query::ReadCallback callback) {
+  spec.preferred_position = cluster_.answered_reads.get_position();
+  get_coordinator().start_read(std::move(spec), std::move(callback), read_clocks());
+  schedule_wakeup();
+}
+
+query::ReadCoordinator& ReadDriver::get_coordinator() {
+  cluster_.synchronize_coordinator(coordinator_, cluster_version_);
+  return coordinator_;
+}
+
+void ReadDriver::send_read(const query::NodeEndpoint& node, query::AttemptId attempt_id,
+                           const pb::ReadRequest& request) {
+  get_channel(node).call(kReadMethod, request, make_deadline(kAttemptTimeout),
+                         [this, attempt_id](const Result<pb::ReadResponse>& response) {
+                           get_coordinator().handle_read_response(attempt_id, response,
+                                                                  read_clocks());
+                           schedule_wakeup();
+                         });
+}
+
+void ReadDriver::send_probe(const query::NodeEndpoint& node) {
+  get_channel(node).call(kProbeMethod, {}, make_deadline(kProbeTimeout),
+                         [this, node_id = node.id](const Result<pb::ProbeResponse>& response) {
+                           get_coordinator().handle_probe_response(node_id, response,
+                                                                   read_clocks());
+                         });
+}
+
+rpc::Channel& ReadDriver::get_channel(const query::NodeEndpoint& node) {
+  if (node.id >= channels_.size()) channels_.resize(node.id + 1);
+  std::unique_ptr<rpc::Channel>& channel = channels_[node.id];
+  if (!channel) channel = std::make_unique<rpc::Channel>(loop_, credentials_, node.address);
+  return *channel;
+}
+
+// The timer is not reset when a read ends, which saves a system call per read.
+void ReadDriver::schedule_wakeup() {
+  if (coordinator_.get_next_wakeup() >= timer_deadline_) return;
+  timer_deadline_ = coordinator_.get_next_wakeup();
+  timer_.schedule(timer_deadline_, [this] {
+    timer_deadline_ = Deadline::max();
+    get_coordinator().advance_clock(read_clocks());
+    schedule_wakeup();
+  });
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "io/rpc/channel.h"
+#include "roles/gateway/cluster_state.h"
+
+namespace kestrel::gateway {
+
+// Connects one loop's ReadCoordinator to the clocks and to the loop's own channels, so a read runs
+// on one thread from request to response. Use it only on that loop, and destroy it after the loop
+// has stopped.
+class ReadDriver final : private query::Transport {
+ public:
+  ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials, const ClusterState& cluster);
+
+  void start_read(query::ReadSpec spec, query::ReadCallback callback);
+  // Brings the coordinator up to date with the cluster state first.
+  query::ReadCoordinator& get_coordinator();
+
+ private:
+  void send_read(const query::NodeEndpoint& node, query::AttemptId attempt_id,
+                 const pb::ReadRequest& request) override;
+  void send_probe(const query::NodeEndpoint& node) override;
+  rpc::Channel& get_channel(const query::NodeEndpoint& node);
+  void schedule_wakeup();
+
+  rpc::EventLoop& loop_;
+  const rpc::Credentials credentials_;
+  const ClusterState& cluster_;
+  std::uint64_t cluster_version_ = 0;
+  query::ReadCoordinator coordinator_;
+  std::vector<std::unique_ptr<rpc::Channel>> channels_;  // Indexed by NodeEndpoint::id.
+  rpc::Timer timer_;
+  Deadline timer_deadline_ = Deadline::max();
+};
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,71 @@
+#include "roles/gateway/endpoints.h"
+#include "roles/gateway/search_json.h"
+
+namespace kestrel::gateway {
+namespace {
+
+void search_by_vector(const Call& call, SearchRequest& request) {
+  call.worker->reads.start_read(
+      std::move(request.spec),
+      [call, allows_partial = request.allows_partial](const Result<query::ReadResult>& result) {
+        if (!result.ok()) return call.send_read_error(result.status());
+        const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
+        call.worker->metrics.record_search(*result, elapsed);
+        if (!result->coverage.is_partial()) {
+          call.worker->services.cluster.answered_reads.observe_position(
+              result->coverage.read_position);
+        } else if (!allows_partial) {
+          return call.send_coverage_error(result->coverage);
+        }
+        call.send_response({.body = write_search_response(*result, elapsed)});
+      });
+}
+
+// A hidden image gets the same response as an unknown one.
+void search_by_found_image(const Call& call, SearchRequest& request,
+                           const query::ReadResult& lookup) {
+  if (lookup.images.empty() && lookup.coverage.is_partial())
+    return call.send_coverage_error(lookup.coverage);
+  const auto rules = call.worker->services.cluster.get_rules(lookup.coverage.read_position);
+  if (!rules.ok()) return call.send_read_error(rules.status());
+  pb::SearchOperation& search = *request.spec.request.mutable_search();
+  const visibility::BuyerFilter filter(**rules, search.buyer_id(), search.buyer_region());
+  if (!lookup.vector || lookup.images[0].is_delisted ||
+      !filter.is_visible(lookup.images[0].merchant_id)) {
+    return call.send_error(404, "not_found", "image_id: no such image is visible to this buyer");
+  }
+  const Vector stored = decode_half_vector(*lookup.vector);
+  const Vector vector =
+      normalize_vector(std::vector<double>(stored.begin(), stored.end())).value_or(stored);
+  search.set_vector(vector.data(), sizeof(vector));
+  search_by_vector(call, request);
+}
+
+void search_by_image(const Call& call, ImageId image_id, SearchRequest request) {
+  query::ReadSpec lookup{.min_position = request.spec.min_position,
+                         .received_at = request.spec.received_at,
+                         .timeout = request.spec.timeout};
+  lookup.request.mutable_lookup()->set_image_id(image_id);
+  call.worker->reads.start_read(
+      std::move(lookup),
+      [call, request = std::move(request)](const Result<query::ReadResult>& result) mutable {
+        result.ok() ? search_by_found_image(call, request, *result)
+                    : call.send_read_error(result.status());
+      });
+}
+
+}  // namespace
+
+void handle_search(const Call& call) {
+  SearchRequest request;
+  if (!call.read_body([&](const auto& body) { read_search_request(body, request); })) return;
+  request.spec.received_at = call.get_request().received_at;
+  request.spec.request.mutable_search()->set_effort(
+      call.worker->services.context.node.settings.search_effort);
+  if (const std::optional<ImageId> image_id = request.image_id) {
+    return search_by_image(call, *image_id, std::move(request));
+  }
+  search_by_vector(call, request);
+}
+
+}  // namespace kestrel::gateway

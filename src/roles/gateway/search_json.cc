@@ -1,0 +1,105 @@
+#include "roles/gateway/search_json.h"
+
+#include <algorithm>
+
+#include "roles/gateway/api_values.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using http::JsonValue;
+using http::kOptional;
+using http::kRequired;
+
+constexpr std::uint32_t kDefaultLimit = 10;
+constexpr std::uint32_t kMaxLimit = 100;
+constexpr std::string_view kGroupings[] = {"product", "none"};
+constexpr std::string_view kTierSelections[] = {"hot", "all", "auto"};  // As query::TierSelection.
+
+void read_buyer(const JsonValue& buyer, pb::SearchOperation& search) {
+  buyer.read_object({
+      {"id", kRequired, [&](auto& value) { search.set_buyer_id(value.read_id()); }},
+      {"region", kOptional, [&](auto& value) { search.set_buyer_region(read_region(value)); }},
+  });
+}
+
+void read_id_set(const JsonValue& value, IdField& ids) {
+  read_ids(value, 0, kMaxItemCount, ids);
+  std::sort(ids.begin(), ids.end());
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+// Upload times are whole milliseconds, so these convert exclusive bounds to inclusive ones.
+TimeMs read_first_time_after(const JsonValue& value) {
+  return absl::ToUnixMillis(value.read_time()) + 1;
+}
+
+TimeMs read_last_time_before(const JsonValue& value) {
+  return absl::ToUnixMillis(value.read_time() - absl::Nanoseconds(1));
+}
+
+}  // namespace
+
+void read_search_request(const JsonValue& body, SearchRequest& request) {
+  query::ReadSpec& spec = request.spec;
+  pb::SearchOperation& search = *spec.request.mutable_search();
+  search.set_limit(kDefaultLimit);
+  search.set_group_by_product(true);
+  body.read_object({
+      {"vector", kOptional,
+       [&](auto& value) { search.set_vector(read_vector(value).data(), sizeof(Vector)); }},
+      {"buyer", kRequired, [&](auto& value) { read_buyer(value, search); }},
+      {"tiers", kOptional,
+       [&](auto& value) {
+         spec.tiers = static_cast<query::TierSelection>(value.read_choice(kTierSelections));
+       }},
+      {"limit", kOptional,
+       [&](auto& value) { search.set_limit(value.read_integer(1, kMaxLimit)); }},
+      {"image_id", kOptional, [&](auto& value) { request.image_id = value.read_id(); }},
+      {"group_by", kOptional,
+       [&](auto& value) { search.set_group_by_product(value.read_choice(kGroupings) == 0); }},
+      {"match_score", kOptional, [&](auto& value) { spec.match_score = value.read_number(-1, 1); }},
+      {"min_score", kOptional, [&](auto& value) { spec.min_score = value.read_number(-1, 1); }},
+      {"merchant_ids", kOptional,
+       [&](auto& value) {
+         read_id_set(value, *search.mutable_merchant_ids());
+         spec.matches_nothing = search.merchant_ids().empty();
+       }},
+      {"exclude_product_ids", kOptional,
+       [&](auto& value) { read_id_set(value, *search.mutable_excluded_product_ids()); }},
+      {"uploaded_after", kOptional,
+       [&](auto& value) { search.set_min_uploaded_at_ms(read_first_time_after(value)); }},
+      {"uploaded_before", kOptional,
+       [&](auto& value) { search.set_max_uploaded_at_ms(read_last_time_before(value)); }},
+      {"min_log_position", kOptional, [&](auto& value) { spec.min_position = value.read_id(); }},
+      {"timeout_ms", kOptional, [&](auto& value) { spec.timeout = read_timeout(value); }},
+      {"allow_partial", kOptional,
+       [&](auto& value) { request.allows_partial = value.read_bool(); }},
+  });
+  if (request.image_id.has_value() != search.vector().empty()) {
+    body.report_error("expected exactly one of vector and image_id");
+  }
+}
+
+std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed) {
+  http::JsonWriter writer(1024 + 200 * result.images.size());
+  writer.begin_object().add_key("hits").begin_array();
+  for (const query::Image& hit : result.images) {
+    write_image_fields(hit, writer.begin_object());
+    writer.add_key("score").add_number(std::clamp(hit.score, -1.0F, 1.0F)).end_object();
+  }
+  write_coverage_fields(result.coverage, writer.end_array());
+  const query::ReadStatistics& statistics = result.statistics;
+  writer.add_key("stats").begin_object();
+  writer.add_key("partitions_searched").add_number(statistics.partition_count);
+  writer.add_key("nodes_queried").add_number(statistics.node_count);
+  writer.add_key("attempts").add_number(statistics.attempt_count);
+  writer.add_key("extra_attempts").add_number(statistics.extra_attempt_count);
+  writer.add_key("page_reads").add_number(statistics.page_read_count);
+  writer.add_key("distances").add_number(statistics.distance_count);
+  const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
+  writer.add_key("took_ms").add_number(elapsed_us / 1000.0);
+  return writer.end_object().end_object().take_text();
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,18 @@
+// The request and response bodies of POST /v1/search.
+#pragma once
+
+#include "io/http/json_reader.h"
+#include "roles/gateway/query/read.h"
+
+namespace kestrel::gateway {
+
+struct SearchRequest {
+  query::ReadSpec spec;  // Its vector is unset if `image_id` is present.
+  std::optional<ImageId> image_id;
+  bool allows_partial = true;
+};
+
+void read_search_request(const http::JsonValue& body, SearchRequest& request);
+std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed);
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,135 @@
+#include <map>
+
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/requests.h"
+#include "cluster/summary/cluster_summary.h"
+#include "roles/gateway/api_values.h"
+#include "roles/gateway/endpoints.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr auto kStatusTimeout = std::chrono::seconds(3);
+
+void write_node(const pb::NodeStatus& node, http::JsonWriter& writer) {
+  const pb::SegmentStatus total = summary::sum_segments(node);
+  writer.begin_object();
+  writer.add_key("name").add_string(node.name());
+  writer.add_key("role").add_string(node.role());
+  writer.add_key("address").add_string(node.address());
+  writer.add_key("machine").add_string(node.machine());
+  writer.add_key("ready").add_bool(summary::is_node_ready(node));
+  writer.add_key("heartbeat_age_ms").add_number(node.age_ms());
+  writer.add_key("applied_position").add_id(node.applied_position());
+  writer.add_key("cpu_seconds").add_number(node.cpu_seconds());
+  writer.add_key("resident_bytes").add_number(node.resident_bytes());
+  writer.add_key("index_memory_bytes").add_number(total.memory_bytes());
+  writer.add_key("memory_capacity_bytes").add_number(node.memory_capacity_bytes());
+  writer.add_key("disk_bytes").add_number(total.disk_bytes());
+  writer.add_key("disk_free_bytes").add_number(node.disk_free_bytes());
+  writer.add_key("rows").add_number(total.row_count());
+  writer.add_key("segments").add_number(node.segments_size());
+  writer.add_key("metrics").begin_object();
+  for (const auto& [name, value] :
+       std::map<std::string, double>(node.metrics().begin(), node.metrics().end())) {
+    writer.add_escaped_key(name).add_number(value);
+  }
+  writer.end_object().end_object();
+}
+
+void write_build(const pb::Job& job, http::JsonWriter& writer) {
+  writer.begin_object();
+  writer.add_key("id").add_id(job.id());
+  writer.add_key("kind").add_string(manifest::get_job_kind_name(job.kind()));
+  writer.add_key("started_at").add_time(job.started_at_ms());
+  writer.add_key("tasks").add_number(job.tasks_size());
+  writer.add_key("finished_tasks").add_number(manifest::count_completed_tasks(job));
+  const auto failed_task = std::ranges::find_if(job.tasks(), [](const pb::Task& task) {
+    return !task.has_result() && !task.last_error().empty();
+  });
+  if (failed_task != job.tasks().end())
+    writer.add_key("last_error").add_string(failed_task->last_error());
+  writer.end_object();
+}
+
+void write_tiers(const query::Topology& topology, const pb::ClusterStatus& cluster,
+                 std::uint64_t replica_count, http::JsonWriter& writer) {
+  const pb::Manifest& manifest = topology.manifest;
+  const TimeMs boundary_ms = std::max(manifest.first_time_ms(), manifest.watermark_time_ms());
+  const query::CoverageRange ranges[] = {
+      {query::kHot, manifest.watermark() + 1, cluster.commit_position(), boundary_ms,
+       cluster.log_time_ms()},
+      {query::kCold, 1, manifest.watermark(), manifest.first_time_ms(), boundary_ms}};
+  writer.add_key("tiers").begin_object();
+  for (const query::CoverageRange& range : ranges) {
+    const summary::TierSummary summary =
+        summary::summarize_tier(topology.get_manifest_layout(range.tier), cluster, replica_count);
+    write_range_bounds(range, writer.add_key(get_tier_name(range.tier)).begin_object());
+    writer.add_key("rows").add_number(summary.row_count);
+    if (range.tier == query::kHot)
+      writer.add_key("capacity_rows").add_number(manifest.hot_capacity_rows());
+    writer.add_key("missing_replicas").add_number(summary.missing_replica_count).end_object();
+  }
+  writer.end_object().add_key("partitions").begin_object();
+  for (const query::Tier tier : query::kTiers) {
+    writer.add_key(get_tier_name(tier)).add_number(topology.layouts[tier].partitions.size());
+  }
+  writer.end_object();
+}
+
+void send_status(const Call& call, const pb::ClusterStatus& cluster) {
+  const Services& services = call.worker->services;
+  const query::Topology& topology = *call.worker->reads.get_coordinator().get_topology();
+  const pb::Manifest& manifest = topology.manifest;
+  http::JsonWriter writer;
+  writer.begin_object();
+  writer.add_key("commit_position").add_id(cluster.commit_position());
+  writer.add_key("watermark").add_id(manifest.watermark());
+  writer.add_key("log_leader").add_string(cluster.leader_name());
+  writer.add_key("controller").add_string(manifest.controller());
+  writer.add_key("pending_builds").add_number(manifest::count_pending_builds(manifest));
+  writer.add_key("manifest_version").add_id(manifest.version());
+  write_tiers(topology, cluster, services.context.cluster.settings.partition_replicas, writer);
+  writer.add_key("builds").begin_array();
+  for (const pb::Job& job : manifest.jobs()) write_build(job, writer);
+  writer.end_array().add_key("nodes").begin_array();
+  for (const pb::NodeStatus& node : summary::list_nodes(cluster, manifest))
+    write_node(node, writer);
+  writer.end_array().add_key("gateway").begin_object();
+  writer.add_key("name").add_string(services.context.node.name);
+  writer.add_key("ready").add_bool(services.cluster.is_ready());
+  writer.add_key("applied_position").add_id(services.cluster.get_applied_position());
+  call.send_json(writer.end_object().end_object());
+}
+
+}  // namespace
+
+// Waits for the leader's commit position, so that pending_builds counts a request that another
+// gateway has acknowledged.
+void handle_get_status(const Call& call) {
+  const Deadline deadline = make_deadline(kStatusTimeout);
+  const auto on_status = [call, deadline](const Result<pb::ClusterStatus>& cluster) {
+    if (!cluster.ok())
+      return call.send_error(503, "log_unavailable", get_message(cluster.status()));
+    call.wait_for_position(cluster->commit_position(), deadline, [call, cluster](bool is_applied) {
+      if (is_applied) return send_status(call, *cluster);
+      call.send_error(503, "position_not_reached",
+                      fmt::format("the gateway has not applied commit_position={}",
+                                  cluster->commit_position()));
+    });
+  };
+  call.worker->services.log.get_cluster_status(deadline, call.bind_to_loop(on_status));
+}
+
+void handle_get_liveness(const Call& call) { call.send_response({.body = R"({"live":true})"}); }
+
+void handle_get_readiness(const Call& call) {
+  const query::ReadCoordinator& coordinator = call.worker->reads.get_coordinator();
+  if (coordinator.is_connecting(Clock::now())) {
+    return call.send_error(503, "incomplete_coverage", "the gateway is connecting to search nodes");
+  }
+  if (coordinator.is_ready(read_clocks())) return call.send_response({.body = R"({"ready":true})"});
+  call.send_error(503, "visibility_unconfirmed", "the gateway cannot confirm its visibility state");
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,113 @@
+#include "roles/gateway/endpoints.h"
+#include "roles/gateway/write_json.h"
+
+namespace kestrel::gateway {
+namespace {
+
+constexpr auto kWriteTimeout = std::chrono::seconds(4);
+constexpr std::size_t kMaxIdempotencyKeyBytes = 255;
+
+void send_rejection(const Call& call, const pb::AppendResponse& response) {
+  switch (response.outcome()) {
+    case pb::APPEND_OUTCOME_KEY_CONFLICT:
+      return call.send_error(409, "conflict",
+                             "Idempotency-Key was already used with another request");
+    case pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE:
+      return call.send_error(
+          409, "conflict",
+          fmt::format("images[{}].merchant_id: {}; set one with POST /v1/merchants/visibility",
+                      response.item_index(), response.message()));
+    case pb::APPEND_OUTCOME_UPLOAD_LIMIT:
+      return call.send_error(429, "overloaded", response.message());
+    case pb::APPEND_OUTCOME_NO_SPACE:
+      return call.send_error(507, "insufficient_storage", response.message());
+    case pb::APPEND_OUTCOME_INVALID:
+      return call.send_error(400, "invalid_argument", response.message());
+    default:
+      return call.send_error(503, "log_unavailable", response.message());
+  }
+}
+
+void send_append_result(const Call& call, std::size_t image_count,
+                        const Result<pb::AppendResponse>& response) {
+  if (!response.ok()) {
+    return call.send_error(
+        503, "log_unavailable",
+        "the write may or may not be saved; retry it with the same Idempotency-Key: " +
+            get_message(response.status()));
+  }
+  if (response->outcome() != pb::APPEND_OUTCOME_ACCEPTED) return send_rejection(call, *response);
+  call.worker->services.cluster.acknowledged_writes.observe_position(response->last_position());
+  call.worker->metrics.record_upload(image_count);
+  http::JsonWriter writer;
+  call.send_json(
+      writer.begin_object().add_key("log_position").add_id(response->last_position()).end_object());
+}
+
+void append_write(const Call& call,
+                  absl::FunctionRef<void(const http::JsonValue&, pb::Write&)> read_write) {
+  const std::optional<std::string>& key = call.get_request().idempotency_key;
+  if (key && (key->empty() || key->size() > kMaxIdempotencyKeyBytes)) {
+    return call.send_error(400, "invalid_argument",
+                           fmt::format("Idempotency-Key: expected 1 to {} bytes, got {}",
+                                       kMaxIdempotencyKeyBytes, key->size()));
+  }
+  pb::Write write;
+  if (!call.read_body([&](const auto& body) { read_write(body, write); })) return;
+  const std::size_t image_count = write.upload_images().image_ids_size();
+  call.worker->services.log.append(
+      std::move(write),
+      {.idempotency_key = key.value_or(""), .deadline = make_deadline(kWriteTimeout)},
+      call.bind_to_loop([call, image_count](const Result<pb::AppendResponse>& response) {
+        send_append_result(call, image_count, response);
+      }));
+}
+
+void append_id_list(const Call& call, std::string_view field_name,
+                    pb::IdList* (pb::Write::*get_list)()) {
+  append_write(call, [&](auto& body, pb::Write& write) {
+    read_id_list(body, field_name, *(write.*get_list)());
+  });
+}
+
+}  // namespace
+
+void handle_upload_images(const Call& call) {
+  append_write(call, [](auto& body, pb::Write& write) {
+    read_image_upload(body, *write.mutable_upload_images());
+  });
+}
+
+void handle_delete_images(const Call& call) {
+  append_id_list(call, "image_ids", &pb::Write::mutable_delete_images);
+}
+
+void handle_delete_products(const Call& call) {
+  append_id_list(call, "product_ids", &pb::Write::mutable_delete_products);
+}
+
+void handle_delete_merchants(const Call& call) {
+  append_id_list(call, "merchant_ids", &pb::Write::mutable_delete_merchants);
+}
+
+void handle_delist_products(const Call& call) {
+  append_id_list(call, "product_ids", &pb::Write::mutable_delist_products);
+}
+
+void handle_relist_products(const Call& call) {
+  append_id_list(call, "product_ids", &pb::Write::mutable_relist_products);
+}
+
+void handle_change_visibility(const Call& call) {
+  append_write(call, [](auto& body, pb::Write& write) {
+    read_visibility_changes(body, *write.mutable_change_visibility());
+  });
+}
+
+void handle_replace_visibility(const Call& call) {
+  append_write(call, [&](auto& body, pb::Write& write) {
+    read_visibility_replacement(body, call.parameters.id, *write.mutable_change_visibility());
+  });
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,112 @@
+#include "roles/gateway/write_json.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/bytes.h"
+#include "roles/gateway/api_values.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using http::JsonValue;
+using http::kOptional;
+using http::kRequired;
+
+constexpr std::size_t kMaxBuyerCount = 1'000'000;
+
+auto make_buyer_reader(IdField* buyer_ids) {
+  return [=](const JsonValue& value) { read_ids(value, 0, kMaxBuyerCount, *buyer_ids); };
+}
+
+auto make_region_reader(google::protobuf::RepeatedPtrField<std::string>* regions) {
+  return [=](const JsonValue& value) {
+    value.read_array(0, kMaxItemCount, [&](auto& item) { regions->Add(read_region(item)); });
+  };
+}
+
+auto make_mode_reader(pb::VisibilityChange& change) {
+  return [&](const JsonValue& value) {
+    change.set_mode(static_cast<pb::MerchantMode>(value.read_choice(kModeNames) + 1));
+  };
+}
+
+template <typename List>
+void check_disjoint(const JsonValue& item, const List& added, const List& removed,
+                    std::string_view field_names) {
+  if (removed.empty()) return;
+  const absl::flat_hash_set<typename List::value_type> added_set(added.begin(), added.end());
+  for (const auto& element : removed) {
+    if (added_set.contains(element))
+      return item.report_error(fmt::format("{} both contain {}", field_names, element));
+  }
+}
+
+void read_change(const JsonValue& item, pb::VisibilityChange& change) {
+  item.read_object({
+      {"merchant_id", kRequired, [&](auto& value) { change.set_merchant_id(value.read_id()); }},
+      {"mode", kOptional, make_mode_reader(change)},
+      {"approve_buyers", kOptional, make_buyer_reader(change.mutable_approve_buyers())},
+      {"revoke_buyers", kOptional, make_buyer_reader(change.mutable_revoke_buyers())},
+      {"block_buyers", kOptional, make_buyer_reader(change.mutable_block_buyers())},
+      {"unblock_buyers", kOptional, make_buyer_reader(change.mutable_unblock_buyers())},
+      {"exclude_regions", kOptional, make_region_reader(change.mutable_exclude_regions())},
+      {"include_regions", kOptional, make_region_reader(change.mutable_include_regions())},
+  });
+  check_disjoint(item, change.approve_buyers(), change.revoke_buyers(),
+                 "approve_buyers and revoke_buyers");
+  check_disjoint(item, change.block_buyers(), change.unblock_buyers(),
+                 "block_buyers and unblock_buyers");
+  check_disjoint(item, change.exclude_regions(), change.include_regions(),
+                 "exclude_regions and include_regions");
+}
+
+void read_image(const JsonValue& item, pb::ImageUpload& upload) {
+  item.read_object({
+      {"image_id", kRequired, [&](auto& value) { upload.add_image_ids(value.read_id()); }},
+      {"product_id", kRequired, [&](auto& value) { upload.add_product_ids(value.read_id()); }},
+      {"merchant_id", kRequired, [&](auto& value) { upload.add_merchant_ids(value.read_id()); }},
+      {"vector", kRequired,
+       [&](auto& value) {
+         *upload.mutable_vectors() += view_array_bytes(encode_half_vector(read_vector(value)));
+       }},
+  });
+}
+
+void read_items(const JsonValue& body, std::string_view field_name, http::JsonVisitor read_item) {
+  body.read_object({
+      {field_name, kRequired, [&](auto& items) { items.read_array(1, kMaxItemCount, read_item); }},
+  });
+}
+
+}  // namespace
+
+void read_image_upload(const JsonValue& body, pb::ImageUpload& upload) {
+  read_items(body, "images", [&](auto& item) { read_image(item, upload); });
+}
+
+void read_id_list(const JsonValue& body, std::string_view field_name, pb::IdList& list) {
+  read_items(body, field_name, [&](auto& item) { list.add_ids(item.read_id()); });
+}
+
+void read_visibility_changes(const JsonValue& body, pb::VisibilityChanges& changes) {
+  read_items(body, "changes", [&](auto& item) { read_change(item, *changes.add_changes()); });
+}
+
+void read_visibility_replacement(const JsonValue& body, MerchantId merchant_id,
+                                 pb::VisibilityChanges& changes) {
+  pb::VisibilityChange& change = *changes.add_changes();
+  change.set_merchant_id(merchant_id);
+  change.set_replace(true);
+  body.read_object({
+      {"merchant_id", kOptional,
+       [&](auto& value) {
+         if (value.read_id() != merchant_id) value.report_error("differs from the ID in the path");
+       }},
+      {"mode", kRequired, make_mode_reader(change)},
+      {"approved_buyers", kOptional, make_buyer_reader(change.mutable_approve_buyers())},
+      {"blocked_buyers", kOptional, make_buyer_reader(change.mutable_block_buyers())},
+      {"excluded_regions", kOptional, make_region_reader(change.mutable_exclude_regions())},
+  });
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,16 @@
+// The request bodies of writes.
+#pragma once
+
+#include "base/types.h"
+#include "cluster/proto/record.pb.h"
+#include "io/http/json_reader.h"
+
+namespace kestrel::gateway {
+
+void read_image_upload(const http::JsonValue& body, pb::ImageUpload& upload);
+void read_id_list(const http::JsonValue& body, std::string_view field_name, pb::IdList& list);
+void read_visibility_changes(const http::JsonValue& body, pb::VisibilityChanges& changes);
+void read_visibility_replacement(const http::JsonValue& body, MerchantId merchant_id,
+                                 pb::VisibilityChanges& changes);
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+
+#include "cluster/config/settings.h"
+#include "roles/log/log_state_machine.h"
+#include "roles/log/record_reader.h"
+
+namespace kestrel::log {
+
+// Keeps the archive complete, away from the acknowledgement path. The leader writes and scrubs
+// chunks. With log.trim, each replica trims only what it has itself read back from the store and
+// compared with its own records. Used by one thread, except for the getters.
+class Archiver {
+ public:
+  Archiver(config::Settings settings, const LogStateMachine& state_machine,
+           replica::Replica& replica, archive::Archive& archive);
+
+  // Writes, verifies and scrubs at most one chunk each. Returns true if more work is waiting.
+  Result<bool> run_step();
+
+  // Known only on the leader and on replicas that trim.
+  LogPosition get_archived_position() const { return archived_position_; }
+  // Chunks that are corrupt or missing, and that this replica has trimmed.
+  std::size_t get_damaged_chunk_count() const { return damaged_chunk_count_; }
+
+ private:
+  bool has_full_chunk_after(LogPosition position) const;
+  Result<bool> archive_next_chunk(bool is_leader);
+  Result<pb::RecordList> build_chunk(LogPosition after_position, LogPosition through_position,
+                                     std::size_t max_bytes) const;
+  // Compares a stored chunk with the local records, and replaces it if it is damaged or differs.
+  // Returns true if it was intact.
+  Result<bool> verify_chunk(archive::ChunkRange range);
+  Status scrub_next_chunk();
+
+  const config::Settings settings_;
+  const LogStateMachine& state_machine_;
+  replica::Replica& replica_;
+  archive::Archive& archive_;
+  const RecordReader reader_;
+
+  // Sampled at the start of each step.
+  LogPosition applied_position_ = 0;
+  LogPosition trimmed_position_ = 0;
+  archive::ChunkRange scrubbed_range_;
+  Deadline next_scrub_at_;
+  std::set<archive::ChunkRange> damaged_ranges_;
+  std::atomic<LogPosition> archived_position_ = 0;
+  std::atomic<std::size_t> damaged_chunk_count_ = 0;
+};
+
+}  // namespace kestrel::log

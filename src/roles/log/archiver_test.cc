@@ -1,0 +1,100 @@
+#include "roles/log/archiver.h"
+
+#include <gmock/gmock.h>
+
+#include "support/file_corruption.h"
+#include "support/log_cluster.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::log {
+namespace {
+
+class ArchiverTest : public testing::Test, public LogCluster {
+ protected:
+  ArchiverTest() {
+    context.cluster.settings.log_chunk_kb = 8;
+    context.cluster.settings.log_scrub_interval_s = 0;
+  }
+
+  // Each write is about half a chunk. 250 fill an index block, which is the unit of trimming.
+  LogPosition upload_images(int write_count) {
+    LogPosition position = commit_write(make_listing_write(40, false));
+    for (int index = 0; index < write_count; ++index)
+      position = commit_write(make_upload_write(index, 32));
+    return position;
+  }
+
+  // Returns the metric's value for each replica that has reported `min_position`.
+  std::vector<double> get_metric(const std::string& name, LogPosition min_position = 0) {
+    std::vector<double> values;
+    const pb::ClusterStatus status = get_client().get_cluster_status(get_deadline()).value();
+    for (const pb::NodeStatus& node : status.nodes()) {
+      if (node.applied_position() >= min_position) values.push_back(node.metrics().at(name));
+    }
+    return values;
+  }
+
+  bool wait_for_trimming() {
+    const auto is_trimmed = testing::Gt(1);
+    return wait_until([&] {
+      return testing::Value(get_metric("log_first_entry_index"),
+                            testing::ElementsAre(is_trimmed, is_trimmed, is_trimmed));
+    });
+  }
+
+  Path wait_for_first_chunk() {
+    std::vector<store::ObjectInfo> chunks;
+    EXPECT_TRUE(wait_until(
+        [&] { return (chunks = *context.store->list_objects("log/chunks/")).size() >= 2; }));
+    return get_store_directory() / chunks.at(0).key;
+  }
+};
+
+TEST_F(ArchiverTest, TrimmedRecordsComeFromTheArchiveAndTheirLossIsReported) {
+  context.cluster.settings.log_trim = true;
+  start_and_allow_uploads();
+  const LogPosition last_position = upload_images(300);
+  const std::vector<std::string> expected_records = read_log(last_position);
+  ASSERT_TRUE(wait_for_trimming());
+  stop_nodes();
+  std::filesystem::remove_all(get_node_config(1).data_directory);
+  start_nodes();
+  EXPECT_EQ(read_log(last_position), expected_records);
+
+  stop_nodes();
+  flip_file_byte(wait_for_first_chunk(), 100);
+  start_nodes();
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(get_metric("log_damaged_archive_chunks"), testing::Contains(1));
+  }));
+}
+
+TEST_F(ArchiverTest, StoreOutageStopsTrimmingAndNoWrite) {
+  context.cluster.settings.log_trim = true;
+  start_and_allow_uploads();
+  const Path obstacle = get_store_directory() / "log/chunks";
+  ASSERT_OK(write_file_atomically(obstacle, "not a directory"));
+  const LogPosition last_position = upload_images(300);
+  std::vector<double> first_indexes;
+  ASSERT_TRUE(wait_until([&] {
+    return (first_indexes = get_metric("log_first_entry_index", last_position)).size() == 3;
+  }));
+  EXPECT_THAT(first_indexes, testing::Each(1));
+  std::filesystem::remove(obstacle);
+  EXPECT_TRUE(wait_for_trimming());
+}
+
+TEST_F(ArchiverTest, ScrubReplacesCorruptAndMissingChunks) {
+  start_and_allow_uploads();
+  upload_images(5);
+  const Path path = wait_for_first_chunk();
+  const std::string expected_bytes = read_file(path).value();
+  const auto is_repaired = [&] { return read_file(path).value_or("") == expected_bytes; };
+  flip_file_byte(path, 100);
+  EXPECT_TRUE(wait_until(is_repaired));
+  std::filesystem::remove(path);
+  EXPECT_TRUE(wait_until(is_repaired));
+}
+
+}  // namespace
+}  // namespace kestrel::log

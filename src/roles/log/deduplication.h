@@ -1,0 +1,64 @@
+// The tables that make appends idempotent. Deterministic, and not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/types.h"
+#include "roles/log/snapshot_sink.h"
+
+namespace kestrel::log {
+
+using Hash128 = std::array<std::uint64_t, 2>;
+
+// The responses to appends whose deadline has not passed, by request ID.
+class RequestTable {
+ public:
+  static bool is_expired(const pb::AppendIdentity& identity, TimeMs time_ms,
+                         std::uint64_t entry_index);
+
+  const pb::AppendResponse* find_response(const pb::AppendIdentity& identity) const;
+  void add_request(pb::RememberedRequest request);
+  void expire_requests(TimeMs time_ms, std::uint64_t entry_index);
+
+  std::size_t get_size() const { return requests_.size(); }
+  SnapshotPart capture_snapshot() const;
+
+ private:
+  std::deque<std::shared_ptr<const pb::RememberedRequest>> requests_;  // In log order.
+  absl::flat_hash_map<Hash128, const pb::AppendResponse*> responses_;
+};
+
+// The idempotency keys of accepted writes, for 24 to 25 hours, at about 38 bytes each.
+class KeyTable {
+ public:
+  struct AcceptedWrite {
+    std::uint64_t fingerprint;
+    LogPosition last_position;
+  };
+
+  const AcceptedWrite* find_write(const std::string& key_hash) const;
+  void add_key(const std::string& key_hash, AcceptedWrite write, TimeMs time_ms);
+  void expire_keys(TimeMs time_ms);
+
+  std::size_t get_size() const { return size_; }
+  SnapshotPart capture_snapshot() const;
+  void restore_generation(const pb::KeyGeneration& stored);
+
+ private:
+  // Keys expire a generation at a time. Only the newest generation changes.
+  struct Generation {
+    TimeMs first_time_ms;
+    TimeMs last_time_ms;
+    absl::flat_hash_map<Hash128, AcceptedWrite> writes = {};
+  };
+
+  std::deque<std::shared_ptr<Generation>> generations_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel::log

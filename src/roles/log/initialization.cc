@@ -1,0 +1,135 @@
+#include "roles/log/initialization.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "base/secrets.h"
+#include "cluster/archive/archive.h"
+#include "cluster/archive/markers.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/retention.h"
+#include "cluster/manifest/update.h"
+#include "io/rpc/wait_for_result.h"
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::size_t kRestoreBatchBytes = 1 << 20;
+constexpr const char* kAdminKeyName = "admin";
+
+Status commit_command(replica::Replica& replica, const pb::LogCommand& command) {
+  ASSIGN_OR_RETURN(const std::string bytes, rpc::wait_for_result<std::string>([&](auto done) {
+                     replica.propose(command.SerializeAsString(), done);
+                   }));
+  pb::AppendResponse response;
+  response.ParseFromString(bytes);
+  if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) return {};
+  return absl::AbortedError(response.message());
+}
+
+Status replay_chunk(const pb::RecordList& chunk, LogPosition after_position,
+                    replica::Replica& replica) {
+  pb::LogCommand command;
+  std::size_t size_bytes = 0;
+  for (const pb::Record& record : chunk.records()) {
+    if (record.last_position() <= after_position) continue;
+    *command.mutable_restored_records()->add_records() = record;
+    size_bytes += record.ByteSizeLong();
+    if (size_bytes >= kRestoreBatchBytes || &record == &*chunk.records().rbegin()) {
+      RETURN_IF_ERROR(commit_command(replica, command));
+      command.Clear();
+      size_bytes = 0;
+    }
+  }
+  return {};
+}
+
+// Removes what refers to the original cluster's processes, and installs this cluster's admin key.
+pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& cluster) {
+  next.clear_nodes();
+  next.clear_draining_nodes();
+  next.clear_controller();
+  next.clear_jobs();
+  next.clear_pins();
+  for (const manifest::Tier tier : manifest::kTiers) {
+    for (auto& partition : *manifest::get_mutable_layout(next, tier).mutable_partitions()) {
+      partition.clear_replicas();
+      partition.clear_pending_replicas();
+      partition.clear_leaving_replica();
+    }
+  }
+  manifest::erase_matching(*next.mutable_api_keys(),
+                           [](const pb::ApiKey& key) { return key.name() == kAdminKeyName; });
+  pb::ApiKey& key = *next.add_api_keys();
+  key.set_name(kAdminKeyName);
+  key.set_sha256(absl::HexStringToBytes(cluster.admin_key_sha256));
+  for (const char* scope : {"search", "write", "admin"}) key.add_scopes(scope);
+  key.set_created_at_ms(get_wall_time_ms());
+  return next;
+}
+
+Status restore_backup(const config::ClusterContext& context, LogPosition backup_position,
+                      const LogStateMachine& state_machine, replica::Replica& replica) {
+  archive::Archive archive(context.store);
+  LogState state;
+  while ((state = state_machine.get_summary().state).position < backup_position) {
+    spdlog::info("restoring the backup: position={} of {}", state.position, backup_position);
+    ASSIGN_OR_RETURN(const auto chunk, archive.load_chunk_at(state.position + 1));
+    RETURN_IF_ERROR(replay_chunk(*chunk, state.position, replica));
+  }
+  if (state.position > backup_position) return {};
+  pb::Write write;
+  *write.mutable_update_manifest() =
+      manifest::make_update(*state.manifest, adapt_manifest(*state.manifest, context.cluster));
+  pb::RecordList adaptation;
+  *adaptation.add_records() = make_record(
+      std::move(write), {state.position, state.time_ms, state.uploaded_image_count}, state.time_ms);
+  return replay_chunk(adaptation, state.position, replica);
+}
+
+// A forced recovery of empty replicas must not start a log that overwrites the old one's objects.
+Status check_store_has_no_data(store::ObjectStore& store) {
+  for (const char* prefix : {archive::kChunkKeyPrefix, manifest::kBuildKeyPrefix}) {
+    ASSIGN_OR_RETURN(const auto objects, store.list_objects(prefix));
+    if (objects.empty()) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the log is empty, but the object store holds key={}", objects[0].key);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_cluster_new(const config::ClusterContext& context) {
+  const Result<std::string> marker = context.store->get_object(archive::kCreationMarkerKey);
+  if (marker.ok() && *marker != context.cluster.cluster_id) {
+    spdlog::error("the object store belongs to another cluster: cluster_id={} store.url={}",
+                  *marker, context.cluster.settings.store_url);
+  }
+  return absl::IsNotFound(marker.status());
+}
+
+Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
+                      replica::Replica& replica) {
+  const auto backup = archive::read_descriptor(*context.store, archive::kRestoreMarkerKey);
+  if (absl::IsNotFound(backup.status())) {
+    // Records without a marker are those of a restore that an earlier leader finished.
+    if (state_machine.get_summary().state.position == 0) {
+      RETURN_IF_ERROR(check_store_has_no_data(*context.store));
+    }
+  } else {
+    RETURN_IF_ERROR(backup.status());
+    if (backup->position() == 0)
+      return absl::UnavailableError("`kestrel restore` has not finished");
+    RETURN_IF_ERROR(restore_backup(context, backup->position(), state_machine, replica));
+  }
+  RETURN_IF_ERROR(
+      context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));
+  // Once the log has accepted writes, replaying the backup again would undo them.
+  RETURN_IF_ERROR(context.store->delete_object(archive::kRestoreMarkerKey));
+  pb::LogCommand command;
+  command.mutable_open_log();
+  return commit_command(replica, command);
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,18 @@
+// The beginning of a log: empty, or restored from a backup.
+#pragma once
+
+#include "cluster/config/node_context.h"
+#include "roles/log/log_state_machine.h"
+#include "roles/log/replica/replica.h"
+
+namespace kestrel::log {
+
+// True only if the store answers and no log has ever used it.
+bool is_cluster_new(const config::ClusterContext& context);
+
+// Replays the backup that `kestrel restore` left in the store, if any, and opens the log. Runs on
+// the leader and blocks. After a failure, any leader resumes where the last one stopped.
+Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
+                      replica::Replica& replica);
+
+}  // namespace kestrel::log

@@ -1,0 +1,182 @@
+#include "roles/log/leader_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/proto/log_methods.h"
+
+namespace kestrel::log {
+namespace {
+
+using replica::ReadConfirmation;
+
+constexpr std::chrono::milliseconds kBatchInterval{5};
+
+Status make_initializing_error() { return absl::UnavailableError("the log is initializing"); }
+
+replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMessage> respond) {
+  return [respond = std::move(respond)](const Status& status) {
+    status.ok() ? respond(pb::EmptyMessage()) : respond(status);
+  };
+}
+
+}  // namespace
+
+LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
+                             replica::Replica& replica, const LogStateMachine& state_machine,
+                             RecordReader reader)
+    : name_(std::move(name)),
+      replica_(replica),
+      state_machine_(state_machine),
+      reader_(reader),
+      batcher_(replica_loop, kBatchInterval,
+               std::bind_front(&replica::Replica::propose, &replica)) {
+  server.add_handler(log_methods::kAppend, [this](auto request, auto respond) {
+    append_write(std::move(request), std::move(respond));
+  });
+  server.add_handler(log_methods::kHeartbeat, [this](pb::NodeStatus node, const auto& respond) {
+    const replica::ReplicaStatus status = replica_.get_status();
+    if (!status.is_leader) return respond(absl::FailedPreconditionError("not the leader"));
+    nodes_.record_heartbeat(status.term, std::move(node), Clock::now());
+    respond(pb::EmptyMessage());
+  });
+  add_confirmed_handlers(server);
+  add_membership_handlers(server);
+}
+
+template <typename M, typename Handler>
+void LeaderService::add_confirmed_handler(rpc::Server& server, const M& method, Handler handler) {
+  server.add_handler(method, [this, handler](const auto& request, const auto& respond) {
+    replica_.confirm_read([=, this](const Result<ReadConfirmation>& confirmation) {
+      if (!confirmation.ok()) return respond(confirmation.status());
+      const StateSummary summary = state_machine_.get_summary();
+      if (!summary.is_open) return respond(make_initializing_error());
+      handler(request, *confirmation, summary.state, respond);
+    });
+  });
+}
+
+void LeaderService::add_confirmed_handlers(rpc::Server& server) {
+  add_confirmed_handler(
+      server, log_methods::kConfirm,
+      [this](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
+        pb::CommitConfirmation response;
+        response.set_commit_position(state.position);
+        response.set_log_time_ms(confirmation.time_ms);
+        response.set_entry_index(confirmation.index);
+        response.set_leader_name(name_);
+        respond(std::move(response));
+      });
+  add_confirmed_handler(
+      server, log_methods::kGetManifest,
+      [](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
+        pb::ManifestResponse response;
+        *response.mutable_manifest() = *state.manifest;
+        response.set_commit_position(state.position);
+        response.set_uploaded_image_count(state.uploaded_image_count);
+        response.set_log_time_ms(confirmation.time_ms);
+        respond(std::move(response));
+      });
+  add_confirmed_handler(
+      server, log_methods::kGetStatus,
+      [this](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
+        const pb::ReplicaDescription description = describe_replica();
+        pb::ClusterStatus response;
+        response.set_leader_name(name_);
+        response.set_commit_position(state.position);
+        response.set_log_time_ms(confirmation.time_ms);
+        *response.mutable_members() = description.members();
+        nodes_.fill_status(description.term(), Clock::now(), response);
+        respond(std::move(response));
+      });
+  add_confirmed_handler(
+      server, log_methods::kFindPosition,
+      [this](auto& request, const ReadConfirmation&, const LogState& state, auto& respond) {
+        workers_.submit_request(respond, [=, this]() -> Result<pb::FindPositionResponse> {
+          ASSIGN_OR_RETURN(const LogPosition position,
+                           reader_.find_position_before(request.time_ms(), state.position));
+          pb::FindPositionResponse response;
+          response.set_position(position);
+          return response;
+        });
+      });
+}
+
+void LeaderService::add_membership_handlers(rpc::Server& server) {
+  server.add_handler(log_methods::kDescribe,
+                     [this](const auto&, const auto& respond) { respond(describe_replica()); });
+  server.add_handler(log_methods::kAddMember, [this](const pb::LogMember& member, auto respond) {
+    replica_.add_member(member.name(), member.address(), make_status_responder(std::move(respond)));
+  });
+  server.add_handler(log_methods::kRemoveMember, [this](const pb::LogMember& member, auto respond) {
+    replica_.remove_member(member.name(), make_status_responder(std::move(respond)));
+  });
+  server.add_handler(log_methods::kForceRecovery, [this](const auto&, const auto& respond) {
+    spdlog::warn("an operator requested a forced recovery");
+    replica_.force_recovery();
+    respond(pb::EmptyMessage());
+  });
+}
+
+void LeaderService::append_write(pb::AppendRequest request,
+                                 rpc::Callback<pb::AppendResponse> respond) {
+  const StateSummary summary = state_machine_.get_summary();
+  if (!summary.is_open) return respond(make_initializing_error());
+  if (request.write().has_upload_images()) {
+    auto rejection = check_upload_limit(summary.state, request.write().upload_images());
+    if (replica_.get_status().is_disk_low) {
+      rejection = make_rejection(pb::APPEND_OUTCOME_NO_SPACE,
+                                 "the log's disks have too little free space for uploads");
+    }
+    if (rejection) return refuse_write(request.identity(), *rejection, respond);
+  }
+  pb::LogCommand command;
+  *command.mutable_identity() = request.identity();
+  *command.mutable_write() = std::move(*request.mutable_write());
+  auto finish_append = [this, identity = request.identity(),
+                        respond = std::move(respond)](const Result<std::string>& result) {
+    if (absl::IsResourceExhausted(result.status())) {
+      const auto outcome = replica_.get_status().is_disk_low ? pb::APPEND_OUTCOME_NO_SPACE
+                                                             : pb::APPEND_OUTCOME_UPLOAD_LIMIT;
+      return refuse_write(identity, make_rejection(outcome, get_message(result.status())), respond);
+    }
+    if (!result.ok()) return respond(result.status());
+    pb::AppendResponse response;
+    response.ParseFromString(*result);
+    respond(std::move(response));
+  };
+  batcher_.add_proposal(command.SerializeAsString(), std::move(finish_append));
+}
+
+// Writes nothing, so retries cannot use up the space that deletes need. The quorum round ensures
+// that a repeat of an acknowledged write gets that write's response instead.
+void LeaderService::refuse_write(const pb::AppendIdentity& identity,
+                                 const pb::AppendResponse& rejection,
+                                 const rpc::Callback<pb::AppendResponse>& respond) {
+  replica_.confirm_read([=, this](const Result<ReadConfirmation>& confirmation) {
+    if (!confirmation.ok()) return respond(confirmation.status());
+    std::optional<pb::AppendResponse> response = state_machine_.find_earlier_response(identity);
+    if (!response) return respond(rejection);
+    response->set_log_time_ms(confirmation->time_ms);
+    response->set_entry_index(confirmation->index);
+    respond(*std::move(response));
+  });
+}
+
+pb::ReplicaDescription LeaderService::describe_replica() const {
+  const replica::ReplicaStatus status = replica_.get_status();
+  pb::ReplicaDescription description;
+  description.set_name(name_);
+  description.set_is_leader(status.is_leader);
+  description.set_is_recovering(status.is_recovering);
+  description.set_term(status.term);
+  description.set_applied_position(state_machine_.get_summary().state.position);
+  for (const replica::Member& member : status.members) {
+    pb::LogMember& described = *description.add_members();
+    described.set_name(member.name);
+    described.set_address(member.address);
+    described.set_is_voter(member.is_voter);
+  }
+  return description;
+}
+
+}  // namespace kestrel::log

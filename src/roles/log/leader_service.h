@@ -1,0 +1,38 @@
+#pragma once
+
+#include "roles/log/log_state_machine.h"
+#include "roles/log/node_table.h"
+#include "roles/log/proposal_batcher.h"
+#include "roles/log/record_reader.h"
+#include "roles/log/request_pool.h"
+
+namespace kestrel::log {
+
+// The methods that need the leader, and those that find or restore one.
+class LeaderService {
+ public:
+  LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, std::string name,
+                replica::Replica& replica, const LogStateMachine& state_machine,
+                RecordReader reader);
+
+ private:
+  void add_confirmed_handlers(rpc::Server& server);
+  void add_membership_handlers(rpc::Server& server);
+  // Registers handler(request, confirmation, state, respond), which runs after a quorum round.
+  template <typename M, typename Handler>
+  void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
+  void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
+  void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,
+                    const rpc::Callback<pb::AppendResponse>& respond);
+  pb::ReplicaDescription describe_replica() const;
+
+  const std::string name_;
+  replica::Replica& replica_;
+  const LogStateMachine& state_machine_;
+  const RecordReader reader_;
+  ProposalBatcher batcher_;
+  NodeTable nodes_;
+  RequestPool workers_{1};
+};
+
+}  // namespace kestrel::log

@@ -1,0 +1,157 @@
+#include "roles/log/log_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "cluster/log_client/heartbeat_reporter.h"
+#include "roles/log/archiver.h"
+#include "roles/log/initialization.h"
+#include "roles/log/leader_service.h"
+#include "roles/log/read_service.h"
+
+namespace kestrel::log {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kTailCacheBytes = 64 << 20;
+
+Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& context) {
+  replica::ReplicaOptions options;
+  options.cluster_id = context.cluster.cluster_id;
+  options.name = context.node.name;
+  options.address = context.node.address;
+  for (const config::NodeConfig& node : context.cluster.nodes) {
+    if (node.role == config::Role::kLog) options.configured_addresses[node.name] = node.address;
+  }
+  for (const std::string& name : context.cluster.initial_log_members) {
+    // An initial member that was replaced has no address any more.
+    const auto node = context.cluster.find_node(name);
+    options.initial_members.push_back({name, node.ok() ? node->address : ""});
+  }
+  options.directory = context.node.data_directory / "replica";
+  options.credentials = context.credentials;
+  options.is_cluster_new = [context] { return is_cluster_new(context); };
+  const config::Settings& settings = context.node.settings;
+  if (settings.log_chunk_kb == 0 || settings.log_chunk_kb > (1 << 20)) {
+    return make_error(StatusCode::kInvalidArgument, "log.chunk_kb={} is outside [1, 1048576]",
+                      settings.log_chunk_kb);
+  }
+  options.segment_bytes = 4 * (settings.log_chunk_kb << 10);
+  options.snapshot_interval_bytes = 4 * options.segment_bytes;
+  options.low_disk_bytes = settings.log_min_free_mb << 20;
+  return options;
+}
+
+class RunningLogNode final : public LogNode {
+ public:
+  explicit RunningLogNode(config::NodeContext context) : context_(std::move(context)) {}
+
+  ~RunningLogNode() override {
+    heartbeat_reporter_.reset();
+    maintenance_thread_ = {};
+    server_.reset();
+    fan_out_loop_.stop();
+    // Worker threads use the replica, and the replica's callbacks use the services.
+    replica_loop_.stop();
+    read_service_.reset();
+    leader_service_.reset();
+  }
+
+  Status start_serving() {
+    ASSIGN_OR_RETURN(replica::ReplicaOptions options, make_replica_options(context_));
+    options.on_fatal_error = [this](Status error) { fatal_error_.set_value(std::move(error)); };
+    server_.emplace(std::vector{&network_loops_[0], &network_loops_[1]}, context_.credentials);
+    ASSIGN_OR_RETURN(replica_, replica::Replica::open(std::move(options), replica_loop_, *server_,
+                                                      state_machine_));
+    const RecordReader reader(state_machine_.get_index(), *replica_, archive_);
+    leader_service_.emplace(*server_, replica_loop_, context_.node.name, *replica_, state_machine_,
+                            reader);
+    read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
+    RETURN_IF_ERROR(server_->listen(context_.node.address).status());
+    archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);
+    maintenance_thread_ =
+        std::jthread([this](const std::stop_token& token) { run_maintenance(token); });
+    heartbeat_reporter_.emplace(client_, context_.node,
+                                [this](auto& status) { fill_status(status); });
+    return {};
+  }
+
+  Status wait_for_fatal_error() override { return fatal_error_.get_future().get(); }
+
+ private:
+  // Returns true if more work is waiting.
+  Result<bool> run_maintenance_step() {
+    const replica::ReplicaStatus status = replica_->get_status();
+    if (status.is_recovering) return false;
+    if (state_machine_.get_summary().is_open) return archiver_->run_step();
+    if (status.is_leader) RETURN_IF_ERROR(initialize_log(context_, state_machine_, *replica_));
+    return false;
+  }
+
+  void run_maintenance(const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    while (!stop_token.stop_requested()) {
+      const Result<bool> has_work = run_maintenance_step();
+      if (has_work.value_or(false)) continue;
+      if (!has_work.ok())
+        spdlog::warn("log maintenance failed: {}", get_message(has_work.status()));
+      const auto idle_delay = state_machine_.get_summary().is_open ? 500ms : 10ms;
+      std::condition_variable_any().wait_for(lock, stop_token, has_work.ok() ? idle_delay : 2s,
+                                             [] { return false; });
+    }
+  }
+
+  void fill_status(pb::NodeStatus& node) const {
+    const replica::ReplicaStatus status = replica_->get_status();
+    const StateSummary summary = state_machine_.get_summary();
+    node.set_is_ready(!status.is_recovering && summary.is_open);
+    node.set_applied_position(summary.state.position);
+    auto& metrics = *node.mutable_metrics();
+    metrics["log_term"] = status.term;
+    metrics["log_bytes"] = status.log_bytes;
+    metrics["log_disk_low"] = status.is_disk_low;
+    metrics["log_first_entry_index"] = status.first_index;
+    metrics["log_idempotency_keys"] = summary.key_count;
+    metrics["log_remembered_requests"] = summary.request_count;
+    metrics["log_delisted_products"] = summary.delisted_product_count;
+    metrics["log_archived_position"] = archiver_->get_archived_position();
+    metrics["log_damaged_archive_chunks"] = archiver_->get_damaged_chunk_count();
+  }
+
+  const config::NodeContext context_;
+  std::promise<Status> fatal_error_;
+  rpc::EventLoop replica_loop_;
+  std::array<rpc::EventLoop, 2> network_loops_;
+  rpc::EventLoop fan_out_loop_;
+  TailCache tail_cache_{fan_out_loop_, kTailCacheBytes};
+  LogStateMachine state_machine_{
+      [this](auto records, LogPosition position) { tail_cache_.add_records(records, position); }};
+  archive::Archive archive_{context_.store};
+  std::unique_ptr<replica::Replica> replica_;
+  std::optional<LeaderService> leader_service_;
+  std::optional<ReadService> read_service_;
+  std::optional<rpc::Server> server_;
+  std::optional<Archiver> archiver_;
+  std::jthread maintenance_thread_;
+  log_client::LogClient client_{context_};
+  std::optional<log_client::HeartbeatReporter> heartbeat_reporter_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogNode>> LogNode::start(const config::NodeContext& context) {
+  auto node = std::make_unique<RunningLogNode>(context);
+  RETURN_IF_ERROR(node->start_serving());
+  return node;
+}
+
+Status run_log(const config::NodeContext& context) {
+  ASSIGN_OR_RETURN(std::unique_ptr<LogNode> node, LogNode::start(context));
+  // The process exits next. Destroying the node could wait forever for the stopped replica.
+  return node.release()->wait_for_fatal_error();
+}
+
+}  // namespace kestrel::log

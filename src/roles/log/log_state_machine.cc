@@ -1,0 +1,241 @@
+#include "roles/log/log_state_machine.h"
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::uint32_t kSnapshotFormatVersion = 1;
+
+pb::AppendResponse make_acceptance(LogPosition last_position) {
+  pb::AppendResponse response;
+  response.set_outcome(pb::APPEND_OUTCOME_ACCEPTED);
+  response.set_last_position(last_position);
+  return response;
+}
+
+}  // namespace
+
+std::optional<pb::AppendResponse> check_upload_limit(const LogState& state,
+                                                     const pb::ImageUpload& upload) {
+  if (state.uploaded_image_count + upload.image_ids_size() <= state.manifest->upload_limit())
+    return std::nullopt;
+  return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
+                        "the hot tier is full until a handoff completes");
+}
+
+pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message) {
+  pb::AppendResponse response;
+  response.set_outcome(outcome);
+  response.set_message(std::move(message));
+  return response;
+}
+
+std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
+  if (entry.command.empty()) return {};
+  requests_.expire_requests(entry.time_ms, entry.index);
+  keys_.expire_keys(entry.time_ms);
+  const RecordCursor previous{state_.position, state_.time_ms, state_.uploaded_image_count};
+  pb::LogCommand command;
+  pb::AppendResponse response =
+      command.ParseFromString(entry.command)
+          ? apply_command(command, entry)
+          : make_rejection(pb::APPEND_OUTCOME_INVALID, "malformed command");
+  index_.add_entry(entry, previous, entry_records_);
+  publish_changes();
+  response.set_log_time_ms(entry.time_ms);
+  response.set_entry_index(entry.index);
+  return response.SerializeAsString();
+}
+
+pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
+                                                  const replica::CommittedEntry& entry) {
+  if (command.has_open_log()) {
+    is_open_ = true;
+    return make_acceptance(state_.position);
+  }
+  if (command.has_restored_records())
+    return apply_restored_records(*command.mutable_restored_records());
+
+  if (const auto response = find_earlier_response(command.identity())) return *response;
+  if (RequestTable::is_expired(command.identity(), entry.time_ms, entry.index)) {
+    return make_rejection(pb::APPEND_OUTCOME_EXPIRED, "the write's deadline has passed");
+  }
+  // Rejections are remembered too, so a delayed attempt cannot succeed after its caller gave up.
+  pb::AppendResponse response = apply_new_request(command, entry.time_ms);
+  pb::RememberedRequest request;
+  *request.mutable_identity() = std::move(*command.mutable_identity());
+  *request.mutable_response() = response;
+  requests_.add_request(std::move(request));
+  return response;
+}
+
+std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
+    const pb::AppendIdentity& identity) const {
+  if (const auto* response = requests_.find_response(identity)) return *response;
+  const auto* accepted =
+      identity.key_hash().empty() ? nullptr : keys_.find_write(identity.key_hash());
+  if (accepted == nullptr) return std::nullopt;
+  if (accepted->fingerprint == identity.fingerprint())
+    return make_acceptance(accepted->last_position);
+  return make_rejection(pb::APPEND_OUTCOME_KEY_CONFLICT,
+                        "the idempotency key was used with a different request");
+}
+
+pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
+  const pb::AppendIdentity& identity = command.identity();
+  const bool has_key = !identity.key_hash().empty();
+  if (has_key && command.write().has_upload_images() && keys_.get_size() >= max_key_count_) {
+    return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
+                          fmt::format("more than {} idempotency keys in 24 hours", max_key_count_));
+  }
+  pb::AppendResponse response = apply_write(std::move(*command.mutable_write()), time_ms);
+  if (has_key && response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
+    keys_.add_key(identity.key_hash(), {identity.fingerprint(), response.last_position()}, time_ms);
+  }
+  return response;
+}
+
+pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
+  if (!write.has_update_manifest() && count_positions(write) == 0)
+    return make_acceptance(state_.position);
+  if (write.has_update_manifest()) {
+    if (auto rejection = check_manifest_update(write.update_manifest())) return *rejection;
+  } else if (write.has_upload_images()) {
+    pb::ImageUpload& upload = *write.mutable_upload_images();
+    if (auto rejection = check_upload(upload)) return *rejection;
+    for (int index = 0; index < upload.product_ids_size(); ++index) {
+      if (delisted_products_.contains(upload.product_ids(index)))
+        upload.add_delisted_indexes(index);
+    }
+  }
+  const Status status = commit_record(make_record(
+      std::move(write), {state_.position, state_.time_ms, state_.uploaded_image_count}, time_ms));
+  if (!status.ok()) return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
+  return make_acceptance(state_.position);
+}
+
+pb::AppendResponse LogStateMachine::apply_restored_records(pb::RecordList& list) {
+  if (is_open_) return make_rejection(pb::APPEND_OUTCOME_INVALID, "the log is already open");
+  for (pb::Record& record : *list.mutable_records()) {
+    const Status status = commit_record(std::move(record));
+    KESTREL_CHECK(status.ok() || entry_records_.empty(), "inconsistent records in the backup: {}",
+                  get_message(status));
+    if (!status.ok()) return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
+  }
+  return make_acceptance(state_.position);
+}
+
+std::optional<pb::AppendResponse> LogStateMachine::check_upload(
+    const pb::ImageUpload& upload) const {
+  const int image_count = upload.image_ids_size();
+  if (upload.product_ids_size() != image_count || upload.merchant_ids_size() != image_count ||
+      upload.vectors().size() != image_count * sizeof(HalfVector) ||
+      !upload.delisted_indexes().empty()) {
+    return make_rejection(
+        pb::APPEND_OUTCOME_INVALID,
+        fmt::format("the upload's arrays do not match image_count={}", image_count));
+  }
+  for (int index = 0; index < image_count; ++index) {
+    if (state_.rules->has_mode(upload.merchant_ids(index))) continue;
+    pb::AppendResponse rejection = make_rejection(
+        pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE,
+        fmt::format("merchant {} has no visibility mode", upload.merchant_ids(index)));
+    rejection.set_item_index(index);
+    return rejection;
+  }
+  return check_upload_limit(state_, upload);
+}
+
+std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
+    const pb::ManifestUpdate& update) const {
+  if (update.expected_version() != state_.manifest->version()) {
+    return make_rejection(pb::APPEND_OUTCOME_MANIFEST_CONFLICT,
+                          fmt::format("manifest version conflict: expected={} actual={}",
+                                      update.expected_version(), state_.manifest->version()));
+  }
+  if (update.reserved_position_count() > 0 && state_.uploaded_image_count > 0) {
+    return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                          fmt::format("cannot reserve positions: uploaded_image_count={}",
+                                      state_.uploaded_image_count));
+  }
+  return std::nullopt;
+}
+
+Status LogStateMachine::commit_record(pb::Record record) {
+  RETURN_IF_ERROR(state_.apply_record(record));
+  for (const ProductId id : record.write().delist_products().ids()) delisted_products_.insert(id);
+  for (const ProductId id : record.write().relist_products().ids()) delisted_products_.erase(id);
+  entry_records_.push_back(std::move(record));
+  return {};
+}
+
+void LogStateMachine::publish_changes() {
+  {
+    const std::lock_guard lock(mutex_);
+    summary_ = {state_, is_open_, requests_.get_size(), keys_.get_size(),
+                delisted_products_.get_size()};
+  }
+  if (listener_) listener_(entry_records_, state_.position);
+  entry_records_.clear();
+}
+
+StateSummary LogStateMachine::get_summary() const {
+  const std::lock_guard lock(mutex_);
+  return summary_;
+}
+
+replica::SnapshotWriter LogStateMachine::capture_snapshot() {
+  std::vector<SnapshotPart> parts;
+  parts.emplace_back([state = state_](const SnapshotSink& sink) {
+    std::uint64_t cursor = 0;
+    do {
+      pb::LogSnapshotBlock block;
+      *block.mutable_state_page() = state.export_page(cursor);
+      cursor = block.state_page().next_cursor();
+      RETURN_IF_ERROR(sink(std::move(block)));
+    } while (cursor != 0);
+    return Status();
+  });
+  parts.push_back(delisted_products_.capture_snapshot());
+  parts.push_back(index_.capture_snapshot());
+  parts.push_back(requests_.capture_snapshot());
+  parts.push_back(keys_.capture_snapshot());
+  return [parts = std::move(parts), is_open = is_open_](const replica::BlockSink& sink) {
+    for (const SnapshotPart& write_part : parts) {
+      RETURN_IF_ERROR(write_part([&](pb::LogSnapshotBlock block) {
+        block.set_format_version(kSnapshotFormatVersion);
+        block.set_is_open(is_open);
+        return sink(block.SerializeAsString());
+      }));
+    }
+    return Status();
+  };
+}
+
+Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
+                                         const replica::BlockSource& source) {
+  state_ = {};
+  delisted_products_ = {};
+  requests_ = {};
+  keys_ = {};
+  std::vector<pb::IndexBlock> index_blocks;
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<std::string> bytes, source());
+    if (!bytes) break;
+    pb::LogSnapshotBlock block;
+    if (!block.ParseFromString(*bytes) || block.format_version() != kSnapshotFormatVersion) {
+      return make_error(StatusCode::kDataLoss, "unreadable snapshot: index={} format_version={}",
+                        index, block.format_version());
+    }
+    is_open_ = block.is_open();
+    if (block.has_state_page()) state_.import_page(block.state_page());
+    for (const ProductId id : block.delisted_product_ids()) delisted_products_.insert(id);
+    for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
+    for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
+    if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
+  }
+  index_.replace_blocks(std::move(index_blocks));
+  publish_changes();
+  return {};
+}
+
+}  // namespace kestrel::log

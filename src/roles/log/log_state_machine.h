@@ -1,0 +1,79 @@
+// Turns replicated commands (pb::LogCommand) into records. Deterministic and free of I/O, threads
+// and clocks. Replicas store commands forever, so a release must not change their outcomes.
+#pragma once
+
+#include "cluster/log_client/log_state.h"
+#include "roles/log/deduplication.h"
+#include "roles/log/product_set.h"
+#include "roles/log/record_index.h"
+#include "roles/log/replica/state_machine.h"
+
+namespace kestrel::log {
+
+using log_client::LogState;
+
+// About 2.4 GB, or twice an evening peak of single-image uploads that each have a key.
+inline constexpr std::size_t kMaxKeyCount = 64'000'000;
+
+struct StateSummary {
+  LogState state;
+  bool is_open = false;
+  std::size_t request_count = 0;
+  std::size_t key_count = 0;
+  std::size_t delisted_product_count = 0;
+};
+
+// Returns the rejection, if any.
+std::optional<pb::AppendResponse> check_upload_limit(const LogState& state,
+                                                     const pb::ImageUpload& upload);
+pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message);
+
+// Used by one thread, except where noted.
+class LogStateMachine final : public replica::StateMachine {
+ public:
+  // Receives an entry's records after get_summary reflects them. After restore_snapshot it receives
+  // no records, and the position may have jumped.
+  using RecordListener = std::function<void(std::span<pb::Record> records, LogPosition position)>;
+
+  // `max_key_count` must be equal on every replica.
+  explicit LogStateMachine(RecordListener listener = {}, std::size_t max_key_count = kMaxKeyCount)
+      : listener_(std::move(listener)), max_key_count_(max_key_count) {}
+
+  // Returns a serialized pb::AppendResponse.
+  std::string apply_entry(const replica::CommittedEntry& entry) override;
+  replica::SnapshotWriter capture_snapshot() override;
+  Status restore_snapshot(replica::EntryIndex index, const replica::BlockSource& source) override;
+
+  // Returns the response that a repeated request ID or idempotency key determines, if any.
+  std::optional<pb::AppendResponse> find_earlier_response(const pb::AppendIdentity& identity) const;
+
+  // Both thread-safe.
+  StateSummary get_summary() const;
+  const RecordIndex& get_index() const { return index_; }
+
+ private:
+  pb::AppendResponse apply_command(pb::LogCommand& command, const replica::CommittedEntry& entry);
+  pb::AppendResponse apply_new_request(pb::LogCommand& command, TimeMs time_ms);
+  pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
+  pb::AppendResponse apply_restored_records(pb::RecordList& list);
+  // Each returns the rejection, if any.
+  std::optional<pb::AppendResponse> check_upload(const pb::ImageUpload& upload) const;
+  std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
+  Status commit_record(pb::Record record);
+  void publish_changes();
+
+  const RecordListener listener_;
+  const std::size_t max_key_count_;
+  LogState state_;
+  bool is_open_ = false;
+  ProductSet delisted_products_;
+  RequestTable requests_;
+  KeyTable keys_;
+  RecordIndex index_;
+  std::vector<pb::Record> entry_records_;  // Produced by the entry that is being applied.
+
+  mutable std::mutex mutex_;
+  StateSummary summary_;  // Guarded by mutex_.
+};
+
+}  // namespace kestrel::log

@@ -1,0 +1,43 @@
+#include "roles/log/node_table.h"
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::chrono::hours kHeartbeatRetention{1};
+
+std::uint64_t get_age_ms(Clock::time_point time, Clock::time_point now) {
+  return std::chrono::floor<std::chrono::milliseconds>(now - std::min(time, now)).count();
+}
+
+}  // namespace
+
+// Heartbeats from an earlier term would make nodes look silent that reported to another leader.
+void NodeTable::enter_term(std::uint64_t term, Clock::time_point now) {
+  if (term <= term_) return;
+  term_ = term;
+  term_started_at_ = now;
+  heartbeats_.clear();
+}
+
+void NodeTable::record_heartbeat(std::uint64_t term, pb::NodeStatus status, Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  enter_term(term, now);
+  Heartbeat& heartbeat = heartbeats_[status.name()];
+  heartbeat = {std::move(status), now};
+}
+
+void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status) {
+  const std::lock_guard lock(mutex_);
+  enter_term(term, now);
+  std::erase_if(heartbeats_, [&](const auto& entry) {
+    return now - entry.second.received_at > kHeartbeatRetention;
+  });
+  status.set_leader_age_ms(get_age_ms(term_started_at_, now));
+  for (const auto& [name, heartbeat] : heartbeats_) {
+    pb::NodeStatus& node = *status.add_nodes();
+    node = heartbeat.status;
+    node.set_age_ms(get_age_ms(heartbeat.received_at, now));
+  }
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/types.h"
+#include "cluster/proto/log.pb.h"
+
+namespace kestrel::log {
+
+// The latest heartbeat of each node during one term of leadership. Thread-safe.
+class NodeTable {
+ public:
+  void record_heartbeat(std::uint64_t term, pb::NodeStatus status, Clock::time_point now);
+  // Sets status.nodes and status.leader_age_ms.
+  void fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status);
+
+ private:
+  struct Heartbeat {
+    pb::NodeStatus status;
+    Clock::time_point received_at;
+  };
+
+  void enter_term(std::uint64_t term, Clock::time_point now);
+
+  std::mutex mutex_;  // Guards the fields below.
+  std::uint64_t term_ = 0;
+  Clock::time_point term_started_at_;
+  std::map<std::string, Heartbeat> heartbeats_;
+};
+
+}  // namespace kestrel::log

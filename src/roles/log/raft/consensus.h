@@ -1,0 +1,244 @@
+// Raft (Ongaro, "Consensus: Bridging Theory and Practice", 2014) as a deterministic state machine
+// without I/O, with pre-vote, check-quorum, pipelining, learners and single-member changes.
+// A driver calls advance_clock, then any inputs, then take_output. Not thread-safe.
+//
+// Deviations from the dissertation:
+// - A disk may be empty or rolled back at any start, so every start is a recovery. A recovering
+//   replica stores entries, but does not vote, campaign or count toward a quorum. Recovery ends
+//   when it holds a rejoin entry for its incarnation that was committed without it, or a log as up
+//   to date as that of every other member (see RecoveryPoll).
+// - A replica never votes in a term that it saw during recovery, so votes are not stored.
+// - A leader does not remove itself. It resigns, and its successor removes it.
+//
+// Committed entries survive as long as, at every instant, only a minority of the voters have lost
+// durable state and not yet recovered.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/status.h"
+#include "roles/log/raft/log.h"
+#include "roles/log/raft/recovery_poll.h"
+
+namespace kestrel::raft {
+
+struct Options {
+  std::string name;
+  // Also seeds the election timeouts.
+  Incarnation incarnation = 0;
+  wire::Configuration initial_configuration;
+
+  TimeMs heartbeat_interval_ms = 50;
+  TimeMs election_timeout_ms = 550;
+  TimeMs election_jitter_ms = 250;
+  // A leader resigns if no majority has answered for this long.
+  TimeMs quorum_timeout_ms = 800;
+  // A leader resigns if its followers commit entries while one local write takes this long.
+  TimeMs write_timeout_ms = 3000;
+  std::size_t max_message_bytes = 1 << 20;
+  // Per follower: sent, and not yet durable there.
+  std::size_t max_in_flight_bytes = 8 << 20;
+};
+
+struct StoredState {
+  Term term = 0;
+  wire::LogSummary summary;
+  Index first_index = 1;
+  Index snapshot_index = 0;
+};
+
+class Consensus {
+ public:
+  Consensus(Options options, StoredState state, ClockReading now);
+
+  void advance_clock(ClockReading now);
+  void handle_message(wire::Message message);
+  // The batch in the latest Output::write is durable.
+  void handle_write_completed();
+  // Must answer each LoadRequest once. `entries` is empty if the read failed.
+  void handle_loaded_entries(const LoadRequest& request, const Entries& entries);
+  // Offers a fetched snapshot. `source_term` is its sender's term when it was sent. Returns true
+  // if the snapshot replaces the log, in which case the next WriteBatch names it.
+  bool install_snapshot(wire::LogSummary summary, Term source_term);
+  Output take_output();
+
+  // These return kFailedPrecondition unless this replica leads. An operation has succeeded once
+  // the entry with the returned ID is committed.
+  Status check_leadership() const;
+  Result<EntryId> propose_command(std::string command);
+  Result<EntryId> add_member(const std::string& name, const std::string& address);
+  Result<EntryId> remove_member(const std::string& name);
+  // Output::confirmed_reads reports `read_id`, unless leadership is lost first.
+  Status begin_read(std::uint64_t read_id);
+
+  // Lets recovery end although every member's log is empty.
+  void allow_cluster_creation() { may_create_cluster_ = true; }
+  // Lets recovery end without the members that do not answer. May lose committed entries.
+  void force_recovery();
+  void set_first_index(Index index) { log_.set_first_index(index); }
+  void evict_entries(Index last_index, std::size_t retained_bytes) {
+    log_.evict_entries(last_index, retained_bytes);
+  }
+
+  bool is_leader() const { return role_ == Role::kLeader; }
+  bool is_recovering() const { return is_recovering_; }
+  Term get_term() const { return term_; }
+  // Empty if unknown.
+  const std::string& get_leader_name() const { return leader_name_; }
+  Index get_commit_index() const { return commit_index_; }
+  bool has_commit_in_term() const { return term_ > 0 && log_.get_id(commit_index_).term == term_; }
+  const Log& get_log() const { return log_; }
+  // The latest time that a majority's clocks have reached, or the log's time if that is later.
+  TimeMs get_entry_time_ms() const;
+  // The members that recovery waits for and that have not answered recently.
+  std::set<std::string> get_silent_peers() const;
+
+ private:
+  enum class Role { kFollower, kCandidate, kLeader };
+
+  // A follower's view of the leader of the current term.
+  struct LeaderSession {
+    std::uint64_t sequence = 0;
+    // The local log equals the leader's up to here.
+    Index verified_index = 0;
+    std::optional<EntryId> rejection_hint;
+    TimeMs contact_time_ms = 0;
+    bool is_response_due = false;
+  };
+
+  // A leader's view of one follower.
+  struct Progress {
+    Incarnation incarnation = 0;
+    bool is_recovering = true;
+    Index rejoin_index = 0;
+    Index next_index = 1;
+    Index match_index = 0;
+    // Responses to requests below this sequence are obsolete.
+    std::uint64_t min_sequence = 0;
+    std::uint64_t acknowledged_sequence = 0;
+    TimeMs response_time_ms = 0;
+    // While probing, requests carry no entries.
+    bool is_probing = false;
+    bool is_request_due = true;
+    // The last index and the size of each unacknowledged request.
+    std::deque<std::pair<Index, std::size_t>> in_flight;
+    std::size_t in_flight_bytes = 0;
+  };
+
+  struct PendingRead {
+    std::uint64_t read_id;
+    std::uint64_t min_sequence;
+  };
+
+  struct PeerLog {
+    EntryId last_entry;
+    TimeMs report_time_ms = 0;
+  };
+
+  struct Recovery {
+    RecoveryPoll poll;
+    TimeMs start_time_ms = 0;
+    TimeMs poll_deadline_ms = 0;
+    TimeMs copy_deadline_ms = 0;
+    // Set while searching backwards for the entry that the copied log has in common with ours.
+    std::optional<EntryId> copy_hint;
+    std::map<std::string, PeerLog> peer_logs;
+    Index committed_rejoin_index = 0;
+    bool is_forced = false;
+  };
+
+  // consensus.cc
+  wire::Message& add_message(const std::string& recipient);
+  void observe_term(Term term);
+  void become_follower();
+  bool has_recent_leader() const;
+  void handle_append_request(const std::string& sender, wire::AppendRequest& request);
+  void send_append_response();
+  bool contradicts_committed_entry(const wire::LogSlice& slice) const;
+  void store_slice(const std::string& sender, wire::LogSlice& slice);
+  void fill_slice(Index previous_index, const Entries& entries, wire::LogSlice& slice) const;
+  Entries get_or_load_entries(const LoadRequest& request);
+
+  // consensus_election.cc
+  void reset_election_deadline(TimeMs timeout_ms);
+  void begin_pre_vote();
+  void request_votes(bool is_pre_vote);
+  void handle_vote_request(const wire::Message& message);
+  void handle_vote_response(const wire::Message& message);
+  void advance_election();
+
+  // consensus_leader.cc
+  void become_leader();
+  void resign_leadership();
+  void check_leader_timeouts();
+  EntryId append_as_leader(wire::Entry entry);
+  void handle_append_response(const wire::Message& message);
+  void update_replication(Progress& progress, const wire::AppendResponse& response);
+  template <typename Value>
+  Value get_acknowledged_value(Value own_value, Value Progress::*field) const;
+  void schedule_heartbeats();
+  void advance_leader();
+  void replicate_entries(const std::string& peer, Progress& progress);
+  void send_append_request(const std::string& peer, Progress& progress, const Entries& entries);
+
+  // consensus_membership.cc
+  Status check_membership_change() const;
+  EntryId append_configuration(wire::Configuration configuration);
+  void update_followers();
+  void advance_membership();
+
+  // consensus_recovery.cc
+  std::set<std::string> get_recovery_peers() const;
+  void record_peer_log(const std::string& peer, const wire::EntryId& last_entry);
+  void handle_poll_request(const wire::Message& message);
+  void handle_poll_response(const wire::Message& message);
+  void handle_copy_request(const wire::Message& message);
+  void send_copy_response(const std::string& peer, Index previous_index, const Entries& entries);
+  void handle_copy_response(const std::string& sender, wire::CopyResponse& response);
+  void send_poll_requests();
+  void send_copy_request();
+  bool holds_required_log() const;
+  void advance_recovery();
+
+  Options options_;
+  std::mt19937_64 random_;
+  ClockReading now_;
+  Log log_;
+  Output output_;
+
+  Role role_ = Role::kFollower;
+  Term term_;
+  Term written_term_;
+  Term durable_term_;
+  Index commit_index_;
+  std::string leader_name_;
+  LeaderSession session_;
+  // Set while a WriteBatch is outstanding.
+  std::optional<TimeMs> write_start_time_ms_;
+  std::set<std::string> loading_peers_;
+  // Each peer's last reported wall time, with the local monotonic time of its arrival.
+  std::map<std::string, ClockReading> peer_clocks_;
+
+  TimeMs election_deadline_ms_ = 0;
+  // The replica's own name also stands for a vote that it may have cast before it restarted.
+  std::string voted_for_;
+  bool is_vote_response_due_ = false;
+  // Empty unless a pre-vote is in progress. A candidate still accepts votes during one.
+  std::set<std::string> pre_votes_;
+  std::set<std::string> votes_;
+
+  std::map<std::string, Progress> followers_;
+  std::uint64_t next_sequence_ = 1;
+  TimeMs heartbeat_deadline_ms_ = 0;
+  TimeMs leadership_start_time_ms_ = 0;
+  std::deque<PendingRead> pending_reads_;
+
+  bool is_recovering_ = true;
+  bool may_create_cluster_ = false;
+  Recovery recovery_;
+};
+
+}  // namespace kestrel::raft

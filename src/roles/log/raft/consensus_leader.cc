@@ -1,0 +1,182 @@
+// The leader's side of replication, commitment and read confirmation.
+#include <algorithm>
+#include <utility>
+
+#include "roles/log/raft/consensus.h"
+#include "roles/log/raft/quorum.h"
+
+namespace kestrel::raft {
+
+// Returns the highest value of `field` that a majority has reached, without recovering replicas.
+template <typename Value>
+Value Consensus::get_acknowledged_value(Value own_value, Value Progress::*field) const {
+  return get_majority_value(log_.get_configuration(), [&](const std::string& name) {
+    if (name == options_.name) return own_value;
+    const Progress& progress = followers_.at(name);
+    return progress.is_recovering ? Value() : progress.*field;
+  });
+}
+
+Result<EntryId> Consensus::propose_command(std::string command) {
+  RETURN_IF_ERROR(check_leadership());
+  wire::Entry entry;
+  entry.set_command(std::move(command));
+  return append_as_leader(std::move(entry));
+}
+
+Status Consensus::begin_read(std::uint64_t read_id) {
+  RETURN_IF_ERROR(check_leadership());
+  pending_reads_.push_back({read_id, next_sequence_});
+  schedule_heartbeats();
+  return {};
+}
+
+Status Consensus::check_leadership() const {
+  if (is_leader()) return {};
+  return make_error(StatusCode::kFailedPrecondition, "not the log leader: name={} leader={}",
+                    options_.name, leader_name_);
+}
+
+void Consensus::become_leader() {
+  role_ = Role::kLeader;
+  leader_name_ = options_.name;
+  leadership_start_time_ms_ = now_.monotonic_ms;
+  pre_votes_.clear();
+  votes_.clear();
+  update_followers();
+  if (log_.get_last_index() == 0) {
+    append_configuration(log_.get_configuration());
+  } else {
+    append_as_leader({});
+  }
+}
+
+void Consensus::resign_leadership() {
+  for (const auto& [name, progress] : followers_) add_message(name).mutable_resignation();
+  become_follower();
+}
+
+void Consensus::check_leader_timeouts() {
+  const TimeMs now_ms = now_.monotonic_ms;
+  if (now_ms < heartbeat_deadline_ms_) return;
+  heartbeat_deadline_ms_ = now_ms + options_.heartbeat_interval_ms;
+  schedule_heartbeats();
+
+  const TimeMs quorum_time_ms = std::max(
+      leadership_start_time_ms_, get_acknowledged_value(now_ms, &Progress::response_time_ms));
+  const bool is_disk_stalled =
+      now_ms - write_start_time_ms_.value_or(now_ms) > options_.write_timeout_ms &&
+      commit_index_ > log_.get_durable_index();
+  if (now_ms - quorum_time_ms > options_.quorum_timeout_ms || is_disk_stalled) resign_leadership();
+}
+
+EntryId Consensus::append_as_leader(wire::Entry entry) {
+  entry.set_index(log_.get_last_index() + 1);
+  entry.set_term(term_);
+  entry.set_time_ms(get_entry_time_ms());
+  log_.append_entry(std::make_shared<const wire::Entry>(std::move(entry)));
+  return log_.get_last_id();
+}
+
+void Consensus::handle_append_response(const wire::Message& message) {
+  const auto follower = followers_.find(message.sender());
+  if (follower == followers_.end()) return;
+  Progress& progress = follower->second;
+  const wire::AppendResponse& response = message.append_response();
+  if (response.sequence() < progress.min_sequence) return;
+
+  if (message.incarnation() != progress.incarnation) {
+    // Earlier incarnations ended before request next_sequence_, so they cannot answer it.
+    progress = {.incarnation = message.incarnation(),
+                .next_index = progress.next_index,
+                .min_sequence = next_sequence_};
+  }
+  if (!response.is_recovering()) progress.is_recovering = false;
+  progress.response_time_ms = now_.monotonic_ms;
+  progress.acknowledged_sequence = std::max(progress.acknowledged_sequence, response.sequence());
+  update_replication(progress, response);
+
+  if (progress.is_recovering && progress.rejoin_index == 0) {
+    wire::Entry entry;
+    entry.set_rejoin_incarnation(progress.incarnation);
+    progress.rejoin_index = append_as_leader(std::move(entry)).index;
+  }
+}
+
+void Consensus::update_replication(Progress& progress, const wire::AppendResponse& response) {
+  progress.is_probing = response.has_rejection_hint();
+  if (progress.is_probing) {
+    const EntryId hint = get_entry_id(response.rejection_hint());
+    progress.next_index = log_.find_possible_match(hint).index + 1;
+    progress.match_index = std::min(progress.match_index, progress.next_index - 1);
+    progress.min_sequence = next_sequence_;
+    progress.is_request_due = true;
+    progress.in_flight.clear();
+    progress.in_flight_bytes = 0;
+    return;
+  }
+  progress.match_index = std::max(progress.match_index, response.match_index());
+  // Installing a snapshot moves the follower's commit index past the entries sent to it.
+  progress.next_index =
+      std::max(progress.next_index, std::min(response.commit_index(), log_.get_last_index()) + 1);
+  while (!progress.in_flight.empty() && progress.in_flight.front().first <= progress.match_index) {
+    progress.in_flight_bytes -= progress.in_flight.front().second;
+    progress.in_flight.pop_front();
+  }
+}
+
+void Consensus::schedule_heartbeats() {
+  for (auto& [name, progress] : followers_) progress.is_request_due = true;
+}
+
+void Consensus::advance_leader() {
+  const Index majority_index =
+      get_acknowledged_value(log_.get_durable_index(), &Progress::match_index);
+  if (majority_index > commit_index_ && log_.get_id(majority_index).term == term_) {
+    commit_index_ = majority_index;
+    schedule_heartbeats();
+  }
+  if (!pending_reads_.empty() && has_commit_in_term()) {
+    const std::uint64_t sequence =
+        get_acknowledged_value(next_sequence_, &Progress::acknowledged_sequence);
+    while (!pending_reads_.empty() && pending_reads_.front().min_sequence <= sequence) {
+      output_.confirmed_reads.push_back({pending_reads_.front().read_id, commit_index_});
+      pending_reads_.pop_front();
+    }
+  }
+  advance_membership();
+  for (auto& [name, progress] : followers_) replicate_entries(name, progress);
+}
+
+void Consensus::replicate_entries(const std::string& peer, Progress& progress) {
+  while (!progress.is_probing && progress.next_index <= log_.get_last_index() &&
+         progress.in_flight_bytes < options_.max_in_flight_bytes) {
+    const Entries entries = get_or_load_entries({peer, progress.next_index});
+    if (entries.empty()) break;
+    send_append_request(peer, progress, entries);
+  }
+  if (progress.is_request_due) send_append_request(peer, progress, {});
+}
+
+// A request without entries follows the last entry sent, so its rejection reveals a lost request.
+void Consensus::send_append_request(const std::string& peer, Progress& progress,
+                                    const Entries& entries) {
+  wire::AppendRequest& request = *add_message(peer).mutable_append_request();
+  request.set_sequence(next_sequence_++);
+  request.set_commit_index(commit_index_);
+  fill_slice(progress.next_index - 1, entries, *request.mutable_slice());
+  if (progress.is_recovering) {
+    request.set_rejoin_index(progress.rejoin_index);
+    request.set_rejoin_incarnation(progress.incarnation);
+  }
+  progress.is_request_due = false;
+  if (entries.empty()) return;
+
+  std::size_t request_bytes = 0;
+  for (const EntryPointer& entry : entries) request_bytes += get_entry_bytes(*entry);
+  progress.next_index += entries.size();
+  progress.in_flight.emplace_back(progress.next_index - 1, request_bytes);
+  progress.in_flight_bytes += request_bytes;
+}
+
+}  // namespace kestrel::raft

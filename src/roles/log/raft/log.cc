@@ -1,0 +1,142 @@
+#include "roles/log/raft/log.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/status.h"
+
+namespace kestrel::raft {
+namespace {
+
+void truncate_summary(wire::LogSummary& summary, Index last_index) {
+  const auto remove_suffix = [last_index](auto& items) {
+    while (!items.empty() && items.rbegin()->index() > last_index) items.RemoveLast();
+  };
+  remove_suffix(*summary.mutable_term_starts());
+  remove_suffix(*summary.mutable_configurations());
+  summary.set_last_index(last_index);
+}
+
+}  // namespace
+
+void extend_summary(wire::LogSummary& summary, const wire::Entry& entry) {
+  KESTREL_CHECK(entry.index() == summary.last_index() + 1, "index={} last_index={}", entry.index(),
+                summary.last_index());
+  if (entry.term() != get_last_entry_id(summary).term) {
+    *summary.add_term_starts() = encode_entry_id(get_entry_id(entry));
+  }
+  if (entry.has_configuration()) *summary.add_configurations() = entry;
+  summary.set_last_index(entry.index());
+  summary.set_time_ms(std::max(summary.time_ms(), entry.time_ms()));
+}
+
+Term find_term(const wire::LogSummary& summary, Index index) {
+  const auto& starts = summary.term_starts();
+  const auto next = std::partition_point(
+      starts.begin(), starts.end(), [index](const auto& start) { return start.index() <= index; });
+  return next == starts.begin() ? 0 : std::prev(next)->term();
+}
+
+EntryId get_last_entry_id(const wire::LogSummary& summary) {
+  const auto& starts = summary.term_starts();
+  return {starts.empty() ? 0 : starts.rbegin()->term(), summary.last_index()};
+}
+
+const wire::Member* find_member(const wire::Configuration& configuration, const std::string& name) {
+  for (const wire::Member& member : configuration.members()) {
+    if (member.name() == name) return &member;
+  }
+  return nullptr;
+}
+
+Log::Log(wire::LogSummary summary, Index first_index, wire::Configuration initial_configuration)
+    : summary_(std::move(summary)),
+      initial_configuration_(std::move(initial_configuration)),
+      first_index_(first_index),
+      durable_index_(summary_.last_index()),
+      written_index_(summary_.last_index()) {}
+
+EntryId Log::find_possible_match(EntryId other) const {
+  const auto& starts = summary_.term_starts();
+  const auto later_term = std::partition_point(
+      starts.begin(), starts.end(), [&](const auto& start) { return start.term() <= other.term; });
+  const Index limit = later_term == starts.end() ? get_last_index() : later_term->index() - 1;
+  return get_id(std::min(limit, other.index));
+}
+
+const wire::Configuration& Log::get_configuration(int age) const {
+  const int count = summary_.configurations_size();
+  if (count == 0) return initial_configuration_;
+  return summary_.configurations(std::max(0, count - 1 - age)).configuration();
+}
+
+Index Log::get_configuration_index() const {
+  return summary_.configurations().empty() ? 0 : summary_.configurations().rbegin()->index();
+}
+
+Entries Log::get_cached_entries(Index first_index, std::size_t max_bytes) const {
+  Entries entries;
+  if (first_index < get_first_cached_index()) return entries;
+  std::size_t total_bytes = 0;
+  for (Index index = first_index; index <= get_last_index() && total_bytes < max_bytes; ++index) {
+    entries.push_back(cache_[index - get_first_cached_index()]);
+    total_bytes += get_entry_bytes(*entries.back());
+  }
+  return entries;
+}
+
+wire::LogSummary Log::summarize_prefix(Index last_index) const {
+  wire::LogSummary prefix = summary_;
+  truncate_summary(prefix, last_index);
+  return prefix;
+}
+
+void Log::append_entry(EntryPointer entry) {
+  if (entry->index() <= get_last_index()) {
+    while (!cache_.empty() && cache_.back()->index() >= entry->index()) {
+      cached_bytes_ -= get_entry_bytes(*cache_.back());
+      cache_.pop_back();
+    }
+    truncate_summary(summary_, entry->index() - 1);
+    limit_written_index(entry->index() - 1);
+  }
+  extend_summary(summary_, *entry);
+  cached_bytes_ += get_entry_bytes(*entry);
+  cache_.push_back(std::move(entry));
+}
+
+void Log::reset_to_snapshot(wire::LogSummary summary, Index commit_index) {
+  summary_ = std::move(summary);
+  first_index_ = get_last_index() + 1;
+  unwritten_snapshot_index_ = get_last_index();
+  cache_.clear();
+  cached_bytes_ = 0;
+  limit_written_index(commit_index);
+}
+
+void Log::evict_entries(Index last_index, std::size_t retained_bytes) {
+  while (cached_bytes_ > retained_bytes &&
+         cache_.front()->index() <= std::min(last_index, durable_index_)) {
+    cached_bytes_ -= get_entry_bytes(*cache_.front());
+    cache_.pop_front();
+  }
+}
+
+bool Log::has_unwritten_changes() const { return written_index_ < get_last_index(); }
+
+WriteBatch Log::begin_write() {
+  WriteBatch batch;
+  batch.installed_snapshot_index = std::exchange(unwritten_snapshot_index_, 0);
+  batch.entries = get_cached_entries(std::max(written_index_, batch.installed_snapshot_index) + 1,
+                                     std::numeric_limits<std::size_t>::max());
+  written_index_ = get_last_index();
+  return batch;
+}
+
+void Log::limit_written_index(Index index) {
+  written_index_ = std::min(written_index_, index);
+  durable_index_ = std::min(durable_index_, index);
+}
+
+}  // namespace kestrel::raft

@@ -1,0 +1,71 @@
+// The in-memory view of a replica's log: the term of every entry, every configuration, and a
+// suffix of the entries that includes all those not yet durable. Not thread-safe.
+#pragma once
+
+#include <deque>
+
+#include "roles/log/raft/types.h"
+
+namespace kestrel::raft {
+
+// Requires entry.index() == summary.last_index() + 1.
+void extend_summary(wire::LogSummary& summary, const wire::Entry& entry);
+// Returns 0 for index 0. Requires index <= summary.last_index().
+Term find_term(const wire::LogSummary& summary, Index index);
+EntryId get_last_entry_id(const wire::LogSummary& summary);
+// Returns nullptr if `name` is not a member.
+const wire::Member* find_member(const wire::Configuration& configuration, const std::string& name);
+
+class Log {
+ public:
+  // The entries [first_index, summary.last_index()] are on disk. `initial_configuration` applies
+  // while the log holds no configuration.
+  Log(wire::LogSummary summary, Index first_index, wire::Configuration initial_configuration);
+
+  Index get_first_index() const { return first_index_; }
+  Index get_last_index() const { return summary_.last_index(); }
+  Index get_durable_index() const { return durable_index_; }
+  EntryId get_id(Index index) const { return {find_term(summary_, index), index}; }
+  EntryId get_last_id() const { return get_last_entry_id(summary_); }
+  TimeMs get_time_ms() const { return summary_.time_ms(); }
+  std::size_t get_cached_bytes() const { return cached_bytes_; }
+  bool contains(EntryId id) const { return id.index <= get_last_index() && get_id(id.index) == id; }
+  // Returns the latest entry that can also be in a log that ends with `other`.
+  EntryId find_possible_match(EntryId other) const;
+
+  // `age` 0 is the newest configuration, and 1 is the one before it, or the oldest one.
+  const wire::Configuration& get_configuration(int age = 0) const;
+  Index get_configuration_index() const;
+
+  // Returns about `max_bytes` of entries, or none if `first_index` is not in memory.
+  Entries get_cached_entries(Index first_index, std::size_t max_bytes) const;
+  wire::LogSummary summarize_prefix(Index last_index) const;
+
+  // Replaces the entries from entry->index() on, which must not exceed get_last_index() + 1.
+  void append_entry(EntryPointer entry);
+  void reset_to_snapshot(wire::LogSummary summary, Index commit_index);
+  void set_first_index(Index index) { first_index_ = std::max(first_index_, index); }
+  // Evicts durable entries up to `last_index` while more than `retained_bytes` are cached.
+  void evict_entries(Index last_index, std::size_t retained_bytes);
+
+  bool has_unwritten_changes() const;
+  // Returns the changes since the previous batch, with `term` unset.
+  WriteBatch begin_write();
+  void complete_write() { durable_index_ = written_index_; }
+
+ private:
+  Index get_first_cached_index() const { return get_last_index() + 1 - cache_.size(); }
+  void limit_written_index(Index index);
+
+  wire::LogSummary summary_;
+  wire::Configuration initial_configuration_;
+  Index first_index_;
+  Index durable_index_;
+  // Durable once the outstanding batch completes.
+  Index written_index_;
+  Index unwritten_snapshot_index_ = 0;
+  std::deque<EntryPointer> cache_;
+  std::size_t cached_bytes_ = 0;
+};
+
+}  // namespace kestrel::raft

@@ -1,0 +1,73 @@
+#include "roles/log/read_service.h"
+
+#include "cluster/proto/log_methods.h"
+
+namespace kestrel::log {
+
+ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
+                         const LogStateMachine& state_machine, TailCache& tail_cache,
+                         RecordReader reader)
+    : replica_(replica), state_machine_(state_machine), tail_cache_(tail_cache), reader_(reader) {
+  server.add_handler(log_methods::kReadRecords, [this](const auto& request, const auto& respond) {
+    read_records(request, respond);
+  });
+  server.add_handler(log_methods::kGetStatePage, [this](const auto& request, const auto& respond) {
+    state_workers_.submit_request(respond, [this, request]() -> Result<pb::StatePage> {
+      ASSIGN_OR_RETURN(const LogState state, select_state(request));
+      return state.export_page(request.cursor());
+    });
+  });
+}
+
+Status ReadService::check_serving() const {
+  if (replica_.get_status().is_recovering)
+    return absl::UnavailableError("the replica is recovering");
+  return state_machine_.get_summary().is_open ? Status()
+                                              : absl::UnavailableError("the log is initializing");
+}
+
+void ReadService::read_records(const pb::ReadRecordsRequest& request,
+                               const TailCache::Responder& respond) {
+  if (const Status status = check_serving(); !status.ok()) return respond(status);
+  tail_cache_.read_records(request, [this, request, respond](auto response) {
+    if (response.ok()) return respond(std::move(response));
+    record_workers_.submit_request(respond,
+                                   [this, request] { return read_stored_records(request); });
+  });
+}
+
+Result<pb::ReadRecordsResponse> ReadService::read_stored_records(
+    const pb::ReadRecordsRequest& request) const {
+  ASSIGN_OR_RETURN(std::vector<pb::Record> records, reader_.read_records(request.after_position()));
+  pb::ReadRecordsResponse response;
+  response.set_applied_position(state_machine_.get_summary().state.position);
+  for (pb::Record& record : records) {
+    if (!request.with_vectors()) remove_vectors(record);
+    record.SerializeToString(response.add_records());
+    if (request.through_position() > 0 && record.last_position() >= request.through_position())
+      break;
+  }
+  return response;
+}
+
+Result<LogState> ReadService::select_state(const pb::StatePageRequest& request) {
+  constexpr std::size_t kMaxPagedStateCount = 64;
+  RETURN_IF_ERROR(check_serving());
+  const std::lock_guard lock(mutex_);
+  if (request.cursor() > 0) {
+    const auto iterator = paged_states_.find(request.position());
+    if (iterator != paged_states_.end()) return iterator->second;
+    return make_error(StatusCode::kUnavailable, "the state at position={} has expired",
+                      request.position());
+  }
+  const LogState state = state_machine_.get_summary().state;
+  if (state.position < request.min_position()) {
+    return make_error(StatusCode::kUnavailable, "applied_position={} precedes min_position={}",
+                      state.position, request.min_position());
+  }
+  paged_states_[state.position] = state;
+  if (paged_states_.size() > kMaxPagedStateCount) paged_states_.erase(paged_states_.begin());
+  return state;
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "roles/log/log_state_machine.h"
+#include "roles/log/record_reader.h"
+#include "roles/log/request_pool.h"
+#include "roles/log/tail_cache.h"
+
+namespace kestrel::log {
+
+// The methods that every recovered replica serves: records and bootstrap state.
+class ReadService {
+ public:
+  ReadService(rpc::Server& server, const replica::Replica& replica,
+              const LogStateMachine& state_machine, TailCache& tail_cache, RecordReader reader);
+
+ private:
+  Status check_serving() const;
+  void read_records(const pb::ReadRecordsRequest& request, const TailCache::Responder& respond);
+  Result<pb::ReadRecordsResponse> read_stored_records(const pb::ReadRecordsRequest& request) const;
+  Result<LogState> select_state(const pb::StatePageRequest& request);
+
+  const replica::Replica& replica_;
+  const LogStateMachine& state_machine_;
+  TailCache& tail_cache_;
+  const RecordReader reader_;
+
+  std::mutex mutex_;
+  std::map<LogPosition, LogState> paged_states_;  // Guarded by mutex_. Recent bootstraps.
+  // Separate pools, so that reads blocked by a store outage do not delay a bootstrap.
+  RequestPool record_workers_{4};
+  RequestPool state_workers_{2};
+};
+
+}  // namespace kestrel::log

@@ -1,0 +1,136 @@
+#include "roles/log/record_index.h"
+
+#include <algorithm>
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::uint64_t kMaxBlockBytes = 1 << 20;
+constexpr std::uint64_t kMaxBlockEntryCount = 4096;
+
+void stamp_delisted_images(const pb::IndexBlock& block, pb::Record& record) {
+  const auto& offsets = block.delisted_position_offsets();
+  const std::uint64_t first_offset = record.first_position() - block.previous_position();
+  const std::uint64_t last_offset = record.last_position() - block.previous_position();
+  for (auto offset = std::lower_bound(offsets.begin(), offsets.end(), first_offset);
+       offset != offsets.end() && *offset <= last_offset; ++offset) {
+    record.mutable_write()->mutable_upload_images()->add_delisted_indexes(*offset - first_offset);
+  }
+}
+
+}  // namespace
+
+std::uint64_t count_positions(const pb::Write& write) {
+  if (write.has_update_manifest()) return write.update_manifest().reserved_position_count() + 1;
+  // The fields that the oneof does not hold are empty.
+  return write.upload_images().image_ids_size() + write.delete_images().ids_size() +
+         write.delete_products().ids_size() + write.delete_merchants().ids_size() +
+         write.delist_products().ids_size() + write.relist_products().ids_size() +
+         write.change_visibility().changes_size();
+}
+
+pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs entry_time_ms) {
+  pb::Record record;
+  record.set_first_position(previous.position + 1);
+  record.set_last_position(previous.position + count_positions(write));
+  record.set_time_ms(std::max(previous.time_ms, entry_time_ms));
+  record.set_uploaded_image_count(previous.uploaded_image_count +
+                                  write.upload_images().image_ids_size());
+  *record.mutable_write() = std::move(write);
+  return record;
+}
+
+Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
+                                               std::span<const replica::CommittedEntry> entries) {
+  std::vector<pb::Record> records;
+  RecordCursor cursor{block.previous_position(), block.previous_time_ms(),
+                      block.previous_uploaded_image_count()};
+  for (const replica::CommittedEntry& entry : entries) {
+    const std::uint64_t entry_offset = entry.index - block.first_entry_index();
+    if (entry.command.empty()) continue;
+    const auto& skipped = block.skipped_entry_offsets();
+    if (std::binary_search(skipped.begin(), skipped.end(), entry_offset)) continue;
+    pb::LogCommand command;
+    if (!command.ParseFromString(entry.command)) break;
+    if (command.has_write()) {
+      records.push_back(make_record(std::move(*command.mutable_write()), cursor, entry.time_ms));
+      stamp_delisted_images(block, records.back());
+    } else {
+      auto& restored = *command.mutable_restored_records()->mutable_records();
+      if (restored.empty()) break;
+      std::move(restored.begin(), restored.end(), std::back_inserter(records));
+    }
+    const pb::Record& last = records.back();
+    cursor = {last.last_position(), last.time_ms(), last.uploaded_image_count()};
+  }
+  if (cursor.position == block.last_position()) return records;
+  return make_error(StatusCode::kDataLoss, "entries from index={} end at position={}, expected={}",
+                    block.first_entry_index(), cursor.position, block.last_position());
+}
+
+void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
+                            std::span<const pb::Record> records) {
+  const std::lock_guard lock(mutex_);
+  if (blocks_.empty() || blocks_.back()->command_bytes() >= kMaxBlockBytes ||
+      entry.index - blocks_.back()->first_entry_index() >= kMaxBlockEntryCount) {
+    if (records.empty()) return;
+    pb::IndexBlock& block = *blocks_.emplace_back(std::make_shared<pb::IndexBlock>());
+    block.set_first_entry_index(entry.index);
+    block.set_previous_position(previous.position);
+    block.set_previous_time_ms(previous.time_ms);
+    block.set_previous_uploaded_image_count(previous.uploaded_image_count);
+  }
+  pb::IndexBlock& block = *blocks_.back();
+  block.set_command_bytes(block.command_bytes() + entry.command.size());
+  if (records.empty())
+    return block.add_skipped_entry_offsets(entry.index - block.first_entry_index());
+  block.set_last_entry_index(entry.index);
+  block.set_last_position(records.back().last_position());
+  block.set_last_time_ms(records.back().time_ms());
+  for (const pb::Record& record : records) {
+    for (const std::uint32_t index : record.write().upload_images().delisted_indexes()) {
+      block.add_delisted_position_offsets(record.first_position() + index -
+                                          block.previous_position());
+    }
+  }
+}
+
+template <typename Value>
+RecordIndex::Block RecordIndex::find_block(Value (pb::IndexBlock::*get_end)() const,
+                                           Value value) const {
+  const std::lock_guard lock(mutex_);
+  const auto block = std::partition_point(blocks_.begin(), blocks_.end(), [&](const auto& other) {
+    return std::invoke(get_end, *other) < value;
+  });
+  if (block == blocks_.end()) return nullptr;
+  return *block == blocks_.back() ? std::make_shared<pb::IndexBlock>(**block) : *block;
+}
+
+RecordIndex::Block RecordIndex::find_block_by_position(LogPosition position) const {
+  return find_block(&pb::IndexBlock::last_position, position);
+}
+
+RecordIndex::Block RecordIndex::find_block_by_time(TimeMs time_ms) const {
+  return find_block(&pb::IndexBlock::last_time_ms, time_ms);
+}
+
+RecordIndex::Block RecordIndex::find_block_by_entry(replica::EntryIndex entry_index) const {
+  return find_block(&pb::IndexBlock::last_entry_index, entry_index);
+}
+
+SnapshotPart RecordIndex::capture_snapshot() const {
+  const std::lock_guard lock(mutex_);
+  auto blocks = blocks_;
+  if (!blocks.empty()) blocks.back() = std::make_shared<pb::IndexBlock>(*blocks.back());
+  return make_snapshot_part(std::move(blocks), 1000, [](const auto& index_block, auto& block) {
+    *block.add_index_blocks() = index_block;
+  });
+}
+
+void RecordIndex::replace_blocks(std::vector<pb::IndexBlock> blocks) {
+  const std::lock_guard lock(mutex_);
+  blocks_.clear();
+  for (auto& block : blocks) blocks_.push_back(std::make_shared<pb::IndexBlock>(std::move(block)));
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,59 @@
+// Maps positions to replicated entries.
+//
+// Replicas store commands, and a command's record depends on the state that it met. The index
+// keeps the exceptions (rejected commands, images of delisted products) for each block of about
+// 1 MiB, so any block's records can be derived again without a second copy of the log.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "roles/log/replica/state_machine.h"
+#include "roles/log/snapshot_sink.h"
+
+namespace kestrel::log {
+
+// What a record's header depends on.
+struct RecordCursor {
+  LogPosition position = 0;
+  TimeMs time_ms = 0;
+  std::uint64_t uploaded_image_count = 0;
+};
+
+// 0 for a write without items.
+std::uint64_t count_positions(const pb::Write& write);
+// Returns the record that `write` becomes after `previous`.
+pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs entry_time_ms);
+
+// Derives the records of `entries`, which are all the entries of `block`.
+Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
+                                               std::span<const replica::CommittedEntry> entries);
+
+// Deterministic and thread-safe.
+class RecordIndex {
+ public:
+  using Block = std::shared_ptr<const pb::IndexBlock>;
+
+  // Must be called for each entry that has a command, with the records that it produced.
+  void add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
+                 std::span<const pb::Record> records);
+
+  // Each returns the first block that ends at or after the argument, or nullptr.
+  Block find_block_by_position(LogPosition position) const;
+  Block find_block_by_time(TimeMs time_ms) const;
+  Block find_block_by_entry(replica::EntryIndex entry_index) const;
+
+  SnapshotPart capture_snapshot() const;
+  void replace_blocks(std::vector<pb::IndexBlock> blocks);
+
+ private:
+  template <typename Value>
+  Block find_block(Value (pb::IndexBlock::*get_end)() const, Value value) const;
+
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<pb::IndexBlock>> blocks_;  // Only the last one changes.
+};
+
+}  // namespace kestrel::log

@@ -1,0 +1,65 @@
+#include "roles/log/record_reader.h"
+
+#include "roles/log/tail_cache.h"
+
+namespace kestrel::log {
+
+Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition after_position) const {
+  const RecordIndex::Block block = index_.find_block_by_position(after_position + 1);
+  if (!block)
+    return make_error(StatusCode::kUnavailable, "position={} is not applied", after_position + 1);
+  std::vector<replica::CommittedEntry> entries;
+  for (auto index = block->first_entry_index(); index <= block->last_entry_index();) {
+    ASSIGN_OR_RETURN(auto batch, replica_.read_entries(index, block->command_bytes()));
+    if (batch.empty())
+      return make_error(StatusCode::kUnavailable, "index={} is not applied", index);
+    batch.resize(std::min<std::size_t>(batch.size(), block->last_entry_index() + 1 - index));
+    index += batch.size();
+    std::move(batch.begin(), batch.end(), std::back_inserter(entries));
+  }
+  ASSIGN_OR_RETURN(std::vector<pb::Record> records, derive_records(*block, entries));
+  std::erase_if(records,
+                [&](const auto& record) { return record.last_position() <= after_position; });
+  return records;
+}
+
+Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_position) const {
+  auto local_records = read_local_records(after_position);
+  if (local_records.ok() || absl::IsUnavailable(local_records.status())) return local_records;
+  const auto chunk = archive_.load_chunk_at(after_position + 1);
+  if (!chunk.ok()) {
+    return make_error(StatusCode::kUnavailable, "{}; {}", get_message(local_records.status()),
+                      get_message(chunk.status()));
+  }
+  std::vector<pb::Record> records;
+  std::size_t size_bytes = 0;
+  for (const pb::Record& record : (*chunk)->records()) {
+    if (record.last_position() <= after_position) continue;
+    size_bytes += records.emplace_back(record).ByteSizeLong();
+    if (size_bytes >= kMaxResponseBytes) break;
+  }
+  return records;
+}
+
+Result<LogPosition> RecordReader::find_position_before(TimeMs time_ms,
+                                                       LogPosition applied_position) const {
+  const RecordIndex::Block block = index_.find_block_by_time(time_ms);
+  if (!block) return applied_position;
+  for (LogPosition position = block->previous_position();;) {
+    ASSIGN_OR_RETURN(const std::vector<pb::Record> records, read_records(position));
+    for (const pb::Record& record : records) {
+      if (record.time_ms() >= time_ms) return std::min(position, applied_position);
+      position = record.last_position();
+    }
+  }
+}
+
+LogPosition RecordReader::get_trimmed_position(LogPosition applied_position) const {
+  const replica::EntryIndex first_index = replica_.get_status().first_index;
+  const RecordIndex::Block block = index_.find_block_by_entry(first_index);
+  if (!block) return applied_position;
+  return block->first_entry_index() >= first_index ? block->previous_position()
+                                                   : block->last_position();
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/archive/archive.h"
+#include "roles/log/record_index.h"
+#include "roles/log/replica/replica.h"
+
+namespace kestrel::log {
+
+// Reads applied records from the replica's files or the archive. Blocking and thread-safe.
+class RecordReader {
+ public:
+  RecordReader(const RecordIndex& index, replica::Replica& replica, archive::Archive& archive)
+      : index_(index), replica_(replica), archive_(archive) {}
+
+  // Returns about 1 MiB of consecutive records, from the one that contains after_position + 1.
+  // Uses the archive if the local entries are trimmed or corrupt.
+  Result<std::vector<pb::Record>> read_records(LogPosition after_position) const;
+  Result<std::vector<pb::Record>> read_local_records(LogPosition after_position) const;
+
+  // Returns the last position of the last record before `time_ms`, at most `applied_position`.
+  Result<LogPosition> find_position_before(TimeMs time_ms, LogPosition applied_position) const;
+
+  // read_local_records serves the positions after the returned one.
+  LogPosition get_trimmed_position(LogPosition applied_position) const;
+
+ private:
+  const RecordIndex& index_;
+  replica::Replica& replica_;
+  archive::Archive& archive_;
+};
+
+}  // namespace kestrel::log

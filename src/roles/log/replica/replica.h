@@ -1,0 +1,135 @@
+// One member of a replicated state machine: Raft, its files and its RPC methods.
+//
+// Every start is a recovery, because a replica cannot tell that its disk was rolled back. Until
+// recovery ends, it counts toward no quorum and must not answer clients.
+//
+// All methods are thread-safe. Callbacks run once, on the event loop, never inside the call.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "io/rpc/server.h"
+#include "roles/log/replica/state_machine.h"
+
+namespace kestrel::replica {
+
+inline constexpr std::size_t kMaxCommandBytes = 48 << 20;
+
+struct Member {
+  std::string name;
+  std::string address;
+  bool is_voter = true;
+};
+
+struct ReplicaOptions {
+  // Files and messages of another cluster are rejected.
+  std::string cluster_id;
+  std::string name;
+  std::string address;
+  // Used while the local log is empty. A replica that is not listed waits for add_member.
+  std::vector<Member> initial_members;
+  // Addresses by member name. These, and those in `initial_members`, override the ones in the log.
+  std::map<std::string, std::string> configured_addresses;
+  // Created if missing. The replica owns everything in it.
+  Path directory;
+  rpc::Credentials credentials;
+  // Polled on a background thread while the local log is empty. If every member's log is empty,
+  // the replicas create a cluster only if this returns true, so it should consult a marker outside
+  // `directory`. Otherwise the loss of all disks would silently start an empty cluster.
+  std::function<bool()> is_cluster_new = [] { return true; };
+  // Runs on the event loop after a failed write or fsync. The replica has stopped, and the process
+  // should exit. If unset, the process aborts.
+  std::function<void(Status)> on_fatal_error;
+
+  // A snapshot is taken after this many command bytes or entries, but not before the log has grown
+  // by the size of the previous snapshot.
+  std::uint64_t snapshot_interval_bytes = 256 << 20;
+  std::uint64_t snapshot_interval_entries = 500'000;
+  std::uint64_t segment_bytes = 64 << 20;
+  // ReplicaStatus::is_disk_low is set below this much free space.
+  std::uint64_t low_disk_bytes = 256 << 20;
+};
+
+struct ReplicaStatus {
+  bool is_recovering = true;
+  // True once this replica leads and has applied an entry of its own term.
+  bool is_leader = false;
+  std::uint64_t term = 0;
+  // Empty if no leader is known.
+  std::string leader_name;
+  std::string leader_address;
+  std::vector<Member> members;
+  // read_entries serves [first_index, applied_index].
+  EntryIndex first_index = 1;
+  EntryIndex applied_index = 0;
+  EntryIndex commit_index = 0;
+  EntryIndex snapshot_index = 0;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t free_disk_bytes = 0;
+  // On the leader: its own disk is low, or those with enough space are not a majority. The
+  // application should then refuse large commands, which leaves the rest for small ones.
+  bool is_disk_low = false;
+};
+
+struct ReadConfirmation {
+  // Applied here, and not below any entry that was committed before confirm_read was called.
+  EntryIndex index = 0;
+  // The time that an entry proposed now would get.
+  TimeMs time_ms = 0;
+};
+
+// Errors of the leader's operations:
+//   kFailedPrecondition  not the leader. Nothing happened; see ReplicaStatus::leader_address.
+//   kResourceExhausted   too many uncommitted bytes, or the disk is full. Nothing happened.
+//   kInvalidArgument     invalid command or member. Nothing happened.
+//   kUnavailable         leadership was lost. The operation may or may not take effect.
+// An operation ends within about a second of the leader losing its quorum.
+class Replica {
+ public:
+  using StatusCallback = std::function<void(Status)>;
+
+  // Opens the files, restores the newest snapshot and adds handlers to `server`, which must not
+  // listen yet. Call it off the loop's thread. Work that blocks `loop` or the server's loops for
+  // 500 ms causes an election. Destroy `server`, then the replica (off the loop's thread), then
+  // `state_machine` and `loop`. Pending callbacks are dropped on destruction.
+  static Result<std::unique_ptr<Replica>> open(ReplicaOptions options, rpc::EventLoop& loop,
+                                               rpc::Server& server, StateMachine& state_machine);
+  virtual ~Replica() = default;
+
+  // Appends a non-empty command. `done` gets the result of StateMachine::apply_entry, after fsync
+  // on a majority. Calls from one thread are appended in order, and concurrent ones share an fsync.
+  virtual void propose(std::string command, rpc::Callback<std::string> done) = 0;
+  // Confirms leadership with a quorum round that begins after this call, then waits until the
+  // commit index is applied. Concurrent calls share a round. Nothing is written to disk.
+  virtual void confirm_read(rpc::Callback<ReadConfirmation> done) = 0;
+
+  // Adds a learner, or changes a member's address. `done` runs when that is committed. The leader
+  // promotes a learner to voter once it has caught up. Both methods are idempotent, and return
+  // kAborted while another membership change is uncommitted.
+  virtual void add_member(std::string name, std::string address, StatusCallback done) = 0;
+  virtual void remove_member(std::string name, StatusCallback done) = 0;
+  // Operator override: ends recovery with the most up-to-date log among the members that answer,
+  // without waiting for the others. Loses acknowledged writes if only those others hold them.
+  virtual void force_recovery() = 0;
+
+  // Allows this replica to delete its entries up to `index`. It deletes whole segment files, once
+  // a snapshot covers them. Without this call the whole log stays on disk.
+  virtual void trim_prefix(EntryIndex index) = 0;
+
+  // Returns consecutive applied entries from `first_index`: about `max_bytes`, at least one, and
+  // none if `first_index` is not applied yet. An entry is readable from the start of its
+  // apply_entry call. Recent entries come from memory; older ones block on the disk.
+  // Returns kOutOfRange below ReplicaStatus::first_index. Returns kDataLoss for a corrupt entry,
+  // which the replica then fetches again from its peers.
+  virtual Result<std::vector<CommittedEntry>> read_entries(EntryIndex first_index,
+                                                           std::size_t max_bytes) = 0;
+
+  virtual ReplicaStatus get_status() const = 0;
+};
+
+}  // namespace kestrel::replica

@@ -1,0 +1,299 @@
+#include "roles/log/replica/segment_store.h"
+
+#include <limits>
+#include <utility>
+
+#include "roles/log/raft/log.h"
+
+namespace kestrel::replica {
+namespace {
+
+using raft::Index;
+
+constexpr std::uint64_t kCheckpointIntervalBytes = 256 << 10;
+
+Result<raft::wire::Entry> parse_entry(const Frame& frame) {
+  raft::wire::Entry entry;
+  if (entry.ParseFromArray(frame.payload.data(), frame.payload.size()) &&
+      entry.index() == frame.sequence) {
+    return entry;
+  }
+  return make_error(StatusCode::kDataLoss, "malformed log entry: index={}", frame.sequence);
+}
+
+Result<Frame> read_expected_frame(FrameReader& reader, Index expected_index) {
+  ASSIGN_OR_RETURN(const Frame frame, reader.read_frame());
+  if (frame.sequence == expected_index) return frame;
+  return make_error(StatusCode::kDataLoss, "misplaced log entry: expected={} actual={}",
+                    expected_index, frame.sequence);
+}
+
+// A failed sync may have dropped dirty pages, so it must not look like a retryable full disk.
+Status forbid_retry(const Status& status) {
+  return status.ok() ? status : Status(StatusCode::kDataLoss, status.message());
+}
+
+}  // namespace
+
+SegmentStore::SegmentStore(const Path& directory, std::uint64_t checksum_seed,
+                           std::uint64_t segment_bytes)
+    : files_{directory, ".log"}, format_{"KLOG", checksum_seed}, segment_bytes_(segment_bytes) {}
+
+Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary& summary) {
+  const raft::EntryId snapshot_entry = raft::get_last_entry_id(summary);
+  ASSIGN_OR_RETURN(std::set<Index> segments, files_.list_indexes());
+  if (segments.empty() || *segments.begin() > snapshot_entry.index + 1) {
+    RETURN_IF_ERROR(create_segment(snapshot_entry.index + 1));
+    segments.insert(snapshot_entry.index + 1);
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    for (const Index segment : segments) segments_[segment] = files_.get_size(segment);
+    // Offsets after a gap are provisional, so those of an earlier scan are dropped.
+    ++truncation_count_;
+    checkpoints_.clear();
+    // While the log has a gap, peers may still fetch the entries after it.
+    end_.index = std::numeric_limits<Index>::max();
+  }
+
+  auto segment = std::prev(segments.upper_bound(std::max(snapshot_entry.index, *segments.begin())));
+  Scan scan{snapshot_entry, summary, {*segment, *segment, 0}};
+  for (; segment != segments.end(); ++segment) RETURN_IF_ERROR(scan_segment(*segment, scan));
+  if (scan.contradicts_snapshot) {
+    RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
+    return std::nullopt;
+  }
+  if (scan.gap) return scan.gap;
+  if (scan.end.index <= snapshot_entry.index) return LogGap{scan.end.index, snapshot_entry};
+  RETURN_IF_ERROR(set_end(scan.end));
+  return std::nullopt;
+}
+
+Status SegmentStore::scan_segment(Index segment, Scan& scan) {
+  ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(files_.get_path(segment), format_));
+  while (!reader.is_at_end()) {
+    const std::uint64_t offset = reader.get_offset();
+    const Result<Frame> frame = reader.read_frame();
+    if (absl::IsDataLoss(frame.status())) {
+      reader.skip_to_next_magic();
+      continue;
+    }
+    RETURN_IF_ERROR(frame.status());
+    if (frame->sequence < std::max(scan.end.index, segment)) continue;
+    ASSIGN_OR_RETURN(const raft::wire::Entry entry, parse_entry(*frame));
+    const raft::EntryId id = raft::get_entry_id(entry);
+    scan.contradicts_snapshot |= id.index == scan.snapshot_entry.index && id != scan.snapshot_entry;
+    // A misplaced block can hold the next entry at the wrong offset.
+    const bool follows_gap =
+        id.index > scan.end.index || offset != (segment == scan.end.segment ? scan.end.offset : 0);
+    if (follows_gap && !scan.gap) scan.gap = LogGap{scan.end.index, id};
+    if (id.index > scan.snapshot_entry.index && !scan.gap && !scan.contradicts_snapshot) {
+      raft::extend_summary(scan.summary, entry);
+    }
+    scan.end = {id.index + 1, segment, reader.get_offset()};
+    if (scan.gap && scan.gap->first_index == id.index) continue;
+    const std::lock_guard lock(mutex_);
+    if (follows_gap) checkpoints_[id.index] = offset;
+    add_checkpoint({id.index, segment, offset});
+  }
+  return {};
+}
+
+Status SegmentStore::append_entries(const raft::Entries& entries) {
+  const Index first_index = entries.front()->index();
+  KESTREL_CHECK(first_index <= end_.index, "first_index={} next_index={}", first_index, end_.index);
+  if (first_index < end_.index) RETURN_IF_ERROR(forbid_retry(truncate_suffix(first_index)));
+  if (end_.offset >= segment_bytes_) RETURN_IF_ERROR(create_segment(first_index));
+
+  std::string bytes;
+  for (const raft::EntryPointer& entry : entries) {
+    append_frame(format_, {entry->index(), entry->SerializeAsString()}, bytes);
+  }
+  RETURN_IF_ERROR(active_file_.write_at(end_.offset, bytes));
+  RETURN_IF_ERROR(forbid_retry(active_file_.sync()));
+
+  const std::lock_guard lock(mutex_);
+  add_checkpoint(end_);
+  end_.index += entries.size();
+  end_.offset += bytes.size();
+  segments_[end_.segment] = end_.offset;
+  return {};
+}
+
+Status SegmentStore::overwrite_entries(const raft::Entries& entries) {
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    ASSIGN_OR_RETURN(const Location location, locate_entry((*entry)->index()));
+    std::string bytes;
+    do {
+      append_frame(format_, {(*entry)->index(), (*entry)->SerializeAsString()}, bytes);
+    } while (++entry != entries.end() && !segments_.contains((*entry)->index()));
+    ASSIGN_OR_RETURN(const File file,
+                     File::open(files_.get_path(location.segment), O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(file.write_at(location.offset, bytes));
+    RETURN_IF_ERROR(file.sync());
+  }
+  return sync_directory(files_.directory);
+}
+
+Status SegmentStore::truncate_suffix(Index first_index) {
+  ASSIGN_OR_RETURN(const Location location, locate_entry(first_index));
+  return set_end(location);
+}
+
+Status SegmentStore::reset_entries(Index next_index) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++truncation_count_;
+    checkpoints_.clear();
+    end_.index = next_index;
+  }
+  while (!segments_.empty()) RETURN_IF_ERROR(remove_segment(segments_.rbegin()->first));
+  return create_segment(next_index);
+}
+
+Status SegmentStore::trim_prefix(Index last_index) {
+  while (segments_.size() > 1 && std::next(segments_.begin())->first <= last_index + 1) {
+    RETURN_IF_ERROR(remove_segment(segments_.begin()->first));
+  }
+  const std::lock_guard lock(mutex_);
+  checkpoints_.erase(checkpoints_.begin(), checkpoints_.lower_bound(segments_.begin()->first));
+  return {};
+}
+
+Result<raft::Entries> SegmentStore::read_entries(Index first_index, Index last_index,
+                                                 std::size_t max_bytes) {
+  Location location;
+  Result<raft::Entries> entries;
+  // A concurrent truncation or trim can fail one attempt without any damage.
+  for (int attempt = 0; attempt < 2 && !entries.ok(); ++attempt) {
+    entries = read_from_checkpoint(first_index, last_index, max_bytes, location);
+  }
+  if (entries.ok() || absl::IsOutOfRange(entries.status())) return entries;
+  const std::lock_guard lock(mutex_);
+  damaged_index_ = location.index;
+  return Status(StatusCode::kDataLoss, entries.status().message());
+}
+
+Index SegmentStore::take_damaged_index() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(damaged_index_, 0);
+}
+
+Index SegmentStore::get_first_index() const {
+  const std::lock_guard lock(mutex_);
+  return segments_.empty() ? end_.index : segments_.begin()->first;
+}
+
+std::uint64_t SegmentStore::get_total_bytes() const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t total_bytes = 0;
+  for (const auto& [first_index, size] : segments_) total_bytes += size;
+  return total_bytes;
+}
+
+SegmentStore::Location SegmentStore::find_checkpoint(Index index) const {
+  const Index segment = std::prev(segments_.upper_bound(index))->first;
+  auto checkpoint = checkpoints_.upper_bound(index);
+  if (checkpoint == checkpoints_.begin() || (--checkpoint)->first <= segment) {
+    return {segment, segment, 0};
+  }
+  return {checkpoint->first, segment, checkpoint->second};
+}
+
+void SegmentStore::add_checkpoint(const Location& location) {
+  if (location.offset >= find_checkpoint(location.index).offset + kCheckpointIntervalBytes) {
+    checkpoints_[location.index] = location.offset;
+  }
+}
+
+Result<SegmentStore::Location> SegmentStore::locate_entry(Index index) {
+  if (index < get_first_index()) {
+    return make_error(StatusCode::kOutOfRange, "log entry is trimmed: index={}", index);
+  }
+  std::unique_lock lock(mutex_);
+  Location location = find_checkpoint(index);
+  lock.unlock();
+  if (location.index == index) return location;
+  ASSIGN_OR_RETURN(FrameReader reader,
+                   FrameReader::open(files_.get_path(location.segment), format_, location.offset));
+  for (; location.index < index; ++location.index) {
+    RETURN_IF_ERROR(read_expected_frame(reader, location.index).status());
+  }
+  location.offset = reader.get_offset();
+  return location;
+}
+
+// On failure, `location` is that of the unreadable entry.
+Result<raft::Entries> SegmentStore::read_from_checkpoint(Index first_index, Index last_index,
+                                                         std::size_t max_bytes,
+                                                         Location& location) {
+  std::unique_lock lock(mutex_);
+  const auto next_segment = segments_.upper_bound(first_index);
+  if (next_segment != segments_.end()) last_index = std::min(last_index, next_segment->first - 1);
+  last_index = std::min(last_index, end_.index - 1);
+  if (next_segment == segments_.begin() || first_index > last_index) {
+    return make_error(StatusCode::kOutOfRange, "log entry is not stored: index={}", first_index);
+  }
+  location = find_checkpoint(first_index);
+  const std::uint64_t truncation_count = truncation_count_;
+  lock.unlock();
+
+  ASSIGN_OR_RETURN(FrameReader reader,
+                   FrameReader::open(files_.get_path(location.segment), format_, location.offset));
+  raft::Entries entries;
+  for (std::size_t total_bytes = 0;
+       location.index <= last_index && (entries.empty() || total_bytes < max_bytes);
+       ++location.index) {
+    if (reader.get_offset() >= location.offset + kCheckpointIntervalBytes) {
+      location.offset = reader.get_offset();
+      const std::lock_guard checkpoint_lock(mutex_);
+      if (truncation_count == truncation_count_) checkpoints_[location.index] = location.offset;
+    }
+    const Result<Frame> frame = read_expected_frame(reader, location.index);
+    if (!frame.ok() && !entries.empty()) break;
+    RETURN_IF_ERROR(frame.status());
+    if (location.index < first_index) continue;
+    ASSIGN_OR_RETURN(raft::wire::Entry entry, parse_entry(*frame));
+    total_bytes += raft::get_entry_bytes(entry);
+    entries.push_back(std::make_shared<const raft::wire::Entry>(std::move(entry)));
+  }
+  return entries;
+}
+
+Status SegmentStore::create_segment(Index first_index) {
+  ASSIGN_OR_RETURN(active_file_,
+                   File::open(files_.get_path(first_index), O_WRONLY | O_CREAT | O_TRUNC));
+  RETURN_IF_ERROR(forbid_retry(sync_directory(files_.directory)));
+  const std::lock_guard lock(mutex_);
+  segments_[first_index] = 0;
+  end_ = {first_index, first_index, 0};
+  return {};
+}
+
+Status SegmentStore::remove_segment(Index segment) {
+  {
+    const std::lock_guard lock(mutex_);
+    segments_.erase(segment);
+  }
+  return forbid_retry(files_.remove_file(segment));
+}
+
+Status SegmentStore::set_end(const Location& end) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++truncation_count_;
+    checkpoints_.erase(checkpoints_.upper_bound(end.index), checkpoints_.end());
+    segments_[end.segment] = end.offset;
+    end_ = end;
+  }
+  while (segments_.rbegin()->first > end.segment) {
+    RETURN_IF_ERROR(remove_segment(segments_.rbegin()->first));
+  }
+  ASSIGN_OR_RETURN(active_file_, File::open(files_.get_path(end.segment), O_WRONLY));
+  RETURN_IF_ERROR(active_file_.truncate(end.offset));
+  // After a restart this also makes durable what the previous process wrote and did not sync.
+  RETURN_IF_ERROR(active_file_.sync());
+  return sync_directory(files_.directory);
+}
+
+}  // namespace kestrel::replica

@@ -1,0 +1,100 @@
+// The log's entries on disk, as segment files named by their first index.
+//
+// One thread at a time may call the methods that change the files. The others are thread-safe and
+// hold no lock during I/O, so readers never delay an append.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "roles/log/raft/types.h"
+#include "roles/log/replica/frame.h"
+#include "roles/log/replica/indexed_files.h"
+
+namespace kestrel::replica {
+
+// Unreadable entries that are followed by a known one, so they are not a torn tail.
+struct LogGap {
+  raft::Index first_index = 0;
+  // A log that holds this entry also holds the missing ones.
+  raft::EntryId next_known_entry;
+};
+
+class SegmentStore {
+ public:
+  SegmentStore(const Path& directory, std::uint64_t checksum_seed, std::uint64_t segment_bytes);
+
+  // Verifies the segments from the snapshot described by `summary` on, extends `summary` with the
+  // later entries, and removes a torn tail. If it returns a gap, only reads, overwrite_entries and
+  // truncate_suffix are allowed until a later call returns none.
+  Result<std::optional<LogGap>> scan_entries(raft::wire::LogSummary& summary);
+
+  // Replaces the entries from the first one's index on. Durable on return. Only
+  // kResourceExhausted, for a full disk, may be retried.
+  Status append_entries(const raft::Entries& entries);
+  // Rewrites damaged entries in place. `entries` must equal those first stored at their indexes.
+  Status overwrite_entries(const raft::Entries& entries);
+  // Removes the entries from `first_index` on.
+  Status truncate_suffix(raft::Index first_index);
+  // Removes every entry. The next one will have `next_index`.
+  Status reset_entries(raft::Index next_index);
+  // Removes the closed segments that end at or before `last_index`.
+  Status trim_prefix(raft::Index last_index);
+
+  // Returns a non-empty prefix of [first_index, last_index] of about `max_bytes`. Returns
+  // kOutOfRange if `first_index` is not stored, and kDataLoss if it cannot be read.
+  Result<raft::Entries> read_entries(raft::Index first_index, raft::Index last_index,
+                                     std::size_t max_bytes);
+  // Returns and forgets the entry that most recently failed a read, or 0.
+  raft::Index take_damaged_index();
+  raft::Index get_first_index() const;
+  std::uint64_t get_total_bytes() const;
+  std::uint64_t get_truncation_count() const { return truncation_count_; }
+
+ private:
+  struct Location {
+    raft::Index index = 0;
+    raft::Index segment = 0;
+    std::uint64_t offset = 0;
+  };
+
+  struct Scan {
+    raft::EntryId snapshot_entry;
+    raft::wire::LogSummary& summary;
+    // Follows the last valid entry.
+    Location end;
+    std::optional<LogGap> gap;
+    // True after a crash between installing a snapshot and removing the log that it replaces.
+    bool contradicts_snapshot = false;
+  };
+
+  Status scan_segment(raft::Index segment, Scan& scan);
+  // Returns the nearest known location at or before `index`. Requires mutex_ and a stored index.
+  Location find_checkpoint(raft::Index index) const;
+  // Requires mutex_.
+  void add_checkpoint(const Location& location);
+  Result<Location> locate_entry(raft::Index index);
+  Result<raft::Entries> read_from_checkpoint(raft::Index first_index, raft::Index last_index,
+                                             std::size_t max_bytes, Location& location);
+  Status create_segment(raft::Index first_index);
+  Status remove_segment(raft::Index segment);
+  Status set_end(const Location& end);
+
+  const IndexedFiles files_;
+  const FrameFormat format_;
+  const std::uint64_t segment_bytes_;
+  File active_file_;
+
+  mutable std::mutex mutex_;  // Guards the fields below.
+  // Each segment's first index and size.
+  std::map<raft::Index, std::uint64_t> segments_;
+  // Sparse entry offsets, learned from appends and reads.
+  std::map<raft::Index, std::uint64_t> checkpoints_;
+  Location end_;
+  std::atomic<std::uint64_t> truncation_count_ = 0;
+  raft::Index damaged_index_ = 0;
+};
+
+}  // namespace kestrel::replica

@@ -1,0 +1,210 @@
+#include "roles/log/replica/storage.h"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+
+#include "support/file_corruption.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::replica {
+namespace {
+
+namespace fs = std::filesystem;
+using raft::EntryId;
+using raft::Index;
+
+raft::Entries make_entries(Index first_index, Index last_index, raft::Term term,
+                           std::size_t command_bytes = 60) {
+  raft::Entries entries;
+  for (Index index = first_index; index <= last_index; ++index) {
+    auto entry = std::make_shared<raft::wire::Entry>();
+    entry->set_index(index);
+    entry->set_term(term);
+    entry->set_command(fmt::format("{:0{}}", index, command_bytes));
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+class StorageTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kFrameBytes = 98;
+
+  void SetUp() override {
+    options_.cluster_id = "test-cluster";
+    options_.directory = directory_.get_path();
+    options_.segment_bytes = 5 * kFrameBytes;
+    ASSERT_OK(reopen_storage());
+  }
+
+  Result<LoadedState> reopen_storage() {
+    storage_ = std::make_unique<Storage>(options_);
+    return storage_->load_state();
+  }
+
+  EntryId reopen_and_get_last_entry() {
+    const LoadedState loaded = reopen_storage().value();
+    EXPECT_FALSE(loaded.gap.has_value());
+    return raft::get_last_entry_id(loaded.state.summary);
+  }
+
+  LogGap reopen_and_get_gap() { return reopen_storage().value().gap.value_or(LogGap()); }
+
+  // Writes the segments [1, 5], [6, 10] and [11, 15].
+  void write_three_segments() {
+    for (const Index first : {1, 6, 11}) {
+      ASSERT_OK(storage_->write_batch({1, 0, make_entries(first, first + 4, 1)}));
+    }
+  }
+
+  void write_snapshot(EntryId last_entry) {
+    raft::wire::LogSummary summary;
+    for (const auto& entry : make_entries(1, last_entry.index, last_entry.term)) {
+      raft::extend_summary(summary, *entry);
+    }
+    ASSERT_OK(storage_->get_snapshots().write_snapshot(
+        summary, [](const BlockSink& sink) { return sink("state"); }));
+  }
+
+  Path get_segment_path(Index first_index) const {
+    return IndexedFiles{options_.directory, ".log"}.get_path(first_index);
+  }
+
+  Result<Index> read_command(Index index) {
+    ASSIGN_OR_RETURN(const auto entries, storage_->get_segments().read_entries(index, index, 0));
+    return std::stoull(entries.at(0)->command());
+  }
+
+  TemporaryDirectory directory_;
+  ReplicaOptions options_;
+  std::unique_ptr<Storage> storage_;
+};
+
+TEST_F(StorageTest, TornTailOfEveryLengthIsRemoved) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 2, 1)}));
+  const std::string bytes = read_file(get_segment_path(1)).value();
+  for (std::size_t size = 0; size <= bytes.size(); size += 7) {
+    ASSERT_OK(write_file_atomically(get_segment_path(1), bytes.substr(0, size)));
+    EXPECT_EQ(reopen_and_get_last_entry().index, size / kFrameBytes);
+    EXPECT_EQ(fs::file_size(get_segment_path(1)), size - size % kFrameBytes);
+  }
+}
+
+TEST_F(StorageTest, ConflictingAppendReplacesSuffixAcrossSegments) {
+  write_three_segments();
+  ASSERT_OK(storage_->write_batch({2, 0, make_entries(4, 4, 2)}));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{2, 4}));
+  EXPECT_EQ(reopen_storage()->state.term, 2);
+}
+
+TEST_F(StorageTest, InteriorCorruptionIsReportedAndNotTruncated) {
+  write_three_segments();
+  flip_file_byte(get_segment_path(6), 4 * kFrameBytes + 26);
+  const LogGap gap = reopen_and_get_gap();
+  EXPECT_EQ(gap.first_index, 10);
+  EXPECT_EQ(gap.next_known_entry, (EntryId{1, 11}));
+  EXPECT_EQ(read_command(13).value(), 13);
+  ASSERT_OK(storage_->get_segments().overwrite_entries(make_entries(10, 11, 1)));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 15}));
+}
+
+TEST_F(StorageTest, EntriesBetweenGapsOfOneSegmentStayReadable) {
+  write_three_segments();
+  flip_file_byte(get_segment_path(6), kFrameBytes);
+  flip_file_byte(get_segment_path(6), 3 * kFrameBytes);
+  EXPECT_EQ(reopen_and_get_gap().first_index, 7);
+  EXPECT_EQ(read_command(8).value(), 8);
+  EXPECT_EQ(read_command(10).value(), 10);
+}
+
+TEST_F(StorageTest, EntryAtWrongOffsetIsAGap) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 2, 1)}));
+  std::string bytes = read_file(get_segment_path(1)).value();
+  ASSERT_OK(write_file_atomically(get_segment_path(1), bytes.insert(kFrameBytes, "garbage")));
+  EXPECT_EQ(reopen_and_get_gap().first_index, 2);
+  ASSERT_OK(storage_->get_segments().overwrite_entries(make_entries(2, 2, 1)));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 2}));
+  EXPECT_EQ(read_command(2).value(), 2);
+}
+
+TEST_F(StorageTest, DiscardingGapKeepsPrefix) {
+  write_three_segments();
+  flip_file_byte(get_segment_path(6), kFrameBytes);
+  const LogGap gap = reopen_and_get_gap();
+  ASSERT_OK(storage_->discard_gap(gap, 0));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 6}));
+}
+
+TEST_F(StorageTest, LogThatContradictsSnapshotIsDiscarded) {
+  write_three_segments();
+  write_snapshot({2, 8});
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{2, 8}));
+  EXPECT_EQ(storage_->get_segments().get_first_index(), 9);
+}
+
+TEST_F(StorageTest, TrimRemovesOnlyWholeSegments) {
+  write_three_segments();
+  write_snapshot({1, 9});
+  ASSERT_OK(storage_->get_segments().trim_prefix(9));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 15}));
+  EXPECT_TRUE(absl::IsOutOfRange(read_command(5).status()));
+  EXPECT_EQ(read_command(6).value(), 6);
+}
+
+TEST_F(StorageTest, ReadsLargeSegmentInAnyOrder) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 200, 1, 20'000)}));
+  for (Index step = 0; step < 200; ++step) {
+    const Index index = 200 - step * 37 % 200;
+    EXPECT_EQ(read_command(index).value(), index);
+  }
+  ASSERT_OK(storage_->write_batch({2, 0, make_entries(90, 150, 2, 9000)}));
+  for (Index index = 150; index > 80; --index) EXPECT_EQ(read_command(index).value(), index);
+}
+
+TEST_F(StorageTest, FullDiskReleasesReserveAndIsRetryable) {
+  write_three_segments();
+  ASSERT_OK(storage_->check_disk_space(0));
+  ASSERT_TRUE(fs::exists(options_.directory / "reserve"));
+  fs::create_symlink("/dev/full", get_segment_path(16));
+  EXPECT_TRUE(absl::IsResourceExhausted(storage_->write_batch({1, 0, make_entries(16, 16, 1)})));
+  EXPECT_FALSE(fs::exists(options_.directory / "reserve"));
+  EXPECT_TRUE(absl::IsOutOfRange(read_command(16).status()));
+}
+
+TEST_F(StorageTest, RejectsDirectoryOfAnotherCluster) {
+  options_.cluster_id = "other-cluster";
+  EXPECT_TRUE(absl::IsFailedPrecondition(reopen_storage().status()));
+}
+
+TEST_F(StorageTest, DetectsRemovedDirectory) {
+  fs::remove_all(options_.directory);
+  EXPECT_TRUE(absl::IsNotFound(storage_->check_disk_space(0).status()));
+}
+
+TEST_F(StorageTest, UnknownVersionIsAnErrorAndKeepsTheFile) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 1, 1)}));
+  std::string bytes = read_file(get_segment_path(1)).value();
+  bytes[12] = 2;
+  const std::uint64_t checksum =
+      compute_checksum(bytes.substr(8), compute_checksum(options_.cluster_id));
+  std::memcpy(bytes.data(), &checksum, sizeof(checksum));
+  ASSERT_OK(write_file_atomically(get_segment_path(1), bytes));
+  EXPECT_TRUE(absl::IsUnimplemented(reopen_storage().status()));
+  EXPECT_EQ(read_file(get_segment_path(1)).value(), bytes);
+}
+
+TEST_F(StorageTest, OpensGoldenDirectory) {
+  fs::copy(Path(KESTREL_TEST_DATA) / "log_replica_v1", options_.directory,
+           fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  const raft::StoredState state = reopen_storage().value().state;
+  EXPECT_EQ(state.term, 1);
+  EXPECT_EQ(state.snapshot_index, 9);
+  EXPECT_EQ(state.summary.last_index(), 15);
+  EXPECT_EQ(read_command(3).value(), 3);
+  EXPECT_EQ(storage_->get_snapshots().open_snapshot(9).value()().value(), "state");
+}
+
+}  // namespace
+}  // namespace kestrel::replica

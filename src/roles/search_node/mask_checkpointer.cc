@@ -1,0 +1,121 @@
+#include "roles/search_node/mask_checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <map>
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr auto kPollingInterval = std::chrono::milliseconds(500);
+
+// Garbage collection removes this key together with the segment's file. Replicas overwrite each
+// other's checkpoints, which are interchangeable.
+std::string get_checkpoint_key(const pb::Segment& segment) {
+  return segment.index_file().key() + ".masks";
+}
+
+// Returns the position of each served segment's last checkpoint or load.
+std::map<SegmentId, LogPosition> update_saved_positions(
+    const ServingState& state, const std::map<SegmentId, LogPosition>& saved_positions) {
+  std::map<SegmentId, LogPosition> positions;
+  for (const auto& [segment_id, segment] : *state.segments) {
+    if (segment->get_index() == nullptr) continue;
+    const auto saved = saved_positions.find(segment_id);
+    positions[segment_id] =
+        saved != saved_positions.end() ? saved->second : segment->get_initial_position();
+  }
+  return positions;
+}
+
+}  // namespace
+
+MaskCheckpointer::MaskCheckpointer(const NodeOptions& options, const SegmentCache& cache,
+                                   const SegmentTable& table)
+    : options_(options), cache_(cache), table_(table) {
+  if (options.tier == Tier::kHot) return;
+  thread_ =
+      std::jthread([this](const std::stop_token& stop_token) { save_checkpoints(stop_token); });
+}
+
+void MaskCheckpointer::restore_masks(ServedSegment& segment) const {
+  if (options_.tier == Tier::kHot || segment.get_index() == nullptr ||
+      !is_checkpoint_due(segment.get_initial_position())) {
+    return;
+  }
+  const pb::Segment& descriptor = segment.get_descriptor();
+  if (restore_checkpoint(segment, read_file(cache_.get_checkpoint_path(descriptor))).ok()) return;
+  const Status status =
+      restore_checkpoint(segment, options_.store->get_object(get_checkpoint_key(descriptor)));
+  if (status.ok()) return;
+  spdlog::info("replaying without a mask checkpoint: segment_id={}: {}", descriptor.id(),
+               get_message(status));
+}
+
+bool MaskCheckpointer::is_checkpoint_due(LogPosition last_position) const {
+  return table_.get_state().applied_position > last_position + options_.checkpoint_interval;
+}
+
+Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment,
+                                            const Result<std::string>& bytes) const {
+  RETURN_IF_ERROR(bytes.status());
+  ASSIGN_OR_RETURN(const MaskCheckpoint checkpoint, decode_checkpoint(*bytes));
+  // A forced log recovery can discard records that the checkpoint reflects, and reuse their
+  // positions. Starting from it would then skip the new records.
+  bool is_in_log = false;
+  if (checkpoint.position <= table_.get_state().applied_position) {
+    const log_client::RecordRange range{checkpoint.position - 1, checkpoint.position,
+                                        /*with_vectors=*/false};
+    RETURN_IF_ERROR(options_.read_records(range, [&](const pb::Record& record) {
+      is_in_log =
+          record.last_position() == checkpoint.position && record.time_ms() == checkpoint.time_ms;
+      return Status();
+    }));
+  }
+  if (is_in_log) return segment.restore_checkpoint(checkpoint);
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the log has no record with position={} time_ms={}", checkpoint.position,
+                    checkpoint.time_ms);
+}
+
+void MaskCheckpointer::save_checkpoints(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  std::map<SegmentId, LogPosition> saved_positions;
+  while (!condition.wait_for(lock, stop_token, kPollingInterval,
+                             [&] { return stop_token.stop_requested(); })) {
+    saved_positions = update_saved_positions(table_.get_state(), saved_positions);
+    for (auto& [segment_id, position] : saved_positions) {
+      if (!is_checkpoint_due(position)) continue;
+      position = table_.get_state().applied_position;  // A failure waits for the next interval.
+      const Status status = save_checkpoint(segment_id);
+      if (status.ok()) continue;
+      spdlog::warn("mask checkpoint failed: segment_id={}: {}", segment_id, get_message(status));
+    }
+  }
+}
+
+Status MaskCheckpointer::save_checkpoint(SegmentId segment_id) const {
+  ServingState state = table_.get_state();
+  const auto entry = state.segments->find(segment_id);
+  if (entry == state.segments->end() || entry->second->is_corrupt()) return {};
+  const pb::Segment descriptor = entry->second->get_descriptor();
+  const std::string bytes = encode_checkpoint(
+      entry->second->make_checkpoint(state.applied_position, state.applied_time_ms));
+  if (state.applied_position < table_.get_oldest_readable_position()) {
+    return absl::AbortedError("the position expired while the flags were read");
+  }
+  state.segments.reset();  // A store outage must not keep retired segments in memory.
+
+  Status status = write_file_atomically(cache_.get_checkpoint_path(descriptor), bytes);
+  if (!table_.get_state().segments->contains(segment_id)) {
+    cache_.remove_checkpoint(descriptor);  // The release may have preceded the write.
+    return {};
+  }
+  status.Update(options_.store->put_object(get_checkpoint_key(descriptor), bytes));
+  return status;
+}
+
+}  // namespace kestrel::search_node

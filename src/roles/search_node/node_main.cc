@@ -1,0 +1,68 @@
+#include "roles/search_node/node_main.h"
+
+#include <unistd.h>
+
+#include <optional>
+
+#include "cluster/log_client/follower.h"
+#include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/proto/search_methods.h"
+#include "io/rpc/server.h"
+#include "roles/search_node/search_node.h"
+
+namespace kestrel::search_node {
+namespace {
+
+// The rest of node.memory_mb is left to rules, buffers and the kernel.
+constexpr double kIndexMemoryShare = 0.92;
+
+NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
+                              log_client::LogClient& client) {
+  const config::Settings& settings = context.node.settings;
+  return {.name = context.node.name,
+          .tier = tier,
+          .cache_directory = context.node.data_directory / "segments",
+          .store = context.store,
+          .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
+          .thread_count = settings.node_threads,
+          .queue_limit = settings.search_queue_limit,
+          .index_memory_limit_bytes =
+              static_cast<std::uint64_t>(kIndexMemoryShare * (settings.node_memory_mb << 20)),
+          .checkpoint_interval = settings.cold_checkpoint_positions};
+}
+
+Status run_node(Tier tier, const config::NodeContext& context) {
+  log_client::LogClient client(context);
+  std::optional<log_client::HeartbeatReporter> reporter;
+  NodeOptions options = make_node_options(tier, context, client);
+  // Segments change only after the follower has started, and `reporter` is set before that.
+  options.on_segments_changed = [&] { reporter.value().request_heartbeat(); };
+  SearchNode node(std::move(options));
+
+  std::vector<rpc::EventLoop> loops(context.node.settings.node_threads);
+  std::vector<rpc::EventLoop*> loop_pointers;
+  loop_pointers.reserve(loops.size());
+  for (rpc::EventLoop& loop : loops) loop_pointers.push_back(&loop);
+  rpc::Server server(loop_pointers, context.credentials);
+  server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
+  server.add_handler(kProbeMethod, [&](const pb::ProbeRequest&, const auto& respond) {
+    respond(node.answer_probe());
+  });
+  RETURN_IF_ERROR(server.listen(context.node.address).status());
+
+  reporter.emplace(client, context.node, std::bind_front(&SearchNode::fill_status, &node));
+  const log_client::Follower follower(
+      client,
+      {.with_vectors = tier == Tier::kHot,
+       .on_bootstrap = std::bind_front(&SearchNode::bootstrap, &node),
+       .on_record = std::bind_front(&SearchNode::apply_record, &node),
+       .on_batch_end = [&](const auto&, bool is_caught_up) { node.finish_batch(is_caught_up); }});
+  while (true) ::pause();
+}
+
+}  // namespace
+
+Status run_hot(const config::NodeContext& context) { return run_node(Tier::kHot, context); }
+Status run_cold(const config::NodeContext& context) { return run_node(Tier::kCold, context); }
+
+}  // namespace kestrel::search_node

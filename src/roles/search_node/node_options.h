@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "cluster/log_client/log_client.h"
+#include "io/store/object_store.h"
+
+namespace kestrel::search_node {
+
+enum class Tier { kHot, kCold };
+
+// Has the contract of log_client::LogClient::read_records.
+using RecordReader = std::function<Status(const log_client::RecordRange&,
+                                          const log_client::LogClient::RecordVisitor&)>;
+
+struct NodeOptions {
+  std::string name;
+  Tier tier = Tier::kHot;
+  // Holds only downloaded index files. The node deletes every other file in it.
+  Path cache_directory;
+  std::shared_ptr<store::ObjectStore> store;
+  RecordReader read_records;
+  // Runs on a background thread whenever a segment starts or stops being served.
+  std::function<void()> on_segments_changed = [] {};
+
+  std::size_t thread_count = 1;
+  std::size_t queue_limit = 4096;
+  // The limit on the total memory of hot indexes.
+  std::uint64_t index_memory_limit_bytes = UINT64_MAX;
+  // The positions between mask checkpoints of a cold segment.
+  LogPosition checkpoint_interval = 250'000;
+  // How long a position stays readable after the node has applied a later one.
+  Clock::duration history_duration = std::chrono::seconds(10);
+  // How long a segment is served after it leaves the manifest. It exceeds the 4 s by which a
+  // gateway's manifest can be stale.
+  Clock::duration retirement_delay = std::chrono::seconds(5);
+};
+
+}  // namespace kestrel::search_node

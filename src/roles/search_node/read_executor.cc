@@ -1,0 +1,217 @@
+#include "roles/search_node/read_executor.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstring>
+
+#include "base/bytes.h"
+#include "index/cold/cold_segment.h"
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr std::uint32_t kMaxLimit = 100'000;
+constexpr std::size_t kInlineTargetCount = 16;
+
+// A target whose index can be read at the request's position.
+struct ReadableTarget {
+  ServedSegment* segment;
+  int target_index;
+};
+
+template <typename Row>
+pb::Image& add_image(const Row& row, pb::ReadResponse& response) {
+  pb::Image& image = *response.add_images();
+  image.set_image_id(row.image_id);
+  image.set_product_id(row.product_id);
+  image.set_merchant_id(row.merchant_id);
+  image.set_position(row.position);
+  image.set_uploaded_at_ms(row.uploaded_at_ms);
+  return image;
+}
+
+index::SearchQuery make_query(const pb::SearchOperation& search) {
+  index::SearchQuery query;
+  std::memcpy(query.vector.data(), search.vector().data(), sizeof(query.vector));
+  query.limit = search.limit();
+  query.group_by_product = search.group_by_product();
+  query.merchant_ids = std::span(search.merchant_ids().data(), search.merchant_ids_size());
+  query.excluded_product_ids =
+      std::span(search.excluded_product_ids().data(), search.excluded_product_ids_size());
+  if (search.has_min_uploaded_at_ms()) query.min_uploaded_at_ms = search.min_uploaded_at_ms();
+  if (search.has_max_uploaded_at_ms()) query.max_uploaded_at_ms = search.max_uploaded_at_ms();
+  if (search.has_min_score()) query.min_score = search.min_score();
+  if (search.effort() > 0) query.effort = search.effort();
+  return query;
+}
+
+class ReadExecution {
+ public:
+  ReadExecution(Tier tier, const ServingState& state, const pb::ReadRequest& request)
+      : tier_(tier),
+        view_{.after_position = tier == Tier::kHot ? request.watermark() : 0,
+              .read_position = request.read_position()},
+        response_(reject_read(state, request, pb::TARGET_OUTCOME_NOT_HELD)) {
+    for (int index = 0; index < request.targets_size(); ++index) {
+      const auto entry = state.segments->find(request.targets(index).segment_id());
+      if (entry == state.segments->end()) continue;
+      response_.set_outcomes(index, admit_target({entry->second.get(), index}));
+    }
+  }
+
+  void search_targets(const pb::ReadRequest& request, const visibility::RuleSet& rules,
+                      Deadline deadline) {
+    if (targets_.empty()) return;
+    const pb::SearchOperation& search = request.search();
+    const visibility::BuyerFilter visibility(rules, search.buyer_id(), search.buyer_region());
+    index::SearchQuery query = make_query(search);
+    query.view = view_;
+    query.visibility = &visibility;
+    query.deadline = deadline;
+    absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
+    for (const ReadableTarget& target : targets_) {
+      search_targets.push_back({.index = target.segment->get_index(),
+                                .routing_gap = request.targets(target.target_index).routing_gap()});
+      target.segment->count_search();
+    }
+
+    index::HitCollector hits(query.limit, query.group_by_product);
+    const index::SearchFunction search_function =
+        tier_ == Tier::kHot ? hot::search_indexes : cold::search_segments;
+    const index::SearchStatistics statistics =
+        search_function(query, {search_targets.data(), search_targets.size()}, hits);
+
+    for (std::size_t index = 0; index < targets_.size(); ++index) {
+      record_status(targets_[index], search_targets[index].status);
+    }
+    response_.mutable_images()->Reserve(hits.get_hits().size());
+    for (const index::Hit& hit : hits.get_hits()) add_image(hit, response_).set_score(hit.score);
+    response_.set_page_read_count(statistics.page_read_count);
+    response_.set_distance_count(statistics.distance_count);
+  }
+
+  void count_images() {
+    for (const ReadableTarget& target : targets_) {
+      response_.set_image_counts(target.target_index,
+                                 target.segment->get_index()->count_images(view_));
+    }
+  }
+
+  void find_image(const pb::LookupOperation& lookup) {
+    for (const ReadableTarget& target : targets_) {
+      const auto result = target.segment->get_index()->find_image(lookup.image_id(), view_);
+      record_status(target, result.status());
+      const std::optional<ImageRow> row = result.value_or(std::nullopt);
+      if (!row) continue;
+      pb::Image& image = add_image(*row, response_);
+      image.set_is_delisted(row->is_delisted != 0);
+      image.set_vector(std::string(view_array_bytes(row->vector)));
+    }
+  }
+
+  void list_images(const pb::ListOperation& list, Deadline deadline) {
+    std::vector<ImageRow> rows;
+    for (const ReadableTarget& target : targets_) {
+      if (Clock::now() >= deadline) {
+        response_.set_outcomes(target.target_index, pb::TARGET_OUTCOME_TIMEOUT);
+        continue;
+      }
+      const auto page = target.segment->get_index()->list_merchant_images(
+          list.merchant_id(), list.min_image_id(), list.limit(), view_);
+      record_status(target, page.status());
+      if (page.ok()) rows.insert(rows.end(), page->begin(), page->end());
+    }
+    std::ranges::sort(rows, {}, &ImageRow::image_id);
+    rows.resize(std::min<std::size_t>(rows.size(), list.limit()));
+    for (const ImageRow& row : rows)
+      add_image(row, response_).set_is_delisted(row.is_delisted != 0);
+  }
+
+  pb::ReadResponse take_response() { return std::move(response_); }
+
+ private:
+  // Returns the outcome that `target` has if reading its index succeeds.
+  pb::TargetOutcome admit_target(const ReadableTarget& target) {
+    const ServedSegment& segment = *target.segment;
+    if (segment.is_corrupt()) return pb::TARGET_OUTCOME_CORRUPT;
+    if (tier_ == Tier::kHot && view_.after_position < segment.get_descriptor().after_position()) {
+      return pb::TARGET_OUTCOME_NOT_HELD;
+    }
+    if (view_.read_position < segment.get_initial_position()) {
+      return pb::TARGET_OUTCOME_POSITION_EXPIRED;
+    }
+    if (segment.get_index() != nullptr) targets_.push_back(target);
+    return view_.read_position <= segment.get_index_limit() ? pb::TARGET_OUTCOME_COMPLETE
+                                                            : pb::TARGET_OUTCOME_LAGGING;
+  }
+
+  void record_status(const ReadableTarget& target, const Status& status) {
+    if (status.ok()) return;
+    pb::TargetOutcome outcome = pb::TARGET_OUTCOME_CORRUPT;
+    if (absl::IsDeadlineExceeded(status)) {
+      outcome = pb::TARGET_OUTCOME_TIMEOUT;
+    } else if (absl::IsResourceExhausted(status)) {
+      outcome = pb::TARGET_OUTCOME_OVERLOADED;
+    } else {
+      target.segment->mark_corrupt(status);
+    }
+    response_.set_outcomes(target.target_index, outcome);
+  }
+
+  const Tier tier_;
+  const index::ReadView view_;
+  pb::ReadResponse response_;
+  absl::InlinedVector<ReadableTarget, kInlineTargetCount> targets_;
+};
+
+}  // namespace
+
+Status validate_read(const pb::ReadRequest& request) {
+  if (request.operation_case() == pb::ReadRequest::OPERATION_NOT_SET) {
+    return absl::InvalidArgumentError("the read has no known operation");
+  }
+  if (!request.has_search()) return {};
+  const pb::SearchOperation& search = request.search();
+  if (search.vector().size() != sizeof(Vector)) {
+    return make_error(StatusCode::kInvalidArgument, "search.vector has {} bytes, expected {}",
+                      search.vector().size(), sizeof(Vector));
+  }
+  if (search.limit() == 0 || search.limit() > kMaxLimit) {
+    return make_error(StatusCode::kInvalidArgument, "search.limit={} is outside [1, {}]",
+                      search.limit(), kMaxLimit);
+  }
+  return {};
+}
+
+pb::ReadResponse reject_read(const ServingState& state, const pb::ReadRequest& request,
+                             pb::TargetOutcome outcome) {
+  pb::ReadResponse response;
+  response.mutable_outcomes()->Resize(request.targets_size(), outcome);
+  if (request.has_count()) response.mutable_image_counts()->Resize(request.targets_size(), 0);
+  response.set_applied_position(state.applied_position);
+  response.set_applied_time_ms(state.applied_time_ms);
+  return response;
+}
+
+pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const ServingState& state,
+                              const pb::ReadRequest& request, Deadline deadline) {
+  if (request.read_position() > state.applied_position) {
+    return reject_read(state, request, pb::TARGET_OUTCOME_LAGGING);
+  }
+  const auto is_expired = [&] {
+    return request.read_position() < table.get_oldest_readable_position();
+  };
+  const auto rules = table.find_rules(request.read_position());
+  if (rules && !is_expired()) {
+    ReadExecution execution(tier, state, request);
+    if (request.has_search()) execution.search_targets(request, *rules, deadline);
+    if (request.has_count()) execution.count_images();
+    if (request.has_lookup()) execution.find_image(request.lookup());
+    if (request.has_list()) execution.list_images(request.list(), deadline);
+    // History that expired during the read may have exposed later changes to it.
+    if (!is_expired()) return execution.take_response();
+  }
+  return reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED);
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,81 @@
+#include "roles/search_node/search_node.h"
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr auto kMaxReadyLag = std::chrono::seconds(5);
+// Searches scan unlinked rows, and scanning this many costs less than waking a thread for each.
+constexpr std::size_t kRowsPerLinkTask = 32;
+constexpr std::size_t kLinkQueueLimit = 256;
+
+std::size_t get_link_thread_count(const NodeOptions& options) {
+  return options.tier == Tier::kHot ? (options.thread_count + 1) / 2 : 0;
+}
+
+}  // namespace
+
+SearchNode::SearchNode(NodeOptions options)
+    : options_(std::move(options)),
+      table_(options_),
+      link_pool_("graph-link", get_link_thread_count(options_), kLinkQueueLimit),
+      scheduler_(options_, table_),
+      manager_(options_, table_) {}
+
+void SearchNode::bootstrap(const log_client::LogState& state) {
+  table_.bootstrap(state);
+  update_manifest(state);
+}
+
+void SearchNode::apply_record(const pb::Record& record, const log_client::LogState& state) {
+  table_.apply_record(record, state);
+  scheduler_.resume_reads(state.position);
+  update_manifest(state);
+}
+
+void SearchNode::finish_batch(bool is_caught_up) {
+  const Clock::time_point now = Clock::now();
+  if (is_caught_up) readiness_deadline_ = now + kMaxReadyLag;
+  table_.expire_history(now);
+
+  const ServingState state = table_.get_state();
+  for (const auto& entry : *state.segments) {
+    const std::size_t task_count = std::min(
+        entry.second->get_unlinked_row_count() / kRowsPerLinkTask, get_link_thread_count(options_));
+    for (std::size_t index = 0; index < task_count; ++index) {
+      // The rows of a refused task are submitted again after the next batch.
+      link_pool_.try_submit([segment = entry.second] { segment->link_rows(); });
+    }
+  }
+}
+
+void SearchNode::update_manifest(const log_client::LogState& state) {
+  if (state.manifest == manifest_) return;
+  manifest_ = state.manifest;
+  manager_.set_manifest(manifest_);
+}
+
+pb::ProbeResponse SearchNode::answer_probe() const {
+  const ServingState state = table_.get_state();
+  pb::ProbeResponse response;
+  response.set_applied_position(state.applied_position);
+  response.set_applied_time_ms(state.applied_time_ms);
+  response.set_oldest_readable_position(table_.get_oldest_readable_position());
+  for (const auto& [segment_id, segment] : *state.segments) {
+    if (segment->is_healthy()) response.add_ready_segment_ids(segment_id);
+  }
+  return response;
+}
+
+void SearchNode::fill_status(pb::NodeStatus& status) const {
+  manager_.fill_status(status);
+  scheduler_.fill_metrics(status);
+  status.set_is_ready(status.is_ready() && Clock::now() < readiness_deadline_.load());
+  const ServingState state = table_.get_state();
+  status.set_applied_position(state.applied_position);
+  double& unlinked_row_count = (*status.mutable_metrics())["unlinked_rows"];
+  for (const auto& [segment_id, segment] : *state.segments) {
+    unlinked_row_count += segment->get_unlinked_row_count();
+  }
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cluster/proto/search.pb.h"
+#include "roles/search_node/read_scheduler.h"
+#include "roles/search_node/segment_manager.h"
+#include "roles/search_node/segment_table.h"
+
+namespace kestrel::search_node {
+
+// A hot or cold node without its sockets. All of its state derives from the log and the object
+// store. One thread calls the first three methods, as log_client::Follower does; the others are
+// thread-safe.
+class SearchNode {
+ public:
+  explicit SearchNode(NodeOptions options);
+
+  void bootstrap(const log_client::LogState& state);
+  void apply_record(const pb::Record& record, const log_client::LogState& state);
+  void finish_batch(bool is_caught_up);
+
+  void submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadResponse> respond) {
+    scheduler_.submit_read(std::move(request), std::move(respond));
+  }
+  pb::ProbeResponse answer_probe() const;
+  void fill_status(pb::NodeStatus& status) const;
+
+ private:
+  void update_manifest(const log_client::LogState& state);
+
+  const NodeOptions options_;
+  std::shared_ptr<const pb::Manifest> manifest_;
+  // The node is not ready after this time unless it catches up with the log again.
+  std::atomic<Deadline> readiness_deadline_ = Deadline::min();
+  SegmentTable table_;
+  WorkerPool link_pool_;
+  ReadScheduler scheduler_;
+  SegmentManager manager_;
+};
+
+}  // namespace kestrel::search_node

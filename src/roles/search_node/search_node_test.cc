@@ -1,0 +1,311 @@
+// Runs a node with real indexes and a directory store on a log that the test holds in memory.
+#include "roles/search_node/search_node.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "roles/search_node/read_executor.h"
+#include "support/search_node_fixture.h"
+
+namespace kestrel::search_node {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+class BothTiersTest : public SearchNodeFixture, public testing::WithParamInterface<Tier> {
+ protected:
+  BothTiersTest() : SearchNodeFixture(GetParam()) {}
+
+  void expect_corrupt_object_report() {
+    create_node();
+    EXPECT_TRUE(wait_until([&] {
+      const pb::NodeStatus status = get_status();
+      return status.segments_size() == 1 && status.segments(0).is_object_corrupt();
+    }));
+    EXPECT_FALSE(get_status().is_ready());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, BothTiersTest, testing::Values(Tier::kHot, Tier::kCold),
+                         [](const auto& info) {
+                           return info.param == Tier::kHot ? "Hot" : "Cold";
+                         });
+
+class HotNodeTest : public SearchNodeFixture {
+ protected:
+  HotNodeTest() : SearchNodeFixture(Tier::kHot) {}
+
+  void start_with_memory_for_one_segment() {
+    start_node();
+    ASSERT_TRUE(wait_until([&] { return get_status().is_ready(); }));
+    options.index_memory_limit_bytes = get_status().segments(0).memory_bytes() * 3 / 2;
+    start_node();
+  }
+};
+
+class ColdNodeTest : public SearchNodeFixture {
+ protected:
+  ColdNodeTest() : SearchNodeFixture(Tier::kCold) {}
+};
+
+TEST_P(BothTiersTest, ReadsMasksListingsAndRulesAtExactlyReadPosition) {
+  start_node();
+  const std::vector<std::pair<ImageId, std::string>> removals = {
+      {10, "delete_images { ids: 10 }"},
+      {20, "delete_products { ids: 5 }"},
+      {30, "delist_products { ids: 7 }"},
+      {40, "change_visibility { changes { merchant_id: 10 block_buyers: 1 } }"},
+      {50, "delete_merchants { ids: 12 }"}};
+  for (const auto& [image_id, write] : removals) {
+    const LogPosition position = append_write(write);
+    EXPECT_THAT(search_image_ids(image_id, position - 1), Contains(image_id)) << write;
+    EXPECT_THAT(search_image_ids(image_id, position), Not(Contains(image_id))) << write;
+  }
+  EXPECT_THAT(search_image_ids(30, append_write("relist_products { ids: 7 }")), Contains(30));
+}
+
+TEST_P(BothTiersTest, UploadMasksOlderCopies) {
+  start_node();
+  const LogPosition position = append_upload({10, 11, 11});
+  EXPECT_EQ(count_images(position - 3), kRowCount);
+  EXPECT_EQ(count_images(position), GetParam() == Tier::kHot ? kRowCount : kRowCount - 2);
+}
+
+TEST_P(BothTiersTest, RestartReusesCacheAndReplaysMasks) {
+  start_node();
+  append_write("delete_images { ids: 1 }");
+  node.reset();
+  const LogPosition position = append_write("delete_images { ids: 2 }");
+  std::filesystem::remove_all(directory.get_path() / "store");
+  ASSERT_OK(write_file_atomically(options.cache_directory / "stale.index", "stale"));
+  start_node();
+
+  EXPECT_EQ(count_images(state.position), kRowCount - 2);
+  EXPECT_EQ(get_outcome(make_search(1, position)), pb::TARGET_OUTCOME_POSITION_EXPIRED);
+  EXPECT_EQ(list_cached_files().size(), 1);
+}
+
+TEST_P(BothTiersTest, SegmentThatLoadsDuringWritesMissesNone) {
+  start_node();
+  stage_segment(2);
+  LogPosition position = 0;
+  for (ImageId image_id = 0; image_id < kRowCount / 2; ++image_id) {
+    position = append_write(fmt::format("delete_images {{ ids: {} }}", image_id));
+    std::this_thread::sleep_for(100us);
+  }
+  ASSERT_TRUE(wait_until_served(2));
+  EXPECT_EQ(count_images(position, 2), kRowCount / 2);
+  EXPECT_EQ(count_images(position - 100, 2), kRowCount / 2 + 100);
+}
+
+TEST_P(BothTiersTest, LargeRecordReachesEverySegment) {
+  start_node();
+  stage_segment(2);
+  ASSERT_TRUE(wait_until_served(2));
+  pb::Write write;
+  for (ImageId image_id = 0; image_id < 500; ++image_id)
+    write.mutable_delete_images()->add_ids(image_id);
+  const LogPosition position = append_record(write, 500);
+  EXPECT_EQ(count_images(position, 1), kRowCount - 500);
+  EXPECT_EQ(count_images(position, 2), kRowCount - 500);
+}
+
+TEST_P(BothTiersTest, ReadWaitsForItsPosition) {
+  start_node();
+  auto response = submit_read(make_request("count {}", state.position + 1));
+  EXPECT_EQ(response.wait_for(30ms), std::future_status::timeout);
+  append_write("delete_images { ids: 1 }");
+  EXPECT_THAT(response.get().value().image_counts(), ElementsAre(kRowCount - 1));
+}
+
+TEST_P(BothTiersTest, UnappliedPositionIsLagging) {
+  start_node();
+  EXPECT_EQ(get_outcome(make_request("count {} timeout_us: 1000", state.position + 1)),
+            pb::TARGET_OUTCOME_LAGGING);
+}
+
+TEST_P(BothTiersTest, ExpiredReadDoesNotRun) {
+  start_node();
+  pb::ReadRequest request = make_search(1, state.position);
+  request.set_timeout_us(0);
+  EXPECT_EQ(get_outcome(request), pb::TARGET_OUTCOME_TIMEOUT);
+}
+
+TEST_P(BothTiersTest, FullQueueIsOverloaded) {
+  options.queue_limit = 0;
+  start_node();
+  EXPECT_EQ(get_outcome(make_request("count {}", state.position)), pb::TARGET_OUTCOME_OVERLOADED);
+}
+
+TEST_P(BothTiersTest, OutcomeIsPerTarget) {
+  start_node();
+  const auto response =
+      submit_read(make_request("count {} targets { segment_id: 9 }", state.position)).get();
+  EXPECT_THAT(response->outcomes(),
+              ElementsAre(pb::TARGET_OUTCOME_COMPLETE, pb::TARGET_OUTCOME_NOT_HELD));
+}
+
+TEST_P(BothTiersTest, MalformedSearchIsRejected) {
+  start_node();
+  const auto response = submit_read(make_request("search { vector: 'x' limit: 1 }", 0)).get();
+  EXPECT_TRUE(absl::IsInvalidArgument(response.status()));
+}
+
+TEST_P(BothTiersTest, PositionBeforeHistoryIsExpired) {
+  options.history_duration = 0s;
+  start_node();
+  const LogPosition position = append_write("delete_images { ids: 1 }");
+  ASSERT_TRUE(wait_until([&] {
+    node->finish_batch(/*is_caught_up=*/true);
+    return node->answer_probe().oldest_readable_position() == position;
+  }));
+  EXPECT_EQ(get_outcome(make_search(1, position - 1)), pb::TARGET_OUTCOME_POSITION_EXPIRED);
+  EXPECT_EQ(count_images(position), kRowCount - 1);
+}
+
+TEST_P(BothTiersTest, LookupAndListIncludeDelistedImages) {
+  start_node();
+  append_write("delist_products { ids: 2 }");
+  const LogPosition position = append_write("delete_images { ids: 10 }");
+  const auto lookup = submit_read(make_request("lookup { image_id: 9 }", position)).get();
+  ASSERT_EQ(lookup->images_size(), 1);
+  EXPECT_TRUE(lookup->images(0).is_delisted());
+  EXPECT_EQ(lookup->images(0).vector().size(), sizeof(HalfVector));
+  EXPECT_THAT(
+      read_image_ids(make_request("list { merchant_id: 2 min_image_id: 9 limit: 5 }", position)),
+      ElementsAre(9, 11));
+}
+
+TEST_P(BothTiersTest, RetiredSegmentFollowsLogUntilItIsReleased) {
+  options.retirement_delay = 1h;
+  start_node();
+  get_layout().clear_partitions();
+  commit_manifest();
+  EXPECT_EQ(count_images(append_write("delete_images { ids: 1 }")), kRowCount - 1);
+}
+
+TEST_P(BothTiersTest, ReleaseFreesSegmentAndFile) {
+  options.retirement_delay = 0s;
+  start_node();
+  get_layout().clear_partitions();
+  commit_manifest();
+  ASSERT_TRUE(wait_until([&] { return get_status().segments().empty(); }));
+  EXPECT_TRUE(list_cached_files().empty());
+  EXPECT_EQ(get_outcome(make_search(1, state.position)), pb::TARGET_OUTCOME_NOT_HELD);
+}
+
+TEST_P(BothTiersTest, CorruptCachedFileIsFetchedAgainAtStart) {
+  start_node();
+  node.reset();
+  overwrite_file(list_cached_files().at(0));
+  start_node();
+  EXPECT_THAT(search_image_ids(1, state.position), Contains(1));
+}
+
+TEST_P(BothTiersTest, CorruptStoreObjectIsReported) {
+  overwrite_file(directory.get_path() / "store" / "index");
+  expect_corrupt_object_report();
+}
+
+TEST_P(BothTiersTest, StoreObjectOfUnknownFormatIsReported) {
+  const std::string bytes(8192, 'x');
+  ASSERT_OK(options.store->put_object("index", bytes));
+  pb::ObjectReference& object =
+      *get_layout().mutable_partitions(0)->mutable_segments(0)->mutable_index_file();
+  object.set_size_bytes(bytes.size());
+  object.set_checksum(compute_checksum(bytes));
+  expect_corrupt_object_report();
+}
+
+TEST_F(ColdNodeTest, CorruptPageIsNotCoveredAndIsRepaired) {
+  start_node();
+  const LogPosition position = append_write("delete_images { ids: 1 }");
+  overwrite_file(list_cached_files().at(0));
+  EXPECT_EQ(get_outcome(make_search(1, position)), pb::TARGET_OUTCOME_CORRUPT);
+  ASSERT_TRUE(wait_until_served(1));
+  EXPECT_THAT(search_image_ids(1, position), testing::AllOf(Contains(2), Not(Contains(1))));
+}
+
+TEST_F(HotNodeTest, AnswersOnlyAboveWatermark) {
+  get_layout().mutable_partitions(0)->mutable_segments(0)->set_after_position(50);
+  start_node();
+  const auto response = submit_read(make_request("count {} watermark: 100", state.position)).get();
+  EXPECT_THAT(response->image_counts(), ElementsAre(kRowCount - 100));
+  EXPECT_EQ(get_outcome(make_request("count {} watermark: 49", state.position)),
+            pb::TARGET_OUTCOME_NOT_HELD);
+}
+
+TEST_F(HotNodeTest, SnapshotThatEndsInsideRecordGetsItsRemainingRows) {
+  std::vector<ImageId> image_ids(kRowCount + 3);
+  std::iota(image_ids.begin(), image_ids.end(), 0);
+  records.clear();
+  state.position = 0;
+  const LogPosition position = append_upload(image_ids);
+  start_node();
+  EXPECT_EQ(count_images(position + 1), kRowCount + 3);
+  EXPECT_TRUE(wait_until([&] { return get_status().is_ready(); }));
+  EXPECT_EQ(get_status().segments(0).row_count(), kRowCount + 3);
+}
+
+TEST_F(HotNodeTest, StagedSplitDividesUploadsWhileParentGetsAll) {
+  start_node();
+  *manifest.add_jobs() = parse_text<pb::Job>(fmt::format(R"(staged_hot {{
+      routing {{ root_id: 1 nodes {{ id: 1 child_ids: [2, 3] }} }}
+      partitions {{ id: 2 replicas: "node" segments {{ id: 2 reflected_position: {0} }} }}
+      partitions {{ id: 3 replicas: "node" segments {{ id: 3 reflected_position: {0} }} }} }})",
+                                                         kRowCount));
+  commit_manifest();
+  std::vector<ImageId> image_ids(100);
+  std::iota(image_ids.begin(), image_ids.end(), kRowCount);
+  const LogPosition position = append_upload(image_ids);
+  ASSERT_TRUE(wait_until_served(2) && wait_until_served(3));
+
+  EXPECT_EQ(count_images(position, 1), kRowCount + 100);
+  EXPECT_EQ(count_images(position, 2) + count_images(position, 3), 100);
+  EXPECT_NEAR(count_images(position, 2), 50, 25);
+}
+
+TEST_F(HotNodeTest, FullNodeKeepsMaskingAndDoesNotCoverUnindexedRows) {
+  SegmentTable table(options);
+  table.bootstrap(state);
+  const SegmentAssignment assignment =
+      list_assignments(std::make_shared<pb::Manifest>(manifest), Tier::kHot, "node").at(0);
+  ASSERT_OK(table.join_segment(SegmentCache(options).open_segment(assignment).value(), {}));
+  const LogPosition indexed_position = state.position;
+  table.set_memory_full(true);
+  append_upload({1});
+  table.apply_record(records.back(), state);
+
+  const auto count_at = [&](LogPosition position) {
+    return execute_read(Tier::kHot, table, table.get_state(), make_request("count {}", position),
+                        Deadline::max());
+  };
+  EXPECT_THAT(count_at(indexed_position).outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
+  EXPECT_THAT(count_at(state.position).outcomes(), ElementsAre(pb::TARGET_OUTCOME_LAGGING));
+  EXPECT_THAT(count_at(state.position).image_counts(), ElementsAre(kRowCount - 1));
+}
+
+TEST_F(HotNodeTest, NewerSnapshotDisplacesOlderOneIfBothDoNotFit) {
+  start_with_memory_for_one_segment();
+  stage_segment(2);
+  EXPECT_TRUE(wait_until(
+      [&] { return testing::Value(node->answer_probe().ready_segment_ids(), ElementsAre(2)); }));
+}
+
+TEST_F(HotNodeTest, SplitDisplacesItsParentIfBothDoNotFit) {
+  start_with_memory_for_one_segment();
+  pb::Job& job = *manifest.add_jobs() = parse_text<pb::Job>(R"(partition_id: 1 staged_hot {
+      routing { root_id: 1 nodes { id: 1 child_ids: [2, 3] } }
+      partitions { id: 2 replicas: "node" } })");
+  pb::Segment& child = *job.mutable_staged_hot()->mutable_partitions(0)->add_segments() =
+      get_layout().partitions(0).segments(0);
+  child.set_id(2);
+  commit_manifest();
+  EXPECT_TRUE(wait_until_served(2));
+}
+
+}  // namespace
+}  // namespace kestrel::search_node

@@ -1,0 +1,114 @@
+#include "roles/search_node/segment_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "base/bytes.h"
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr char kCorruptObjectPayload[] = "kestrel/corrupt_object";
+
+Status attribute_to_object(Status status) {
+  if (absl::IsNotFound(status) || absl::IsDataLoss(status)) {
+    status.SetPayload(kCorruptObjectPayload, {});
+  }
+  return status;
+}
+
+void remove_path(const Path& path) {
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  if (error) spdlog::warn("{}", get_message(make_file_error(error.value(), "remove", path)));
+}
+
+}  // namespace
+
+bool is_object_corrupt(const Status& error) {
+  return error.GetPayload(kCorruptObjectPayload).has_value();
+}
+
+Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
+    const SegmentAssignment& assignment) {
+  std::shared_ptr<const routing::Router> router;
+  if (options_.tier == Tier::kHot) {
+    ASSIGN_OR_RETURN(router, get_router(*assignment.routing));
+    if (std::ranges::count(router->get_partition_ids(), assignment.partition_id) == 0) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "partition_id={} is not a leaf of its routing tree",
+                        assignment.partition_id);
+    }
+  }
+  const Path path = get_path(assignment.segment);
+  std::error_code error;
+  const bool needs_download =
+      assignment.segment.has_index_file() &&
+      std::filesystem::file_size(path, error) != assignment.segment.index_file().size_bytes();
+  if (needs_download) RETURN_IF_ERROR(attribute_to_object(download_file(assignment.segment)));
+  auto segment = ServedSegment::open(options_.tier, assignment, router, path);
+  if (segment.ok() || !needs_download) return segment;
+  return attribute_to_object(segment.status());
+}
+
+Path SegmentCache::get_checkpoint_path(const pb::Segment& segment) const {
+  return get_path(segment).replace_extension(".masks");
+}
+
+void SegmentCache::remove_checkpoint(const pb::Segment& segment) const {
+  remove_path(get_checkpoint_path(segment));
+}
+
+void SegmentCache::remove_file(const pb::Segment& segment) const {
+  remove_path(get_path(segment));
+  remove_checkpoint(segment);
+}
+
+void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> assignments) const {
+  std::set<Path> assigned_paths;
+  for (const SegmentAssignment& assignment : assignments) {
+    assigned_paths.insert({get_path(assignment.segment), get_checkpoint_path(assignment.segment)});
+  }
+  std::error_code error;  // A missing directory has nothing to remove.
+  for (const auto& entry : std::filesystem::directory_iterator(options_.cache_directory, error)) {
+    if (!assigned_paths.contains(entry.path())) remove_path(entry.path());
+  }
+}
+
+Path SegmentCache::get_path(const pb::Segment& segment) const {
+  // The checksum keeps a disk from another cluster, which reuses segment IDs, from matching.
+  return options_.cache_directory /
+         fmt::format("{}-{:016x}.index", segment.id(), segment.index_file().checksum());
+}
+
+Status SegmentCache::download_file(const pb::Segment& segment) const {
+  const pb::ObjectReference& object = segment.index_file();
+  const Path path = get_path(segment);
+  std::error_code error;
+  remove_path(path);
+  RETURN_IF_ERROR(create_directories_durably(options_.cache_directory));
+  const auto free_bytes = std::filesystem::space(options_.cache_directory, error).available;
+  if (free_bytes < object.size_bytes()) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "disk is full: directory={} free_bytes={} required_bytes={}",
+                      options_.cache_directory.string(), free_bytes, object.size_bytes());
+  }
+  return options_.store->download_file(object.key(), {object.size_bytes(), object.checksum()},
+                                       path);
+}
+
+Result<std::shared_ptr<const routing::Router>> SegmentCache::get_router(
+    const pb::RoutingTree& tree) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(routers_by_checksum_, [](const auto& entry) { return entry.second.expired(); });
+  auto& cached_router = routers_by_checksum_[compute_checksum(tree.SerializeAsString())];
+  std::shared_ptr<const routing::Router> router = cached_router.lock();
+  if (!router) {
+    ASSIGN_OR_RETURN(router, routing::Router::create(tree));
+    cached_router = router;
+  }
+  return router;
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "roles/search_node/served_segment.h"
+
+namespace kestrel::search_node {
+
+// True if SegmentCache::open_segment failed because the store's copy is missing, is corrupt,
+// or cannot be opened, so that only a rebuild helps.
+bool is_object_corrupt(const Status& error);
+
+// The node's local copies of index files. They survive a restart, and can all be downloaded again.
+// Thread-safe, provided that concurrent calls name different segments.
+class SegmentCache {
+ public:
+  // Borrows `options`.
+  explicit SegmentCache(const NodeOptions& options) : options_(options) {}
+
+  // Downloads the segment unless it is cached, and opens it. Blocks.
+  Result<std::shared_ptr<ServedSegment>> open_segment(const SegmentAssignment& assignment);
+  Path get_checkpoint_path(const pb::Segment& segment) const;
+  void remove_checkpoint(const pb::Segment& segment) const;
+  // Also removes the segment's mask checkpoint.
+  void remove_file(const pb::Segment& segment) const;
+  // Also removes incomplete downloads, so no download may be running.
+  void remove_unassigned_files(std::span<const SegmentAssignment> assignments) const;
+
+ private:
+  Path get_path(const pb::Segment& segment) const;
+  Status download_file(const pb::Segment& segment) const;
+  // Segments with equal trees share a router, so that each upload is routed once.
+  Result<std::shared_ptr<const routing::Router>> get_router(const pb::RoutingTree& tree);
+
+  const NodeOptions& options_;
+  std::mutex mutex_;
+  // Guarded by mutex_.
+  std::map<std::uint64_t, std::weak_ptr<const routing::Router>> routers_by_checksum_;
+};
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,242 @@
+#include "roles/search_node/segment_manager.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr auto kReconciliationInterval = std::chrono::milliseconds(100);
+constexpr auto kFirstRetryDelay = std::chrono::milliseconds(100);
+constexpr std::uint32_t kMaxRetryDoublings = 5;
+constexpr std::ptrdiff_t kMaxConcurrentLoads = 8;
+// A segment that stopped indexing is reloaded when memory falls below this share of the limit.
+constexpr double kReloadMemoryShare = 0.95;
+
+}  // namespace
+
+std::uint64_t SegmentManager::Entry::estimate_memory_bytes() const {
+  const auto segment = get_segment();
+  return segment ? segment->get_usage().memory_bytes : assignment.segment.index_file().size_bytes();
+}
+
+SegmentManager::SegmentManager(const NodeOptions& options, SegmentTable& table)
+    : options_(options),
+      table_(table),
+      cache_(options),
+      checkpointer_(options, cache_, table),
+      thread_([this](const std::stop_token& stop_token) { run_reconciliations(stop_token); }) {}
+
+void SegmentManager::set_manifest(std::shared_ptr<const pb::Manifest> manifest) {
+  const std::lock_guard lock(mutex_);
+  new_manifest_ = std::move(manifest);
+  condition_.notify_one();
+}
+
+void SegmentManager::fill_status(pb::NodeStatus& status) const {
+  const std::lock_guard lock(mutex_);
+  status.MergeFrom(status_);
+  status.set_is_ready(status_.is_ready());
+}
+
+void SegmentManager::request_reconciliation() {
+  const std::lock_guard lock(mutex_);
+  is_reconciliation_requested_ = true;
+  condition_.notify_one();
+}
+
+void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, kReconciliationInterval,
+                        [&] { return is_reconciliation_requested_ || new_manifest_; });
+    is_reconciliation_requested_ = false;
+    const auto manifest = std::exchange(new_manifest_, nullptr);
+    lock.unlock();
+
+    if (manifest) update_assignments(manifest);
+    for (auto entry = entries_.begin(); entry != entries_.end();) {
+      entry = advance_entry(entry->second) ? entries_.erase(entry) : std::next(entry);
+    }
+    const auto is_unused = [](const auto& segment) { return segment.use_count() == 1; };
+    if (std::erase_if(unloaded_segments_, is_unused) > 0 || have_segments_changed_)
+      ::malloc_trim(0);
+    if (options_.tier == Tier::kHot) enforce_memory_limit();
+    start_loads();
+    publish_status();
+  }
+}
+
+void SegmentManager::update_assignments(const std::shared_ptr<const pb::Manifest>& manifest) {
+  const auto assignments = list_assignments(manifest, options_.tier, options_.name);
+  if (!std::exchange(has_manifest_, true)) cache_.remove_unassigned_files(assignments);
+  for (auto& [segment_id, entry] : entries_) {
+    if (!entry.retirement_time) entry.retirement_time = make_deadline(options_.retirement_delay);
+  }
+  for (const SegmentAssignment& assignment : assignments) {
+    Entry& entry = entries_[assignment.segment.id()];
+    entry.assignment = assignment;
+    entry.retirement_time.reset();
+  }
+}
+
+bool SegmentManager::advance_entry(Entry& entry) {
+  if (entry.load && !entry.is_served) {
+    if (entry.retirement_time) entry.load->request_stop();
+    const std::optional<Status> result = entry.load->get_result();
+    if (!result) return false;
+    finish_load(entry, *result);
+  }
+  if (entry.is_served && entry.get_segment()->is_corrupt()) {
+    ++corrupt_segment_count_;
+    unload_segment(entry);
+    cache_.remove_file(entry.assignment.segment);
+  }
+  if (!entry.retirement_time || Clock::now() < *entry.retirement_time) return false;
+  unload_segment(entry);
+  cache_.remove_file(entry.assignment.segment);
+  spdlog::info("released segment_id={}", entry.assignment.segment.id());
+  return true;
+}
+
+void SegmentManager::finish_load(Entry& entry, const Status& result) {
+  entry.is_object_corrupt = is_object_corrupt(result);
+  if (result.ok()) {
+    entry.is_served = true;
+    entry.failure_count = 0;
+    have_segments_changed_ = true;
+    return;
+  }
+  unload_segment(entry);
+  if (absl::IsCancelled(result)) return;
+  spdlog::warn("load failed and will be retried: segment_id={}: {}", entry.assignment.segment.id(),
+               get_message(result));
+  ++failed_load_count_;
+  if (absl::IsDataLoss(result)) ++corrupt_segment_count_;
+  // An outage of the log or a shortage says nothing against the cached file.
+  if (!absl::IsUnavailable(result) && !absl::IsResourceExhausted(result)) {
+    cache_.remove_file(entry.assignment.segment);
+  }
+  entry.next_load_time =
+      make_deadline(kFirstRetryDelay * (1 << std::min(entry.failure_count++, kMaxRetryDoublings)));
+}
+
+void SegmentManager::unload_segment(Entry& entry) {
+  if (std::exchange(entry.is_served, false)) {
+    table_.remove_segment(entry.assignment.segment.id());
+    have_segments_changed_ = true;
+  }
+  if (auto segment = entry.get_segment()) unloaded_segments_.push_back(std::move(segment));
+  entry.load.reset();
+}
+
+void SegmentManager::enforce_memory_limit() {
+  const std::uint64_t limit_bytes = options_.index_memory_limit_bytes;
+  std::uint64_t waiting_bytes = 0;
+  for (auto& [segment_id, entry] : entries_) {
+    entry.is_displaced = entry.is_displaced && is_superseded(entry);
+    if (is_load_due(entry)) waiting_bytes = std::max(waiting_bytes, entry.estimate_memory_bytes());
+  }
+  std::uint64_t used_bytes = sum_memory_bytes(/*includes_retired=*/false);
+  for (auto& [segment_id, entry] : entries_) {
+    if (!entry.is_served || entry.retirement_time) continue;
+    if (used_bytes + waiting_bytes > limit_bytes && is_superseded(entry)) {
+      spdlog::warn("unloading segment_id={} for a newer snapshot: used_bytes={} limit_bytes={}",
+                   segment_id, used_bytes, limit_bytes);
+      used_bytes -= std::min(used_bytes, entry.estimate_memory_bytes());
+      entry.is_displaced = true;
+      unload_segment(entry);
+    } else if (entry.get_segment()->has_stopped_indexing() &&
+               used_bytes < kReloadMemoryShare * limit_bytes) {
+      unload_segment(entry);
+    }
+  }
+  table_.set_memory_full(used_bytes > limit_bytes);
+}
+
+void SegmentManager::start_loads() {
+  auto load_count = std::ranges::count_if(
+      entries_, [](const auto& entry) { return entry.second.load && !entry.second.is_served; });
+  for (const bool is_live : {true, false}) {
+    for (auto& [segment_id, entry] : entries_) {
+      if (load_count >= kMaxConcurrentLoads) return;
+      if (entry.assignment.is_live != is_live || !is_load_due(entry)) continue;
+      if (!has_memory_for(entry)) continue;
+      entry.load = std::make_unique<SegmentLoad>(entry.assignment, cache_, table_, checkpointer_,
+                                                 [this] { request_reconciliation(); });
+      ++load_count;
+    }
+  }
+}
+
+void SegmentManager::publish_status() {
+  pb::NodeStatus status;
+  status.set_is_ready(has_manifest_);
+  auto& metrics = *status.mutable_metrics();
+  metrics["segment_load_failures_total"] = failed_load_count_;
+  metrics["corrupt_segments_total"] = corrupt_segment_count_;
+  metrics["segments_not_ready"] = 0;
+  metrics["segments_out_of_memory"] = 0;
+  for (const auto& [segment_id, entry] : entries_) {
+    pb::SegmentStatus& segment_status = *status.add_segments();
+    segment_status.set_segment_id(segment_id);
+    segment_status.set_partition_id(entry.assignment.partition_id);
+    segment_status.set_is_object_corrupt(entry.is_object_corrupt);
+    if (const auto segment = entry.get_segment()) {
+      const index::IndexUsage usage = segment->get_usage();
+      segment_status.set_is_ready(entry.is_served && segment->is_healthy());
+      segment_status.set_row_count(usage.row_count);
+      segment_status.set_masked_row_count(usage.masked_row_count);
+      segment_status.set_memory_bytes(usage.memory_bytes);
+      segment_status.set_disk_bytes(entry.assignment.segment.index_file().size_bytes());
+      segment_status.set_search_count(segment->get_search_count());
+      if (segment->has_stopped_indexing()) ++metrics["segments_out_of_memory"];
+    }
+    if (is_load_due(entry) && !has_memory_for(entry)) ++metrics["segments_out_of_memory"];
+    if (entry.retirement_time || segment_status.is_ready()) continue;
+    ++metrics["segments_not_ready"];
+    if (entry.assignment.is_live) status.set_is_ready(false);
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+  }
+  if (std::exchange(have_segments_changed_, false)) options_.on_segments_changed();
+}
+
+bool SegmentManager::is_load_due(const Entry& entry) const {
+  return !entry.load && !entry.retirement_time && !entry.is_displaced &&
+         Clock::now() >= entry.next_load_time;
+}
+
+bool SegmentManager::is_superseded(const Entry& entry) const {
+  return entry.assignment.is_live && std::ranges::any_of(entries_, [&](const auto& other) {
+           const SegmentAssignment& assignment = other.second.assignment;
+           return !other.second.retirement_time && !assignment.is_live &&
+                  assignment.replaced_partition_id == entry.assignment.partition_id;
+         });
+}
+
+bool SegmentManager::has_memory_for(const Entry& entry) const {
+  if (options_.tier == Tier::kCold) return true;
+  return sum_memory_bytes(/*includes_retired=*/true) + entry.estimate_memory_bytes() <=
+         options_.index_memory_limit_bytes;
+}
+
+std::uint64_t SegmentManager::sum_memory_bytes(bool includes_retired) const {
+  std::uint64_t total_bytes = 0;
+  for (const auto& [segment_id, entry] : entries_) {
+    if (entry.load && (includes_retired || !entry.retirement_time)) {
+      total_bytes += entry.estimate_memory_bytes();
+    }
+  }
+  if (includes_retired) {
+    for (const auto& segment : unloaded_segments_) total_bytes += segment->get_usage().memory_bytes;
+  }
+  return total_bytes;
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "cluster/proto/node_status.pb.h"
+#include "roles/search_node/segment_load.h"
+
+namespace kestrel::search_node {
+
+// Makes the table hold the segments that the manifest assigns to this node. Its own thread starts
+// and retries loads, reloads corrupt segments, and frees retired ones. Thread-safe.
+//
+// When hot memory is short, a load waits for retired segments to be freed. If that is not enough,
+// the node unloads each snapshot that a newer one of its partition replaces, because the handoff
+// that relieves the shortage cannot commit until the newer one is loaded.
+class SegmentManager {
+ public:
+  // Borrows both arguments.
+  SegmentManager(const NodeOptions& options, SegmentTable& table);
+
+  void set_manifest(std::shared_ptr<const pb::Manifest> manifest);
+  // Sets `segments`, some `metrics`, and `is_ready`: whether every live segment is served.
+  void fill_status(pb::NodeStatus& status) const;
+
+ private:
+  struct Entry {
+    SegmentAssignment assignment;
+    std::optional<Deadline> retirement_time;  // Set once the segment has left the manifest.
+    Deadline next_load_time;
+    std::uint32_t failure_count = 0;  // Consecutive failed loads.
+    bool is_displaced = false;        // Unloaded to make room for a newer snapshot.
+    bool is_object_corrupt = false;   // The cause of the last load's failure.
+    bool is_served = false;
+    std::unique_ptr<SegmentLoad> load;  // Null unless loading or served.
+
+    std::shared_ptr<ServedSegment> get_segment() const {
+      return load ? load->get_segment() : nullptr;
+    }
+    std::uint64_t estimate_memory_bytes() const;
+  };
+
+  void request_reconciliation();
+  void run_reconciliations(const std::stop_token& stop_token);
+  void update_assignments(const std::shared_ptr<const pb::Manifest>& manifest);
+  // Returns true once a retired entry can be erased.
+  bool advance_entry(Entry& entry);
+  void finish_load(Entry& entry, const Status& result);
+  void unload_segment(Entry& entry);
+  void enforce_memory_limit();
+  void start_loads();
+  void publish_status();
+
+  bool is_load_due(const Entry& entry) const;
+  bool is_superseded(const Entry& entry) const;
+  bool has_memory_for(const Entry& entry) const;
+  std::uint64_t sum_memory_bytes(bool includes_retired) const;
+
+  const NodeOptions& options_;
+  SegmentTable& table_;
+  SegmentCache cache_;
+  MaskCheckpointer checkpointer_;
+
+  mutable std::mutex mutex_;  // Guards the next three fields.
+  std::shared_ptr<const pb::Manifest> new_manifest_;
+  bool is_reconciliation_requested_ = false;
+  pb::NodeStatus status_;
+  std::condition_variable_any condition_;
+
+  // Only thread_ uses these.
+  bool has_manifest_ = false;
+  bool have_segments_changed_ = false;
+  std::uint64_t failed_load_count_ = 0;
+  std::uint64_t corrupt_segment_count_ = 0;
+  std::map<SegmentId, Entry> entries_;
+  // Kept until their last read ends, so that no read pays for freeing an index.
+  std::vector<std::shared_ptr<ServedSegment>> unloaded_segments_;
+
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,1 @@
+kestrel_add_library(admin DEPENDS kestrel_log_client kestrel_summary)

@@ -1,0 +1,48 @@
+#include "tools/admin/api_keys.h"
+
+#include <absl/strings/str_join.h>
+
+#include "base/secrets.h"
+#include "cluster/manifest/requests.h"
+#include "tools/admin/text_format.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr std::chrono::seconds kTimeout(15);
+
+}  // namespace
+
+Result<std::string> create_api_key(log_client::LogClient& client, const std::string& name,
+                                   const std::vector<std::string>& scopes) {
+  std::string secret = generate_random_token(32);
+  pb::ApiKey key;
+  key.set_name(name);
+  key.set_sha256(compute_sha256(secret));
+  key.mutable_scopes()->Assign(scopes.begin(), scopes.end());
+  key.set_created_at_ms(get_wall_time_ms());
+  const auto add_key = [&](pb::ManifestUpdate& update) {
+    return manifest::add_api_key(*update.mutable_manifest(), key);
+  };
+  RETURN_IF_ERROR(client.update_manifest(add_key, make_deadline(kTimeout)).status());
+  return secret;
+}
+
+Status revoke_api_key(log_client::LogClient& client, const std::string& name) {
+  const auto remove_key = [&](pb::ManifestUpdate& update) {
+    return manifest::revoke_api_key(*update.mutable_manifest(), name);
+  };
+  return client.update_manifest(remove_key, make_deadline(kTimeout)).status();
+}
+
+Result<std::string> format_api_keys(log_client::LogClient& client) {
+  ASSIGN_OR_RETURN(const pb::ManifestResponse state, client.get_manifest(make_deadline(kTimeout)));
+  Table table = {{"NAME", "SCOPES", "CREATED"}};
+  for (const pb::ApiKey& key : state.manifest().api_keys()) {
+    table.push_back(
+        {key.name(), absl::StrJoin(key.scopes(), ","), format_time(key.created_at_ms())});
+  }
+  return format_table(table);
+}
+
+}  // namespace kestrel::admin

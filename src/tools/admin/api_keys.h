@@ -1,0 +1,15 @@
+// Manages the API keys in the manifest. Gateways apply a change as soon as they read its record.
+#pragma once
+
+#include "cluster/log_client/log_client.h"
+
+namespace kestrel::admin {
+
+// Returns the new secret. The cluster stores only its SHA-256.
+Result<std::string> create_api_key(log_client::LogClient& client, const std::string& name,
+                                   const std::vector<std::string>& scopes);
+Status revoke_api_key(log_client::LogClient& client, const std::string& name);
+// Returns a table of names, scopes and creation times.
+Result<std::string> format_api_keys(log_client::LogClient& client);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,159 @@
+#include "tools/admin/node_membership.h"
+
+#include <set>
+#include <thread>
+
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/requests.h"
+#include "cluster/summary/cluster_summary.h"
+
+namespace kestrel::admin {
+namespace {
+
+using config::Role;
+
+constexpr std::chrono::milliseconds kPollInterval(200);
+// A new log leader has every running node's heartbeat after this time.
+constexpr std::uint64_t kHeartbeatCollectionMs = 1500;
+
+bool is_ready(const pb::ClusterStatus& cluster, const std::string& name) {
+  return std::ranges::any_of(cluster.nodes(), [&](const pb::NodeStatus& node) {
+    return node.name() == name && summary::is_node_ready(node);
+  });
+}
+
+bool has_work(const pb::Manifest& manifest, const std::string& name) {
+  for (const pb::Job& job : manifest.jobs()) {
+    for (const pb::Task& task : job.tasks()) {
+      if (task.attempt_id() != 0 && task.builder() == name) return true;
+    }
+  }
+  return manifest.controller() == name || manifest::count_assigned_partitions(manifest, name) > 0;
+}
+
+Result<pb::ClusterStatus> get_complete_status(log_client::LogClient& client, Deadline deadline) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    ASSIGN_OR_RETURN(pb::ClusterStatus cluster, client.get_cluster_status(deadline));
+    if (cluster.leader_age_ms() >= kHeartbeatCollectionMs) return cluster;
+  }
+}
+
+}  // namespace
+
+Status NodeMembership::wait_until(const std::string& description, const Condition& condition) {
+  fmt::print(stderr, "Waiting until {}.\n", description);
+  for (; make_deadline(kPollInterval) < deadline_; std::this_thread::sleep_for(kPollInterval)) {
+    ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, client_.get_cluster_status(deadline_));
+    ASSIGN_OR_RETURN(const pb::ManifestResponse state, client_.get_manifest(deadline_));
+    if (condition(cluster, state.manifest())) return {};
+  }
+  return make_error(StatusCode::kDeadlineExceeded,
+                    "timed out waiting until {}; run the command again to continue", description);
+}
+
+Status NodeMembership::set_draining(const std::string& name, bool is_draining) {
+  const auto edit = [&](pb::ManifestUpdate& update) {
+    manifest::set_node_draining(*update.mutable_manifest(), name, is_draining);
+    return Status();
+  };
+  return client_.update_manifest(edit, deadline_).status();
+}
+
+Status NodeMembership::add_node(const config::NodeDefinition& node) {
+  if (const auto existing = cluster_.find_node(node.name); !existing.ok()) {
+    ASSIGN_OR_RETURN(cluster_, config::change_cluster_config(config_path_, {.nodes = {node}}));
+  } else if (existing->role != node.role || existing->address != node.address) {
+    return make_error(StatusCode::kAlreadyExists, "node {} already exists with role={} address={}",
+                      node.name, config::get_role_name(existing->role), existing->address);
+  }
+  fmt::print(stderr,
+             "Copy {0}, tls/ca.crt and tls/{1}.* to the node's machine, and run there:\n"
+             "  kestrel serve --config {0} --node {1}\n",
+             config_path_.filename().string(), node.name);
+  if (node.role != Role::kLog) return set_draining(node.name, false);
+  RETURN_IF_ERROR(client_.add_member(node.name, node.address, deadline_));
+  return wait_until(node.name + " has caught up and votes", [&](const auto& cluster, const auto&) {
+    return std::ranges::any_of(cluster.members(), [&](const pb::LogMember& member) {
+      return member.name() == node.name && member.is_voter();
+    });
+  });
+}
+
+Status NodeMembership::check_remaining_nodes(const config::NodeConfig& node) {
+  ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, get_complete_status(client_, deadline_));
+  ASSIGN_OR_RETURN(const pb::ManifestResponse state, client_.get_manifest(deadline_));
+  const std::string_view role_name = config::get_role_name(node.role);
+  std::set<std::string> machines;
+  for (const pb::NodeStatus& other : cluster.nodes()) {
+    if (other.role() == role_name && other.name() != node.name &&
+        other.age_ms() < 2 * kHeartbeatCollectionMs &&
+        !manifest::contains_name(state.manifest().draining_nodes(), other.name())) {
+      machines.insert(other.machine());
+    }
+  }
+  const bool is_search_node = node.role == Role::kHot || node.role == Role::kCold;
+  const std::uint64_t required_count = is_search_node ? cluster_.settings.partition_replicas : 1;
+  const bool is_unused = !is_ready(cluster, node.name) && !has_work(state.manifest(), node.name);
+  if (machines.size() >= required_count || is_unused) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "without {}, {} nodes run on {} machines, and {} are required; add a node "
+                    "first, or use `kestrel node replace`",
+                    node.name, role_name, machines.size(), required_count);
+}
+
+Status NodeMembership::drain_node(const std::string& name) {
+  ASSIGN_OR_RETURN(const config::NodeConfig node, cluster_.find_node(name));
+  if (node.role == Role::kLog) return remove_log_member(name);
+  RETURN_IF_ERROR(check_remaining_nodes(node));
+  RETURN_IF_ERROR(set_draining(name, true));
+  return wait_until(name + " is drained",
+                    [&](const auto&, const auto& manifest) { return !has_work(manifest, name); });
+}
+
+Status NodeMembership::cancel_drain(const std::string& name) {
+  ASSIGN_OR_RETURN(const config::NodeConfig node, cluster_.find_node(name));
+  if (node.role == Role::kLog) return client_.add_member(name, node.address, deadline_);
+  return set_draining(name, false);
+}
+
+Status NodeMembership::remove_log_member(const std::string& name) {
+  ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, get_complete_status(client_, deadline_));
+  int voter_count = 0;
+  int ready_count = 0;
+  for (const pb::LogMember& member : cluster.members()) {
+    if (!member.is_voter() || member.name() == name) continue;
+    ++voter_count;
+    ready_count += is_ready(cluster, member.name());
+  }
+  if (2 * ready_count <= voter_count) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "without {}, {} of {} log replicas are ready, which is not a majority", name,
+                      ready_count, voter_count);
+  }
+  if (voter_count < 3) {
+    fmt::print(stderr, "With {} log replicas, the failure of one stops the service.\n",
+               voter_count);
+  }
+  return client_.remove_member(name, deadline_);
+}
+
+Status NodeMembership::remove_node(const std::string& name) {
+  RETURN_IF_ERROR(drain_node(name));
+  ASSIGN_OR_RETURN(cluster_,
+                   config::change_cluster_config(config_path_, {.removed_node_names = {name}}));
+  fmt::print(stderr, "Removed {}. Its process can be stopped and its data deleted.\n", name);
+  return {};
+}
+
+Status NodeMembership::replace_node(const std::string& old_name, config::NodeDefinition node) {
+  if (node.name == old_name) return absl::InvalidArgumentError("the new node needs a new name");
+  ASSIGN_OR_RETURN(const config::NodeConfig old_node, cluster_.find_node(old_name));
+  node.role = old_node.role;
+  RETURN_IF_ERROR(add_node(node));
+  RETURN_IF_ERROR(wait_until(node.name + " is ready", [&](const auto& cluster, const auto&) {
+    return is_ready(cluster, node.name);
+  }));
+  return remove_node(old_name);
+}
+
+}  // namespace kestrel::admin

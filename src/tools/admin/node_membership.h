@@ -1,0 +1,45 @@
+// Adds and removes nodes of a running cluster. Each method blocks until its change is complete,
+// prints what it waits for to standard error, and may be called again after an error or timeout.
+// Not thread-safe.
+#pragma once
+
+#include "cluster/config/provisioning.h"
+#include "cluster/log_client/log_client.h"
+
+namespace kestrel::admin {
+
+class NodeMembership {
+ public:
+  // `context` was loaded from `config_path`.
+  NodeMembership(Path config_path, const config::ClusterContext& context, Deadline deadline)
+      : config_path_(std::move(config_path)),
+        cluster_(context.cluster),
+        client_(context),
+        deadline_(deadline) {}
+
+  // Writes the node's configuration and certificate. For a log replica, waits until it votes.
+  Status add_node(const config::NodeDefinition& node);
+  // Waits until the node holds no partition, task or controller role.
+  Status drain_node(const std::string& name);
+  Status cancel_drain(const std::string& name);
+  // Drains the node or removes it from the log's members, then deletes its configuration.
+  Status remove_node(const std::string& name);
+  // Adds `node` with the role of `old_name`, waits until it is ready, and removes `old_name`.
+  Status replace_node(const std::string& old_name, config::NodeDefinition node);
+
+ private:
+  using Condition = std::function<bool(const pb::ClusterStatus&, const pb::Manifest&)>;
+
+  Status wait_until(const std::string& description, const Condition& condition);
+  Status set_draining(const std::string& name, bool is_draining);
+  // Returns kFailedPrecondition if the other nodes could not take over from `node`.
+  Status check_remaining_nodes(const config::NodeConfig& node);
+  Status remove_log_member(const std::string& name);
+
+  const Path config_path_;
+  config::ClusterConfig cluster_;
+  log_client::LogClient client_;
+  const Deadline deadline_;
+};
+
+}  // namespace kestrel::admin

@@ -1,0 +1,22 @@
+// A backup is an object store that holds the log's records up to one position, and the index and
+// row files that the manifest at that position refers to. See docs/backup.md.
+#pragma once
+
+#include "cluster/config/node_context.h"
+#include "cluster/proto/log_storage.pb.h"
+
+namespace kestrel::backup {
+
+// Written last, so a backup without it is incomplete.
+inline constexpr const char* kDescriptorKey = "backup";
+
+// Backs up a running cluster, including every write acknowledged before the call.
+Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster,
+                                           const std::shared_ptr<store::ObjectStore>& output);
+
+// Verifies a backup and copies it into the store of a cluster that has never run. The log replays
+// it at its first start. Repeat the call after an interruption.
+Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluster,
+                                            store::ObjectStore& input);
+
+}  // namespace kestrel::backup

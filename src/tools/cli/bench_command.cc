@@ -1,0 +1,70 @@
+#include <fmt/ranges.h>
+
+#include <csignal>
+
+#include "tools/cli/bench_cluster_options.h"
+#include "tools/cli/command.h"
+#include "tools/load/benchmark.h"
+#include "tools/load/report.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct BenchCommandOptions : load::BenchOptions {
+  bool prints_json = false;
+};
+
+std::atomic<bool> is_interrupted = false;
+
+// The first signal ends the run, which then reports. A second one ends the process.
+void handle_interrupt(int signal_number) {
+  is_interrupted = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+Status run_bench(const BenchCommandOptions& options) {
+  std::signal(SIGINT, handle_interrupt);
+  std::signal(SIGTERM, handle_interrupt);
+  ASSIGN_OR_RETURN(const pb::LoadReport report, load::run_benchmark(options, is_interrupted));
+  fmt::print("{}", options.prints_json ? load::format_json(report) : load::format_table(report));
+  std::fflush(stdout);
+  if (report.passed()) return {};
+  return make_error(StatusCode::kFailedPrecondition, "failed checks: {}",
+                    fmt::join(load::list_failed_checks(report), ", "));
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  auto options = std::make_shared<BenchCommandOptions>();
+  CLI::App* command = app.add_subcommand(
+      "bench",
+      "Run the evening peak workload on a cluster of synthetic images, and check every answer");
+  add_bench_cluster_options(*command, *options);
+  const auto add_number = [&](const char* name, auto& value, double minimum, double maximum,
+                              const char* description) {
+    command->add_option(name, value, description)
+        ->capture_default_str()
+        ->check(CLI::Range(minimum, maximum).description(""));
+  };
+  add_number("--duration-s", options->duration_s, 0.1, 1e6, "Length of the measured interval");
+  add_number("--warmup-s", options->warmup_s, 0, 1e6, "Load before the measured interval");
+  add_number("--search-rate", options->search_rate, 1, 1e7, "Searches per second");
+  add_number("--cold-share", options->cold_share, 0, 1, "Share of searches with tiers=all");
+  add_number("--upload-rate", options->upload_rate, 0, 1e7, "Uploaded images per second");
+  add_number("--upload-batch", options->upload_batch_size, 1, 1000, "Images per upload request");
+  add_number("--change-scale", options->change_scale, 0, 1000,
+             "Multiplies the rates of deletes, listing changes and rule changes");
+  add_number("--handoff-images", options->handoff_image_count, 0, 1e15,
+             "Hand off this many of the oldest hot images during the run");
+  add_number("--recall-samples", options->recall_sample_count, 0, 1e6,
+             "Answers per class to compare with exact search");
+  add_number("--threads", options->search_thread_count, 0, 128,
+             "Threads that send searches; 0 derives it from the rate");
+  command->add_flag("--find-max-rate", options->finds_max_rate,
+                    "Repeat the run to find the highest passing rate, starting at --search-rate");
+  command->add_flag("--json", options->prints_json, "Print the report as JSON");
+  set_action(*command, [options] { return run_bench(*options); });
+}
+
+}  // namespace kestrel::cli

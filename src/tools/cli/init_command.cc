@@ -1,0 +1,41 @@
+#include "cluster/config/provisioning.h"
+#include "tools/cli/command.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct InitOptions {
+  std::string directory;
+  std::vector<std::string> nodes;
+  std::vector<std::string> settings;
+};
+
+Status initialize_cluster(const InitOptions& options) {
+  config::ConfigChange change{.setting_assignments = options.settings};
+  for (const std::string& text : options.nodes) {
+    ASSIGN_OR_RETURN(change.nodes.emplace_back(), config::parse_node_definition(text));
+  }
+  ASSIGN_OR_RETURN(const auto cluster, config::create_cluster(options.directory, change));
+  fmt::print(
+      "Created cluster {0} in {1}.\n"
+      "Copy {2}, tls/ca.crt and tls/NODE.* to each node's machine, and run there:\n"
+      "  kestrel serve --config {2} --node NODE\n"
+      "Keep {3}, tls/admin.key and tls/ca.key on the operator's machine.\n",
+      cluster.cluster_id, cluster.directory.string(), config::kConfigFileName,
+      config::kAdminKeyFileName);
+  return {};
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& app) {
+  auto options = std::make_shared<InitOptions>();
+  CLI::App* command =
+      app.add_subcommand("init", "Create a cluster's configuration, certificates and admin key");
+  command->add_option("--directory", options->directory, "Output directory")->required();
+  command->add_option("--node", options->nodes, "NAME=ROLE@HOST:PORT[,DATA_DIRECTORY]")->required();
+  command->add_option("--set", options->settings, "Setting, as [NODE_OR_ROLE:]KEY=VALUE");
+  set_action(*command, [options] { return initialize_cluster(*options); });
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,58 @@
+#include <malloc.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "tools/cli/command.h"
+
+namespace {
+
+void configure_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  // By default glibc raises this threshold to 32 MB, and each thread's arena then keeps freed
+  // blocks below it, which malloc_trim does not release.
+  ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  rlimit descriptor_limit{};
+  ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("kestrel"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  using namespace kestrel::cli;
+  configure_process();
+
+  CLI::App app("Kestrel photo search", "kestrel");
+  app.set_version_flag("--version", KESTREL_VERSION);
+  app.require_subcommand(1);
+  add_local_command(app);
+  add_init_command(app);
+  add_serve_command(app);
+  add_backup_command(app);
+  add_restore_command(app);
+  add_recover_log_command(app);
+  add_import_command(app);
+  add_status_command(app);
+  add_node_command(app);
+  add_key_command(app);
+  add_embed_command(app);
+  add_bench_command(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::filesystem::filesystem_error& error) {
+    fmt::print(stderr, "kestrel: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}

@@ -1,0 +1,57 @@
+#include <spdlog/spdlog.h>
+
+#include "cluster/config/node_context.h"
+#include "roles/builder/builder.h"
+#include "roles/controller/controller.h"
+#include "roles/gateway/gateway.h"
+#include "roles/log/log_node.h"
+#include "roles/search_node/node_main.h"
+#include "tools/cli/command.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct ServeOptions {
+  std::string config_path;
+  std::string node_name;
+};
+
+Status run_role(const config::NodeContext& context) {
+  switch (context.node.role) {
+    case config::Role::kLog:
+      return log::run_log(context);
+    case config::Role::kHot:
+      return search_node::run_hot(context);
+    case config::Role::kCold:
+      return search_node::run_cold(context);
+    case config::Role::kGateway:
+      return gateway::run_gateway(context);
+    case config::Role::kController:
+      return controller::run_controller(context);
+    case config::Role::kBuilder:
+      return builder::run_builder(context);
+  }
+  return absl::InternalError("role has no entry point");
+}
+
+Status serve_node(const ServeOptions& options) {
+  ASSIGN_OR_RETURN(const config::NodeContext context,
+                   config::open_node_context(options.config_path, options.node_name));
+  const config::NodeConfig& node = context.node;
+  ASSIGN_OR_RETURN(const File lock, lock_directory(node.data_directory));
+  spdlog::info("starting node={} role={} address={}", node.name, config::get_role_name(node.role),
+               node.address);
+  return run_role(context);
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& app) {
+  auto options = std::make_shared<ServeOptions>();
+  CLI::App* command = app.add_subcommand("serve", "Run one node");
+  command->add_option("--config", options->config_path, "Cluster configuration file")->required();
+  command->add_option("--node", options->node_name, "Name of the node to run")->required();
+  set_action(*command, [options] { return serve_node(*options); });
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,193 @@
+#include "tools/import/file/file_source.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "base/bytes.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::import_file {
+namespace {
+
+using testing::HasSubstr;
+using Rows = std::vector<ImageRow>;
+using Replacements = std::vector<std::pair<std::string, std::string>>;
+
+constexpr TimeMs kTimeMs = 1'700'000'000'000;  // 2023-11-14T22:13:20Z
+constexpr ImageId kLargestId = ~ImageId{0};
+constexpr const char* kCsv =
+    "image_id,product_id,merchant_id,uploaded_at\n"
+    "18446744073709551615,70,80,2023-11-14T22:13:21Z\n"
+    "66,71,81,2023-11-14T22:13:20Z\n";
+
+Vector make_axis_vector(std::size_t axis) {
+  Vector vector{};
+  vector[axis % kDimension] = 1;
+  return vector;
+}
+
+ImageRow make_row(ImageId image_id, std::size_t row_index, TimeMs time_ms) {
+  return {image_id,
+          70 + row_index,
+          80 + row_index,
+          0,
+          time_ms,
+          0,
+          encode_half_vector(make_axis_vector(row_index))};
+}
+
+std::string make_json_line(ImageId image_id, std::size_t row_index, std::string_view extra_fields) {
+  return fmt::format(
+      R"({{"image_id": {}, "product_id": "{}", "merchant_id": {}, {}"vector": [{}]}})"
+      "\n",
+      image_id, 70 + row_index, 80 + row_index, extra_fields,
+      fmt::join(make_axis_vector(row_index), ","));
+}
+
+class FileSourceTest : public testing::Test {
+ protected:
+  std::string write_input(const char* name, std::string_view bytes) {
+    EXPECT_OK(write_file_atomically(directory.get_path() / name, bytes));
+    return directory.get_path() / name;
+  }
+
+  static Result<Rows> load_rows(const FileSourceOptions& source_options) {
+    ASSIGN_OR_RETURN(const auto source, FileSource::open(source_options));
+    source->set_start_time(kTimeMs + 5000);
+    Rows rows(source->get_row_count());
+    RETURN_IF_ERROR(source->read_rows(0, rows));
+    return rows;
+  }
+
+  Result<Rows> load_csv(const std::string& text, std::uint32_t vector_count = 2) {
+    std::string vectors(view_array_bytes(std::array<std::uint32_t, 2>{vector_count, kDimension}));
+    for (std::size_t index = 0; index < vector_count; ++index)
+      vectors += view_array_bytes(make_axis_vector(index));
+    return load_rows({{}, {write_input("a.csv", text)}, {write_input("a.fbin", vectors)}, parsing});
+  }
+
+  Result<Rows> load_json(const std::string& text) {
+    return load_rows({{write_input("a.jsonl", text)}, {}, {}, parsing});
+  }
+
+  TemporaryDirectory directory;
+  ParseOptions parsing;
+  const Rows expected_rows = {make_row(66, 1, kTimeMs), make_row(kLargestId, 0, kTimeMs + 1000)};
+  const std::string json = make_json_line(kLargestId, 0, R"("uploaded_at": 1700000001, )") +
+                           make_json_line(66, 1, R"("uploaded_at": "2023-11-14T22:13:20Z", )");
+};
+
+TEST_F(FileSourceTest, CsvVariantsGiveTheSameRowsInTimeOrder) {
+  const std::string time = "2023-11-14T22:13:20Z";
+  for (const Replacements& replacements : std::vector<Replacements>{
+           {},
+           {{"image_id", "\xEF\xBB\xBFImage ID"}, {"\n", "\r\n"}, {",", ";"}},
+           {{"\n", "\r"}, {",", "\t"}, {"uploaded_at", "uploadedAt"}},
+           {{"\n", "\n\n , ,,\n"}, {",", " , "}, {"71", "71.0"}},
+           {{"image_id", "sep=,\nCatalog export\n\nimage_id"}},
+           {{"_at\n", "_at,name\n"},
+            {"21Z", "21Z,32\" jeans"},
+            {"20Z", "20Z,\"a,\"\"b\"\"\n1,2\""}},
+           {{"\n66", "\nimage_id,product_id,merchant_id,uploaded_at\n\"66\""}, {"20Z\n", "20Z"}},
+           {{time, "2023-11-14 23:13:20.000+01"}},
+           {{time, "2023-11-14 22:13:20 UTC"}},
+           {{time, "1700000000000"}},
+       }) {
+    const std::string text = absl::StrReplaceAll(kCsv, replacements);
+    const Result<Rows> rows = load_csv(text);
+    ASSERT_OK(rows) << text;
+    EXPECT_EQ(*rows, expected_rows) << text;
+  }
+}
+
+TEST_F(FileSourceTest, CsvErrorsNameFileRowAndField) {
+  for (const auto& [original, replacement, expected_message] :
+       std::vector<std::array<const char*, 3>>{
+           {"\n66", "\n1.23457E+17", "row 3: image_id: \"1.23457E+17\""},
+           {"\n66", "\n9007199254740992.0", "row 3: image_id"},
+           {"\n66", "\n1.000", "row 3: image_id"},
+           {"615,", "616,", "row 2: image_id"},
+           {",71,", ",-1,", "row 3: product_id"},
+           {",81,", ",,", "row 3: merchant_id: missing"},
+           {",81,", ",81,5,", "row 3: has 5 cells"},
+           {",81,", ",\"81,", "row 3: cell 3 has no closing quote"},
+           {"2023-11-14T22:13:20Z", "01/02/2024", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "", "row 3: uploaded_at: missing"},
+           {"11-14", "02-30", "row 2: uploaded_at"},
+           {"2023-", "2923-", "row 2: uploaded_at"},
+           {"uploaded_at", "created", "row 2: uploaded_at: missing, and \"created\""},
+           {"merchant_id", "seller", "row 1: merchant_id"},
+           {"merchant_id", "PRODUCT_ID", "row 1: product_id: appears twice"},
+           {"20Z\n", "20Z\n1,2,3,1700000000\n", "has 3 data rows"},
+       }) {
+    EXPECT_THAT(
+        get_message(load_csv(absl::StrReplaceAll(kCsv, {{original, replacement}})).status()),
+        HasSubstr(std::string("a.csv: ") + expected_message));
+  }
+}
+
+TEST_F(FileSourceTest, TimeWithoutOffsetNeedsATimeZone) {
+  const std::string text = absl::StrReplaceAll(kCsv, {{"T22", " 23"}, {"Z", ""}});
+  EXPECT_THAT(get_message(load_csv(text).status()), HasSubstr("--time-zone"));
+  parsing.time_zone = absl::FixedTimeZone(3600);
+  EXPECT_EQ(load_csv(text).value(), expected_rows);
+}
+
+TEST_F(FileSourceTest, RowNumbersStayExactWhenCrlfSpansReadBuffers) {
+  std::string text = "image_id,product_id,merchant_id\r\n";
+  for (int index = 0; index < 70'000; ++index) text += "1,2,3\r\n";
+  EXPECT_THAT(get_message(load_csv(text + "x,2,3", 70'001).status()),
+              HasSubstr("row 70002: image_id"));
+}
+
+TEST_F(FileSourceTest, JsonVariantsGiveTheSameRows) {
+  EXPECT_EQ(load_json(json).value(), expected_rows);
+  const Replacements replacements = {{"\n", " \r\n\r\n"},
+                                     {"\"image_id\"", R"("tags": {"a": [1]}, "imageId")"}};
+  EXPECT_EQ(load_json("\xEF\xBB\xBF" + absl::StrReplaceAll(json, replacements)).value(),
+            expected_rows);
+}
+
+TEST_F(FileSourceTest, JsonErrorsNameFileRowAndField) {
+  for (const auto& [original, replacement, expected_message] :
+       std::vector<std::array<const char*, 3>>{
+           {"[0,1,", "[NaN,1,", "row 2: vector"},
+           {"[0,1,", "[1,", "row 2: vector: expected 64 numbers, got 63"},
+           {"[0,1,", "[0,0,", "row 2: vector: norm is zero"},
+           {"vector", "embedding", "row 1: vector: missing"},
+           {": 81", ": null", "row 2: merchant_id: missing"},
+           {": 81", ": [81]", "row 2: merchant_id"},
+           {"product_id", "image_id", "row 1: image_id: appears twice"},
+           {"\"uploaded_at\": 1700000001, ", "", "row 2: uploaded_at: present"},
+           {"}\n{", "}{", "row 1: expected one complete JSON object"},
+           {"0]}", "0", "row 1: expected one complete JSON object"},
+       }) {
+    EXPECT_THAT(
+        get_message(load_json(absl::StrReplaceAll(json, {{original, replacement}})).status()),
+        HasSubstr(std::string("a.jsonl: ") + expected_message));
+  }
+}
+
+TEST_F(FileSourceTest, RowsWithoutTimesGetTheStartTime) {
+  EXPECT_EQ(load_json(make_json_line(5, 0, "")).value(), Rows{make_row(5, 0, kTimeMs + 5000)});
+}
+
+TEST_F(FileSourceTest, NewestRowOfAnImageWinsAndDeterminesTheFingerprint) {
+  const FileSourceOptions single{{write_input("a.jsonl", json)}};
+  const std::string older_row = make_json_line(66, 9, R"("uploaded_at": 1600000000, )");
+  const FileSourceOptions repeated{
+      {single.json_lines_paths[0], write_input("b.jsonl", json + older_row)}};
+  EXPECT_EQ(load_rows(repeated).value(), expected_rows);
+  EXPECT_EQ(FileSource::open(repeated).value()->get_fingerprint(),
+            FileSource::open(single).value()->get_fingerprint());
+}
+
+TEST_F(FileSourceTest, ConflictingRowsWithOneTimeAreRejected) {
+  EXPECT_THAT(get_message(load_json(make_json_line(5, 0, "") + make_json_line(5, 1, "")).status()),
+              testing::ContainsRegex("row 2: image_id: 5 .*a.jsonl: row 1"));
+}
+
+}  // namespace
+}  // namespace kestrel::import_file

@@ -1,0 +1,142 @@
+#include "tools/import/file/vector_file.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cstring>
+#include <limits>
+
+namespace kestrel::import_file {
+namespace {
+
+constexpr std::string_view kNpyMagic = "\x93NUMPY";
+constexpr std::uint64_t kMaxHeaderBytes = 4096;
+constexpr std::uint64_t kBlockRowCount = 4096;
+constexpr std::uint16_t kHalfExponentMask = 0x7C00;
+
+// Returns 0 for the bytes beyond `bytes`.
+std::uint32_t load_integer(std::string_view bytes, std::size_t offset, std::size_t size) {
+  std::uint32_t value = 0;
+  bytes.copy(reinterpret_cast<char*>(&value), size, std::min(offset, bytes.size()));
+  return value;
+}
+
+}  // namespace
+
+Result<VectorFile> VectorFile::open(const Path& path) {
+  VectorFile vectors;
+  ASSIGN_OR_RETURN(vectors.file_, File::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const std::uint64_t size, vectors.file_.get_size());
+  std::string prefix(std::min(size, kMaxHeaderBytes), '\0');
+  RETURN_IF_ERROR(vectors.file_.read_at(0, prefix.data(), prefix.size()));
+  const auto make_format_error = [&](const std::string& problem) {
+    return make_error(StatusCode::kInvalidArgument, "{}: {}", path.string(), problem);
+  };
+  if (prefix.starts_with("PK\3\4") && size != 8 + load_integer(prefix, 0, 4) * sizeof(Vector)) {
+    return make_format_error("is a ZIP or .npz archive; write the matrix with numpy.save");
+  }
+  const bool is_npy = prefix.starts_with(kNpyMagic);
+  const auto dimension =
+      is_npy ? vectors.parse_npy_header(prefix) : vectors.parse_fbin_header(prefix);
+  if (!dimension.ok()) return make_format_error(get_message(dimension.status()));
+  if (*dimension != kDimension) {
+    return make_format_error(fmt::format("the {} header has dimension {}, expected {}",
+                                         is_npy ? ".npy" : ".fbin", *dimension, kDimension));
+  }
+  const std::uint64_t row_bytes = kDimension * vectors.component_bytes_;
+  if (vectors.row_count_ > size || size != vectors.data_offset_ + vectors.row_count_ * row_bytes) {
+    return make_format_error(
+        fmt::format("the file has {} bytes, but its header promises {} rows of {} bytes", size,
+                    vectors.row_count_, row_bytes));
+  }
+  return vectors;
+}
+
+// The header is a Python literal: {'descr': '<f4', 'fortran_order': False, 'shape': (10, 64), }
+Result<std::uint64_t> VectorFile::parse_npy_header(std::string_view prefix) {
+  const std::size_t length_bytes = load_integer(prefix, kNpyMagic.size(), 1) == 1 ? 2 : 4;
+  const std::size_t header_offset = std::min(8 + length_bytes, prefix.size());
+  const std::size_t header_bytes = load_integer(prefix, 8, length_bytes);
+  data_offset_ = header_offset + header_bytes;
+  const std::vector<std::string> tokens =
+      absl::StrSplit(std::string(prefix.substr(header_offset, header_bytes)),
+                     absl::ByAnyChar("{}()'\":, \n"), absl::SkipEmpty());
+  const auto get_value = [&](const char* key, std::ptrdiff_t distance = 1) {
+    const auto token = std::ranges::find(tokens, key);
+    return tokens.end() - token > distance ? token[distance] : "";
+  };
+  const std::string type = get_value("descr");
+  if (type != "<f2" && type != "<f4" && type != "<f8") {
+    return absl::InvalidArgumentError(
+        "dtype is not little-endian float16, float32 or float64; convert it with "
+        "astype('float32')");
+  }
+  component_bytes_ = type.back() - '0';
+  is_column_major_ = get_value("fortran_order") == "True";
+  std::uint64_t dimension = 0;
+  std::uint64_t third_extent = 0;
+  if (!absl::SimpleAtoi(get_value("shape"), &row_count_) ||
+      !absl::SimpleAtoi(get_value("shape", 2), &dimension) ||
+      absl::SimpleAtoi(get_value("shape", 3), &third_extent)) {
+    return make_error(StatusCode::kInvalidArgument, "shape is not (row_count, {})", kDimension);
+  }
+  return dimension;
+}
+
+Result<std::uint64_t> VectorFile::parse_fbin_header(std::string_view prefix) {
+  data_offset_ = 8;
+  if (prefix.size() < data_offset_)
+    return absl::InvalidArgumentError("too short for a .npy or .fbin header");
+  row_count_ = load_integer(prefix, 0, 4);
+  return load_integer(prefix, 4, 4);
+}
+
+Status VectorFile::load_block(std::uint64_t first_row_index) {
+  block_first_row_ = first_row_index;
+  block_row_count_ = std::min(kBlockRowCount, row_count_ - first_row_index);
+  const std::size_t column_bytes = block_row_count_ * component_bytes_;
+  block_.resize(column_bytes * kDimension);
+  if (!is_column_major_) {
+    return file_.read_at(data_offset_ + first_row_index * kDimension * component_bytes_,
+                         block_.data(), block_.size());
+  }
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    RETURN_IF_ERROR(
+        file_.read_at(data_offset_ + (axis * row_count_ + first_row_index) * component_bytes_,
+                      &block_[axis * column_bytes], column_bytes));
+  }
+  return {};
+}
+
+template <typename Component>
+std::array<Component, kDimension> VectorFile::gather_row(std::size_t row_offset) const {
+  std::array<Component, kDimension> row;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    const std::size_t index =
+        is_column_major_ ? axis * block_row_count_ + row_offset : row_offset * kDimension + axis;
+    std::memcpy(&row[axis], &block_[index * sizeof(Component)], sizeof(Component));
+  }
+  return row;
+}
+
+Result<std::span<const double>> VectorFile::read_vector(std::uint64_t row_index) {
+  KESTREL_CHECK(row_index < row_count_, "row_index={} row_count={}", row_index, row_count_);
+  if (row_index - block_first_row_ >= block_row_count_) RETURN_IF_ERROR(load_block(row_index));
+  const std::size_t row_offset = row_index - block_first_row_;
+  if (component_bytes_ == sizeof(double)) {
+    components_ = gather_row<double>(row_offset);
+  } else if (component_bytes_ == sizeof(float)) {
+    std::ranges::copy(gather_row<float>(row_offset), components_.begin());
+  } else {
+    const HalfVector halves = gather_row<std::uint16_t>(row_offset);
+    const Vector decoded = decode_half_vector(halves);  // Handles only finite values.
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      const bool is_finite = (halves[axis] & kHalfExponentMask) != kHalfExponentMask;
+      components_[axis] = is_finite ? decoded[axis] : std::numeric_limits<double>::quiet_NaN();
+    }
+  }
+  return components_;
+}
+
+}  // namespace kestrel::import_file

@@ -1,0 +1,97 @@
+#include "tools/load/benchmark.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
+
+#include <cmath>
+#include <thread>
+
+#include "tools/load/recall.h"
+#include "tools/load/report.h"
+#include "tools/load/trial.h"
+
+namespace kestrel::load {
+namespace {
+
+constexpr double kRateResolution = 1.05;
+constexpr double kMinSearchRate = 500;
+
+void add_recall(const CatalogModel& model, TrialResult& trial) {
+  for (std::size_t index = 0; index < kClassNames.size(); ++index) {
+    const std::vector<AnsweredSearch>& samples = trial.searches.classes[index].recall_samples;
+    if (samples.empty()) continue;
+    const spdlog::stopwatch stopwatch;
+    pb::SearchClassReport& searches = trial.report.mutable_searches()->at(kClassNames[index]);
+    const RecallEstimate recall =
+        measure_recall(model, samples, std::thread::hardware_concurrency());
+    searches.set_recall(recall.mean);
+    searches.set_recall_standard_error(recall.standard_error);
+    searches.set_recall_samples(samples.size());
+    spdlog::info("exact search: tiers={} sample_count={} elapsed_s={:.1f}", kClassNames[index],
+                 samples.size(), stopwatch.elapsed().count());
+  }
+}
+
+pb::RateTrial summarize_trial(const pb::LoadReport& report) {
+  pb::RateTrial summary;
+  summary.set_search_rate(report.search_rate());
+  summary.set_passed(report.passed());
+  for (const std::string& name : list_failed_checks(report)) summary.add_failed_checks(name);
+  *summary.mutable_searches() = report.searches();
+  return summary;
+}
+
+// Returns the trial with the highest passing rate, or the last trial if none passed. Its
+// violations are those of all trials, because overload is no excuse for a wrong answer.
+Result<TrialResult> find_max_rate(BenchContext& context, BenchOptions options,
+                                  const std::atomic<bool>& is_interrupted) {
+  TrialResult best;
+  std::vector<pb::RateTrial> summaries;
+  double passing_rate = 0;
+  double failing_rate = 0;
+  while (true) {
+    ASSIGN_OR_RETURN(TrialResult trial, run_trial(context, options, is_interrupted));
+    check_limits(options.handoff_image_count > 0, trial.report);
+    summaries.push_back(summarize_trial(trial.report));
+    spdlog::info("failed_checks=[{}]", fmt::join(summaries.back().failed_checks(), ","));
+    const bool has_passed = trial.report.passed() && !is_interrupted;
+    (has_passed ? passing_rate : failing_rate) = options.search_rate;
+    if (has_passed || passing_rate == 0) best = trial;
+    *best.report.mutable_violations() = trial.report.violations();
+    *best.report.mutable_violation_examples() = trial.report.violation_examples();
+
+    const std::optional<double> next_rate = select_next_rate(passing_rate, failing_rate);
+    if (!next_rate || is_interrupted || trial.report.violations().at("total") > 0) break;
+    options.search_rate = *next_rate;
+  }
+  best.report.mutable_trials()->Assign(summaries.begin(), summaries.end());
+  best.report.set_max_passing_rate(passing_rate);
+  return best;
+}
+
+}  // namespace
+
+Result<pb::LoadReport> run_benchmark(const BenchOptions& options,
+                                     const std::atomic<bool>& is_interrupted) {
+  ASSIGN_OR_RETURN(const auto context, open_bench_context(options));
+  ASSIGN_OR_RETURN(TrialResult trial, options.finds_max_rate
+                                          ? find_max_rate(*context, options, is_interrupted)
+                                          : run_trial(*context, options, is_interrupted));
+  add_recall(context->model, trial);
+  check_limits(options.handoff_image_count > 0, trial.report);
+  if (options.finds_max_rate && !trial.report.passed()) trial.report.set_max_passing_rate(0);
+  return std::move(trial.report);
+}
+
+std::optional<double> select_next_rate(double highest_passing_rate, double lowest_failing_rate) {
+  if (lowest_failing_rate == 0) return 2 * highest_passing_rate;
+  if (highest_passing_rate == 0) {
+    if (lowest_failing_rate / 2 < kMinSearchRate) return std::nullopt;
+    return lowest_failing_rate / 2;
+  }
+  if (lowest_failing_rate <= kRateResolution * highest_passing_rate) return std::nullopt;
+  return std::sqrt(highest_passing_rate * lowest_failing_rate);
+}
+
+}  // namespace kestrel::load

@@ -1,0 +1,87 @@
+#include "tools/load/search_results.h"
+
+#include <algorithm>
+
+namespace kestrel::load {
+namespace {
+
+template <typename Total>
+void add_counts(const pb::SearchCounts& counts, Total& total) {
+  total.set_scheduled(total.scheduled() + counts.scheduled());
+  total.set_complete(total.complete() + counts.complete());
+  total.set_partial(total.partial() + counts.partial());
+  total.set_refused(total.refused() + counts.refused());
+  total.set_failed(total.failed() + counts.failed());
+  total.set_max_ms(std::max(total.max_ms(), counts.max_ms()));
+}
+
+}  // namespace
+
+void ClassResults::add_search(std::size_t second, SearchOutcome outcome, Clock::duration latency) {
+  pb::SearchCounts counts;
+  counts.set_scheduled(1);
+  counts.set_complete(outcome == SearchOutcome::kComplete);
+  counts.set_partial(outcome == SearchOutcome::kPartial);
+  counts.set_refused(outcome == SearchOutcome::kRefused);
+  counts.set_failed(outcome == SearchOutcome::kFailed);
+  counts.set_max_ms(convert_to_ms(latency));
+  counts_by_second.resize(std::max(counts_by_second.size(), second + 1));
+  add_counts(counts, counts_by_second[second]);
+  latencies.add_latency(latency);
+}
+
+ClassResults& ClassResults::operator+=(const ClassResults& other) {
+  counts_by_second.resize(std::max(counts_by_second.size(), other.counts_by_second.size()));
+  for (std::size_t second = 0; second < other.counts_by_second.size(); ++second) {
+    add_counts(other.counts_by_second[second], counts_by_second[second]);
+  }
+  latencies += other.latencies;
+  total_cost += other.total_cost;
+  recall_samples.insert(recall_samples.end(), other.recall_samples.begin(),
+                        other.recall_samples.end());
+  return *this;
+}
+
+pb::SearchClassReport ClassResults::make_report() const {
+  pb::SearchClassReport report;
+  for (const pb::SearchCounts& counts : counts_by_second) add_counts(counts, report);
+  report.set_p50_ms(latencies.get_quantile_ms(0.5));
+  report.set_p99_ms(latencies.get_quantile_ms(0.99));
+  report.set_p999_ms(latencies.get_quantile_ms(0.999));
+  report.set_attempts(total_cost.attempt_count);
+  report.set_extra_attempts(total_cost.extra_attempt_count);
+  const double answer_count = std::max(1U, report.complete() + report.partial());
+  report.set_partitions_per_search(total_cost.partition_count / answer_count);
+  report.set_messages_per_search(total_cost.attempt_count / answer_count);
+  report.set_page_reads_per_search(total_cost.page_read_count / answer_count);
+  report.set_distances_per_search(total_cost.distance_count / answer_count);
+  return report;
+}
+
+SearchResults& SearchResults::operator+=(const SearchResults& other) {
+  for (std::size_t index = 0; index < classes.size(); ++index)
+    classes[index] += other.classes[index];
+  send_delays += other.send_delays;
+  return *this;
+}
+
+void SearchResults::fill_report(pb::LoadReport& report) const {
+  for (std::size_t index = 0; index < classes.size(); ++index) {
+    (*report.mutable_searches())[kClassNames[index]] = classes[index].make_report();
+  }
+  const auto get_counts = [](const ClassResults& results, std::size_t second) {
+    return second < results.counts_by_second.size() ? results.counts_by_second[second]
+                                                    : pb::SearchCounts();
+  };
+  const auto& [hot, all] = classes;
+  const std::size_t second_count =
+      std::max(hot.counts_by_second.size(), all.counts_by_second.size());
+  for (std::size_t second = 0; second < second_count; ++second) {
+    pb::TimelineSecond& entry = *report.add_timeline();
+    *entry.mutable_hot() = get_counts(hot, second);
+    *entry.mutable_all() = get_counts(all, second);
+  }
+  *report.mutable_send_delay() = send_delays.make_report();
+}
+
+}  // namespace kestrel::load

@@ -1,0 +1,139 @@
+#include "tools/synthetic/embedding.h"
+
+#include <bit>
+#include <cmath>
+
+#include "base/bytes.h"
+
+namespace kestrel::synthetic {
+namespace {
+
+// Every intermediate value is an integer below 2^31 in magnitude.
+using IntVector = std::array<std::int32_t, kDimension>;
+using Scales = std::array<std::int16_t, kDimension>;
+
+enum HashDomain { kResale = 1, kDesign, kMerchant, kStyle, kDetail, kPhoto, kQuery, kSubspace };
+
+constexpr std::uint64_t kResellerPercent = 15;
+constexpr int kOrthantBits = 8;
+
+constexpr Scales make_scales(int numerator, int offset, bool is_quadratic) {
+  Scales scales{};
+  for (int axis = 0; axis < static_cast<int>(kDimension); ++axis) {
+    scales[axis] = numerator / (offset + (is_quadratic ? axis * axis : axis));
+  }
+  return scales;
+}
+
+constexpr Scales kStyleScales = make_scales(40'000, 40, true);
+constexpr Scales kDetailScales = make_scales(3'000, 10, false);
+constexpr Scales kPhotoScales = make_scales(1'500, 10, false);
+constexpr Scales kQueryScales = make_scales(2'500, 10, false);
+
+std::uint64_t hash_pair(std::uint64_t key, std::uint64_t salt) {
+  return mix_bits(mix_bits(key) + salt);
+}
+
+// Returns triangular integers in [-255, 255], multiplied by `scales`.
+IntVector sample_noise(std::uint64_t key, const Scales& scales) {
+  std::array<std::uint64_t, 16> words;
+  for (std::size_t index = 0; index < words.size(); ++index) words[index] = mix_bits(key + index);
+  const auto octets = std::bit_cast<std::array<std::uint8_t, 2 * kDimension>>(words);
+  IntVector noise;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    noise[axis] =
+        static_cast<std::int16_t>(octets[axis] - octets[kDimension + axis]) * scales[axis];
+  }
+  return noise;
+}
+
+// The constant-geometry form of the Walsh-Hadamard transform: six identical vectorizable passes.
+IntVector apply_hadamard(IntVector vector) {
+  const auto apply_pass = [](const IntVector& input, IntVector& output) {
+    for (std::size_t pair = 0; pair < kDimension / 2; ++pair) {
+      output[pair] = input[2 * pair] + input[2 * pair + 1];
+      output[kDimension / 2 + pair] = input[2 * pair] - input[2 * pair + 1];
+    }
+  };
+  IntVector intermediate;
+  for (int round = 0; round < 3; ++round) {
+    apply_pass(vector, intermediate);
+    apply_pass(intermediate, vector);
+  }
+  return vector;
+}
+
+struct ImageKeys {
+  std::uint64_t design;
+  std::uint64_t photo;
+};
+
+ImageKeys derive_keys(ImageId image_id) {
+  const ProductId product_id = get_product_id(image_id);
+  const std::uint64_t draw = hash_pair(product_id, kResale);
+  const bool is_resale = !has_unique_design(image_id);
+  const bool is_repost = is_resale && ((draw >> 16) & 1) == 1;
+  const std::uint64_t rank_bits = 10 + ((draw >> 17) & 15);
+  const std::uint64_t rank = (draw >> 32) & ((1ULL << rank_bits) - 1);
+  const std::uint64_t design = hash_pair(is_resale ? ~rank : product_id, kDesign);
+  return {design, is_repost ? hash_pair(~design, image_id % kImagesPerProduct)
+                            : hash_pair(image_id, kPhoto)};
+}
+
+Vector compose_vector(std::uint64_t design_key, const IntVector& photo_offset) {
+  IntVector style = sample_noise(hash_pair(design_key, kStyle), kStyleScales);
+  std::uint64_t orthant = 0;
+  for (int axis = 0; axis < kOrthantBits; ++axis) orthant |= (style[axis] > 0 ? 1U : 0U) << axis;
+  const std::uint64_t sign_bits = hash_pair(orthant, kSubspace);
+
+  IntVector detail = sample_noise(hash_pair(design_key, kDetail), kDetailScales);
+  for (std::size_t axis = 0; axis < kDimension; ++axis) detail[axis] += photo_offset[axis];
+  detail = apply_hadamard(detail);
+
+  IntVector total = apply_hadamard(style);
+  std::int64_t squared_norm = 0;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    total[axis] += detail[axis] * (1 - 2 * static_cast<int>((sign_bits >> axis) & 1));
+    squared_norm += std::int64_t{total[axis]} * total[axis];
+  }
+  const double norm = std::sqrt(static_cast<double>(squared_norm));
+  Vector vector;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    vector[axis] = static_cast<float>(total[axis] / norm);
+  }
+  return vector;
+}
+
+}  // namespace
+
+MerchantId get_merchant_id(ImageId image_id) {
+  const std::uint64_t uniform = hash_pair(get_product_id(image_id), kMerchant) >> 44;
+  const std::uint64_t skewed = (uniform * uniform * uniform) >> 28;
+  return ((skewed * kMerchantCount) >> 32) + 1;
+}
+
+bool has_unique_design(ImageId image_id) {
+  return (hash_pair(get_product_id(image_id), kResale) & 0xFFFF) % 100 >= kResellerPercent;
+}
+
+Vector embed_image(ImageId image_id) {
+  const ImageKeys keys = derive_keys(image_id);
+  return compose_vector(keys.design, sample_noise(keys.photo, kPhotoScales));
+}
+
+Vector embed_query(ImageId image_id, std::uint64_t query_id) {
+  return compose_vector(derive_keys(image_id).design,
+                        sample_noise(hash_pair(query_id, kQuery), kQueryScales));
+}
+
+ImageRow make_image_row(ImageId image_id, LogPosition position, TimeMs uploaded_at_ms) {
+  return {.image_id = image_id,
+          .product_id = get_product_id(image_id),
+          .merchant_id = get_merchant_id(image_id),
+          .position = position,
+          .uploaded_at_ms = uploaded_at_ms,
+          .is_delisted = 0,
+          .vector = encode_half_vector(embed_image(image_id))};
+}
+
+}  // namespace kestrel::synthetic
