@@ -5,8 +5,8 @@
 #include "base/parallel.h"
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
+#include "cold/measurement.h"
 #include "index/cold/cold_segment.h"
-#include "index/cold/measurement.h"
 #include "index/cold/segment_builder.h"
 
 namespace kestrel::cold {
@@ -21,7 +21,7 @@ struct Options : BenchmarkOptions {
 };
 
 // Partition i is segments[i]. Each node holds a range of the partitions.
-struct Tier {
+struct OpenTier {
   std::shared_ptr<const routing::Router> router;
   std::vector<std::unique_ptr<ColdSegment>> segments;
   std::size_t node_count;
@@ -45,8 +45,8 @@ Result<std::shared_ptr<const routing::Router>> train_router(std::span<const Imag
 }
 
 // Builds the segment files that do not exist yet.
-Result<Tier> open_tier(std::span<const ImageRow> rows, const Options& options) {
-  Tier tier{.node_count = options.node_count};
+Result<OpenTier> open_tier(std::span<const ImageRow> rows, const Options& options) {
+  OpenTier tier{.node_count = options.node_count};
   ASSIGN_OR_RETURN(tier.router, train_router(rows, options));
   for (PartitionId id = 0; id < options.partition_count; ++id) {
     const Path path = options.partition_count == 1 ? options.index_path
@@ -75,7 +75,7 @@ Result<Tier> open_tier(std::span<const ImageRow> rows, const Options& options) {
 }
 
 // Routes and widens as a gateway does. Nodes share no bound, and their statistics are added up.
-Result<index::SearchStatistics> search_tier(const Tier& tier, const SearchQuery& query,
+Result<index::SearchStatistics> search_tier(const OpenTier& tier, const SearchQuery& query,
                                             index::HitCollector& hits) {
   const routing::Route route = tier.router->route_query(encode_half_vector(query.vector));
   index::SearchStatistics statistics;
@@ -112,7 +112,7 @@ std::vector<MerchantId> rank_merchants(std::span<const ImageRow> rows) {
   return ids;
 }
 
-Status measure_filters(const dataset::Dataset& data, const Options& options, const Tier& tier,
+Status measure_filters(const dataset::Dataset& data, const Options& options, const OpenTier& tier,
                        const Searcher& search) {
   for (const double share : {0.8, 0.5, 0.1, 0.01, 0.0001}) {
     const dataset::SampledMerchantFilter visibility(share);
@@ -144,8 +144,7 @@ Status measure_filters(const dataset::Dataset& data, const Options& options, con
   }
   std::ranges::sort(ids);
   for (const auto& segment : tier.segments) {
-    RETURN_IF_ERROR(
-        segment->apply_changes(index::RowChange::kDelistProduct, ids, data.rows.size() + 1));
+    RETURN_IF_ERROR(segment->apply_changes(RowChange::kDelistProduct, ids, data.rows.size() + 1));
   }
   return measure_searches("delisted neighborhood", data, options, {.visibility = &visibility},
                           search, ids);
@@ -153,7 +152,7 @@ Status measure_filters(const dataset::Dataset& data, const Options& options, con
 
 Status run_benchmark(const Options& options) {
   ASSIGN_OR_RETURN(const dataset::Dataset data, dataset::make_dataset(options.dataset));
-  ASSIGN_OR_RETURN(const Tier tier, open_tier(data.rows, options));
+  ASSIGN_OR_RETURN(const OpenTier tier, open_tier(data.rows, options));
   const Searcher search = std::bind_front(search_tier, std::cref(tier));
   const dataset::SampledMerchantFilter visibility;
   RETURN_IF_ERROR(

@@ -1,4 +1,4 @@
-#include "index/cold/measurement.h"
+#include "cold/measurement.h"
 
 #include <ctime>
 

@@ -86,7 +86,7 @@ Result<std::vector<ProductId>> delist_neighborhoods(const dataset::Dataset& data
   std::ranges::sort(product_ids);
   const double start_us = get_cpu_time_us();
   RETURN_IF_ERROR(
-      index.apply_changes(index::RowChange::kDelistProduct, product_ids, data.rows.size() + 1));
+      index.apply_changes(RowChange::kDelistProduct, product_ids, data.rows.size() + 1));
   fmt::print("{{\"delist_core_us_per_product\": {:.2f}}}\n",
              (get_cpu_time_us() - start_us) / product_ids.size());
   return product_ids;

@@ -1,5 +1,5 @@
 // Measures the plain inverted file in the terms of cold_benchmark.
-#include "index/cold/measurement.h"
+#include "cold/measurement.h"
 #include "ivf/ivf_index.h"
 
 namespace kestrel::ivf {

@@ -16,7 +16,9 @@ struct ImageRow {
   LogPosition position;
   TimeMs uploaded_at_ms;
   // 1 if the product is delisted at the position that the row's container reflects, otherwise 0.
-  std::uint64_t is_delisted;
+  std::uint16_t is_delisted;
+  CategoryId category_id;
+  std::uint32_t reserved;  // 0.
   HalfVector vector;
 
   bool operator==(const ImageRow&) const = default;

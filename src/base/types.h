@@ -10,6 +10,7 @@ using ImageId = std::uint64_t;
 using ProductId = std::uint64_t;
 using MerchantId = std::uint64_t;
 using BuyerId = std::uint64_t;
+using CategoryId = std::uint16_t;
 // The first item has position 1. Position 0 precedes every item.
 using LogPosition = std::uint64_t;
 // Partition and segment IDs are unique across both tiers and are never reused.

@@ -43,8 +43,8 @@ MUTATIONS = {
     ),
     "mask_dropped_in_rebuild": Mutation(
         "src/roles/builder/change_set.cc",
-        "add_masks(write.delete_images().ids(), image_masks_);",
-        "",
+        "if (!changes) return;",
+        "if (!changes || record.write().has_delete_images()) return;",
         Violation.REMOVED_ITEM_SHOWN,
     ),
     "hot_tier_includes_watermark": Mutation(

@@ -217,9 +217,9 @@ class ClusterSimulation {
       const pb::Manifest& before = *history.get_state(count).manifest;
       const pb::Manifest& after = *history.get_state(count + 1).manifest;
       scheduler_.counters["handoffs"] += after.watermark() > before.watermark();
-      for (const manifest::Tier tier : manifest::kTiers) {
-        const int split_count = get_layout(after, tier).routing().nodes_size() -
-                                get_layout(before, tier).routing().nodes_size();
+      for (const Tier tier : kTiers) {
+        const int split_count = manifest::get_layout(after, tier).routing().nodes_size() -
+                                manifest::get_layout(before, tier).routing().nodes_size();
         scheduler_.counters["splits"] += split_count;
         if (before.handoff_requests().empty()) continue;
         scheduler_.counters["splits_during_handoffs"] += split_count;

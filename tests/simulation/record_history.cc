@@ -92,7 +92,7 @@ void RecordHistory::check_read(const query::ReadResult& result, bool is_count,
     const bool is_covered = range.outcome.status == query::RangeStatus::kCovered;
     check_property(is_covered ? actual_count == expected_count : actual_count <= expected_count,
                    "wrong row count: tier={} is_covered={} expected={} actual={}",
-                   query::get_tier_name(range.tier), is_covered, expected_count, actual_count);
+                   get_tier_name(range.tier), is_covered, expected_count, actual_count);
     covered_position = range.to_position;
   }
   check_property(covered_position == read_position, "coverage ends at position={}",

@@ -44,8 +44,9 @@ pb::ProbeResponse SimulatedSearchNode::answer_probe() const {
 
 void SimulatedSearchNode::handle_tick() {
   status_.clear_segments();
-  const auto tier = is_hot() ? search_node::Tier::kHot : search_node::Tier::kCold;
-  for (const auto& assignment : list_assignments(get_state().manifest, tier, get_name())) {
+  const auto tier = is_hot() ? Tier::kHot : Tier::kCold;
+  for (const auto& assignment :
+       search_node::list_assignments(get_state().manifest, tier, get_name())) {
     const SegmentId id = assignment.segment.id();
     if (!segments_.contains(id) && !load_segment(assignment)) continue;
     segments_[id].release_time_ms = get_time_ms() + cluster_.scheduler.draw_option({1, 3000});

@@ -7,16 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "base/tier.h"
 #include "base/types.h"
 #include "cluster/proto/manifest.pb.h"
 
 namespace kestrel::manifest {
-
-enum class Tier { kHot, kCold };
-inline constexpr std::array kTiers = {Tier::kHot, Tier::kCold};
-
-// Also the role name of the tier's nodes.
-inline const char* get_tier_name(Tier tier) { return tier == Tier::kHot ? "hot" : "cold"; }
 
 inline const pb::TierLayout& get_layout(const pb::Manifest& manifest, Tier tier) {
   return tier == Tier::kHot ? manifest.hot() : manifest.cold();

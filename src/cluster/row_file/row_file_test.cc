@@ -8,8 +8,13 @@ namespace kestrel::row_file {
 namespace {
 
 ImageRow make_row(std::uint64_t index) {
-  ImageRow row{100 + index, 200 + index, 300, index + 1, 5000 + static_cast<TimeMs>(index),
-               index % 2,   {}};
+  ImageRow row{100 + index,
+               200 + index,
+               300,
+               index + 1,
+               5000 + static_cast<TimeMs>(index),
+               static_cast<std::uint16_t>(index % 2),
+               {}};
   row.vector[index % kDimension] = 0x3C00;
   return row;
 }

@@ -27,8 +27,8 @@ std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
 }
 
 std::string find_search_role(const pb::Manifest& manifest, const std::string& node_name) {
-  for (const manifest::Tier tier : manifest::kTiers) {
-    for (const pb::Partition& partition : get_layout(manifest, tier).partitions()) {
+  for (const Tier tier : kTiers) {
+    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
       if (manifest::contains_name(partition.replicas(), node_name)) return get_tier_name(tier);
     }
   }

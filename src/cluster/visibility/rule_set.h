@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/merchant_filter.h"
+#include "base/status.h"
 #include "cluster/proto/record.pb.h"
 #include "cluster/visibility/rule_shard.h"
 

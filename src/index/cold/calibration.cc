@@ -24,8 +24,7 @@ class SampleSearcher {
   // Delisting keeps the search from reading the row's own page, whose edges are the answer.
   Result<index::HitCollector> search_neighbors(const ImageRow& row) {
     const std::span product_ids(&row.product_id, 1);
-    RETURN_IF_ERROR(
-        segment_.apply_changes(index::RowChange::kDelistProduct, product_ids, ++position_));
+    RETURN_IF_ERROR(segment_.apply_changes(RowChange::kDelistProduct, product_ids, ++position_));
     const AllMerchants visibility;
     const index::SearchQuery query{.vector = decode_half_vector(row.vector),
                                    .visibility = &visibility};
@@ -33,8 +32,7 @@ class SampleSearcher {
     index::SearchTarget target{&segment_};
     read_count_ += search_segments(query, {&target, 1}, hits).page_read_count;
     RETURN_IF_ERROR(target.status);
-    RETURN_IF_ERROR(
-        segment_.apply_changes(index::RowChange::kRelistProduct, product_ids, ++position_));
+    RETURN_IF_ERROR(segment_.apply_changes(RowChange::kRelistProduct, product_ids, ++position_));
     return hits;
   }
 

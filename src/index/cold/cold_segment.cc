@@ -7,8 +7,6 @@
 namespace kestrel::cold {
 namespace {
 
-using index::RowChange;
-
 LookupKind get_lookup_kind(RowChange change) {
   if (change == RowChange::kMaskImage) return kByImage;
   return change == RowChange::kMaskMerchant ? kByMerchant : kByProduct;

@@ -20,7 +20,7 @@ class ColdSegment final : public index::SegmentIndex {
   static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
   explicit ColdSegment(SegmentFile file);
 
-  Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,
+  Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;

@@ -3,7 +3,6 @@
 namespace kestrel::cold {
 namespace {
 
-using index::RowChange;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Ids = std::vector<std::uint64_t>;

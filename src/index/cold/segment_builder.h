@@ -9,9 +9,6 @@
 
 namespace kestrel::cold {
 
-// The peak memory of build_segment per row, the caller's `rows` included.
-inline constexpr std::size_t kBuildMemoryBytesPerRow = 480;
-
 // Writes `rows` to `path`, replacing any file there, and syncs the file but not its directory.
 // The rows may be in any order and may be empty; their positions must be distinct. Blocks, and
 // uses up to `thread_count` threads. After an error the caller removes the incomplete file.

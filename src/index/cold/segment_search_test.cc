@@ -229,7 +229,7 @@ TEST_F(SegmentSearchTest, DelistedNeighborhoodKeepsRecall) {
   }
   ASSERT_GT(delisted_ids.size(), 500);
   for (ImageRow& row : rows_) row.is_delisted = delisted_ids.contains(row.product_id);
-  ASSERT_OK(segment.apply_changes(index::RowChange::kDelistProduct,
+  ASSERT_OK(segment.apply_changes(RowChange::kDelistProduct,
                                   std::vector(delisted_ids.begin(), delisted_ids.end()),
                                   kLargeRowCount + 1));
   EXPECT_LT(search_index(make_query(center)).at(0).score, 0.41);
@@ -254,7 +254,7 @@ TEST_F(SegmentSearchTest, ConcurrentMasksDoNotAffectAnEarlierReadPosition) {
   ColdSegment& segment = add_segment(make_rows(2000));
   const std::jthread writer([&] {
     for (ImageId id = 0; id < 500; ++id)
-      EXPECT_OK(segment.apply_changes(index::RowChange::kMaskImage, {&id, 1}, 2001 + id));
+      EXPECT_OK(segment.apply_changes(RowChange::kMaskImage, {&id, 1}, 2001 + id));
   });
   EXPECT_EQ(measure_recall([](SearchQuery& query, auto) { query.view.read_position = 2000; }), 1);
 }

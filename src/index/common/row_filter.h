@@ -22,6 +22,8 @@ inline bool passes_row_filters(const SearchQuery& query, const Hit& hit) {
   return hit.score >= query.min_score && contains_position(query.view, hit.position) &&
          hit.uploaded_at_ms >= query.min_uploaded_at_ms &&
          hit.uploaded_at_ms <= query.max_uploaded_at_ms &&
+         (query.category_ids.empty() ||
+          std::ranges::binary_search(query.category_ids, hit.category_id)) &&
          !std::ranges::binary_search(query.excluded_product_ids, hit.product_id);
 }
 

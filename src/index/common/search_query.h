@@ -26,6 +26,7 @@ struct SearchQuery {
   const MerchantFilter* visibility = nullptr;       // Required.
   std::span<const MerchantId> merchant_ids;         // Sorted. Empty means every merchant.
   std::span<const ProductId> excluded_product_ids;  // Sorted.
+  std::span<const CategoryId> category_ids;         // Sorted. Empty means every category.
   TimeMs min_uploaded_at_ms = std::numeric_limits<TimeMs>::min();  // Inclusive.
   TimeMs max_uploaded_at_ms = std::numeric_limits<TimeMs>::max();  // Inclusive.
   float min_score = -std::numeric_limits<float>::infinity();
@@ -42,6 +43,7 @@ struct Hit {
   LogPosition position;
   TimeMs uploaded_at_ms;
   float score;  // Cosine similarity.
+  CategoryId category_id;
 };
 
 struct SearchStatistics {

@@ -5,13 +5,12 @@
 #include <vector>
 
 #include "base/image_row.h"
+#include "base/row_change.h"
 #include "base/status.h"
 #include "index/common/hit_collector.h"
 #include "index/common/search_query.h"
 
 namespace kestrel::index {
-
-enum class RowChange { kMaskImage, kMaskProduct, kMaskMerchant, kDelistProduct, kRelistProduct };
 
 struct IndexUsage {
   std::uint64_t row_count = 0;  // Masked rows included.
@@ -29,8 +28,7 @@ class SegmentIndex {
  public:
   virtual ~SegmentIndex() = default;
 
-  // Applies `change` for ids[i] at position first_position + i. A mask affects only rows with a
-  // lower position. A listing change affects every row of the product. Unknown IDs are ignored.
+  // Applies `change` for ids[i] at position first_position + i. Unknown IDs are ignored.
   virtual Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                                LogPosition first_position) = 0;
   // Frees the history that only reads before `position` need. Such a read that is still running

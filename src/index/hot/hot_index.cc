@@ -14,7 +14,6 @@
 namespace kestrel::hot {
 namespace {
 
-using index::RowChange;
 // Keyed by the bytes of a code.
 using VectorIds = absl::flat_hash_map<std::string_view, VectorId>;
 

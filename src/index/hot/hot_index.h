@@ -9,10 +9,6 @@
 
 namespace kestrel::hot {
 
-// An upper bound on the resident memory of a HotIndex per row, for capacity planning. It is
-// reached when no two rows share a graph node; four photos per product take about 195 bytes each.
-inline constexpr std::size_t kResidentBytesPerRow = 276;
-
 struct IndexData;
 
 // Thread safety is that of index::SegmentIndex, except that any threads may call
@@ -37,7 +33,7 @@ class HotIndex final : public index::SegmentIndex {
   // In both methods, rows that share a graph node count once, and copies of known photos do not.
   std::size_t get_pending_row_count() const;
 
-  Status apply_changes(index::RowChange change, std::span<const std::uint64_t> ids,
+  Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;

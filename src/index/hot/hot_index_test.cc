@@ -2,13 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include "index/common/row_costs.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
 namespace {
 
 using index::Hit;
-using index::RowChange;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::Field;
@@ -116,7 +116,8 @@ TEST_F(HotIndexTest, MemoryIsWithinBoundWithOnePhotoPerProduct) {
     row.merchant_id %= 100;
   }
   create_index(9000);
-  EXPECT_LE(index_->get_usage().memory_bytes, data_.rows.size() * kResidentBytesPerRow);
+  EXPECT_LE(index_->get_usage().memory_bytes,
+            data_.rows.size() * index::kResidentBytesPerRow[Tier::kHot]);
 }
 
 TEST_F(HotIndexTest, ReadersFindEveryAppendedRowDuringLinking) {

@@ -103,7 +103,7 @@ TEST_F(SearchTest, RecallHoldsAfterNeighborhoodIsDelisted) {
   for (const auto& hits : dataset::search_exactly(data_, kThreadCount, 100)) {
     for (const index::Hit& hit : hits) delisted.insert(hit.product_id);
   }
-  ASSERT_OK(index_->apply_changes(index::RowChange::kDelistProduct,
+  ASSERT_OK(index_->apply_changes(RowChange::kDelistProduct,
                                   std::vector(delisted.begin(), delisted.end()), kRowCount + 1));
   EXPECT_GE(measure_recall([&](const ImageRow& row) { return !delisted.contains(row.product_id); }),
             0.95);

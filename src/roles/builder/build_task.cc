@@ -35,7 +35,7 @@ Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
 Result<std::shared_ptr<const routing::Router>> create_router(const TaskContext& context) {
   const pb::Manifest& manifest = *context.state.manifest;
   const pb::BuildSpec& spec = context.task.build();
-  const manifest::Tier tier = spec.is_hot() ? manifest::Tier::kHot : manifest::Tier::kCold;
+  const Tier tier = spec.is_hot() ? Tier::kHot : Tier::kCold;
   if (const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT)) {
     const pb::TierLayout& staged = manifest::get_staged_layout(*job, tier);
     if (manifest::find_by_id(staged.partitions(), spec.partition_id())) {

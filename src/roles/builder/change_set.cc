@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/record/decoding.h"
+
 namespace kestrel::builder {
 namespace {
 
@@ -19,18 +21,26 @@ LogPosition get_min_mask_position(const pb::Record& record, const pb::Manifest& 
 }  // namespace
 
 void ChangeSet::add_record(const pb::Record& record, const pb::Manifest& manifest) {
+  const std::optional<record::RowChanges> changes = record::get_row_changes(record.write());
+  if (!changes) return;
   const LogPosition min_position = get_min_mask_position(record, manifest);
-  const auto add_masks = [&](const auto& ids, MaskPositions& masks) {
+  const auto add_masks = [&](MaskPositions& masks) {
     LogPosition position = record.first_position();
-    for (const std::uint64_t id : ids) masks[id] = std::max(position++, min_position);
+    for (const std::uint64_t id : changes->ids) masks[id] = std::max(position++, min_position);
   };
-  const pb::Write& write = record.write();
-  add_masks(write.upload_images().image_ids(), image_masks_);
-  add_masks(write.delete_images().ids(), image_masks_);
-  add_masks(write.delete_products().ids(), product_masks_);
-  add_masks(write.delete_merchants().ids(), merchant_masks_);
-  for (const ProductId id : write.delist_products().ids()) delisted_states_[id] = true;
-  for (const ProductId id : write.relist_products().ids()) delisted_states_[id] = false;
+  switch (changes->change) {
+    case RowChange::kMaskImage:
+      return add_masks(image_masks_);
+    case RowChange::kMaskProduct:
+      return add_masks(product_masks_);
+    case RowChange::kMaskMerchant:
+      return add_masks(merchant_masks_);
+    case RowChange::kDelistProduct:
+    case RowChange::kRelistProduct:
+      for (const ProductId id : changes->ids) {
+        delisted_states_[id] = changes->change == RowChange::kDelistProduct;
+      }
+  }
 }
 
 std::size_t ChangeSet::get_entry_count() const {

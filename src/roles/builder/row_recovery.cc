@@ -18,9 +18,9 @@ struct OpenIndex {
   std::vector<MerchantId> merchant_ids;
 };
 
-Result<OpenIndex> open_index(manifest::Tier tier, const Path& path) {
+Result<OpenIndex> open_index(Tier tier, const Path& path) {
   std::vector<MerchantId> merchant_ids;
-  if (tier == manifest::Tier::kCold) {
+  if (tier == Tier::kCold) {
     ASSIGN_OR_RETURN(auto segment, cold::ColdSegment::open(path));
     const auto& stored_ids = segment->get_file().resident.merchant_ids;
     merchant_ids.assign(stored_ids.begin(), stored_ids.end());
@@ -79,7 +79,7 @@ Status copy_lost_rows(const OpenIndex& source, index::ReadView view,
 
 }  // namespace
 
-Result<pb::RowSet> recover_segment_rows(const TaskContext& context, manifest::Tier tier,
+Result<pb::RowSet> recover_segment_rows(const TaskContext& context, Tier tier,
                                         const pb::Segment& segment) {
   spdlog::warn("recovering rows from the index file: segment_id={}", segment.id());
   const std::string key_prefix = fmt::format(

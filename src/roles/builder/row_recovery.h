@@ -10,7 +10,7 @@ namespace kestrel::builder {
 // Writes the rows of a committed `segment` as a new row set of the attempt. Rows in intact files
 // keep their vectors; the others get the index's 8-bit vectors. Fails if the index file
 // is damaged too.
-Result<pb::RowSet> recover_segment_rows(const TaskContext& context, manifest::Tier tier,
+Result<pb::RowSet> recover_segment_rows(const TaskContext& context, Tier tier,
                                         const pb::Segment& segment);
 
 }  // namespace kestrel::builder

@@ -9,6 +9,7 @@
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
 #include "index/cold/segment_builder.h"
+#include "index/common/row_costs.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/snapshot_builder.h"
 
@@ -80,7 +81,7 @@ Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& 
 }  // namespace
 
 std::uint64_t get_build_bytes_per_row(const pb::Task& task) {
-  return task.build().is_hot() ? hot::kBuildMemoryBytesPerRow : cold::kBuildMemoryBytesPerRow;
+  return index::kBuildBytesPerRow[task.build().is_hot() ? Tier::kHot : Tier::kCold];
 }
 
 Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,

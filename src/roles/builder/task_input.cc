@@ -1,29 +1,9 @@
 #include "roles/builder/task_input.h"
 
-#include <cstring>
+#include "cluster/record/decoding.h"
 
 namespace kestrel::builder {
 namespace {
-
-Result<std::vector<ImageRow>> extract_rows(const pb::Record& record) {
-  const pb::ImageUpload& upload = record.write().upload_images();
-  std::vector<ImageRow> rows(upload.image_ids_size());
-  if (upload.vectors().size() != rows.size() * sizeof(HalfVector)) {
-    return make_error(StatusCode::kInternal, "record lacks vectors: first_position={}",
-                      record.first_position());
-  }
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    rows[index] = {.image_id = upload.image_ids(index),
-                   .product_id = upload.product_ids(index),
-                   .merchant_id = upload.merchant_ids(index),
-                   .position = record.first_position() + index,
-                   .uploaded_at_ms = record.time_ms()};
-    std::memcpy(&rows[index].vector, &upload.vectors()[index * sizeof(HalfVector)],
-                sizeof(HalfVector));
-  }
-  for (const std::uint32_t index : upload.delisted_indexes()) rows.at(index).is_delisted = 1;
-  return rows;
-}
 
 // Applies an InputLimit. Because times never decrease with position, the input ends just before
 // the first position that is too late.
@@ -97,7 +77,7 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
         RETURN_IF_ERROR(context.check_assignment());
         has_reached_limit = !selector.observe_item(record.first_position(), record.time_ms());
         if (has_reached_limit) return absl::CancelledError("reached before_time_ms");
-        ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, extract_rows(record));
+        ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, record::decode_rows(record));
         return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position,
                                             visit_logged_rows);
       });

@@ -52,7 +52,7 @@ Result<RowSets> repair_row_sets(const TaskContext& context) {
   const pb::Manifest& manifest = *context.state.manifest;
   RowSets remaining = context.task.row_sets();
   RowSets repaired;
-  for (const manifest::Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
       for (const pb::Segment& segment : partition.segments()) {
         if (!remove_segment_row_sets(segment, remaining)) continue;

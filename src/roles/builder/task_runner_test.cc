@@ -21,7 +21,6 @@
 namespace kestrel::builder {
 namespace {
 
-using manifest::Tier;
 using testing::ElementsAre;
 
 class TaskRunnerTest : public testing::Test {
@@ -159,7 +158,7 @@ class TaskRunnerTest : public testing::Test {
   // Returns the key prefix of the import's files.
   std::string commit_import() {
     start_import();
-    for (const Tier tier : manifest::kTiers) build_imported_segment(tier);
+    for (const Tier tier : kTiers) build_imported_segment(tier);
     const pb::Job job = current.jobs(0);
     planner::commit_job(job.id(), current);
     return job.import_plan().key_prefix();
@@ -314,7 +313,7 @@ TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
   ASSERT_OK(store->put_object(manifest::make_row_file_key(key_prefix, 6), std::string(500, 'x')));
   for (const ImageId id : {1, 301}) add_record(1).mutable_delete_images()->add_ids(id);
   upload_images(400, 410);
-  for (const Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     const auto result = run_attempt(manifest::make_rewrite_task(
         current, tier, manifest::get_layout(current, tier).partitions(0), false));
     ASSERT_OK(result);

@@ -42,7 +42,7 @@ void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
   };
   log_jobs("ended", previous, next);
   log_jobs("started", next, previous);
-  for (const manifest::Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     for (const pb::Partition& partition : manifest::get_layout(next, tier).partitions()) {
       const pb::Partition* before =
           manifest::find_by_id(manifest::get_layout(previous, tier).partitions(), partition.id());

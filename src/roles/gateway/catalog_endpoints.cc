@@ -87,7 +87,7 @@ void send_visibility(const Call& call, const query::ReadResult& result) {
 void send_counts(const Call& call, const query::ReadResult& result) {
   http::JsonWriter writer;
   writer.begin_object();
-  for (const query::Tier tier : query::kTiers)
+  for (const Tier tier : kTiers)
     writer.add_key(get_tier_name(tier)).add_number(result.image_counts[tier]);
   write_coverage_fields(result.coverage, writer);
   call.send_json(writer.end_object());

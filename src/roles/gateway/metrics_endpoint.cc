@@ -85,7 +85,7 @@ void add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinato
                          std::uint64_t replica_count, Exposition& output) {
   const query::Topology& topology = *coordinator.get_topology();
   output.add_sample("commit_position", cluster.commit_position(), "Last committed log position.");
-  for (const query::Tier tier : query::kTiers) {
+  for (const Tier tier : kTiers) {
     const summary::TierSummary summary =
         summary::summarize_tier(topology.get_manifest_layout(tier), cluster, replica_count);
     const Labels labels = {{"tier", std::string(get_tier_name(tier))}};

@@ -60,7 +60,7 @@ void RequestMetrics::record_response(std::string_view endpoint, int status,
 
 void RequestMetrics::record_search(const query::ReadResult& result, Clock::duration latency) {
   const auto& ranges = result.coverage.ranges;
-  const bool has_read_cold_tier = !ranges.empty() && ranges[0].tier == query::kCold &&
+  const bool has_read_cold_tier = !ranges.empty() && ranges[0].tier == Tier::kCold &&
                                   ranges[0].outcome.status != query::RangeStatus::kNotRequested;
   (has_read_cold_tier ? cold_search_latency_ : hot_search_latency_)
       .Observe(convert_to_seconds(latency));

@@ -57,21 +57,21 @@ void write_tiers(const query::Topology& topology, const pb::ClusterStatus& clust
   const pb::Manifest& manifest = topology.manifest;
   const TimeMs boundary_ms = std::max(manifest.first_time_ms(), manifest.watermark_time_ms());
   const query::CoverageRange ranges[] = {
-      {query::kHot, manifest.watermark() + 1, cluster.commit_position(), boundary_ms,
+      {Tier::kHot, manifest.watermark() + 1, cluster.commit_position(), boundary_ms,
        cluster.log_time_ms()},
-      {query::kCold, 1, manifest.watermark(), manifest.first_time_ms(), boundary_ms}};
+      {Tier::kCold, 1, manifest.watermark(), manifest.first_time_ms(), boundary_ms}};
   writer.add_key("tiers").begin_object();
   for (const query::CoverageRange& range : ranges) {
     const summary::TierSummary summary =
         summary::summarize_tier(topology.get_manifest_layout(range.tier), cluster, replica_count);
     write_range_bounds(range, writer.add_key(get_tier_name(range.tier)).begin_object());
     writer.add_key("rows").add_number(summary.row_count);
-    if (range.tier == query::kHot)
+    if (range.tier == Tier::kHot)
       writer.add_key("capacity_rows").add_number(manifest.hot_capacity_rows());
     writer.add_key("missing_replicas").add_number(summary.missing_replica_count).end_object();
   }
   writer.end_object().add_key("partitions").begin_object();
-  for (const query::Tier tier : query::kTiers) {
+  for (const Tier tier : kTiers) {
     writer.add_key(get_tier_name(tier)).add_number(topology.layouts[tier].partitions.size());
   }
   writer.end_object();

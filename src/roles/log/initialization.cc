@@ -51,7 +51,7 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
   next.clear_controller();
   next.clear_jobs();
   next.clear_pins();
-  for (const manifest::Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     for (auto& partition : *manifest::get_mutable_layout(next, tier).mutable_partitions()) {
       partition.clear_replicas();
       partition.clear_pending_replicas();

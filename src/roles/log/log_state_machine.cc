@@ -1,5 +1,7 @@
 #include "roles/log/log_state_machine.h"
 
+#include "base/vector.h"
+
 namespace kestrel::log {
 namespace {
 

@@ -7,14 +7,12 @@
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/proto/search_methods.h"
+#include "index/common/row_costs.h"
 #include "io/rpc/server.h"
 #include "roles/search_node/search_node.h"
 
 namespace kestrel::search_node {
 namespace {
-
-// The rest of node.memory_mb is left to rules, buffers and the kernel.
-constexpr double kIndexMemoryShare = 0.92;
 
 NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
                               log_client::LogClient& client) {
@@ -26,8 +24,8 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
           .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
           .thread_count = settings.node_threads,
           .queue_limit = settings.search_queue_limit,
-          .index_memory_limit_bytes =
-              static_cast<std::uint64_t>(kIndexMemoryShare * (settings.node_memory_mb << 20)),
+          .index_memory_limit_bytes = static_cast<std::uint64_t>(index::kIndexMemoryShare *
+                                                                 (settings.node_memory_mb << 20)),
           .checkpoint_interval = settings.cold_checkpoint_positions};
 }
 

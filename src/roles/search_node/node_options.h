@@ -6,12 +6,11 @@
 #include <string>
 
 #include "base/file.h"
+#include "base/tier.h"
 #include "cluster/log_client/log_client.h"
 #include "io/store/object_store.h"
 
 namespace kestrel::search_node {
-
-enum class Tier { kHot, kCold };
 
 // Has the contract of log_client::LogClient::read_records.
 using RecordReader = std::function<Status(const log_client::RecordRange&,

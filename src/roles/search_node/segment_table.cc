@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "base/parallel.h"
+#include "cluster/record/decoding.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -140,7 +141,7 @@ void SegmentTable::retain_record(const pb::Record& record) {
   retained->set_first_position(record.first_position());
   retained->set_last_position(record.last_position());
   retained->set_time_ms(record.time_ms());
-  if (is_row_write(record.write())) *retained->mutable_write() = record.write();
+  if (record::get_row_changes(record.write())) *retained->mutable_write() = record.write();
   recent_records_.push_back(std::move(retained));
   while (recent_records_.front()->last_position() + kRetainedPositionCount <
          record.last_position()) {

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstring>
 #include <optional>
 
+#include "cluster/record/decoding.h"
 #include "index/cold/cold_segment.h"
 
 namespace kestrel::search_node {
@@ -12,74 +12,25 @@ namespace {
 
 constexpr std::size_t kLinkBatchSize = 32;
 
-struct RowChanges {
-  index::RowChange change;
-  std::span<const std::uint64_t> ids;
-};
-
-std::optional<RowChanges> get_row_changes(const pb::Write& write) {
-  using index::RowChange;
-  const auto make_changes = [](RowChange change, const auto& ids) {
-    return RowChanges{change, {ids.data(), static_cast<std::size_t>(ids.size())}};
-  };
-  switch (write.kind_case()) {
-    case pb::Write::kUploadImages:
-      return make_changes(RowChange::kMaskImage, write.upload_images().image_ids());
-    case pb::Write::kDeleteImages:
-      return make_changes(RowChange::kMaskImage, write.delete_images().ids());
-    case pb::Write::kDeleteProducts:
-      return make_changes(RowChange::kMaskProduct, write.delete_products().ids());
-    case pb::Write::kDeleteMerchants:
-      return make_changes(RowChange::kMaskMerchant, write.delete_merchants().ids());
-    case pb::Write::kDelistProducts:
-      return make_changes(RowChange::kDelistProduct, write.delist_products().ids());
-    case pb::Write::kRelistProducts:
-      return make_changes(RowChange::kRelistProduct, write.relist_products().ids());
-    case pb::Write::kChangeVisibility:
-    case pb::Write::kUpdateManifest:
-    case pb::Write::KIND_NOT_SET:
-      break;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
-
-bool is_row_write(const pb::Write& write) { return get_row_changes(write).has_value(); }
-
-HalfVector RoutedRecord::get_vector(int item_index) const {
-  HalfVector vector;
-  const std::string& vectors = record_.write().upload_images().vectors();
-  std::memcpy(&vector, vectors.data() + item_index * sizeof(vector), sizeof(vector));
-  return vector;
-}
 
 std::vector<ImageRow> RoutedRecord::select_rows(const routing::Router& router,
                                                 PartitionId partition_id,
                                                 LogPosition after_position) {
-  const pb::ImageUpload& upload = record_.write().upload_images();
-  const int image_count = upload.image_ids_size();
-  KESTREL_CHECK(upload.vectors().size() == image_count * sizeof(HalfVector),
-                "first_position={} image_count={} vector_bytes={}", record_.first_position(),
-                image_count, upload.vectors().size());
+  if (rows_.empty()) {
+    Result<std::vector<ImageRow>> decoded = record::decode_rows(record_);
+    KESTREL_CHECK(decoded.ok(), "{}", get_message(decoded.status()));
+    rows_ = *std::move(decoded);
+  }
   std::vector<PartitionId>& partition_ids = partition_ids_by_router_[&router];
-  for (int index = partition_ids.size(); index < image_count; ++index) {
-    partition_ids.push_back(router.assign_partition(get_vector(index)));
+  for (std::size_t index = partition_ids.size(); index < rows_.size(); ++index) {
+    partition_ids.push_back(router.assign_partition(rows_[index].vector));
   }
   std::vector<ImageRow> rows;
-  for (int index = 0; index < image_count; ++index) {
-    const LogPosition position = record_.first_position() + index;
-    if (partition_ids[index] != partition_id || position <= after_position) continue;
-    const bool is_delisted =
-        std::binary_search(upload.delisted_indexes().begin(), upload.delisted_indexes().end(),
-                           static_cast<std::uint32_t>(index));
-    rows.push_back({.image_id = upload.image_ids(index),
-                    .product_id = upload.product_ids(index),
-                    .merchant_id = upload.merchant_ids(index),
-                    .position = position,
-                    .uploaded_at_ms = record_.time_ms(),
-                    .is_delisted = is_delisted,
-                    .vector = get_vector(index)});
+  for (std::size_t index = 0; index < rows_.size(); ++index) {
+    if (partition_ids[index] == partition_id && rows_[index].position > after_position) {
+      rows.push_back(rows_[index]);
+    }
   }
   return rows;
 }
@@ -117,7 +68,7 @@ void ServedSegment::apply_record(RoutedRecord& routed_record, bool is_memory_ful
                 "segment_id={} first_position={} expected={}", descriptor_.id(),
                 record.first_position(), next_position);
 
-  const std::optional<RowChanges> changes = get_row_changes(record.write());
+  const std::optional<record::RowChanges> changes = record::get_row_changes(record.write());
   if (changes && index_ && !is_corrupt_) {
     // Appending precedes masking, so a later copy in the record masks an earlier one.
     if (hot_index_ && record.write().has_upload_images()) {

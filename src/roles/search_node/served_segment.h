@@ -26,9 +26,8 @@ class RoutedRecord {
                                     LogPosition after_position);
 
  private:
-  HalfVector get_vector(int item_index) const;
-
   const pb::Record& record_;
+  std::vector<ImageRow> rows_;  // Decoded on first use.
   absl::flat_hash_map<const routing::Router*, std::vector<PartitionId>> partition_ids_by_router_;
 };
 
@@ -95,8 +94,5 @@ class ServedSegment {
   alignas(64) std::atomic<LogPosition> applied_position_;
   std::atomic<std::uint64_t> search_count_ = 0;
 };
-
-// True if `write` can change the rows of a segment.
-bool is_row_write(const pb::Write& write);
 
 }  // namespace kestrel::search_node

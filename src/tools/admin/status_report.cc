@@ -16,10 +16,10 @@ using std::to_string;
 std::string format_tiers(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
                          std::uint64_t replica_count) {
   Table table = {{"TIER", "PARTITIONS", "ROWS", "MISSING_REPLICAS", "UNAVAILABLE_PARTITIONS"}};
-  for (const manifest::Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     const pb::TierLayout& layout = manifest::get_layout(manifest, tier);
     const summary::TierSummary summary = summary::summarize_tier(layout, cluster, replica_count);
-    table.push_back({manifest::get_tier_name(tier), to_string(layout.partitions_size()),
+    table.push_back({get_tier_name(tier), to_string(layout.partitions_size()),
                      to_string(summary.row_count), to_string(summary.missing_replica_count),
                      to_string(summary.unavailable_partition_count)});
   }
@@ -110,7 +110,7 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
 
 std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest) {
   pb::Manifest reduced = manifest;
-  for (const manifest::Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     manifest::get_mutable_layout(reduced, tier).clear_routing();
     for (pb::Job& job : *reduced.mutable_jobs()) {
       manifest::get_mutable_staged_layout(job, tier).clear_routing();

@@ -1,1 +1,1 @@
-kestrel_add_library(planner DEPENDS kestrel_manifest kestrel_proto_node_status)
+kestrel_add_library(planner DEPENDS kestrel_index kestrel_manifest kestrel_proto_node_status)

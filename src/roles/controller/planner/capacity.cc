@@ -1,15 +1,12 @@
 #include "roles/controller/planner/capacity.h"
 
+#include "index/common/row_costs.h"
+
 #include <set>
 
 namespace kestrel::planner {
 namespace {
 
-using manifest::Tier;
-
-constexpr std::uint64_t kColdMemoryBytesPerRow = 36;
-constexpr std::uint64_t kColdDiskBytesPerRow = 195;
-constexpr double kIndexMemoryFraction = 0.9;
 // Leaves a builder room for the input of its next task and for growth before a split.
 constexpr double kBuildMemoryFraction = 0.75;
 // Two six-hour evenings at 1,500 uploads per second.
@@ -86,11 +83,12 @@ std::uint64_t compute_upload_limit(const ClusterView& view, const pb::Manifest& 
 }  // namespace
 
 std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, Tier tier) {
-  const std::uint64_t memory_bytes = node.memory_capacity_bytes() * kIndexMemoryFraction;
-  if (tier == Tier::kHot) return memory_bytes / kHotBytesPerRow;
+  const std::uint64_t memory_rows =
+      node.memory_capacity_bytes() * index::kIndexMemoryShare / index::kResidentBytesPerRow[tier];
+  if (tier == Tier::kHot) return memory_rows;
   std::uint64_t disk_bytes = node.disk_free_bytes();
   for (const auto& segment : node.segments()) disk_bytes += segment.disk_bytes();
-  return std::min(memory_bytes / kColdMemoryBytesPerRow, disk_bytes / kColdDiskBytesPerRow);
+  return std::min(memory_rows, disk_bytes / index::kColdDiskBytesPerRow);
 }
 
 std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest) {
@@ -99,7 +97,7 @@ std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& 
     builder_bytes = std::max(builder_bytes, node->memory_capacity_bytes());
   }
   if (builder_bytes == 0) return UINT64_MAX;
-  return builder_bytes * kBuildMemoryFraction / kBuildBytesPerRow;
+  return builder_bytes * kBuildMemoryFraction / index::kBuildBytesPerRow[Tier::kHot];
 }
 
 std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {

@@ -6,11 +6,8 @@
 
 namespace kestrel::planner {
 
-inline constexpr std::uint64_t kHotBytesPerRow = 260;
-inline constexpr std::uint64_t kBuildBytesPerRow = 800;
-
 // The rows that fit on a search node, including the second copy of a partition during a swap.
-std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, manifest::Tier tier);
+std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, Tier tier);
 
 // The most rows that the largest builder should build as one segment.
 std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest);

@@ -5,8 +5,6 @@
 namespace kestrel::planner {
 namespace {
 
-using manifest::Tier;
-
 void commit_import(const pb::Job& job, pb::Manifest& manifest) {
   *manifest.mutable_hot() = job.staged_hot();
   if (job.import_plan().cold_row_count() > 0) *manifest.mutable_cold() = job.staged_cold();

@@ -9,8 +9,6 @@
 namespace kestrel::planner {
 namespace {
 
-using manifest::Tier;
-
 // Rows may exceed handoff.age_days by this fraction: 7.5 days at the default age.
 constexpr double kHandoffBatchFraction = 0.05;
 constexpr TimeMs kMinHandoffBatchMs = 1000;

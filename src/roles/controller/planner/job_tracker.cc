@@ -11,8 +11,6 @@
 namespace kestrel::planner {
 namespace {
 
-using manifest::Tier;
-
 // A node starts another swap only while it holds fewer rows than this twice.
 constexpr std::uint64_t kMaxConcurrentSwapRows = 250'000;
 constexpr TimeMs kMinLoadTimeoutMs = 15'000;

@@ -12,7 +12,6 @@ namespace {
 
 using manifest::contains_name;
 using manifest::erase_matching;
-using manifest::Tier;
 
 // Added to each partition's rows, so that small partitions are balanced by count.
 constexpr double kPartitionOverheadRows = 1000;
@@ -42,7 +41,7 @@ class LayoutPlacer {
         partitions_(*layout.mutable_partitions()),
         is_serving_(import_job == nullptr) {
     for (const auto* node :
-         view.nodes.list_nodes(manifest::get_tier_name(tier), view.get_node_timeout_ms())) {
+         view.nodes.list_nodes(get_tier_name(tier), view.get_node_timeout_ms())) {
       if (contains_name(manifest.draining_nodes(), node->name())) continue;
       hosts_[node->name()].status = node;
       machines_.insert(node->machine());
@@ -273,9 +272,9 @@ void update_search_nodes(const ClusterView& view, pb::Manifest& manifest) {
   for (const pb::SearchNode& node : manifest.nodes()) {
     if (manifest::count_assigned_partitions(manifest, node.name()) > 0) nodes[node.name()] = node;
   }
-  for (const Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     for (const auto* status :
-         view.nodes.list_nodes(manifest::get_tier_name(tier), view.get_node_timeout_ms())) {
+         view.nodes.list_nodes(get_tier_name(tier), view.get_node_timeout_ms())) {
       nodes[status->name()].set_address(status->address());
     }
   }
@@ -290,7 +289,7 @@ void update_search_nodes(const ClusterView& view, pb::Manifest& manifest) {
 }  // namespace
 
 void update_placement(const ClusterView& view, pb::Manifest& manifest) {
-  for (const Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     pb::TierLayout& committed = manifest::get_mutable_layout(manifest, tier);
     LayoutPlacer(view, manifest, tier, committed, nullptr).place_partitions();
     for (pb::Job& job : *manifest.mutable_jobs()) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "index/common/row_costs.h"
 #include "support/planner_fixture.h"
 
 namespace kestrel::planner {
@@ -118,7 +119,8 @@ TEST_F(PlacementTest, RepairDoesNotOverfillSurvivors) {
   start_with_hot_nodes(3);
   nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
   for (const char* name : {"hot-0", "hot-1", "hot-2"}) {
-    nodes[name].status.set_memory_capacity_bytes(260'000'000);  // 900,000 rows.
+    nodes[name].status.set_memory_capacity_bytes(
+        900'000 * index::kResidentBytesPerRow[Tier::kHot] / index::kIndexMemoryShare + 1);
   }
   nodes["hot-0"].is_silent = true;
   run_for_seconds(100);

@@ -17,8 +17,8 @@ bool Planner::may_control(const pb::Manifest& manifest) const {
 // Gateways become ready with the first manifest, which should therefore have all its replicas.
 bool Planner::is_waiting_for_first_nodes() const {
   return nodes_.get_observed_time_ms() < kUnresponsiveTimeoutMs &&
-         std::ranges::any_of(manifest::kTiers, [&](manifest::Tier tier) {
-           return nodes_.list_nodes(manifest::get_tier_name(tier), kUnresponsiveTimeoutMs).size() <
+         std::ranges::any_of(kTiers, [&](Tier tier) {
+           return nodes_.list_nodes(get_tier_name(tier), kUnresponsiveTimeoutMs).size() <
                   options_.settings.partition_replicas;
          });
 }

@@ -95,7 +95,7 @@ TEST_F(PlannerTest, LargeHandoffSplitsColdTierBetweenSteps) {
 
 TEST_F(PlannerTest, HandoffIsShortenedToFitTheBuilders) {
   for (const char* name : {"builder-0", "builder-1"}) {
-    nodes[name].status.set_memory_capacity_bytes(256 << 20);  // 251,658 rows.
+    nodes[name].status.set_memory_capacity_bytes(256 << 20);
   }
   start_with_rows(900'000);
   request_handoff(800'000);

@@ -1,6 +1,7 @@
 #include "roles/controller/planner/task_assigner.h"
 
 #include "cluster/manifest/tasks.h"
+#include "index/common/row_costs.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/job_policy.h"
 
@@ -51,7 +52,8 @@ BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
   // A shuffle streams its rows. A split builds its children one at a time, so it may fit the
   // largest builder even if the whole partition does not.
   const std::uint64_t required_bytes = std::min(
-      task.has_build() ? task.estimated_row_count() * kBuildBytesPerRow : 0, largest_memory_bytes);
+      task.has_build() ? task.estimated_row_count() * index::kBuildBytesPerRow[Tier::kHot] : 0,
+      largest_memory_bytes);
   std::vector<BuilderQueue*> candidates;
   for (auto& [name, queue] : queues) {
     if (queue.status->memory_capacity_bytes() >= required_bytes) candidates.push_back(&queue);

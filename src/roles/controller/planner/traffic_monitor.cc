@@ -15,9 +15,8 @@ std::map<PartitionId, double> TrafficMonitor::measure_search_rates(const Cluster
                                                                    TimeMs window_ms) {
   std::map<PartitionId, double> rates;
   const auto previous_counts = std::exchange(search_counts_, {});
-  for (const manifest::Tier tier : manifest::kTiers) {
-    for (const auto* node :
-         view.nodes.list_nodes(manifest::get_tier_name(tier), kUnresponsiveTimeoutMs)) {
+  for (const Tier tier : kTiers) {
+    for (const auto* node : view.nodes.list_nodes(get_tier_name(tier), kUnresponsiveTimeoutMs)) {
       for (const auto& segment : node->segments()) {
         const std::pair key(node->incarnation(), segment.segment_id());
         search_counts_[key] = segment.search_count();
@@ -39,7 +38,7 @@ void TrafficMonitor::update_replica_counts(const ClusterView& view, pb::Manifest
   std::map<PartitionId, double> rates = measure_search_rates(view, window_ms);
   auto previous_idle_counts = std::exchange(idle_window_counts_, {});
   const std::uint64_t base_count = std::max<std::uint64_t>(view.settings.partition_replicas, 1);
-  for (const manifest::Tier tier : manifest::kTiers) {
+  for (const Tier tier : kTiers) {
     auto& partitions = *manifest::get_mutable_layout(manifest, tier).mutable_partitions();
     double total_rate = 0;
     for (const auto& partition : partitions) total_rate += rates[partition.id()];

@@ -7,18 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "base/tier.h"
 #include "cluster/proto/manifest.pb.h"
 #include "cluster/routing/router.h"
 
 namespace kestrel::query {
-
-// Unscoped, because it indexes PerTier.
-enum Tier : std::uint8_t { kHot, kCold };
-inline constexpr std::array kTiers = {kHot, kCold};
-template <typename T>
-using PerTier = std::array<T, kTiers.size()>;
-
-inline std::string_view get_tier_name(Tier tier) { return tier == kHot ? "hot" : "cold"; }
 
 // One manifest version, indexed for read planning. Immutable and thread-safe.
 struct Topology {

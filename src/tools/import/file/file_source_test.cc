@@ -35,6 +35,8 @@ ImageRow make_row(ImageId image_id, std::size_t row_index, TimeMs time_ms) {
           0,
           time_ms,
           0,
+          0,
+          0,
           encode_half_vector(make_axis_vector(row_index))};
 }
 

@@ -1,0 +1,54 @@
+#include "cluster/record/decoding.h"
+
+#include <cstring>
+
+namespace kestrel::record {
+
+std::optional<RowChanges> get_row_changes(const pb::Write& write) {
+  const auto make_changes = [](RowChange change, const auto& ids) {
+    return RowChanges{change, {ids.data(), static_cast<std::size_t>(ids.size())}};
+  };
+  switch (write.kind_case()) {
+    case pb::Write::kUploadImages:
+      return make_changes(RowChange::kMaskImage, write.upload_images().image_ids());
+    case pb::Write::kDeleteImages:
+      return make_changes(RowChange::kMaskImage, write.delete_images().ids());
+    case pb::Write::kDeleteProducts:
+      return make_changes(RowChange::kMaskProduct, write.delete_products().ids());
+    case pb::Write::kDeleteMerchants:
+      return make_changes(RowChange::kMaskMerchant, write.delete_merchants().ids());
+    case pb::Write::kDelistProducts:
+      return make_changes(RowChange::kDelistProduct, write.delist_products().ids());
+    case pb::Write::kRelistProducts:
+      return make_changes(RowChange::kRelistProduct, write.relist_products().ids());
+    case pb::Write::kChangeVisibility:
+    case pb::Write::kUpdateManifest:
+    case pb::Write::KIND_NOT_SET:
+      break;
+  }
+  return std::nullopt;
+}
+
+Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {
+  const pb::ImageUpload& upload = record.write().upload_images();
+  std::vector<ImageRow> rows(upload.image_ids_size());
+  if (upload.vectors().size() != rows.size() * sizeof(HalfVector)) {
+    return make_error(StatusCode::kInternal,
+                      "record lacks vectors: first_position={} image_count={} vector_bytes={}",
+                      record.first_position(), rows.size(), upload.vectors().size());
+  }
+  for (int index = 0; index < upload.image_ids_size(); ++index) {
+    ImageRow& row = rows[index];
+    row = {.image_id = upload.image_ids(index),
+           .product_id = upload.product_ids(index),
+           .merchant_id = upload.merchant_ids(index),
+           .position = record.first_position() + index,
+           .uploaded_at_ms = record.time_ms()};
+    if (index < upload.category_ids_size()) row.category_id = upload.category_ids(index);
+    std::memcpy(&row.vector, &upload.vectors()[index * sizeof(HalfVector)], sizeof(HalfVector));
+  }
+  for (const std::uint32_t index : upload.delisted_indexes()) rows.at(index).is_delisted = 1;
+  return rows;
+}
+
+}  // namespace kestrel::record

@@ -1,0 +1,28 @@
+// The effect of a log record on rows. Builders and search nodes both decode records here, so that
+// a rebuilt segment equals one that followed the log.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/image_row.h"
+#include "base/row_change.h"
+#include "cluster/proto/record.pb.h"
+
+namespace kestrel::record {
+
+// `change` applies to ids[i] at position Record.first_position + i.
+struct RowChanges {
+  RowChange change;
+  std::span<const std::uint64_t> ids;  // Borrows from the write.
+};
+
+// Returns nullopt for a write that changes no row. An upload masks the older copies of its images.
+std::optional<RowChanges> get_row_changes(const pb::Write& write);
+
+// Returns the rows that `record` adds, by ascending position. Returns kInternal for an upload that
+// was read without its vectors.
+Result<std::vector<ImageRow>> decode_rows(const pb::Record& record);
+
+}  // namespace kestrel::record

@@ -1,0 +1,20 @@
+// Upper bounds on the memory and disk space of one row, for capacity planning and admission. They
+// are reached when no two rows belong to the same product.
+#pragma once
+
+#include <cstdint>
+
+#include "base/tier.h"
+
+namespace kestrel::index {
+
+// The memory of a loaded index.
+inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {276, 36};
+// The peak memory of a build, its input rows included.
+inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {820, 480};
+inline constexpr std::uint64_t kColdDiskBytesPerRow = 195;
+
+// The share of node.memory_mb that indexes may use. The rest is for rules, buffers and the kernel.
+inline constexpr double kIndexMemoryShare = 0.92;
+
+}  // namespace kestrel::index
