@@ -78,6 +78,8 @@ Status resolve_settings(const Path& directory, Settings& settings) {
   if (settings.partition_max_rows < 2) return make_field_error("partition.max_rows", "must be > 1");
   if (settings.partition_replicas == 0)
     return make_field_error("partition.replicas", "must be > 0");
+  if (!(settings.gateway_idle_timeout_s > 0 && settings.gateway_idle_timeout_s <= 1e6))
+    return make_field_error("gateway.idle_timeout_s", "must be > 0 and <= 1000000");
   if (!(settings.search_effort > 0)) return make_field_error("search.effort", "must be > 0");
   return {};
 }

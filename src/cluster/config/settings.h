@@ -45,6 +45,7 @@ struct Settings {
   double search_effort = 1;
   std::uint64_t gateway_threads = 0;
   std::uint64_t gateway_max_connections = 4096;
+  double gateway_idle_timeout_s = 650;
   std::string gateway_certificate_file;
   std::string gateway_private_key_file;
 
@@ -79,6 +80,7 @@ struct Settings {
     visit("search.effort", search_effort);
     visit("gateway.threads", gateway_threads);
     visit("gateway.max_connections", gateway_max_connections);
+    visit("gateway.idle_timeout_s", gateway_idle_timeout_s);
     visit("gateway.certificate_file", gateway_certificate_file);
     visit("gateway.private_key_file", gateway_private_key_file);
   }

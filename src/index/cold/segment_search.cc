@@ -7,6 +7,7 @@
 // of the worst hit, so no setting depends on the scale of the data.
 
 #include <deque>
+#include <utility>
 
 #include "index/cold/cell_frontier.h"
 #include "index/cold/code_scanner.h"
@@ -97,15 +98,15 @@ class BeamSearch {
     update_pool_bound();
     for (SegmentSearch& segment : segments_) start_segment(segment);
     while (!is_read_limit_reached()) {
-      while (scan_next_cells() && check_deadline()) {
+      while (scan_next_cells() && charge_budget()) {
       }
-      if (pool_.get_candidates().empty() || !check_deadline()) break;
+      if (pool_.get_candidates().empty() || !charge_budget()) break;
       // Candidates on pages already read yield no read, but may have ended the scan too early.
       select_reads(row_page_count_ == 0 ? query_.limit : PageReader::kMaxBatchSize);
-      if (!reads_.empty()) read_round();
+      if (!reads_.empty() && charge_budget(reads_.size())) read_round();
     }
     statistics_.distance_count += counters_.code_count;
-    return is_expired_ || is_read_limit_reached() || !pool_.has_overflowed();
+    return is_stopped_ || is_read_limit_reached() || !pool_.has_overflowed();
   }
 
  private:
@@ -133,15 +134,16 @@ class BeamSearch {
            hits_.get_hits().size() + pool_.get_candidates().size() >= query_.limit;
   }
 
-  // Returns false, and fails every target, once the deadline has passed.
-  bool check_deadline() {
-    if (Clock::now() < query_.deadline) return true;
-    is_expired_ = true;
-    for (SegmentSearch& segment : segments_) {
-      segment.target.status.Update(make_error(StatusCode::kDeadlineExceeded,
-                                              "cold search timed out: round_count={}",
-                                              statistics_.round_count));
-    }
+  // Charges the codes scanned since the last call and `page_count` reads. Returns false, and fails
+  // every target, if the search must stop.
+  bool charge_budget(std::size_t page_count = 0) {
+    const std::size_t code_count =
+        counters_.code_count - std::exchange(charged_code_count_, counters_.code_count);
+    const Status status = charge_work(
+        query_, code_count * index::kScannedCodeCost + page_count * index::kPageReadCost);
+    if (status.ok()) return true;
+    is_stopped_ = true;
+    for (SegmentSearch& segment : segments_) segment.target.status.Update(status);
     return false;
   }
 
@@ -156,7 +158,7 @@ class BeamSearch {
 
   void list_rows(SegmentSearch& segment, const LookupPlan& plan) {
     segment.frontier.reset();
-    if (plan.page_count == 0 || !check_deadline()) return;
+    if (plan.page_count == 0 || !charge_budget(plan.page_count)) return;
     statistics_.page_read_count += plan.page_count;
     statistics_.round_count += divide_rounding_up(plan.page_count, PageReader::kMaxBatchSize);
     const auto entries = segment.file.get_lookup_table(plan.kind).find_entries(plan.ranges);
@@ -311,7 +313,8 @@ class BeamSearch {
 
   float remote_bound_offset_ = 0;
   std::size_t row_page_count_ = 0;
-  bool is_expired_ = false;
+  std::size_t charged_code_count_ = 0;
+  bool is_stopped_ = false;
   bool has_planned_by_visibility_ = false;
   // Scratch space.
   std::vector<float> scores_;

@@ -262,7 +262,8 @@ TEST_F(SegmentSearchTest, ConcurrentMasksDoNotAffectAnEarlierReadPosition) {
 TEST_F(SegmentSearchTest, ExpiredDeadlineFailsBeforeAnyRead) {
   add_segment(make_rows(500));
   SearchQuery query = make_query(synthetic::embed_image(0));
-  query.deadline = Clock::now();
+  index::WorkBudget budget(Clock::now());
+  query.budget = &budget;
   for (const std::size_t merchant_count : {0, 1}) {
     query.merchant_ids = {&rows_[0].merchant_id, merchant_count};
     search_unchecked(query);

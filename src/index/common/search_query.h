@@ -7,6 +7,7 @@
 #include "base/merchant_filter.h"
 #include "base/types.h"
 #include "base/vector.h"
+#include "index/common/work_budget.h"
 
 namespace kestrel::index {
 
@@ -17,7 +18,7 @@ struct ReadView {
   LogPosition read_position = std::numeric_limits<LogPosition>::max();
 };
 
-// Borrows its spans and `visibility` for the duration of the search.
+// Borrows its spans, `visibility` and `budget` for the duration of the search.
 struct SearchQuery {
   Vector vector;  // Unit length.
   ReadView view;
@@ -33,8 +34,14 @@ struct SearchQuery {
   // Scales the stopping margin. At 1, one index reaches a recall@10 of about 0.975, which leaves
   // room for routing loss.
   float effort = 1;
-  Deadline deadline = Deadline::max();
+  WorkBudget* budget = nullptr;  // Null means no deadline and no work limit.
 };
+
+// See WorkBudget::charge_work. Returns the status for unfinished targets if the search must stop.
+inline Status charge_work(const SearchQuery& query, WorkUnits work) {
+  if (query.budget == nullptr || query.budget->charge_work(work)) return {};
+  return query.budget->get_status();
+}
 
 struct Hit {
   ImageId image_id;

@@ -90,11 +90,4 @@ void RowMatcher::prefetch_row(std::uint32_t row_index) const {
   data_.states.prefetch_row(row_index);
 }
 
-Status RowMatcher::check_deadline() const {
-  if (Clock::now() < query_.deadline) return {};
-  return make_error(StatusCode::kDeadlineExceeded,
-                    "the deadline passed while searching a hot index with row_count={}",
-                    data_.rows.size());
-}
-
 }  // namespace kestrel::hot

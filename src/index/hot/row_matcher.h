@@ -25,8 +25,6 @@ class RowMatcher {
   const IndexData& get_data() const { return data_; }
   const index::SearchQuery& get_query() const { return query_; }
   const simd::Int16Query& get_components() const { return components_; }
-  // Returns kDeadlineExceeded once the query's deadline has passed.
-  Status check_deadline() const;
 
  private:
   float compute_refined_score(const StoredRow& row, VectorId vector_id) const;

@@ -28,7 +28,7 @@ bool RowScanner::add_row(std::uint32_t row_index) {
   batch_[batch_size_++] = row_index;
   if (batch_size_ < kBatchSize) return true;
   score_batch();
-  status_ = matcher_.check_deadline();
+  status_ = charge_work(matcher_.get_query(), kBatchSize * index::kScannedDistanceCost);
   return status_.ok();
 }
 

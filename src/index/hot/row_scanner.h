@@ -7,7 +7,7 @@
 namespace kestrel::hot {
 
 // Exact search of the rows in the matcher's range. Borrows its arguments. A scan fails only with
-// kDeadlineExceeded.
+// the status of the query's budget.
 class RowScanner {
  public:
   RowScanner(RowMatcher& matcher, index::SearchStatistics& statistics)

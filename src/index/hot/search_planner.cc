@@ -17,7 +17,7 @@ constexpr std::size_t kAlwaysScannedRowCount = 4096;
 // An unfiltered graph search computes at least this many distances. With filters, the number is
 // about inversely proportional to the share of rows that pass.
 constexpr double kMinGraphDistanceCount = 500;
-constexpr std::size_t kDistancesPerDeadlineCheck = 16'384;
+constexpr std::size_t kDistancesPerCharge = 1024;
 
 class IndexSearch {
  public:
@@ -30,7 +30,7 @@ class IndexSearch {
         scan_row_count_(matcher.get_row_range().size()) {}
 
   Status run_search(float routing_gap) {
-    RETURN_IF_ERROR(matcher_.check_deadline());
+    RETURN_IF_ERROR(charge_work(matcher_.get_query(), 0));
     if (!matcher_.get_query().merchant_ids.empty()) list_visible_merchants();
     const double break_even_row_count = std::sqrt(kMinGraphDistanceCount * data_.rows.size());
     if (scan_row_count_ > kAlwaysScannedRowCount && scan_row_count_ > break_even_row_count) {
@@ -51,10 +51,13 @@ class IndexSearch {
     GraphSearch search(matcher_, routing_gap);
     bool has_converged = false;
     while (search.get_distance_count() < scan_row_count_) {
-      has_converged = search.run_until(
-          std::min(scan_row_count_, search.get_distance_count() + kDistancesPerDeadlineCheck));
+      const std::size_t previous_count = search.get_distance_count();
+      has_converged =
+          search.run_until(std::min(scan_row_count_, previous_count + kDistancesPerCharge));
+      RETURN_IF_ERROR(
+          charge_work(matcher_.get_query(),
+                      (search.get_distance_count() - previous_count) * index::kGraphDistanceCost));
       if (has_converged) break;
-      RETURN_IF_ERROR(matcher_.check_deadline());
       if (search.get_distance_count() >= data_.merchants.get_merchant_count())
         list_visible_merchants();
     }

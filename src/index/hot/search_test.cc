@@ -149,7 +149,8 @@ TEST_F(SearchTest, ExpiredDeadlineFailsTheTarget) {
   generate_rows(10);
   create_index(10);
   query_.vector = data_.queries[0];
-  query_.deadline = Clock::now();
+  index::WorkBudget budget(Clock::now());
+  query_.budget = &budget;
   index::HitCollector hits(10, true);
   index::SearchTarget target{.index = index_.get()};
   search_indexes(query_, {&target, 1}, hits);

@@ -27,6 +27,8 @@ Result<http::ServerOptions> make_server_options(const config::NodeContext& conte
                               context.cluster.get_certificate_path(context.node.name),
                               context.cluster.get_private_key_path(context.node.name)};
   options.limits.max_connections = settings.gateway_max_connections;
+  options.limits.idle_timeout = std::chrono::duration_cast<Clock::duration>(
+      std::chrono::duration<double>(settings.gateway_idle_timeout_s));
   if (settings.gateway_certificate_file.empty() != settings.gateway_private_key_file.empty()) {
     return absl::InvalidArgumentError(
         "gateway.certificate_file and gateway.private_key_file must be set together");

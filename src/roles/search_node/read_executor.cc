@@ -67,7 +67,8 @@ class ReadExecution {
     index::SearchQuery query = make_query(search);
     query.view = view_;
     query.visibility = &visibility;
-    query.deadline = deadline;
+    index::WorkBudget budget(deadline);
+    query.budget = &budget;
     absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
     for (const ReadableTarget& target : targets_) {
       search_targets.push_back({.index = target.segment->get_index(),

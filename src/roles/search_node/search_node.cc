@@ -59,7 +59,6 @@ pb::ProbeResponse SearchNode::answer_probe() const {
   pb::ProbeResponse response;
   response.set_applied_position(state.applied_position);
   response.set_applied_time_ms(state.applied_time_ms);
-  response.set_oldest_readable_position(table_.get_oldest_readable_position());
   for (const auto& [segment_id, segment] : *state.segments) {
     if (segment->is_healthy()) response.add_ready_segment_ids(segment_id);
   }

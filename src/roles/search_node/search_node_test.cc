@@ -160,9 +160,8 @@ TEST_P(BothTiersTest, PositionBeforeHistoryIsExpired) {
   const LogPosition position = append_write("delete_images { ids: 1 }");
   ASSERT_TRUE(wait_until([&] {
     node->finish_batch(/*is_caught_up=*/true);
-    return node->answer_probe().oldest_readable_position() == position;
+    return get_outcome(make_search(1, position - 1)) == pb::TARGET_OUTCOME_POSITION_EXPIRED;
   }));
-  EXPECT_EQ(get_outcome(make_search(1, position - 1)), pb::TARGET_OUTCOME_POSITION_EXPIRED);
   EXPECT_EQ(count_images(position), kRowCount - 1);
 }
 

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "base/status.h"
+#include "base/types.h"
+
+namespace kestrel::index {
+
+// The cost of search work. One unit is about a nanosecond of CPU.
+using WorkUnits = std::uint64_t;
+
+inline constexpr WorkUnits kGraphDistanceCost = 25;   // One vector at a random address.
+inline constexpr WorkUnits kScannedDistanceCost = 8;  // One vector of a prefetched batch.
+inline constexpr WorkUnits kScannedCodeCost = 2;      // One resident code of a cold segment.
+inline constexpr WorkUnits kPageReadCost = 5'000;     // One disk page, verified and scored.
+
+// Meters one node's share of a search, across all its passes and segments, and tells the index
+// when to stop. Only the searching thread uses it.
+class WorkBudget {
+ public:
+  // Receives the total work so far, and returns an error to stop the search. It may block while
+  // other searches use the CPU.
+  using Checkpoint = std::function<Status(WorkUnits)>;
+  // The work between two comparisons with the deadline and two calls of the checkpoint.
+  static constexpr WorkUnits kCheckpointInterval = 20'000;
+
+  explicit WorkBudget(Deadline deadline = Deadline::max(), Checkpoint checkpoint = nullptr)
+      : deadline_(deadline), checkpoint_(std::move(checkpoint)) {}
+
+  // Returns false if the search must stop, and from then on. An index calls it before it starts, at
+  // least every few tens of microseconds, and before each round of disk reads. It holds no lock and
+  // has no read in flight during the call. After false, it keeps the hits that it has collected and
+  // gives get_status() to each unfinished target.
+  [[nodiscard]] bool charge_work(WorkUnits work) {
+    spent_work_ += work;
+    return spent_work_ < next_checkpoint_work_ || run_checkpoint();
+  }
+
+  // OK, kDeadlineExceeded or the checkpoint's error, such as make_work_limit_error().
+  const Status& get_status() const { return status_; }
+  WorkUnits get_spent_work() const { return spent_work_; }
+
+ private:
+  bool run_checkpoint();
+
+  Deadline deadline_;
+  Checkpoint checkpoint_;
+  WorkUnits spent_work_ = 0;
+  WorkUnits next_checkpoint_work_ = 0;
+  Status status_;
+};
+
+// The status of a target whose search exceeded its allowance and was cut short.
+Status make_work_limit_error(WorkUnits spent_work, WorkUnits allowance);
+inline bool is_work_limit_error(const Status& status) { return absl::IsAborted(status); }
+
+}  // namespace kestrel::index
