@@ -93,8 +93,10 @@ double compute_recall(const Dataset& dataset, const SearchResults& expected,
   return expected_count == 0 ? 1 : static_cast<double>(correct_count) / expected_count;
 }
 
-bool SampledMerchantFilter::is_visible(MerchantId merchant_id) const {
-  return static_cast<double>(mix_bits(merchant_id) >> 11) * 0x1p-53 < visible_share_;
-}
+SampledMerchantFilter::SampledMerchantFilter(double visible_share)
+    : MerchantFilter(
+          visible_share >= 1 ? make_unrestricted() : select_merchants([&](MerchantId id) {
+            return static_cast<double>(mix_bits(id) >> 11) * 0x1p-53 < visible_share;
+          })) {}
 
 }  // namespace kestrel::dataset

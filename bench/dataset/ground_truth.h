@@ -24,14 +24,10 @@ SearchResults search_exactly(const Dataset& dataset, std::size_t thread_count,
 double compute_recall(const Dataset& dataset, const SearchResults& expected,
                       const SearchResults& actual);
 
-// Shows a pseudo-random share of the merchants.
+// Shows a pseudo-random share of the merchants. Below 1, construct it after the index.
 class SampledMerchantFilter final : public MerchantFilter {
  public:
-  explicit SampledMerchantFilter(double visible_share = 1) : visible_share_(visible_share) {}
-  bool is_visible(MerchantId merchant_id) const override;
-
- private:
-  double visible_share_;
+  explicit SampledMerchantFilter(double visible_share = 1);
 };
 
 }  // namespace kestrel::dataset

@@ -11,13 +11,9 @@ namespace {
 
 using Answers = std::vector<Result<std::string>>;
 
-struct AllMerchants : MerchantFilter {
-  bool is_visible(MerchantId) const override { return true; }
-};
-
 Result<std::string> search_and_look_up(const index::SegmentIndex& segment,
                                        index::SearchFunction search, std::uint32_t limit) {
-  const AllMerchants visibility;
+  const auto visibility = MerchantFilter::make_unrestricted();
   index::SearchQuery query{.limit = limit, .group_by_product = false, .visibility = &visibility};
   query.vector[limit % kDimension] = 1;
   index::SearchTarget target{&segment};

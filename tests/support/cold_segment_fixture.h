@@ -42,10 +42,8 @@ inline std::vector<ImageId> get_image_ids(const auto& images) {
   return ids;
 }
 
-class ColdSegmentFixture : public testing::Test, public MerchantFilter {
+class ColdSegmentFixture : public testing::Test {
  protected:
-  bool is_visible(MerchantId merchant_id) const override { return visibility_(merchant_id); }
-
   Path get_segment_path(std::size_t index) const {
     return directory_.get_path() / std::to_string(index);
   }
@@ -61,7 +59,7 @@ class ColdSegmentFixture : public testing::Test, public MerchantFilter {
   }
 
   index::SearchQuery make_query(const Vector& vector) const {
-    return {.vector = vector, .visibility = this};
+    return {.vector = vector, .visibility = &visibility_};
   }
 
   // Sets targets_ and statistics_.
@@ -114,7 +112,7 @@ class ColdSegmentFixture : public testing::Test, public MerchantFilter {
   }
 
   TemporaryDirectory directory_;
-  std::function<bool(MerchantId)> visibility_ = [](MerchantId) { return true; };
+  MerchantFilter visibility_ = MerchantFilter::make_unrestricted();
   std::vector<ImageRow> rows_;
   std::vector<simd::Int8Vector> vectors_;
   std::vector<std::unique_ptr<ColdSegment>> segments_;

@@ -5,7 +5,6 @@
 #include <memory>
 #include <string_view>
 
-#include "base/merchant_filter.h"
 #include "base/status.h"
 #include "cluster/proto/record.pb.h"
 #include "cluster/visibility/rule_shard.h"
@@ -43,11 +42,11 @@ class RuleSet {
 
 // The merchants that one buyer may see. Unknown merchants are invisible. Construction does not
 // allocate. Borrows `rules` and `region`, which is upper case, or empty if the buyer has none.
-class BuyerFilter final : public MerchantFilter {
+class BuyerFilter {
  public:
   BuyerFilter(const RuleSet& rules, BuyerId buyer_id, std::string_view region);
 
-  bool is_visible(MerchantId merchant_id) const override;
+  bool is_visible(MerchantId merchant_id) const;
 
  private:
   const RuleSet& rules_;

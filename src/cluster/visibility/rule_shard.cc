@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/merchant_filter.h"
+
 namespace kestrel::visibility {
 namespace {
 
@@ -79,6 +81,7 @@ void RuleShard::apply_changes(std::span<const pb::VisibilityChange* const> chang
   }
   for (const pb::VisibilityChange* change : changes) {
     const std::size_t index = find_slot_index(next->slots, change->merchant_id());
+    assign_merchant_ordinal(change->merchant_id());
     auto filtered = std::make_shared<FilteredRule>();
     if (next->rules[index]) filtered->rule = next->rules[index]->rule;
     apply_change(*change, filtered->rule);

@@ -11,11 +11,6 @@ constexpr float kScanWidthFactor = 1.08F;
 // Ends the sampling in a segment where searches are slow, such as one with a few huge products.
 constexpr std::uint64_t kMaxReferenceReadCount = 100 * kQueryCount;
 
-class AllMerchants final : public MerchantFilter {
- public:
-  bool is_visible(MerchantId) const override { return true; }
-};
-
 class SampleSearcher {
  public:
   explicit SampleSearcher(ColdSegment& segment)
@@ -25,7 +20,7 @@ class SampleSearcher {
   Result<index::HitCollector> search_neighbors(const ImageRow& row) {
     const std::span product_ids(&row.product_id, 1);
     RETURN_IF_ERROR(segment_.apply_changes(RowChange::kDelistProduct, product_ids, ++position_));
-    const AllMerchants visibility;
+    const auto visibility = MerchantFilter::make_unrestricted();
     const index::SearchQuery query{.vector = decode_half_vector(row.vector),
                                    .visibility = &visibility};
     index::HitCollector hits(query.limit, query.group_by_product);

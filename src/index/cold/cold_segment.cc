@@ -31,6 +31,7 @@ Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
 
 ColdSegment::ColdSegment(SegmentFile file)
     : file_(std::move(file)), row_states_(file_.get_row_count()) {
+  for (const MerchantId id : file_.resident.merchant_ids) assign_merchant_ordinal(id);
   const auto& masks = file_.resident.delisted_masks;
   for (std::uint32_t page = 0; page < masks.size(); ++page) {
     for (std::uint32_t mask = masks[page]; mask != 0; mask &= mask - 1) {

@@ -114,7 +114,8 @@ TEST_F(SegmentSearchTest, FiltersKeepRecall) {
             }),
             0.95);
   for (const std::uint64_t divisor : {2, 10, 100, 2000}) {
-    visibility_ = [&](MerchantId merchant_id) { return mix_bits(merchant_id) % divisor == 0; };
+    visibility_ = MerchantFilter::select_merchants(
+        [&](MerchantId merchant_id) { return mix_bits(merchant_id) % divisor == 0; });
     EXPECT_GE(measure_recall(), 0.95) << divisor;
   }
 }
@@ -123,7 +124,8 @@ TEST_F(SegmentSearchTest, MerchantsThatShareAClassAreToldApart) {
   std::vector<ImageRow> rows = make_rows(kMerchantClassCount + 100);
   for (ImageRow& row : rows) row.merchant_id = row.image_id;
   add_segment(rows);
-  visibility_ = [](MerchantId merchant_id) { return merchant_id >= kMerchantClassCount; };
+  visibility_ = MerchantFilter::select_merchants(
+      [](MerchantId merchant_id) { return merchant_id >= kMerchantClassCount; });
   EXPECT_GE(search_index(make_query(synthetic::embed_image(7))).at(0).image_id,
             kMerchantClassCount);
   EXPECT_GE(measure_recall(), 0.95);
@@ -149,11 +151,12 @@ TEST_F(SegmentSearchTest, IdenticalPhotosRankNewestFirstWithFewReads) {
   EXPECT_GE(measure_recall(), 0.95);
   SearchQuery query = make_query(synthetic::embed_image(0));
   for (const std::uint64_t divisor : {1, 10, 100}) {
-    visibility_ = [&](MerchantId merchant_id) { return mix_bits(merchant_id) % divisor == 0; };
+    visibility_ = MerchantFilter::select_merchants(
+        [&](MerchantId merchant_id) { return mix_bits(merchant_id) % divisor == 0; });
     expect_exact_result(query);
     EXPECT_LT(statistics_.page_read_count, 40);
   }
-  visibility_ = [](MerchantId) { return true; };
+  visibility_ = MerchantFilter::make_unrestricted();
   query.limit = 100;
   expect_exact_result(query);
   query.limit = 1;

@@ -24,8 +24,9 @@ struct SearchQuery {
   ReadView view;
   std::uint32_t limit = 10;
   bool group_by_product = true;
-  const MerchantFilter* visibility = nullptr;       // Required.
-  std::span<const MerchantId> merchant_ids;         // Sorted. Empty means every merchant.
+  const MerchantFilter* visibility = nullptr;  // Required.
+  // Sorted. Empty means every merchant. A search node has already restricted `visibility` to them.
+  std::span<const MerchantId> merchant_ids;
   std::span<const ProductId> excluded_product_ids;  // Sorted.
   std::span<const CategoryId> category_ids;         // Sorted. Empty means every category.
   TimeMs min_uploaded_at_ms = std::numeric_limits<TimeMs>::min();  // Inclusive.

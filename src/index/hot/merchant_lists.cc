@@ -1,6 +1,7 @@
 #include "index/hot/merchant_lists.h"
 
 #include "base/bytes.h"
+#include "base/merchant_filter.h"
 
 namespace kestrel::hot {
 
@@ -9,6 +10,7 @@ MerchantLists::MerchantLists(std::size_t max_row_count)
 
 std::uint32_t MerchantLists::add_merchant(MerchantId merchant_id) {
   if (const auto existing = find_merchant(merchant_id)) return *existing;
+  assign_merchant_ordinal(merchant_id);
   const std::uint32_t merchant_index = merchants_.size();
   merchants_[merchant_index].merchant_id = merchant_id;
   merchants_.resize(merchant_index + 1);

@@ -63,8 +63,11 @@ class ReadExecution {
                       Deadline deadline) {
     if (targets_.empty()) return;
     const pb::SearchOperation& search = request.search();
-    const visibility::BuyerFilter visibility(rules, search.buyer_id(), search.buyer_region());
     index::SearchQuery query = make_query(search);
+    const visibility::BuyerFilter buyer(rules, search.buyer_id(), search.buyer_region());
+    auto visibility =
+        MerchantFilter::select_merchants([&](MerchantId id) { return buyer.is_visible(id); });
+    if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
     query.view = view_;
     query.visibility = &visibility;
     index::WorkBudget budget(deadline);
