@@ -1,4 +1,4 @@
-kestrel_add_library(dataset DEPENDS kestrel_index kestrel_simd kestrel_synthetic Eigen3::Eigen
+kestrel_add_library(dataset DEPENDS kestrel_index kestrel_routing kestrel_simd kestrel_synthetic Eigen3::Eigen
                     ZLIB::ZLIB)
 target_include_directories(kestrel_dataset PUBLIC ${PROJECT_SOURCE_DIR}/bench)
 

@@ -15,11 +15,17 @@ struct Dataset {
   std::vector<Vector> queries;
 };
 
+// In the reference data and in the shapes of bench/recall, every tenth query shows a product that
+// is not in the corpus.
+inline bool has_match(std::size_t query_index) { return query_index % 10 != 9; }
+
 struct DatasetOptions {
-  // "reference": the synthetic corpus with image IDs [0, row_count). 10% of queries have no match.
+  // "reference": the synthetic corpus with image IDs [0, row_count).
+  // "dense-750m", "dense-2250m": one partition of about row_count rows of a corpus of that size.
   // "clustered": tight clusters of uneven size and spread, sparse IDs, 1 to 12 photos per product.
   // "fashion-mnist": up to 60,000 real images reduced by PCA, one per product. It needs the Debian
   // package dataset-fashion-mnist.
+  // A name with a slash: the first row_count rows of that directory; see directory.h.
   std::string name = "reference";
   std::size_t row_count = 1'000'000;
   std::size_t query_count = 2000;

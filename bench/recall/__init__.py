@@ -1,0 +1,1 @@
+"""Measures recall through a cluster of real nodes, on differently shaped data."""

@@ -1,0 +1,52 @@
+"""Prints one row per corpus, stage and query class. Fails if any misses the recall targets."""
+
+import argparse
+import dataclasses
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+from .sources import CORPUS_NAMES, create_corpus
+from .suite import measure_corpus
+
+HEADER = "| Corpus | Stage | Class | Recall | Below 0.5 | CPU us | Distances | Reads | Partitions |"
+ROW_FORMAT = (
+    "| {corpus} | {stage} | {query_class} | {recall:.3f} | {low_recall_share:.1%} | {cpu_us:,.0f} "
+    "| {distances:,.0f} | {page_reads:.1f} | {partitions:.1f} |"
+)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m bench.recall", description=__doc__)
+    parser.add_argument("corpora", nargs="*", default=CORPUS_NAMES, help=", ".join(CORPUS_NAMES))
+    parser.add_argument("--data-directory", type=Path, default=Path("build/recall"))
+    parser.add_argument("--rows", type=int, default=2_000_000, help="of newly generated corpora")
+    parser.add_argument("--queries", type=int, default=1000, help="of the largest classes")
+    parser.add_argument("--partitions", type=int, default=4, help="before the split")
+    parser.add_argument("--threads", type=int, default=4, help="of each node")
+    parser.add_argument("--json", action="store_true", help="print JSON Lines")
+    arguments = parser.parse_args()
+
+    if not arguments.json:
+        print(HEADER, "|---" * (HEADER.count("|") - 1) + "|", sep="\n")
+    miss_count = 0
+    for name in arguments.corpora:
+        corpus = create_corpus(name, arguments.rows, arguments.data_directory / name)
+        with tempfile.TemporaryDirectory() as directory:
+            for measurement in measure_corpus(
+                corpus,
+                Path(directory) / "cluster",
+                arguments.queries,
+                arguments.partitions,
+                arguments.threads,
+            ):
+                row = {"corpus": name} | dataclasses.asdict(measurement)
+                print(json.dumps(row) if arguments.json else ROW_FORMAT.format(**row), flush=True)
+                miss_count += not measurement.meets_targets()
+    print(f"{miss_count} rows miss the targets", file=sys.stderr)
+    return int(miss_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

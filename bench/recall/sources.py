@@ -1,0 +1,40 @@
+"""Creates any data set of the suite by name."""
+
+import os
+from pathlib import Path
+
+import numpy as np
+
+from tests.harness.processes import KESTREL_BINARY, run_command
+
+from .corpus import QUERY_COUNT, Corpus, load_corpus
+from .shapes import SHAPES
+
+# export_dataset generates these. A dense partition has the size of a production partition.
+EXPORTED_NAMES = ("reference", "dense-750m", "dense-2250m")
+DENSE_ROW_COUNT = 10_500_000
+CORPUS_NAMES = (*EXPORTED_NAMES, *SHAPES, "photos")
+
+
+def create_corpus(name: str, row_count: int, directory: Path) -> Corpus:
+    """Generate the corpus in `directory`, unless an earlier call has."""
+    if not (directory / "merchants.u64bin").exists():
+        random = np.random.default_rng(1)
+        if name in EXPORTED_NAMES:
+            run_command(
+                KESTREL_BINARY.with_name("export_dataset"),
+                f"--dataset={name}",
+                f"--rows={DENSE_ROW_COUNT if name.startswith('dense') else row_count}",
+                f"--queries={QUERY_COUNT}",
+                f"--threads={len(os.sched_getaffinity(0))}",
+                f"--output-directory={directory}",
+                "--no-truth",
+                timeout_s=3600,
+            )
+        elif name == "photos":
+            from .photos import make_photos  # Only this corpus needs torch.
+
+            make_photos(random, row_count).save_files(directory)
+        else:
+            SHAPES[name](random, row_count).save_files(directory)
+    return load_corpus(directory)
