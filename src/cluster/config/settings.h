@@ -9,13 +9,17 @@ namespace kestrel::config {
 // `--set KEY=VALUE`. Field types are std::uint64_t, double, bool and std::string.
 // docs/configuration.md describes each key.
 struct Settings {
-  // Loading the configuration replaces 0 with the machine's core count and physical memory.
+  // Loading the configuration replaces 0 with the cores and memory that the process may use.
   std::uint64_t node_threads = 0;
   std::uint64_t node_memory_mb = 0;
+  std::string node_listen_address;
+  std::string node_probe_address;
 
   std::string store_url = "store";
   std::string store_region = "us-east-1";
   std::string store_credentials_file;
+  std::string store_ca_file;
+  bool store_virtual_host = false;
 
   // Log.
   bool log_trim = false;
@@ -54,10 +58,14 @@ struct Settings {
   void visit_fields(Visitor&& visit) {
     visit("node.threads", node_threads);
     visit("node.memory_mb", node_memory_mb);
+    visit("node.listen_address", node_listen_address);
+    visit("node.probe_address", node_probe_address);
 
     visit("store.url", store_url);
     visit("store.region", store_region);
     visit("store.credentials_file", store_credentials_file);
+    visit("store.ca_file", store_ca_file);
+    visit("store.virtual_host", store_virtual_host);
 
     visit("log.trim", log_trim);
     visit("log.chunk_kb", log_chunk_kb);

@@ -98,6 +98,17 @@ void set_node_draining(pb::Manifest& manifest, const std::string& node_name, boo
   }
 }
 
+void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs time_ms) {
+  constexpr const char* kName = "admin";
+  erase_matching(*manifest.mutable_api_keys(),
+                 [&](const pb::ApiKey& key) { return key.name() == kName; });
+  pb::ApiKey& key = *manifest.add_api_keys();
+  key.set_name(kName);
+  key.set_sha256(sha256);
+  for (const char* scope : {"search", "write", "admin"}) key.add_scopes(scope);
+  key.set_created_at_ms(time_ms);
+}
+
 Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key) {
   if (!is_valid_key_name(key.name())) {
     return make_error(StatusCode::kInvalidArgument,

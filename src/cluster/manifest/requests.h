@@ -30,6 +30,9 @@ std::uint64_t count_pending_builds(const pb::Manifest& manifest);
 
 void set_node_draining(pb::Manifest& manifest, const std::string& node_name, bool is_draining);
 
+// Adds the key "admin" with every scope, or replaces it.
+void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs time_ms);
+
 // kAlreadyExists for a duplicate name; kInvalidArgument for an invalid name or scope.
 Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key);
 // kNotFound for an unknown name; kFailedPrecondition for the last key with the admin scope.

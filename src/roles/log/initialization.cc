@@ -7,6 +7,7 @@
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/requests.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/manifest/update.h"
 #include "io/rpc/wait_for_result.h"
@@ -15,7 +16,6 @@ namespace kestrel::log {
 namespace {
 
 constexpr std::size_t kRestoreBatchBytes = 1 << 20;
-constexpr const char* kAdminKeyName = "admin";
 
 Status commit_command(replica::Replica& replica, const pb::LogCommand& command) {
   ASSIGN_OR_RETURN(const std::string bytes, rpc::wait_for_result<std::string>([&](auto done) {
@@ -47,6 +47,7 @@ Status replay_chunk(const pb::RecordList& chunk, LogPosition after_position,
 // Removes what refers to the original cluster's processes, and installs this cluster's admin key.
 pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& cluster) {
   next.clear_nodes();
+  next.clear_members();
   next.clear_draining_nodes();
   next.clear_controller();
   next.clear_jobs();
@@ -58,13 +59,8 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
       partition.clear_leaving_replica();
     }
   }
-  manifest::erase_matching(*next.mutable_api_keys(),
-                           [](const pb::ApiKey& key) { return key.name() == kAdminKeyName; });
-  pb::ApiKey& key = *next.add_api_keys();
-  key.set_name(kAdminKeyName);
-  key.set_sha256(absl::HexStringToBytes(cluster.admin_key_sha256));
-  for (const char* scope : {"search", "write", "admin"}) key.add_scopes(scope);
-  key.set_created_at_ms(get_wall_time_ms());
+  manifest::install_admin_key(next, absl::HexStringToBytes(cluster.admin_key_sha256),
+                              get_wall_time_ms());
   return next;
 }
 

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/sleep.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "roles/log/archiver.h"
 #include "roles/log/initialization.h"
@@ -91,16 +92,13 @@ class RunningLogNode final : public LogNode {
   }
 
   void run_maintenance(const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
     while (!stop_token.stop_requested()) {
       const Result<bool> has_work = run_maintenance_step();
       if (has_work.value_or(false)) continue;
       if (!has_work.ok())
         spdlog::warn("log maintenance failed: {}", get_message(has_work.status()));
       const auto idle_delay = state_machine_.get_summary().is_open ? 500ms : 10ms;
-      std::condition_variable_any().wait_for(lock, stop_token, has_work.ok() ? idle_delay : 2s,
-                                             [] { return false; });
+      sleep_unless_stopped(stop_token, has_work.ok() ? idle_delay : 2s);
     }
   }
 

@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <map>
+
+#include "base/sleep.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -80,12 +81,8 @@ Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment,
 }
 
 void MaskCheckpointer::save_checkpoints(const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any condition;
   std::map<SegmentId, LogPosition> saved_positions;
-  while (!condition.wait_for(lock, stop_token, kPollingInterval,
-                             [&] { return stop_token.stop_requested(); })) {
+  while (sleep_unless_stopped(stop_token, kPollingInterval)) {
     saved_positions = update_saved_positions(table_.get_state(), saved_positions);
     for (auto& [segment_id, position] : saved_positions) {
       if (!is_checkpoint_due(position)) continue;

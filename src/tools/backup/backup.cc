@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <map>
 #include <thread>
 
 #include "base/secrets.h"
+#include "base/sleep.h"
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
 #include "cluster/log_client/log_client.h"
@@ -61,11 +61,7 @@ class ManifestPin {
 
   // Errors are harmless: a lost pin can only make the copy fail, and a leftover one expires.
   void renew_until_stopped(const std::stop_token& token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any condition;
-    while (!condition.wait_for(lock, token, kPinRenewalInterval,
-                               [&] { return token.stop_requested(); })) {
+    while (sleep_unless_stopped(token, kPinRenewalInterval)) {
       write_pin(/*should_replace=*/false).IgnoreError();
     }
     const auto remove_pin = [&](pb::ManifestUpdate& update) {

@@ -1,5 +1,6 @@
 #include "roles/controller/planner/planner.h"
 
+#include "cluster/manifest/requests.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/job_policy.h"
 #include "roles/controller/planner/placement.h"
@@ -27,11 +28,7 @@ pb::Manifest Planner::make_first_manifest(TimeMs time_ms) const {
   pb::Manifest manifest = manifest::make_initial_manifest();
   manifest.set_first_time_ms(time_ms);
   manifest.set_watermark_time_ms(time_ms);
-  pb::ApiKey& key = *manifest.add_api_keys();
-  key.set_name("admin");
-  key.set_sha256(options_.admin_key_sha256);
-  for (const char* scope : {"search", "write", "admin"}) key.add_scopes(scope);
-  key.set_created_at_ms(time_ms);
+  manifest::install_admin_key(manifest, options_.admin_key_sha256, time_ms);
   return manifest;
 }
 
