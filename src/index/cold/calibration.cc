@@ -50,11 +50,14 @@ Result<float> calibrate_scan_width(ColdSegment& segment, std::span<const ImageRo
   for (std::size_t index = 0;
        index < kQueryCount && searcher.get_read_count() < kMaxReferenceReadCount; ++index) {
     const ImageRow& row = rows[mix_bits(index) % rows.size()];
-    if (row.is_delisted != 0) continue;
+    const KeyRange product{row.product_id, row.product_id};
+    const LookupTable products = segment.get_file().get_lookup_table(kByProduct);
+    if (row.is_delisted != 0 || products.select_pages({&product, 1}).size() > 2) continue;
     ASSIGN_OR_RETURN(const index::HitCollector hits, searcher.search_neighbors(row));
     samples.emplace_back(&row, hits.get_score_bound());
     expected_count += hits.get_hits().size();
   }
+  if (samples.empty()) return kMaxScanWidth;
   for (float width = kMinScanWidth; width < kMaxScanWidth; width *= kScanWidthFactor) {
     segment.set_scan_width(width);
     std::size_t found_count = 0;

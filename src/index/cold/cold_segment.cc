@@ -1,27 +1,12 @@
 #include "index/cold/cold_segment.h"
 
+#include <spdlog/spdlog.h>
+
 #include <numeric>
 
 #include "index/common/row_filter.h"
 
 namespace kestrel::cold {
-namespace {
-
-LookupKind get_lookup_kind(RowChange change) {
-  if (change == RowChange::kMaskImage) return kByImage;
-  return change == RowChange::kMaskMerchant ? kByMerchant : kByProduct;
-}
-
-std::vector<KeyRange> make_key_ranges(std::span<const std::uint64_t> ids) {
-  std::vector<KeyRange> ranges;
-  ranges.reserve(ids.size());
-  for (const std::uint64_t id : ids) ranges.push_back({id, id});
-  std::ranges::sort(ranges, {}, &KeyRange::min_key);
-
-  return ranges;
-}
-
-}  // namespace
 
 Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
   ASSIGN_OR_RETURN(SegmentFile file, SegmentFile::open(path));
@@ -29,51 +14,34 @@ Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
   return std::make_unique<ColdSegment>(std::move(file));
 }
 
-ColdSegment::ColdSegment(SegmentFile file)
-    : file_(std::move(file)), row_states_(file_.get_row_count()) {
+ColdSegment::ColdSegment(SegmentFile file) : file_(std::move(file)), masks_(file_) {
   for (const MerchantId id : file_.resident.merchant_ids) assign_merchant_ordinal(id);
-  const auto& masks = file_.resident.delisted_masks;
-  for (std::uint32_t page = 0; page < masks.size(); ++page) {
-    for (std::uint32_t mask = masks[page]; mask != 0; mask &= mask - 1) {
-      row_states_.initialize_delisted(page * kRowsPerPage + std::countr_zero(mask));
-    }
-  }
 }
 
 Status ColdSegment::apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                                   LogPosition first_position) {
-  // Every read precedes the first change, so an error leaves the segment as it was.
-  ASSIGN_OR_RETURN(
-      const std::vector<LookupEntry> entries,
-      file_.get_lookup_table(get_lookup_kind(change)).find_entries(make_key_ranges(ids)));
-  const bool is_mask = change != RowChange::kDelistProduct && change != RowChange::kRelistProduct;
-  // Row positions matter only for a mask from within the segment's own range of the log.
-  std::vector<StoredRow> rows;
-  if (is_mask && first_position <= file_.header.max_position) {
-    ASSIGN_OR_RETURN(rows, file_.read_rows(entries));
-  }
-  for (std::size_t id_index = 0; id_index < ids.size(); ++id_index) {
-    const LogPosition position = first_position + id_index;
-    auto entry = std::ranges::lower_bound(entries, ids[id_index], {}, &LookupEntry::key);
-    for (; entry != entries.end() && entry->key == ids[id_index]; ++entry) {
-      if (!is_mask) {
-        row_states_.set_delisted(entry->row_index, change == RowChange::kDelistProduct, position);
-      } else if (rows.empty() || rows[entry - entries.begin()].hit.position < position) {
-        row_states_.mask_row(entry->row_index, position);
-      }
-    }
-  }
-  return {};
+  const index::RowChangeRun run{change, ids, first_position};
+  return apply_batch({&run, 1});
 }
 
-void ColdSegment::expire_history(LogPosition position) { row_states_.expire_history(position); }
+Status ColdSegment::apply_batch(std::span<const index::RowChangeRun> runs) {
+  // A change cannot be skipped, so it waits for a shortage to end.
+  Status status = masks_.apply_batch(runs);
+  while (absl::IsUnavailable(status)) {
+    spdlog::warn("retrying a read of a cold segment: {}", get_message(status));
+    status = masks_.apply_batch(runs);
+  }
+  return status;
+}
+
+void ColdSegment::expire_history(LogPosition position) { masks_.expire_history(position); }
 
 Result<std::vector<LookupEntry>> ColdSegment::find_unmasked_entries(
     LookupKind kind, std::uint64_t key, LogPosition read_position) const {
   const KeyRange range{key, key};
   ASSIGN_OR_RETURN(auto entries, file_.get_lookup_table(kind).find_entries({&range, 1}));
   std::erase_if(entries, [&](const LookupEntry& entry) {
-    return row_states_.is_masked(entry.row_index, read_position);
+    return masks_.get_state(entry.row_index, read_position).is_masked;
   });
   return entries;
 }
@@ -86,7 +54,7 @@ ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_ind
           .merchant_id = hit.merchant_id,
           .position = hit.position,
           .uploaded_at_ms = hit.uploaded_at_ms,
-          .is_delisted = row_states_.get_state(row_index, read_position).is_delisted};
+          .is_delisted = masks_.get_state(row_index, read_position).is_delisted};
 }
 
 Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
@@ -111,7 +79,7 @@ std::uint64_t ColdSegment::count_images(index::ReadView view) const {
   if (view.after_position >= header.max_position || view.read_position < header.min_position)
     return 0;
   if (view.after_position < header.min_position && view.read_position >= header.max_position) {
-    return header.image_count - row_states_.count_masked(view.read_position);
+    return header.image_count - masks_.count_masked(view.read_position);
   }
   // No manifest has a watermark inside a cold segment, so this scan is not on the serving path.
   std::vector<std::uint32_t> page_indexes(file_.get_row_count() / kRowsPerPage);
@@ -122,7 +90,7 @@ std::uint64_t ColdSegment::count_images(index::ReadView view) const {
       const std::uint32_t row = index * kRowsPerPage + slot;
       image_count += file_.resident.get_tag(row).scale != 0 &&
                      contains_position(view, file_.make_hit(page, slot, 0).position) &&
-                     !row_states_.is_masked(row, view.read_position);
+                     !masks_.get_state(row, view.read_position).is_masked;
     }
   };
   const Status status = visit_pages<RowPage>(file_.pages, page_indexes, count_page);
@@ -159,10 +127,10 @@ Result<std::vector<ImageRow>> ColdSegment::list_merchant_images(MerchantId merch
 }
 
 index::IndexUsage ColdSegment::get_usage() const {
-  std::uint64_t memory_bytes = sizeof(*this) + row_states_.get_memory_bytes(file_.get_row_count());
+  std::uint64_t memory_bytes = sizeof(*this) + masks_.get_memory_bytes();
   for (const SectionExtent& section : file_.header.sections) memory_bytes += section.byte_count;
   return {.row_count = file_.header.image_count,
-          .masked_row_count = row_states_.count_masked(index::ReadView().read_position),
+          .masked_row_count = masks_.count_masked(index::ReadView().read_position),
           .memory_bytes = memory_bytes,
           .disk_bytes = file_.header.page_count * kPageBytes};
 }

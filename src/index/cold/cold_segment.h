@@ -5,8 +5,7 @@
 #include <span>
 
 #include "base/file.h"
-#include "index/cold/segment_file.h"
-#include "index/common/row_states.h"
+#include "index/cold/segment_masks.h"
 #include "index/common/segment_index.h"
 
 namespace kestrel::cold {
@@ -22,6 +21,7 @@ class ColdSegment final : public index::SegmentIndex {
 
   Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
+  Status apply_batch(std::span<const index::RowChangeRun> runs) override;
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
   std::uint64_t count_images(index::ReadView view) const override;
@@ -31,9 +31,8 @@ class ColdSegment final : public index::SegmentIndex {
   index::IndexUsage get_usage() const override;
 
   const SegmentFile& get_file() const { return file_; }
-  // Covers rows [0, get_file().get_row_count()).
-  const index::RowStates& get_row_states() const { return row_states_; }
-  index::RowStates& get_row_states() { return row_states_; }
+  const SegmentMasks& get_masks() const { return masks_; }
+  SegmentMasks& get_masks() { return masks_; }
 
   // True if the segment is so small that a search scans every code and is effectively exact.
   bool is_scanned_exhaustively() const { return file_.resident.get_graph_row_count() <= 32'768; }
@@ -51,7 +50,7 @@ class ColdSegment final : public index::SegmentIndex {
                           LogPosition read_position) const;
 
   const SegmentFile file_;
-  index::RowStates row_states_;
+  SegmentMasks masks_;
   float scan_width_ = file_.header.scan_width;
 };
 

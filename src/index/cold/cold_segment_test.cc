@@ -118,7 +118,7 @@ TEST_F(ColdSegmentTest, FileDoesNotDependOnThreadCount) {
 TEST_F(ColdSegmentTest, OpenDetectsCorruptionOfTheHeaderAndOfEverySection) {
   std::vector<ImageRow> rows = make_rows(500);
   rows[0].vector = rows[1].vector;
-  std::vector<std::uint64_t> offsets = {0, 8, 16, kPageBytes - 1};
+  std::vector<std::uint64_t> offsets = {0, 8, 20, kPageBytes - 1};
   for (const SectionExtent& section : add_segment(rows).get_file().header.sections) {
     if (section.byte_count > 0)
       offsets.push_back(section.first_page * kPageBytes + section.byte_count - 1);
@@ -149,19 +149,10 @@ TEST_F(ColdSegmentTest, CorruptLookupPageFailsTheChange) {
   EXPECT_EQ(segment.count_images({}), 500);
 }
 
-TEST_F(ColdSegmentTest, BothReadersDetectAMisplacedPage) {
-  const PageFile& pages = add_segment(make_rows(500)).get_file().pages;
-  const std::string bytes = read_file(get_segment_path(0)).value();
-  const std::string first_page = bytes.substr(kPageBytes, kPageBytes);
-  ASSERT_OK(File::open(get_segment_path(0), O_WRONLY)->write_at(2 * kPageBytes, first_page));
-  for (const bool use_io_uring : {false, true}) {
-    PageReader reader(use_io_uring);
-    std::vector<PageRead> reads = {{&pages, 2}, {&pages, 1}};
-    reader.read_pages(reads);
-    EXPECT_EQ(reads[0].status.code(), StatusCode::kDataLoss);
-    EXPECT_OK(reads[1].status);
-    EXPECT_TRUE(view_object_bytes(reader.get_page<RowPage>(1)) == first_page);
-  }
+TEST_F(ColdSegmentTest, UnknownVersionIsNotCorruption) {
+  add_segment(make_rows(10));
+  corrupt_byte(offsetof(SegmentHeader, version));
+  EXPECT_EQ(ColdSegment::open(get_segment_path(0)).status().code(), StatusCode::kUnimplemented);
 }
 
 // The file holds make_rows(40), with the vector of image 3 repeated in image 39.

@@ -45,10 +45,10 @@ class LookupTable {
   std::vector<std::uint32_t> select_pages(std::span<const KeyRange> ranges) const;
   // Returns the entries within `ranges` in stored order. Blocks on batched reads.
   Result<std::vector<LookupEntry>> find_entries(std::span<const KeyRange> ranges) const;
-
- private:
+  // Never false for a stored key. Reads no page.
   bool may_contain(std::uint64_t key) const;
 
+ private:
   const PageFile& source_;
   std::uint32_t first_page_;
   const LookupIndex& index_;

@@ -2,12 +2,37 @@
 
 #include <liburing.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <mutex>
+#include <thread>
 
 namespace kestrel::cold {
 namespace {
+
+constexpr int kMaxAttemptCount = 4;
+constexpr auto kRetryDelay = std::chrono::milliseconds(2);
+
+Status read_without_ring(const PageRead& read, char* page) {
+  const File& file = read.source->file;
+  for (int attempt = 1;; ++attempt) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(
+        ::pread(file.get_descriptor(), page, kPageBytes, read.page_index * kPageBytes));
+    if (byte_count == kPageBytes) return {};
+    const int error_number = byte_count < 0 ? errno : 0;
+    // File systems report their own checksum and metadata errors as EBADMSG and EUCLEAN.
+    const bool is_data_loss = byte_count >= 0 || error_number == EIO || error_number == ENODATA ||
+                              error_number == EILSEQ || error_number == EBADMSG ||
+                              error_number == EUCLEAN;
+    if (is_data_loss || attempt == kMaxAttemptCount) {
+      return make_error(is_data_loss ? StatusCode::kDataLoss : StatusCode::kUnavailable,
+                        "page read failed: path={} page_index={} byte_count={} errno={}",
+                        file.get_path().string(), read.page_index, byte_count, error_number);
+    }
+    std::this_thread::sleep_for(attempt * kRetryDelay);
+  }
+}
 
 Status verify_page(const PageRead& read, const char* page) {
   std::uint64_t expected = 0;
@@ -48,39 +73,52 @@ PageReader::PageReader(bool use_io_uring) {
 }
 
 PageReader::~PageReader() {
-  if (ring_) io_uring_queue_exit(ring_.get());
+  if (!ring_) return;
+  wait_for_ring();
+  io_uring_queue_exit(ring_.get());
 }
 
 void PageReader::read_pages(std::span<PageRead> reads) {
   KESTREL_CHECK(reads.size() <= kMaxBatchSize, "read_count={}", reads.size());
-  const std::uint64_t completed_mask = ring_ ? read_through_ring(reads) : 0;
+  wait_for_ring();
+  std::uint64_t completed_mask = ring_ && pending_count_ == 0 ? read_through_ring(reads) : 0;
+  if (pending_count_ > 0) completed_mask = 0;
+  pages_ = buffers_.data() + (pending_count_ > 0 ? kMaxBatchSize * kPageBytes : 0);
   for (std::size_t index = 0; index < reads.size(); ++index) {
     PageRead& read = reads[index];
-    char* const page = &buffers_[index * kPageBytes];
+    char* const page = pages_ + index * kPageBytes;
     // pread also repeats a read that the ring interrupted, shortened or failed.
-    const Status status =
-        (completed_mask >> index & 1) != 0
-            ? Status()
-            : read.source->file.read_at(read.page_index * kPageBytes, page, kPageBytes);
-    read.status =
-        status.ok() ? verify_page(read, page) : Status(StatusCode::kDataLoss, status.message());
+    read.status = (completed_mask >> index & 1) != 0 ? Status() : read_without_ring(read, page);
+    if (read.status.ok()) read.status = verify_page(read, page);
   }
 }
 
 std::uint64_t PageReader::read_through_ring(std::span<const PageRead> reads) {
+  std::array<io_uring_sqe*, kMaxBatchSize> entries;
   for (std::size_t index = 0; index < reads.size(); ++index) {
-    io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
-    io_uring_prep_read(entry, reads[index].source->file.get_descriptor(),
+    entries[index] = io_uring_get_sqe(ring_.get());
+    io_uring_prep_read(entries[index], reads[index].source->file.get_descriptor(),
                        &buffers_[index * kPageBytes], kPageBytes,
                        reads[index].page_index * kPageBytes);
-    io_uring_sqe_set_data64(entry, index);
+    io_uring_sqe_set_data64(entries[index], index);
   }
+  pending_count_ = reads.size();
+  const std::uint64_t completed_mask = wait_for_ring();
+  // By the next submission, the descriptor of an unsubmitted entry may belong to another file.
+  const std::size_t unsubmitted_count = io_uring_sq_ready(ring_.get());
+  for (std::size_t index = reads.size() - unsubmitted_count; index < reads.size(); ++index) {
+    io_uring_prep_nop(entries[index]);
+  }
+  return completed_mask;
+}
+
+std::uint64_t PageReader::wait_for_ring() {
   std::uint64_t completed_mask = 0;
-  for (std::size_t pending_count = reads.size(); pending_count > 0;) {
-    const int result = io_uring_submit_and_wait(ring_.get(), pending_count);
-    KESTREL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN, "errno={}", -result);
+  for (int failure_count = 0; pending_count_ > 0 && failure_count < kMaxAttemptCount;) {
+    if (io_uring_submit_and_wait(ring_.get(), pending_count_) < 0) ++failure_count;
     io_uring_cqe* completion = nullptr;
-    for (; pending_count > 0 && io_uring_peek_cqe(ring_.get(), &completion) == 0; --pending_count) {
+    for (; pending_count_ > 0 && io_uring_peek_cqe(ring_.get(), &completion) == 0;
+         --pending_count_) {
       if (completion->res == kPageBytes) completed_mask |= 1ULL << completion->user_data;
       io_uring_cqe_seen(ring_.get(), completion);
     }

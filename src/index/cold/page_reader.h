@@ -25,7 +25,9 @@ struct PageFile {
 struct PageRead {
   const PageFile* source;
   std::uint32_t page_index;
-  Status status;  // Output: kDataLoss for a device error, a short read or a checksum mismatch.
+  // Output: kDataLoss for a device error, a short read or a checksum mismatch. Any other failure
+  // says nothing about the file, and is kUnavailable.
+  Status status;
 };
 
 // Owns an io_uring and its buffers. Only the thread that constructed it may use it.
@@ -47,15 +49,22 @@ class PageReader {
   // Returns the page of a successful reads[read_index]. Valid until the next read_pages.
   template <typename Page>
   const Page& get_page(std::size_t read_index) const {
-    return *reinterpret_cast<const Page*>(&buffers_[read_index * kPageBytes]);
+    return *reinterpret_cast<const Page*>(&pages_[read_index * kPageBytes]);
   }
 
  private:
   // Returns a bit mask of the reads that filled their buffer.
   std::uint64_t read_through_ring(std::span<const PageRead> reads);
+  // Submits the queued reads and collects completions, until none is pending or the ring fails.
+  // Returns a bit mask of the reads that filled their buffer.
+  std::uint64_t wait_for_ring();
 
-  simd::HugeArray<char> buffers_{kMaxBatchSize * kPageBytes};
+  // The ring reads into the first half. While a failure has left reads pending there, pread uses
+  // the second half.
+  simd::HugeArray<char> buffers_{2 * kMaxBatchSize * kPageBytes};
+  char* pages_ = buffers_.data();
   std::unique_ptr<io_uring> ring_;
+  std::size_t pending_count_ = 0;
 };
 
 // Reads `page_indexes` in batches on the thread's PageReader, and calls visit(index, page) for

@@ -6,13 +6,13 @@ namespace {
 Status read_header(const File& file, SegmentHeader& header) {
   const std::string path = file.get_path().string();
   RETURN_IF_ERROR(file.read_at(0, &header, sizeof(header)));
-  if (header.magic != kSegmentMagic || header.checksum != compute_page_checksum(&header, 0, 0)) {
-    return make_error(StatusCode::kDataLoss, "invalid cold segment header: path={}", path);
-  }
-  if (header.version != kSegmentVersion) {
-    return make_error(StatusCode::kFailedPrecondition,
+  if (header.magic == kSegmentMagic && header.version != kSegmentVersion) {
+    return make_error(StatusCode::kUnimplemented,
                       "unsupported cold segment version: path={} expected={} actual={}", path,
                       kSegmentVersion, header.version);
+  }
+  if (header.magic != kSegmentMagic || header.checksum != compute_page_checksum(&header, 0, 0)) {
+    return make_error(StatusCode::kDataLoss, "invalid cold segment header: path={}", path);
   }
   ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
   if (size != header.page_count * kPageBytes) {

@@ -79,7 +79,7 @@ struct StoredRow {
 
 // Immutable and thread-safe.
 struct SegmentFile {
-  // Returns kDataLoss for a corrupt or truncated file, and kFailedPrecondition for an unknown
+  // Returns kDataLoss for a corrupt or truncated file, and kUnimplemented for an unknown
   // format version.
   static Result<SegmentFile> open(const Path& path);
 

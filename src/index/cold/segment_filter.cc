@@ -14,7 +14,7 @@ constexpr std::size_t kUncachedEvaluationCount = 1024;
 
 SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query)
     : file_(segment.get_file()),
-      row_states_(segment.get_row_states()),
+      masks_(segment.get_masks()),
       query_(query),
       min_time_bucket_(file_.resident.find_time_bucket(query.min_uploaded_at_ms)),
       max_time_bucket_(file_.resident.find_time_bucket(query.max_uploaded_at_ms)) {}

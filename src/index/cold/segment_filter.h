@@ -25,13 +25,13 @@ class SegmentFilter {
   bool may_pass(std::uint32_t row_index, RowTag tag) {
     return tag.scale != 0 && tag.time_bucket >= min_time_bucket_ &&
            tag.time_bucket <= max_time_bucket_ && may_pass_merchant(tag.merchant_class) &&
-           row_states_.is_searchable(row_index, query_.view.read_position);
+           masks_.is_searchable(row_index, tag.merchant_class, query_.view.read_position);
   }
 
   [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index, RowTag tag) const {
     if (get_verdict(tag.merchant_class) == Verdict::kFails) return;
     __builtin_prefetch(&file_.resident.merchant_ids[tag.merchant_class]);
-    row_states_.prefetch_row(row_index);
+    masks_.prefetch_row(row_index);
   }
 
   // Returns the cheapest plan for the query's merchant list or time range, if either is selective.
@@ -56,7 +56,7 @@ class SegmentFilter {
   std::optional<LookupPlan> plan_time_lookup() const;
 
   const SegmentFile& file_;
-  const index::RowStates& row_states_;
+  const SegmentMasks& masks_;
   const index::SearchQuery& query_;
   std::uint32_t min_time_bucket_;
   std::uint32_t max_time_bucket_;

@@ -102,8 +102,7 @@ MaskCheckpoint ServedSegment::make_checkpoint(LogPosition position, TimeMs time_
   return {.index_checksum = descriptor_.index_file().checksum(),
           .position = position,
           .time_ms = time_ms,
-          .encoded_flags =
-              segment.get_row_states().encode_flags(segment.get_file().get_row_count(), position)};
+          .encoded_flags = segment.get_masks().encode_flags(position)};
 }
 
 Status ServedSegment::restore_checkpoint(const MaskCheckpoint& checkpoint) {
@@ -116,7 +115,7 @@ Status ServedSegment::restore_checkpoint(const MaskCheckpoint& checkpoint) {
                       "the checkpoint does not match the segment: index_checksum={:#x} position={}",
                       checkpoint.index_checksum, checkpoint.position);
   }
-  segment.get_row_states().restore_flags(checkpoint.encoded_flags);
+  segment.get_masks().restore_flags(checkpoint.encoded_flags);
   initial_position_ = checkpoint.position;
   applied_position_ = checkpoint.position;
   return {};
