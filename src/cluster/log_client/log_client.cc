@@ -99,12 +99,14 @@ Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Dead
     *update.mutable_manifest() = current;
     RETURN_IF_ERROR(edit(update));
     const std::uint64_t reserved_count = update.reserved_position_count();
+    const bool may_follow_uploads = update.may_follow_uploads();
     if (reserved_count == 0 &&
         google::protobuf::util::MessageDifferencer::Equals(update.manifest(), current)) {
       return current;
     }
     update = manifest::make_update(current, std::move(*update.mutable_manifest()));
     update.set_reserved_position_count(reserved_count);
+    update.set_may_follow_uploads(may_follow_uploads);
     pb::Write write;
     *write.mutable_update_manifest() = update;
     ASSIGN_OR_RETURN(const pb::AppendResponse response,

@@ -93,9 +93,6 @@ void set_node_draining(pb::Manifest& manifest, const std::string& node_name, boo
   erase_matching(*manifest.mutable_draining_nodes(),
                  [&](const std::string& name) { return name == node_name; });
   if (is_draining) manifest.add_draining_nodes(node_name);
-  for (auto& node : *manifest.mutable_nodes()) {
-    if (node.name() == node_name) node.set_is_draining(is_draining);
-  }
 }
 
 void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs time_ms) {

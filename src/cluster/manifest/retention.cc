@@ -4,7 +4,6 @@
 
 #include <charconv>
 #include <cstring>
-#include <limits>
 
 #include "cluster/manifest/layout.h"
 
@@ -92,20 +91,6 @@ std::set<std::uint64_t> list_needed_build_ids(const pb::Manifest& manifest) {
   return build_ids;
 }
 
-LogPosition get_oldest_replay_position(const pb::Manifest& manifest) {
-  const References references = collect_references(manifest);
-  if (references.segments.empty()) return 0;
-  LogPosition position = std::numeric_limits<LogPosition>::max();
-  for (const pb::Segment* segment : references.segments) {
-    position = std::min(position, segment->reflected_position());
-  }
-  for (const pb::RowSet& row_set : references.row_sets) {
-    position = std::min(position, row_set.reflected_position());
-  }
-  for (const auto& pin : manifest.pins()) position = std::min(position, pin.replay_position());
-  return position;
-}
-
 void add_pin(pb::Manifest& manifest, const std::string& name, TimeMs expires_at_ms) {
   for (auto& pin : *manifest.mutable_pins()) {
     if (pin.name() == name) return pin.set_expires_at_ms(expires_at_ms);
@@ -114,7 +99,6 @@ void add_pin(pb::Manifest& manifest, const std::string& name, TimeMs expires_at_
   pin.set_name(name);
   pin.set_expires_at_ms(expires_at_ms);
   for (const std::uint64_t build_id : list_needed_build_ids(manifest)) pin.add_build_ids(build_id);
-  pin.set_replay_position(get_oldest_replay_position(manifest));
   *manifest.add_pins() = std::move(pin);
 }
 

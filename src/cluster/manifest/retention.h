@@ -1,4 +1,4 @@
-// Which stored objects and log records a manifest needs.
+// Which stored objects a manifest needs.
 //
 // Every object that a build writes has the key builds/BUILD_ID-NAME, where BUILD_ID is a task
 // attempt's ID or an import job's ID. An allocated ID that one manifest version does not need is
@@ -28,9 +28,6 @@ std::set<std::string> list_referenced_keys(const pb::Manifest& manifest);
 
 // The IDs of referenced builds, running attempts and pinned builds.
 std::set<std::uint64_t> list_needed_build_ids(const pb::Manifest& manifest);
-
-// No node, build or pin needs the log records at or before the returned position.
-LogPosition get_oldest_replay_position(const pb::Manifest& manifest);
 
 // Keeps what `manifest` needs until `expires_at_ms` (log time) or remove_pin. If the pin exists,
 // only its expiry changes.

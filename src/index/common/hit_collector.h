@@ -42,7 +42,9 @@ class HitCollector {
 
  private:
   static bool ranks_before(const Hit& left, const Hit& right) {
-    return left.score != right.score ? left.score > right.score : left.position > right.position;
+    if (left.score != right.score) return left.score > right.score;
+    return left.uploaded_at_ms != right.uploaded_at_ms ? left.uploaded_at_ms > right.uploaded_at_ms
+                                                       : left.position > right.position;
   }
 
   std::uint32_t limit_;

@@ -63,18 +63,15 @@ TEST_F(StoreMaintenanceTest, TaskInputOutlivesItsSegment) {
   EXPECT_OK(store->get_object("builds/5-import-000000.rows"));
 }
 
-TEST_F(StoreMaintenanceTest, PinKeepsObjectsAndLogUntilRemoved) {
+TEST_F(StoreMaintenanceTest, PinKeepsObjectsUntilRemoved) {
   EXPECT_THAT(manifest::list_referenced_keys(current),
               testing::ElementsAre("builds/10-11.hot", "builds/5-import-000000.rows"));
   manifest::add_pin(current, "backup", 1000);
   snapshot.Clear();
-  snapshot.set_reflected_position(70);
   manifest::add_pin(current, "backup", 2000);
   EXPECT_EQ(collect_garbage(), 0);
-  EXPECT_EQ(manifest::get_oldest_replay_position(current), 0);
   manifest::remove_pin(current, "backup");
   EXPECT_EQ(collect_garbage(), 2);
-  EXPECT_EQ(manifest::get_oldest_replay_position(current), 70);
 }
 
 TEST_F(StoreMaintenanceTest, ScrubDetectsCorruptAndMissingObjects) {

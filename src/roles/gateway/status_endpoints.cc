@@ -2,6 +2,7 @@
 
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
+#include "cluster/manifest/time_bounds.h"
 #include "cluster/summary/cluster_summary.h"
 #include "roles/gateway/api_values.h"
 #include "roles/gateway/endpoints.h"
@@ -55,11 +56,11 @@ void write_build(const pb::Job& job, http::JsonWriter& writer) {
 void write_tiers(const query::Topology& topology, const pb::ClusterStatus& cluster,
                  std::uint64_t replica_count, http::JsonWriter& writer) {
   const pb::Manifest& manifest = topology.manifest;
-  const TimeMs boundary_ms = std::max(manifest.first_time_ms(), manifest.watermark_time_ms());
   const query::CoverageRange ranges[] = {
-      {Tier::kHot, manifest.watermark() + 1, cluster.commit_position(), boundary_ms,
-       cluster.log_time_ms()},
-      {Tier::kCold, 1, manifest.watermark(), manifest.first_time_ms(), boundary_ms}};
+      {Tier::kHot, manifest.watermark() + 1, cluster.commit_position(),
+       manifest::get_min_hot_time_ms(manifest), cluster.log_time_ms()},
+      {Tier::kCold, 1, manifest.watermark(), manifest.first_time_ms(),
+       manifest::get_max_cold_time_ms(manifest)}};
   writer.add_key("tiers").begin_object();
   for (const query::CoverageRange& range : ranges) {
     const summary::TierSummary summary =

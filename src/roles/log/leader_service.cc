@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/manifest/admission.h"
 #include "cluster/proto/log_methods.h"
 
 namespace kestrel::log {
@@ -128,6 +129,16 @@ void LeaderService::append_write(pb::AppendRequest request,
                                  "the log's disks have too little free space for uploads");
     }
     if (rejection) return refuse_write(request.identity(), *rejection, respond);
+  }
+  if (request.write().has_update_manifest()) {
+    const Status status = manifest::check_update_admission(*summary.state.manifest,
+                                                           request.write().update_manifest());
+    if (!status.ok()) {
+      const auto outcome = absl::IsAborted(status) ? pb::APPEND_OUTCOME_MANIFEST_CONFLICT
+                                                   : pb::APPEND_OUTCOME_INVALID;
+      return refuse_write(request.identity(), make_rejection(outcome, get_message(status)),
+                          respond);
+    }
   }
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();

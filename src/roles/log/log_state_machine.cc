@@ -101,6 +101,12 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
     return make_acceptance(state_.position);
   if (write.has_update_manifest()) {
     if (auto rejection = check_manifest_update(write.update_manifest())) return *rejection;
+  } else if (write.change_visibility().requires_no_mode()) {
+    for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
+      if (!state_.rules->has_mode(change.merchant_id())) continue;
+      return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                            fmt::format("merchant_id={} already has a mode", change.merchant_id()));
+    }
   } else if (write.has_upload_images()) {
     pb::ImageUpload& upload = *write.mutable_upload_images();
     if (auto rejection = check_upload(upload)) return *rejection;
@@ -154,7 +160,8 @@ std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
                           fmt::format("manifest version conflict: expected={} actual={}",
                                       update.expected_version(), state_.manifest->version()));
   }
-  if (update.reserved_position_count() > 0 && state_.uploaded_image_count > 0) {
+  if (update.reserved_position_count() > 0 && !update.may_follow_uploads() &&
+      state_.uploaded_image_count > 0) {
     return make_rejection(pb::APPEND_OUTCOME_INVALID,
                           fmt::format("cannot reserve positions: uploaded_image_count={}",
                                       state_.uploaded_image_count));

@@ -166,9 +166,22 @@ TEST_F(LogStateMachineTest, ReservationTakesThePositionsBeforeItsManifest) {
   EXPECT_EQ(machine->get_summary().state.manifest->pending_import().last_position(), 1002);
 }
 
-TEST_F(LogStateMachineTest, ReservationAfterAnUploadIsInvalid) {
+TEST_F(LogStateMachineTest, WriteThatRequiresNoModeKeepsAnExistingMode) {
+  pb::Write write;
+  write.mutable_change_visibility()->set_requires_no_mode(true);
+  pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
+  change.set_merchant_id(777);
+  change.set_mode(pb::MERCHANT_MODE_PUBLIC);
+  EXPECT_EQ(apply_write(write).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  EXPECT_EQ(apply_write(write).outcome(), pb::APPEND_OUTCOME_INVALID);
+}
+
+TEST_F(LogStateMachineTest, ReservationAfterAnUploadNeedsItsFlag) {
   apply_write(make_upload_write(1, 1));
-  EXPECT_EQ(apply_write(make_reservation_write(1000)).outcome(), pb::APPEND_OUTCOME_INVALID);
+  pb::Write write = make_reservation_write(1000);
+  EXPECT_EQ(apply_write(write).outcome(), pb::APPEND_OUTCOME_INVALID);
+  write.mutable_update_manifest()->set_may_follow_uploads(true);
+  EXPECT_EQ(apply_write(write).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
 }
 
 TEST_F(LogStateMachineTest, SnapshotHoldsTheStateAtCaptureAndNoLaterChange) {

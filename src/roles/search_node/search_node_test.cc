@@ -294,6 +294,17 @@ TEST_F(HotNodeTest, NewerSnapshotDisplacesOlderOneIfBothDoNotFit) {
       [&] { return testing::Value(node->answer_probe().ready_segment_ids(), ElementsAre(2)); }));
 }
 
+TEST_F(HotNodeTest, ImportDisplacesLiveSnapshotsIfBothDoNotFit) {
+  start_with_memory_for_one_segment();
+  pb::Job& job = *manifest.add_jobs() = parse_text<pb::Job>(R"(kind: JOB_KIND_IMPORT staged_hot {
+      routing { root_id: 5 } partitions { id: 5 replicas: "node" } })");
+  pb::Segment& staged = *job.mutable_staged_hot()->mutable_partitions(0)->add_segments() =
+      get_layout().partitions(0).segments(0);
+  staged.set_id(2);
+  commit_manifest();
+  EXPECT_TRUE(wait_until_served(2));
+}
+
 TEST_F(HotNodeTest, SplitDisplacesItsParentIfBothDoNotFit) {
   start_with_memory_for_one_segment();
   pb::Job& job = *manifest.add_jobs() = parse_text<pb::Job>(R"(partition_id: 1 staged_hot {

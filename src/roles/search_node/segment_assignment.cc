@@ -11,7 +11,7 @@ std::vector<SegmentAssignment> list_assignments(const std::shared_ptr<const pb::
   const pb::TierLayout& live_layout = tier == Tier::kHot ? manifest->hot() : manifest->cold();
   std::vector<SegmentAssignment> assignments;
   absl::flat_hash_set<SegmentId> segment_ids;
-  const auto add_layout = [&](const pb::TierLayout& layout, PartitionId job_partition_id) {
+  const auto add_layout = [&](const pb::TierLayout& layout, const pb::Job& job) {
     const pb::RoutingTree& tree = layout.has_routing() ? layout.routing() : live_layout.routing();
     for (const pb::Partition& partition : layout.partitions()) {
       const bool is_replica = std::ranges::count(partition.replicas(), node_name) > 0;
@@ -21,15 +21,16 @@ std::vector<SegmentAssignment> list_assignments(const std::shared_ptr<const pb::
         assignments.push_back(
             {.segment = segment,
              .partition_id = partition.id(),
-             .replaced_partition_id = job_partition_id != 0 ? job_partition_id : partition.id(),
+             .replaced_partition_id = job.partition_id() != 0 ? job.partition_id() : partition.id(),
+             .replaces_tier = job.kind() == pb::JOB_KIND_IMPORT,
              .is_live = is_replica && &layout == &live_layout,
              .routing = {manifest, &tree}});
       }
     }
   };
-  add_layout(live_layout, 0);
+  add_layout(live_layout, pb::Job::default_instance());
   for (const pb::Job& job : manifest->jobs()) {
-    add_layout(tier == Tier::kHot ? job.staged_hot() : job.staged_cold(), job.partition_id());
+    add_layout(tier == Tier::kHot ? job.staged_hot() : job.staged_cold(), job);
   }
   return assignments;
 }

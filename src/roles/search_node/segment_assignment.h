@@ -15,6 +15,8 @@ struct SegmentAssignment {
   PartitionId partition_id = 0;
   // The partition that a staged segment replaces. Differs from partition_id in a split.
   PartitionId replaced_partition_id = 0;
+  // True for a staged segment of a bulk import, which replaces every partition of the tier.
+  bool replaces_tier = false;
   // False while the segment is staged or the node is a pending replica.
   bool is_live = false;
   // A tree in which partition_id is a leaf.

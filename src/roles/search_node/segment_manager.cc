@@ -216,7 +216,8 @@ bool SegmentManager::is_superseded(const Entry& entry) const {
   return entry.assignment.is_live && std::ranges::any_of(entries_, [&](const auto& other) {
            const SegmentAssignment& assignment = other.second.assignment;
            return !other.second.retirement_time && !assignment.is_live &&
-                  assignment.replaced_partition_id == entry.assignment.partition_id;
+                  (assignment.replaces_tier ||
+                   assignment.replaced_partition_id == entry.assignment.partition_id);
          });
 }
 

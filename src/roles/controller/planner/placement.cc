@@ -281,7 +281,6 @@ void update_search_nodes(const ClusterView& view, pb::Manifest& manifest) {
   manifest.clear_nodes();
   for (auto& [name, node] : nodes) {
     node.set_name(name);
-    node.set_is_draining(contains_name(manifest.draining_nodes(), name));
     *manifest.add_nodes() = std::move(node);
   }
 }

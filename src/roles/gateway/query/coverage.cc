@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/time_bounds.h"
+
 namespace kestrel::query {
 
 std::string_view get_status_name(RangeStatus status) {
@@ -41,15 +44,25 @@ Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& rea
     next_position = to_position + 1;
   };
 
+  TimeMs hot_time_ms = manifest::get_min_hot_time_ms(manifest);
+  // Uploads that precede a bulk import get their own range while their times overlap the hot tier.
+  const pb::EarlierUploads& earlier = manifest.earlier_uploads();
+  const LogPosition earlier_position =
+      earlier.last_time_ms() >= hot_time_ms ? earlier.last_position() : 0;
+  add_range(kCold, std::min(earlier_position, manifest.watermark()), earlier.first_time_ms(),
+            earlier.last_time_ms(), outcomes[kCold]);
   add_range(kCold, manifest.watermark(), manifest.first_time_ms(), manifest.watermark_time_ms(),
             outcomes[kCold]);
-  const TimeMs hot_time_ms = std::max(manifest.first_time_ms(), manifest.watermark_time_ms());
+  add_range(kHot, earlier_position, earlier.first_time_ms(), earlier.last_time_ms(),
+            outcomes[kHot]);
   if (manifest.has_pending_import()) {
     const pb::PendingImport& pending = manifest.pending_import();
-    // No image precedes the reserved positions.
-    add_range(kHot, pending.first_position() - 1, hot_time_ms, hot_time_ms, outcomes[kHot]);
+    add_range(kHot, pending.first_position() - 1, hot_time_ms, read_record.time_ms, outcomes[kHot]);
     add_range(kHot, pending.last_position(), pending.first_time_ms(), pending.last_time_ms(),
               {RangeStatus::kMissing, Failure::kImportPending});
+    if (const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT)) {
+      hot_time_ms = std::max(hot_time_ms, job->started_at_ms());
+    }
   }
   add_range(kHot, read_record.position, hot_time_ms, read_record.time_ms, outcomes[kHot]);
   return coverage;

@@ -12,7 +12,8 @@ bool is_same_row(const Image& left, const Image& right) {
 
 void merge_hits(const pb::SearchOperation& search, std::vector<Image>& hits) {
   std::ranges::sort(hits, [](const Image& left, const Image& right) {
-    return std::tie(left.score, left.position) > std::tie(right.score, right.position);
+    return std::tie(left.score, left.uploaded_at_ms, left.position) >
+           std::tie(right.score, right.uploaded_at_ms, right.position);
   });
   auto kept_end = hits.begin();
   for (const Image& hit : hits) {

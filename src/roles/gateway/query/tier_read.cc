@@ -6,6 +6,8 @@
 #include "roles/gateway/query/image_merge.h"
 #include "roles/gateway/query/replica_selection.h"
 
+#include "cluster/manifest/time_bounds.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -65,7 +67,8 @@ bool TierRead::can_match() const {
   if (spec_.matches_nothing) return false;
   if (topology_.manifest.watermark() == 0) return tier_ == kHot;
   const pb::SearchOperation& search = spec_.request.search();
-  const TimeMs boundary_ms = topology_.manifest.watermark_time_ms();
+  const TimeMs boundary_ms = tier_ == kHot ? manifest::get_min_hot_time_ms(topology_.manifest)
+                                           : manifest::get_max_cold_time_ms(topology_.manifest);
   return tier_ == kHot
              ? !search.has_max_uploaded_at_ms() || search.max_uploaded_at_ms() >= boundary_ms
              : !search.has_min_uploaded_at_ms() || search.min_uploaded_at_ms() <= boundary_ms;

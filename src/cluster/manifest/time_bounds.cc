@@ -1,0 +1,21 @@
+#include "cluster/manifest/time_bounds.h"
+
+#include <algorithm>
+
+namespace kestrel::manifest {
+
+TimeMs get_min_hot_time_ms(const pb::Manifest& manifest) {
+  return std::max(manifest.first_time_ms(), manifest.watermark_time_ms());
+}
+
+TimeMs get_max_cold_time_ms(const pb::Manifest& manifest) {
+  return std::max(get_min_hot_time_ms(manifest), manifest.earlier_uploads().last_time_ms());
+}
+
+TimeMs get_handoff_time_ms(const pb::Manifest& manifest, LogPosition position, TimeMs time_ms) {
+  const pb::EarlierUploads& earlier = manifest.earlier_uploads();
+  return position <= earlier.last_position() ? std::min(time_ms, earlier.import_first_time_ms())
+                                             : time_ms;
+}
+
+}  // namespace kestrel::manifest

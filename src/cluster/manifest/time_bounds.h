@@ -1,0 +1,21 @@
+// Bounds of the upload times in a manifest's position ranges.
+//
+// Time never decreases with position, except where a bulk import follows uploads
+// (pb::EarlierUploads). The tiers' time ranges can then overlap.
+#pragma once
+
+#include "base/types.h"
+#include "cluster/proto/manifest.pb.h"
+
+namespace kestrel::manifest {
+
+// No hot image is older.
+TimeMs get_min_hot_time_ms(const pb::Manifest& manifest);
+// No cold image is newer.
+TimeMs get_max_cold_time_ms(const pb::Manifest& manifest);
+
+// The time by which a handoff selects the item at `position`. It never decreases with position, and
+// never exceeds `time_ms`.
+TimeMs get_handoff_time_ms(const pb::Manifest& manifest, LogPosition position, TimeMs time_ms);
+
+}  // namespace kestrel::manifest
