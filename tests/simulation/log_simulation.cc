@@ -32,9 +32,10 @@ bool has_converged(SimulatedLog& log) {
   const auto get_hash = [&](int index) {
     return static_cast<HashChain&>(*log.get_machine(index).process->state_machine).hash;
   };
-  for (const auto& member : log.get_consensus(leader).get_log().get_configuration().members()) {
-    const int index = SimulatedLog::get_index(member.name());
-    if (!member.is_voter() || log.get_consensus(index).is_recovering()) return false;
+  const auto& configuration = log.get_consensus(leader).get_log().get_configuration();
+  for (const raft::wire::Member* replica : raft::list_replicas(configuration)) {
+    const int index = SimulatedLog::get_index(replica->name());
+    if (!replica->is_voter() || log.get_consensus(index).is_recovering()) return false;
     if (get_hash(index) != get_hash(leader)) return false;
   }
   return true;
@@ -51,6 +52,8 @@ Counters simulate_log(std::uint64_t seed) {
   options.max_in_flight_bytes = scheduler.draw_option({1000, 20'000});
   // Safety must not depend on timeouts. This one lets a deposed leader go on for the whole run.
   if (scheduler.draw_percent(30)) options.quorum_timeout_ms = kFaultDurationMs;
+  options.voter_timeout_ms = scheduler.draw_option({100, 1000, 180'000});
+  options.join_timeout_ms = scheduler.draw_option({500, 5000});
   SimulatedLog log(scheduler, seed % 2 == 0 ? 3 : 5, 2, make_hash_chain, options);
   LogFaultInjector faults(scheduler, log, scheduler.draw_option({100, 300, 1000}));
 

@@ -26,6 +26,7 @@ struct Settings {
   std::uint64_t log_chunk_kb = 16 << 10;
   std::uint64_t log_min_free_mb = 256;
   std::uint64_t log_scrub_interval_s = 30;
+  std::uint64_t log_voter_timeout_s = 180;
 
   // Partitions and builds.
   std::uint64_t partition_max_rows = 16'000'000;
@@ -71,6 +72,7 @@ struct Settings {
     visit("log.chunk_kb", log_chunk_kb);
     visit("log.min_free_mb", log_min_free_mb);
     visit("log.scrub_interval_s", log_scrub_interval_s);
+    visit("log.voter_timeout_s", log_voter_timeout_s);
 
     visit("partition.max_rows", partition_max_rows);
     visit("partition.replicas", partition_replicas);

@@ -87,7 +87,8 @@ class LogClient {
   // Returns the last position of the last record with a time before `time_ms`, or 0.
   Result<LogPosition> find_position_before(TimeMs time_ms, Deadline deadline);
 
-  // Adds a replica, which votes once it has caught up, or changes its address. Both idempotent.
+  // Adds a replica, which votes once it has caught up, or changes its address. The leader drops a
+  // new replica that neither answers nor is added again for 10 s. Both are idempotent.
   Status add_member(const std::string& name, const std::string& address, Deadline deadline);
   Status remove_member(const std::string& name, Deadline deadline);
   // The next two make one attempt on the replica at `address`, and need no leader.

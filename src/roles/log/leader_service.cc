@@ -186,7 +186,9 @@ pb::ReplicaDescription LeaderService::describe_replica() const {
     described.set_name(member.name);
     described.set_address(member.address);
     described.set_is_voter(member.is_voter);
+    described.set_is_demoted(member.is_demoted);
   }
+  for (const std::string& name : status.awaited_members) description.add_awaited_members(name);
   return description;
 }
 

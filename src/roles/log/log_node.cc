@@ -42,6 +42,8 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   options.segment_bytes = 4 * (settings.log_chunk_kb << 10);
   options.snapshot_interval_bytes = 4 * options.segment_bytes;
   options.low_disk_bytes = settings.log_min_free_mb << 20;
+  options.voter_timeout_ms = static_cast<TimeMs>(
+      1000 * std::clamp<std::uint64_t>(settings.log_voter_timeout_s, 1, UINT32_MAX));
   return options;
 }
 

@@ -13,6 +13,8 @@ namespace {
 using config::Role;
 
 constexpr std::chrono::milliseconds kPollInterval(200);
+// Well below raft::Options::join_timeout_ms.
+constexpr std::chrono::seconds kJoinRenewalInterval(2);
 // A new log leader has every running node's heartbeat after this time.
 constexpr std::uint64_t kHeartbeatCollectionMs = 1500;
 
@@ -45,7 +47,8 @@ Status NodeMembership::wait_until(const std::string& description, const Conditio
   for (; make_deadline(kPollInterval) < deadline_; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, client_.get_cluster_status(deadline_));
     ASSIGN_OR_RETURN(const pb::ManifestResponse state, client_.get_manifest(deadline_));
-    if (condition(cluster, state.manifest())) return {};
+    ASSIGN_OR_RETURN(const bool is_satisfied, condition(cluster, state.manifest()));
+    if (is_satisfied) return {};
   }
   return make_error(StatusCode::kDeadlineExceeded,
                     "timed out waiting until {}; run the command again to continue", description);
@@ -71,12 +74,30 @@ Status NodeMembership::add_node(const config::NodeDefinition& node) {
              "  kestrel serve --config {0} --node {1}\n",
              config_path_.filename().string(), node.name);
   if (node.role != Role::kLog) return set_draining(node.name, false);
-  RETURN_IF_ERROR(client_.add_member(node.name, node.address, deadline_));
-  return wait_until(node.name + " has caught up and votes", [&](const auto& cluster, const auto&) {
-    return std::ranges::any_of(cluster.members(), [&](const pb::LogMember& member) {
-      return member.name() == node.name && member.is_voter();
-    });
-  });
+  return add_log_member(node.name, node.address);
+}
+
+// The leader drops a silent replica that is not added again, also if this process is killed.
+Status NodeMembership::add_log_member(const std::string& name, const std::string& address) {
+  Deadline renewal_time;
+  bool is_joining = false;
+  const Status status = wait_until(
+      name + " has caught up and votes",
+      [&](const pb::ClusterStatus& cluster, const auto&) -> Result<bool> {
+        const auto member = std::ranges::find(cluster.members(), name, &pb::LogMember::name);
+        const bool is_listed = member != cluster.members().end();
+        const bool is_voter = is_listed && member->is_voter();
+        is_joining = !is_voter && !(is_listed && member->is_demoted());
+        if (Clock::now() >= renewal_time) {
+          RETURN_IF_ERROR(client_.add_member(name, address, deadline_));
+          renewal_time = make_deadline(kJoinRenewalInterval);
+        }
+        return is_voter;
+      });
+  if (!status.ok() && is_joining) {
+    client_.remove_member(name, make_deadline(kJoinRenewalInterval)).IgnoreError();
+  }
+  return status;
 }
 
 Status NodeMembership::check_remaining_nodes(const config::NodeConfig& node) {
@@ -112,7 +133,7 @@ Status NodeMembership::drain_node(const std::string& name) {
 
 Status NodeMembership::cancel_drain(const std::string& name) {
   ASSIGN_OR_RETURN(const config::NodeConfig node, cluster_.find_node(name));
-  if (node.role == Role::kLog) return client_.add_member(name, node.address, deadline_);
+  if (node.role == Role::kLog) return add_log_member(name, node.address);
   return set_draining(name, false);
 }
 

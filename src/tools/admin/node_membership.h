@@ -28,12 +28,13 @@ class NodeMembership {
   Status replace_node(const std::string& old_name, config::NodeDefinition node);
 
  private:
-  using Condition = std::function<bool(const pb::ClusterStatus&, const pb::Manifest&)>;
+  using Condition = std::function<Result<bool>(const pb::ClusterStatus&, const pb::Manifest&)>;
 
   Status wait_until(const std::string& description, const Condition& condition);
   Status set_draining(const std::string& name, bool is_draining);
   // Returns kFailedPrecondition if the other nodes could not take over from `node`.
   Status check_remaining_nodes(const config::NodeConfig& node);
+  Status add_log_member(const std::string& name, const std::string& address);
   Status remove_log_member(const std::string& name);
 
   const Path config_path_;

@@ -9,6 +9,8 @@
 //   to date as that of every other member (see RecoveryPoll).
 // - A replica never votes in a term that it saw during recovery, so votes are not stored.
 // - A leader does not remove itself. It resigns, and its successor removes it.
+// - Recovery waits for every member, so a replica catches up as a standby, which is not a member,
+//   and a silent member becomes one again (see choose_next_configuration).
 //
 // Committed entries survive as long as, at every instant, only a minority of the voters have lost
 // durable state and not yet recovered.
@@ -38,6 +40,10 @@ struct Options {
   TimeMs quorum_timeout_ms = 800;
   // A leader resigns if its followers commit entries while one local write takes this long.
   TimeMs write_timeout_ms = 3000;
+  // A voter that is silent for this long is demoted, if the others suffice for a majority.
+  TimeMs voter_timeout_ms = 180'000;
+  // An added replica is dropped if it neither answers nor is added again for this long.
+  TimeMs join_timeout_ms = 10'000;
   std::size_t max_message_bytes = 1 << 20;
   // Per follower: sent, and not yet durable there.
   std::size_t max_in_flight_bytes = 8 << 20;
@@ -93,8 +99,8 @@ class Consensus {
   const Log& get_log() const { return log_; }
   // The latest time that a majority's clocks have reached, or the log's time if that is later.
   TimeMs get_entry_time_ms() const;
-  // The members that recovery waits for and that have not answered recently.
-  std::set<std::string> get_silent_peers() const;
+  // The members that recovery waits for and that have not answered recently. Empty after recovery.
+  std::set<std::string> get_awaited_peers() const;
 
  private:
   enum class Role { kFollower, kCandidate, kLeader };
@@ -120,6 +126,8 @@ class Consensus {
     std::uint64_t min_sequence = 0;
     std::uint64_t acknowledged_sequence = 0;
     TimeMs response_time_ms = 0;
+    // When this leader began to replicate to it, or was last asked to add it.
+    TimeMs added_time_ms = 0;
     // While probing, requests carry no entries.
     bool is_probing = false;
     bool is_request_due = true;
@@ -188,6 +196,9 @@ class Consensus {
   Status check_membership_change() const;
   EntryId append_configuration(wire::Configuration configuration);
   void update_followers();
+  TimeMs get_silence_ms(const std::string& name) const;
+  bool has_caught_up(const std::string& name) const;
+  std::optional<wire::Configuration> choose_next_configuration() const;
   void advance_membership();
 
   // consensus_recovery.cc

@@ -1,4 +1,10 @@
-// Membership changes, one member at a time.
+// Membership changes, one member at a time. A replica moves between these states:
+//
+//   absent <-> standby <-> learner -> voter -> standby (demoted) or absent
+//
+// A standby is absent as far as quorums and recovery are concerned, so every step is an ordinary
+// addition, promotion or removal, also to a replica of release 0.1.0. spec/recovery.pml checks
+// the rules.
 #include <algorithm>
 #include <utility>
 
@@ -9,8 +15,16 @@ namespace {
 
 // A sole voter has no peer that could reveal a rollback of its disk.
 constexpr int kMinVotersAfterRemoval = 2;
-// A learner is promoted when it lags the commit index by at most this many entries.
+// With two voters, a demoted replica that returns could not stand in for a failed one.
+constexpr int kMinVotersAfterDemotion = 4;
+// A replica has caught up when it lags the commit index by at most this many entries.
 constexpr Index kMaxPromotionLag = 256;
+
+wire::Member copy_with_vote(wire::Member member, bool is_voter) {
+  member.set_is_voter(is_voter);
+  member.set_is_demoted(!is_voter);
+  return member;
+}
 
 }  // namespace
 
@@ -21,42 +35,51 @@ Result<EntryId> Consensus::add_member(const std::string& name, const std::string
                       "a log member needs a name and an address: name={} address={}", name,
                       address);
   }
-  wire::Configuration configuration = log_.get_configuration();
-  wire::Member* added_member = nullptr;
-  for (wire::Member& member : *configuration.mutable_members()) {
-    if (member.name() == name) {
-      added_member = &member;
-    } else if (member.address() == address) {
+  const wire::Configuration& current = log_.get_configuration();
+  wire::Member added;
+  for (const wire::Member* replica : list_replicas(current)) {
+    if (replica->name() == name) {
+      added = *replica;
+    } else if (replica->address() == address) {
       return make_error(StatusCode::kInvalidArgument, "address={} belongs to log member {}",
-                        address, member.name());
+                        address, replica->name());
     }
   }
-  if (added_member == nullptr) added_member = configuration.add_members();
-  added_member->set_name(name);
-  added_member->set_address(address);
-  return append_configuration(std::move(configuration));
+  const auto follower = followers_.find(name);
+  if (follower != followers_.end() && !added.is_voter()) {
+    follower->second.added_time_ms = now_.monotonic_ms;
+  }
+  // Every configuration stays in memory and in snapshots, so a repeated request adds none.
+  if (added.address() == address) return append_as_leader({});
+  added.set_name(name);
+  added.set_address(address);
+  return append_configuration(find_member(current, name) ? put_member(current, added)
+                                                         : put_standby(current, added));
 }
 
 Result<EntryId> Consensus::remove_member(const std::string& name) {
   RETURN_IF_ERROR(check_membership_change());
-  wire::Configuration configuration;
-  int voter_count = 0;
-  for (const wire::Member& member : log_.get_configuration().members()) {
-    if (member.name() == name) continue;
-    *configuration.add_members() = member;
-    voter_count += member.is_voter();
-  }
-  const wire::Member* removed_member = find_member(log_.get_configuration(), name);
-  if (removed_member && removed_member->is_voter() && voter_count < kMinVotersAfterRemoval) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "removing log member {} would leave voter_count={}; the minimum is {}", name,
-                      voter_count, kMinVotersAfterRemoval);
+  const wire::Configuration& current = log_.get_configuration();
+  wire::Configuration next = erase_replica(current, name);
+  const int voter_count = count_voters(next);
+  if (voter_count < count_voters(current)) {
+    if (voter_count < kMinVotersAfterRemoval) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "removing log member {} would leave voter_count={}; the minimum is {}",
+                        name, voter_count, kMinVotersAfterRemoval);
+    }
+    if (!requires_configured_majority(next)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "removing log member {} would let a minority of the replicas commit: "
+                        "voter_count={}; first start or remove the demoted replica",
+                        name, voter_count);
+    }
   }
   if (name == options_.name) {
     resign_leadership();
     return check_leadership();
   }
-  return append_configuration(std::move(configuration));
+  return append_configuration(std::move(next));
 }
 
 Status Consensus::check_membership_change() const {
@@ -77,34 +100,57 @@ EntryId Consensus::append_configuration(wire::Configuration configuration) {
 void Consensus::update_followers() {
   const wire::Configuration& configuration = log_.get_configuration();
   std::erase_if(followers_,
-                [&](const auto& follower) { return !find_member(configuration, follower.first); });
-  for (const wire::Member& member : configuration.members()) {
-    if (member.name() == options_.name) continue;
-    followers_.try_emplace(member.name(), Progress{.next_index = log_.get_last_index() + 1});
+                [&](const auto& follower) { return !find_replica(configuration, follower.first); });
+  for (const wire::Member* replica : list_replicas(configuration)) {
+    if (replica->name() == options_.name) continue;
+    followers_.try_emplace(replica->name(), Progress{.next_index = log_.get_last_index() + 1,
+                                                     .added_time_ms = now_.monotonic_ms});
   }
+}
+
+TimeMs Consensus::get_silence_ms(const std::string& name) const {
+  const Progress& progress = followers_.at(name);
+  return now_.monotonic_ms - std::max(progress.response_time_ms, progress.added_time_ms);
+}
+
+bool Consensus::has_caught_up(const std::string& name) const {
+  const Progress& progress = followers_.at(name);
+  return !progress.is_recovering && progress.match_index + kMaxPromotionLag >= commit_index_ &&
+         now_.monotonic_ms - progress.response_time_ms <= options_.election_timeout_ms;
+}
+
+// Returns the change that the leader makes by itself, if any.
+std::optional<wire::Configuration> Consensus::choose_next_configuration() const {
+  const wire::Configuration& current = log_.get_configuration();
+  // Recovery polls the members of the last two configurations, because it cannot know whether the
+  // last one is committed. Repeating a committed removal ends the wait for the removed member.
+  if (log_.get_configuration(1).members_size() > current.members_size()) return current;
+
+  for (const wire::Member* replica : list_replicas(current)) {
+    const std::string& name = replica->name();
+    if (name == options_.name) continue;
+    const TimeMs silence_ms = get_silence_ms(name);
+    if (replica->is_voter()) {
+      if (silence_ms <= options_.voter_timeout_ms) continue;
+      wire::Configuration next = put_standby(current, copy_with_vote(*replica, false));
+      if (count_voters(next) >= kMinVotersAfterDemotion && requires_configured_majority(next)) {
+        return next;
+      }
+    } else if (find_member(current, name)) {
+      if (has_caught_up(name)) return put_member(current, copy_with_vote(*replica, true));
+      if (silence_ms > options_.quorum_timeout_ms) return put_standby(current, *replica);
+    } else if (has_caught_up(name)) {
+      return put_member(current, *replica);
+    } else if (!replica->is_demoted() && silence_ms > options_.join_timeout_ms) {
+      return erase_replica(current, name);
+    }
+  }
+  return std::nullopt;
 }
 
 void Consensus::advance_membership() {
   if (!check_membership_change().ok()) return;
-  const wire::Configuration& current = log_.get_configuration();
-  // Recovery polls the members of the last two configurations, because it cannot know whether the
-  // last one is committed. Repeating a committed removal ends the wait for the removed member.
-  if (log_.get_configuration(1).members_size() > current.members_size()) {
-    append_configuration(current);
-    return;
-  }
-  for (int index = 0; index < current.members_size(); ++index) {
-    if (current.members(index).is_voter()) continue;
-    const Progress& progress = followers_.at(current.members(index).name());
-    if (progress.is_recovering || progress.match_index + kMaxPromotionLag < commit_index_ ||
-        now_.monotonic_ms - progress.response_time_ms > options_.election_timeout_ms) {
-      continue;
-    }
-    wire::Configuration promoted = current;
-    promoted.mutable_members(index)->set_is_voter(true);
-    append_configuration(std::move(promoted));
-    return;
-  }
+  if (auto next = choose_next_configuration()) append_configuration(*std::move(next));
 }
 
 }  // namespace kestrel::raft

@@ -34,7 +34,8 @@ std::set<std::string> Consensus::get_recovery_peers() const {
   return peers;
 }
 
-std::set<std::string> Consensus::get_silent_peers() const {
+std::set<std::string> Consensus::get_awaited_peers() const {
+  if (!is_recovering_ || !find_member(log_.get_configuration(), options_.name)) return {};
   std::set<std::string> peers = get_recovery_peers();
   std::erase_if(peers, [this](const std::string& peer) {
     const auto report = recovery_.peer_logs.find(peer);
@@ -140,7 +141,7 @@ bool Consensus::holds_required_log() const {
 void Consensus::advance_recovery() {
   std::set<std::string> peers = get_recovery_peers();
   if (recovery_.is_forced) {
-    for (const std::string& peer : get_silent_peers()) peers.erase(peer);
+    for (const std::string& peer : get_awaited_peers()) peers.erase(peer);
   }
   recovery_.poll.set_peers(std::move(peers));
 

@@ -43,13 +43,6 @@ EntryId get_last_entry_id(const wire::LogSummary& summary) {
   return {starts.empty() ? 0 : starts.rbegin()->term(), summary.last_index()};
 }
 
-const wire::Member* find_member(const wire::Configuration& configuration, const std::string& name) {
-  for (const wire::Member& member : configuration.members()) {
-    if (member.name() == name) return &member;
-  }
-  return nullptr;
-}
-
 Log::Log(wire::LogSummary summary, Index first_index, wire::Configuration initial_configuration)
     : summary_(std::move(summary)),
       initial_configuration_(std::move(initial_configuration)),

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "roles/log/raft/configuration.h"
 #include "roles/log/raft/types.h"
 
 namespace kestrel::raft {
@@ -13,8 +14,6 @@ void extend_summary(wire::LogSummary& summary, const wire::Entry& entry);
 // Returns 0 for index 0. Requires index <= summary.last_index().
 Term find_term(const wire::LogSummary& summary, Index index);
 EntryId get_last_entry_id(const wire::LogSummary& summary);
-// Returns nullptr if `name` is not a member.
-const wire::Member* find_member(const wire::Configuration& configuration, const std::string& name);
 
 class Log {
  public:

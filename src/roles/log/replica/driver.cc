@@ -158,8 +158,9 @@ void Driver::post_task(std::function<void()> task) {
 }
 
 Status Driver::adopt_state(LoadedState loaded) {
-  const raft::Options consensus_options{options_.name, incarnation_,
-                                        encode_configuration(options_.initial_members)};
+  raft::Options consensus_options{options_.name, incarnation_,
+                                  encode_configuration(options_.initial_members)};
+  consensus_options.voter_timeout_ms = options_.voter_timeout_ms;
   const raft::Log log(loaded.state.summary, 1, consensus_options.initial_configuration);
   for (const auto& member : log.get_configuration().members()) transport_->observe_member(member);
   majority_size_ = log.get_configuration().members_size() / 2 + 1;
@@ -212,7 +213,9 @@ void Driver::process_output() {
   }
   if (output.write) write_batch(*std::move(output.write));
   const raft::Log& log = consensus_->get_log();
-  for (const auto& member : log.get_configuration().members()) transport_->observe_member(member);
+  for (const auto* replica : raft::list_replicas(log.get_configuration())) {
+    transport_->observe_member(*replica);
+  }
   for (const auto& member : log.get_configuration(1).members()) {
     if (transport_->get_address(member.name()).empty()) transport_->observe_member(member);
   }
@@ -301,10 +304,11 @@ void Driver::publish_status() {
                      log.get_id(applied_index).term == status.term;
   status.leader_name = consensus_->get_leader_name();
   status.leader_address = transport_->get_address(status.leader_name);
-  for (const raft::wire::Member& member : log.get_configuration().members()) {
-    status.members.push_back(
-        {member.name(), transport_->get_address(member.name()), member.is_voter()});
+  for (const raft::wire::Member* member : raft::list_replicas(log.get_configuration())) {
+    status.members.push_back({member->name(), transport_->get_address(member->name()),
+                              member->is_voter(), member->is_demoted() && !member->is_voter()});
   }
+  status.awaited_members = consensus_->get_awaited_peers();
   status.first_index = log.get_first_index();
   status.commit_index = consensus_->get_commit_index();
   status.snapshot_index = snapshot_index_;

@@ -48,7 +48,7 @@ void Driver::report_recovery() {
   report_job_.schedule_after(10s);
   if (is_first_run) return;
   const raft::Index last_index = consensus_->get_log().get_last_index();
-  if (const auto peers = consensus_->get_silent_peers(); !peers.empty() || last_index > 0) {
+  if (const auto peers = consensus_->get_awaited_peers(); !peers.empty() || last_index > 0) {
     spdlog::warn("log recovery is waiting: last_index={} leader={} silent_members=[{}]", last_index,
                  consensus_->get_leader_name(), fmt::join(peers, ", "));
   } else {

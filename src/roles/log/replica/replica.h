@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct Member {
   std::string name;
   std::string address;
   bool is_voter = true;
+  bool is_demoted = false;
 };
 
 struct ReplicaOptions {
@@ -53,6 +55,8 @@ struct ReplicaOptions {
   std::uint64_t segment_bytes = 64 << 20;
   // ReplicaStatus::is_disk_low is set below this much free space.
   std::uint64_t low_disk_bytes = 256 << 20;
+  // See raft::Options::voter_timeout_ms.
+  TimeMs voter_timeout_ms = 180'000;
 };
 
 struct ReplicaStatus {
@@ -63,7 +67,10 @@ struct ReplicaStatus {
   // Empty if no leader is known.
   std::string leader_name;
   std::string leader_address;
+  // Includes the standbys, as replicas without a vote.
   std::vector<Member> members;
+  // The silent members that recovery waits for.
+  std::set<std::string> awaited_members;
   // read_entries serves [first_index, applied_index].
   EntryIndex first_index = 1;
   EntryIndex applied_index = 0;
@@ -108,9 +115,10 @@ class Replica {
   // commit index is applied. Concurrent calls share a round. Nothing is written to disk.
   virtual void confirm_read(rpc::Callback<ReadConfirmation> done) = 0;
 
-  // Adds a learner, or changes a member's address. `done` runs when that is committed. The leader
-  // promotes a learner to voter once it has caught up. Both methods are idempotent, and return
-  // kAborted while another membership change is uncommitted.
+  // Adds a standby, or changes a member's address. `done` runs when that is committed. The leader
+  // makes a standby a voter once it has caught up, and drops one that neither answers nor is added
+  // again for 10 s. Both methods are idempotent, and return kAborted while another membership
+  // change is uncommitted.
   virtual void add_member(std::string name, std::string address, StatusCallback done) = 0;
   virtual void remove_member(std::string name, StatusCallback done) = 0;
   // Operator override: ends recovery with the most up-to-date log among the members that answer,

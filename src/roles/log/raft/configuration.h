@@ -1,0 +1,27 @@
+// Queries and edits of a configuration: its voters, learners and standbys.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/proto/raft.pb.h"
+
+namespace kestrel::raft {
+
+// Returns nullptr unless `name` is a voter or a learner.
+const wire::Member* find_member(const wire::Configuration& configuration, const std::string& name);
+// Also finds standbys.
+const wire::Member* find_replica(const wire::Configuration& configuration, const std::string& name);
+// The members, then the standbys. Each name occurs once.
+std::vector<const wire::Member*> list_replicas(const wire::Configuration& configuration);
+
+int count_voters(const wire::Configuration& configuration);
+// True if a majority of the voters is also a majority of the voters and the demoted replicas.
+bool requires_configured_majority(const wire::Configuration& configuration);
+
+// Each returns an edited copy, in which `replica` replaces any replica with its name.
+wire::Configuration put_member(wire::Configuration configuration, const wire::Member& replica);
+wire::Configuration put_standby(wire::Configuration configuration, const wire::Member& replica);
+wire::Configuration erase_replica(wire::Configuration configuration, const std::string& name);
+
+}  // namespace kestrel::raft

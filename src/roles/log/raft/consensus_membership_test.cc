@@ -1,0 +1,297 @@
+// One test per rule of consensus_membership.cc.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "roles/log/raft/consensus.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::raft {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr TimeMs kVoterTimeoutMs = 20'000;
+constexpr TimeMs kJoinTimeoutMs = 10'000;
+constexpr TimeMs kSettleTimeMs = 3000;
+
+// Replicas named by one letter, with instant disks and a network that takes one step.
+class MembershipTest : public testing::Test {
+ protected:
+  struct Replica {
+    std::optional<Consensus> process;
+    Term term = 0;
+    Entries entries;
+  };
+
+  // Replica "a" becomes the leader.
+  void start_cluster(const std::string& names) {
+    for (const char name : names) {
+      wire::Member& member = *initial_configuration.add_members();
+      member.set_name({name});
+      member.set_address({name});
+      member.set_is_voter(true);
+    }
+    should_drop = [](const wire::Message& message) {
+      return message.has_vote_request() && message.sender() != "a";
+    };
+    start_replicas(names);
+    run_for(kSettleTimeMs);
+    should_drop = {};
+    ASSERT_TRUE(get_consensus('a').is_leader());
+  }
+
+  // Restarts those that run.
+  void start_replicas(const std::string& names) {
+    for (const char name : names) {
+      Replica& replica = replicas[name];
+      StoredState state{.term = replica.term};
+      for (const EntryPointer& entry : replica.entries) extend_summary(state.summary, *entry);
+      replica.process.emplace(Options{.name = {name},
+                                      .incarnation = ++incarnation,
+                                      .initial_configuration = initial_configuration,
+                                      .voter_timeout_ms = kVoterTimeoutMs,
+                                      .join_timeout_ms = kJoinTimeoutMs},
+                              state, ClockReading{time_ms, time_ms});
+      replica.process->allow_cluster_creation();
+    }
+  }
+
+  void stop_replicas(const std::string& names) {
+    for (const char name : names) replicas[name].process.reset();
+  }
+
+  void step_replica(Replica& replica) {
+    replica.process->advance_clock({time_ms, time_ms});
+    Output output = replica.process->take_output();
+    for (wire::Message& message : output.messages) messages.push_back(std::move(message));
+    for (const LoadRequest& load : output.loads) {
+      const auto first = replica.entries.begin() + static_cast<int>(load.first_index - 1);
+      replica.process->handle_loaded_entries(load, {first, replica.entries.end()});
+    }
+    if (!output.write) return;
+    replica.term = output.write->term;
+    for (const EntryPointer& entry : output.write->entries) {
+      replica.entries.resize(entry->index() - 1);
+      replica.entries.push_back(entry);
+    }
+    replica.process->handle_write_completed();
+  }
+
+  void run_step() {
+    time_ms += 10;
+    for (auto& [name, replica] : replicas) {
+      if (replica.process) step_replica(replica);
+    }
+    for (wire::Message& message : std::exchange(messages, {})) {
+      std::optional<Consensus>& recipient = replicas[message.recipient()[0]].process;
+      if (recipient && !(should_drop && should_drop(message))) {
+        recipient->handle_message(std::move(message));
+      }
+    }
+  }
+
+  void run_for(TimeMs duration_ms) {
+    for (const TimeMs end_ms = time_ms + duration_ms; time_ms < end_ms;) run_step();
+  }
+
+  void run_until_configuration(const std::string& expected) {
+    for (int step = 0; step < 5000 && format_configuration() != expected; ++step) run_step();
+    ASSERT_EQ(format_configuration(), expected);
+  }
+
+  Consensus& get_consensus(char name) { return replicas[name].process.value(); }
+
+  // Formats the newest configuration of "a" as VOTERS/LEARNERS/STANDBYS.
+  std::string format_configuration() {
+    const wire::Configuration& configuration = get_consensus('a').get_log().get_configuration();
+    std::string voters;
+    std::string learners;
+    std::string standbys;
+    for (const auto& member : configuration.members()) {
+      (member.is_voter() ? voters : learners) += member.name();
+    }
+    for (const auto& standby : configuration.standbys()) standbys += standby.name();
+    std::ranges::sort(voters);
+    return fmt::format("{}/{}/{}", voters, learners, standbys);
+  }
+
+  bool commits_command() {
+    run_for(kSettleTimeMs);
+    for (auto& [name, replica] : replicas) {
+      if (!replica.process || !replica.process->is_leader()) continue;
+      const EntryId entry = replica.process->propose_command("command").value();
+      run_for(500);
+      return replica.process->get_commit_index() >= entry.index;
+    }
+    return false;
+  }
+
+  void start_cluster_with_demoted_replica() {
+    start_cluster("abcde");
+    stop_replicas("e");
+    run_for(kVoterTimeoutMs + kSettleTimeMs);
+    ASSERT_EQ(format_configuration(), "abcd//e");
+  }
+
+  wire::Configuration initial_configuration;
+  std::map<char, Replica> replicas;
+  std::vector<wire::Message> messages;
+  std::function<bool(const wire::Message&)> should_drop;
+  TimeMs time_ms = 1'000'000;
+  Incarnation incarnation = 0;
+};
+
+TEST_F(MembershipTest, AddedReplicaBecomesStandbyThenLearnerThenVoter) {
+  start_cluster("abc");
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  EXPECT_EQ(format_configuration(), "abc//d");
+  start_replicas("d");
+  run_until_configuration("abc/d/");
+  run_until_configuration("abcd//");
+}
+
+TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {
+  start_cluster("abc");
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  run_for(100);
+  start_replicas("abc");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MembershipTest, SilentStandbyIsDroppedUnlessAddedAgain) {
+  start_cluster("abc");
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  const Index configuration_index = get_consensus('a').get_log().get_configuration_index();
+  run_for(kJoinTimeoutMs - 1000);
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  run_for(kJoinTimeoutMs - 1000);
+  EXPECT_EQ(get_consensus('a').get_log().get_configuration_index(), configuration_index);
+  run_for(2000);
+  EXPECT_EQ(format_configuration(), "abc//");
+}
+
+TEST_F(MembershipTest, AddressOfStandbyCannotBeReused) {
+  start_cluster("abc");
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  run_for(100);
+  EXPECT_EQ(get_consensus('a').add_member("e", "d").status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(MembershipTest, SilentLearnerStopsBeingAMember) {
+  start_cluster("abcd");
+  ASSERT_OK(get_consensus('a').add_member("e", "e"));
+  start_replicas("e");
+  run_until_configuration("abcd/e/");
+  // The leader must not see the learner as caught up when the entry commits.
+  stop_replicas("e");
+  should_drop = [](const wire::Message& message) {
+    return message.append_request().slice().entries_size() > 0;
+  };
+  run_for(600);
+  should_drop = {};
+  run_until_configuration("abcd//e");
+  run_for(100);
+  start_replicas("abcd");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MembershipTest, RecoveryWaitsForLearner) {
+  start_cluster("abc");
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  start_replicas("d");
+  run_until_configuration("abc/d/");
+  stop_replicas("d");
+  start_replicas("abc");
+  EXPECT_FALSE(commits_command());
+  EXPECT_THAT(get_consensus('a').get_awaited_peers(), ElementsAre("d"));
+}
+
+TEST_F(MembershipTest, VoterIsNotDemotedBeforeTheTimeout) {
+  start_cluster("abcde");
+  stop_replicas("e");
+  run_for(kVoterTimeoutMs - 1000);
+  EXPECT_EQ(format_configuration(), "abcde//");
+  EXPECT_THAT(get_consensus('a').get_awaited_peers(), IsEmpty());
+  start_replicas("abcd");
+  EXPECT_FALSE(commits_command());
+  EXPECT_THAT(get_consensus('b').get_awaited_peers(), ElementsAre("e"));
+}
+
+TEST_F(MembershipTest, DemotedReplicaDoesNotBlockFullRestart) {
+  start_cluster_with_demoted_replica();
+  start_replicas("abcd");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MembershipTest, RecoveryWaitsForReplicaWhoseDemotionIsNotRepeatedYet) {
+  start_cluster("abcde");
+  stop_replicas("e");
+  run_until_configuration("abcd//e");
+  start_replicas("abcd");
+  EXPECT_FALSE(commits_command());
+  EXPECT_THAT(get_consensus('a').get_awaited_peers(), ElementsAre("e"));
+}
+
+TEST_F(MembershipTest, DemotedReplicaIsReadmittedAfterAnyTimeAndWithAnEmptyDisk) {
+  start_cluster_with_demoted_replica();
+  run_for(3 * kJoinTimeoutMs);
+  replicas['e'] = {};
+  start_replicas("e");
+  run_until_configuration("abcde//");
+  run_for(100);
+  stop_replicas("cd");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MembershipTest, ThreeVotersStayThree) {
+  start_cluster("abc");
+  stop_replicas("c");
+  run_for(2 * kVoterTimeoutMs);
+  EXPECT_EQ(format_configuration(), "abc//");
+}
+
+TEST_F(MembershipTest, DemotionNeverLowersTheMajority) {
+  start_cluster("abcdefg");
+  stop_replicas("efg");
+  run_for(3 * kVoterTimeoutMs);
+  EXPECT_EQ(format_configuration(), "abcdfg//e");
+}
+
+TEST_F(MembershipTest, RemovalBesideDemotedReplicaMustKeepTheMajority) {
+  start_cluster_with_demoted_replica();
+  EXPECT_EQ(get_consensus('a').remove_member("d").status().code(), StatusCode::kInvalidArgument);
+  ASSERT_OK(get_consensus('a').remove_member("e"));
+  run_for(100);
+  ASSERT_OK(get_consensus('a').remove_member("d"));
+  EXPECT_EQ(format_configuration(), "abc//");
+}
+
+TEST_F(MembershipTest, RemovalLeavesTwoVoters) {
+  start_cluster("ab");
+  EXPECT_EQ(get_consensus('a').remove_member("b").status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(MembershipTest, ChangeWaitsForThePreviousOneToCommit) {
+  start_cluster("abcde");
+  ASSERT_OK(get_consensus('a').remove_member("e"));
+  EXPECT_EQ(get_consensus('a').remove_member("d").status().code(), StatusCode::kAborted);
+}
+
+TEST_F(MembershipTest, LeaderResignsInsteadOfRemovingItself) {
+  start_cluster("abc");
+  EXPECT_EQ(get_consensus('a').remove_member("a").status().code(), StatusCode::kFailedPrecondition);
+  EXPECT_FALSE(get_consensus('a').is_leader());
+  EXPECT_EQ(format_configuration(), "abc//");
+}
+
+TEST(ConfigurationTest, MemberHidesStandbyOfTheSameName) {
+  wire::Configuration configuration;
+  configuration.add_members()->set_name("a");
+  configuration.add_standbys()->set_name("a");
+  EXPECT_THAT(list_replicas(configuration), ElementsAre(&configuration.members(0)));
+  EXPECT_THAT(list_replicas(erase_replica(configuration, "a")), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::raft
