@@ -35,6 +35,8 @@ struct SearchQuery {
   // Scales the stopping margin. At 1, one index reaches a recall@10 of about 0.975, which leaves
   // room for routing loss.
   float effort = 1;
+  // Scores every row that passes the filters, and ignores `effort`: the reference for recall.
+  bool is_exhaustive = false;
   WorkBudget* budget = nullptr;  // Null means no deadline and no work limit.
 };
 

@@ -53,7 +53,9 @@ void apply_change(RowChange change, std::uint64_t id, LogPosition position, Inde
   };
   if (change == RowChange::kMaskImage) {
     data.rows_by_image.visit_candidates(mix_bits(id), [&](std::uint32_t row_index) {
-      return data.rows[row_index].image_id != id || change_row(row_index);
+      if (data.rows[row_index].image_id != id) return true;
+      // Whatever masked this copy came after the upload that masked all older ones.
+      return !data.states.is_masked(row_index, position) && change_row(row_index);
     });
   } else if (change != RowChange::kMaskMerchant) {
     data.rows_by_product.visit_candidates(mix_bits(id), [&](std::uint32_t row_index) {

@@ -33,7 +33,8 @@ class IndexSearch {
     RETURN_IF_ERROR(charge_work(matcher_.get_query(), 0));
     if (!matcher_.get_query().merchant_ids.empty()) list_visible_merchants();
     const double break_even_row_count = std::sqrt(kMinGraphDistanceCount * data_.rows.size());
-    if (scan_row_count_ > kAlwaysScannedRowCount && scan_row_count_ > break_even_row_count) {
+    if (!matcher_.get_query().is_exhaustive && scan_row_count_ > kAlwaysScannedRowCount &&
+        scan_row_count_ > break_even_row_count) {
       ASSIGN_OR_RETURN(const bool is_complete, search_graph(routing_gap));
       if (is_complete) return {};
       list_visible_merchants();

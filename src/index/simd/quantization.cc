@@ -75,8 +75,14 @@ std::array<Integer, kDimension> round_components(const Vector& vector) {
 
 Vector rotate_vector(const Vector& vector) { return apply_hadamard(flip_signs(vector)); }
 
+Vector undo_rotation(const Vector& rotated) { return flip_signs(apply_hadamard(rotated)); }
+
+Vector scale_to_code_range(const Vector& vector) { return rotate_and_scale(vector, 127); }
+
+Int8Vector round_to_code(const Vector& scaled) { return round_components<std::int8_t>(scaled); }
+
 Int8Vector quantize_vector(const Vector& vector) {
-  return round_components<std::int8_t>(rotate_and_scale(vector, 127));
+  return round_to_code(scale_to_code_range(vector));
 }
 
 float compute_inverse_norm(const Int8Vector& vector) {
@@ -89,7 +95,7 @@ Vector dequantize_vector(const Int8Vector& vector) {
   const float inverse_norm = compute_inverse_norm(vector);
   Vector decoded;
   for (std::size_t axis = 0; axis < kDimension; ++axis) decoded[axis] = vector[axis] * inverse_norm;
-  return flip_signs(apply_hadamard(decoded));
+  return undo_rotation(decoded);
 }
 
 Int16Query quantize_query(const Vector& vector) {

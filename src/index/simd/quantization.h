@@ -27,7 +27,11 @@ struct Int16Query {
 
 // Converts to the basis of codes and queries.
 Vector rotate_vector(const Vector& vector);
-// Rotates, scales the largest component to 127 and rounds.
+Vector undo_rotation(const Vector& rotated);
+// Rotates, and scales the largest magnitude to 127.
+Vector scale_to_code_range(const Vector& vector);
+Int8Vector round_to_code(const Vector& scaled);
+// Applies the previous two functions.
 Int8Vector quantize_vector(const Vector& vector);
 inline Int8Vector quantize_vector(const HalfVector& vector) {
   return quantize_vector(decode_half_vector(vector));
