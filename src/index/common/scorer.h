@@ -17,8 +17,7 @@ class Scorer {
 
   // Returns a value in [-1, 1], which is exactly 1 for the query's own photo.
   float compute_score(const simd::FineVector& vector) const {
-    const double cosine = simd::compute_fine_cosine(query_, vector);
-    return cosine >= kMinExactMatchCosine ? 1 : static_cast<float>(cosine < -1 ? -1 : cosine);
+    return simd::compute_fine_cosine(query_, vector);
   }
   float compute_score(const HalfVector& vector) const {
     return compute_score(simd::quantize_finely(vector));
@@ -31,9 +30,6 @@ class Scorer {
   const simd::Int16Query& get_query() const { return query_; }
 
  private:
-  // Covers the quantization of a vector to 12 bits, and to the 10 bits of a version 1 file.
-  static constexpr double kMinExactMatchCosine = 1 - 4e-6;
-
   simd::Int16Query query_;
 };
 

@@ -75,7 +75,7 @@ FineVector combine_codes(const Int8Vector& code, const Refinement& refinement) {
   return fine;
 }
 
-double compute_fine_cosine(const Int16Query& query, const FineVector& vector) {
+float compute_fine_cosine(const Int16Query& query, const FineVector& vector) {
   // In 32nds of a step. A sum over 16 axes is at most 16 * 4,079 * 32,767 < 2^31.
   constexpr std::size_t kAxesPerSum = 16;
   std::int64_t dot_product = 0;
@@ -90,7 +90,13 @@ double compute_fine_cosine(const Int16Query& query, const FineVector& vector) {
     }
     dot_product += partial_product;
   }
-  return static_cast<double>(dot_product) * query.inverse_norm / std::sqrt(squared_norm);
+  const double cosine =
+      static_cast<double>(dot_product) * query.inverse_norm / std::sqrt(squared_norm);
+  // The 10-bit code of a version 1 file has an error of at most 5 units on each axis, which is a
+  // difference of 5e-6 for a typical vector. The second term covers binary16 and float32 rounding.
+  constexpr double kMaxSquaredError = 25 * kDimension;
+  if (1 - cosine <= kMaxSquaredError / 2 / squared_norm + 5e-7) return 1;
+  return static_cast<float>(std::max(cosine, -1.0));
 }
 
 }  // namespace kestrel::simd

@@ -24,6 +24,7 @@ FineVector combine_codes(const Int8Vector& code, const FineRefinement& refinemen
 // Converts the 10-bit code of version 1 files.
 FineVector combine_codes(const Int8Vector& code, const Refinement& refinement);
 
-double compute_fine_cosine(const Int16Query& query, const FineVector& vector);
+// Returns a value in [-1, 1], and exactly 1 if quantization explains the whole difference from 1.
+float compute_fine_cosine(const Int16Query& query, const FineVector& vector);
 
 }  // namespace kestrel::simd
