@@ -1,7 +1,5 @@
 // Measures the log alone: append and delivery latency under open-loop load, the replicas' CPU use,
-// replay, bootstrap and visibility lookups. Start only the log nodes of a new cluster first.
-#include <malloc.h>
-
+// replay and bootstrap. Start only the log nodes of a new cluster first.
 #include <CLI/CLI.hpp>
 
 #include <latch>
@@ -164,47 +162,11 @@ void measure_replay(LogClient& client, const log_client::RecordRange& range) {
              range.through_position / ((Clock::now() - started_at) / 1.0s));
 }
 
-void measure_rule_changes(std::shared_ptr<const visibility::RuleSet> rules,
-                          std::size_t change_count) {
-  constexpr std::size_t kVersionCount = 100;
-  std::vector versions = {std::move(rules)};
-  const std::size_t start_bytes = mallinfo2().uordblks;
+void measure_bootstrap(LogClient& client) {
   const auto started_at = Clock::now();
-  for (std::uint64_t seed = 0; versions.size() <= kVersionCount;) {
-    pb::VisibilityChanges changes;
-    for (std::size_t index = 0; index < change_count; ++index) {
-      pb::VisibilityChange& change = *changes.add_changes();
-      change.set_merchant_id(1 + mix_bits(++seed) % synthetic::kMerchantCount);
-      change.add_block_buyers(seed);
-    }
-    versions.push_back(versions.back()->apply_changes(changes));
-  }
-  fmt::print("version with {} rule changes: {:.0f} us, {} KB\n", change_count,
-             (Clock::now() - started_at) / 1.0us / kVersionCount,
-             (mallinfo2().uordblks - start_bytes) / kVersionCount / 1000);
-}
-
-void measure_rules(LogClient& client) {
-  constexpr std::uint64_t kQueryCount = 20'000;
-  constexpr std::uint64_t kLookupsPerQuery = 100;
-  auto started_at = Clock::now();
-  const log_client::LogState state = client.get_state(make_deadline(30s)).value();
+  const Status status = client.get_state(make_deadline(30s)).status();
+  KESTREL_CHECK(status.ok(), "{}", get_message(status));
   fmt::print("bootstrap: {:.0f} ms\n", (Clock::now() - started_at) / 1.0ms);
-  started_at = Clock::now();
-  std::uint64_t visible_count = 0;
-  for (BuyerId buyer_id = 1; buyer_id <= kQueryCount; ++buyer_id) {
-    const visibility::BuyerFilter filter(*state.rules, buyer_id,
-                                         synthetic::get_buyer_region(buyer_id));
-    for (std::uint64_t index = 0; index < kLookupsPerQuery; ++index) {
-      visible_count += filter.is_visible(1 + mix_bits(buyer_id * kLookupsPerQuery + index) %
-                                                 synthetic::kMerchantCount);
-    }
-  }
-  constexpr double kLookupCount = kQueryCount * kLookupsPerQuery;
-  fmt::print("visibility lookup: {:.0f} ns, {:.0f}% visible\n",
-             (Clock::now() - started_at) / 1.0ns / kLookupCount,
-             100 * visible_count / kLookupCount);
-  for (const std::size_t change_count : {1, 1000}) measure_rule_changes(state.rules, change_count);
 }
 
 }  // namespace
@@ -228,6 +190,6 @@ int main(int argc, char** argv) {
   LogClient client(context);
   const LogPosition position = measure_delivery(context, client, options, prepare_log(client));
   for (const bool with_vectors : {true, false}) measure_replay(client, {0, position, with_vectors});
-  measure_rules(client);
+  measure_bootstrap(client);
   return 0;
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/status.h"
 #include "cluster/proto/log.pb.h"
 #include "cluster/visibility/rule_set.h"
 
@@ -19,7 +20,7 @@ struct LogState {
   // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
   Status apply_record(const pb::Record& record);
 
-  // Serializes about 1 MiB of rules. The page with `cursor` 0 also holds the manifest.
+  // Serializes a few MiB of rules. The page with `cursor` 0 also holds the manifest.
   pb::StatePage export_page(std::uint64_t cursor) const;
   // Importing every page into an empty state recreates the exported state.
   void import_page(const pb::StatePage& page);

@@ -3,33 +3,40 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 
-#include "cluster/visibility/rule_set.h"
+#include "cluster/visibility/rule_difference.h"
 
 namespace kestrel::visibility {
 
-// Recent versions of the rules, by log position. Thread-safe.
+// Decides one merchant's visibility at any recent log position. It holds the newest rules and the
+// differences that led to them, so its memory is proportional to the changes. One thread at a time
+// calls the non-const methods, and any thread the const ones.
 class RuleHistory {
  public:
   // Records that `rules` hold from `position` on. Positions must not decrease. Does nothing if
   // `rules` is already the newest version, so it can be called for every record.
   void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules);
-
-  // Returns the rules at exactly `read_position`, or nullptr if that precedes the history. The
-  // caller must know that every record up to `read_position` has been added.
-  std::shared_ptr<const RuleSet> find_rules(LogPosition read_position) const;
-
-  // Drops the versions that only positions before `oldest_position` need.
+  // Drops the differences that only positions before `oldest_position` need.
   void expire_versions(LogPosition oldest_position);
 
+  // Null before the first version.
+  std::shared_ptr<const RuleSet> get_newest_rules() const;
+  // Returns nothing if `read_position` precedes the history. The caller must know that every
+  // record up to `read_position` has been added.
+  std::optional<bool> find_visibility(LogPosition read_position, MerchantId merchant_id,
+                                      BuyerId buyer_id, const std::string& region) const;
+
  private:
-  struct Version {
+  struct Difference {
     LogPosition position;
-    std::shared_ptr<const RuleSet> rules;
+    std::vector<SetWord> words;
   };
 
-  mutable std::mutex mutex_;
-  std::deque<Version> versions_;
+  mutable std::mutex mutex_;  // Guards the fields below. The writer reads them without it.
+  std::shared_ptr<const RuleSet> rules_;
+  LogPosition oldest_position_ = UINT64_MAX;
+  std::deque<Difference> differences_;
 };
 
 }  // namespace kestrel::visibility

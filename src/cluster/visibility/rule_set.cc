@@ -1,94 +1,147 @@
 #include "cluster/visibility/rule_set.h"
 
-#include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <cstring>
 #include <map>
 
 namespace kestrel::visibility {
 namespace {
 
-constinit const RuleShard kEmptyShard;
+constexpr std::size_t kPageItemCount = 250'000;
+constexpr std::size_t kPageMerchantCount = 10'000;
 
-// Uses the low bits of the hash. A shard uses the high bits.
-std::size_t get_shard_index(MerchantId merchant_id) {
-  return mix_bits(merchant_id) % RuleSet::kShardCount;
+// An integer whose order agrees with that of the items.
+std::uint64_t get_sort_key(BuyerId buyer_id) { return buyer_id; }
+std::uint64_t get_sort_key(const std::string& region) {
+  std::uint64_t prefix = 0;
+  std::memcpy(&prefix, region.data(), std::min(region.size(), sizeof(prefix)));
+  return __builtin_bswap64(prefix);
+}
+
+// Collects a write's insertions and removals for one list. The last one of an item decides.
+template <typename Item>
+class ListEditor {
+ public:
+  // Borrows the elements of `items`.
+  template <typename Items>
+  void add_operations(const Items& items, bool is_insertion) {
+    for (const Item& item : items) {
+      operations_.push_back({get_sort_key(item), &item,
+                             static_cast<std::uint32_t>(operations_.size()), is_insertion});
+    }
+  }
+
+  void apply_operations(PersistentSet<Item>& list) {
+    boost::sort::pdqsort_branchless(
+        operations_.begin(), operations_.end(), [](const Operation& left, const Operation& right) {
+          if (left.sort_key != right.sort_key) return left.sort_key < right.sort_key;
+          return std::tie(*left.item, left.sequence) < std::tie(*right.item, right.sequence);
+        });
+    std::vector<typename PersistentSet<Item>::Edit> edits;
+    edits.reserve(operations_.size());
+    for (const Operation& operation : operations_) {
+      if (edits.empty() || edits.back().item != *operation.item) edits.push_back({*operation.item});
+      edits.back().is_insertion = operation.is_insertion;
+    }
+    list.apply_edits(edits);
+  }
+
+ private:
+  struct Operation {
+    std::uint64_t sort_key;
+    const Item* item;
+    std::uint32_t sequence;
+    bool is_insertion;
+  };
+
+  std::vector<Operation> operations_;
+};
+
+// Edits each list once, however many of `changes` name it.
+MerchantRule fold_changes(MerchantRule rule, std::span<const pb::VisibilityChange* const> changes) {
+  ListEditor<BuyerId> approvals;
+  ListEditor<BuyerId> blocks;
+  ListEditor<std::string> exclusions;
+  for (const pb::VisibilityChange* change : changes) {
+    if (change->mode() != pb::MERCHANT_MODE_UNSPECIFIED) rule.mode = change->mode();
+    if (change->replace()) {
+      rule = {rule.mode, {}, {}, {}};
+      approvals = {};
+      blocks = {};
+      exclusions = {};
+    }
+    approvals.add_operations(change->approve_buyers(), true);
+    approvals.add_operations(change->revoke_buyers(), false);
+    blocks.add_operations(change->block_buyers(), true);
+    blocks.add_operations(change->unblock_buyers(), false);
+    exclusions.add_operations(change->include_regions(), false);
+    exclusions.add_operations(change->exclude_regions(), true);
+  }
+  approvals.apply_operations(rule.approved_buyers);
+  blocks.apply_operations(rule.blocked_buyers);
+  exclusions.apply_operations(rule.excluded_regions);
+  return rule;
+}
+
+// Appends up to `max_count` of the rule's items, from `first_item` of its three lists taken as one.
+// Returns their count.
+std::size_t export_items(const MerchantRule& rule, std::size_t first_item, std::size_t max_count,
+                         pb::VisibilityChange& change) {
+  std::size_t item_count = 0;
+  const auto export_list = [&](const auto& list, auto& field) {
+    const auto items = list.list_items(first_item, max_count - item_count);
+    field.Add(items.begin(), items.end());
+    item_count += items.size();
+    first_item -= std::min(first_item, list.get_size());
+  };
+  export_list(rule.approved_buyers, *change.mutable_approve_buyers());
+  export_list(rule.blocked_buyers, *change.mutable_block_buyers());
+  export_list(rule.excluded_regions, *change.mutable_exclude_regions());
+  return item_count;
 }
 
 }  // namespace
 
-const RuleShard& RuleSet::get_shard(std::size_t shard_index) const {
-  const auto& group = groups_[shard_index / kGroupSize];
-  return group ? (*group)[shard_index % kGroupSize] : kEmptyShard;
-}
-
 std::shared_ptr<const RuleSet> RuleSet::apply_changes(const pb::VisibilityChanges& changes) const {
-  std::map<std::size_t, std::vector<const pb::VisibilityChange*>> changes_by_shard;
+  std::map<MerchantId, std::vector<const pb::VisibilityChange*>> changes_by_merchant;
   for (const pb::VisibilityChange& change : changes.changes()) {
-    changes_by_shard[get_shard_index(change.merchant_id())].push_back(&change);
+    changes_by_merchant[change.merchant_id()].push_back(&change);
+  }
+  std::vector<EntrySet::Edit> edits;
+  for (const auto& [merchant_id, merchant_changes] : changes_by_merchant) {
+    const MerchantRule* old_rule = find_rule(merchant_id);
+    auto rule = std::make_shared<MerchantRule>(
+        fold_changes(old_rule != nullptr ? *old_rule : MerchantRule(), merchant_changes));
+    edits.push_back({{merchant_id, std::move(rule)}, /*is_insertion=*/true});
   }
   auto next = std::make_shared<RuleSet>(*this);
-  std::shared_ptr<ShardGroup> group;
-  for (const auto& [shard_index, shard_changes] : changes_by_shard) {
-    const std::size_t group_index = shard_index / kGroupSize;
-    if (const auto& old_group = groups_[group_index]; next->groups_[group_index] == old_group) {
-      group = std::make_shared<ShardGroup>(old_group ? *old_group : ShardGroup());
-      next->groups_[group_index] = group;
-    }
-    (*group)[shard_index % kGroupSize].apply_changes(shard_changes);
-  }
+  next->entries_.apply_edits(edits);
   return next;
 }
 
 const MerchantRule* RuleSet::find_rule(MerchantId merchant_id) const {
-  const RuleShard& shard = get_shard(get_shard_index(merchant_id));
-  const RuleSlot* slot = shard.find_slot(merchant_id);
-  return slot == nullptr ? nullptr : &shard.get_rule(*slot);
+  const std::optional<Entry> entry = entries_.find_item({merchant_id, nullptr});
+  return entry ? entry->rule.get() : nullptr;
 }
 
 bool RuleSet::has_mode(MerchantId merchant_id) const {
-  const RuleSlot* slot = get_shard(get_shard_index(merchant_id)).find_slot(merchant_id);
-  return slot != nullptr && slot->mode != pb::MERCHANT_MODE_UNSPECIFIED;
+  const MerchantRule* rule = find_rule(merchant_id);
+  return rule != nullptr && rule->mode != pb::MERCHANT_MODE_UNSPECIFIED;
 }
 
-void RuleSet::export_shard(std::size_t shard_index, pb::VisibilityChanges& output) const {
-  const RuleShard& shard = get_shard(shard_index);
-  for (const RuleSlot& slot : shard.get_slots()) {
-    if (!slot.is_used) continue;
-    const MerchantRule& rule = shard.get_rule(slot);
+// A cursor is the index of a merchant, times 2^32, plus its items in earlier pages.
+std::uint64_t RuleSet::export_page(std::uint64_t cursor, pb::VisibilityChanges& output) const {
+  std::size_t capacity = kPageItemCount;
+  for (const Entry& entry : entries_.list_items(cursor >> 32, kPageMerchantCount)) {
     pb::VisibilityChange& change = *output.add_changes();
-    change.set_merchant_id(slot.merchant_id);
-    change.set_mode(rule.mode);
-    const std::vector<BuyerId> approved_ids = rule.approved_buyers.list_buyers();
-    change.mutable_approve_buyers()->Add(approved_ids.begin(), approved_ids.end());
-    const std::vector<BuyerId> blocked_ids = rule.blocked_buyers.list_buyers();
-    change.mutable_block_buyers()->Add(blocked_ids.begin(), blocked_ids.end());
-    for (const auto& region : rule.excluded_regions) change.add_exclude_regions(region);
+    change.set_merchant_id(entry.merchant_id);
+    change.set_mode(entry.rule->mode);
+    const std::size_t item_count = export_items(*entry.rule, cursor & UINT32_MAX, capacity, change);
+    if (item_count == capacity) return cursor + item_count;
+    capacity -= item_count;
+    cursor = ((cursor >> 32) + 1) << 32;
   }
-}
-
-BuyerFilter::BuyerFilter(const RuleSet& rules, BuyerId buyer_id, std::string_view region)
-    : rules_(rules),
-      buyer_id_(buyer_id),
-      region_(region),
-      signature_(buyer_id),
-      region_bits_(region.empty() ? ~0U : get_region_bit(region)) {}
-
-bool BuyerFilter::is_visible(MerchantId merchant_id) const {
-  const RuleShard& shard = rules_.get_shard(get_shard_index(merchant_id));
-  const RuleSlot* slot = shard.find_slot(merchant_id);
-  if (slot == nullptr) return false;
-  const bool is_public = slot->mode == pb::MERCHANT_MODE_PUBLIC;
-  if (!is_public && slot->mode != pb::MERCHANT_MODE_APPROVED_ONLY) return false;
-  const bool may_be_listed = signature_.may_be_in({slot->buyer_filter, slot->buyer_filter_size});
-  if (!is_public && !may_be_listed) return false;
-  if (!may_be_listed && (slot->region_bits & region_bits_) == 0) return true;
-
-  const MerchantRule& rule = shard.get_rule(*slot);
-  const auto& regions = rule.excluded_regions;
-  const bool is_excluded = region_.empty()
-                               ? !regions.empty()
-                               : std::binary_search(regions.begin(), regions.end(), region_);
-  return !is_excluded && !rule.blocked_buyers.contains(buyer_id_) &&
-         (is_public || rule.approved_buyers.contains(buyer_id_));
+  return cursor >> 32 < entries_.get_size() ? cursor : 0;
 }
 
 }  // namespace kestrel::visibility

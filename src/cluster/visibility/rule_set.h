@@ -1,59 +1,54 @@
 // Merchant visibility rules at one log position.
 #pragma once
 
-#include <array>
 #include <memory>
-#include <string_view>
+#include <string>
 
-#include "base/status.h"
+#include "base/persistent_set.h"
+#include "base/types.h"
 #include "cluster/proto/record.pb.h"
-#include "cluster/visibility/rule_shard.h"
 
 namespace kestrel::visibility {
 
-// Immutable, so any thread reads it without locks. Versions share unchanged shards and merchants.
+using BuyerSet = PersistentSet<BuyerId>;
+using RegionSet = PersistentSet<std::string>;
+
+struct MerchantRule {
+  // Unspecified if the merchant has lists but no mode yet. Such a merchant is invisible.
+  pb::MerchantMode mode = pb::MERCHANT_MODE_UNSPECIFIED;
+  BuyerSet approved_buyers;
+  BuyerSet blocked_buyers;
+  RegionSet excluded_regions;  // Upper case.
+};
+
+// Immutable, so any thread reads it without locks. Versions share what did not change.
 class RuleSet {
  public:
-  static constexpr std::size_t kShardCount = 2048;
+  struct Entry {
+    MerchantId merchant_id = 0;
+    std::shared_ptr<const MerchantRule> rule;
 
-  // Returns the version that follows `changes`.
+    bool operator<(const Entry& other) const { return merchant_id < other.merchant_id; }
+  };
+  using EntrySet = PersistentSet<Entry>;
+
+  // Returns the version that follows `changes`, in O(log n) time for each buyer and region that
+  // they name.
   [[nodiscard]] std::shared_ptr<const RuleSet> apply_changes(
       const pb::VisibilityChanges& changes) const;
 
   // Returns nullptr for an unknown merchant. The rule lives as long as this set.
   const MerchantRule* find_rule(MerchantId merchant_id) const;
   bool has_mode(MerchantId merchant_id) const;
+  const EntrySet& get_entries() const { return entries_; }
 
-  // Appends the changes that recreate one shard's merchants in a set that lacks them.
-  void export_shard(std::size_t shard_index, pb::VisibilityChanges& output) const;
-
- private:
-  friend class BuyerFilter;
-
-  // Two levels, so that one change copies 96 handles instead of 2,048.
-  static constexpr std::size_t kGroupSize = 64;
-  using ShardGroup = std::array<RuleShard, kGroupSize>;
-
-  const RuleShard& get_shard(std::size_t shard_index) const;
-
-  std::array<std::shared_ptr<const ShardGroup>, kShardCount / kGroupSize>
-      groups_;  // Null if empty.
-};
-
-// The merchants that one buyer may see. Unknown merchants are invisible. Construction does not
-// allocate. Borrows `rules` and `region`, which is upper case, or empty if the buyer has none.
-class BuyerFilter {
- public:
-  BuyerFilter(const RuleSet& rules, BuyerId buyer_id, std::string_view region);
-
-  bool is_visible(MerchantId merchant_id) const;
+  // Appends changes that name a bounded number of merchants, buyers and regions, and returns the
+  // next page's cursor. The cursor is 0 before the first page and after the last. Applying every
+  // page to an empty set recreates this one.
+  std::uint64_t export_page(std::uint64_t cursor, pb::VisibilityChanges& output) const;
 
  private:
-  const RuleSet& rules_;
-  BuyerId buyer_id_;
-  std::string_view region_;
-  BuyerSignature signature_;
-  std::uint32_t region_bits_;
+  EntrySet entries_;
 };
 
 }  // namespace kestrel::visibility

@@ -60,15 +60,14 @@ void send_image_page(const Call& call, const query::ReadResult& result) {
 
 void write_buyers(const visibility::BuyerSet& buyers, http::JsonWriter& writer) {
   writer.begin_array();
-  for (const BuyerId buyer_id : buyers.list_buyers()) writer.add_id(buyer_id);
+  for (const BuyerId buyer_id : buyers.list_items()) writer.add_id(buyer_id);
   writer.end_array();
 }
 
-void send_visibility(const Call& call, const query::ReadResult& result) {
-  const Result<std::shared_ptr<const visibility::RuleSet>> rules =
-      call.worker->services.cluster.get_rules(result.coverage.read_position);
-  if (!rules.ok()) return call.send_read_error(rules.status());
-  const visibility::MerchantRule* rule = (*rules)->find_rule(call.parameters.id);
+// The read only waits for fresh rules. The newest ones are at least as recent.
+void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
+  const auto rules = call.worker->services.cluster.get_newest_rules();
+  const visibility::MerchantRule* rule = rules->find_rule(call.parameters.id);
   if (rule == nullptr) {
     return call.send_error(404, "not_found",
                            fmt::format("merchant {} has no visibility rules", call.parameters.id));
@@ -80,7 +79,7 @@ void send_visibility(const Call& call, const query::ReadResult& result) {
   write_buyers(rule->approved_buyers, writer.add_key("approved_buyers"));
   write_buyers(rule->blocked_buyers, writer.add_key("blocked_buyers"));
   writer.add_key("excluded_regions").begin_array();
-  for (const std::string& region : rule->excluded_regions) writer.add_string(region);
+  for (const std::string& region : rule->excluded_regions.list_items()) writer.add_string(region);
   call.send_json(writer.end_array().end_object());
 }
 

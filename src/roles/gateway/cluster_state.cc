@@ -59,9 +59,11 @@ LogPosition ClusterState::get_applied_position() const {
   return history_.is_empty() ? 0 : history_.get_newest().position;
 }
 
-Result<std::shared_ptr<const visibility::RuleSet>> ClusterState::get_rules(
-    LogPosition position) const {
-  if (auto rules = rules_.find_rules(position)) return rules;
+Result<bool> ClusterState::check_visibility(LogPosition position, MerchantId merchant_id,
+                                            BuyerId buyer_id, const std::string& region) const {
+  if (const auto is_visible = rules_.find_visibility(position, merchant_id, buyer_id, region)) {
+    return *is_visible;
+  }
   return make_error(StatusCode::kUnavailable, "the rules at position={} have expired", position);
 }
 

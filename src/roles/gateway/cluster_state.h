@@ -37,8 +37,13 @@ class ClusterState {
   void synchronize_coordinator(query::ReadCoordinator& coordinator, std::uint64_t& version) const;
   bool is_ready() const;
   LogPosition get_applied_position() const;
-  // Returns the rules at an applied `position`, or kUnavailable if it is no longer fresh.
-  Result<std::shared_ptr<const visibility::RuleSet>> get_rules(LogPosition position) const;
+  // Null before the first log state.
+  std::shared_ptr<const visibility::RuleSet> get_newest_rules() const {
+    return rules_.get_newest_rules();
+  }
+  // Decides at an applied `position`. Returns kUnavailable if it is no longer fresh.
+  Result<bool> check_visibility(LogPosition position, MerchantId merchant_id, BuyerId buyer_id,
+                                const std::string& region) const;
   std::uint64_t get_uploaded_image_count() const { return uploaded_image_count_; }
 
   MaxPosition acknowledged_writes;

@@ -26,12 +26,15 @@ void search_by_found_image(const Call& call, SearchRequest& request,
                            const query::ReadResult& lookup) {
   if (lookup.images.empty() && lookup.coverage.is_partial())
     return call.send_coverage_error(lookup.coverage);
-  const auto rules = call.worker->services.cluster.get_rules(lookup.coverage.read_position);
-  if (!rules.ok()) return call.send_read_error(rules.status());
   pb::SearchOperation& search = *request.spec.request.mutable_search();
-  const visibility::BuyerFilter filter(**rules, search.buyer_id(), search.buyer_region());
-  if (!lookup.vector || lookup.images[0].is_delisted ||
-      !filter.is_visible(lookup.images[0].merchant_id)) {
+  Result<bool> is_visible = false;
+  if (lookup.vector && !lookup.images[0].is_delisted) {
+    is_visible = call.worker->services.cluster.check_visibility(
+        lookup.coverage.read_position, lookup.images[0].merchant_id, search.buyer_id(),
+        search.buyer_region());
+  }
+  if (!is_visible.ok()) return call.send_read_error(is_visible.status());
+  if (!lookup.vector || !*is_visible) {
     return call.send_error(404, "not_found", "image_id: no such image is visible to this buyer");
   }
   const Vector stored = decode_half_vector(*lookup.vector);

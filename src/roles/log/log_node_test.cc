@@ -104,8 +104,9 @@ TEST_F(LogNodeTest, BootstrapPagesLargeRuleSets) {
   const LogState state = get_client().get_state(get_deadline()).value();
   ASSERT_NE(state.export_page(0).next_cursor(), 0);
   EXPECT_EQ(state.manifest->version(), 1);
-  const visibility::BuyerFilter filter(*state.rules, kFirstBuyerId + 19'999, "DE");
-  for (MerchantId id = 100; id < 120; ++id) EXPECT_TRUE(filter.is_visible(id)) << id;
+  for (MerchantId id = 100; id < 120; ++id) {
+    EXPECT_EQ(state.rules->find_rule(id)->approved_buyers.get_size(), 20'000) << id;
+  }
 }
 
 TEST_F(LogNodeTest, ManifestUpdateRetriesAfterAConflict) {

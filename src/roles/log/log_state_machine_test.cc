@@ -261,9 +261,9 @@ TEST_F(LogStateMachineTest, RulesOfOneMerchantSpanStatePages) {
   const visibility::MerchantRule& expected = *state.rules->find_rule(99);
   const visibility::MerchantRule& actual = *imported.rules->find_rule(99);
   EXPECT_EQ(actual.mode, expected.mode);
-  EXPECT_EQ(actual.approved_buyers.list_buyers(), expected.approved_buyers.list_buyers());
-  EXPECT_EQ(actual.blocked_buyers.list_buyers(), expected.blocked_buyers.list_buyers());
-  EXPECT_EQ(actual.excluded_regions, expected.excluded_regions);
+  EXPECT_EQ(actual.approved_buyers.list_items(), expected.approved_buyers.list_items());
+  EXPECT_EQ(actual.blocked_buyers.list_items(), expected.blocked_buyers.list_items());
+  EXPECT_EQ(actual.excluded_regions.list_items(), expected.excluded_regions.list_items());
 }
 
 TEST_F(LogStateMachineTest, FullKeyTableRefusesOnlyUploadsWithNewKeysUntilKeysExpire) {

@@ -37,10 +37,13 @@ std::string encode_checkpoint(const MaskCheckpoint& checkpoint) {
 Result<MaskCheckpoint> decode_checkpoint(std::string_view bytes) {
   Header header{};
   if (bytes.copy(reinterpret_cast<char*>(&header), sizeof(header)) != sizeof(header) ||
-      header.magic != kMagic || header.version != kVersion ||
-      header.checksum != compute_file_checksum(bytes)) {
+      header.magic != kMagic || header.checksum != compute_file_checksum(bytes)) {
     return make_error(StatusCode::kDataLoss, "invalid mask checkpoint: size={} version={}",
                       bytes.size(), header.version);
+  }
+  if (header.version != kVersion) {
+    return make_error(StatusCode::kUnimplemented, "unknown mask checkpoint version={}, expected {}",
+                      header.version, kVersion);
   }
   return MaskCheckpoint{header.index_checksum, header.position, header.time_ms,
                         std::string(bytes.substr(sizeof(header)))};

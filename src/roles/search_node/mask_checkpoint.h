@@ -21,7 +21,7 @@ struct MaskCheckpoint {
 };
 
 std::string encode_checkpoint(const MaskCheckpoint& checkpoint);
-// Returns kDataLoss for corrupt bytes or an unknown version.
+// Returns kDataLoss for corrupt bytes and kUnimplemented for an unknown version.
 Result<MaskCheckpoint> decode_checkpoint(std::string_view bytes);
 
 }  // namespace kestrel::search_node

@@ -22,7 +22,7 @@ std::map<SegmentId, LogPosition> update_saved_positions(
     const ServingState& state, const std::map<SegmentId, LogPosition>& saved_positions) {
   std::map<SegmentId, LogPosition> positions;
   for (const auto& [segment_id, segment] : *state.segments) {
-    if (segment->get_index() == nullptr) continue;
+    if (segment->get_checkpoint_target() == nullptr) continue;
     const auto saved = saved_positions.find(segment_id);
     positions[segment_id] =
         saved != saved_positions.end() ? saved->second : segment->get_initial_position();
@@ -41,7 +41,7 @@ MaskCheckpointer::MaskCheckpointer(const NodeOptions& options, const SegmentCach
 }
 
 void MaskCheckpointer::restore_masks(ServedSegment& segment) const {
-  if (options_.tier == Tier::kHot || segment.get_index() == nullptr ||
+  if (segment.get_checkpoint_target() == nullptr ||
       !is_checkpoint_due(segment.get_initial_position())) {
     return;
   }
@@ -74,7 +74,7 @@ Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment,
       return Status();
     }));
   }
-  if (is_in_log) return segment.restore_checkpoint(checkpoint);
+  if (is_in_log) return segment.get_checkpoint_target()->restore_checkpoint(checkpoint);
   return make_error(StatusCode::kFailedPrecondition,
                     "the log has no record with position={} time_ms={}", checkpoint.position,
                     checkpoint.time_ms);
@@ -99,8 +99,9 @@ Status MaskCheckpointer::save_checkpoint(SegmentId segment_id) const {
   const auto entry = state.segments->find(segment_id);
   if (entry == state.segments->end() || entry->second->is_corrupt()) return {};
   const pb::Segment descriptor = entry->second->get_descriptor();
-  const std::string bytes = encode_checkpoint(
-      entry->second->make_checkpoint(state.applied_position, state.applied_time_ms));
+  const std::string bytes =
+      encode_checkpoint(entry->second->get_checkpoint_target()->make_checkpoint(
+          state.applied_position, state.applied_time_ms));
   if (state.applied_position < table_.get_oldest_readable_position()) {
     return absl::AbortedError("the position expired while the flags were read");
   }

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "index/cold/cold_segment.h"
+#include "index/hot/hot_index.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -59,14 +60,13 @@ class ReadExecution {
     }
   }
 
-  void search_targets(const pb::ReadRequest& request, const visibility::RuleSet& rules,
+  void search_targets(const pb::ReadRequest& request, const SegmentTable& table,
                       Deadline deadline) {
     if (targets_.empty()) return;
     const pb::SearchOperation& search = request.search();
     index::SearchQuery query = make_query(search);
-    const visibility::BuyerFilter buyer(rules, search.buyer_id(), search.buyer_region());
-    auto visibility =
-        MerchantFilter::select_merchants([&](MerchantId id) { return buyer.is_visible(id); });
+    MerchantFilter visibility =
+        table.resolve_filter(view_.read_position, search.buyer_id(), search.buyer_region());
     if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
     query.view = view_;
     query.visibility = &visibility;
@@ -205,10 +205,9 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
   const auto is_expired = [&] {
     return request.read_position() < table.get_oldest_readable_position();
   };
-  const auto rules = table.find_rules(request.read_position());
-  if (rules && !is_expired()) {
+  if (!is_expired()) {
     ReadExecution execution(tier, state, request);
-    if (request.has_search()) execution.search_targets(request, *rules, deadline);
+    if (request.has_search()) execution.search_targets(request, table, deadline);
     if (request.has_count()) execution.count_images();
     if (request.has_lookup()) execution.find_image(request.lookup());
     if (request.has_list()) execution.list_images(request.list(), deadline);

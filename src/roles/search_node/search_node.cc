@@ -23,21 +23,29 @@ SearchNode::SearchNode(NodeOptions options)
 
 void SearchNode::bootstrap(const log_client::LogState& state) {
   table_.bootstrap(state);
-  update_manifest(state);
+  manifest_ = state.manifest;
+  manager_.set_manifest(manifest_);
 }
 
 void SearchNode::apply_record(const pb::Record& record, const log_client::LogState& state) {
-  table_.apply_record(record, state);
-  scheduler_.resume_reads(state.position);
-  update_manifest(state);
+  const bool is_batch_full = table_.add_record(record, state);
+  if (is_batch_full || state.manifest != manifest_) apply_pending_batch();
+  if (state.manifest == manifest_) return;
+  manifest_ = state.manifest;
+  manager_.set_manifest(manifest_);
 }
 
 void SearchNode::finish_batch(bool is_caught_up) {
+  apply_pending_batch();
   const Clock::time_point now = Clock::now();
   if (is_caught_up) readiness_deadline_ = now + kMaxReadyLag;
   table_.expire_history(now);
+}
 
+void SearchNode::apply_pending_batch() {
+  table_.apply_pending_batch();
   const ServingState state = table_.get_state();
+  scheduler_.resume_reads(state.applied_position);
   for (const auto& entry : *state.segments) {
     const std::size_t task_count = std::min(
         entry.second->get_unlinked_row_count() / kRowsPerLinkTask, get_link_thread_count(options_));
@@ -46,12 +54,6 @@ void SearchNode::finish_batch(bool is_caught_up) {
       link_pool_.try_submit([segment = entry.second] { segment->link_rows(); });
     }
   }
-}
-
-void SearchNode::update_manifest(const log_client::LogState& state) {
-  if (state.manifest == manifest_) return;
-  manifest_ = state.manifest;
-  manager_.set_manifest(manifest_);
 }
 
 pb::ProbeResponse SearchNode::answer_probe() const {

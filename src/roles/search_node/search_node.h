@@ -15,6 +15,7 @@ class SearchNode {
   explicit SearchNode(NodeOptions options);
 
   void bootstrap(const log_client::LogState& state);
+  // The record takes effect no later than in the next finish_batch.
   void apply_record(const pb::Record& record, const log_client::LogState& state);
   void finish_batch(bool is_caught_up);
 
@@ -25,7 +26,7 @@ class SearchNode {
   void fill_status(pb::NodeStatus& status) const;
 
  private:
-  void update_manifest(const log_client::LogState& state);
+  void apply_pending_batch();
 
   const NodeOptions options_;
   std::shared_ptr<const pb::Manifest> manifest_;

@@ -89,16 +89,31 @@ TEST_P(BothTiersTest, RestartReusesCacheAndReplaysMasks) {
 }
 
 TEST_P(BothTiersTest, SegmentThatLoadsDuringWritesMissesNone) {
-  start_node();
-  stage_segment(2);
-  LogPosition position = 0;
-  for (ImageId image_id = 0; image_id < kRowCount / 2; ++image_id) {
-    position = append_write(fmt::format("delete_images {{ ids: {} }}", image_id));
-    std::this_thread::sleep_for(100us);
+  std::promise<void> replay_started;
+  std::promise<void> writes_finished;
+  options.read_records = [&](const auto& range, const auto& visit) {
+    replay_started.set_value();
+    writes_finished.get_future().wait();
+    return read_records(range, visit);
+  };
+  append_write("delete_images { ids: 0 }");
+  create_node();
+  replay_started.get_future().wait();
+  for (ImageId image_id = 1; image_id < kRowCount / 2; ++image_id) {
+    if (image_id == kRowCount / 4) writes_finished.set_value();
+    append_write(fmt::format("delete_images {{ ids: {} }}", image_id));
   }
-  ASSERT_TRUE(wait_until_served(2));
-  EXPECT_EQ(count_images(position, 2), kRowCount / 2);
-  EXPECT_EQ(count_images(position - 100, 2), kRowCount / 2 + 100);
+  ASSERT_TRUE(wait_until_served(1));
+  EXPECT_EQ(count_images(state.position), kRowCount / 2);
+  EXPECT_EQ(count_images(state.position - 300), kRowCount / 2 + 300);
+}
+
+TEST_P(BothTiersTest, RepeatedIdsOfOneWriteAreMaskedOnce) {
+  start_node();
+  const auto write = parse_text<pb::Write>("delete_merchants { ids: [3, 3, 5, 3, 5, 7] }");
+  const LogPosition position = append_record(write, 6);
+  EXPECT_EQ(count_images(position - 6), kRowCount);
+  EXPECT_EQ(count_images(position), kRowCount - 12);
 }
 
 TEST_P(BothTiersTest, LargeRecordReachesEverySegment) {
@@ -276,7 +291,8 @@ TEST_F(HotNodeTest, FullNodeKeepsMaskingAndDoesNotCoverUnindexedRows) {
   const LogPosition indexed_position = state.position;
   table.set_memory_full(true);
   append_upload({1});
-  table.apply_record(records.back(), state);
+  table.add_record(records.back(), state);
+  table.apply_pending_batch();
 
   const auto count_at = [&](LogPosition position) {
     return execute_read(Tier::kHot, table, table.get_state(), make_request("count {}", position),

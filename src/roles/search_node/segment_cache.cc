@@ -5,17 +5,29 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "io/store/file_transfer.h"
+#include "roles/search_node/tier_segments.h"
 
 namespace kestrel::search_node {
 namespace {
 
 constexpr char kCorruptObjectPayload[] = "kestrel/corrupt_object";
+constexpr char kUnknownVersionPayload[] = "kestrel/unknown_version";
 
 Status attribute_to_object(Status status) {
   if (absl::IsNotFound(status) || absl::IsDataLoss(status)) {
     status.SetPayload(kCorruptObjectPayload, {});
   }
   return status;
+}
+
+// Tells a version field that the local disk has damaged from that of a later release.
+Status verify_file(const Path& path, const pb::ObjectReference& object) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const store::ObjectDigest digest, store::compute_file_digest(file));
+  if (digest.checksum == object.checksum()) return {};
+  return make_error(StatusCode::kDataLoss, "path={} has checksum={:#x}, expected {:#x}",
+                    path.string(), digest.checksum, object.checksum());
 }
 
 void remove_path(const Path& path) {
@@ -28,6 +40,10 @@ void remove_path(const Path& path) {
 
 bool is_object_corrupt(const Status& error) {
   return error.GetPayload(kCorruptObjectPayload).has_value();
+}
+
+bool has_unknown_version(const Status& error) {
+  return error.GetPayload(kUnknownVersionPayload).has_value();
 }
 
 Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
@@ -47,7 +63,14 @@ Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
       assignment.segment.has_index_file() &&
       std::filesystem::file_size(path, error) != assignment.segment.index_file().size_bytes();
   if (needs_download) RETURN_IF_ERROR(attribute_to_object(download_file(assignment.segment)));
-  auto segment = ServedSegment::open(options_.tier, assignment, router, path);
+  auto segment = router ? open_hot_segment(assignment, router, path)
+                        : open_cold_segment(assignment.segment, path);
+  if (absl::IsUnimplemented(segment.status())) {
+    RETURN_IF_ERROR(verify_file(path, assignment.segment.index_file()));
+    Status status = segment.status();
+    status.SetPayload(kUnknownVersionPayload, {});
+    return status;
+  }
   if (segment.ok() || !needs_download) return segment;
   return attribute_to_object(segment.status());
 }

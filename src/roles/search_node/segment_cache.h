@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "roles/search_node/segment_assignment.h"
 #include "roles/search_node/served_segment.h"
 
 namespace kestrel::search_node {
@@ -11,6 +12,8 @@ namespace kestrel::search_node {
 // True if SegmentCache::open_segment failed because the store's copy is missing, is corrupt,
 // or cannot be opened, so that only a rebuild helps.
 bool is_object_corrupt(const Status& error);
+// True if open_segment failed on an intact file whose format version this release cannot read.
+bool has_unknown_version(const Status& error);
 
 // The node's local copies of index files. They survive a restart, and can all be downloaded again.
 // Thread-safe, provided that concurrent calls name different segments.

@@ -112,6 +112,12 @@ void SegmentManager::finish_load(Entry& entry, const Status& result) {
   }
   unload_segment(entry);
   if (absl::IsCancelled(result)) return;
+  if (has_unknown_version(result)) {
+    spdlog::error("segment_id={} needs a later release of this node: {}",
+                  entry.assignment.segment.id(), get_message(result));
+    entry.has_unknown_version = true;
+    return;
+  }
   spdlog::warn("load failed and will be retried: segment_id={}: {}", entry.assignment.segment.id(),
                get_message(result));
   ++failed_load_count_;
@@ -137,7 +143,7 @@ void SegmentManager::enforce_memory_limit() {
   const std::uint64_t limit_bytes = options_.index_memory_limit_bytes;
   std::uint64_t waiting_bytes = 0;
   for (auto& [segment_id, entry] : entries_) {
-    entry.is_displaced = entry.is_displaced && is_superseded(entry);
+    entry.is_evicted = entry.is_evicted && is_superseded(entry);
     if (is_load_due(entry)) waiting_bytes = std::max(waiting_bytes, entry.estimate_memory_bytes());
   }
   std::uint64_t used_bytes = sum_memory_bytes(/*includes_retired=*/false);
@@ -147,7 +153,7 @@ void SegmentManager::enforce_memory_limit() {
       spdlog::warn("unloading segment_id={} for a newer snapshot: used_bytes={} limit_bytes={}",
                    segment_id, used_bytes, limit_bytes);
       used_bytes -= std::min(used_bytes, entry.estimate_memory_bytes());
-      entry.is_displaced = true;
+      entry.is_evicted = true;
       unload_segment(entry);
     } else if (entry.get_segment()->has_stopped_indexing() &&
                used_bytes < kReloadMemoryShare * limit_bytes) {
@@ -180,6 +186,8 @@ void SegmentManager::publish_status() {
   metrics["corrupt_segments_total"] = corrupt_segment_count_;
   metrics["segments_not_ready"] = 0;
   metrics["segments_out_of_memory"] = 0;
+  metrics["segments_with_unknown_version"] = std::ranges::count_if(
+      entries_, [](const auto& entry) { return entry.second.has_unknown_version; });
   for (const auto& [segment_id, entry] : entries_) {
     pb::SegmentStatus& segment_status = *status.add_segments();
     segment_status.set_segment_id(segment_id);
@@ -208,7 +216,7 @@ void SegmentManager::publish_status() {
 }
 
 bool SegmentManager::is_load_due(const Entry& entry) const {
-  return !entry.load && !entry.retirement_time && !entry.is_displaced &&
+  return !entry.load && !entry.retirement_time && !entry.is_evicted && !entry.has_unknown_version &&
          Clock::now() >= entry.next_load_time;
 }
 

@@ -30,9 +30,10 @@ class SegmentManager {
     SegmentAssignment assignment;
     std::optional<Deadline> retirement_time;  // Set once the segment has left the manifest.
     Deadline next_load_time;
-    std::uint32_t failure_count = 0;  // Consecutive failed loads.
-    bool is_displaced = false;        // Unloaded to make room for a newer snapshot.
-    bool is_object_corrupt = false;   // The cause of the last load's failure.
+    std::uint32_t failure_count = 0;   // Consecutive failed loads.
+    bool is_evicted = false;           // Unloaded to make room for a newer snapshot.
+    bool is_object_corrupt = false;    // The cause of the last load's failure.
+    bool has_unknown_version = false;  // The file is kept, and not loaded again.
     bool is_served = false;
     std::unique_ptr<SegmentLoad> load;  // Null unless loading or served.
 

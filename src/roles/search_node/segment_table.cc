@@ -1,48 +1,64 @@
 #include "roles/search_node/segment_table.h"
 
 #include <latch>
+#include <utility>
 
 #include "base/parallel.h"
-#include "cluster/record/decoding.h"
 
 namespace kestrel::search_node {
 namespace {
 
+constexpr LogPosition kBatchPositionCount = 4'096;
 // A joining segment must come this close to the live stream by reading from the log.
-constexpr LogPosition kRetainedPositionCount = 32'768;
+constexpr LogPosition kRetainedPositionCount = 8 * kBatchPositionCount;
 // A joining segment applies at most this many positions while it blocks the live stream.
-constexpr LogPosition kMaxBlockingPositionCount = 1'000;
+constexpr LogPosition kMaxBlockingPositionCount = 3 * kBatchPositionCount;
 constexpr std::size_t kRowsPerLinkThread = 1'024;
-// Each item can cost a cold segment one disk read.
-constexpr LogPosition kMinParallelItemCount = 64;
+// The ID lookups that pay for waking a thread. In the cold tier about one in 100 reads the disk.
+constexpr std::size_t kWorkPerThread = 512;
+// Cold segments mostly wait for reads.
+constexpr std::size_t kColdApplyThreadsPerCore = 4;
 constexpr auto kExpiryInterval = std::chrono::milliseconds(250);
+
+std::size_t get_apply_thread_count(const NodeOptions& options) {
+  return options.thread_count * (options.tier == Tier::kCold ? kColdApplyThreadsPerCore : 1);
+}
+
+Status make_cancellation_error() { return absl::CancelledError("the load was cancelled"); }
+
+bool is_batch_full(const RecordBatch& records) {
+  return records.back()->get_last_position() - records.front()->get_first_position() + 1 >=
+         kBatchPositionCount;
+}
 
 }  // namespace
 
 SegmentTable::SegmentTable(const NodeOptions& options)
     : options_(options),
-      apply_pool_("record-apply", options.tier == Tier::kCold ? options.thread_count : 0, SIZE_MAX),
+      apply_pool_("record-apply", get_apply_thread_count(options) - 1, SIZE_MAX),
       state_{.segments = std::make_shared<SegmentMap>()} {}
 
 void SegmentTable::bootstrap(const log_client::LogState& state) {
+  filter_resolver_.add_version(state.position, state.rules);
   const std::lock_guard lock(writer_mutex_);
   oldest_readable_position_ = state.position;
-  publish_position(state);
+  publish_position(state.position, state.time_ms);
 }
 
-void SegmentTable::apply_record(const pb::Record& record, const log_client::LogState& state) {
+bool SegmentTable::add_record(const pb::Record& record, const log_client::LogState& state) {
+  filter_resolver_.add_version(state.position, state.rules);
+  pending_records_.push_back(std::make_shared<DecodedRecord>(record));
+  pending_time_ms_ = state.time_ms;
+  return is_batch_full(pending_records_);
+}
+
+void SegmentTable::apply_pending_batch() {
+  if (pending_records_.empty()) return;
+  const RecordBatch records = std::exchange(pending_records_, {});
   const std::lock_guard lock(writer_mutex_);
-  const LogPosition item_count = record.last_position() - record.first_position() + 1;
-  if (options_.tier == Tier::kCold && item_count >= kMinParallelItemCount) {
-    apply_in_parallel(record);
-  } else {
-    RoutedRecord routed_record(record);
-    for (const auto& [segment_id, segment] : *state_.segments) {
-      segment->apply_record(routed_record, is_memory_full_);
-    }
-  }
-  publish_position(state);
-  retain_record(record);
+  apply_to_segments(records);
+  publish_position(records.back()->get_last_position(), pending_time_ms_);
+  retain_records(records);
 }
 
 void SegmentTable::expire_history(Clock::time_point now) {
@@ -53,7 +69,7 @@ void SegmentTable::expire_history(Clock::time_point now) {
     oldest_readable_position_ = position_samples_.front().position;
     position_samples_.pop_front();
   }
-  rule_history_.expire_versions(oldest_readable_position_);
+  filter_resolver_.expire_versions(oldest_readable_position_);
   for (const auto& [segment_id, segment] : *state_.segments) {
     segment->expire_history(oldest_readable_position_);
   }
@@ -61,32 +77,26 @@ void SegmentTable::expire_history(Clock::time_point now) {
 
 Status SegmentTable::join_segment(const std::shared_ptr<ServedSegment>& segment,
                                   const std::stop_token& stop_token) {
-  const auto replay = [&](const pb::Record& record) {
-    if (stop_token.stop_requested()) return absl::CancelledError("the load was cancelled");
-    replay_record(*segment, record);
-    return segment->is_corrupt() ? absl::DataLossError("log replay failed") : Status();
-  };
-  while (true) {
+  // The first pass never blocks the live stream, so the last one has little left to apply.
+  for (bool may_block = false; !stop_token.stop_requested();) {
     run_in_parallel(options_.thread_count, segment->get_unlinked_row_count(), kRowsPerLinkThread,
                     [&](std::size_t, std::size_t, std::size_t) { segment->link_rows(); });
 
     std::unique_lock lock(writer_mutex_);
-    const log_client::RecordRange range{.after_position = segment->get_applied_position(),
-                                        .through_position = state_.applied_position,
-                                        .with_vectors = options_.tier == Tier::kHot};
-    const auto records = find_records_after(range.after_position);
-    if (!records) {
-      lock.unlock();
-      RETURN_IF_ERROR(options_.read_records(range, replay));
-      continue;
-    }
-    if (range.through_position > range.after_position + kMaxBlockingPositionCount) lock.unlock();
-    for (const RecordPointer& record : *records) RETURN_IF_ERROR(replay(*record));
-    if (lock.owns_lock()) {
+    const LogPosition live_position = state_.applied_position;
+    const std::optional<RecordBatch> records = find_records_after(segment->get_applied_position());
+    if (records && may_block &&
+        live_position <= segment->get_applied_position() + kMaxBlockingPositionCount) {
+      RETURN_IF_ERROR(replay_batch(*segment, *records));
       publish_segment(segment->get_descriptor().id(), segment);
       return {};
     }
+    lock.unlock();
+    RETURN_IF_ERROR(records ? replay_batch(*segment, *records)
+                            : replay_from_log(*segment, live_position, stop_token));
+    may_block = records.has_value();
   }
+  return make_cancellation_error();
 }
 
 void SegmentTable::remove_segment(SegmentId segment_id) {
@@ -99,30 +109,63 @@ ServingState SegmentTable::get_state() const {
   return state_;
 }
 
-void SegmentTable::replay_record(ServedSegment& segment, const pb::Record& record) {
-  RoutedRecord routed_record(record);
-  segment.apply_record(routed_record, is_memory_full_);
-  segment.expire_history(std::min(record.last_position(), get_oldest_readable_position()));
+MerchantFilter SegmentTable::resolve_filter(LogPosition read_position, BuyerId buyer_id,
+                                            std::string_view region) const {
+  auto filter = filter_resolver_.resolve_filter(read_position, buyer_id, region);
+  return filter ? *std::move(filter) : MerchantFilter();
 }
 
-void SegmentTable::apply_in_parallel(const pb::Record& record) {
-  const auto latch = std::make_shared<std::latch>(state_.segments->size());
-  for (const auto& entry : *state_.segments) {
-    // The queue has no limit, because it holds one task per segment at most.
-    apply_pool_.try_submit([&record, latch, segment = entry.second.get()] {
-      RoutedRecord routed_record(record);
-      segment->apply_record(routed_record, /*is_memory_full=*/false);
+Status SegmentTable::replay_batch(ServedSegment& segment, const RecordBatch& records) {
+  segment.apply_batch(records, is_memory_full_);
+  segment.expire_history(std::min(segment.get_applied_position(), get_oldest_readable_position()));
+  if (!segment.is_corrupt()) return {};
+  return make_error(StatusCode::kDataLoss, "log replay failed: segment_id={} position={}",
+                    segment.get_descriptor().id(), segment.get_applied_position());
+}
+
+Status SegmentTable::replay_from_log(ServedSegment& segment, LogPosition through_position,
+                                     const std::stop_token& stop_token) {
+  const log_client::RecordRange range{.after_position = segment.get_applied_position(),
+                                      .through_position = through_position,
+                                      .with_vectors = options_.tier == Tier::kHot};
+  RecordBatch records;
+  RETURN_IF_ERROR(options_.read_records(range, [&](const pb::Record& record) {
+    if (stop_token.stop_requested()) return make_cancellation_error();
+    records.push_back(std::make_shared<DecodedRecord>(record));
+    return is_batch_full(records) ? replay_batch(segment, std::exchange(records, {})) : Status();
+  }));
+  return replay_batch(segment, records);
+}
+
+void SegmentTable::apply_to_segments(const RecordBatch& records) {
+  std::vector<ServedSegment*> segments;
+  for (const auto& entry : *state_.segments) segments.push_back(entry.second.get());
+  std::atomic<std::size_t> next_index = 0;
+  const auto apply_to_next_segments = [&] {
+    for (std::size_t index = 0; (index = next_index++) < segments.size();) {
+      segments[index]->apply_batch(records, is_memory_full_);
+    }
+  };
+  std::size_t work = 0;
+  for (const auto& record : records) work += record->estimate_work() * segments.size();
+  const std::size_t thread_count =
+      std::min({get_apply_thread_count(options_), segments.size(), 1 + work / kWorkPerThread});
+  const auto latch = std::make_shared<std::latch>(std::max<std::size_t>(thread_count, 1) - 1);
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    // The queue has no limit, because it holds one task per thread at most.
+    apply_pool_.try_submit([&apply_to_next_segments, latch] {
+      apply_to_next_segments();
       latch->count_down();
     });
   }
+  apply_to_next_segments();
   latch->wait();
 }
 
-void SegmentTable::publish_position(const log_client::LogState& state) {
-  rule_history_.add_version(state.position, state.rules);
+void SegmentTable::publish_position(LogPosition position, TimeMs time_ms) {
   const std::lock_guard lock(state_mutex_);
-  state_.applied_position = state.position;
-  state_.applied_time_ms = state.time_ms;
+  state_.applied_position = position;
+  state_.applied_time_ms = time_ms;
 }
 
 void SegmentTable::publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment) {
@@ -136,29 +179,22 @@ void SegmentTable::publish_segment(SegmentId segment_id, std::shared_ptr<ServedS
   state_.segments = std::move(segments);
 }
 
-void SegmentTable::retain_record(const pb::Record& record) {
-  auto retained = std::make_shared<pb::Record>();
-  retained->set_first_position(record.first_position());
-  retained->set_last_position(record.last_position());
-  retained->set_time_ms(record.time_ms());
-  if (record::get_row_changes(record.write())) *retained->mutable_write() = record.write();
-  recent_records_.push_back(std::move(retained));
-  while (recent_records_.front()->last_position() + kRetainedPositionCount <
-         record.last_position()) {
+void SegmentTable::retain_records(const RecordBatch& records) {
+  recent_records_.insert(recent_records_.end(), records.begin(), records.end());
+  while (recent_records_.front()->get_last_position() + kRetainedPositionCount <
+         state_.applied_position) {
     recent_records_.pop_front();
   }
 }
 
-auto SegmentTable::find_records_after(LogPosition position) const
-    -> std::optional<std::vector<RecordPointer>> {
+std::optional<RecordBatch> SegmentTable::find_records_after(LogPosition position) const {
   const LogPosition first_retained = recent_records_.empty()
                                          ? state_.applied_position + 1
-                                         : recent_records_.front()->first_position();
+                                         : recent_records_.front()->get_first_position();
   if (position + 1 < first_retained) return std::nullopt;
-  const auto begin = std::partition_point(
-      recent_records_.begin(), recent_records_.end(),
-      [&](const RecordPointer& record) { return record->last_position() <= position; });
-  return std::vector(begin, recent_records_.end());
+  const auto begin = std::ranges::partition_point(
+      recent_records_, [&](const auto& record) { return record->get_last_position() <= position; });
+  return RecordBatch(begin, recent_records_.end());
 }
 
 }  // namespace kestrel::search_node

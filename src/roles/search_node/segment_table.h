@@ -9,7 +9,8 @@
 #include <stop_token>
 
 #include "base/worker_pool.h"
-#include "cluster/visibility/rule_history.h"
+#include "cluster/visibility/filter_resolver.h"
+#include "roles/search_node/node_options.h"
 #include "roles/search_node/served_segment.h"
 
 namespace kestrel::search_node {
@@ -25,19 +26,22 @@ struct ServingState {
 
 // The segments and rules that a node serves, kept in step with the live record stream.
 //
-// The log follower calls bootstrap, apply_record and expire_history. The other methods are
-// thread-safe. Lock order: writer_mutex_, then state_mutex_. Readers take only the latter.
+// The log follower calls the first four methods. The others are thread-safe. Lock order:
+// writer_mutex_, then state_mutex_. Readers take only the latter.
 class SegmentTable {
  public:
   // Borrows `options`.
   explicit SegmentTable(const NodeOptions& options);
 
   void bootstrap(const log_client::LogState& state);
-  void apply_record(const pb::Record& record, const log_client::LogState& state);
+  // Adds `record` to the pending batch. Returns true if that batch is full.
+  bool add_record(const pb::Record& record, const log_client::LogState& state);
+  // Applies the pending batch to every segment, in parallel if it is large, and publishes it.
+  void apply_pending_batch();
   void expire_history(Clock::time_point now);
 
   // Replays the log into `segment` on the calling thread, and then serves it. Delays the live
-  // stream only while it applies the last few records.
+  // stream only while it applies one last batch.
   Status join_segment(const std::shared_ptr<ServedSegment>& segment,
                       const std::stop_token& stop_token);
   // Running reads keep their references to the segment.
@@ -48,37 +52,42 @@ class SegmentTable {
   // Advances before history is freed. A read is valid if this does not exceed its read position
   // once it has finished.
   LogPosition get_oldest_readable_position() const { return oldest_readable_position_; }
-  // Null if `read_position` has expired.
-  std::shared_ptr<const visibility::RuleSet> find_rules(LogPosition read_position) const {
-    return rule_history_.find_rules(read_position);
-  }
+  // The merchants that a buyer sees. Empty if `read_position` has expired.
+  MerchantFilter resolve_filter(LogPosition read_position, BuyerId buyer_id,
+                                std::string_view region) const;
 
  private:
-  using RecordPointer = std::shared_ptr<const pb::Record>;
   struct PositionSample {
     Clock::time_point time;
     LogPosition position;
   };
 
-  void replay_record(ServedSegment& segment, const pb::Record& record);
+  Status replay_batch(ServedSegment& segment, const RecordBatch& records);
+  Status replay_from_log(ServedSegment& segment, LogPosition through_position,
+                         const std::stop_token& stop_token);
   // The next five methods require writer_mutex_.
-  void apply_in_parallel(const pb::Record& record);
-  void publish_position(const log_client::LogState& state);
+  void apply_to_segments(const RecordBatch& records);
+  void publish_position(LogPosition position, TimeMs time_ms);
   // Removes the entry if `segment` is null.
   void publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment);
-  void retain_record(const pb::Record& record);
+  void retain_records(const RecordBatch& records);
   // Returns nothing if recent_records_ lacks some record after `position`.
-  std::optional<std::vector<RecordPointer>> find_records_after(LogPosition position) const;
+  std::optional<RecordBatch> find_records_after(LogPosition position) const;
 
   const NodeOptions& options_;
-  visibility::RuleHistory rule_history_;
+  visibility::FilterResolver filter_resolver_;
   std::atomic<LogPosition> oldest_readable_position_ = 0;
   std::atomic<bool> is_memory_full_ = false;
-  std::deque<PositionSample> position_samples_;
   WorkerPool apply_pool_;
 
+  // Only the log follower uses these.
+  std::deque<PositionSample> position_samples_;
+  RecordBatch pending_records_;
+  TimeMs pending_time_ms_ = 0;  // Of the last pending record.
+
   std::mutex writer_mutex_;  // Serializes writes to served segments, and guards recent_records_.
-  std::deque<RecordPointer> recent_records_;  // Consecutive, and ending at the applied position.
+  // Consecutive, and ending at the applied position.
+  std::deque<RecordBatch::value_type> recent_records_;
 
   mutable std::mutex state_mutex_;
   ServingState state_;  // Written under both mutexes, read under either.

@@ -1,67 +1,52 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
 #include <memory>
 
-#include "cluster/proto/record.pb.h"
-#include "cluster/routing/router.h"
-#include "index/common/segment_index.h"
-#include "index/hot/hot_index.h"
+#include "cluster/proto/manifest.pb.h"
+#include "roles/search_node/decoded_record.h"
 #include "roles/search_node/mask_checkpoint.h"
-#include "roles/search_node/segment_assignment.h"
 
 namespace kestrel::search_node {
 
-// One log record on its way to a node's segments. Routes its images once for each router.
-class RoutedRecord {
+// The part of a segment that mask checkpoints save and restore.
+class CheckpointTarget {
  public:
-  // Borrows `record`.
-  explicit RoutedRecord(const pb::Record& record) : record_(record) {}
+  // `position` must be readable.
+  virtual MaskCheckpoint make_checkpoint(LogPosition position, TimeMs time_ms) const = 0;
+  // Requires that no record was applied. Changes nothing if `checkpoint` is another file's or is
+  // older than the segment.
+  virtual Status restore_checkpoint(const MaskCheckpoint& checkpoint) = 0;
 
-  const pb::Record& get_record() const { return record_; }
-  // Returns the uploaded rows of `partition_id` with positions above `after_position`.
-  std::vector<ImageRow> select_rows(const routing::Router& router, PartitionId partition_id,
-                                    LogPosition after_position);
-
- private:
-  const pb::Record& record_;
-  std::vector<ImageRow> rows_;  // Decoded on first use.
-  absl::flat_hash_map<const routing::Router*, std::vector<PartitionId>> partition_ids_by_router_;
+ protected:
+  ~CheckpointTarget() = default;
 };
 
-// An open segment of either tier that follows the log.
+// An open segment that follows the log. This class alone serves a cold segment without rows;
+// tier_segments.h opens the others.
 //
-// One writer at a time calls apply_record and expire_history: its loader, and then the log
-// follower. The other methods are thread-safe.
+// One writer at a time calls apply_batch and expire_history: its loader, and then the table. The
+// other methods are thread-safe.
 class ServedSegment {
  public:
-  // `path` is ignored if the segment has no index file. `router` is required in the hot tier.
-  static Result<std::shared_ptr<ServedSegment>> open(Tier tier, const SegmentAssignment& assignment,
-                                                     std::shared_ptr<const routing::Router> router,
-                                                     const Path& path);
-  ServedSegment(const SegmentAssignment& assignment, std::shared_ptr<const routing::Router> router,
-                std::unique_ptr<index::SegmentIndex> index);
+  ServedSegment(pb::Segment descriptor, std::shared_ptr<index::SegmentIndex> index);
+  virtual ~ServedSegment() = default;
 
   // Applies the items after get_applied_position(), and requires that no position is skipped.
   // Once a row cannot be appended, the segment stops indexing and applies only masks and listing
   // changes. If one of those fails, the segment is marked corrupt.
-  void apply_record(RoutedRecord& routed_record, bool is_memory_full);
+  void apply_batch(const RecordBatch& records, bool is_memory_full);
   void expire_history(LogPosition position);
   LogPosition get_applied_position() const { return applied_position_; }
   // The position that the segment reflected before it applied any record.
   LogPosition get_initial_position() const { return initial_position_; }
 
-  // The next two methods require a cold segment with rows. `position` must be readable.
-  MaskCheckpoint make_checkpoint(LogPosition position, TimeMs time_ms) const;
-  // Requires that no record was applied. Changes nothing if `checkpoint` is another file's or is
-  // older than the segment.
-  Status restore_checkpoint(const MaskCheckpoint& checkpoint);
+  // Null if the segment has no mask checkpoints.
+  virtual CheckpointTarget* get_checkpoint_target() { return nullptr; }
 
-  std::size_t get_unlinked_row_count() const;
+  virtual std::size_t get_unlinked_row_count() const { return 0; }
   // Inserts appended rows into the graph until none is left.
-  void link_rows();
+  virtual void link_rows() {}
 
   // The last position whose rows are all present, or the maximum value if none was refused.
   LogPosition get_index_limit() const { return index_limit_; }
@@ -78,16 +63,19 @@ class ServedSegment {
   const index::SegmentIndex* get_index() const { return index_.get(); }
   index::IndexUsage get_usage() const { return index_ ? index_->get_usage() : index::IndexUsage(); }
 
+ protected:
+  // Applies the items of `records` after get_applied_position() to the index.
+  virtual Status update_index(const RecordBatch& /*records*/, bool /*is_memory_full*/) {
+    return {};
+  }
+  void stop_indexing(LogPosition refused_position, const Status& error);
+  void set_initial_position(LogPosition position);
+
  private:
   static constexpr LogPosition kNoIndexLimit = UINT64_MAX;
 
-  void append_rows(RoutedRecord& routed_record, bool is_memory_full);
-
   const pb::Segment descriptor_;
-  const PartitionId partition_id_;
-  const std::shared_ptr<const routing::Router> router_;
-  const std::unique_ptr<index::SegmentIndex> index_;
-  hot::HotIndex* const hot_index_;  // index_ in the hot tier, otherwise null.
+  const std::shared_ptr<index::SegmentIndex> index_;
   LogPosition initial_position_;
   std::atomic<LogPosition> index_limit_ = kNoIndexLimit;
   std::atomic<bool> is_corrupt_ = false;

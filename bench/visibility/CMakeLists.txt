@@ -1,0 +1,3 @@
+add_executable(visibility_benchmark main.cc)
+target_include_directories(visibility_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(visibility_benchmark PRIVATE kestrel_synthetic kestrel_visibility)

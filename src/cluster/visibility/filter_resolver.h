@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <shared_mutex>
+
+#include "cluster/visibility/rule_difference.h"
+
+namespace kestrel::visibility {
+
+// Resolves a buyer's rules at any recent log position into a bitmap over merchants. It holds the
+// newest sets of merchants, and undoes the differences that follow the read position. One thread at
+// a time calls the non-const methods, and any thread the const ones.
+class FilterResolver {
+ public:
+  // Both as in RuleHistory.
+  void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules);
+  void expire_versions(LogPosition oldest_position);
+
+  // Costs one pass over the bitmap, plus one step for each 32 ordinals in which a merchant names
+  // the buyer or the region. Returns nothing if `read_position` precedes the history. The caller
+  // must know that every record up to `read_position` has been added.
+  std::optional<MerchantFilter> resolve_filter(LogPosition read_position, BuyerId buyer_id,
+                                               std::string_view region) const;
+
+ private:
+  struct Difference {
+    LogPosition position;
+    std::vector<SetWord> words;
+    std::size_t applied_count = 0;  // The sets reflect this prefix of `words`.
+  };
+
+  void toggle_word(const SetWord& word);
+  // Overwrites `bitmap`, which has the size of the keyless sets.
+  void read_set(SetName name, LogPosition read_position, std::span<std::uint64_t> bitmap) const;
+
+  std::shared_ptr<const RuleSet> rules_;  // Used only by the writer.
+
+  mutable std::shared_mutex mutex_;  // Guards the fields below.
+  LogPosition oldest_position_ = UINT64_MAX;
+  // Bitmaps of equal size, which covers every ordinal in keyed_sets_ and differences_.
+  std::array<std::vector<std::uint64_t>, kKeylessKindCount> keyless_sets_;
+  absl::btree_set<SetWord> keyed_sets_;  // Without empty words.
+  std::deque<Difference> differences_;
+};
+
+}  // namespace kestrel::visibility

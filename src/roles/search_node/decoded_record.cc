@@ -1,0 +1,72 @@
+#include "roles/search_node/decoded_record.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "cluster/record/decoding.h"
+
+namespace kestrel::search_node {
+namespace {
+
+// A merchant can own a large share of every segment.
+constexpr std::size_t kWorkPerMerchant = 100'000;
+
+}  // namespace
+
+DecodedRecord::DecodedRecord(const pb::Record& record) {
+  record_.set_first_position(record.first_position());
+  record_.set_last_position(record.last_position());
+  if (!record::get_row_changes(record.write())) return;
+  record_ = record;
+  const auto [change, ids] = record::get_row_changes(record_.write()).value();
+  absl::flat_hash_set<std::uint64_t> seen_ids;
+  std::size_t begin = 0;
+  for (std::size_t end = 0; end <= ids.size(); ++end) {
+    if (end < ids.size() && (is_upload() || seen_ids.insert(ids[end]).second)) continue;
+    if (end > begin) {
+      runs_.push_back({change, ids.subspan(begin, end - begin), get_first_position() + begin});
+    }
+    begin = end + 1;
+  }
+}
+
+std::size_t DecodedRecord::estimate_work() const {
+  std::size_t work = 0;
+  for (const index::RowChangeRun& run : runs_) {
+    work += run.ids.size() * (run.change == RowChange::kMaskMerchant ? kWorkPerMerchant : 1);
+  }
+  return work;
+}
+
+void DecodedRecord::append_runs(LogPosition after_position,
+                                std::vector<index::RowChangeRun>& runs) const {
+  for (const index::RowChangeRun& run : runs_) {
+    const LogPosition first_position = std::max(run.first_position, after_position + 1);
+    const std::size_t skipped_count = first_position - run.first_position;
+    if (skipped_count >= run.ids.size()) continue;
+    runs.push_back({run.change, run.ids.subspan(skipped_count), first_position});
+  }
+}
+
+std::vector<ImageRow> DecodedRecord::select_rows(
+    const std::shared_ptr<const routing::Router>& router, PartitionId partition_id,
+    LogPosition after_position) const {
+  const std::lock_guard lock(mutex_);
+  if (rows_.empty()) {
+    Result<std::vector<ImageRow>> decoded = record::decode_rows(record_);
+    KESTREL_CHECK(decoded.ok(), "{}", get_message(decoded.status()));
+    rows_ = *std::move(decoded);
+  }
+  std::vector<PartitionId>& partition_ids = partition_ids_by_router_[router];
+  for (std::size_t index = partition_ids.size(); index < rows_.size(); ++index) {
+    partition_ids.push_back(router->assign_partition(rows_[index].vector));
+  }
+  std::vector<ImageRow> rows;
+  for (std::size_t index = 0; index < rows_.size(); ++index) {
+    if (partition_ids[index] == partition_id && rows_[index].position > after_position) {
+      rows.push_back(rows_[index]);
+    }
+  }
+  return rows;
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "cluster/proto/record.pb.h"
+#include "cluster/routing/router.h"
+#include "index/common/segment_index.h"
+
+namespace kestrel::search_node {
+
+// One log record on its way to a node's segments. It is decoded once, and its images are routed
+// once for each router. Thread-safe.
+class DecodedRecord {
+ public:
+  explicit DecodedRecord(const pb::Record& record);
+
+  LogPosition get_first_position() const { return record_.first_position(); }
+  LogPosition get_last_position() const { return record_.last_position(); }
+  bool is_upload() const { return record_.write().has_upload_images(); }
+  // Estimates the work for one segment, in lookups of an image ID.
+  std::size_t estimate_work() const;
+
+  // Appends the row changes above `after_position`. The runs borrow from this record.
+  void append_runs(LogPosition after_position, std::vector<index::RowChangeRun>& runs) const;
+  // Returns the uploaded rows of `partition_id` with positions above `after_position`.
+  std::vector<ImageRow> select_rows(const std::shared_ptr<const routing::Router>& router,
+                                    PartitionId partition_id, LogPosition after_position) const;
+
+ private:
+  pb::Record record_;  // Without a write if it changes no row.
+  // Omits the repeats of an ID that a write other than an upload names, which have no effect.
+  std::vector<index::RowChangeRun> runs_;
+
+  mutable std::mutex mutex_;  // Guards the fields below, which are filled on first use.
+  mutable std::vector<ImageRow> rows_;
+  mutable absl::flat_hash_map<std::shared_ptr<const routing::Router>, std::vector<PartitionId>>
+      partition_ids_by_router_;
+};
+
+// Consecutive records.
+using RecordBatch = std::vector<std::shared_ptr<const DecodedRecord>>;
+
+}  // namespace kestrel::search_node

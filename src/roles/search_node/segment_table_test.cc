@@ -1,0 +1,112 @@
+#include "roles/search_node/segment_table.h"
+
+#include <gmock/gmock.h>
+
+#include "support/search_node_fixture.h"
+
+namespace kestrel::search_node {
+namespace {
+
+using testing::ElementsAre;
+using Runs = std::vector<index::RowChangeRun>;
+
+// Passes the row changes of each batch to a callback.
+class ObservedSegment final : public ServedSegment {
+ public:
+  ObservedSegment(SegmentId segment_id, std::function<void(const Runs&)> on_batch)
+      : ServedSegment(parse_text<pb::Segment>(fmt::format("id: {}", segment_id)), nullptr),
+        on_batch_(std::move(on_batch)) {}
+
+ private:
+  Status update_index(const RecordBatch& records, bool /*is_memory_full*/) override {
+    Runs runs;
+    for (const auto& record : records) record->append_runs(get_applied_position(), runs);
+    on_batch_(runs);
+    return {};
+  }
+
+  const std::function<void(const Runs&)> on_batch_;
+};
+
+class SegmentTableTest : public testing::Test {
+ protected:
+  SegmentTableTest() { table_.bootstrap(state_); }
+
+  void join_segment(SegmentId segment_id, std::function<void(const Runs&)> on_batch) {
+    ASSERT_OK(table_.join_segment(
+        std::make_shared<ObservedSegment>(segment_id, std::move(on_batch)), {}));
+  }
+
+  void add_record(const std::string& write_text, std::size_t item_count = 1) {
+    pb::Record record;
+    *record.mutable_write() = parse_text<pb::Write>(write_text);
+    record.set_first_position(state_.position + 1);
+    record.set_last_position(state_.position += item_count);
+    table_.add_record(record, state_);
+  }
+
+  const NodeOptions options_{.tier = Tier::kCold, .thread_count = 2};
+  SegmentTable table_{options_};
+  log_client::LogState state_;
+};
+
+TEST_F(SegmentTableTest, SmallRecordsReachASegmentAsOneBatch) {
+  std::vector<std::size_t> run_counts;
+  join_segment(1, [&](const Runs& runs) { run_counts.push_back(runs.size()); });
+  for (int index = 0; index < 100; ++index) {
+    add_record("delete_images { ids: 1 }");
+    add_record("delist_products { ids: 1 }");
+  }
+  EXPECT_EQ(table_.get_state().applied_position, 0);
+  table_.apply_pending_batch();
+  EXPECT_THAT(run_counts, ElementsAre(200));
+  EXPECT_EQ(table_.get_state().applied_position, 200);
+}
+
+TEST_F(SegmentTableTest, RepeatedIdKeepsOnlyItsFirstPosition) {
+  std::vector<std::pair<ProductId, LogPosition>> items;
+  join_segment(1, [&](const Runs& runs) {
+    for (const index::RowChangeRun& run : runs) {
+      for (std::size_t index = 0; index < run.ids.size(); ++index) {
+        items.emplace_back(run.ids[index], run.first_position + index);
+      }
+    }
+  });
+  add_record("delete_products { ids: [7, 8, 7, 7, 9, 8] }", 6);
+  table_.apply_pending_batch();
+  EXPECT_THAT(items, ElementsAre(std::pair(7, 1), std::pair(8, 2), std::pair(9, 5)));
+}
+
+TEST_F(SegmentTableTest, OneMerchantDeleteIsAppliedToSegmentsInParallel) {
+  constexpr int kSegmentCount = 4;
+  std::atomic<int> started_count = 0;
+  for (int id = 1; id <= kSegmentCount; ++id) {
+    join_segment(id, [&](const Runs&) {
+      ++started_count;
+      EXPECT_TRUE(wait_until([&] { return started_count == kSegmentCount; }));
+    });
+  }
+  add_record("delete_merchants { ids: 1 }");
+  table_.apply_pending_batch();
+  EXPECT_EQ(started_count, kSegmentCount);
+}
+
+TEST_F(SegmentTableTest, SlowCatchUpDoesNotHoldUpTheLiveStream) {
+  add_record("delete_merchants { ids: 1 }");
+  table_.apply_pending_batch();
+  std::atomic<int> batch_count = 0;
+  std::jthread loader([&] {
+    join_segment(1, [&](const Runs&) {
+      if (++batch_count > 1) return;
+      EXPECT_TRUE(wait_until([&] { return table_.get_state().applied_position == 2; }));
+    });
+  });
+  ASSERT_TRUE(wait_until([&] { return batch_count == 1; }));
+  add_record("delete_images { ids: 1 }");
+  table_.apply_pending_batch();
+  loader.join();
+  EXPECT_EQ(table_.get_state().segments->at(1)->get_applied_position(), 2);
+}
+
+}  // namespace
+}  // namespace kestrel::search_node
