@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/secrets.h"
+#include "cluster/config/access_policy.h"
 #include "cluster/config/config_document.h"
 #include "io/rpc/address.h"
 
@@ -96,8 +97,9 @@ Status write_config(const ClusterConfig& cluster, const ClusterConfig& previous,
     if (previous.find_node(node.name).ok()) continue;
     ASSIGN_OR_RETURN(const rpc::Identity authority, cluster.read_identity("ca"));
     ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(node.address));
-    RETURN_IF_ERROR(write_identity(cluster, node.name,
-                                   rpc::issue_certificate(authority, node.name, {address.host})));
+    RETURN_IF_ERROR(write_identity(
+        cluster, node.name,
+        rpc::issue_certificate(authority, node.name, {address.host}, get_role_name(node.role))));
   }
   std::ostringstream text;
   text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
@@ -140,8 +142,8 @@ Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& 
   RETURN_IF_ERROR(create_directories_durably(cluster.get_certificate_path("ca").parent_path()));
   const auto authority = rpc::create_certificate_authority("kestrel-" + cluster.cluster_id);
   RETURN_IF_ERROR(write_identity(cluster, "ca", authority));
-  RETURN_IF_ERROR(
-      write_identity(cluster, "admin", rpc::issue_certificate(*authority, "admin", {})));
+  RETURN_IF_ERROR(write_identity(cluster, "admin",
+                                 rpc::issue_certificate(*authority, "admin", {}, kOperatorName)));
   RETURN_IF_ERROR(write_file_atomically(directory / kAdminKeyFileName, admin_key));
   RETURN_IF_ERROR(write_config(cluster, {}, document, config_path));
   return cluster;

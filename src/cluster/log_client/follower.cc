@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "cluster/log_client/record_fetcher.h"
+#include "cluster/log_client/revocations.h"
 
 namespace kestrel::log_client {
 namespace {
@@ -83,6 +84,7 @@ void Follower::follow_log(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     spdlog::info("waiting for the log: {}", get_message(state.status()));
   }
+  apply_revocations(*state->manifest, client_.replicas_->get_credentials());
   if (options_.on_bootstrap) options_.on_bootstrap(*state);
   publish_state(*state);
 
@@ -118,6 +120,9 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
     verified_at = requested_at;
     for (const pb::Record& record : records) {
       RETURN_IF_ERROR(state.apply_record(record));
+      if (record.write().has_update_manifest()) {
+        apply_revocations(*state.manifest, client_.replicas_->get_credentials());
+      }
       if (options_.on_record) options_.on_record(record, state);
       publish_state(state);
     }

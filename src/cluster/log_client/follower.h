@@ -29,7 +29,8 @@ struct FollowerOptions {
 };
 
 // Loads the manifest and the rules at one position, then tails the log on its own thread. It
-// retries forever, and leaves a silent or lagging replica within about 400 ms.
+// retries forever, and leaves a silent or lagging replica within about 400 ms. It applies the
+// manifest's revocations to the client's credentials.
 class Follower {
  public:
   // Callbacks may run before the constructor returns. `client` must outlive the follower.

@@ -64,6 +64,7 @@ class ReplicaSet {
   void skip_read_address(const std::string& address);
 
   rpc::EventLoop& get_loop() { return loop_; }
+  const rpc::Credentials& get_credentials() const { return credentials_; }
 
  private:
   struct AttemptId {

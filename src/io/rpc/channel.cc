@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "io/rpc/connection.h"
+#include "io/rpc/failure_log.h"
 
 namespace kestrel::rpc {
 
@@ -22,7 +23,8 @@ class Channel::State : public std::enable_shared_from_this<State> {
         credentials_(std::move(credentials)),
         timeout_timer_(loop) {}
 
-  void start_call(std::uint64_t call_id, std::string frame, PendingCall call) {
+  void start_call(std::uint64_t call_id, std::string_view method_name, std::string frame,
+                  PendingCall call) {
     if (is_closed_) return;
     schedule_timeout(call.deadline);
     calls_.emplace(call_id, std::move(call));
@@ -32,7 +34,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
                                               "request size={} exceeds the limit", size));
       });
     }
-    if (!connection_) open_connection();
+    if (!connection_) open_connection(method_name);
     connection_->send_frame(std::move(frame));
   }
 
@@ -49,17 +51,21 @@ class Channel::State : public std::enable_shared_from_this<State> {
 
  private:
   // A callback may destroy the channel, so every event handler holds a reference.
-  void open_connection() {
+  void open_connection(std::string_view method_name) {
     connection_ = std::make_shared<Connection>(loop, credentials_, Socket(loop.get_io_context()));
     connection_->start_client(
-        address,
+        address, method_name,
         [this](const FrameHeader& header, std::string_view payload) {
           if (header.code == 0) return shared_from_this()->finish_call(header.call_id, payload);
-          shared_from_this()->finish_call(
-              header.call_id, Status(static_cast<StatusCode>(header.code), std::string(payload)));
+          const Status error(static_cast<StatusCode>(header.code), std::string(payload));
+          if (absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error)) {
+            log_unreachable_peer(address, payload);
+          }
+          shared_from_this()->finish_call(header.call_id, error);
         },
         [this](const std::string& reason) {
           connection_ = nullptr;
+          log_unreachable_peer(address, reason);
           shared_from_this()->fail_calls(
               Deadline::max(),
               make_error(StatusCode::kUnavailable, "address={}: {}", address, reason));
@@ -114,12 +120,14 @@ Channel::~Channel() {
 
 const std::string& Channel::get_address() const { return state_->address; }
 
-void Channel::send_request(std::uint32_t method_id, const google::protobuf::MessageLite& request,
-                           Deadline deadline, Callback<std::string_view> callback) {
+void Channel::send_request(std::uint32_t method_id, std::string_view method_name,
+                           const google::protobuf::MessageLite& request, Deadline deadline,
+                           Callback<std::string_view> callback) {
   const std::uint64_t call_id = state_->next_call_id.fetch_add(1, std::memory_order_relaxed);
-  auto start = [state = state_, call_id, frame = encode_frame(call_id, method_id, request),
+  auto start = [state = state_, call_id, method_name,
+                frame = encode_frame(call_id, method_id, request),
                 call = State::PendingCall{deadline, std::move(callback)}]() mutable {
-    state->start_call(call_id, std::move(frame), std::move(call));
+    state->start_call(call_id, method_name, std::move(frame), std::move(call));
   };
   state_->loop.is_current_thread() ? start() : state_->loop.post(std::move(start));
 }

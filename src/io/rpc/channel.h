@@ -2,17 +2,18 @@
 
 #include <google/protobuf/message_lite.h>
 
-#include <future>
 #include <memory>
 #include <string>
 
 #include "io/rpc/credentials.h"
 #include "io/rpc/event_loop.h"
 #include "io/rpc/method.h"
+#include "io/rpc/wait_for_result.h"
 
 namespace kestrel::rpc {
 
 // One multiplexed connection to "host:port". It connects on demand and never retries a call.
+// The server's role is checked for the first method, so use a channel for one service only.
 // Thread-safe; calls made on the loop's thread avoid a thread switch.
 class Channel {
  public:
@@ -28,7 +29,7 @@ class Channel {
   template <typename M>
   void call(const M& method, const typename M::Request& request, Deadline deadline,
             Callback<typename M::Response> callback) {
-    send_request(method.id, request, deadline,
+    send_request(method.id, method.name, request, deadline,
                  [callback = std::move(callback)](Result<std::string_view> payload) {
                    if (!payload.ok()) return callback(payload.status());
                    typename M::Response response;
@@ -43,18 +44,16 @@ class Channel {
   template <typename M>
   Result<typename M::Response> call_and_wait(const M& method, const typename M::Request& request,
                                              Deadline deadline) {
-    auto promise = std::make_shared<std::promise<Result<typename M::Response>>>();
-    auto future = promise->get_future();
-    call(method, request, deadline,
-         [promise](auto response) { promise->set_value(std::move(response)); });
-    return future.get();
+    return wait_for_result<typename M::Response>(
+        [&](auto done) { call(method, request, deadline, std::move(done)); });
   }
 
   const std::string& get_address() const;
 
  private:
-  void send_request(std::uint32_t method_id, const google::protobuf::MessageLite& request,
-                    Deadline deadline, Callback<std::string_view> callback);
+  void send_request(std::uint32_t method_id, std::string_view method_name,
+                    const google::protobuf::MessageLite& request, Deadline deadline,
+                    Callback<std::string_view> callback);
 
   class State;
   std::shared_ptr<State> state_;

@@ -5,11 +5,13 @@
 #include <boost/asio/ssl.hpp>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/rpc/credentials.h"
 #include "io/rpc/event_loop.h"
 #include "io/rpc/frame.h"
+#include "io/rpc/host_lookup.h"
 
 namespace kestrel::rpc {
 
@@ -25,8 +27,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(EventLoop& loop, Credentials credentials, Socket socket);
 
   // Exactly one of the next two starts the connection. The handlers never run inside a call to
-  // this class, or after close().
-  void start_client(const std::string& address, FrameHandler on_frame, FailureHandler on_failure);
+  // this class, or after close(). A client fails unless its peer may serve `method_name`, and once
+  // the peer's certificate is revoked.
+  void start_client(const std::string& address, std::string_view method_name, FrameHandler on_frame,
+                    FailureHandler on_failure);
   void start_server(FrameHandler on_frame, FailureHandler on_failure);
 
   // Fails the connection if the peer has left too many bytes unread.
@@ -34,10 +38,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
 
   EventLoop& get_loop() const { return loop_; }
+  // Empty until the handshake ends.
+  const Principal& get_peer() const { return peer_; }
+  // Returns kUnauthenticated if the peer's certificate is revoked.
+  Status check_revocation();
+  // Returns kPermissionDenied unless `is_allowed` holds for the peer's role.
+  Status check_role(const AccessPolicy::Predicate& is_allowed, std::string_view method_name) const;
 
  private:
-  void set_handlers(FrameHandler on_frame, FailureHandler on_failure);
-  void start_handshake(boost::asio::ssl::stream_base::handshake_type type);
+  void handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port);
+  bool is_client() const { return !served_method_name_.empty(); }
+  void start_setup_timer();
+  void start_handshake();
+  void finish_handshake();
   void read_frames();
   void write_frames();
   void report_failure(const std::string& reason);
@@ -49,7 +62,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   EventLoop& loop_;
   Credentials credentials_;
   boost::asio::ssl::stream<Socket> stream_;
-  boost::asio::ip::tcp::resolver resolver_;
+  // Empty on the server's side.
+  std::string served_method_name_;
+  std::optional<HostLookup> lookup_;
+  // The addresses that the client tries, and then the one that it is connected to.
+  IpAddresses used_addresses_;
+  Principal peer_;
+  // The size of the revocation list when it was last found not to contain the peer.
+  std::size_t checked_revocation_count_ = 0;
   Timer setup_timer_;
   FrameHandler on_frame_;
   FailureHandler on_failure_;

@@ -43,9 +43,29 @@ std::string get_text(const Bio& bio) {
   return {data, static_cast<std::size_t>(size)};
 }
 
+Certificate parse_certificate(const std::string& pem) {
+  return Certificate(PEM_read_bio_X509(open_text(pem).get(), nullptr, nullptr, nullptr));
+}
+
+bool add_subject_field(X509* certificate, int field_id, const std::string& value) {
+  return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field_id, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1,
+                                    0) == 1;
+}
+
+// Returns an empty string if the field is absent.
+std::string get_subject_field(const X509& certificate, int field_id) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0) return "";
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<std::size_t>(ASN1_STRING_length(value))};
+}
+
 // Creates a key and its certificate, which is self-signed if `issuer` is null.
-Result<Identity> create_identity(const std::string& name, ExtensionValues extensions, X509* issuer,
-                                 EVP_PKEY* issuer_key) {
+Result<Identity> create_identity(const std::string& name, const std::string& role,
+                                 ExtensionValues extensions, X509* issuer, EVP_PKEY* issuer_key) {
   const Key key(EVP_EC_gen("P-256"));
   const Certificate owner(X509_new());
   X509* certificate = owner.get();
@@ -54,16 +74,15 @@ Result<Identity> create_identity(const std::string& name, ExtensionValues extens
     issuer_key = key.get();
   }
   std::uint64_t serial = 0;
-  bool is_ok =
-      key && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&
-      X509_set_version(certificate, X509_VERSION_3) &&
-      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) &&
-      X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) &&
-      X509_gmtime_adj(X509_getm_notAfter(certificate), kValiditySeconds) &&
-      X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
-                                 reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) &&
-      X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
-      X509_set_pubkey(certificate, key.get());
+  bool is_ok = key && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&
+               X509_set_version(certificate, X509_VERSION_3) &&
+               ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) &&
+               X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) &&
+               X509_gmtime_adj(X509_getm_notAfter(certificate), kValiditySeconds) &&
+               (role.empty() || add_subject_field(certificate, NID_organizationalUnitName, role)) &&
+               add_subject_field(certificate, NID_commonName, name) &&
+               X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
+               X509_set_pubkey(certificate, key.get());
 
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
@@ -87,14 +106,14 @@ Result<Identity> create_identity(const std::string& name, ExtensionValues extens
 
 Result<Identity> create_certificate_authority(const std::string& name) {
   return create_identity(
-      name, {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}},
+      name, "",
+      {{NID_basic_constraints, "critical,CA:TRUE"}, {NID_key_usage, "critical,keyCertSign"}},
       nullptr, nullptr);
 }
 
 Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
-                                   const std::vector<std::string>& hosts) {
-  const Certificate issuer(
-      PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr));
+                                   const std::vector<std::string>& hosts, std::string_view role) {
+  const Certificate issuer = parse_certificate(authority.certificate_pem);
   const Key issuer_key(PEM_read_bio_PrivateKey(open_text(authority.private_key_pem).get(), nullptr,
                                                nullptr, nullptr));
   if (!issuer || !issuer_key) return make_openssl_error("parse the certificate authority");
@@ -109,11 +128,24 @@ Result<Identity> issue_certificate(const Identity& authority, const std::string&
     alternative_names += fmt::format(",{}:{}", parse_error ? "DNS" : "IP", host);
   }
   if (!hosts.empty()) extensions.emplace_back(NID_subject_alt_name, alternative_names.substr(1));
-  return create_identity(name, extensions, issuer.get(), issuer_key.get());
+  return create_identity(name, std::string(role), extensions, issuer.get(), issuer_key.get());
+}
+
+Principal read_principal(const X509& certificate) {
+  Principal principal{get_subject_field(certificate, NID_commonName),
+                      get_subject_field(certificate, NID_organizationalUnitName)};
+  ASN1_INTEGER_get_uint64(&principal.serial, X509_get0_serialNumber(&certificate));
+  return principal;
+}
+
+Result<Principal> parse_principal(const std::string& certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  if (!certificate) return make_openssl_error("parse the certificate");
+  return read_principal(*certificate);
 }
 
 Result<Credentials> make_credentials(const std::string& authority_certificate_pem,
-                                     const Identity& identity) {
+                                     const Identity& identity, AccessPolicy policy) {
   try {
     auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13);
     context->add_certificate_authority(asio::buffer(authority_certificate_pem));
@@ -125,7 +157,10 @@ Result<Credentials> make_credentials(const std::string& authority_certificate_pe
     // A wrong wall clock must not disconnect a node, so peers ignore validity periods.
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context->native_handle()),
                                 X509_V_FLAG_NO_CHECK_TIME);
-    return context;
+    auto credentials = std::make_shared<SecurityContext>();
+    credentials->tls_context = std::move(context);
+    credentials->policy = std::move(policy);
+    return credentials;
   } catch (const boost::system::system_error& error) {
     return make_error(StatusCode::kInvalidArgument, "invalid TLS identity: {}", error.what());
   }

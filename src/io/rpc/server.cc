@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <thread>
 
 #include "io/rpc/address.h"
 #include "io/rpc/connection.h"
+#include "io/rpc/failure_log.h"
 
 namespace kestrel::rpc {
 namespace {
@@ -14,6 +16,17 @@ using boost::asio::ip::tcp;
 
 // Applies after a failed accept, for example when no file descriptor is free.
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+constexpr auto kLookupRetryDelay = std::chrono::milliseconds(500);
+
+Result<tcp::endpoint> resolve_listen_address(const std::string& address) {
+  ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+  for (;; std::this_thread::sleep_for(kLookupRetryDelay)) {
+    const Result<IpAddresses> addresses = resolve_host(parsed.host);
+    if (addresses.ok()) return tcp::endpoint(addresses->front(), parsed.port);
+    if (absl::IsNotFound(addresses.status())) return addresses.status();
+    log_unreachable_peer(address, get_message(addresses.status()));
+  }
+}
 
 void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string frame) {
   std::shared_ptr<Connection> connection = weak_connection.lock();
@@ -35,12 +48,9 @@ class Server::State : public std::enable_shared_from_this<State> {
   }
 
   Result<std::uint16_t> listen(const std::string& address) {
-    ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+    ASSIGN_OR_RETURN(const tcp::endpoint endpoint, resolve_listen_address(address));
     try {
-      tcp::resolver resolver(acceptor_.get_executor());
-      const auto endpoints = resolver.resolve(parsed.host, std::to_string(parsed.port),
-                                              tcp::resolver::numeric_service);
-      acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoints.begin()->endpoint());
+      acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoint);
     } catch (const boost::system::system_error& error) {
       return make_error(StatusCode::kUnavailable, "cannot listen on address={}: {}", address,
                         error.code().message());
@@ -59,10 +69,15 @@ class Server::State : public std::enable_shared_from_this<State> {
         shard.connections.clear();
       });
     }
-    handlers.clear();
+    routes.clear();
   }
 
-  absl::flat_hash_map<std::uint32_t, PayloadHandler> handlers;
+  struct Route {
+    std::string_view method_name;
+    PayloadHandler handler;
+    Interceptor interceptor;
+  };
+  absl::flat_hash_map<std::uint32_t, Route> routes;
 
  private:
   // `connections` is used only on the thread of `loop`.
@@ -100,13 +115,32 @@ class Server::State : public std::enable_shared_from_this<State> {
     shard.connections.emplace(key, connection);
     connection->start_server(
         [this, key](const FrameHeader& header, std::string_view payload) {
-          Call call{key->weak_from_this(), header.call_id};
-          const auto handler = handlers.find(header.code);
-          if (handler != handlers.end()) return handler->second(payload, std::move(call));
-          call.send_error(
-              make_error(StatusCode::kUnimplemented, "unknown method_id={}", header.code));
+          dispatch_request(*key, header, payload);
         },
         [&shard, key](const std::string&) { shard.connections.erase(key); });
+  }
+
+  Result<const Route*> find_permitted_route(Connection& connection, std::uint32_t method_id) const {
+    RETURN_IF_ERROR(connection.check_revocation());
+    const auto route = routes.find(method_id);
+    if (route == routes.end() || !route->second.handler) {
+      return make_error(StatusCode::kUnimplemented, "unknown method_id={}", method_id);
+    }
+    RETURN_IF_ERROR(
+        connection.check_role(credentials_->policy.may_call, route->second.method_name));
+    return &route->second;
+  }
+
+  void dispatch_request(Connection& connection, const FrameHeader& header,
+                        std::string_view payload) const {
+    Call call{connection.weak_from_this(), header.call_id};
+    const Result<const Route*> route = find_permitted_route(connection, header.code);
+    if (!route.ok()) return call.send_error(route.status());
+    const Interceptor& interceptor = (*route)->interceptor;
+    const RequestCheck check_request = [&](Message& request) {
+      return interceptor ? interceptor(connection.get_peer(), request) : Status();
+    };
+    (*route)->handler(payload, check_request, std::move(call));
   }
 
   Credentials credentials_;
@@ -123,9 +157,16 @@ Server::~Server() { state_->close(); }
 
 Result<std::uint16_t> Server::listen(const std::string& address) { return state_->listen(address); }
 
-void Server::add_payload_handler(std::uint32_t method_id, PayloadHandler handler) {
-  const bool is_new = state_->handlers.emplace(method_id, std::move(handler)).second;
-  KESTREL_CHECK(is_new, "duplicate method_id={}", method_id);
+void Server::add_payload_handler(std::uint32_t method_id, std::string_view method_name,
+                                 PayloadHandler handler) {
+  State::Route& route = state_->routes[method_id];
+  KESTREL_CHECK(!route.handler, "duplicate method_id={}", method_id);
+  route.method_name = method_name;
+  route.handler = std::move(handler);
+}
+
+void Server::add_message_interceptor(std::uint32_t method_id, Interceptor interceptor) {
+  state_->routes[method_id].interceptor = std::move(interceptor);
 }
 
 void Server::Call::send_response(const google::protobuf::MessageLite& response) const {

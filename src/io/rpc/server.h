@@ -14,7 +14,8 @@ namespace kestrel::rpc {
 
 class Connection;
 
-// Accepts connections and assigns them to `loops` in rotation.
+// Accepts connections and assigns them to `loops` in rotation. Refuses each call of a peer
+// whose certificate is revoked, or whose role may not call the method.
 class Server {
  public:
   Server(std::vector<EventLoop*> loops, Credentials credentials);
@@ -27,19 +28,34 @@ class Server {
   // runs on the connection's loop. Call `respond` at most once, from any thread, at any time.
   template <typename M, typename Handler>
   void add_handler(const M& method, Handler handler) {
-    add_payload_handler(method.id, [handler](std::string_view payload, Call call) {
-      typename M::Request request;
-      if (!request.ParseFromArray(payload.data(), payload.size())) {
-        return call.send_error(absl::InvalidArgumentError("malformed RPC request"));
-      }
-      Callback<typename M::Response> respond = [call = std::move(call)](auto response) {
-        response.ok() ? call.send_response(*response) : call.send_error(response.status());
-      };
-      handler(std::move(request), std::move(respond));
+    add_payload_handler(
+        method.id, method.name,
+        [handler](std::string_view payload, const RequestCheck& check_request, Call call) {
+          typename M::Request request;
+          if (!request.ParseFromArray(payload.data(), payload.size())) {
+            return call.send_error(absl::InvalidArgumentError("malformed RPC request"));
+          }
+          if (const Status status = check_request(request); !status.ok()) {
+            return call.send_error(status);
+          }
+          Callback<typename M::Response> respond = [call = std::move(call)](auto response) {
+            response.ok() ? call.send_response(*response) : call.send_error(response.status());
+          };
+          handler(std::move(request), std::move(respond));
+        });
+  }
+
+  // Registers intercept(const Principal& caller, Request& request) before listen(). It runs before
+  // the method's handler, and may edit the request. If it returns an error, that is the response.
+  template <typename M, typename Function>
+  void add_interceptor(const M& method, Function intercept) {
+    add_message_interceptor(method.id, [intercept](const Principal& caller, Message& request) {
+      return intercept(caller, static_cast<typename M::Request&>(request));
     });
   }
 
   // Binds "host:port" and returns the port, which the kernel chooses if `address` has port 0.
+  // Blocks while the name servers do not answer.
   Result<std::uint16_t> listen(const std::string& address);
 
  private:
@@ -50,9 +66,14 @@ class Server {
     std::weak_ptr<Connection> connection;
     std::uint64_t id;
   };
-  using PayloadHandler = std::function<void(std::string_view, Call)>;
+  using Message = google::protobuf::MessageLite;
+  using Interceptor = std::function<Status(const Principal&, Message&)>;
+  using RequestCheck = std::function<Status(Message&)>;
+  using PayloadHandler = std::function<void(std::string_view, const RequestCheck&, Call)>;
 
-  void add_payload_handler(std::uint32_t method_id, PayloadHandler handler);
+  void add_payload_handler(std::uint32_t method_id, std::string_view method_name,
+                           PayloadHandler handler);
+  void add_message_interceptor(std::uint32_t method_id, Interceptor interceptor);
 
   class State;
   std::shared_ptr<State> state_;

@@ -6,6 +6,7 @@
 
 #include "base/sleep.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "roles/log/access_guard.h"
 #include "roles/log/archiver.h"
 #include "roles/log/initialization.h"
 #include "roles/log/leader_service.h"
@@ -72,6 +73,7 @@ class RunningLogNode final : public LogNode {
     leader_service_.emplace(*server_, replica_loop_, context_.node.name, *replica_, state_machine_,
                             reader);
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
+    access_guard_.emplace(*server_, context_, state_machine_);
     RETURN_IF_ERROR(server_->listen(context_.node.address).status());
     archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);
     maintenance_thread_ =
@@ -133,6 +135,7 @@ class RunningLogNode final : public LogNode {
   std::unique_ptr<replica::Replica> replica_;
   std::optional<LeaderService> leader_service_;
   std::optional<ReadService> read_service_;
+  std::optional<AccessGuard> access_guard_;
   std::optional<rpc::Server> server_;
   std::optional<Archiver> archiver_;
   std::jthread maintenance_thread_;

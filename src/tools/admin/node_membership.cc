@@ -1,6 +1,5 @@
 #include "tools/admin/node_membership.h"
 
-#include <set>
 #include <thread>
 
 #include "cluster/manifest/layout.h"
@@ -15,6 +14,8 @@ using config::Role;
 constexpr std::chrono::milliseconds kPollInterval(200);
 // Well below raft::Options::join_timeout_ms.
 constexpr std::chrono::seconds kJoinRenewalInterval(2);
+// Lets the searches that were sent to a drained node finish.
+constexpr std::chrono::milliseconds kRevocationDelay(500);
 // A new log leader has every running node's heartbeat after this time.
 constexpr std::uint64_t kHeartbeatCollectionMs = 1500;
 
@@ -31,6 +32,30 @@ bool has_work(const pb::Manifest& manifest, const std::string& name) {
     }
   }
   return manifest.controller() == name || manifest::count_assigned_partitions(manifest, name) > 0;
+}
+
+Result<std::uint64_t> read_certificate_serial(const config::ClusterConfig& cluster,
+                                              const std::string& name) {
+  ASSIGN_OR_RETURN(const std::string pem, read_file(cluster.get_certificate_path(name)));
+  ASSIGN_OR_RETURN(const rpc::Principal principal, rpc::parse_principal(pem));
+  if (principal.name == name) return principal.serial;
+  return make_error(StatusCode::kInvalidArgument, "{} is the certificate of {}",
+                    cluster.get_certificate_path(name).string(), principal.name);
+}
+
+bool is_revoked(const pb::Manifest& manifest, std::uint64_t serial) {
+  return std::ranges::count(manifest.revoked_certificates(), serial,
+                            &pb::RevokedCertificate::serial) > 0;
+}
+
+void record_member(pb::Manifest& manifest, const config::NodeConfig& node, bool is_removed) {
+  auto& members = *manifest.mutable_members();
+  const auto existing = std::ranges::find(members, node.name, &pb::Member::name);
+  pb::Member& member = existing == members.end() ? *members.Add() : *existing;
+  member.set_name(node.name);
+  member.set_role(std::string(config::get_role_name(node.role)));
+  member.set_address(node.address);
+  member.set_is_removed(is_removed);
 }
 
 Result<pb::ClusterStatus> get_complete_status(log_client::LogClient& client, Deadline deadline) {
@@ -62,19 +87,40 @@ Status NodeMembership::set_draining(const std::string& name, bool is_draining) {
   return client_.update_manifest(edit, deadline_).status();
 }
 
-Status NodeMembership::add_node(const config::NodeDefinition& node) {
-  if (const auto existing = cluster_.find_node(node.name); !existing.ok()) {
-    ASSIGN_OR_RETURN(cluster_, config::change_cluster_config(config_path_, {.nodes = {node}}));
-  } else if (existing->role != node.role || existing->address != node.address) {
-    return make_error(StatusCode::kAlreadyExists, "node {} already exists with role={} address={}",
-                      node.name, config::get_role_name(existing->role), existing->address);
+Status NodeMembership::write_node_config(const config::NodeDefinition& node) {
+  if (const auto existing = cluster_.find_node(node.name); existing.ok()) {
+    ASSIGN_OR_RETURN(const pb::ManifestResponse state, client_.get_manifest(deadline_));
+    const Result<std::uint64_t> serial = read_certificate_serial(cluster_, node.name);
+    if (!serial.ok() || !is_revoked(state.manifest(), *serial)) {
+      if (existing->role == node.role && existing->address == node.address) return {};
+      return make_error(StatusCode::kAlreadyExists,
+                        "node {} already exists with role={} address={}", node.name,
+                        config::get_role_name(existing->role), existing->address);
+    }
+    // Its removal was interrupted, or used another copy of the file.
+    RETURN_IF_ERROR(
+        config::change_cluster_config(config_path_, {.removed_node_names = {node.name}}).status());
   }
+  ASSIGN_OR_RETURN(cluster_, config::change_cluster_config(config_path_, {.nodes = {node}}));
+  return {};
+}
+
+Status NodeMembership::add_node(const config::NodeDefinition& node) {
+  RETURN_IF_ERROR(write_node_config(node));
   fmt::print(stderr,
              "Copy {0}, tls/ca.crt and tls/{1}.* to the node's machine, and run there:\n"
              "  kestrel serve --config {0} --node {1}\n",
              config_path_.filename().string(), node.name);
-  if (node.role != Role::kLog) return set_draining(node.name, false);
-  return add_log_member(node.name, node.address);
+  if (node.role == Role::kLog) RETURN_IF_ERROR(add_log_member(node.name, node.address));
+  ASSIGN_OR_RETURN(const config::NodeConfig added_node, cluster_.find_node(node.name));
+  const auto record_addition = [&](pb::ManifestUpdate& update) {
+    // Only a controller can write the first manifest, and it records the running nodes.
+    if (update.manifest().version() == 0) return Status();
+    manifest::set_node_draining(*update.mutable_manifest(), node.name, false);
+    record_member(*update.mutable_manifest(), added_node, /*is_removed=*/false);
+    return Status();
+  };
+  return client_.update_manifest(record_addition, deadline_).status();
 }
 
 // The leader drops a silent replica that is not added again, also if this process is killed.
@@ -158,11 +204,48 @@ Status NodeMembership::remove_log_member(const std::string& name) {
   return client_.remove_member(name, deadline_);
 }
 
+Result<std::set<std::uint64_t>> NodeMembership::find_certificate_serials(const std::string& name) {
+  std::set<std::uint64_t> serials;
+  ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, get_complete_status(client_, deadline_));
+  for (const pb::NodeStatus& node : cluster.nodes()) {
+    if (node.name() == name && node.certificate_serial() != 0) {
+      serials.insert(node.certificate_serial());
+    }
+  }
+  const Result<std::uint64_t> file_serial = read_certificate_serial(cluster_, name);
+  if (file_serial.ok()) serials.insert(*file_serial);
+  if (!serials.empty()) return serials;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "node {} is not running, so its certificate file is needed to revoke it: {}",
+                    name, get_message(file_serial.status()));
+}
+
 Status NodeMembership::remove_node(const std::string& name) {
+  ASSIGN_OR_RETURN(const config::NodeConfig node, cluster_.find_node(name));
+  ASSIGN_OR_RETURN(const std::set<std::uint64_t> serials, find_certificate_serials(name));
   RETURN_IF_ERROR(drain_node(name));
+  std::this_thread::sleep_for(kRevocationDelay);
+  const auto record_removal = [&](pb::ManifestUpdate& update) {
+    pb::Manifest& manifest = *update.mutable_manifest();
+    if (manifest.version() == 0) {
+      return absl::FailedPreconditionError("no controller has started the cluster yet");
+    }
+    record_member(manifest, node, /*is_removed=*/true);
+    for (const std::uint64_t serial : serials) {
+      if (is_revoked(manifest, serial)) continue;
+      pb::RevokedCertificate& certificate = *manifest.add_revoked_certificates();
+      certificate.set_node_name(name);
+      certificate.set_serial(serial);
+    }
+    return Status();
+  };
+  RETURN_IF_ERROR(client_.update_manifest(record_removal, deadline_).status());
   ASSIGN_OR_RETURN(cluster_,
                    config::change_cluster_config(config_path_, {.removed_node_names = {name}}));
-  fmt::print(stderr, "Removed {}. Its process can be stopped and its data deleted.\n", name);
+  fmt::print(
+      stderr,
+      "Removed {} and revoked its certificate. Its process can be stopped and its data deleted.\n",
+      name);
   return {};
 }
 

@@ -3,6 +3,8 @@
 // Not thread-safe.
 #pragma once
 
+#include <set>
+
 #include "cluster/config/provisioning.h"
 #include "cluster/log_client/log_client.h"
 
@@ -22,7 +24,8 @@ class NodeMembership {
   // Waits until the node holds no partition, task or controller role.
   Status drain_node(const std::string& name);
   Status cancel_drain(const std::string& name);
-  // Drains the node or removes it from the log's members, then deletes its configuration.
+  // Drains the node or removes it from the log's members, revokes its certificate, and deletes its
+  // configuration.
   Status remove_node(const std::string& name);
   // Adds `node` with the role of `old_name`, waits until it is ready, and removes `old_name`.
   Status replace_node(const std::string& old_name, config::NodeDefinition node);
@@ -34,6 +37,9 @@ class NodeMembership {
   Status set_draining(const std::string& name, bool is_draining);
   // Returns kFailedPrecondition if the other nodes could not take over from `node`.
   Status check_remaining_nodes(const config::NodeConfig& node);
+  // The serial of the node's certificate file, and that of its last heartbeat. Not empty.
+  Result<std::set<std::uint64_t>> find_certificate_serials(const std::string& name);
+  Status write_node_config(const config::NodeDefinition& node);
   Status add_log_member(const std::string& name, const std::string& address);
   Status remove_log_member(const std::string& name);
 

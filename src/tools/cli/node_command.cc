@@ -59,8 +59,8 @@ void add_node_command(CLI::App& app) {
   };
   CLI::App* add = add_command("add", "Add a node", add_node);
   CLI::App* drain = add_command("drain", "Move a node's work to other nodes", drain_node);
-  CLI::App* remove =
-      add_command("remove", "Drain a node and delete its configuration", remove_node);
+  CLI::App* remove = add_command(
+      "remove", "Drain a node, revoke its certificate and delete its configuration", remove_node);
   CLI::App* replace = add_command("replace", "Add a node, then remove another", replace_node);
   for (CLI::App* command : {drain, remove, replace}) {
     command->add_option("name", arguments->existing_name, "Name of the node")->required();

@@ -5,8 +5,11 @@
 #include <string>
 
 #include "base/file.h"
-#include "io/rpc/credentials.h"
 #include "io/rpc/event_loop.h"
+
+namespace boost::asio::ssl {
+class context;
+}
 
 namespace kestrel::load {
 
@@ -22,7 +25,7 @@ struct GatewayAddress {
   std::string authority;  // "host:port".
   std::string host;
   std::string port;
-  rpc::Credentials tls_context;  // Null for plain HTTP.
+  std::shared_ptr<boost::asio::ssl::context> tls_context;  // Null for plain HTTP.
 };
 
 // Parses http(s)://host:port. HTTPS trusts `ca_file`, or the system's authorities if it is empty.

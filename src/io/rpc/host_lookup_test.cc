@@ -1,0 +1,173 @@
+// This program's getaddrinfo answers for names that end in ".test", and sends no query for them.
+#include <dlfcn.h>
+#include <gmock/gmock.h>
+#include <google/protobuf/wrappers.pb.h>
+#include <gtest/gtest.h>
+#include <netdb.h>
+
+#include <condition_variable>
+#include <deque>
+#include <future>
+
+#include "io/rpc/channel.h"
+#include "io/rpc/server.h"
+#include "support/status_assertions.h"
+#include "support/test_credentials.h"
+#include "support/wait_until.h"
+
+namespace kestrel::rpc {
+namespace {
+
+using namespace std::chrono_literals;
+using Text = google::protobuf::StringValue;
+
+constexpr Method<Text, Text> kGetAddress{"test.GetAddress"};
+
+struct DnsRecord {
+  std::string address = "127.0.0.1";
+  int error = 0;
+  bool is_blocked = false;
+};
+
+class FakeDns {
+ public:
+  void set_record(const std::string& host, DnsRecord record) {
+    const std::lock_guard lock(mutex_);
+    records_[host] = std::move(record);
+    condition_.notify_all();
+  }
+
+  DnsRecord find_record(const std::string& host) {
+    std::unique_lock lock(mutex_);
+    ++lookup_counts_[host];
+    condition_.wait(lock, [&] { return !records_[host].is_blocked; });
+    return records_[host];
+  }
+
+  int count_lookups(const std::string& host) {
+    const std::lock_guard lock(mutex_);
+    return lookup_counts_[host];
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::map<std::string, DnsRecord> records_;
+  std::map<std::string, int> lookup_counts_;
+};
+
+FakeDns& get_dns() {
+  static auto* const dns = new FakeDns();
+  return *dns;
+}
+
+class HostLookupTest : public testing::Test {
+ protected:
+  ~HostLookupTest() override { get_dns().set_record(host, {}); }
+
+  // The cache lasts as long as the process, so each test needs new names.
+  static std::string make_host_name() {
+    static int host_count = 0;
+    return fmt::format("host-{}.test", ++host_count);
+  }
+
+  Result<std::uint16_t> start_server(const std::string& listen_host, std::uint16_t listen_port) {
+    Server& server = servers.emplace_back(std::vector{&loop}, credentials);
+    server.add_handler(kGetAddress, [listen_host](Text text, auto respond) {
+      text.set_value(listen_host);
+      respond(std::move(text));
+    });
+    return server.listen(fmt::format("{}:{}", listen_host, listen_port));
+  }
+
+  // Uses a new connection.
+  Result<Text> call_host(const std::string& name, Clock::duration timeout = 60s) {
+    return Channel(loop, credentials, fmt::format("{}:{}", name, port))
+        .call_and_wait(kGetAddress, {}, make_deadline(timeout));
+  }
+
+  EventLoop loop;
+  Credentials credentials = make_test_credentials();
+  std::deque<Server> servers;
+  std::uint16_t port = start_server("127.0.0.1", 0).value();
+  std::string host = make_host_name();
+};
+
+TEST_F(HostLookupTest, LookupMayTakeLongerThanTheSetupTimeout) {
+  get_dns().set_record(host, {.is_blocked = true});
+  auto response = std::async(std::launch::async, [&] { return call_host(host); });
+  EXPECT_EQ(response.wait_for(3s), std::future_status::timeout);
+  get_dns().set_record(host, {});
+  EXPECT_OK(response.get());
+}
+
+TEST_F(HostLookupTest, BlockedLookupIsSharedAndDelaysNoOtherHost) {
+  get_dns().set_record(host, {.is_blocked = true});
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    EXPECT_EQ(call_host(host, 5ms).status().code(), StatusCode::kDeadlineExceeded);
+  }
+  ASSERT_TRUE(wait_until([&] { return get_dns().count_lookups(host) > 0; }));
+  EXPECT_OK(call_host("127.0.0.1"));
+  EXPECT_OK(call_host(make_host_name()));
+  EXPECT_EQ(get_dns().count_lookups(host), 1);
+}
+
+TEST_F(HostLookupTest, KnownAddressIsUsedWhileLookupsFailOrBlock) {
+  ASSERT_OK(call_host(host));
+  for (const DnsRecord& record : {DnsRecord{.error = EAI_AGAIN}, DnsRecord{.is_blocked = true}}) {
+    const int lookup_count = get_dns().count_lookups(host);
+    get_dns().set_record(host, record);
+    ASSERT_TRUE(wait_until([&] {
+      EXPECT_OK(call_host(host));
+      return get_dns().count_lookups(host) > lookup_count;
+    }));
+  }
+  EXPECT_OK(call_host(host));
+}
+
+TEST_F(HostLookupTest, FailedLookupNamesTheHostAndIsRepeated) {
+  get_dns().set_record(host, {.error = EAI_NONAME});
+  EXPECT_THAT(get_message(call_host(host).status()),
+              testing::HasSubstr("cannot resolve host=" + host));
+  get_dns().set_record(host, {});
+  EXPECT_TRUE(wait_until([&] { return call_host(host).ok(); }));
+}
+
+TEST_F(HostLookupTest, ConnectionToOutdatedAddressIsReplaced) {
+  ASSERT_OK(start_server("127.0.0.2", port));
+  ASSERT_OK(call_host(host));
+  get_dns().set_record(host, {.is_blocked = true});
+  ASSERT_TRUE(
+      wait_until([&] { return call_host(host).ok() && get_dns().count_lookups(host) > 1; }));
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  const auto get_server_address = [&] {
+    return channel.call_and_wait(kGetAddress, {}, make_deadline(60s)).value_or(Text()).value();
+  };
+  EXPECT_EQ(get_server_address(), "127.0.0.1");
+  get_dns().set_record(host, {.address = "127.0.0.2"});
+  EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
+}
+
+TEST_F(HostLookupTest, ListenWaitsForNameServerButRejectsUnknownName) {
+  get_dns().set_record(host, {.error = EAI_AGAIN});
+  auto result = std::async(std::launch::async, [&] { return start_server(host, 0); });
+  EXPECT_TRUE(wait_until([&] { return get_dns().count_lookups(host) > 1; }));
+  get_dns().set_record(host, {});
+  EXPECT_OK(result.get());
+  get_dns().set_record(host, {.error = EAI_NONAME});
+  EXPECT_EQ(start_server(host, 0).status().code(), StatusCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace kestrel::rpc
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints,
+                           addrinfo** result) {
+  const auto next = reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (host == nullptr || !std::string_view(host).ends_with(".test")) {
+    return next(host, service, hints, result);
+  }
+  const auto record = kestrel::rpc::get_dns().find_record(host);
+  return record.error != 0 ? record.error : next(record.address.c_str(), service, hints, result);
+}

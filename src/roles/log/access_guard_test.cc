@@ -1,0 +1,161 @@
+// One log replica with provisioned certificates, and clients with the certificates of other roles.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/config/access_policy.h"
+#include "cluster/config/provisioning.h"
+#include "cluster/proto/log_methods.h"
+#include "io/rpc/channel.h"
+#include "roles/log/replica/methods.h"
+#include "support/log_cluster.h"
+#include "support/status_assertions.h"
+#include "support/wait_until.h"
+
+namespace kestrel::log {
+namespace {
+
+using config::Role;
+
+class AccessGuardTest : public testing::Test {
+ protected:
+  AccessGuardTest() {
+    config::ConfigChange change{.setting_assignments = {"log.min_free_mb=0"}};
+    for (const std::string_view role : config::kRoleNames) {
+      const int index = static_cast<int>(change.nodes.size());
+      // Only the log replica listens.
+      change.nodes.push_back({fmt::format("{}-0", role), config::parse_role(role).value(),
+                              index == 0 ? address : fmt::format("127.0.0.1:{}", index)});
+    }
+    cluster = config::create_cluster(directory.get_path(), change).value();
+    start_log();
+    operator_client.emplace(config::open_cluster_context(config_path).value());
+    EXPECT_OK(operator_client->append(make_first_manifest_write(), {.deadline = get_deadline()}));
+  }
+
+  static Deadline get_deadline() { return LogCluster::get_deadline(); }
+
+  config::NodeContext open_context(const std::string& name) const {
+    return config::open_node_context(config_path, name).value();
+  }
+
+  void start_log() {
+    log_node.reset();
+    log_node = LogNode::start(open_context("log-0")).value();
+  }
+
+  // As release 0.1.0 issued them.
+  rpc::Credentials issue_credentials_without_role(const std::string& name) const {
+    const rpc::Identity authority = cluster.read_identity("ca").value();
+    return rpc::make_credentials(authority.certificate_pem,
+                                 rpc::issue_certificate(authority, name, {}).value())
+        .value();
+  }
+
+  template <typename M>
+  Status call_log(const rpc::Credentials& credentials, const M& method,
+                  const typename M::Request& request = {}) {
+    return rpc::Channel(loop, credentials, address)
+        .call_and_wait(method, request, get_deadline())
+        .status();
+  }
+
+  // The roles whose calls reach the method's handler.
+  template <typename M>
+  std::string list_permitted_roles(const M& method, const typename M::Request& request = {}) {
+    std::vector<std::string_view> roles;
+    for (const std::string_view role : config::kRoleNames) {
+      const std::string name = fmt::format("{}-0", role);
+      const Status status = call_log(open_context(name).credentials, method, request);
+      EXPECT_EQ(call_log(issue_credentials_without_role(name), method, request).code(),
+                status.code());
+      if (!absl::IsPermissionDenied(status)) roles.push_back(role);
+    }
+    return fmt::to_string(fmt::join(roles, " "));
+  }
+
+  void revoke_certificate(const std::string& name) {
+    const rpc::Principal node =
+        rpc::parse_principal(cluster.read_identity(name)->certificate_pem).value();
+    const auto add_revocation = [&](pb::ManifestUpdate& update) {
+      update.mutable_manifest()->add_revoked_certificates()->set_serial(node.serial);
+      return Status();
+    };
+    ASSERT_OK(operator_client->update_manifest(add_revocation, get_deadline()));
+  }
+
+  replica::ReplicaCluster reservations;  // Provides a port; never started.
+  const std::string address = reservations.get_address(0);
+  TemporaryDirectory directory;
+  const Path config_path = directory.get_path() / config::kConfigFileName;
+  config::ClusterConfig cluster;
+  std::unique_ptr<LogNode> log_node;
+  std::optional<log_client::LogClient> operator_client;
+  rpc::EventLoop loop;
+};
+
+TEST_F(AccessGuardTest, EachMethodAdmitsOnlyItsRoles) {
+  EXPECT_EQ(list_permitted_roles(log_methods::kConfirm), "log hot cold gateway controller builder");
+  EXPECT_EQ(list_permitted_roles(log_methods::kGetStatus), "gateway controller");
+  EXPECT_EQ(list_permitted_roles(log_methods::kAddMember), "");
+  EXPECT_EQ(list_permitted_roles(log_methods::kRemoveMember), "");
+  EXPECT_EQ(list_permitted_roles(log_methods::kForceRecovery), "");
+  pb::AppendRequest append;
+  *append.mutable_write() = make_delete_write(1);
+  EXPECT_EQ(list_permitted_roles(log_methods::kAppend, append), "gateway");
+  replica::wire::FetchEntriesRequest fetch;
+  fetch.set_cluster_id(cluster.cluster_id);
+  fetch.set_first_index(1);
+  fetch.set_last_index(1);
+  EXPECT_EQ(list_permitted_roles(replica::kFetchEntriesMethod, fetch), "log");
+}
+
+TEST_F(AccessGuardTest, CertificateWithoutRoleNeedsAConfiguredNode) {
+  const Status status = call_log(issue_credentials_without_role("hot-9"), log_methods::kConfirm);
+  EXPECT_EQ(status.code(), StatusCode::kPermissionDenied);
+  EXPECT_THAT(get_message(status), testing::HasSubstr("hot-9"));
+  EXPECT_OK(call_log(issue_credentials_without_role("admin"), log_methods::kGetStatus));
+}
+
+TEST_F(AccessGuardTest, HeartbeatNeedsItsSendersNameAndRole) {
+  pb::NodeStatus node;
+  node.set_name("hot-0");
+  node.set_role("hot");
+  EXPECT_EQ(list_permitted_roles(log_methods::kHeartbeat, node), "hot");
+  node.set_role("controller");
+  EXPECT_EQ(list_permitted_roles(log_methods::kHeartbeat, node), "");
+  node.set_name("hot-1");
+  node.set_role("hot");
+  EXPECT_EQ(list_permitted_roles(log_methods::kHeartbeat, node), "");
+}
+
+TEST_F(AccessGuardTest, RaftMessageNeedsALogCertificateOfItsSender) {
+  replica::wire::DeliverRequest request;
+  request.set_cluster_id(cluster.cluster_id);
+  for (const std::string sender : {"log-0", "log-1", "hot-0"}) {
+    request.mutable_message()->set_sender(sender);
+    EXPECT_EQ(list_permitted_roles(replica::kDeliverMethod, request),
+              sender == "log-0" ? "log" : "");
+  }
+}
+
+TEST_F(AccessGuardTest, RevocationEndsOpenConnectionsAndPrecedesRecovery) {
+  const rpc::Credentials credentials = open_context("gateway-0").credentials;
+  rpc::Channel channel(loop, credentials, address);
+  const auto call_describe = [&] {
+    return channel.call_and_wait(log_methods::kDescribe, {}, get_deadline()).status();
+  };
+  ASSERT_OK(call_describe());
+  revoke_certificate("gateway-0");
+  EXPECT_TRUE(wait_until([&] { return absl::IsUnauthenticated(call_describe()); }));
+
+  // Without its log, the replica never ends recovery.
+  log_node.reset();
+  std::filesystem::remove_all(open_context("log-0").node.data_directory / "replica");
+  start_log();
+  EXPECT_EQ(call_log(credentials, log_methods::kDescribe).code(), StatusCode::kUnauthenticated);
+  EXPECT_OK(call_log(open_context("hot-0").credentials, log_methods::kDescribe));
+}
+
+}  // namespace
+}  // namespace kestrel::log

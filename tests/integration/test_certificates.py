@@ -1,0 +1,90 @@
+"""A node's certificate grants only its role's calls, and only until the node is removed."""
+
+import shutil
+import socket
+import ssl
+import struct
+from contextlib import ExitStack
+
+import pytest
+
+from tests.harness.polling import wait_until
+from tests.harness.processes import run_command
+from tests.harness.served_cluster import ServedCluster
+
+FRAME_HEADER = struct.Struct("<IIQ")
+OK, PERMISSION_DENIED, UNAUTHENTICATED = 0, 7, 16
+METHOD_NAMES = {"log": "log.Describe", "hot": "search.Probe", "cold": "search.Probe"}
+
+
+def connect_to_node(node, tls_directory, identity_name):
+    context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+    context.load_cert_chain(*(tls_directory / f"{identity_name}.{end}" for end in ("crt", "key")))
+    host, port = node.address.split(":")
+    return context.wrap_socket(socket.create_connection((host, port), 60), server_hostname=host)
+
+
+def call_method(connection, method_name):
+    """Send an empty request, and return the response's status code."""
+    method_id = 2166136261
+    for byte in method_name.encode():
+        method_id = (method_id ^ byte) * 16777619 % 2**32
+    connection.sendall(FRAME_HEADER.pack(0, method_id, 1))
+    with connection.makefile("rb") as reader:
+        payload_size, code, _ = FRAME_HEADER.unpack(reader.read(FRAME_HEADER.size))
+        reader.read(payload_size)
+    return code
+
+
+def list_servers(cluster):
+    return [node for node in cluster.nodes.values() if node.role in METHOD_NAMES]
+
+
+def call_node(node, tls_directory, identity_name):
+    with connect_to_node(node, tls_directory, identity_name) as connection:
+        return call_method(connection, METHOD_NAMES[node.role])
+
+
+def test_only_gateway_and_operator_certificates_create_keys(start_cluster, tmp_path):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    tls_directory = shutil.copytree(cluster.directory / "tls", tmp_path / "operator/tls")
+    config_path = shutil.copy(cluster.config_path, tls_directory.parent)
+    for name in ("hot-0", "cold-0", "log-0", "controller-0", "builder-0"):
+        for end in ("crt", "key"):
+            shutil.copy(tls_directory / f"{name}.{end}", tls_directory / f"admin.{end}")
+        with pytest.raises(RuntimeError, match=f"node {name} with role=.* does not permit"):
+            run_command(
+                cluster.binary, "key", "create", "extra", "--scope=admin", "--config", config_path
+            )
+    assert "extra" not in cluster.run_cli("key", "list")
+    assert call_node(cluster.nodes["hot-0"], tls_directory, "cold-0") == PERMISSION_DENIED
+
+
+def test_removal_revokes_the_certificate_on_every_server_permanently(start_cluster, tmp_path):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    name, servers = "gateway-1", list_servers(cluster)
+    old_directory = shutil.copytree(cluster.directory / "tls", tmp_path / "old")
+    with ExitStack() as stack:
+        connections = [
+            (stack.enter_context(connect_to_node(node, old_directory, name)), node.role)
+            for node in servers
+        ]
+
+        def collect_codes():
+            return {call_method(connection, METHOD_NAMES[role]) for connection, role in connections}
+
+        assert collect_codes() == {OK}
+        # The node's heartbeat identifies its certificate.
+        (cluster.directory / f"tls/{name}.crt").unlink()
+        cluster.run_cli("node", "remove", name)
+        wait_until(lambda: collect_codes() == {UNAUTHENTICATED}, "the revocation")
+    cluster.kill_nodes(name)
+
+    address = cluster.nodes[name].address
+    cluster.run_cli("node", "add", name, "--role=gateway", f"--address={address}")
+    cluster.start_nodes(name)
+    cluster.restart_nodes(*(node.name for node in servers))
+    cluster.wait_until_ready()
+    for node in servers:
+        assert call_node(node, old_directory, name) == UNAUTHENTICATED
+        assert call_node(node, cluster.directory / "tls", name) == OK
