@@ -81,7 +81,11 @@ Status File::truncate(std::uint64_t size) const {
 }
 
 Status File::sync() const {
-  return ::fdatasync(descriptor_) == 0 ? Status() : make_file_error(errno, "fdatasync", path_);
+  if (::fdatasync(descriptor_) == 0) return {};
+  const int error_number = errno;
+  // Linux marks the unwritten pages clean. Evicting them makes readers see what the disk holds.
+  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+  return make_file_error(error_number, "fdatasync", path_);
 }
 
 Result<std::uint64_t> File::get_size() const {

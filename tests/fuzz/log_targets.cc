@@ -38,7 +38,7 @@ bool decode_log_segment(std::string_view script) {
   const TemporaryDirectory directory;
   write_input_file(replica::IndexedFiles{directory.get_path(), ".log"}.get_path(1),
                    damage_bytes(bytes, script));
-  replica::SegmentStore store(directory.get_path(), 0, 1 << 20);
+  replica::SegmentStore store({directory.get_path(), ".log"}, 0, 1 << 20);
   raft::wire::LogSummary summary;
   KESTREL_CHECK(store.scan_entries(summary).ok(), "damage must be a gap or a torn tail");
   for (raft::Index index = 1; index <= kEntryCount; ++index) {

@@ -3,7 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <cstring>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "cluster/archive/envelope.h"
@@ -121,6 +123,18 @@ std::optional<ChunkRange> Archive::find_next_chunk(ChunkRange previous) const {
   const std::lock_guard lock(mutex_);
   const auto range = ranges_.upper_bound(previous);
   return range == ranges_.end() ? std::nullopt : std::optional(*range);
+}
+
+std::vector<ChunkRange> Archive::list_gaps(LogPosition last_position) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ChunkRange> gaps;
+  for (const ChunkRange range : ranges_ | std::views::reverse) {
+    if (range.last_position < last_position) gaps.push_back({last_position, range.last_position});
+    last_position = std::min(last_position, range.after_position);
+  }
+  if (last_position > 0) gaps.push_back({last_position, 0});
+  std::ranges::reverse(gaps);
+  return gaps;
 }
 
 }  // namespace kestrel::archive

@@ -42,9 +42,11 @@ class Archive {
   Result<std::shared_ptr<const pb::RecordList>> load_chunk_at(LogPosition position);
 
   Status refresh_listing();
-  // The next two use the last listing, with this object's own changes.
+  // The remaining methods use the last listing, with this object's own changes.
   std::optional<ChunkRange> find_chunk_at(LogPosition position) const;
   std::optional<ChunkRange> find_next_chunk(ChunkRange previous) const;
+  // The positions up to `last_position` that no chunk holds, in ascending order.
+  std::vector<ChunkRange> list_gaps(LogPosition last_position) const;
 
  private:
   const std::shared_ptr<store::ObjectStore> store_;

@@ -39,6 +39,10 @@ TEST_F(ArchiveTest, FindsOverlappingChunksOfAnotherWriterAndReportsGaps) {
   EXPECT_EQ(get_range(*archive.load_chunk_at(2).value()), (ChunkRange{8, 0}));
   EXPECT_EQ(get_range(*archive.load_chunk_at(11).value()), (ChunkRange{12, 10}));
   EXPECT_EQ(archive.load_chunk_at(10).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(archive.list_gaps(8), std::vector<ChunkRange>());
+  EXPECT_EQ(archive.list_gaps(9), (std::vector<ChunkRange>{{9, 8}}));
+  ASSERT_OK(archive.delete_chunk({8, 0}));
+  EXPECT_EQ(archive.list_gaps(20), (std::vector<ChunkRange>{{2, 0}, {10, 5}, {20, 12}}));
 }
 
 TEST_F(ArchiveTest, DetectsEveryCorruptByteAndTruncation) {

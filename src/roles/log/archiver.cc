@@ -27,17 +27,64 @@ Archiver::Archiver(config::Settings settings, const LogStateMachine& state_machi
       archive_(archive),
       reader_(state_machine.get_index(), replica, archive) {}
 
-Result<bool> Archiver::run_step() {
-  const bool is_leader = replica_.get_status().is_leader;
-  if (!is_leader && !settings_.log_trim) return false;
+Result<bool> Archiver::run_step(Clock::time_point now) {
+  const replica::ReplicaStatus status = replica_.get_status();
   applied_position_ = state_machine_.get_summary().state.position;
-  trimmed_position_ = reader_.get_trimmed_position(applied_position_);
-  archived_position_ = std::max<LogPosition>(archived_position_, trimmed_position_);
-  if (is_leader && Clock::now() >= next_scrub_at_) {
-    next_scrub_at_ = make_deadline(std::chrono::seconds(settings_.log_scrub_interval_s));
-    RETURN_IF_ERROR(scrub_next_chunk());
+  trimmed_position_ = find_trimmed_position(status.first_index);
+  max_trimmed_position_ = find_trimmed_position(status.max_first_index);
+  if (!status.is_leader && !settings_.log_trim && max_trimmed_position_ == 0) return false;
+
+  const bool is_scrub_due = now >= next_scrub_at_;
+  if (is_scrub_due || trimmed_position_ != checked_position_) RETURN_IF_ERROR(check_listing());
+  if (is_scrub_due) {
+    next_scrub_at_ = now + std::chrono::seconds(settings_.log_scrub_interval_s);
+    if (status.is_leader) RETURN_IF_ERROR(scrub_next_chunk());
   }
-  return archive_next_chunk(is_leader);
+  return archive_next_chunk(status.is_leader);
+}
+
+// Returns the last position that cannot be read from a log that begins at `first_index`.
+LogPosition Archiver::find_trimmed_position(replica::EntryIndex first_index) const {
+  const RecordIndex::Block block = state_machine_.get_index().find_block_by_entry(first_index);
+  if (!block) return applied_position_;
+  return block->first_entry_index() >= first_index ? block->previous_position()
+                                                   : block->last_position();
+}
+
+// Counts the gaps in the trimmed positions, and makes archiving resume at the first other gap.
+Status Archiver::check_listing() {
+  RETURN_IF_ERROR(archive_.refresh_listing());
+  LogPosition resume_position = std::max<LogPosition>(archived_position_, trimmed_position_);
+  const std::vector<ChunkRange> gaps = archive_.list_gaps(resume_position);
+  std::uint64_t missing_count = 0;
+  for (const ChunkRange gap : gaps) {
+    if (gap.after_position < trimmed_position_) {
+      missing_count += std::min(gap.last_position, trimmed_position_) - gap.after_position;
+    }
+    if (gap.last_position > trimmed_position_) {
+      resume_position = std::min(resume_position, std::max(gap.after_position, trimmed_position_));
+    }
+  }
+  if (missing_count > 0) {
+    spdlog::error(
+        "records are neither in this replica's log nor in the archive: first_position={} "
+        "position_count={}",
+        gaps.front().after_position + 1, missing_count);
+  }
+  missing_position_count_ = missing_count;
+  first_gap_position_ = missing_count > 0 ? gaps.front().after_position + 1 : kNoGap;
+  checked_position_ = trimmed_position_;
+  set_archived_position(resume_position);
+  return {};
+}
+
+// The block that holds `position` stays, because records are derived from whole blocks.
+void Archiver::set_archived_position(LogPosition position) {
+  archived_position_ = position;
+  if (!settings_.log_trim) return;
+  if (const auto block = state_machine_.get_index().find_block_by_position(position)) {
+    replica_.trim_prefix(block->first_entry_index() - 1);
+  }
 }
 
 // Interpolates within the block that contains `position`.
@@ -56,10 +103,12 @@ bool Archiver::has_full_chunk_after(LogPosition position) const {
 Result<bool> Archiver::archive_next_chunk(bool is_leader) {
   std::optional<ChunkRange> range = archive_.find_chunk_at(archived_position_ + 1);
   if (!range) {
-    if (!has_full_chunk_after(archived_position_)) return false;
+    // Records that a peer lacks have too few copies to wait for a full chunk, or for the leader.
+    const bool is_urgent = archived_position_ < max_trimmed_position_;
+    if (!is_urgent && !has_full_chunk_after(archived_position_)) return false;
     RETURN_IF_ERROR(archive_.refresh_listing());
     if (archive_.find_chunk_at(archived_position_ + 1)) return true;
-    if (!is_leader) return false;
+    if (!is_leader && !is_urgent) return false;
     ASSIGN_OR_RETURN(const pb::RecordList chunk, build_chunk(archived_position_, applied_position_,
                                                              settings_.log_chunk_kb << 10));
     if (chunk.records().empty()) return false;
@@ -70,10 +119,8 @@ Result<bool> Archiver::archive_next_chunk(bool is_leader) {
   if (settings_.log_trim) {
     ASSIGN_OR_RETURN(const bool is_intact, verify_chunk(*range));
     if (!is_intact) return true;
-    const auto block = state_machine_.get_index().find_block_by_position(range->last_position);
-    replica_.trim_prefix(block->first_entry_index() - 1);
   }
-  archived_position_ = range->last_position;
+  set_archived_position(range->last_position);
   return true;
 }
 
@@ -120,21 +167,10 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
 }
 
 Status Archiver::scrub_next_chunk() {
-  std::optional<ChunkRange> range = archive_.find_next_chunk(scrubbed_range_);
+  const std::optional<ChunkRange> range = archive_.find_next_chunk(scrubbed_range_);
   if (!range || range->last_position > applied_position_) {
     scrubbed_range_ = {};
-    return archive_.refresh_listing();
-  }
-  if (range->after_position > scrubbed_range_.last_position) {
-    // Chunks are missing. If their records are still local, archiving resumes at the gap.
-    const ChunkRange gap{range->after_position, scrubbed_range_.last_position};
-    archived_position_ =
-        std::min(archived_position_.load(), std::max(gap.after_position, trimmed_position_));
-    if (gap.after_position < trimmed_position_) {
-      scrubbed_range_ = gap;
-      return verify_chunk({std::min(gap.last_position, trimmed_position_), gap.after_position})
-          .status();
-    }
+    return {};
   }
   scrubbed_range_ = *range;
   return verify_chunk(*range).status();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <limits>
 
 #include "cluster/config/settings.h"
 #include "roles/log/log_state_machine.h"
@@ -8,23 +9,36 @@
 
 namespace kestrel::log {
 
-// Keeps the archive complete, away from the acknowledgement path. The leader writes and scrubs
-// chunks. With log.trim, each replica trims only what it has itself read back from the store and
-// compared with its own records. Used by one thread, except for the getters.
+// Keeps the archive complete, away from the acknowledgement path, and is the only caller of
+// Replica::trim_prefix (see the retention invariant in replica/storage.h).
+//
+// The leader writes and scrubs chunks. With log.trim, each replica trims only what it has itself
+// read back from the store and compared with its own records. Records that a replica lacks are not
+// assumed to be archived: the listing is checked, and a gap is filled by any replica that holds its
+// records, or else reported. Used by one thread, except for the getters.
 class Archiver {
  public:
   Archiver(config::Settings settings, const LogStateMachine& state_machine,
            replica::Replica& replica, archive::Archive& archive);
 
   // Writes, verifies and scrubs at most one chunk each. Returns true if more work is waiting.
-  Result<bool> run_step();
+  Result<bool> run_step(Clock::time_point now);
 
-  // Known only on the leader and on replicas that trim.
-  LogPosition get_archived_position() const { return archived_position_; }
-  // Chunks that are corrupt or missing, and that this replica has trimmed.
+  // The archive has no gap up to here. Known only on the leader and where a replica has trimmed.
+  LogPosition get_archived_position() const {
+    return std::min<LogPosition>(archived_position_, first_gap_position_ - 1);
+  }
+  // Positions that are neither in this replica's log nor in the archive.
+  std::uint64_t get_missing_position_count() const { return missing_position_count_; }
+  // Chunks that are corrupt, and that this replica has trimmed.
   std::size_t get_damaged_chunk_count() const { return damaged_chunk_count_; }
 
  private:
+  static constexpr LogPosition kNoGap = std::numeric_limits<LogPosition>::max();
+
+  LogPosition find_trimmed_position(replica::EntryIndex first_index) const;
+  Status check_listing();
+  void set_archived_position(LogPosition position);
   bool has_full_chunk_after(LogPosition position) const;
   Result<bool> archive_next_chunk(bool is_leader);
   Result<pb::RecordList> build_chunk(LogPosition after_position, LogPosition through_position,
@@ -43,10 +57,18 @@ class Archiver {
   // Sampled at the start of each step.
   LogPosition applied_position_ = 0;
   LogPosition trimmed_position_ = 0;
+  // The highest trimmed position of any replica.
+  LogPosition max_trimmed_position_ = 0;
+
+  // The value of trimmed_position_ at the last check_listing.
+  LogPosition checked_position_ = 0;
   archive::ChunkRange scrubbed_range_;
   Deadline next_scrub_at_;
   std::set<archive::ChunkRange> damaged_ranges_;
+  // The local records up to here are archived.
   std::atomic<LogPosition> archived_position_ = 0;
+  std::atomic<LogPosition> first_gap_position_ = kNoGap;
+  std::atomic<std::uint64_t> missing_position_count_ = 0;
   std::atomic<std::size_t> damaged_chunk_count_ = 0;
 };
 

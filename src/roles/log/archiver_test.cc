@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "roles/log/replica/indexed_files.h"
 #include "support/file_corruption.h"
 #include "support/log_cluster.h"
 #include "support/status_assertions.h"
@@ -66,6 +67,40 @@ TEST_F(ArchiverTest, TrimmedRecordsComeFromTheArchiveAndTheirLossIsReported) {
   start_nodes();
   EXPECT_TRUE(wait_until([&] {
     return testing::Value(get_metric("log_damaged_archive_chunks"), testing::Contains(1));
+  }));
+}
+
+// Release 0.1.0 took a log that had lost its oldest segments for a trimmed one.
+TEST_F(ArchiverTest, RecordsThatOneReplicaLostInFirstReleaseAreArchivedAtOnce) {
+  start_and_allow_uploads();
+  const Path obstacle = get_store_directory() / "log/chunks";
+  ASSERT_OK(write_file_atomically(obstacle, "not a directory"));
+  const LogPosition last_position = upload_images(60);
+  const std::vector<std::string> expected_records = read_log(last_position);
+  const auto list_files = [&](int index, const char* extension) {
+    const replica::IndexedFiles files{get_node_config(index).data_directory / "replica", extension};
+    return files.list_indexes().value();
+  };
+  ASSERT_TRUE(wait_until(
+      [&] { return !list_files(0, ".snapshot").empty() && !list_files(1, ".snapshot").empty(); }));
+  stop_nodes();
+  for (const int index : {0, 1}) {
+    const Path directory = get_node_config(index).data_directory / "replica";
+    std::filesystem::remove(replica::IndexedFiles{directory, ".log"}.get_path(1));
+    constexpr std::size_t kFrameHeaderBytes = 32;
+    std::filesystem::resize_file(directory / "term",
+                                 kFrameHeaderBytes + context.cluster.cluster_id.size());
+  }
+  std::filesystem::remove(obstacle);
+  // No chunk fills, so the usual archiving writes none.
+  context.cluster.settings.log_chunk_kb = 16 << 10;
+  start_nodes();
+  archive::Archive archive(context.store);
+  ASSERT_TRUE(wait_until(
+      [&] { return archive.refresh_listing().ok() && archive.list_gaps(last_position).empty(); }));
+  EXPECT_EQ(read_log(last_position), expected_records);
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(get_metric("log_missing_positions"), testing::ElementsAre(0, 0, 0));
   }));
 }
 

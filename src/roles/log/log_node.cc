@@ -43,7 +43,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   options.segment_bytes = 4 * (settings.log_chunk_kb << 10);
   options.snapshot_interval_bytes = 4 * options.segment_bytes;
   options.low_disk_bytes = settings.log_min_free_mb << 20;
-  options.voter_timeout_ms = static_cast<TimeMs>(
+  options.consensus.voter_timeout_ms = static_cast<TimeMs>(
       1000 * std::clamp<std::uint64_t>(settings.log_voter_timeout_s, 1, UINT32_MAX));
   return options;
 }
@@ -90,7 +90,7 @@ class RunningLogNode final : public LogNode {
   Result<bool> run_maintenance_step() {
     const replica::ReplicaStatus status = replica_->get_status();
     if (status.is_recovering) return false;
-    if (state_machine_.get_summary().is_open) return archiver_->run_step();
+    if (state_machine_.get_summary().is_open) return archiver_->run_step(Clock::now());
     if (status.is_leader) RETURN_IF_ERROR(initialize_log(context_, state_machine_, *replica_));
     return false;
   }
@@ -120,6 +120,7 @@ class RunningLogNode final : public LogNode {
     metrics["log_remembered_requests"] = summary.request_count;
     metrics["log_delisted_products"] = summary.delisted_product_count;
     metrics["log_archived_position"] = archiver_->get_archived_position();
+    metrics["log_missing_positions"] = archiver_->get_missing_position_count();
     metrics["log_damaged_archive_chunks"] = archiver_->get_damaged_chunk_count();
   }
 

@@ -35,9 +35,12 @@ class LogStateMachine final : public replica::StateMachine {
   // no records, and the position may have jumped.
   using RecordListener = std::function<void(std::span<pb::Record> records, LogPosition position)>;
 
-  // `max_key_count` must be equal on every replica.
-  explicit LogStateMachine(RecordListener listener = {}, std::size_t max_key_count = kMaxKeyCount)
-      : listener_(std::move(listener)), max_key_count_(max_key_count) {}
+  // The last two arguments must be equal on every replica.
+  explicit LogStateMachine(RecordListener listener = {}, std::size_t max_key_count = kMaxKeyCount,
+                           std::uint64_t max_block_entry_count = RecordIndex::kMaxBlockEntryCount)
+      : listener_(std::move(listener)),
+        max_key_count_(max_key_count),
+        index_(max_block_entry_count) {}
 
   // Returns a serialized pb::AppendResponse.
   std::string apply_entry(const replica::CommittedEntry& entry) override;

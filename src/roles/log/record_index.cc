@@ -6,7 +6,6 @@ namespace kestrel::log {
 namespace {
 
 constexpr std::uint64_t kMaxBlockBytes = 1 << 20;
-constexpr std::uint64_t kMaxBlockEntryCount = 4096;
 
 void stamp_delisted_images(const pb::IndexBlock& block, pb::Record& record) {
   const auto& offsets = block.delisted_position_offsets();
@@ -72,7 +71,7 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
                             std::span<const pb::Record> records) {
   const std::lock_guard lock(mutex_);
   if (blocks_.empty() || blocks_.back()->command_bytes() >= kMaxBlockBytes ||
-      entry.index - blocks_.back()->first_entry_index() >= kMaxBlockEntryCount) {
+      entry.index - blocks_.back()->first_entry_index() >= max_block_entry_count_) {
     if (records.empty()) return;
     pb::IndexBlock& block = *blocks_.emplace_back(std::make_shared<pb::IndexBlock>());
     block.set_first_entry_index(entry.index);

@@ -36,6 +36,11 @@ class RecordIndex {
  public:
   using Block = std::shared_ptr<const pb::IndexBlock>;
 
+  static constexpr std::uint64_t kMaxBlockEntryCount = 4096;
+
+  explicit RecordIndex(std::uint64_t max_block_entry_count = kMaxBlockEntryCount)
+      : max_block_entry_count_(max_block_entry_count) {}
+
   // Must be called for each entry that has a command, with the records that it produced.
   void add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
                  std::span<const pb::Record> records);
@@ -52,6 +57,7 @@ class RecordIndex {
   template <typename Value>
   Block find_block(Value (pb::IndexBlock::*get_end)() const, Value value) const;
 
+  const std::uint64_t max_block_entry_count_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<pb::IndexBlock>> blocks_;  // Only the last one changes.
 };

@@ -54,12 +54,4 @@ Result<LogPosition> RecordReader::find_position_before(TimeMs time_ms,
   }
 }
 
-LogPosition RecordReader::get_trimmed_position(LogPosition applied_position) const {
-  const replica::EntryIndex first_index = replica_.get_status().first_index;
-  const RecordIndex::Block block = index_.find_block_by_entry(first_index);
-  if (!block) return applied_position;
-  return block->first_entry_index() >= first_index ? block->previous_position()
-                                                   : block->last_position();
-}
-
 }  // namespace kestrel::log

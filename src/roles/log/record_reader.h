@@ -20,9 +20,6 @@ class RecordReader {
   // Returns the last position of the last record before `time_ms`, at most `applied_position`.
   Result<LogPosition> find_position_before(TimeMs time_ms, LogPosition applied_position) const;
 
-  // read_local_records serves the positions after the returned one.
-  LogPosition get_trimmed_position(LogPosition applied_position) const;
-
  private:
   const RecordIndex& index_;
   replica::Replica& replica_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "roles/log/record_index.h"
 #include "support/log_writes.h"
 
@@ -18,35 +20,33 @@ class TailCacheTest : public testing::Test {
     cache.add_records({&record, 1}, record.last_position());
   }
 
-  void request_records(LogPosition after_position) {
+  std::future<Result<pb::ReadRecordsResponse>> request_records(LogPosition after_position) {
     pb::ReadRecordsRequest request;
     request.set_after_position(after_position);
     request.set_wait_ms(3'600'000);
-    cache.read_records(request, [this](auto result) { response = std::move(result); });
+    const auto promise = std::make_shared<std::promise<Result<pb::ReadRecordsResponse>>>();
+    cache.read_records(request, [promise](auto result) { promise->set_value(std::move(result)); });
+    return promise->get_future();
   }
 
   rpc::EventLoop loop;
   TailCache cache{loop, 30'000};
-  Result<pb::ReadRecordsResponse> response;
 };
 
 TEST_F(TailCacheTest, EvictedRecordsAreOutOfRange) {
   for (const LogPosition position : {0, 100, 200}) add_record(position);
-  request_records(100);
-  EXPECT_EQ(response.value().records_size(), 2);
-  request_records(99);
-  EXPECT_EQ(response.status().code(), StatusCode::kOutOfRange);
+  EXPECT_EQ(request_records(100).get().value().records_size(), 2);
+  EXPECT_EQ(request_records(99).get().status().code(), StatusCode::kOutOfRange);
 }
 
 TEST_F(TailCacheTest, WaitingReaderDoesNotSkipTheRecordsOfAnInstalledSnapshot) {
   add_record(0);
-  request_records(100);
+  auto response = request_records(100);
   loop.run_and_wait([&] {
     cache.add_records({}, 500);
     add_record(500);
   });
-  loop.run_and_wait([] {});
-  EXPECT_EQ(response.status().code(), StatusCode::kOutOfRange);
+  EXPECT_EQ(response.get().status().code(), StatusCode::kOutOfRange);
 }
 
 }  // namespace

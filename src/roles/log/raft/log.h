@@ -43,7 +43,7 @@ class Log {
   // Replaces the entries from entry->index() on, which must not exceed get_last_index() + 1.
   void append_entry(EntryPointer entry);
   void reset_to_snapshot(wire::LogSummary summary, Index commit_index);
-  void set_first_index(Index index) { first_index_ = std::max(first_index_, index); }
+  void set_first_index(Index index) { first_index_ = index; }
   // Evicts durable entries up to `last_index` while more than `retained_bytes` are cached.
   void evict_entries(Index last_index, std::size_t retained_bytes);
 

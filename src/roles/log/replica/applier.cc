@@ -6,7 +6,7 @@ namespace kestrel::replica {
 namespace {
 
 // Longer runs would delay heartbeats.
-constexpr std::chrono::milliseconds kApplyTimeSlice(10);
+constexpr TimeMs kApplyTimeSliceMs = 10;
 constexpr std::size_t kApplyBatchBytes = 1 << 20;
 
 CommittedEntry make_committed_entry(const raft::wire::Entry& entry) {
@@ -33,7 +33,7 @@ Status Applier::restore_snapshot(raft::Index index) {
 }
 
 bool Applier::apply_entries(const raft::Consensus& consensus) {
-  const Deadline deadline = make_deadline(kApplyTimeSlice);
+  const TimeMs deadline_ms = environment_.get_monotonic_time_ms() + kApplyTimeSliceMs;
   const raft::Index commit_index = consensus.get_commit_index();
   while (applied_index_ < commit_index) {
     if (unapplied_entries_.empty()) {
@@ -51,7 +51,7 @@ bool Applier::apply_entries(const raft::Consensus& consensus) {
     }
     apply_entry(unapplied_entries_.front(), consensus.get_log().get_durable_index());
     unapplied_entries_.pop_front();
-    if (Clock::now() >= deadline) return true;
+    if (environment_.get_monotonic_time_ms() >= deadline_ms) return true;
   }
   return false;
 }
@@ -121,7 +121,8 @@ void Applier::apply_entry(const raft::EntryPointer& entry, raft::Index durable_i
     recent_entries_.push_back(entry);
     recent_bytes_ += raft::get_entry_bytes(*entry);
     // An entry can be committed by its peers before it is on the local disk.
-    while (recent_bytes_ > kCachedEntryBytes && recent_entries_.front()->index() <= durable_index) {
+    while (recent_bytes_ > cached_entry_bytes_ &&
+           recent_entries_.front()->index() <= durable_index) {
       recent_bytes_ -= raft::get_entry_bytes(*recent_entries_.front());
       recent_entries_.pop_front();
     }

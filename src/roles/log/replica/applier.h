@@ -8,19 +8,21 @@
 #include <mutex>
 
 #include "roles/log/raft/consensus.h"
+#include "roles/log/replica/environment.h"
 #include "roles/log/replica/replica.h"
 #include "roles/log/replica/storage.h"
 
 namespace kestrel::replica {
 
-// The size of the log suffix that stays in memory, for followers and for readers.
-inline constexpr std::size_t kCachedEntryBytes = 64 << 20;
-
 class Applier {
  public:
-  // `state_machine` and `storage` must outlive the applier.
-  Applier(StateMachine& state_machine, Storage& storage)
-      : state_machine_(state_machine), storage_(storage) {}
+  // The first three arguments must outlive the applier.
+  Applier(StateMachine& state_machine, Storage& storage, const Environment& environment,
+          std::size_t cached_entry_bytes)
+      : state_machine_(state_machine),
+        storage_(storage),
+        environment_(environment),
+        cached_entry_bytes_(cached_entry_bytes) {}
 
   Status restore_snapshot(raft::Index index);
   SnapshotWriter capture_snapshot() { return state_machine_.capture_snapshot(); }
@@ -54,6 +56,8 @@ class Applier {
 
   StateMachine& state_machine_;
   Storage& storage_;
+  const Environment& environment_;
+  const std::size_t cached_entry_bytes_;
   std::deque<raft::EntryPointer> unapplied_entries_;
   std::deque<Proposal> proposals_;
   std::map<std::uint64_t, Read> reads_;

@@ -1,34 +1,18 @@
-// Start-up, client operations and the processing of consensus output.
+// Start-up, the operations of clients and peers, and the processing of consensus output.
 #include "roles/log/replica/driver.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/random.h>
 
-#include <thread>
-
-#include "roles/log/raft/quorum.h"
+#include <utility>
 
 namespace kestrel::replica {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr auto kTickInterval = 10ms;
-constexpr auto kRetryDelay = 100ms;
+constexpr TimeMs kRetryDelayMs = 100;
 // Bounds the entries that are not yet both committed and on the local disk.
 constexpr std::size_t kMaxPendingBytes = 128 << 20;
 constexpr std::size_t kMaxPendingReads = 100'000;
 constexpr std::size_t kLoadBytes = 1 << 20;
-
-raft::ClockReading read_clocks() {
-  return {Clock::now().time_since_epoch() / 1ms, get_wall_time_ms()};
-}
-
-raft::Incarnation generate_incarnation() {
-  raft::Incarnation incarnation = 0;
-  KESTREL_CHECK(::getentropy(&incarnation, sizeof(incarnation)) == 0, "errno={}", errno);
-  return incarnation | 1;
-}
 
 raft::wire::Configuration encode_configuration(const std::vector<Member>& members) {
   raft::wire::Configuration configuration;
@@ -47,46 +31,25 @@ rpc::Callback<std::string> discard_result(Replica::StatusCallback done) {
 
 }  // namespace
 
-Result<std::unique_ptr<Replica>> Replica::open(ReplicaOptions options, rpc::EventLoop& loop,
-                                               rpc::Server& server, StateMachine& state_machine) {
-  auto driver = std::make_unique<Driver>(std::move(options), loop, state_machine);
-  RETURN_IF_ERROR(driver->start_replica(server));
-  return driver;
+Driver::Driver(ReplicaOptions options, std::unique_ptr<Environment> environment,
+               StateMachine& state_machine)
+    : environment_(std::move(environment)),
+      incarnation_(environment_->generate_random_bits() | 1),
+      context_(std::move(options), *environment_, *this),
+      applier_(state_machine, context_.storage, *environment_, context_.options.cached_entry_bytes),
+      repair_(context_) {}
+
+Result<LoadedState> Driver::load_state() {
+  ASSIGN_OR_RETURN(LoadedState loaded, context_.storage.load_state());
+  ASSIGN_OR_RETURN(free_disk_bytes_,
+                   context_.storage.check_disk_space(context_.options.low_disk_bytes));
+  return loaded;
 }
 
-Driver::Driver(ReplicaOptions options, rpc::EventLoop& loop, StateMachine& state_machine)
-    : options_(std::move(options)),
-      incarnation_(generate_incarnation()),
-      loop_(loop),
-      storage_(options_),
-      applier_(state_machine, storage_),
-      fetcher_(options_),
-      transport_(std::make_unique<Transport>(options_, loop)) {}
-
-Driver::~Driver() {
-  loop_.run_and_wait([this] {
-    *is_stopped_ = true;
-    timer_.reset();
-    transport_.reset();
-  });
-  fetcher_.cancel_transfers();
-  for (auto* worker : {&transfer_worker_, &snapshot_worker_, &read_worker_, &write_worker_}) {
-    worker->stop();
-  }
-}
-
-Status Driver::start_replica(rpc::Server& server) {
-  ASSIGN_OR_RETURN(LoadedState loaded, storage_.load_state());
-  ASSIGN_OR_RETURN(free_disk_bytes_, storage_.check_disk_space(options_.low_disk_bytes));
-  Status status;
-  loop_.run_and_wait([&] {
-    status = adopt_state(std::move(loaded));
-    if (!status.ok()) return;
-    timer_ = std::make_unique<rpc::Timer>(loop_);
-    timer_->schedule(make_deadline(kTickInterval), [this] { handle_tick(); });
-  });
-  if (status.ok()) add_handlers(server);
-  return status;
+Status Driver::start_replica(LoadedState loaded) {
+  RETURN_IF_ERROR(adopt_state(std::move(loaded)));
+  context_.jobs.post_task([this] { run_maintenance(); });
+  return {};
 }
 
 void Driver::propose(std::string command, rpc::Callback<std::string> done) {
@@ -95,9 +58,15 @@ void Driver::propose(std::string command, rpc::Callback<std::string> done) {
       return make_error(StatusCode::kInvalidArgument, "command size={} is not in [1, {}]",
                         command.size(), kMaxCommandBytes);
     }
-    if (is_disk_full_) return absl::ResourceExhaustedError("the log leader's disk is full");
-    if (consensus_->get_log().get_cached_bytes() > kMaxPendingBytes) {
-      return absl::ResourceExhaustedError("the log has too many uncommitted bytes");
+    if (is_disk_full_) {
+      return make_error(StatusCode::kResourceExhausted, "the log leader's disk is full: name={}",
+                        context_.options.name);
+    }
+    if (const std::size_t bytes = consensus_->get_log().get_cached_bytes();
+        bytes > kMaxPendingBytes) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "the log has too many uncommitted bytes: pending_bytes={} limit={}", bytes,
+                        kMaxPendingBytes);
     }
     return consensus_->propose_command(std::move(command));
   };
@@ -105,7 +74,7 @@ void Driver::propose(std::string command, rpc::Callback<std::string> done) {
 }
 
 void Driver::confirm_read(rpc::Callback<ReadConfirmation> done) {
-  post_task([this, done = std::move(done)]() mutable {
+  context_.jobs.post_task([this, done = std::move(done)]() mutable {
     Status status = check_admission();
     if (status.ok()) status = consensus_->begin_read(next_read_id_);
     if (!status.ok()) return done(status);
@@ -124,15 +93,15 @@ void Driver::remove_member(std::string name, StatusCallback done) {
 }
 
 void Driver::force_recovery() {
-  post_task([this] {
+  context_.jobs.post_task([this] {
     spdlog::warn("forced recovery: no longer waiting for log members that do not answer");
-    is_recovery_forced_ = may_discard_gap_ = true;
+    is_recovery_forced_ = true;
     if (consensus_) consensus_->force_recovery();
   });
 }
 
 void Driver::trim_prefix(EntryIndex index) {
-  post_task([this, index] { requested_trim_index_ = std::max(requested_trim_index_, index); });
+  context_.jobs.post_task([this, index] { trim_index_ = index; });
 }
 
 Result<std::vector<CommittedEntry>> Driver::read_entries(EntryIndex first_index,
@@ -148,58 +117,100 @@ ReplicaStatus Driver::get_status() const {
   return status;
 }
 
-void Driver::post_task(std::function<void()> task) {
-  loop_.post([this, is_stopped = is_stopped_, task = std::move(task)] {
-    if (*is_stopped) return;
-    if (consensus_) consensus_->advance_clock(read_clocks());
-    task();
-    schedule_output();
+void Driver::handle_delivery(wire::DeliverRequest request) {
+  run_task([&] {
+    context_.peers.observe_request(request);
+    if (!consensus_) return repair_.observe_message(request.message());
+    consensus_->handle_message(std::move(*request.mutable_message()));
   });
 }
 
-Status Driver::adopt_state(LoadedState loaded) {
-  raft::Options consensus_options{options_.name, incarnation_,
-                                  encode_configuration(options_.initial_members)};
-  consensus_options.voter_timeout_ms = options_.voter_timeout_ms;
-  const raft::Log log(loaded.state.summary, 1, consensus_options.initial_configuration);
-  for (const auto& member : log.get_configuration().members()) transport_->observe_member(member);
-  majority_size_ = log.get_configuration().members_size() / 2 + 1;
-  snapshot_index_ = loaded.state.snapshot_index;
-  snapshot_bytes_ = storage_.get_snapshots().get_size(snapshot_index_);
-  gap_ = loaded.gap;
-  if (gap_) return {};
+Result<wire::FetchEntriesResponse> Driver::serve_entries(const wire::FetchEntriesRequest& request) {
+  SegmentStore& segments = context_.storage.get_segments();
+  const std::uint64_t truncation_count = segments.get_truncation_count();
+  ASSIGN_OR_RETURN(const raft::Entries entries,
+                   segments.read_entries(request.first_index(), request.last_index(),
+                                         context_.options.transfer_bytes));
+  if (segments.get_truncation_count() != truncation_count) {
+    return make_error(StatusCode::kAborted, "the log was truncated during the read: first_index={}",
+                      request.first_index());
+  }
+  wire::FetchEntriesResponse response;
+  response.set_log_version(incarnation_ + truncation_count);
+  for (const raft::EntryPointer& entry : entries) *response.add_entries() = *entry;
+  return response;
+}
 
-  if (snapshot_index_ > 0) RETURN_IF_ERROR(applier_.restore_snapshot(snapshot_index_));
-  consensus_ =
-      std::make_unique<raft::Consensus>(consensus_options, std::move(loaded.state), read_clocks());
-  if (is_recovery_forced_) consensus_->force_recovery();
-  publish_status();
-  return {};
+Result<wire::FetchSnapshotResponse> Driver::serve_snapshot(
+    const wire::FetchSnapshotRequest& request) {
+  const SnapshotStore& snapshots = context_.storage.get_snapshots();
+  raft::Index index = request.snapshot_index();
+  if (index == 0) {
+    ASSIGN_OR_RETURN(const raft::wire::LogSummary summary, snapshots.find_newest_snapshot());
+    index = summary.last_index();
+  }
+  if (index == 0) {
+    context_.jobs.post_task([this] {
+      if (snapshotter_) snapshotter_->require_snapshot();
+    });
+    return make_error(StatusCode::kUnavailable, "the log replica has no valid snapshot: name={}",
+                      context_.options.name);
+  }
+  wire::FetchSnapshotResponse response;
+  ASSIGN_OR_RETURN(*response.mutable_data(),
+                   snapshots.read_chunk(index, request.offset(), context_.options.transfer_bytes));
+  response.set_snapshot_index(index);
+  response.set_term(get_status().term);
+  return response;
+}
+
+void Driver::run_task(const Task& task) {
+  if (is_stopped_) return;
+  if (consensus_) consensus_->advance_clock(read_clocks());
+  task();
+  // Deferring output until the queued inputs have run lets them share messages and an fsync.
+  if (!consensus_ || std::exchange(is_output_scheduled_, true)) return;
+  environment_->post_task(Thread::kLoop, 0, [this] {
+    if (!is_stopped_) process_output();
+  });
 }
 
 void Driver::stop_with_error(const Status& status) {
-  *is_stopped_ = true;
-  timer_->cancel();
+  is_stopped_ = true;
   {
     const std::lock_guard lock(status_mutex_);
     status_ = {};
   }
   applier_.abandon_operations(0);
-  KESTREL_CHECK(options_.on_fatal_error, "log replica failed: {}", status.ToString());
-  options_.on_fatal_error(status);
+  KESTREL_CHECK(context_.options.on_fatal_error, "log replica failed: {}", status.ToString());
+  context_.options.on_fatal_error(status);
 }
 
-void Driver::handle_tick() {
-  timer_->schedule(make_deadline(kTickInterval), [this] { handle_tick(); });
-  post_task([this] { run_maintenance(); });
+raft::ClockReading Driver::read_clocks() const {
+  return {environment_->get_monotonic_time_ms(), environment_->get_wall_time_ms()};
 }
 
-// Deferring output until the queued inputs have run lets them share messages and an fsync.
-void Driver::schedule_output() {
-  if (!consensus_ || std::exchange(is_output_scheduled_, true)) return;
-  loop_.post([this, is_stopped = is_stopped_] {
-    if (!*is_stopped) process_output();
-  });
+Status Driver::adopt_state(LoadedState loaded) {
+  raft::Options options = context_.options.consensus;
+  options.name = context_.options.name;
+  options.incarnation = incarnation_;
+  options.initial_configuration = encode_configuration(context_.options.initial_members);
+  const raft::Log log(loaded.state.summary, 1, options.initial_configuration);
+  context_.peers.observe_configurations(log);
+  if (!loaded.is_complete()) {
+    repair_.begin_repair(std::move(loaded), log.get_configuration().members_size());
+    return {};
+  }
+
+  const raft::Index snapshot_index = loaded.state.snapshot_index;
+  if (snapshot_index > 0) RETURN_IF_ERROR(applier_.restore_snapshot(snapshot_index));
+  consensus_ =
+      std::make_unique<raft::Consensus>(std::move(options), std::move(loaded.state), read_clocks());
+  snapshotter_ = std::make_unique<Snapshotter>(context_, *consensus_, applier_, snapshot_index);
+  scrubber_ = std::make_unique<Scrubber>(context_, consensus_->get_log(), *snapshotter_);
+  if (is_recovery_forced_) consensus_->force_recovery();
+  publish_status();
+  return {};
 }
 
 void Driver::process_output() {
@@ -209,78 +220,89 @@ void Driver::process_output() {
     return stop_with_error(make_error(StatusCode::kDataLoss,
                                       "the leader's log contradicts entries committed here; if "
                                       "this follows a forced recovery, remove directory={}",
-                                      options_.directory.string()));
+                                      context_.options.directory.string()));
   }
-  if (output.write) write_batch(*std::move(output.write));
-  const raft::Log& log = consensus_->get_log();
-  for (const auto* replica : raft::list_replicas(log.get_configuration())) {
-    transport_->observe_member(*replica);
-  }
-  for (const auto& member : log.get_configuration(1).members()) {
-    if (transport_->get_address(member.name()).empty()) transport_->observe_member(member);
-  }
-  for (raft::wire::Message& message : output.messages) {
-    transport_->send_message(std::move(message), is_own_disk_low());
-  }
+  if (output.write) write_batch(*std::move(output.write), 0);
+  if (!output.messages.empty()) context_.peers.observe_configurations(consensus_->get_log());
+  for (raft::wire::Message& message : output.messages) send_message(std::move(message));
   for (const raft::LoadRequest& request : output.loads) load_entries(request);
-  if (!output.snapshot_source.empty()) fetch_snapshot(output.snapshot_source);
+  if (!output.snapshot_source.empty()) snapshotter_->fetch_snapshot(output.snapshot_source);
 
   observe_leadership();
   for (const raft::ConfirmedRead& read : output.confirmed_reads) applier_.confirm_read(read);
-  if (!is_installing_snapshot_ && applier_.apply_entries(*consensus_)) post_task([] {});
-  consensus_->evict_entries(consensus_->get_commit_index(), kCachedEntryBytes);
+  if (!snapshotter_->is_installing() && applier_.apply_entries(*consensus_)) {
+    context_.jobs.post_task([] {});
+  }
+  consensus_->evict_entries(consensus_->get_commit_index(), context_.options.cached_entry_bytes);
   publish_status();
-  applier_.complete_reads(consensus_->get_entry_time_ms());
+  if (applier_.get_read_count() > 0) applier_.complete_reads(consensus_->get_entry_time_ms());
 }
 
-void Driver::write_batch(raft::WriteBatch batch) {
-  write_worker_.post([this, batch = std::move(batch)] {
-    Status status = storage_.write_batch(batch);
-    while (absl::IsResourceExhausted(status) && !*is_stopped_) {
+void Driver::send_message(raft::wire::Message message) {
+  const std::string& address = context_.peers.get_address(message.recipient());
+  if (address.empty()) return;
+  wire::DeliverRequest request;
+  request.set_cluster_id(context_.options.cluster_id);
+  request.set_sender_address(context_.options.address);
+  request.set_is_disk_low(is_own_disk_low());
+  request.set_first_stored_index(consensus_->get_log().get_first_index());
+  *request.mutable_message() = std::move(message);
+  environment_->send_request(address, std::move(request));
+}
+
+void Driver::write_batch(raft::WriteBatch batch, TimeMs delay_ms) {
+  environment_->post_task(Thread::kWrite, delay_ms, [this, batch = std::move(batch)]() mutable {
+    const Status status = context_.storage.write_batch(batch);
+    if (absl::IsResourceExhausted(status) && !is_stopped_) {
       if (!is_disk_full_.exchange(true)) spdlog::error("log write waits: {}", get_message(status));
-      std::this_thread::sleep_for(kRetryDelay);
-      status = storage_.write_batch(batch);
+      return write_batch(std::move(batch), kRetryDelayMs);
     }
     is_disk_full_ = false;
-    post_task([this, status, snapshot_index = batch.installed_snapshot_index]() mutable {
-      if (status.ok() && snapshot_index > 0) {
-        is_installing_snapshot_ = false;
-        snapshot_index_ = snapshot_index;
-        status = applier_.restore_snapshot(snapshot_index);
-      }
-      status.ok() ? consensus_->handle_write_completed() : stop_with_error(status);
-    });
+    context_.jobs.post_task(
+        [this, status = status, snapshot_index = batch.installed_snapshot_index]() mutable {
+          if (status.ok() && snapshot_index > 0)
+            status = snapshotter_->finish_installation(snapshot_index);
+          status.ok() ? consensus_->handle_write_completed() : stop_with_error(status);
+        });
   });
 }
 
 void Driver::load_entries(const raft::LoadRequest& request) {
-  read_worker_.post([this, request, last_index = consensus_->get_log().get_durable_index()] {
-    auto entries =
-        storage_.get_segments().read_entries(request.first_index, last_index, kLoadBytes);
+  const raft::Index last_index = consensus_->get_log().get_durable_index();
+  environment_->post_task(Thread::kRead, 0, [this, request, last_index] {
+    raft::Entries entries = context_.storage.get_segments()
+                                .read_entries(request.first_index, last_index, kLoadBytes)
+                                .value_or(raft::Entries());
     // Consensus repeats a failed request at once, so a failure is reported after a delay.
-    read_worker_.post_after(entries.ok() ? 0ms : kRetryDelay, [this, request, entries] {
-      post_task([this, request, entries] {
-        consensus_->handle_loaded_entries(request, entries.value_or(raft::Entries()));
-      });
-    });
+    const TimeMs delay_ms = entries.empty() ? kRetryDelayMs : 0;
+    context_.jobs.post_task(
+        [this, request, entries = std::move(entries)] {
+          consensus_->handle_loaded_entries(request, entries);
+        },
+        delay_ms);
   });
 }
 
 Status Driver::check_admission() {
-  if (!consensus_) return absl::FailedPreconditionError("the log replica is repairing its files");
+  if (!consensus_) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the log replica is repairing its files: name={}", context_.options.name);
+  }
   observe_leadership();
   RETURN_IF_ERROR(consensus_->check_leadership());
   if (applier_.get_read_count() < kMaxPendingReads) return {};
-  return absl::ResourceExhaustedError("the log has too many unconfirmed reads");
+  return make_error(StatusCode::kResourceExhausted,
+                    "the log has too many unconfirmed reads: limit={}", kMaxPendingReads);
 }
 
 void Driver::submit_operation(LeaderOperation operation, rpc::Callback<std::string> done) {
-  post_task([this, operation = std::move(operation), done = std::move(done)]() mutable {
-    if (const Status status = check_admission(); !status.ok()) return done(status);
-    const Result<raft::EntryId> id = operation();
-    if (!id.ok()) return done(id.status());
-    applier_.add_proposal(*id, std::move(done));
-  });
+  context_.jobs.post_task(
+      [this, operation = std::move(operation), done = std::move(done)]() mutable {
+        if (const Status status = check_admission(); !status.ok()) return done(status);
+        const Result<raft::EntryId> id = operation();
+        if (!id.ok()) return done(id.status());
+        applier_.add_proposal(*id, std::move(done));
+      });
 }
 
 void Driver::observe_leadership() {
@@ -288,46 +310,6 @@ void Driver::observe_leadership() {
   if (std::exchange(leading_term_, term) != term) {
     applier_.abandon_operations(consensus_->get_commit_index());
   }
-}
-
-void Driver::publish_status() {
-  const raft::Log& log = consensus_->get_log();
-  const raft::Index applied_index = applier_.get_applied_index();
-  if (!catch_up_index_ && !consensus_->is_recovering() && consensus_->has_commit_in_term() &&
-      !consensus_->get_leader_name().empty()) {
-    catch_up_index_ = consensus_->get_commit_index();
-  }
-  ReplicaStatus status;
-  status.is_recovering = !catch_up_index_ || applied_index < *catch_up_index_;
-  status.term = consensus_->get_term();
-  status.is_leader = consensus_->is_leader() && !status.is_recovering &&
-                     log.get_id(applied_index).term == status.term;
-  status.leader_name = consensus_->get_leader_name();
-  status.leader_address = transport_->get_address(status.leader_name);
-  for (const raft::wire::Member* member : raft::list_replicas(log.get_configuration())) {
-    status.members.push_back({member->name(), transport_->get_address(member->name()),
-                              member->is_voter(), member->is_demoted() && !member->is_voter()});
-  }
-  status.awaited_members = consensus_->get_awaited_peers();
-  status.first_index = log.get_first_index();
-  status.commit_index = consensus_->get_commit_index();
-  status.snapshot_index = snapshot_index_;
-  status.log_bytes = log_bytes_;
-  status.free_disk_bytes = free_disk_bytes_;
-  const auto has_space = [this](const std::string& name) { return !transport_->is_disk_low(name); };
-  status.is_disk_low =
-      is_own_disk_low() || !raft::get_majority_value(log.get_configuration(), has_space);
-
-  if (status.leader_name != status_.leader_name || status.is_recovering != status_.is_recovering) {
-    spdlog::info("log state: term={} leader={} is_recovering={} commit_index={}", status.term,
-                 status.leader_name, status.is_recovering, status.commit_index);
-  }
-  const std::lock_guard lock(status_mutex_);
-  status_ = std::move(status);
-}
-
-bool Driver::is_own_disk_low() const {
-  return is_disk_full_ || free_disk_bytes_ < options_.low_disk_bytes;
 }
 
 }  // namespace kestrel::replica

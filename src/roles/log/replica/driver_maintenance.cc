@@ -1,51 +1,61 @@
-// Recurring jobs: disk space, snapshots and trimming.
+// Recurring jobs and the published status.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "roles/log/raft/quorum.h"
 #include "roles/log/replica/driver.h"
 
 namespace kestrel::replica {
+namespace {
 
-using namespace std::chrono_literals;
+constexpr TimeMs kTickIntervalMs = 10;
+constexpr TimeMs kDiskCheckIntervalMs = 100;
+constexpr TimeMs kCreationCheckIntervalMs = 1000;
+constexpr TimeMs kReportIntervalMs = 10'000;
+
+}  // namespace
 
 void Driver::run_maintenance() {
-  if (gap_) {
-    if (repair_job_.is_due()) repair_gap(*gap_);
-    return;
+  JobRunner& jobs = context_.jobs;
+  jobs.post_task([this] { run_maintenance(); }, kTickIntervalMs);
+  if (!consensus_) {
+    return repair_.run_job(is_recovery_forced_, [this](LoadedState loaded) {
+      if (const Status status = adopt_state(std::move(loaded)); !status.ok())
+        stop_with_error(status);
+    });
   }
-  if (disk_job_.is_due()) check_disk_space();
-  if (snapshot_job_.is_due()) take_snapshot();
-  if (trim_job_.is_due()) trim_log();
-  if (scrub_job_.is_due()) scrub_log();
-  if (repair_job_.is_due()) repair_damaged_entries();
+  if (jobs.is_due(disk_job_)) check_disk_space();
+  snapshotter_->run_jobs(trim_index_);
+  scrubber_->run_jobs();
   if (!consensus_->is_recovering()) return;
-  if (creation_job_.is_due()) check_cluster_creation();
-  if (report_job_.is_due()) report_recovery();
+  if (jobs.is_due(creation_job_)) check_cluster_creation();
+  if (jobs.is_due(report_job_)) report_recovery();
 }
 
 void Driver::check_disk_space() {
-  run_job(
-      disk_job_, read_worker_,
-      [this] { return storage_.check_disk_space(options_.low_disk_bytes); },
+  context_.jobs.run_job(
+      disk_job_, Thread::kRead,
+      [this] { return context_.storage.check_disk_space(context_.options.low_disk_bytes); },
       [this](const Result<std::uint64_t>& free_bytes) {
         if (!free_bytes.ok()) return stop_with_error(free_bytes.status());
         free_disk_bytes_ = *free_bytes;
-        log_bytes_ = storage_.get_segments().get_total_bytes();
-        disk_job_.schedule_after(100ms);
+        log_bytes_ = context_.storage.get_segments().get_total_bytes();
+        context_.jobs.delay_job(disk_job_, kDiskCheckIntervalMs);
       });
 }
 
 void Driver::check_cluster_creation() {
   if (consensus_->get_log().get_last_index() > 0) return;
-  run_job(creation_job_, snapshot_worker_, options_.is_cluster_new, [this](bool is_cluster_new) {
-    if (is_cluster_new) consensus_->allow_cluster_creation();
-    creation_job_.schedule_after(1s);
-  });
+  context_.jobs.run_job(creation_job_, Thread::kSnapshot, context_.options.is_cluster_new,
+                        [this](bool is_cluster_new) {
+                          if (is_cluster_new) consensus_->allow_cluster_creation();
+                          context_.jobs.delay_job(creation_job_, kCreationCheckIntervalMs);
+                        });
 }
 
 void Driver::report_recovery() {
-  const bool is_first_run = report_job_.next_run_time == Deadline();
-  report_job_.schedule_after(10s);
+  const bool is_first_run = report_job_.next_run_time_ms == Job().next_run_time_ms;
+  context_.jobs.delay_job(report_job_, kReportIntervalMs);
   if (is_first_run) return;
   const raft::Index last_index = consensus_->get_log().get_last_index();
   if (const auto peers = consensus_->get_awaited_peers(); !peers.empty() || last_index > 0) {
@@ -58,74 +68,46 @@ void Driver::report_recovery() {
   }
 }
 
-void Driver::take_snapshot() {
-  if (!captured_snapshot_) {
-    const raft::Index applied_index = applier_.get_applied_index();
-    const std::uint64_t new_bytes = applier_.get_applied_bytes() - applied_bytes_at_snapshot_;
-    const bool has_reached_interval =
-        new_bytes >= options_.snapshot_interval_bytes ||
-        applied_index >= snapshot_index_ + options_.snapshot_interval_entries;
-    const bool is_due =
-        is_snapshot_required_ || (has_reached_interval && new_bytes >= snapshot_bytes_);
-    if (!is_due || applied_index == 0 || is_installing_snapshot_) return;
-    captured_snapshot_ = applier_.capture_snapshot();
-    captured_index_ = applied_index;
-    applied_bytes_at_snapshot_ += new_bytes;
+void Driver::publish_status() {
+  const raft::Log& log = consensus_->get_log();
+  const PeerTable& peers = context_.peers;
+  const raft::Index applied_index = applier_.get_applied_index();
+  if (!catch_up_index_ && !consensus_->is_recovering() && consensus_->has_commit_in_term() &&
+      !consensus_->get_leader_name().empty()) {
+    catch_up_index_ = consensus_->get_commit_index();
   }
-  // A crash must not leave a snapshot that is ahead of the log.
-  if (consensus_->get_log().get_durable_index() < captured_index_) return;
-  run_job(
-      snapshot_job_, snapshot_worker_,
-      [this, summary = consensus_->get_log().summarize_prefix(captured_index_),
-       writer = std::exchange(captured_snapshot_, nullptr)]() -> Result<std::uint64_t> {
-        RETURN_IF_ERROR(storage_.get_snapshots().write_snapshot(summary, writer));
-        return storage_.get_snapshots().get_size(summary.last_index());
-      },
-      [this](const Result<std::uint64_t>& size) {
-        is_snapshot_required_ = !size.ok();
-        if (!size.ok()) {
-          spdlog::error("cannot write a log snapshot: {}", get_message(size.status()));
-          return snapshot_job_.schedule_after(30s);
-        }
-        snapshot_index_ = std::max(snapshot_index_, captured_index_);
-        snapshot_bytes_ = *size;
-      });
+  ReplicaStatus status;
+  status.is_recovering = !catch_up_index_ || applied_index < *catch_up_index_;
+  status.term = consensus_->get_term();
+  status.is_leader = consensus_->is_leader() && !status.is_recovering &&
+                     log.get_id(applied_index).term == status.term;
+  status.leader_name = consensus_->get_leader_name();
+  status.leader_address = peers.get_address(status.leader_name);
+  for (const raft::wire::Member* member : raft::list_replicas(log.get_configuration())) {
+    status.members.push_back({member->name(), peers.get_address(member->name()), member->is_voter(),
+                              member->is_demoted() && !member->is_voter()});
+  }
+  status.awaited_members = consensus_->get_awaited_peers();
+  status.first_index = log.get_first_index();
+  status.max_first_index = std::max(status.first_index, peers.get_max_first_index());
+  status.commit_index = consensus_->get_commit_index();
+  status.snapshot_index = snapshotter_->get_snapshot_index();
+  status.log_bytes = log_bytes_;
+  status.free_disk_bytes = free_disk_bytes_;
+  const auto has_space = [&](const std::string& name) { return !peers.is_disk_low(name); };
+  status.is_disk_low =
+      is_own_disk_low() || !raft::get_majority_value(log.get_configuration(), has_space);
+
+  if (status.leader_name != status_.leader_name || status.is_recovering != status_.is_recovering) {
+    spdlog::info("log state: term={} leader={} is_recovering={} commit_index={}", status.term,
+                 status.leader_name, status.is_recovering, status.commit_index);
+  }
+  const std::lock_guard lock(status_mutex_);
+  status_ = std::move(status);
 }
 
-void Driver::fetch_snapshot(const std::string& peer) {
-  if (!fetch_job_.is_due() || is_installing_snapshot_) return;
-  using Download = std::pair<raft::wire::LogSummary, raft::Term>;
-  run_job(
-      fetch_job_, transfer_worker_,
-      [this, address = transport_->get_address(peer)]() -> Result<Download> {
-        const Path path = storage_.get_snapshots().get_download_path();
-        Download download;
-        ASSIGN_OR_RETURN(download.second, fetcher_.fetch_snapshot(address, path));
-        ASSIGN_OR_RETURN(download.first, storage_.get_snapshots().verify_file(path));
-        return download;
-      },
-      [this, peer](const Result<Download>& download) {
-        fetch_job_.schedule_after(500ms);
-        if (download.ok()) {
-          is_installing_snapshot_ = consensus_->install_snapshot(download->first, download->second);
-        } else {
-          spdlog::warn("cannot fetch a log snapshot: peer={} {}", peer,
-                       get_message(download.status()));
-        }
-      });
-}
-
-void Driver::trim_log() {
-  const raft::Index last_index = std::min(requested_trim_index_, snapshot_index_);
-  if (last_index < consensus_->get_log().get_first_index()) return;
-  run_job(
-      trim_job_, write_worker_,
-      [this, last_index] { return storage_.get_segments().trim_prefix(last_index); },
-      [this](const Status& status) {
-        if (!status.ok()) return stop_with_error(status);
-        consensus_->set_first_index(storage_.get_segments().get_first_index());
-        trim_job_.schedule_after(1s);
-      });
+bool Driver::is_own_disk_low() const {
+  return is_disk_full_ || free_disk_bytes_ < context_.options.low_disk_bytes;
 }
 
 }  // namespace kestrel::replica

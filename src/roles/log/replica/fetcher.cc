@@ -1,20 +1,30 @@
 #include "roles/log/replica/fetcher.h"
 
-#include "io/rpc/channel.h"
-#include "roles/log/replica/methods.h"
+#include "roles/log/raft/log.h"
 
 namespace kestrel::replica {
 namespace {
 
-constexpr std::chrono::seconds kEntriesTimeout(3);
-// The peer verifies its whole snapshot before it sends the first chunk.
-constexpr std::chrono::seconds kSnapshotTimeout(15);
 constexpr std::size_t kMaxFetchedBytes = 512 << 20;
+
+// Returns the leading entries of `response` that are those of `summary` from `first_index` on.
+raft::Entries take_matching_entries(wire::FetchEntriesResponse& response,
+                                    const raft::wire::LogSummary& summary,
+                                    raft::Index first_index) {
+  raft::Entries entries;
+  for (raft::wire::Entry& entry : *response.mutable_entries()) {
+    const raft::Index index = first_index + entries.size();
+    if (raft::get_entry_id(entry) != raft::EntryId{raft::find_term(summary, index), index}) break;
+    entries.push_back(std::make_shared<const raft::wire::Entry>(std::move(entry)));
+  }
+  return entries;
+}
 
 }  // namespace
 
 Result<raft::Entries> Fetcher::fetch_entries(const std::vector<std::string>& addresses,
-                                             raft::Index first_index, raft::EntryId last_entry) {
+                                             raft::Index first_index,
+                                             raft::EntryId last_entry) const {
   Result<raft::Entries> entries = absl::UnavailableError("no peer is known");
   for (const std::string& address : addresses) {
     entries = fetch_entries_from_peer(address, first_index, last_entry);
@@ -23,38 +33,58 @@ Result<raft::Entries> Fetcher::fetch_entries(const std::vector<std::string>& add
   return entries;
 }
 
-Result<raft::Term> Fetcher::fetch_snapshot(const std::string& address, const Path& path) {
-  ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
-  rpc::Channel channel(loop_, options_.credentials, address);
+Status Fetcher::download_entries(const std::vector<std::string>& addresses,
+                                 const raft::wire::LogSummary& summary, raft::Index first_index,
+                                 raft::Index end_index, SegmentStore& target) const {
+  RETURN_IF_ERROR(target.remove_files());
+  RETURN_IF_ERROR(target.reset_entries(first_index));
+  raft::Index next_index = first_index;
+  // Each peer may have damage of its own, so one that failed is asked again after any progress.
+  for (std::size_t turn = 0, failure_count = 0; next_index < end_index; ++turn) {
+    if (failure_count++ == addresses.size()) {
+      RETURN_IF_ERROR(target.remove_files());
+      return make_error(StatusCode::kUnavailable, "no peer sent the log entries [{}, {}]",
+                        next_index, end_index - 1);
+    }
+    const auto connection = environment_.connect_to_peer(addresses[turn % addresses.size()]);
+    while (next_index < end_index) {
+      auto response = connection->fetch_entries(make_request(next_index, end_index - 1));
+      if (!response.ok()) break;
+      const raft::Entries entries = take_matching_entries(*response, summary, next_index);
+      if (entries.empty()) break;
+      RETURN_IF_ERROR(target.append_entries(entries));
+      next_index += entries.size();
+      failure_count = 0;
+    }
+  }
+  return {};
+}
+
+Result<raft::Term> Fetcher::download_snapshot(const std::string& address, FileHandle& file) const {
+  const auto connection = environment_.connect_to_peer(address);
   wire::FetchSnapshotRequest request;
-  request.set_cluster_id(options_.cluster_id);
-  while (!is_cancelled_) {
-    ASSIGN_OR_RETURN(
-        const wire::FetchSnapshotResponse response,
-        channel.call_and_wait(kFetchSnapshotMethod, request, make_deadline(kSnapshotTimeout)));
+  request.set_cluster_id(cluster_id_);
+  while (true) {
+    ASSIGN_OR_RETURN(const wire::FetchSnapshotResponse response,
+                     connection->fetch_snapshot(request));
     if (response.data().empty()) return response.term();
     RETURN_IF_ERROR(file.write_at(request.offset(), response.data()));
     RETURN_IF_ERROR(file.sync());
     request.set_snapshot_index(response.snapshot_index());
     request.set_offset(request.offset() + response.data().size());
   }
-  return absl::CancelledError("the replica is stopping");
 }
 
 Result<raft::Entries> Fetcher::fetch_entries_from_peer(const std::string& address,
                                                        raft::Index first_index,
-                                                       raft::EntryId last_entry) {
-  rpc::Channel channel(loop_, options_.credentials, address);
-  wire::FetchEntriesRequest request;
-  request.set_cluster_id(options_.cluster_id);
-  request.set_first_index(first_index);
-  request.set_last_index(last_entry.index);
+                                                       raft::EntryId last_entry) const {
+  const auto connection = environment_.connect_to_peer(address);
   raft::Entries entries;
   std::optional<std::uint64_t> log_version;
-  for (std::size_t total_bytes = 0; total_bytes < kMaxFetchedBytes && !is_cancelled_;) {
+  for (std::size_t total_bytes = 0; total_bytes < kMaxFetchedBytes;) {
     ASSIGN_OR_RETURN(
         wire::FetchEntriesResponse response,
-        channel.call_and_wait(kFetchEntriesMethod, request, make_deadline(kEntriesTimeout)));
+        connection->fetch_entries(make_request(first_index + entries.size(), last_entry.index)));
     // `last_entry` identifies the entries before it only if all were read from the same log.
     if (log_version.value_or(response.log_version()) != response.log_version()) break;
     log_version = response.log_version();
@@ -65,10 +95,18 @@ Result<raft::Entries> Fetcher::fetch_entries_from_peer(const std::string& addres
     }
     if (raft::get_entry_id(*entries.back()) == last_entry) return entries;
     if (entries.back()->index() >= last_entry.index) break;
-    request.set_first_index(entries.back()->index() + 1);
   }
   return make_error(StatusCode::kNotFound, "address={} did not send the log entries [{}, {}]",
                     address, first_index, last_entry.index);
+}
+
+wire::FetchEntriesRequest Fetcher::make_request(raft::Index first_index,
+                                                raft::Index last_index) const {
+  wire::FetchEntriesRequest request;
+  request.set_cluster_id(cluster_id_);
+  request.set_first_index(first_index);
+  request.set_last_index(last_index);
+  return request;
 }
 
 }  // namespace kestrel::replica

@@ -1,34 +1,36 @@
-// Copies entries and snapshots from peers, on connections of its own so that bulk data never delays
-// heartbeats. Every method blocks. Thread-safe.
+// Copies entries and snapshots from peers. Every method blocks. Thread-safe.
 #pragma once
 
-#include <atomic>
-
 #include "roles/log/raft/types.h"
-#include "roles/log/replica/replica.h"
+#include "roles/log/replica/environment.h"
+#include "roles/log/replica/segment_store.h"
 
 namespace kestrel::replica {
 
 class Fetcher {
  public:
-  // `options` must outlive the fetcher.
-  explicit Fetcher(const ReplicaOptions& options) : options_(options) {}
+  // `environment` must outlive the fetcher.
+  Fetcher(std::string cluster_id, Environment& environment)
+      : cluster_id_(std::move(cluster_id)), environment_(environment) {}
 
   // Returns the entries from `first_index` through `last_entry` from the first peer that has them.
   Result<raft::Entries> fetch_entries(const std::vector<std::string>& addresses,
-                                      raft::Index first_index, raft::EntryId last_entry);
-  // Writes the peer's newest snapshot to `path` and syncs it. Returns the peer's term.
-  Result<raft::Term> fetch_snapshot(const std::string& address, const Path& path);
-  // Makes current and future transfers fail at their next request.
-  void cancel_transfers() { is_cancelled_ = true; }
+                                      raft::Index first_index, raft::EntryId last_entry) const;
+  // Replaces the contents of `target` with the entries [first_index, end_index), which may come
+  // from several peers. `summary` must describe them. Returns kUnavailable if no peer sends one.
+  Status download_entries(const std::vector<std::string>& addresses,
+                          const raft::wire::LogSummary& summary, raft::Index first_index,
+                          raft::Index end_index, SegmentStore& target) const;
+  // Writes the peer's newest snapshot to `file` and syncs it. Returns the peer's term.
+  Result<raft::Term> download_snapshot(const std::string& address, FileHandle& file) const;
 
  private:
   Result<raft::Entries> fetch_entries_from_peer(const std::string& address, raft::Index first_index,
-                                                raft::EntryId last_entry);
+                                                raft::EntryId last_entry) const;
+  wire::FetchEntriesRequest make_request(raft::Index first_index, raft::Index last_index) const;
 
-  const ReplicaOptions& options_;
-  rpc::EventLoop loop_;
-  std::atomic<bool> is_cancelled_ = false;
+  const std::string cluster_id_;
+  Environment& environment_;
 };
 
 }  // namespace kestrel::replica

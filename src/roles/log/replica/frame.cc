@@ -37,10 +37,12 @@ void append_frame(const FrameFormat& format, const Frame& frame, std::string& ou
   std::memcpy(&output[start], &header.checksum, sizeof(header.checksum));
 }
 
-Result<FrameReader> FrameReader::open(const Path& path, FrameFormat format, std::uint64_t offset) {
+Result<FrameReader> FrameReader::open(FileSystem& file_system, const Path& path, FrameFormat format,
+                                      std::uint64_t offset) {
   FrameReader reader;
-  ASSIGN_OR_RETURN(reader.file_, File::open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(reader.file_size_, reader.file_.get_size());
+  ASSIGN_OR_RETURN(reader.file_, file_system.open_file(path, O_RDONLY));
+  ASSIGN_OR_RETURN(reader.file_size_, reader.file_->get_size());
+  reader.path_ = path;
   reader.format_ = format;
   reader.offset_ = offset;
   return reader;
@@ -61,7 +63,7 @@ Result<Frame> FrameReader::read_frame() {
   }
   if (header.version != kVersion) {
     return make_error(StatusCode::kUnimplemented, "unknown format: path={} version={} expected={}",
-                      file_.get_path().string(), header.version, kVersion);
+                      path_, header.version, kVersion);
   }
   offset_ += frame_size;
   return Frame{header.sequence, bytes.substr(sizeof(header))};
@@ -88,7 +90,7 @@ Result<std::string_view> FrameReader::peek_bytes(std::uint64_t size) {
   if (offset_ + size > buffer_offset_ + buffer_.size()) {
     buffer_offset_ = offset_;
     buffer_.resize(std::min(std::max(size, kReadAheadBytes), file_size_ - offset_));
-    if (const Status status = file_.read_at(offset_, buffer_.data(), buffer_.size());
+    if (const Status status = file_->read_at(offset_, buffer_.data(), buffer_.size());
         !status.ok()) {
       buffer_.clear();
       return make_corruption_error(get_message(status));
@@ -98,8 +100,7 @@ Result<std::string_view> FrameReader::peek_bytes(std::uint64_t size) {
 }
 
 Status FrameReader::make_corruption_error(std::string_view reason) const {
-  return make_error(StatusCode::kDataLoss, "{}: path={} offset={}", reason,
-                    file_.get_path().string(), offset_);
+  return make_error(StatusCode::kDataLoss, "{}: path={} offset={}", reason, path_, offset_);
 }
 
 }  // namespace kestrel::replica

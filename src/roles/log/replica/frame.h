@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/file.h"
+#include "roles/log/replica/file_system.h"
 
 namespace kestrel::replica {
 
@@ -25,7 +25,8 @@ void append_frame(const FrameFormat& format, const Frame& frame, std::string& ou
 // Reads the frames that a file held when it was opened. Not thread-safe.
 class FrameReader {
  public:
-  static Result<FrameReader> open(const Path& path, FrameFormat format, std::uint64_t offset = 0);
+  static Result<FrameReader> open(FileSystem& file_system, const Path& path, FrameFormat format,
+                                  std::uint64_t offset = 0);
 
   // Returns kDataLoss, without advancing, unless a valid frame starts at the current offset.
   // Returns kUnimplemented for a valid frame of an unknown version.
@@ -41,7 +42,8 @@ class FrameReader {
   Result<std::string_view> peek_bytes(std::uint64_t size);
   Status make_corruption_error(std::string_view reason) const;
 
-  File file_;
+  FilePointer file_;
+  std::string path_;
   FrameFormat format_;
   std::uint64_t file_size_ = 0;
   std::uint64_t offset_ = 0;

@@ -13,8 +13,9 @@
 #include <string>
 #include <vector>
 
-#include "base/file.h"
 #include "io/rpc/server.h"
+#include "roles/log/raft/consensus.h"
+#include "roles/log/replica/file_system.h"
 #include "roles/log/replica/state_machine.h"
 
 namespace kestrel::replica {
@@ -39,6 +40,7 @@ struct ReplicaOptions {
   std::map<std::string, std::string> configured_addresses;
   // Created if missing. The replica owns everything in it.
   Path directory;
+  FileSystem* file_system = &get_local_file_system();
   rpc::Credentials credentials;
   // Polled on a background thread while the local log is empty. If every member's log is empty,
   // the replicas create a cluster only if this returns true, so it should consult a marker outside
@@ -53,10 +55,14 @@ struct ReplicaOptions {
   std::uint64_t snapshot_interval_bytes = 256 << 20;
   std::uint64_t snapshot_interval_entries = 500'000;
   std::uint64_t segment_bytes = 64 << 20;
+  // The size of the log suffix that stays in memory, for followers and for readers.
+  std::uint64_t cached_entry_bytes = 64 << 20;
+  // The size of a response to a peer that fetches entries or a snapshot.
+  std::uint64_t transfer_bytes = 4 << 20;
+  // The timeouts and limits. The replica sets the other fields.
+  raft::Options consensus;
   // ReplicaStatus::is_disk_low is set below this much free space.
   std::uint64_t low_disk_bytes = 256 << 20;
-  // See raft::Options::voter_timeout_ms.
-  TimeMs voter_timeout_ms = 180'000;
 };
 
 struct ReplicaStatus {
@@ -73,6 +79,8 @@ struct ReplicaStatus {
   std::set<std::string> awaited_members;
   // read_entries serves [first_index, applied_index].
   EntryIndex first_index = 1;
+  // The highest first index that this replica has, or that a peer has reported.
+  EntryIndex max_first_index = 1;
   EntryIndex applied_index = 0;
   EntryIndex commit_index = 0;
   EntryIndex snapshot_index = 0;
@@ -125,8 +133,10 @@ class Replica {
   // without waiting for the others. Loses acknowledged writes if only those others hold them.
   virtual void force_recovery() = 0;
 
-  // Allows this replica to delete its entries up to `index`. It deletes whole segment files, once
-  // a snapshot covers them. Without this call the whole log stays on disk.
+  // Declares that the entries up to `index` are durable elsewhere, and replaces the last such call.
+  // This replica then deletes whole segment files, once a snapshot covers them, and its peers no
+  // longer fetch those entries when they lose them. Without this call every replica holds the
+  // whole log.
   virtual void trim_prefix(EntryIndex index) = 0;
 
   // Returns consecutive applied entries from `first_index`: about `max_bytes`, at least one, and

@@ -48,9 +48,9 @@ class ReplicaTest : public testing::Test, public ReplicaCluster {
     return !wait_until([&] { return !get_replica(index).get_status().is_recovering; }, 1500ms);
   }
 
-  Result<std::vector<std::string>> read_commands(int index) {
+  Result<std::vector<std::string>> read_commands(int index, EntryIndex first_index = 1) {
     std::vector<std::string> commands;
-    for (EntryIndex next_index = 1;;) {
+    for (EntryIndex next_index = first_index;;) {
       ASSIGN_OR_RETURN(const auto entries, get_replica(index).read_entries(next_index, 500));
       if (entries.empty()) return commands;
       for (const CommittedEntry& entry : entries) {
@@ -65,9 +65,16 @@ class ReplicaTest : public testing::Test, public ReplicaCluster {
     return files.get_path(*std::next(files.list_indexes().value().begin(), ordinal));
   }
 
-  void trim_logs(const std::vector<int>& indexes, EntryIndex min_first_index) {
+  void remove_segments(int index) {
+    const IndexedFiles files{get_directory(index), ".log"};
+    const std::set<EntryIndex> segments = files.list_indexes().value();
+    for (const EntryIndex segment : segments) fs::remove(files.get_path(segment));
+  }
+
+  void trim_logs(const std::vector<int>& indexes, EntryIndex min_first_index,
+                 EntryIndex archived_index = 1000) {
     for (const int index : indexes) {
-      get_replica(index).trim_prefix(1000);
+      get_replica(index).trim_prefix(archived_index);
       ASSERT_TRUE(wait_until(
           [&] { return get_replica(index).get_status().first_index > min_first_index; }));
     }
@@ -143,6 +150,51 @@ TEST_F(ReplicaTest, EmptyReplicaInstallsSnapshotAfterTrim) {
   EXPECT_TRUE(absl::IsOutOfRange(read_commands(2).status()));
   stop_replicas({0, 1, 2});
   start_replicas({0, 1, 2});
+  expect_recovered({0, 1, 2});
+}
+
+TEST_F(ReplicaTest, EntriesThatAreNotArchivedSurviveWipingEachReplicaInTurn) {
+  options.snapshot_interval_entries = 10;
+  start_with_commands(60);
+  constexpr EntryIndex kArchivedIndex = 20;
+  trim_logs({0, 1, 2}, 5, kArchivedIndex);
+  for (const int index : {0, 1, 2}) {
+    stop_replicas({index});
+    fs::remove_all(get_directory(index));
+    start_replicas({index});
+    expect_recovered({index});
+  }
+  for (const int index : {0, 1, 2}) {
+    const std::vector<std::string> commands = read_commands(index, kArchivedIndex + 1).value();
+    ASSERT_GE(commands.size(), 60 - kArchivedIndex);
+    EXPECT_TRUE(std::equal(commands.rbegin(), commands.rend(), expected_commands_.rbegin()));
+  }
+}
+
+TEST_F(ReplicaTest, DeletedSegmentsAreFetchedAgainByEachReplicaInTurn) {
+  options.snapshot_interval_entries = 10;
+  start_with_commands(30);
+  for (const int index : {0, 1, 2}) {
+    ASSERT_TRUE(wait_until([&] { return get_replica(index).get_status().snapshot_index > 0; }));
+    stop_replicas({index});
+    remove_segments(index);
+    start_replicas({index});
+    expect_recovered({index});
+  }
+  for (const int index : {0, 1, 2}) EXPECT_EQ(read_commands(index).value(), expected_commands_);
+}
+
+TEST_F(ReplicaTest, EntriesThatEveryReplicaLostAreGivenUpOnlyByOverride) {
+  options.snapshot_interval_entries = 30;
+  start_with_commands(40);
+  for (const int index : {0, 1, 2}) {
+    ASSERT_TRUE(wait_until([&] { return get_replica(index).get_status().snapshot_index > 0; }));
+  }
+  stop_replicas({0, 1, 2});
+  for (const int index : {0, 1, 2}) fs::remove(find_file(index, ".log", 0));
+  start_replicas({0, 1, 2});
+  EXPECT_TRUE(stays_recovering(0));
+  for (const int index : {0, 1, 2}) get_replica(index).force_recovery();
   expect_recovered({0, 1, 2});
 }
 

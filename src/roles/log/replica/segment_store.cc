@@ -1,6 +1,7 @@
 #include "roles/log/replica/segment_store.h"
 
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "roles/log/raft/log.h"
@@ -11,6 +12,8 @@ namespace {
 using raft::Index;
 
 constexpr std::uint64_t kCheckpointIntervalBytes = 256 << 10;
+constexpr std::uint64_t kTailSearchBytes = 16 << 10;
+constexpr std::uint64_t kRewriteStepBytes = 1 << 20;
 
 Result<raft::wire::Entry> parse_entry(const Frame& frame) {
   raft::wire::Entry entry;
@@ -35,11 +38,12 @@ Status forbid_retry(const Status& status) {
 
 }  // namespace
 
-SegmentStore::SegmentStore(const Path& directory, std::uint64_t checksum_seed,
+SegmentStore::SegmentStore(IndexedFiles files, std::uint64_t checksum_seed,
                            std::uint64_t segment_bytes)
-    : files_{directory, ".log"}, format_{"KLOG", checksum_seed}, segment_bytes_(segment_bytes) {}
+    : files_(std::move(files)), format_{"KLOG", checksum_seed}, segment_bytes_(segment_bytes) {}
 
-Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary& summary) {
+Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary& summary,
+                                                         Index first_required_index) {
   const raft::EntryId snapshot_entry = raft::get_last_entry_id(summary);
   ASSIGN_OR_RETURN(std::set<Index> segments, files_.list_indexes());
   if (segments.empty() || *segments.begin() > snapshot_entry.index + 1) {
@@ -56,21 +60,46 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
     end_.index = std::numeric_limits<Index>::max();
   }
 
-  auto segment = std::prev(segments.upper_bound(std::max(snapshot_entry.index, *segments.begin())));
+  // The snapshot makes earlier segments unnecessary for the state, but not for readers.
+  auto segment = segments.begin();
+  for (auto next = std::next(segment); next != segments.end() && *next <= snapshot_entry.index;
+       segment = next++) {
+    ASSIGN_OR_RETURN(const bool is_complete, ends_with_entry(*segment, *next - 1));
+    if (!is_complete) break;
+  }
   Scan scan{snapshot_entry, summary, {*segment, *segment, 0}};
   for (; segment != segments.end(); ++segment) RETURN_IF_ERROR(scan_segment(*segment, scan));
-  if (scan.contradicts_snapshot) {
+  const bool precedes_snapshot = scan.end.index <= snapshot_entry.index;
+  if (scan.contradicts_snapshot || (precedes_snapshot && scan.end.index <= first_required_index)) {
     RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
     return std::nullopt;
   }
   if (scan.gap) return scan.gap;
-  if (scan.end.index <= snapshot_entry.index) return LogGap{scan.end.index, snapshot_entry};
+  if (precedes_snapshot) return LogGap{scan.end.index, snapshot_entry};
+  RETURN_IF_ERROR(rewrite_segment(scan.end));
   RETURN_IF_ERROR(set_end(scan.end));
   return std::nullopt;
 }
 
+// Reads only the end of the file, so that a start does not read the whole log.
+Result<bool> SegmentStore::ends_with_entry(Index segment, Index index) const {
+  const std::uint64_t size = files_.get_size(segment);
+  for (std::uint64_t tail_bytes = kTailSearchBytes;; tail_bytes *= 8) {
+    ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, size - std::min(size, tail_bytes)));
+    while (!reader.is_at_end()) {
+      const Result<Frame> frame = reader.read_frame();
+      if (frame.ok() && frame->sequence == index) return true;
+      if (!frame.ok()) reader.skip_to_next_magic();
+    }
+    if (tail_bytes >= size) return false;
+  }
+}
+
 Status SegmentStore::scan_segment(Index segment, Scan& scan) {
-  ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(files_.get_path(segment), format_));
+  // The previous process may have ended between repairing entries and syncing them.
+  ASSIGN_OR_RETURN(const FilePointer file, files_.open_file(segment, O_WRONLY));
+  RETURN_IF_ERROR(file->sync());
+  ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
   while (!reader.is_at_end()) {
     const std::uint64_t offset = reader.get_offset();
     const Result<Frame> frame = reader.read_frame();
@@ -82,7 +111,8 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     if (frame->sequence < std::max(scan.end.index, segment)) continue;
     ASSIGN_OR_RETURN(const raft::wire::Entry entry, parse_entry(*frame));
     const raft::EntryId id = raft::get_entry_id(entry);
-    scan.contradicts_snapshot |= id.index == scan.snapshot_entry.index && id != scan.snapshot_entry;
+    scan.contradicts_snapshot |=
+        id.index <= scan.snapshot_entry.index && id.term != raft::find_term(scan.summary, id.index);
     // A misplaced block can hold the next entry at the wrong offset.
     const bool follows_gap =
         id.index > scan.end.index || offset != (segment == scan.end.segment ? scan.end.offset : 0);
@@ -109,8 +139,8 @@ Status SegmentStore::append_entries(const raft::Entries& entries) {
   for (const raft::EntryPointer& entry : entries) {
     append_frame(format_, {entry->index(), entry->SerializeAsString()}, bytes);
   }
-  RETURN_IF_ERROR(active_file_.write_at(end_.offset, bytes));
-  RETURN_IF_ERROR(forbid_retry(active_file_.sync()));
+  RETURN_IF_ERROR(active_file_->write_at(end_.offset, bytes));
+  RETURN_IF_ERROR(forbid_retry(active_file_->sync()));
 
   const std::lock_guard lock(mutex_);
   add_checkpoint(end_);
@@ -127,12 +157,12 @@ Status SegmentStore::overwrite_entries(const raft::Entries& entries) {
     do {
       append_frame(format_, {(*entry)->index(), (*entry)->SerializeAsString()}, bytes);
     } while (++entry != entries.end() && !segments_.contains((*entry)->index()));
-    ASSIGN_OR_RETURN(const File file,
-                     File::open(files_.get_path(location.segment), O_WRONLY | O_CREAT));
-    RETURN_IF_ERROR(file.write_at(location.offset, bytes));
-    RETURN_IF_ERROR(file.sync());
+    ASSIGN_OR_RETURN(const FilePointer file,
+                     files_.open_file(location.segment, O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(file->write_at(location.offset, bytes));
+    RETURN_IF_ERROR(file->sync());
   }
-  return sync_directory(files_.directory);
+  return files_.sync_directory();
 }
 
 Status SegmentStore::truncate_suffix(Index first_index) {
@@ -160,6 +190,30 @@ Status SegmentStore::trim_prefix(Index last_index) {
   return {};
 }
 
+Status SegmentStore::prepend_segments(SegmentStore& source) {
+  KESTREL_CHECK(source.end_.index == get_first_index(), "source_end={} first_index={}",
+                source.end_.index, get_first_index());
+  for (const auto& [segment, size] : source.segments_ | std::views::reverse) {
+    if (size == 0) continue;
+    RETURN_IF_ERROR(forbid_retry(files_.file_system.rename_durably(source.files_.get_path(segment),
+                                                                   files_.get_path(segment))));
+    const std::lock_guard lock(mutex_);
+    segments_[segment] = size;
+  }
+  return forbid_retry(source.remove_files());
+}
+
+Status SegmentStore::remove_files() {
+  active_file_.reset();
+  {
+    const std::lock_guard lock(mutex_);
+    segments_.clear();
+  }
+  ASSIGN_OR_RETURN(const std::set<Index> segments, files_.list_indexes());
+  for (const Index segment : segments) RETURN_IF_ERROR(files_.remove_file(segment));
+  return {};
+}
+
 Result<raft::Entries> SegmentStore::read_entries(Index first_index, Index last_index,
                                                  std::size_t max_bytes) {
   Location location;
@@ -182,6 +236,30 @@ Index SegmentStore::take_damaged_index() {
 Index SegmentStore::get_first_index() const {
   const std::lock_guard lock(mutex_);
   return segments_.empty() ? end_.index : segments_.begin()->first;
+}
+
+Index SegmentStore::find_segment(Index index) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = segments_.upper_bound(index);
+  return (next == segments_.begin() ? next : std::prev(next))->first;
+}
+
+Status SegmentStore::check_files_exist() const {
+  std::unique_lock lock(mutex_);
+  const auto expected_segments = segments_;
+  const std::uint64_t truncation_count = truncation_count_;
+  lock.unlock();
+  ASSIGN_OR_RETURN(const std::set<Index> listed_segments, files_.list_indexes());
+  lock.lock();
+  // This store unregisters a segment before deleting it, and recreates one only after a truncation.
+  if (truncation_count != truncation_count_) return {};
+  for (const auto& [segment, size] : expected_segments) {
+    if (listed_segments.contains(segment) || !segments_.contains(segment)) continue;
+    return make_error(StatusCode::kDataLoss,
+                      "a log segment was deleted, and a restart fetches it again: path={}",
+                      files_.get_path(segment).string());
+  }
+  return {};
 }
 
 std::uint64_t SegmentStore::get_total_bytes() const {
@@ -214,8 +292,7 @@ Result<SegmentStore::Location> SegmentStore::locate_entry(Index index) {
   Location location = find_checkpoint(index);
   lock.unlock();
   if (location.index == index) return location;
-  ASSIGN_OR_RETURN(FrameReader reader,
-                   FrameReader::open(files_.get_path(location.segment), format_, location.offset));
+  ASSIGN_OR_RETURN(FrameReader reader, open_reader(location.segment, location.offset));
   for (; location.index < index; ++location.index) {
     RETURN_IF_ERROR(read_expected_frame(reader, location.index).status());
   }
@@ -238,8 +315,7 @@ Result<raft::Entries> SegmentStore::read_from_checkpoint(Index first_index, Inde
   const std::uint64_t truncation_count = truncation_count_;
   lock.unlock();
 
-  ASSIGN_OR_RETURN(FrameReader reader,
-                   FrameReader::open(files_.get_path(location.segment), format_, location.offset));
+  ASSIGN_OR_RETURN(FrameReader reader, open_reader(location.segment, location.offset));
   raft::Entries entries;
   for (std::size_t total_bytes = 0;
        location.index <= last_index && (entries.empty() || total_bytes < max_bytes);
@@ -260,10 +336,26 @@ Result<raft::Entries> SegmentStore::read_from_checkpoint(Index first_index, Inde
   return entries;
 }
 
+Result<FrameReader> SegmentStore::open_reader(Index segment, std::uint64_t offset) const {
+  return FrameReader::open(files_.file_system, files_.get_path(segment), format_, offset);
+}
+
+// Linux marks pages clean when their writeback fails. They stay readable, and no later sync writes
+// them. Only the last segment can hold such an append, because a failed sync ends the process.
+Status SegmentStore::rewrite_segment(const Location& end) const {
+  ASSIGN_OR_RETURN(const FilePointer file, files_.open_file(end.segment, O_RDWR));
+  std::string bytes;
+  for (std::uint64_t offset = 0; offset < end.offset; offset += bytes.size()) {
+    bytes.resize(std::min(kRewriteStepBytes, end.offset - offset));
+    RETURN_IF_ERROR(file->read_at(offset, bytes.data(), bytes.size()));
+    RETURN_IF_ERROR(file->write_at(offset, bytes));
+  }
+  return file->sync();
+}
+
 Status SegmentStore::create_segment(Index first_index) {
-  ASSIGN_OR_RETURN(active_file_,
-                   File::open(files_.get_path(first_index), O_WRONLY | O_CREAT | O_TRUNC));
-  RETURN_IF_ERROR(forbid_retry(sync_directory(files_.directory)));
+  ASSIGN_OR_RETURN(active_file_, files_.open_file(first_index, O_WRONLY | O_CREAT | O_TRUNC));
+  RETURN_IF_ERROR(forbid_retry(files_.sync_directory()));
   const std::lock_guard lock(mutex_);
   segments_[first_index] = 0;
   end_ = {first_index, first_index, 0};
@@ -289,11 +381,10 @@ Status SegmentStore::set_end(const Location& end) {
   while (segments_.rbegin()->first > end.segment) {
     RETURN_IF_ERROR(remove_segment(segments_.rbegin()->first));
   }
-  ASSIGN_OR_RETURN(active_file_, File::open(files_.get_path(end.segment), O_WRONLY));
-  RETURN_IF_ERROR(active_file_.truncate(end.offset));
-  // After a restart this also makes durable what the previous process wrote and did not sync.
-  RETURN_IF_ERROR(active_file_.sync());
-  return sync_directory(files_.directory);
+  ASSIGN_OR_RETURN(active_file_, files_.open_file(end.segment, O_WRONLY));
+  RETURN_IF_ERROR(active_file_->truncate(end.offset));
+  RETURN_IF_ERROR(active_file_->sync());
+  return files_.sync_directory();
 }
 
 }  // namespace kestrel::replica

@@ -24,12 +24,15 @@ struct LogGap {
 
 class SegmentStore {
  public:
-  SegmentStore(const Path& directory, std::uint64_t checksum_seed, std::uint64_t segment_bytes);
+  SegmentStore(IndexedFiles files, std::uint64_t checksum_seed, std::uint64_t segment_bytes);
 
-  // Verifies the segments from the snapshot described by `summary` on, extends `summary` with the
-  // later entries, and removes a torn tail. If it returns a gap, only reads, overwrite_entries and
-  // truncate_suffix are allowed until a later call returns none.
-  Result<std::optional<LogGap>> scan_entries(raft::wire::LogSummary& summary);
+  // Verifies the segments from the snapshot described by `summary` on, and that the earlier ones
+  // are consecutive. Extends `summary` with the later entries, removes a torn tail and makes the
+  // rest durable. If it returns a gap, only reads, overwrite_entries, truncate_suffix and
+  // reset_entries are allowed until a later call returns none. The entries below
+  // `first_required_index` may be discarded.
+  Result<std::optional<LogGap>> scan_entries(raft::wire::LogSummary& summary,
+                                             raft::Index first_required_index = 1);
 
   // Replaces the entries from the first one's index on. Durable on return. Only
   // kResourceExhausted, for a full disk, may be retried.
@@ -42,6 +45,11 @@ class SegmentStore {
   Status reset_entries(raft::Index next_index);
   // Removes the closed segments that end at or before `last_index`.
   Status trim_prefix(raft::Index last_index);
+  // Moves the entries of `source`, which must end just before this store's first one. After a
+  // crash the log begins at some entry in between. A failure must not be retried.
+  Status prepend_segments(SegmentStore& source);
+  // Removes the files, those of an earlier process too. Only reset_entries is allowed afterwards.
+  Status remove_files();
 
   // Returns a non-empty prefix of [first_index, last_index] of about `max_bytes`. Returns
   // kOutOfRange if `first_index` is not stored, and kDataLoss if it cannot be read.
@@ -50,6 +58,10 @@ class SegmentStore {
   // Returns and forgets the entry that most recently failed a read, or 0.
   raft::Index take_damaged_index();
   raft::Index get_first_index() const;
+  // The first index of the segment that holds `index`, or of the nearest one.
+  raft::Index find_segment(raft::Index index) const;
+  // Returns kDataLoss if a segment's file was deleted by someone else.
+  Status check_files_exist() const;
   std::uint64_t get_total_bytes() const;
   std::uint64_t get_truncation_count() const { return truncation_count_; }
 
@@ -70,6 +82,7 @@ class SegmentStore {
     bool contradicts_snapshot = false;
   };
 
+  Result<bool> ends_with_entry(raft::Index segment, raft::Index index) const;
   Status scan_segment(raft::Index segment, Scan& scan);
   // Returns the nearest known location at or before `index`. Requires mutex_ and a stored index.
   Location find_checkpoint(raft::Index index) const;
@@ -78,6 +91,8 @@ class SegmentStore {
   Result<Location> locate_entry(raft::Index index);
   Result<raft::Entries> read_from_checkpoint(raft::Index first_index, raft::Index last_index,
                                              std::size_t max_bytes, Location& location);
+  Result<FrameReader> open_reader(raft::Index segment, std::uint64_t offset) const;
+  Status rewrite_segment(const Location& end) const;
   Status create_segment(raft::Index first_index);
   Status remove_segment(raft::Index segment);
   Status set_end(const Location& end);
@@ -85,7 +100,7 @@ class SegmentStore {
   const IndexedFiles files_;
   const FrameFormat format_;
   const std::uint64_t segment_bytes_;
-  File active_file_;
+  FilePointer active_file_;
 
   mutable std::mutex mutex_;  // Guards the fields below.
   // Each segment's first index and size.

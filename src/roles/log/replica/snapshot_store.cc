@@ -14,8 +14,9 @@ constexpr std::size_t kSyncIntervalBytes = 4 << 20;
 
 }  // namespace
 
-SnapshotStore::SnapshotStore(const Path& directory, std::uint64_t checksum_seed)
-    : files_{directory, ".snapshot"}, format_{"KSNP", checksum_seed} {}
+SnapshotStore::SnapshotStore(const Path& directory, std::uint64_t checksum_seed,
+                             FileSystem& file_system)
+    : files_{directory, ".snapshot", file_system}, format_{"KSNP", checksum_seed} {}
 
 Result<raft::wire::LogSummary> SnapshotStore::find_newest_snapshot() const {
   ASSIGN_OR_RETURN(const std::set<raft::Index> indexes, files_.list_indexes());
@@ -34,8 +35,7 @@ Status SnapshotStore::write_snapshot(const raft::wire::LogSummary& summary,
   const Path path = files_.directory / "snapshot.tmp";
   Status status = write_file(path, summary, writer);
   if (status.ok()) return publish_file(path, summary.last_index());
-  std::error_code ignored_error;
-  std::filesystem::remove(path, ignored_error);
+  files_.file_system.remove_file(path).IgnoreError();
   return status;
 }
 
@@ -47,11 +47,15 @@ Result<BlockSource> SnapshotStore::open_snapshot(raft::Index index) const {
 
 Result<std::string> SnapshotStore::read_chunk(raft::Index index, std::uint64_t offset,
                                               std::uint64_t max_bytes) const {
-  ASSIGN_OR_RETURN(const File file, File::open(files_.get_path(index), O_RDONLY));
-  ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  ASSIGN_OR_RETURN(const FilePointer file, files_.open_file(index, O_RDONLY));
+  ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
   std::string bytes(std::min(max_bytes, size - std::min(size, offset)), '\0');
-  RETURN_IF_ERROR(file.read_at(offset, bytes.data(), bytes.size()));
+  RETURN_IF_ERROR(file->read_at(offset, bytes.data(), bytes.size()));
   return bytes;
+}
+
+Result<FilePointer> SnapshotStore::create_download_file() const {
+  return files_.file_system.open_file(get_download_path(), O_WRONLY | O_CREAT | O_TRUNC);
 }
 
 Result<raft::wire::LogSummary> SnapshotStore::verify_file(const Path& path) const {
@@ -68,7 +72,7 @@ Result<raft::wire::LogSummary> SnapshotStore::verify_file(const Path& path) cons
 }
 
 Status SnapshotStore::publish_file(const Path& path, raft::Index index) const {
-  RETURN_IF_ERROR(rename_durably(path, files_.get_path(index)));
+  RETURN_IF_ERROR(files_.file_system.rename_durably(path, files_.get_path(index)));
   ASSIGN_OR_RETURN(const std::set<raft::Index> indexes, files_.list_indexes());
   for (const raft::Index other_index : indexes) {
     if (other_index < index) RETURN_IF_ERROR(files_.remove_file(other_index));
@@ -78,14 +82,15 @@ Status SnapshotStore::publish_file(const Path& path, raft::Index index) const {
 
 Status SnapshotStore::write_file(const Path& path, const raft::wire::LogSummary& summary,
                                  const SnapshotWriter& writer) const {
-  ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
+  ASSIGN_OR_RETURN(const FilePointer file,
+                   files_.file_system.open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
   std::string buffer;
   std::uint64_t offset = 0;
   const auto flush_buffer = [&] {
-    RETURN_IF_ERROR(file.write_at(offset, buffer));
+    RETURN_IF_ERROR(file->write_at(offset, buffer));
     offset += buffer.size();
     buffer.clear();
-    return file.sync();
+    return file->sync();
   };
   std::uint64_t sequence = 0;
   const BlockSink sink = [&](std::string_view block) {
@@ -99,7 +104,7 @@ Status SnapshotStore::write_file(const Path& path, const raft::wire::LogSummary&
 }
 
 Result<BlockSource> SnapshotStore::open_blocks(const Path& path) const {
-  ASSIGN_OR_RETURN(FrameReader opened_reader, FrameReader::open(path, format_));
+  ASSIGN_OR_RETURN(FrameReader opened_reader, FrameReader::open(files_.file_system, path, format_));
   return BlockSource([reader = std::make_shared<FrameReader>(std::move(opened_reader)), path,
                       sequence = std::uint64_t{0}]() mutable -> Result<std::optional<std::string>> {
     if (sequence == kEndSequence) return std::nullopt;

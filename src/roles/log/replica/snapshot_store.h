@@ -11,7 +11,8 @@ namespace kestrel::replica {
 
 class SnapshotStore {
  public:
-  SnapshotStore(const Path& directory, std::uint64_t checksum_seed);
+  SnapshotStore(const Path& directory, std::uint64_t checksum_seed,
+                FileSystem& file_system = get_local_file_system());
 
   // Returns the summary of the newest snapshot that verifies, or an empty summary.
   Result<raft::wire::LogSummary> find_newest_snapshot() const;
@@ -25,6 +26,7 @@ class SnapshotStore {
 
   // Where a peer's snapshot file is copied to.
   Path get_download_path() const { return files_.directory / "download.tmp"; }
+  Result<FilePointer> create_download_file() const;
   Result<raft::wire::LogSummary> verify_file(const Path& path) const;
   // Renames the synced file at `path` to snapshot `index`, and removes older snapshots.
   Status publish_file(const Path& path, raft::Index index) const;

@@ -1,7 +1,6 @@
 #include "roles/log/replica/storage.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "base/bytes.h"
 
@@ -9,28 +8,46 @@ namespace kestrel::replica {
 namespace {
 
 constexpr FrameFormat kTermFormat{"KTRM", 0};
+constexpr FrameFormat kRequiredIndexFormat{"KREQ", 0};
 constexpr std::string_view kTermFileName = "term";
 constexpr std::string_view kReserveFileName = "reserve";
-constexpr off_t kReserveBytes = 16 << 20;
+constexpr std::uint64_t kReserveBytes = 16 << 20;
+
+// Seeding checksums with the cluster ID keeps bytes inside a command from passing as a frame.
+SegmentStore make_segment_store(const ReplicaOptions& options, std::string extension) {
+  return {{options.directory, std::move(extension), *options.file_system},
+          compute_checksum(options.cluster_id),
+          options.segment_bytes};
+}
 
 }  // namespace
 
-// Seeding checksums with the cluster ID keeps bytes inside a command from passing as a frame.
 Storage::Storage(const ReplicaOptions& options)
-    : directory_(options.directory),
+    : file_system_(*options.file_system),
+      directory_(options.directory),
       cluster_id_(options.cluster_id),
-      segments_(directory_, compute_checksum(cluster_id_), options.segment_bytes),
-      snapshots_(directory_, compute_checksum(cluster_id_)) {}
+      segments_(make_segment_store(options, ".log")),
+      downloaded_segments_(make_segment_store(options, ".tmp")),
+      snapshots_(directory_, compute_checksum(cluster_id_), file_system_) {}
 
 Result<LoadedState> Storage::load_state() {
-  RETURN_IF_ERROR(create_directories_durably(directory_));
-  RETURN_IF_ERROR(load_term());
+  RETURN_IF_ERROR(file_system_.create_directory_durably(directory_));
+  // The previous process may have renamed a snapshot without syncing the directory.
+  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  ASSIGN_OR_RETURN(const std::optional<raft::Index> stored_index, load_term_file());
+  RETURN_IF_ERROR(downloaded_segments_.remove_files());
   LoadedState loaded;
-  loaded.state.term = term_;
-  ASSIGN_OR_RETURN(loaded.state.summary, snapshots_.find_newest_snapshot());
-  loaded.state.snapshot_index = loaded.state.summary.last_index();
-  ASSIGN_OR_RETURN(loaded.gap, segments_.scan_entries(loaded.state.summary));
-  loaded.state.first_index = segments_.get_first_index();
+  raft::StoredState& state = loaded.state;
+  state.term = term_;
+  ASSIGN_OR_RETURN(state.summary, snapshots_.find_newest_snapshot());
+  state.snapshot_index = state.summary.last_index();
+  ASSIGN_OR_RETURN(loaded.gap, segments_.scan_entries(state.summary, stored_index.value_or(1)));
+  state.first_index = segments_.get_first_index();
+  // Release 0.1.0 did not record what it trimmed. The archiver checks that assumption.
+  loaded.first_required_index =
+      std::min(stored_index.value_or(state.first_index), state.snapshot_index + 1);
+  // Even unchanged bytes are written, since a failed sync may have left them only in memory.
+  RETURN_IF_ERROR(write_term_file(term_, loaded.first_required_index));
   return loaded;
 }
 
@@ -41,36 +58,44 @@ Status Storage::discard_gap(const LogGap& gap, raft::Index snapshot_index) {
 
 Status Storage::write_batch(const raft::WriteBatch& batch) {
   Status status = write_batch_once(batch);
-  if (absl::IsResourceExhausted(status) && ::unlink((directory_ / kReserveFileName).c_str()) == 0) {
+  if (absl::IsResourceExhausted(status) &&
+      file_system_.remove_file(directory_ / kReserveFileName).ok()) {
     spdlog::warn("released the log's reserved disk space: {}", get_message(status));
     status = write_batch_once(batch);
   }
   return status;
 }
 
+Status Storage::trim_prefix(raft::Index last_index) {
+  const raft::Index first_index = segments_.find_segment(last_index + 1);
+  if (first_index > first_required_index_) RETURN_IF_ERROR(write_term_file(term_, first_index));
+  return segments_.trim_prefix(last_index);
+}
+
+Status Storage::install_prefix() {
+  RETURN_IF_ERROR(write_term_file(term_, downloaded_segments_.get_first_index()));
+  return segments_.prepend_segments(downloaded_segments_);
+}
+
 Result<std::uint64_t> Storage::check_disk_space(std::uint64_t low_disk_bytes) const {
-  std::error_code error;
-  const std::uint64_t free_bytes =
-      std::filesystem::space(directory_ / kTermFileName, error).available;
-  if (error) return make_file_error(error.value(), "statvfs", directory_ / kTermFileName);
+  ASSIGN_OR_RETURN(const std::uint64_t free_bytes,
+                   file_system_.get_free_bytes(directory_ / kTermFileName));
   const Path reserve_path = directory_ / kReserveFileName;
   if (free_bytes > low_disk_bytes + kReserveBytes &&
-      !std::filesystem::exists(reserve_path, error)) {
-    const Result<File> file = File::open(reserve_path, O_WRONLY | O_CREAT);
-    if (file.ok() && ::posix_fallocate(file->get_descriptor(), 0, kReserveBytes) != 0) {
-      ::unlink(reserve_path.c_str());
-    }
+      !file_system_.get_file_size(reserve_path).ok()) {
+    file_system_.allocate_file(reserve_path, kReserveBytes).IgnoreError();
   }
   return free_bytes;
 }
 
-Status Storage::load_term() {
+// A missing or corrupt frame is a rollback, which recovery tolerates.
+Result<std::optional<raft::Index>> Storage::load_term_file() {
   const Path path = directory_ / kTermFileName;
-  ASSIGN_OR_RETURN(term_file_, File::open(path, O_WRONLY | O_CREAT));
-  ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(path, kTermFormat));
-  const Result<Frame> frame = reader.read_frame();
-  // A missing or corrupt term is a rollback, which recovery tolerates.
-  if (absl::IsDataLoss(frame.status())) return write_term(0);
+  ASSIGN_OR_RETURN(term_file_, file_system_.open_file(path, O_WRONLY | O_CREAT));
+  ASSIGN_OR_RETURN(FrameReader reader, FrameReader::open(file_system_, path, kTermFormat));
+  term_ = 0;
+  Result<Frame> frame = reader.read_frame();
+  if (absl::IsDataLoss(frame.status())) return 1;
   RETURN_IF_ERROR(frame.status());
   if (frame->payload != cluster_id_) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -78,29 +103,46 @@ Status Storage::load_term() {
                       directory_.string(), frame->payload, cluster_id_);
   }
   term_ = frame->sequence;
-  return term_file_.sync();
+  if (reader.is_at_end()) return std::nullopt;
+  ASSIGN_OR_RETURN(
+      reader, FrameReader::open(file_system_, path, kRequiredIndexFormat, reader.get_offset()));
+  frame = reader.read_frame();
+  if (absl::IsDataLoss(frame.status())) return 1;
+  RETURN_IF_ERROR(frame.status());
+  return frame->sequence;
 }
 
-// The frame fits one sector and is overwritten in place, which also works on a full disk.
-Status Storage::write_term(raft::Term term) {
+// The frames fit one sector and are overwritten in place, which also works on a full disk.
+Status Storage::write_term_file(raft::Term term, raft::Index first_required_index) {
   std::string bytes;
   append_frame(kTermFormat, {term, cluster_id_}, bytes);
-  RETURN_IF_ERROR(term_file_.write_at(0, bytes));
-  RETURN_IF_ERROR(term_file_.sync());
+  append_frame(kRequiredIndexFormat, {first_required_index, ""}, bytes);
+  RETURN_IF_ERROR(term_file_->write_at(0, bytes));
+  RETURN_IF_ERROR(term_file_->sync());
   term_ = term;
+  first_required_index_ = first_required_index;
   return {};
 }
 
 Status Storage::write_batch_once(const raft::WriteBatch& batch) {
-  if (batch.term != term_) RETURN_IF_ERROR(write_term(batch.term));
-  if (const raft::Index index = batch.installed_snapshot_index; index > 0) {
-    if (index != installed_snapshot_index_) {
-      RETURN_IF_ERROR(snapshots_.publish_file(snapshots_.get_download_path(), index));
-      installed_snapshot_index_ = index;
-    }
-    RETURN_IF_ERROR(segments_.reset_entries(index + 1));
+  if (batch.term != term_) RETURN_IF_ERROR(write_term_file(batch.term, first_required_index_));
+  if (batch.installed_snapshot_index > installed_snapshot_index_) {
+    RETURN_IF_ERROR(install_snapshot(batch.installed_snapshot_index));
   }
   return batch.entries.empty() ? Status() : segments_.append_entries(batch.entries);
+}
+
+// After a crash at any step, load_state finds either the old log or an incomplete one.
+Status Storage::install_snapshot(raft::Index index) {
+  if (index != published_snapshot_index_) {
+    RETURN_IF_ERROR(write_term_file(term_, downloaded_segments_.get_first_index()));
+    RETURN_IF_ERROR(snapshots_.publish_file(snapshots_.get_download_path(), index));
+    published_snapshot_index_ = index;
+  }
+  RETURN_IF_ERROR(segments_.reset_entries(index + 1));
+  RETURN_IF_ERROR(install_prefix());
+  installed_snapshot_index_ = index;
+  return {};
 }
 
 }  // namespace kestrel::replica

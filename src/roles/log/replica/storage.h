@@ -1,8 +1,18 @@
 // A replica's directory: its identity and term, log segments, snapshots and reserved disk space.
-// Every method blocks. One thread at a time may call load_state, discard_gap and write_batch.
+//
+// The retention invariant: a replica that takes part in consensus stores every entry from its
+// *first required index* on, and every entry before that index is archived. A committed entry is
+// therefore in the logs of a majority or in the archive. A snapshot never stands in for entries,
+// because it holds no images.
+//
+// This class enforces the invariant. It stores the index, and load_state reports any entry that is
+// missing from there on. The index advances only in trim_prefix, which the archiver permits, and in
+// install_prefix, to the first index of a peer that obeys the same invariant.
+//
+// Every method blocks. One thread at a time may call the methods that are not const, and another
+// one may fill get_downloaded_segments().
 #pragma once
 
-#include "roles/log/raft/consensus.h"
 #include "roles/log/replica/replica.h"
 #include "roles/log/replica/segment_store.h"
 #include "roles/log/replica/snapshot_store.h"
@@ -10,9 +20,14 @@
 namespace kestrel::replica {
 
 struct LoadedState {
-  // Ends before `gap`, and must not be used for consensus while there is one.
+  bool lacks_prefix() const { return state.first_index > first_required_index; }
+  // Only a complete state may be used for consensus.
+  bool is_complete() const { return !gap && !lacks_prefix(); }
+
+  // Ends before `gap`.
   raft::StoredState state;
   std::optional<LogGap> gap;
+  raft::Index first_required_index = 1;
 };
 
 class Storage {
@@ -23,27 +38,42 @@ class Storage {
   Result<LoadedState> load_state();
   // Gives up the entries from `gap` on. Call load_state afterwards.
   Status discard_gap(const LogGap& gap, raft::Index snapshot_index);
-  // After kResourceExhausted, the caller may retry the same batch.
+  // After kResourceExhausted, the caller may retry the same batch. A batch that installs a snapshot
+  // takes the entries up to it from get_downloaded_segments().
   Status write_batch(const raft::WriteBatch& batch);
+  // Removes the closed segments that end at or before `last_index`, which must be archived.
+  Status trim_prefix(raft::Index last_index);
+  // Makes the log begin with get_downloaded_segments(), which must begin at or before a peer's
+  // first index and end where the log begins now.
+  Status install_prefix();
   // Returns the free disk space. With more than `low_disk_bytes`, it also allocates the reserve
   // file that write_batch deletes when the disk is full. Fails if the directory was removed, since
   // writes to its open files would still succeed.
   Result<std::uint64_t> check_disk_space(std::uint64_t low_disk_bytes) const;
 
   SegmentStore& get_segments() { return segments_; }
+  // Entries of peers that are not part of the log yet. load_state deletes them.
+  SegmentStore& get_downloaded_segments() { return downloaded_segments_; }
   const SnapshotStore& get_snapshots() const { return snapshots_; }
 
  private:
-  Status load_term();
-  Status write_term(raft::Term term);
+  // Returns the first required index, or nothing for a file of release 0.1.0.
+  Result<std::optional<raft::Index>> load_term_file();
+  Status write_term_file(raft::Term term, raft::Index first_required_index);
   Status write_batch_once(const raft::WriteBatch& batch);
+  Status install_snapshot(raft::Index index);
 
+  FileSystem& file_system_;
   const Path directory_;
   const std::string cluster_id_;
   SegmentStore segments_;
+  SegmentStore downloaded_segments_;
   const SnapshotStore snapshots_;
-  File term_file_;
+  FilePointer term_file_;
   raft::Term term_ = 0;
+  raft::Index first_required_index_ = 1;
+  // The steps that a retried batch must not repeat.
+  raft::Index published_snapshot_index_ = 0;
   raft::Index installed_snapshot_index_ = 0;
 };
 

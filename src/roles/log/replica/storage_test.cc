@@ -68,6 +68,19 @@ class StorageTest : public testing::Test {
         summary, [](const BlockSink& sink) { return sink("state"); }));
   }
 
+  void download_entries(Index first_index, Index last_index, raft::Term term) {
+    SegmentStore& segments = storage_->get_downloaded_segments();
+    ASSERT_OK(segments.reset_entries(first_index));
+    for (const auto& entry : make_entries(first_index, last_index, term)) {
+      ASSERT_OK(segments.append_entries({entry}));
+    }
+  }
+
+  void copy_golden_directory() const {
+    fs::copy(Path(KESTREL_TEST_DATA) / "log_replica_v1", options_.directory,
+             fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  }
+
   Path get_segment_path(Index first_index) const {
     return IndexedFiles{options_.directory, ".log"}.get_path(first_index);
   }
@@ -147,10 +160,71 @@ TEST_F(StorageTest, LogThatContradictsSnapshotIsDiscarded) {
 TEST_F(StorageTest, TrimRemovesOnlyWholeSegments) {
   write_three_segments();
   write_snapshot({1, 9});
-  ASSERT_OK(storage_->get_segments().trim_prefix(9));
+  ASSERT_OK(storage_->trim_prefix(9));
   EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 15}));
+  EXPECT_TRUE(reopen_storage()->is_complete());
   EXPECT_TRUE(absl::IsOutOfRange(read_command(5).status()));
   EXPECT_EQ(read_command(6).value(), 6);
+}
+
+TEST_F(StorageTest, MissingOldestSegmentIsNotTakenForTrimmed) {
+  write_three_segments();
+  write_snapshot({1, 15});
+  ASSERT_OK(storage_->trim_prefix(5));
+  fs::remove(get_segment_path(6));
+  LoadedState loaded = reopen_storage().value();
+  EXPECT_FALSE(loaded.is_complete());
+  EXPECT_EQ(loaded.first_required_index, 6);
+
+  fs::remove(get_segment_path(11));
+  fs::remove(options_.directory / "term");
+  loaded = reopen_storage().value();
+  EXPECT_EQ(loaded.first_required_index, 1);
+  EXPECT_EQ(loaded.state.first_index, 16);
+
+  download_entries(3, 15, 1);
+  ASSERT_OK(storage_->install_prefix());
+  EXPECT_TRUE(reopen_storage()->is_complete());
+  EXPECT_EQ(read_command(3).value(), 3);
+}
+
+TEST_F(StorageTest, MissingOrTruncatedSegmentBehindSnapshotIsAGap) {
+  write_three_segments();
+  write_snapshot({1, 15});
+  fs::resize_file(get_segment_path(6), 2 * kFrameBytes);
+  EXPECT_EQ(reopen_and_get_gap().first_index, 8);
+  fs::remove(get_segment_path(6));
+  EXPECT_EQ(reopen_and_get_gap().first_index, 6);
+}
+
+TEST_F(StorageTest, InstalledSnapshotComesWithTheUnarchivedEntries) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 2, 1)}));
+  write_snapshot({1, 20});
+  fs::rename(IndexedFiles{options_.directory, ".snapshot"}.get_path(20),
+             storage_->get_snapshots().get_download_path());
+  download_entries(8, 20, 1);
+  ASSERT_OK(storage_->write_batch({1, 20, make_entries(21, 22, 1)}));
+  const LoadedState loaded = reopen_storage().value();
+  EXPECT_TRUE(loaded.is_complete());
+  EXPECT_EQ(loaded.first_required_index, 8);
+  for (Index index = 8; index <= 22; ++index) EXPECT_EQ(read_command(index).value(), index);
+}
+
+TEST_F(StorageTest, UncommittedEntriesBehindSnapshotAreDiscarded) {
+  write_three_segments();
+  write_snapshot({2, 20});
+  const LoadedState loaded = reopen_storage().value();
+  EXPECT_EQ(loaded.state.first_index, 21);
+  EXPECT_TRUE(loaded.lacks_prefix());
+}
+
+TEST_F(StorageTest, DetectsSegmentThatIsDeletedWhileOpen) {
+  write_three_segments();
+  write_snapshot({1, 15});
+  ASSERT_OK(storage_->trim_prefix(5));
+  EXPECT_TRUE(storage_->get_segments().check_files_exist().ok());
+  fs::remove(get_segment_path(11));
+  EXPECT_TRUE(absl::IsDataLoss(storage_->get_segments().check_files_exist()));
 }
 
 TEST_F(StorageTest, ReadsLargeSegmentInAnyOrder) {
@@ -196,14 +270,25 @@ TEST_F(StorageTest, UnknownVersionIsAnErrorAndKeepsTheFile) {
 }
 
 TEST_F(StorageTest, OpensGoldenDirectory) {
-  fs::copy(Path(KESTREL_TEST_DATA) / "log_replica_v1", options_.directory,
-           fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  copy_golden_directory();
   const raft::StoredState state = reopen_storage().value().state;
   EXPECT_EQ(state.term, 1);
   EXPECT_EQ(state.snapshot_index, 9);
   EXPECT_EQ(state.summary.last_index(), 15);
   EXPECT_EQ(read_command(3).value(), 3);
   EXPECT_EQ(storage_->get_snapshots().open_snapshot(9).value()().value(), "state");
+}
+
+TEST_F(StorageTest, LogTrimmedByFirstReleaseIsCompleteAndLaterLossIsNot) {
+  copy_golden_directory();
+  fs::remove(get_segment_path(1));
+  EXPECT_TRUE(reopen_storage()->is_complete());
+  EXPECT_EQ(read_file(options_.directory / "term").value(),
+            read_file(Path(KESTREL_TEST_DATA) / "log_term_with_required_index_v1.bin").value());
+  fs::remove(get_segment_path(6));
+  fs::remove(get_segment_path(11));
+  EXPECT_EQ(reopen_storage()->first_required_index, 6);
+  EXPECT_FALSE(reopen_storage()->is_complete());
 }
 
 }  // namespace

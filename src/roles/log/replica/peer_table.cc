@@ -1,0 +1,55 @@
+#include "roles/log/replica/peer_table.h"
+
+namespace kestrel::replica {
+
+PeerTable::PeerTable(const ReplicaOptions& options) : options_(options) {
+  for (const Member& member : options.initial_members) {
+    peers_[member.name] = {member.address, !member.address.empty()};
+  }
+  for (const auto& [name, address] : options.configured_addresses) peers_[name] = {address, true};
+  peers_[options.name] = {options.address, true};
+}
+
+void PeerTable::observe_request(const wire::DeliverRequest& request) {
+  const raft::wire::Message& message = request.message();
+  if (message.sender() == options_.name) return;
+  peers_[message.sender()] = {request.sender_address(), true, request.is_disk_low()};
+  // Release 0.1.0 reports its first index only in log slices.
+  max_first_index_ = std::max({max_first_index_, request.first_stored_index(),
+                               message.append_request().slice().first_stored_index(),
+                               message.copy_response().slice().first_stored_index()});
+}
+
+void PeerTable::observe_configurations(const raft::Log& log) {
+  for (const raft::wire::Member* replica : raft::list_replicas(log.get_configuration())) {
+    Peer& peer = peers_[replica->name()];
+    if (!peer.has_address_override) peer.address = replica->address();
+  }
+  for (const raft::wire::Member& member : log.get_configuration(1).members()) {
+    Peer& peer = peers_[member.name()];
+    if (peer.address.empty()) peer.address = member.address();
+  }
+}
+
+const std::string& PeerTable::get_address(const std::string& name) const {
+  return get_peer(name).address;
+}
+
+std::vector<std::string> PeerTable::list_addresses(const std::string& preferred_peer) const {
+  std::vector<std::string> addresses;
+  for (const auto& [name, peer] : peers_) {
+    if (name == options_.name || peer.address.empty()) continue;
+    addresses.insert(name == preferred_peer ? addresses.begin() : addresses.end(), peer.address);
+  }
+  return addresses;
+}
+
+bool PeerTable::is_disk_low(const std::string& name) const { return get_peer(name).is_disk_low; }
+
+const PeerTable::Peer& PeerTable::get_peer(const std::string& name) const {
+  static const auto* const unknown_peer = new Peer();
+  const auto peer = peers_.find(name);
+  return peer == peers_.end() ? *unknown_peer : peer->second;
+}
+
+}  // namespace kestrel::replica

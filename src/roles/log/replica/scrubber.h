@@ -1,0 +1,34 @@
+// Finds corrupt entries and snapshots of a running replica, and replaces them. Used only on the
+// loop.
+#pragma once
+
+#include "roles/log/replica/snapshotter.h"
+
+namespace kestrel::replica {
+
+class Scrubber {
+ public:
+  // The references must outlive the scrubber.
+  Scrubber(Context& context, const raft::Log& log, Snapshotter& snapshotter)
+      : context_(context), log_(log), snapshotter_(snapshotter) {}
+
+  // Starts the jobs that are due.
+  void run_jobs();
+
+ private:
+  void check_files();
+  void scrub_entries();
+  void scrub_snapshot();
+  void repair_damaged_entries();
+  void overwrite_entries(const raft::Entries& entries);
+  void finish_repair(const Status& status);
+
+  Context& context_;
+  const raft::Log& log_;
+  Snapshotter& snapshotter_;
+  raft::Index scrub_index_ = 0;
+  raft::Index damaged_index_ = 0;
+  Job file_job_, scrub_job_, repair_job_;
+};
+
+}  // namespace kestrel::replica

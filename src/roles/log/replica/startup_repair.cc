@@ -1,0 +1,81 @@
+#include "roles/log/replica/startup_repair.h"
+
+#include <spdlog/spdlog.h>
+
+namespace kestrel::replica {
+namespace {
+
+constexpr TimeMs kRetryDelayMs = 500;
+// A forced recovery still allows the running peers this many attempts to supply the entries.
+constexpr int kForcedAttemptCount = 4;
+
+}  // namespace
+
+void StartupRepair::begin_repair(LoadedState loaded, int member_count) {
+  loaded_ = std::make_shared<const LoadedState>(std::move(loaded));
+  // A majority, or the other one of two members.
+  sufficient_peer_count_ = member_count == 2 ? 1 : member_count / 2 + 1;
+}
+
+void StartupRepair::run_job(bool is_forced, std::function<void(LoadedState)> done) {
+  if (!context_.jobs.is_due(job_)) return;
+  const bool may_give_up = forced_failure_count_ >= kForcedAttemptCount;
+  // Discarding the entries after a gap is a rollback of this disk. Recovery tolerates that only if
+  // the peers hold every committed entry.
+  const bool may_discard =
+      may_give_up || !leader_name_.empty() || intact_peers_.size() >= sufficient_peer_count_;
+  const raft::Index first_index =
+      std::max(loaded_->first_required_index, context_.peers.get_max_first_index());
+  context_.jobs.run_job(
+      job_, Thread::kWrite,
+      [=, this, loaded = loaded_,
+       addresses = context_.peers.list_addresses(leader_name_)]() -> Result<LoadedState> {
+        RETURN_IF_ERROR(loaded->gap ? fill_gap(*loaded, addresses, may_discard)
+                                    : fill_prefix(*loaded, addresses, first_index, may_give_up));
+        return context_.storage.load_state();
+      },
+      [this, is_forced, done = std::move(done)](Result<LoadedState> loaded) {
+        if (loaded.ok()) return done(*std::move(loaded));
+        if (!absl::IsUnavailable(loaded.status()))
+          return context_.jobs.stop_with_error(loaded.status());
+        forced_failure_count_ += is_forced;
+        context_.jobs.delay_job(job_, kRetryDelayMs);
+      });
+}
+
+void StartupRepair::observe_message(const raft::wire::Message& message) {
+  intact_peers_.insert(message.sender());
+  if (message.has_append_request()) leader_name_ = message.sender();
+}
+
+Status StartupRepair::fill_gap(const LoadedState& loaded, const std::vector<std::string>& addresses,
+                               bool may_discard) {
+  const LogGap& gap = *loaded.gap;
+  const auto entries =
+      context_.fetcher.fetch_entries(addresses, gap.first_index, gap.next_known_entry);
+  spdlog::error("log entries are corrupt: first_index={} next_known_index={} fetch_status={}",
+                gap.first_index, gap.next_known_entry.index, entries.status().ToString());
+  if (entries.ok()) return context_.storage.get_segments().overwrite_entries(*entries);
+  if (may_discard) return context_.storage.discard_gap(gap, loaded.state.snapshot_index);
+  return absl::UnavailableError(entries.status().message());
+}
+
+// Only an operator may give up these entries: nothing shows that they are archived.
+Status StartupRepair::fill_prefix(const LoadedState& loaded,
+                                  const std::vector<std::string>& addresses,
+                                  raft::Index first_index, bool may_give_up) {
+  const raft::Index end_index = loaded.state.first_index;
+  const auto download_from = [&](raft::Index index) {
+    return context_.fetcher.download_entries(addresses, loaded.state.summary, index, end_index,
+                                             context_.storage.get_downloaded_segments());
+  };
+  Status status = download_from(std::min(first_index, end_index));
+  spdlog::error(
+      "the log's oldest entries are missing: required_index={} first_index={} fetch_status={}",
+      first_index, end_index, status.ToString());
+  if (absl::IsUnavailable(status) && may_give_up) status = download_from(end_index);
+  RETURN_IF_ERROR(status);
+  return context_.storage.install_prefix();
+}
+
+}  // namespace kestrel::replica

@@ -1,0 +1,39 @@
+// Completes a log that lacks entries at start, from peers, before the replica takes part in
+// consensus. Used only on the loop.
+#pragma once
+
+#include <set>
+
+#include "roles/log/replica/context.h"
+
+namespace kestrel::replica {
+
+class StartupRepair {
+ public:
+  // `context` must outlive the repair.
+  explicit StartupRepair(Context& context) : context_(context) {}
+
+  // Begins to repair `loaded`, which is not complete, in a cluster of `member_count` members.
+  void begin_repair(LoadedState loaded, int member_count);
+  // Starts the next attempt if one is due. `done` gets the state after a successful one, which may
+  // need another repair.
+  void run_job(bool is_forced, std::function<void(LoadedState)> done);
+  void observe_message(const raft::wire::Message& message);
+
+ private:
+  Status fill_gap(const LoadedState& loaded, const std::vector<std::string>& addresses,
+                  bool may_discard);
+  Status fill_prefix(const LoadedState& loaded, const std::vector<std::string>& addresses,
+                     raft::Index first_index, bool may_give_up);
+
+  Context& context_;
+  std::shared_ptr<const LoadedState> loaded_;
+  // The peers whose logs are complete, and how many of them hold every committed entry.
+  std::set<std::string> intact_peers_;
+  std::size_t sufficient_peer_count_ = 0;
+  std::string leader_name_;
+  int forced_failure_count_ = 0;
+  Job job_;
+};
+
+}  // namespace kestrel::replica
