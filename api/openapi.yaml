@@ -501,9 +501,11 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [commit_position, watermark, log_leader, controller, pending_builds,
-        manifest_version, partitions, tiers, builds, nodes, gateway]
+      required: [healthy, problems, commit_position, watermark, log_leader, controller,
+        pending_builds, manifest_version, partitions, tiers, builds, nodes, gateway]
       properties:
+        healthy: {type: boolean, description: True if `problems` is empty.}
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         commit_position: {$ref: "#/components/schemas/Decimal"}
         watermark: {$ref: "#/components/schemas/Decimal"}
         log_leader: {type: string}
@@ -515,6 +517,15 @@ components:
         builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         gateway: {$ref: "#/components/schemas/Gateway"}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          enum: [role_unavailable, partition_unavailable, store_error, corruption, build_failing,
+            node_not_ready, replicas_missing]
+        message: {type: string}
     TierStatus:
       type: object
       additionalProperties: false
@@ -550,6 +561,8 @@ components:
         address: {type: string}
         machine: {type: string}
         ready: {type: boolean}
+        version: {type: string}
+        store_error: {type: string}
         applied_position: {$ref: "#/components/schemas/Decimal"}
         cpu_seconds: {type: number}
         heartbeat_age_ms: {type: integer}

@@ -23,6 +23,44 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Records that {{ $labels.node }} does not hold are missing from the log archive, or corrupt."
+      - alert: KestrelLogWaitsForMember
+        expr: max by (node) (kestrel_log_awaited_member) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The log cannot recover until {{ $labels.node }} is started."
+      - alert: KestrelRoleUnavailable
+        expr: max by (role) (kestrel_role_ready_nodes) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No {{ $labels.role }} node is ready."
+      - alert: KestrelStoreError
+        expr: max(kestrel_problems{code="store_error"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Nodes cannot use the object store. `kestrel status` gives the cause."
+      - alert: KestrelDataCorrupt
+        expr: max(kestrel_problems{code="corruption"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A stored object is missing or corrupt. `kestrel status` names it."
+      - alert: KestrelCorruptionDetected
+        expr: >-
+          max by (node) (increase(kestrel_node_controller_corrupt_objects_total[1h])
+          or increase(kestrel_node_hot_corrupt_segments_total[1h])
+          or increase(kestrel_node_cold_corrupt_segments_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} found a corrupt file and began its repair. Check the disks."
+      - alert: KestrelBuildFailing
+        expr: max(kestrel_problems{code="build_failing"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A build has failed and not yet succeeded. `kestrel status` gives the error."
       - alert: KestrelNodeNotReady
         expr: max by (node, role) (kestrel_node_ready) == 0
         for: 2m

@@ -5,6 +5,7 @@ import os
 import secrets
 import subprocess
 from pathlib import Path
+from xml.etree import ElementTree
 
 from tests.harness.cluster import Settings
 from tests.harness.polling import wait_until
@@ -19,7 +20,7 @@ class MinioServer:
 
     def __init__(self, directory: Path, port: int) -> None:
         self._directory = directory
-        self._address = f"127.0.0.1:{port}"
+        self.address = f"127.0.0.1:{port}"
         self._credentials_path = directory / "credentials"
         self.secret_key = secrets.token_hex(16)
         (directory / "data" / BUCKET).mkdir(parents=True)
@@ -27,7 +28,7 @@ class MinioServer:
         self._credentials_path.write_text(f"tester:{self.secret_key}\n")
 
     def get_settings(self) -> Settings:
-        url = f"http://{self._address}/{BUCKET}"
+        url = f"http://{self.address}/{BUCKET}"
         return {"store.url": url, "store.credentials_file": self._credentials_path}
 
     def start_server(self) -> None:
@@ -36,13 +37,14 @@ class MinioServer:
             "MINIO_ROOT_PASSWORD": self.secret_key,
             "MINIO_BROWSER": "off",
             "MINIO_UPDATE": "off",
+            "MINIO_DOMAIN": "localhost",
         }
-        command = ["minio", "server", f"--address={self._address}", "--certs-dir=certs", "data"]
+        command = ["minio", "server", f"--address={self.address}", "--certs-dir=certs", "data"]
         with (self._directory / "minio.log").open("ab") as log:
             self.process = subprocess.Popen(
                 command, cwd=self._directory, env=environment, stdout=log, stderr=log
             )
-        client = HttpClient(f"http://{self._address}", None)
+        client = HttpClient(f"http://{self.address}", None)
         wait_until(
             lambda: client.send_request("GET", "/minio/health/cluster").status == 200, "MinIO"
         )
@@ -64,8 +66,22 @@ class MinioServer:
                 f"x-amz-content-sha256: {empty_digest}",
             ),
             *("--aws-sigv4", "aws:amz:us-east-1:s3", "--config", "-"),
-            f"http://{self._address}/{BUCKET}/{key_prefix}[1-{object_count}]",
+            f"http://{self.address}/{BUCKET}/{key_prefix}[1-{object_count}]",
             input_text=f"user = tester:{self.secret_key}",
+        )
+
+    def create_temporary_credentials(self) -> str:
+        """Return ACCESS_KEY:SECRET_KEY:SESSION_TOKEN from the server's token service."""
+        reply = run_command(
+            *("curl", "--fail", "--silent", "--show-error", "--noproxy", "127.0.0.1"),
+            *("--data", "Action=AssumeRole&Version=2011-06-15"),
+            *("--aws-sigv4", "aws:amz:us-east-1:sts", "--config", "-"),
+            f"http://{self.address}/",
+            input_text=f"user = tester:{self.secret_key}",
+        )
+        names = ("AccessKeyId", "SecretAccessKey", "SessionToken")
+        return ":".join(
+            ElementTree.fromstring(reply).findtext(f".//{{*}}{name}", "") for name in names
         )
 
     def list_keys(self) -> set[str]:

@@ -14,7 +14,8 @@ class ServedCluster(Cluster):
 
     def start_cluster(self) -> None:
         if not self.nodes:
-            options = self._get_setting_options()
+            options = [f"--set=store.url={self.directory.absolute()}/store"]
+            options += self._get_setting_options()
             for role, count in (DEFAULT_NODE_COUNTS | self.node_counts).items():
                 for name in (f"{role}-{index}" for index in range(count)):
                     address, data_directory = self.provision_node(name, role)

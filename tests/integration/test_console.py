@@ -128,3 +128,14 @@ def test_paused_cold_tier_shows_as_degraded_and_missing(console, module_cluster)
     console.wait_for_text("#coverage", "cold missing")
     assert "partial" in console.get_text("#search-statistics")
     module_cluster.resume_nodes("cold-0", "cold-1")
+
+
+def test_console_lists_problems_and_explains_a_log_outage(console, module_cluster):
+    module_cluster.pause_nodes("builder-0")
+    console.wait_for_text("#problems", "no builder node is ready")
+    assert console.get_text("#health") == "degraded"
+    module_cluster.pause_nodes("log-0", "log-1")
+    console.wait_for_text("#problems", "log node log-1 is unreachable")
+    module_cluster.resume_nodes("builder-0", "log-0", "log-1")
+    console.wait_for_text("#health", "healthy")
+    assert console.get_text("#problems") == ""

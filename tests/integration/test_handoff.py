@@ -121,3 +121,11 @@ def test_search_and_upload_need_no_controller_or_builder(cluster):
     cluster.kill_nodes(*cluster.get_node_names("controller"), *cluster.get_node_names("builder"))
     position = cluster.gateway.upload_images(IMAGES[100:200])
     assert_found(cluster.gateway, IMAGES[:200:10], position)
+
+
+def test_handoff_before_a_future_time_is_refused(cluster):
+    body = {"before_time": "2999-01-01T00:00:00Z"}
+    response = cluster.gateway.send_request("POST", "/v1/admin/handoff", body)
+    assert response.status == 400
+    assert "before_time: 2999-01-01T00:00:00+00:00 is in the future" in str(response.body)
+    assert cluster.gateway.get_status()["pending_builds"] == 0

@@ -38,3 +38,9 @@ def test_dead_nodes_are_restarted(start_cluster):
 
     wait_until(has_new_processes, "new process IDs in processes.json")
     cluster.wait_until_ready()
+
+
+def test_cluster_wide_memory_setting_overrides_the_shares_of_roles(start_cluster):
+    cluster = start_cluster({"hot:node.memory_mb": 900, "node.memory_mb": 700})
+    for node in cluster.gateway.get_status()["nodes"]:
+        assert node["memory_capacity_bytes"] == (900 if node["role"] == "hot" else 700) << 20

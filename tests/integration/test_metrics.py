@@ -7,7 +7,7 @@ from urllib.request import urlopen
 from tests.harness.images import make_images, make_vector
 from tests.harness.polling import wait_until
 
-ALERTS_PATH = Path(__file__).parents[2] / "deploy/alerts.yml"
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
 
 def scrape_metrics(gateway):
@@ -20,11 +20,13 @@ def wait_for_metric(gateway, series, expected):
     wait_until(lambda: scrape_metrics(gateway).get(series) == expected, f"{series} == {expected}")
 
 
-def test_alert_rules_use_only_exported_metrics(cluster):
+def test_alert_rules_and_dashboard_use_only_exported_metrics(cluster):
     wait_for_metric(cluster.gateway, 'missing_replicas{tier="hot"}', 0)
     exported_names = {series.partition("{")[0] for series in scrape_metrics(cluster.gateway)}
-    used_names = set(re.findall(r"kestrel_(\w+)", ALERTS_PATH.read_text()))
-    assert used_names and used_names <= exported_names
+    text = "".join((DEPLOY_DIRECTORY / name).read_text() for name in ("alerts.yml", "grafana.json"))
+    used_names = set(re.findall(r"kestrel_(\w+)", text))
+    # test_health.py covers the metric that exists only while the log has no leader.
+    assert used_names - exported_names == {"log_awaited_member"}
 
 
 def test_cold_outage_shows_as_partial_answers_and_unavailable_partitions(cluster):

@@ -13,8 +13,10 @@ class LogCluster {
  public:
   LogCluster() {
     context.credentials = reservations_.options.credentials;
-    context.store = store::open_object_store({.url = get_store_directory()}).value();
     context.cluster.cluster_id = reservations_.get_address(0);
+    context.store = std::make_shared<ownership::OwnedStore>(
+        store::open_object_store({.url = get_store_directory()}).value(),
+        context.cluster.cluster_id);
     context.cluster.admin_key_sha256 = std::string(64, 'a');
     context.cluster.settings.log_min_free_mb = 0;
     for (int index = 0; index < 3; ++index) {

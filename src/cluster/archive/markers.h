@@ -6,6 +6,10 @@
 
 namespace kestrel::archive {
 
+// Holds the ID of the cluster or backup that claimed the store; see ownership::OwnedStore.
+inline constexpr const char* kOwnerMarkerKey = "log/owner";
+// A backup's descriptor. Written last, so a backup without it is incomplete.
+inline constexpr const char* kBackupDescriptorKey = "backup";
 // Holds the cluster ID. Written before the log accepts its first write, so replicas that all lost
 // their disks do not start an empty cluster.
 inline constexpr const char* kCreationMarkerKey = "log/created";

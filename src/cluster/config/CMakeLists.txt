@@ -1,1 +1,2 @@
-kestrel_add_library(config DEPENDS kestrel_base kestrel_rpc kestrel_store tomlplusplus::tomlplusplus)
+kestrel_add_library(config DEPENDS kestrel_base kestrel_ownership kestrel_rpc
+                    tomlplusplus::tomlplusplus)

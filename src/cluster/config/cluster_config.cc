@@ -1,8 +1,6 @@
 #include "cluster/config/cluster_config.h"
 
 #include <fmt/ranges.h>
-#include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -17,6 +15,14 @@ Result<Role> parse_role(std::string_view name) {
   if (match != kRoleNames.end()) return static_cast<Role>(match - kRoleNames.begin());
   return make_error(StatusCode::kInvalidArgument, "unknown role '{}'; valid roles: {}", name,
                     fmt::join(kRoleNames, ", "));
+}
+
+std::string NodeConfig::get_listen_address() const {
+  const std::string& listen_address = settings.node_listen_address;
+  if (listen_address.empty()) return address;
+  const bool has_port =
+      listen_address.find(':') != std::string::npos && !listen_address.ends_with(']');
+  return has_port ? listen_address : listen_address + address.substr(address.rfind(':'));
 }
 
 Result<NodeConfig> ClusterConfig::find_node(std::string_view name) const {
@@ -48,14 +54,12 @@ Result<rpc::Identity> ClusterConfig::read_identity(std::string_view name) const 
   return identity;
 }
 
-std::uint64_t get_core_count() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
-  return CPU_COUNT(&cores);
-}
-
-std::uint64_t get_physical_memory_mb() {
-  return (::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)) >> 20;
+store::StoreOptions make_store_options(const Settings& settings) {
+  return {.url = settings.store_url,
+          .region = settings.store_region,
+          .credentials_file = settings.store_credentials_file,
+          .ca_file = settings.store_ca_file,
+          .is_virtual_host = settings.store_virtual_host};
 }
 
 Result<ClusterConfig> load_cluster_config(const Path& path) {

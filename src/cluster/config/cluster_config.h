@@ -9,8 +9,10 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "cluster/config/resource_limits.h"
 #include "cluster/config/settings.h"
 #include "io/rpc/credentials.h"
+#include "io/store/object_store.h"
 
 namespace kestrel::config {
 
@@ -24,13 +26,16 @@ Result<Role> parse_role(std::string_view name);
 struct NodeConfig {
   std::string name;
   Role role = Role::kLog;
-  // "host:port" to listen on and to advertise: HTTP(S) for a gateway, RPC for other roles.
+  // "host:port" to advertise: HTTP(S) for a gateway, RPC for other roles.
   std::string address;
   // Failure domain. Defaults to the host of `address`; `kestrel local` uses the node name.
   std::string machine;
   Path data_directory;
   // The cluster's settings with this node's overrides.
   Settings settings;
+
+  // node.listen_address, which defaults to `address` and may omit the port.
+  std::string get_listen_address() const;
 };
 
 struct ClusterConfig {
@@ -51,9 +56,7 @@ struct ClusterConfig {
   Result<rpc::Identity> read_identity(std::string_view name) const;
 };
 
-// The defaults of node.threads and node.memory_mb.
-std::uint64_t get_core_count();
-std::uint64_t get_physical_memory_mb();
+store::StoreOptions make_store_options(const Settings& settings);
 
 Result<ClusterConfig> load_cluster_config(const Path& path);
 

@@ -1,5 +1,6 @@
 #include "cluster/config/config_document.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -13,6 +14,10 @@ namespace {
 
 using NodeView = toml::node_view<const toml::node>;
 
+constexpr std::string_view kPositiveSettingKeys[] = {
+    "controller.node_timeout_s", "gateway.max_connections", "log.chunk_kb",
+    "partition.replicas",        "search.effort",           "search.queue_limit"};
+
 Status make_field_error(std::string_view field, std::string_view problem) {
   return make_error(StatusCode::kInvalidArgument, "'{}' {}", field, problem);
 }
@@ -25,8 +30,13 @@ Status read_value(NodeView node, std::string_view field, T& output) {
     value = node.value_exact<T>();
     expected = std::is_same_v<T, bool> ? "must be true or false" : "must be a string";
   } else {
-    if (node.is_number() && !(node.value_or(0.0) < 0)) value = node.value<T>();
-    expected = std::is_integral_v<T> ? "must be an integer >= 0" : "must be a number >= 0";
+    // Larger values overflow when they are converted to bytes or nanoseconds.
+    const double number = node.value_or(-1.0);
+    if (node.is_number() && number >= 0 && number <= (std::is_integral_v<T> ? 1e12 : 1e9)) {
+      value = node.value<T>();
+    }
+    expected = std::is_integral_v<T> ? "must be an integer in [0, 10^12]"
+                                     : "must be a number in [0, 10^9]";
   }
   if (!value) return make_field_error(field, node ? expected : "is required");
   output = *value;
@@ -68,7 +78,10 @@ Status read_settings(NodeView node, const std::string& key, Settings& settings) 
 // Replaces machine-dependent defaults, resolves paths and checks ranges.
 Status resolve_settings(const Path& directory, Settings& settings) {
   if (settings.node_threads == 0) settings.node_threads = get_core_count();
-  if (settings.node_memory_mb == 0) settings.node_memory_mb = get_physical_memory_mb();
+  if (settings.node_memory_mb == 0) settings.node_memory_mb = get_usable_memory_mb();
+  if (const Status status = store::check_store_url(make_store_options(settings)); !status.ok()) {
+    return make_field_error("store.url", "is invalid: " + get_message(status));
+  }
   if (!store::is_s3_url(settings.store_url)) settings.store_url = directory / settings.store_url;
   settings.visit_fields([&]<typename T>(std::string_view key, T& field) {
     if constexpr (std::is_same_v<T, std::string>) {
@@ -76,12 +89,15 @@ Status resolve_settings(const Path& directory, Settings& settings) {
     }
   });
   if (settings.partition_max_rows < 2) return make_field_error("partition.max_rows", "must be > 1");
-  if (settings.partition_replicas == 0)
-    return make_field_error("partition.replicas", "must be > 0");
   if (!(settings.gateway_idle_timeout_s > 0 && settings.gateway_idle_timeout_s <= 1e6))
     return make_field_error("gateway.idle_timeout_s", "must be > 0 and <= 1000000");
-  if (!(settings.search_effort > 0)) return make_field_error("search.effort", "must be > 0");
-  return {};
+  Status status;
+  settings.visit_fields([&]<typename T>(std::string_view key, const T& field) {
+    if (field == T() && std::ranges::count(kPositiveSettingKeys, key) > 0) {
+      status.Update(make_field_error(key, "must be > 0"));
+    }
+  });
+  return status;
 }
 
 // Node names appear in file names, certificates and metric labels.
@@ -95,6 +111,11 @@ Status check_node_name(std::string_view name) {
   }
   return make_field_error(
       name, "is not a node name: use 1 to 63 letters, digits, '-' or '_', except 'ca' and 'admin'");
+}
+
+Status check_optional_address(std::string_view field, const std::string& address) {
+  const Status status = address.empty() ? Status() : rpc::parse_address(address).status();
+  return status.ok() ? status : make_field_error(field, "is invalid: " + get_message(status));
 }
 
 Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
@@ -124,6 +145,8 @@ Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
     RETURN_IF_ERROR(read_settings(settings, "", node.settings));
   }
   RETURN_IF_ERROR(resolve_settings(directory, node.settings));
+  RETURN_IF_ERROR(check_optional_address("node.listen_address", node.get_listen_address()));
+  RETURN_IF_ERROR(check_optional_address("node.probe_address", node.settings.node_probe_address));
   return node;
 }
 
@@ -139,6 +162,14 @@ Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
   RETURN_IF_ERROR(read_value(document["cluster_id"], "cluster_id", cluster.cluster_id));
   RETURN_IF_ERROR(
       read_value(document["admin_key_sha256"], "admin_key_sha256", cluster.admin_key_sha256));
+  // The store's owner marker holds the ID as one word.
+  if (cluster.cluster_id.empty() || !std::ranges::all_of(cluster.cluster_id, absl::ascii_isgraph)) {
+    return make_field_error("cluster_id", "must be printable ASCII without spaces");
+  }
+  if (cluster.admin_key_sha256.size() != 64 ||
+      !std::ranges::all_of(cluster.admin_key_sha256, absl::ascii_isxdigit)) {
+    return make_field_error("admin_key_sha256", "must be 64 hexadecimal digits");
+  }
   RETURN_IF_ERROR(read_settings(document["settings"], "", cluster.settings));
   RETURN_IF_ERROR(resolve_settings(cluster.directory, cluster.settings));
 
@@ -147,7 +178,11 @@ Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
     return make_field_error("initial_log_members", "must name at least one log node");
   }
   for (const toml::node& member : *members) {
-    cluster.initial_log_members.push_back(member.ref<std::string>());
+    const auto& name = member.ref<std::string>();
+    if (std::ranges::count(cluster.initial_log_members, name) > 0) {
+      return make_field_error("initial_log_members", fmt::format("names {} twice", name));
+    }
+    cluster.initial_log_members.push_back(name);
   }
 
   if (!document["nodes"].is_table()) return make_field_error("nodes", "must be a table");

@@ -1,21 +1,23 @@
 #include "cluster/config/node_context.h"
 
 #include "cluster/config/access_policy.h"
+#include "cluster/config/machine_checks.h"
 
 namespace kestrel::config {
 namespace {
 
 Result<ClusterContext> make_context(ClusterConfig cluster, std::string_view identity_name,
-                                    const Settings& settings) {
+                                    const Settings& settings, Clock::duration store_retry_timeout) {
   ClusterContext context{.cluster = std::move(cluster)};
   ASSIGN_OR_RETURN(const auto authority, read_file(context.cluster.get_certificate_path("ca")));
   ASSIGN_OR_RETURN(const auto identity, context.cluster.read_identity(identity_name));
   ASSIGN_OR_RETURN(context.credentials,
                    rpc::make_credentials(authority, identity, make_access_policy(context.cluster)));
-  ASSIGN_OR_RETURN(context.store,
-                   store::open_object_store({.url = settings.store_url,
-                                             .region = settings.store_region,
-                                             .credentials_file = settings.store_credentials_file}));
+  store::StoreOptions options = make_store_options(settings);
+  options.retry_timeout = store_retry_timeout;
+  ASSIGN_OR_RETURN(auto store, store::open_object_store(options));
+  context.store =
+      std::make_shared<ownership::OwnedStore>(std::move(store), context.cluster.cluster_id);
   return context;
 }
 
@@ -23,14 +25,24 @@ Result<ClusterContext> make_context(ClusterConfig cluster, std::string_view iden
 
 Result<ClusterContext> open_cluster_context(const Path& config_path) {
   ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(config_path));
-  return make_context(cluster, kOperatorName, cluster.settings);
+  return make_context(cluster, kOperatorName, cluster.settings, store::kLongRetryTimeout);
 }
 
 Result<NodeContext> open_node_context(const Path& config_path, std::string_view node_name) {
   ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(config_path));
   ASSIGN_OR_RETURN(NodeConfig node, cluster.find_node(node_name));
-  ASSIGN_OR_RETURN(ClusterContext context, make_context(cluster, node.name, node.settings));
-  RETURN_IF_ERROR(create_directories_durably(node.data_directory));
+  // Other roles repeat failed work themselves, and have work that needs no store in the meantime.
+  const auto retry_timeout =
+      node.role == Role::kBuilder ? store::kLongRetryTimeout : Clock::duration();
+  ASSIGN_OR_RETURN(ClusterContext context,
+                   make_context(cluster, node.name, node.settings, retry_timeout));
+  RETURN_IF_ERROR(check_data_directory(node));
+  if (const Status status = create_directories_durably(node.data_directory); !status.ok()) {
+    return make_error(status.code(),
+                      "cannot create data_dir of node {0} (the systemd unit permits only "
+                      "/var/lib/kestrel/{0}): {1}",
+                      node.name, get_message(status));
+  }
   RETURN_IF_ERROR(context.credentials->revocations.open_directory(node.data_directory / "revoked"));
   return NodeContext{std::move(context), std::move(node)};
 }

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string_view>
 
 #include "cluster/config/cluster_config.h"
+#include "cluster/ownership/owned_store.h"
 #include "io/rpc/credentials.h"
-#include "io/store/object_store.h"
 
 namespace kestrel::config {
 
@@ -13,13 +14,15 @@ namespace kestrel::config {
 struct ClusterContext {
   ClusterConfig cluster;
   rpc::Credentials credentials;
-  std::shared_ptr<store::ObjectStore> store;
+  std::shared_ptr<ownership::OwnedStore> store;
 };
 
 // The argument of each role's `Status run_ROLE(const NodeContext&)`, which returns only on a
 // fatal error. Nodes are crash-only: SIGTERM ends the process without a shutdown sequence.
 struct NodeContext : ClusterContext {
   NodeConfig node;
+  // The readiness in the node's last heartbeat, for its probe.
+  std::shared_ptr<std::atomic<bool>> is_ready = std::make_shared<std::atomic<bool>>();
 };
 
 // For operator commands, which use the "admin" certificate.

@@ -9,6 +9,7 @@
 #include "base/secrets.h"
 #include "cluster/config/access_policy.h"
 #include "cluster/config/config_document.h"
+#include "cluster/config/machine_checks.h"
 #include "io/rpc/address.h"
 
 namespace kestrel::config {
@@ -64,6 +65,12 @@ Status apply_assignment(toml::table& document, const std::string& assignment) {
   return {};
 }
 
+bool has_shared_store(const toml::table& document) {
+  const auto settings = document["settings"];
+  const std::string url = settings["store"]["url"].value_or(settings["store.url"].value_or(""));
+  return store::is_s3_url(url) || Path(url).is_absolute();
+}
+
 Result<ClusterConfig> apply_change(toml::table& document, const ConfigChange& change,
                                    const Path& config_path) {
   toml::table& nodes = get_subtable(document, "nodes");
@@ -79,7 +86,27 @@ Result<ClusterConfig> apply_change(toml::table& document, const ConfigChange& ch
   for (const std::string& assignment : change.setting_assignments) {
     RETURN_IF_ERROR(apply_assignment(document, assignment));
   }
-  return parse_config_document(document, config_path);
+  ASSIGN_OR_RETURN(ClusterConfig cluster, parse_config_document(document, config_path));
+  if (!change.nodes.empty()) {
+    RETURN_IF_ERROR(check_multi_machine_layout(cluster, has_shared_store(document)));
+  }
+  return cluster;
+}
+
+// Returns PARENT/NAME if an existing node, preferably of the same role, has such a directory.
+Result<Path> choose_data_directory(const toml::table& document, std::vector<NodeConfig> nodes,
+                                   const NodeDefinition& definition) {
+  std::stable_partition(nodes.begin(), nodes.end(),
+                        [&](auto& node) { return node.role == definition.role; });
+  for (const NodeConfig& node : nodes) {
+    Path path = document["nodes"][node.name]["data_dir"].value_or("");
+    if (!path.has_filename()) path = path.parent_path();
+    if (path.filename() == node.name) return path.replace_filename(definition.name);
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "node {} needs --data-dir, because no existing data_dir has the form "
+                    "PARENT/NODE_NAME",
+                    definition.name);
 }
 
 Status write_identity(const ClusterConfig& cluster, const std::string& name,
@@ -152,7 +179,12 @@ Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& 
 Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change) {
   ASSIGN_OR_RETURN(toml::table document, read_config_document(config_path));
   ASSIGN_OR_RETURN(const ClusterConfig previous, parse_config_document(document, config_path));
-  ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, change, config_path));
+  ConfigChange completed = change;
+  for (NodeDefinition& node : completed.nodes) {
+    if (!node.data_directory.empty() || previous.find_node(node.name).ok()) continue;
+    ASSIGN_OR_RETURN(node.data_directory, choose_data_directory(document, previous.nodes, node));
+  }
+  ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, completed, config_path));
   RETURN_IF_ERROR(write_config(cluster, previous, document, config_path));
   return cluster;
 }

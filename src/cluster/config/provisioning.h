@@ -17,7 +17,8 @@ struct NodeDefinition {
   Role role = Role::kLog;
   std::string address;
   std::string machine;  // Empty: the host of `address`.
-  Path data_directory;  // Empty: nodes/NAME beside the configuration file.
+  // Empty: nodes/NAME beside the configuration file, or for an added node, beside other nodes'.
+  Path data_directory;
 };
 
 // Parses NAME=ROLE@HOST:PORT[,DATA_DIRECTORY].

@@ -15,6 +15,7 @@ using testing::HasSubstr;
 class ProvisioningTest : public testing::Test {
  protected:
   Result<ClusterConfig> create_with_settings(std::vector<std::string> assignments) {
+    assignments.emplace_back("store.url=/shared/store");
     return create_cluster(directory.get_path(), {.nodes = {{"log-0", Role::kLog, "a.example:1"},
                                                            {"hot-0", Role::kHot, "a.example:2"},
                                                            {"hot-1", Role::kHot, "b.example:2"}},
@@ -63,6 +64,64 @@ TEST_F(ProvisioningTest, AddedNodeHasUsableCredentials) {
   ASSERT_OK(change_cluster_config(config_path, {.nodes = {node}}));
   EXPECT_EQ(open_node_context(config_path, "cold-0").value().node.data_directory,
             directory.get_path() / "disk/cold");
+}
+
+TEST_F(ProvisioningTest, UnusableValueIsNamed) {
+  for (const std::string assignment :
+       {"handoff.age_days=nan", "controller.gc_delay_s=inf", "node.memory_mb=17592186044416",
+        "search.queue_limit=0", "hot:store.url=s3://bucket",
+        "hot:store.url=", "hot:node.probe_address=8080", "hot:node.listen_address=host:port"}) {
+    const std::string target = assignment.substr(0, assignment.find('='));
+    EXPECT_THAT(get_message(create_with_settings({assignment}).status()),
+                HasSubstr("'" + target.substr(target.find(':') + 1) + "'"));
+  }
+}
+
+// 192.0.2.0/24 is reserved for documentation.
+TEST_F(ProvisioningTest, SeveralMachinesNeedASharedStoreAndReachableAddresses) {
+  const NodeDefinition remote_node{"hot-1", Role::kHot, "192.0.2.201:1"};
+  ConfigChange change{.nodes = {{"log-0", Role::kLog, "192.0.2.200:1"}, remote_node}};
+  EXPECT_THAT(get_message(create_cluster(directory.get_path(), change).status()),
+              HasSubstr("need a shared object store"));
+  change.nodes = {{"log-0", Role::kLog, "127.0.0.1:1"}, {"hot-0", Role::kHot, "127.0.0.2:1"}};
+  ASSERT_OK(create_cluster(directory.get_path(), change));
+  change.nodes = {remote_node};
+  EXPECT_THAT(get_message(change_cluster_config(config_path, change).status()),
+              HasSubstr("need a shared object store"));
+  change.setting_assignments = {"store.url=/shared/store"};
+  EXPECT_THAT(get_message(change_cluster_config(config_path, change).status()),
+              HasSubstr("other machines cannot reach node"));
+}
+
+TEST_F(ProvisioningTest, AddedNodeStoresItsDataBesideOtherNodes) {
+  ASSERT_OK(create_cluster(directory.get_path(),
+                           {.nodes = {{"log-0", Role::kLog, "a:1", "", "/var/lib/kestrel/log-0"},
+                                      {"cold-0", Role::kCold, "a:2", "", "/ssd/cold-0/"}}}));
+  const auto cluster = change_cluster_config(
+      config_path, {.nodes = {{"log-1", Role::kLog, "a:3"}, {"cold-1", Role::kCold, "a:4"}}});
+  EXPECT_EQ(cluster.value().find_node("log-1")->data_directory, "/var/lib/kestrel/log-1");
+  EXPECT_EQ(cluster.value().find_node("cold-1")->data_directory, "/ssd/cold-1");
+}
+
+// A builder empties DATA_DIRECTORY/builds at its start.
+TEST_F(ProvisioningTest, DataDirectoryMustNotBeAStoreOrABackup) {
+  ASSERT_OK(create_cluster(directory.get_path(),
+                           {.nodes = {{"log-0", Role::kLog, "a:1"},
+                                      {"builder-0", Role::kBuilder, "a:2", "", "store/"},
+                                      {"builder-1", Role::kBuilder, "a:3", "", "saved"}}}));
+  ASSERT_OK(create_directories_durably(directory.get_path() / "saved"));
+  ASSERT_OK(write_file_atomically(directory.get_path() / "saved/backup", ""));
+  for (const char* name : {"builder-0", "builder-1"}) {
+    EXPECT_THAT(get_message(open_node_context(config_path, name).status()), HasSubstr("overlaps"));
+  }
+}
+
+TEST_F(ProvisioningTest, ListenAddressMayOmitThePort) {
+  const auto cluster = create_with_settings(
+      {"hot-0:node.listen_address=[::]", "hot-1:node.listen_address=0.0.0.0:9"});
+  EXPECT_EQ(cluster.value().find_node("log-0")->get_listen_address(), "a.example:1");
+  EXPECT_EQ(cluster.value().find_node("hot-0")->get_listen_address(), "[::]:2");
+  EXPECT_EQ(cluster.value().find_node("hot-1")->get_listen_address(), "0.0.0.0:9");
 }
 
 TEST_F(ProvisioningTest, LoadsFileWithByteOrderMarkAndCrlf) {

@@ -6,6 +6,8 @@
 #include <fstream>
 #include <random>
 
+#include "base/version.h"
+
 namespace kestrel::log_client {
 namespace {
 
@@ -23,10 +25,10 @@ std::uint64_t get_resident_bytes() {
 
 }  // namespace
 
-HeartbeatReporter::HeartbeatReporter(LogClient& client, config::NodeConfig node,
+HeartbeatReporter::HeartbeatReporter(LogClient& client, config::NodeContext context,
                                      StatusFiller fill_status)
     : client_(client),
-      node_(std::move(node)),
+      context_(std::move(context)),
       fill_status_(std::move(fill_status)),
       incarnation_(make_incarnation()),
       thread_([this](const std::stop_token& stop_token) { send_heartbeats(stop_token); }) {}
@@ -49,18 +51,21 @@ void HeartbeatReporter::send_heartbeats(const std::stop_token& stop_token) {
 
 pb::NodeStatus HeartbeatReporter::collect_status() const {
   pb::NodeStatus status;
-  status.set_name(node_.name);
-  status.set_role(std::string(config::get_role_name(node_.role)));
-  status.set_address(node_.address);
-  status.set_machine(node_.machine);
+  status.set_name(context_.node.name);
+  status.set_role(std::string(config::get_role_name(context_.node.role)));
+  status.set_address(context_.node.address);
+  status.set_machine(context_.node.machine);
   status.set_incarnation(incarnation_);
-  status.set_memory_capacity_bytes(node_.settings.node_memory_mb << 20);
+  status.set_memory_capacity_bytes(context_.node.settings.node_memory_mb << 20);
   status.set_resident_bytes(get_resident_bytes());
   std::error_code error;
-  const auto space = std::filesystem::space(node_.data_directory, error);
+  const auto space = std::filesystem::space(context_.node.data_directory, error);
   status.set_disk_free_bytes(error ? 0 : space.available);
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  status.set_version(std::string(get_version()));
+  status.set_store_error(context_.store->get_current_error());
   fill_status_(status);
+  *context_.is_ready = status.is_ready();
   return status;
 }
 

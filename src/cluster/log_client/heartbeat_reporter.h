@@ -19,7 +19,7 @@ class HeartbeatReporter {
   using StatusFiller = std::function<void(pb::NodeStatus& status)>;
 
   // `client` must outlive the reporter.
-  HeartbeatReporter(LogClient& client, config::NodeConfig node, StatusFiller fill_status);
+  HeartbeatReporter(LogClient& client, config::NodeContext context, StatusFiller fill_status);
 
   // Sends the next heartbeat without delay, for example when a segment becomes ready. Thread-safe.
   void request_heartbeat();
@@ -30,7 +30,7 @@ class HeartbeatReporter {
   pb::NodeStatus collect_status() const;
 
   LogClient& client_;
-  const config::NodeConfig node_;
+  const config::NodeContext context_;
   const StatusFiller fill_status_;
   const std::uint64_t incarnation_;
   std::mutex mutex_;

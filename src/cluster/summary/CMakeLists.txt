@@ -1,1 +1,1 @@
-kestrel_add_library(summary DEPENDS kestrel_manifest kestrel_proto_log)
+kestrel_add_library(summary DEPENDS kestrel_log_client)

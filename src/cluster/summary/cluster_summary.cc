@@ -26,37 +26,21 @@ std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
   return row_count;
 }
 
-std::string find_search_role(const pb::Manifest& manifest, const std::string& node_name) {
-  for (const Tier tier : kTiers) {
-    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
-      if (manifest::contains_name(partition.replicas(), node_name)) return get_tier_name(tier);
-    }
-  }
-  return "unknown";
-}
-
 }  // namespace
 
 bool is_node_ready(const pb::NodeStatus& node) {
   return node.is_ready() && node.age_ms() <= kMaxHeartbeatAgeMs;
 }
 
-std::vector<pb::NodeStatus> list_nodes(const pb::ClusterStatus& cluster,
-                                       const pb::Manifest& manifest) {
-  std::vector<pb::NodeStatus> nodes(cluster.nodes().begin(), cluster.nodes().end());
-  const auto add_if_absent = [&](const auto& member, const std::string& role) {
-    if (std::ranges::find(nodes, member.name(), &pb::NodeStatus::name) != nodes.end()) return;
-    pb::NodeStatus& node = nodes.emplace_back();
-    node.set_name(member.name());
-    node.set_address(member.address());
-    node.set_role(role);
-    node.set_age_ms(cluster.leader_age_ms());
-  };
-  for (const pb::LogMember& member : cluster.members()) add_if_absent(member, "log");
-  for (const pb::SearchNode& node : manifest.nodes())
-    add_if_absent(node, find_search_role(manifest, node.name()));
-  std::ranges::sort(nodes, {}, &pb::NodeStatus::name);
-  return nodes;
+bool is_node_silent(const pb::NodeStatus& node) {
+  return node.incarnation() == 0 || node.age_ms() > kMaxHeartbeatAgeMs;
+}
+
+std::string find_task_error(const pb::Job& job) {
+  const auto failed_task = std::ranges::find_if(job.tasks(), [](const pb::Task& task) {
+    return !task.has_result() && !task.last_error().empty();
+  });
+  return failed_task == job.tasks().end() ? "" : failed_task->last_error();
 }
 
 TierSummary summarize_tier(const pb::TierLayout& layout, const pb::ClusterStatus& cluster,

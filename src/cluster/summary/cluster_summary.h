@@ -1,7 +1,7 @@
 // Figures derived from the manifest and the heartbeats, for /v1/status and /metrics.
 #pragma once
 
-#include <vector>
+#include <string>
 
 #include "cluster/proto/log.pb.h"
 
@@ -18,10 +18,11 @@ struct TierSummary {
 // Whether the node reported readiness in a recent heartbeat.
 bool is_node_ready(const pb::NodeStatus& node);
 
-// Returns the heartbeats, and a placeholder for each log member and search node without one, by
-// name.
-std::vector<pb::NodeStatus> list_nodes(const pb::ClusterStatus& cluster,
-                                       const pb::Manifest& manifest);
+// Whether the node has sent no recent heartbeat.
+bool is_node_silent(const pb::NodeStatus& node);
+
+// Returns the last error of an unfinished task of `job`, or "".
+std::string find_task_error(const pb::Job& job);
 
 // `replica_count` is the configured number of replicas per partition.
 TierSummary summarize_tier(const pb::TierLayout& layout, const pb::ClusterStatus& cluster,

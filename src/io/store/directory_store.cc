@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/secrets.h"
 #include "io/store/file_transfer.h"
 
 namespace kestrel::store {
@@ -18,6 +19,19 @@ class DirectoryStore final : public ObjectStore {
   Status put_object(const std::string& key, std::string_view bytes) override {
     RETURN_IF_ERROR(create_parent_directory(key));
     return write_file_atomically(root_ / key, bytes);
+  }
+
+  // link(2), unlike rename(2), never replaces its target, and is atomic on NFS too.
+  Status create_object(const std::string& key, std::string_view bytes) override {
+    const std::string temporary_key =
+        fmt::format("{}.{}{}", key, generate_random_token(8), kTemporaryFileSuffix);
+    RETURN_IF_ERROR(put_object(temporary_key, bytes));
+    const Path path = root_ / key;
+    Status status = ::link((root_ / temporary_key).c_str(), path.c_str()) == 0
+                        ? sync_directory(path.parent_path())
+                        : make_file_error(errno, "link", path);
+    status.Update(delete_object(temporary_key));
+    return status;
   }
 
   Result<std::string> get_object(const std::string& key) override {
@@ -60,6 +74,14 @@ class DirectoryStore final : public ObjectStore {
     return make_file_error(errno, "unlink", path);
   }
 
+  std::string get_url() const override { return root_; }
+
+  std::shared_ptr<ObjectStore> open_ancestor(std::size_t level_count) const override {
+    Path path = root_;
+    for (; level_count > 0; --level_count) path = path.parent_path();
+    return open_directory_store(path);
+  }
+
  private:
   // A temporary file of this age belongs to a writer that crashed.
   static constexpr TimeMs kMaxTemporaryFileAgeMs = 3'600'000;
@@ -94,13 +116,11 @@ class DirectoryStore final : public ObjectStore {
       const std::string key = directory_key + entry->path().filename().string();
       struct stat attributes {};
       if (!key.starts_with(prefix) || ::stat(entry->path().c_str(), &attributes) != 0) continue;
-      const TimeMs modified_at_ms =
-          attributes.st_mtim.tv_sec * 1000 + attributes.st_mtim.tv_nsec / 1'000'000;
       if (S_ISDIR(attributes.st_mode)) {
         RETURN_IF_ERROR(list_directory(key + '/', prefix, objects));
       } else if (!key.ends_with(kTemporaryFileSuffix)) {
-        objects.push_back({key, static_cast<std::uint64_t>(attributes.st_size), modified_at_ms});
-      } else if (get_wall_time_ms() - modified_at_ms > kMaxTemporaryFileAgeMs) {
+        objects.push_back({key, static_cast<std::uint64_t>(attributes.st_size)});
+      } else if (get_wall_time_ms() - attributes.st_mtim.tv_sec * 1000 > kMaxTemporaryFileAgeMs) {
         RETURN_IF_ERROR(delete_object(key));
       }
     }
@@ -115,7 +135,8 @@ class DirectoryStore final : public ObjectStore {
 }  // namespace
 
 std::shared_ptr<ObjectStore> open_directory_store(const Path& root) {
-  return std::make_shared<DirectoryStore>(root);
+  const Path path = std::filesystem::absolute(root).lexically_normal();
+  return std::make_shared<DirectoryStore>(path.has_filename() ? path : path.parent_path());
 }
 
 }  // namespace kestrel::store

@@ -1,17 +1,36 @@
 #include "io/store/object_store.h"
 
+#include <atomic>
+
 #include "io/store/directory_store.h"
 #include "io/store/file_transfer.h"
+#include "io/store/retry.h"
+#include "io/store/s3_endpoint.h"
 #include "io/store/s3_store.h"
 
 namespace kestrel::store {
+namespace {
+
+// Under throttling, a download that began again after each failed part might never finish.
+constexpr std::chrono::minutes kResumeTimeout{1};
+
+}  // namespace
 
 Status ObjectStore::download_file(const std::string& key, const ObjectDigest& expected,
                                   const Path& target) {
+  std::atomic<bool> has_progress = false;
   return create_file_atomically(target, [&](const File& file) -> Status {
     RETURN_IF_ERROR(transfer_parts(expected.size_bytes, [&](auto offset, auto size) {
-      const Result<std::string> bytes = get_object_range(key, offset, size);
-      return bytes.ok() ? file.write_back_at(offset, *bytes) : bytes.status();
+      Result<std::string> bytes = get_object_range(key, offset, size);
+      if (absl::IsUnavailable(bytes.status()) && has_progress) {
+        RETURN_IF_ERROR(retry_request(kResumeTimeout, [&] {
+          bytes = get_object_range(key, offset, size);
+          return AttemptResult{bytes.status()};
+        }));
+      }
+      RETURN_IF_ERROR(bytes.status());
+      has_progress = true;
+      return file.write_back_at(offset, *bytes);
     }));
     ASSIGN_OR_RETURN(const ObjectDigest actual, compute_file_digest(file));
     if (actual == expected) return {};
@@ -25,12 +44,18 @@ bool is_s3_url(std::string_view url) {
   return url.starts_with("http://") || url.starts_with("https://");
 }
 
-Result<std::shared_ptr<ObjectStore>> open_object_store(const StoreOptions& options) {
-  if (is_s3_url(options.url)) return open_s3_store(options);
-  if (options.url.find("://") == std::string::npos) return open_directory_store(options.url);
+Status check_store_url(const StoreOptions& options) {
+  if (is_s3_url(options.url)) return parse_s3_location(options).status();
+  if (!options.url.empty() && options.url.find("://") == std::string::npos) return {};
   return make_error(StatusCode::kInvalidArgument,
                     "store URL '{}' is neither a directory nor http(s)://HOST/BUCKET[/PREFIX]",
                     options.url);
+}
+
+Result<std::shared_ptr<ObjectStore>> open_object_store(const StoreOptions& options) {
+  RETURN_IF_ERROR(check_store_url(options));
+  if (is_s3_url(options.url)) return open_s3_store(options);
+  return open_directory_store(options.url);
 }
 
 }  // namespace kestrel::store

@@ -21,7 +21,6 @@ struct ObjectDigest {
 struct ObjectInfo {
   std::string key;
   std::uint64_t size_bytes = 0;
-  TimeMs modified_at_ms = 0;
 };
 
 // Blocking and thread-safe. A put is atomic and durable on return. Keys are '/'-separated.
@@ -31,6 +30,8 @@ class ObjectStore {
   virtual ~ObjectStore() = default;
 
   virtual Status put_object(const std::string& key, std::string_view bytes) = 0;
+  // Like put_object, but returns kAlreadyExists instead of replacing an object. For small objects.
+  virtual Status create_object(const std::string& key, std::string_view bytes) = 0;
   // The caller verifies the contents.
   virtual Result<std::string> get_object(const std::string& key) = 0;
   virtual Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
@@ -44,17 +45,31 @@ class ObjectStore {
   virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
   // Succeeds if the object does not exist.
   virtual Status delete_object(const std::string& key) = 0;
+
+  virtual std::string get_url() const = 0;
+  // Returns the store whose URL is shorter by `level_count` names, or null if there is none.
+  virtual std::shared_ptr<ObjectStore> open_ancestor(std::size_t level_count) const = 0;
 };
+
+// The retry timeout for work that is expensive to start again: commands and builds.
+inline constexpr std::chrono::minutes kLongRetryTimeout{30};
 
 struct StoreOptions {
   // A directory, or an S3 bucket as http(s)://host[:port]/bucket[/prefix].
   std::string url;
+  // The remaining options apply only to S3.
   std::string region = "us-east-1";
-  // S3 only: a file that holds ACCESS_KEY:SECRET_KEY.
+  // Holds ACCESS_KEY:SECRET_KEY[:SESSION_TOKEN], and is read again for each request.
   Path credentials_file;
+  Path ca_file;
+  // The host names the bucket, and the whole path is the prefix. Implied by AWS's host names.
+  bool is_virtual_host = false;
+  // How long a request is retried after its first three attempts have failed.
+  Clock::duration retry_timeout{};
 };
 
 bool is_s3_url(std::string_view url);
+Status check_store_url(const StoreOptions& options);
 
 // Does not contact the store, so a node starts during an outage.
 Result<std::shared_ptr<ObjectStore>> open_object_store(const StoreOptions& options);

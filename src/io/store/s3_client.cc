@@ -1,22 +1,25 @@
 #include "io/store/s3_client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <curl/curl.h>
+#include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 #include <pugixml.hpp>
 
 #include <algorithm>
-#include <chrono>
-#include <thread>
+#include <array>
 
 #include "base/secrets.h"
 
 namespace kestrel::store {
 namespace {
 
-constexpr int kMaxAttemptCount = 3;
-constexpr auto kRetryDelay = std::chrono::milliseconds(200);
-constexpr long kConnectTimeoutSeconds = 5;
+using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+// Includes the name lookup, for which a resolver may try several servers for 5 s each.
+constexpr long kConnectTimeoutSeconds = 20;
 // A transfer times out if it stays below kMinBytesPerSecond for kStallTimeoutSeconds.
 constexpr long kMinBytesPerSecond = 1024;
 constexpr long kStallTimeoutSeconds = 20;
@@ -24,9 +27,10 @@ constexpr long kStallTimeoutSeconds = 20;
 constexpr long kCompletionTimeoutSeconds = 600;
 constexpr long kKeepAliveSeconds = 3;
 constexpr long kTransferBufferBytes = 512 << 10;
-// NoSuchUpload follows a completion whose response was lost. Uploading the object again succeeds.
-constexpr std::string_view kTransientErrorCodes[] = {"IncompleteBody", "NoSuchUpload",
-                                                     "RequestTimeout", "XAmzContentSHA256Mismatch"};
+constexpr curl_off_t kMaxRetryAfterSeconds = 300;
+constexpr std::size_t kMaxErrorTextLength = 300;
+constexpr std::string_view kTransientErrorCodes[] = {
+    "BadDigest", "IncompleteBody", "RequestTimeout", "SlowDown", "XAmzContentSHA256Mismatch"};
 
 std::string escape_component(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> escaped(
@@ -48,9 +52,44 @@ std::size_t append_to_body(char* data, std::size_t, std::size_t size, void* body
   return size;
 }
 
+std::string compute_md5(std::string_view bytes) {
+  std::array<unsigned char, 16> digest{};
+  EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, EVP_md5(), nullptr);
+  return {digest.begin(), digest.end()};
+}
+
+HeaderList make_headers(const S3Request& request, const S3Credentials& credentials) {
+  HeaderList headers(nullptr, curl_slist_free_all);
+  const auto add_header = [&](const std::string& line) {
+    headers.reset(curl_slist_append(headers.release(), line.c_str()));
+  };
+  add_header("x-amz-content-sha256: " + absl::BytesToHexString(compute_sha256(request.body)));
+  if (!credentials.session_token.empty()) {
+    add_header("x-amz-security-token: " + credentials.session_token);
+  }
+  if (request.method == "PUT" || request.method == "POST") {
+    add_header("Content-Type: application/octet-stream");
+  }
+  // A bucket with Object Lock refuses an upload without it.
+  if (request.method == "PUT") {
+    add_header("Content-MD5: " + absl::Base64Escape(compute_md5(request.body)));
+  }
+  if (request.is_create_only) add_header("If-None-Match: *");
+  return headers;
+}
+
+std::string get_response_header(void* handle, const char* name) {
+  curl_header* header = nullptr;
+  const bool is_present = curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK;
+  return is_present ? header->value : "";
+}
+
 StatusCode classify_error(long http_status, std::string_view error_code) {
   if (error_code == "NoSuchKey") return StatusCode::kNotFound;
+  if (error_code == "NoSuchUpload") return StatusCode::kAborted;
+  if (http_status == 412) return StatusCode::kAlreadyExists;
   if (http_status == 416) return StatusCode::kDataLoss;
+  if (http_status == 501) return StatusCode::kUnimplemented;
   if (http_status == 507) return StatusCode::kResourceExhausted;
   const bool is_transient = http_status == 200 || http_status == 408 || http_status == 409 ||
                             http_status == 429 || http_status >= 500 ||
@@ -58,7 +97,13 @@ StatusCode classify_error(long http_status, std::string_view error_code) {
   return is_transient ? StatusCode::kUnavailable : StatusCode::kFailedPrecondition;
 }
 
-Status check_response(const S3Request& request, long http_status, const std::string& body) {
+// The server's text goes into logs and terminals.
+std::string escape_server_text(const std::string& text) {
+  return absl::StrReplaceAll(absl::CHexEscape(text.substr(0, kMaxErrorTextLength)), {{"\\'", "'"}});
+}
+
+Status check_response(void* handle, const S3Request& request, long http_status,
+                      const std::string& body, const std::string& region) {
   const bool is_success = http_status / 100 == 2;
   if (is_success && request.method != "POST") return {};
   // CompleteMultipartUpload can report an error in the body of a 200 response.
@@ -66,54 +111,32 @@ Status check_response(const S3Request& request, long http_status, const std::str
   document.load_buffer(body.data(), body.size());
   const pugi::xml_node error = document.child("Error");
   if (is_success && document.document_element() && !error) return {};
-  return make_error(classify_error(http_status, error.child_value("Code")),
-                    "S3 {} key={}: status={} code={} message={}", request.method, request.key,
-                    http_status, error.child_value("Code"), error.child_value("Message"));
-}
-
-}  // namespace
-
-S3Client::S3Client(std::string bucket_url, const std::string& region, std::string credentials)
-    : bucket_url_(std::move(bucket_url)),
-      signature_provider_(fmt::format("aws:amz:{}:s3", region)),
-      credentials_(std::move(credentials)) {
-  curl_global_init(CURL_GLOBAL_DEFAULT);
-}
-
-Result<S3Response> S3Client::send_request(const S3Request& request) {
-  Handle handle = acquire_handle();
-  Result<S3Response> response = send_attempt(handle.get(), request);
-  for (int attempt = 1; attempt < kMaxAttemptCount && absl::IsUnavailable(response.status());
-       ++attempt) {
-    std::this_thread::sleep_for(attempt * kRetryDelay);
-    response = send_attempt(handle.get(), request);
+  std::string text = fmt::format("status={} code={} message={}", http_status,
+                                 error.child_value("Code"), error.child_value("Message"));
+  std::string bucket_region = get_response_header(handle, "x-amz-bucket-region");
+  if (bucket_region.empty()) bucket_region = error.child_value("Region");
+  if (!bucket_region.empty() && bucket_region != region) {
+    text += fmt::format("; the bucket is in region={}, not {}", bucket_region, region);
   }
-  const std::lock_guard lock(mutex_);
-  idle_handles_.push_back(std::move(handle));
-  return response;
+  return {classify_error(http_status, error.child_value("Code")), escape_server_text(text)};
 }
 
-S3Client::Handle S3Client::acquire_handle() {
-  const std::lock_guard lock(mutex_);
-  if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
-  Handle handle = std::move(idle_handles_.back());
-  idle_handles_.pop_back();
-  return handle;
+Status make_transport_error(CURLcode code, const char* details) {
+  const char* message = *details != '\0' ? details : curl_easy_strerror(code);
+  if (code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{}; name a private authority in store.ca_file (--ca-file for a backup) or "
+                      "AWS_CA_BUNDLE",
+                      message);
+  }
+  // OpenSSL's text for a server that answers a TLS handshake in plain HTTP.
+  const bool is_permanent =
+      code == CURLE_URL_MALFORMAT || absl::StrContains(message, "wrong version number");
+  return {is_permanent ? StatusCode::kFailedPrecondition : StatusCode::kUnavailable, message};
 }
 
-Result<S3Response> S3Client::send_attempt(void* handle, const S3Request& request) const {
-  const std::string hash_header =
-      "x-amz-content-sha256: " + absl::BytesToHexString(compute_sha256(request.body));
-  const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
-      curl_slist_append(nullptr, hash_header.c_str()), curl_slist_free_all);
-  S3Response response;
-
-  curl_easy_reset(handle);
-  curl_easy_setopt(handle, CURLOPT_URL, (bucket_url_ + format_target(request)).c_str());
+void set_transfer_options(void* handle, const S3Request& request) {
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
-  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, signature_provider_.c_str());
-  curl_easy_setopt(handle, CURLOPT_USERPWD, credentials_.c_str());
-  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
@@ -125,31 +148,94 @@ Result<S3Response> S3Client::send_attempt(void* handle, const S3Request& request
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
-  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_to_body);
-  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
   if (!request.byte_range.empty()) {
     curl_easy_setopt(handle, CURLOPT_RANGE, request.byte_range.c_str());
   }
   if (request.method == "PUT" || request.method == "POST") {
-    curl_slist_append(headers.get(), "Content-Type: application/octet-stream");
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
                      static_cast<curl_off_t>(request.body.size()));
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
   }
+}
 
-  if (const CURLcode code = curl_easy_perform(handle); code != CURLE_OK) {
-    return make_error(StatusCode::kUnavailable, "S3 {} key={}: {}", request.method, request.key,
-                      curl_easy_strerror(code));
+}  // namespace
+
+S3Client::S3Client(std::string bucket_url, StoreOptions options, S3Credentials credentials)
+    : bucket_url_(std::move(bucket_url)),
+      options_(std::move(options)),
+      credentials_(std::move(credentials)) {
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+}
+
+Result<S3Response> S3Client::send_request(const S3Request& request) {
+  Handle handle = acquire_handle();
+  S3Response response;
+  const Status status = retry_request(options_.retry_timeout, [&] {
+    AttemptResult result = send_attempt(handle.get(), request, response = {});
+    if (!result.status.ok()) {
+      result.status = make_error(result.status.code(), "S3 {} {}/{}: {}", request.method,
+                                 bucket_url_, request.key, get_message(result.status));
+    }
+    return result;
+  });
+  const std::lock_guard lock(mutex_);
+  idle_handles_.push_back(std::move(handle));
+  RETURN_IF_ERROR(status);
+  return response;
+}
+
+S3Client::Handle S3Client::acquire_handle() {
+  const std::lock_guard lock(mutex_);
+  if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
+  Handle handle = std::move(idle_handles_.back());
+  idle_handles_.pop_back();
+  return handle;
+}
+
+// A file that is being replaced may be missing or empty. The previous credentials then stay in use.
+S3Credentials S3Client::reload_credentials() {
+  const Result<S3Credentials> credentials = read_s3_credentials(options_.credentials_file);
+  const std::lock_guard lock(mutex_);
+  if (credentials.ok()) {
+    credentials_ = *credentials;
+  } else if (!has_invalid_credentials_) {
+    spdlog::warn("keeping the previous S3 credentials: {}", get_message(credentials.status()));
   }
+  has_invalid_credentials_ = !credentials.ok();
+  return credentials_;
+}
+
+AttemptResult S3Client::send_attempt(void* handle, const S3Request& request, S3Response& response) {
+  const S3Credentials credentials = reload_credentials();
+  const HeaderList headers = make_headers(request, credentials);
+  std::array<char, CURL_ERROR_SIZE> error_details{};
+
+  curl_easy_reset(handle);
+  set_transfer_options(handle, request);
+  curl_easy_setopt(handle, CURLOPT_URL, (bucket_url_ + format_target(request)).c_str());
+  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + options_.region + ":s3").c_str());
+  curl_easy_setopt(handle, CURLOPT_USERNAME, credentials.access_key.c_str());
+  curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials.secret_key.c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+  if (!options_.ca_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  }
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_to_body);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_details.data());
+  const CURLcode code = curl_easy_perform(handle);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);
+  if (code != CURLE_OK) return {make_transport_error(code, error_details.data())};
+
   long http_status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &http_status);
-  RETURN_IF_ERROR(check_response(request, http_status, response.body));
+  curl_off_t retry_after_s = 0;
+  curl_easy_getinfo(handle, CURLINFO_RETRY_AFTER, &retry_after_s);
   response.is_partial = http_status == 206;
-  curl_header* etag = nullptr;
-  if (curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK) {
-    response.etag = etag->value;
-  }
-  return response;
+  response.etag = get_response_header(handle, "ETag");
+  return {check_response(handle, request, http_status, response.body, options_.region),
+          std::chrono::seconds(std::clamp<curl_off_t>(retry_after_s, 0, kMaxRetryAfterSeconds))};
 }
 
 }  // namespace kestrel::store

@@ -7,7 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/status.h"
+#include "io/store/retry.h"
+#include "io/store/s3_endpoint.h"
 
 namespace kestrel::store {
 
@@ -18,6 +19,7 @@ struct S3Request {
   std::map<std::string, std::string> parameters;
   std::string_view body;
   std::string byte_range;  // "FIRST-LAST", or empty for the whole object.
+  bool is_create_only = false;
 };
 
 struct S3Response {
@@ -29,22 +31,24 @@ struct S3Response {
 // Sends signed requests to one bucket over reused connections. Thread-safe.
 class S3Client {
  public:
-  // `credentials` is ACCESS_KEY:SECRET_KEY.
-  S3Client(std::string bucket_url, const std::string& region, std::string credentials);
+  S3Client(std::string bucket_url, StoreOptions options, S3Credentials credentials);
 
-  // Retries transient failures twice. Every body carries a SHA-256 that the server verifies.
+  // Retries transient failures; see StoreOptions::retry_timeout. The server verifies the checksums
+  // of every body. Returns kAborted if the server has forgotten a multipart upload.
   Result<S3Response> send_request(const S3Request& request);
 
  private:
   using Handle = std::unique_ptr<void, void (*)(void*)>;
 
   Handle acquire_handle();
-  Result<S3Response> send_attempt(void* handle, const S3Request& request) const;
+  S3Credentials reload_credentials();
+  AttemptResult send_attempt(void* handle, const S3Request& request, S3Response& response);
 
   const std::string bucket_url_;
-  const std::string signature_provider_;
-  const std::string credentials_;
-  std::mutex mutex_;
+  const StoreOptions options_;
+  std::mutex mutex_;  // Guards the fields below.
+  S3Credentials credentials_;
+  bool has_invalid_credentials_ = false;
   std::vector<Handle> idle_handles_;
 };
 

@@ -63,17 +63,24 @@ class S3ErrorsTest : public testing::Test {
     return request_lines;
   }
 
+  std::string get_last_header(const char* name) {
+    const std::lock_guard lock(mutex);
+    return std::string(last_headers[name]);
+  }
+
   Response take_response(const MockHttpServer::Request& request) {
     const std::lock_guard lock(mutex);
     request_lines.push_back(std::string(request.method_string()) + " " +
                             std::string(request.target()));
+    last_headers = request.base();
     if (responses.empty()) return make_s3_error(403, "AccessDenied");
     Response response = std::move(responses.front());
     responses.pop_front();
     return response;
   }
 
-  std::mutex mutex;  // Guards the next two fields.
+  std::mutex mutex;  // Guards the next three fields.
+  MockHttpServer::Request::header_type last_headers;
   std::deque<Response> responses;
   std::vector<std::string> request_lines;
   MockHttpServer server{std::bind_front(&S3ErrorsTest::take_response, this)};
@@ -155,11 +162,41 @@ TEST_F(S3ErrorsTest, OnlyACompletionResultConfirmsTheUpload) {
   EXPECT_OK(put_two_parts());
 }
 
-TEST_F(S3ErrorsTest, CompletionWithALostResponseMayBeRepeatedByTheCaller) {
+TEST_F(S3ErrorsTest, CompletionWithALostResponseRepeatsTheUpload) {
   accept_two_parts();
   add_response({504});
-  add_response(make_s3_error(404, "NoSuchUpload"), 3);
-  EXPECT_EQ(put_two_parts().code(), StatusCode::kUnavailable);
+  add_response(make_s3_error(404, "NoSuchUpload"), 2);
+  accept_two_parts();
+  add_response({200, "<CompleteMultipartUploadResult/>"});
+  EXPECT_OK(put_two_parts());
+}
+
+TEST_F(S3ErrorsTest, UploadCarriesAChecksumAndTheCurrentCredentials) {
+  ASSERT_OK(write_file_atomically(directory.get_path() / "credentials", "next:secret:to/ken="));
+  add_response({}, 2);
+  ASSERT_OK(store->put_object("key", "abc"));
+  EXPECT_EQ(get_last_header("Content-MD5"), "kAFQmDzST7DWlj99KOF/cg==");
+  EXPECT_EQ(get_last_header("x-amz-security-token"), "to/ken=");
+  ASSERT_OK(write_file_atomically(directory.get_path() / "credentials", ""));
+  ASSERT_OK(store->put_object("key", "abc"));
+  EXPECT_THAT(get_last_header("Authorization"), HasSubstr("Credential=next/"));
+}
+
+TEST_F(S3ErrorsTest, CreationIsConditional) {
+  add_response(make_s3_error(412, "PreconditionFailed"));
+  EXPECT_EQ(store->create_object("key", "abc").code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(get_last_header("If-None-Match"), "*");
+}
+
+TEST_F(S3ErrorsTest, ErrorNamesTheBucketsRegion) {
+  add_response({400, "<Error><Region>eu-west-1</Region></Error>"});
+  EXPECT_THAT(get_message(store->get_object("key").status()),
+              HasSubstr("region=eu-west-1, not us-east-1"));
+}
+
+TEST_F(S3ErrorsTest, AncestorStaysInsideTheBucket) {
+  EXPECT_THAT(store->open_ancestor(1)->get_url(), testing::EndsWith("/bucket/"));
+  EXPECT_EQ(store->open_ancestor(2), nullptr);
 }
 
 }  // namespace

@@ -1,17 +1,17 @@
 #include "io/store/s3_store.h"
 
-#include <absl/strings/str_split.h>
-#include <absl/time/time.h>
 #include <pugixml.hpp>
 
+#include <algorithm>
 #include <sstream>
 
-#include "base/secrets.h"
 #include "io/store/file_transfer.h"
 #include "io/store/s3_client.h"
 
 namespace kestrel::store {
 namespace {
+
+constexpr int kMaxMultipartAttemptCount = 3;
 
 std::string format_part_list(const std::vector<std::string>& etags) {
   pugi::xml_document document;
@@ -28,10 +28,10 @@ std::string format_part_list(const std::vector<std::string>& etags) {
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(std::string bucket_url, std::string key_prefix, const std::string& region,
-          std::string credentials)
-      : client_(std::move(bucket_url), region, std::move(credentials)),
-        key_prefix_(std::move(key_prefix)) {}
+  S3Store(std::shared_ptr<S3Client> client, S3Location location)
+      : client_(std::move(client)),
+        bucket_url_(std::move(location.bucket_url)),
+        key_prefix_(std::move(location.key_prefix)) {}
 
   Status put_object(const std::string& key, std::string_view bytes) override {
     return upload_object(key, bytes.size(), [&](auto offset, auto size) {
@@ -39,8 +39,16 @@ class S3Store final : public ObjectStore {
     });
   }
 
+  Status create_object(const std::string& key, std::string_view bytes) override {
+    const S3Request request{
+        .method = "PUT", .key = key_prefix_ + key, .body = bytes, .is_create_only = true};
+    const Status status = client_->send_request(request).status();
+    // Some servers have no conditional writes.
+    return absl::IsUnimplemented(status) ? put_object(key, bytes) : status;
+  }
+
   Result<std::string> get_object(const std::string& key) override {
-    ASSIGN_OR_RETURN(S3Response response, client_.send_request({"GET", key_prefix_ + key}));
+    ASSIGN_OR_RETURN(S3Response response, client_->send_request({"GET", key_prefix_ + key}));
     return std::move(response.body);
   }
 
@@ -50,7 +58,7 @@ class S3Store final : public ObjectStore {
     const S3Request request{.method = "GET",
                             .key = key_prefix_ + key,
                             .byte_range = fmt::format("{}-{}", offset, offset + size - 1)};
-    ASSIGN_OR_RETURN(S3Response response, client_.send_request(request));
+    ASSIGN_OR_RETURN(S3Response response, client_->send_request(request));
     if (!response.is_partial) {
       response.body = response.body.substr(std::min(offset, response.body.size()), size);
     }
@@ -76,14 +84,10 @@ class S3Store final : public ObjectStore {
       const pugi::xml_node page = document.document_element();
       for (const pugi::xml_node entry : page.children("Contents")) {
         const std::string key = entry.child_value("Key");
-        absl::Time modified_at;
-        if (!key.starts_with(key_prefix_) ||
-            !absl::ParseTime(absl::RFC3339_full, entry.child_value("LastModified"), &modified_at,
-                             nullptr)) {
+        if (!key.starts_with(key_prefix_)) {
           return make_error(StatusCode::kUnavailable, "malformed S3 listing entry: key={}", key);
         }
-        objects.push_back({key.substr(key_prefix_.size()), entry.child("Size").text().as_ullong(),
-                           absl::ToUnixMillis(modified_at)});
+        objects.push_back({key.substr(key_prefix_.size()), entry.child("Size").text().as_ullong()});
       }
       if (!page.child("IsTruncated").text().as_bool()) break;
       const std::string token = page.child_value("NextContinuationToken");
@@ -97,15 +101,27 @@ class S3Store final : public ObjectStore {
   }
 
   Status delete_object(const std::string& key) override {
-    const Status status = client_.send_request({"DELETE", key_prefix_ + key}).status();
+    const Status status = client_->send_request({"DELETE", key_prefix_ + key}).status();
     return absl::IsNotFound(status) ? Status() : status;
+  }
+
+  std::string get_url() const override { return bucket_url_ + '/' + key_prefix_; }
+
+  std::shared_ptr<ObjectStore> open_ancestor(std::size_t level_count) const override {
+    std::string prefix = key_prefix_;
+    for (; level_count > 0; --level_count) {
+      if (prefix.empty()) return nullptr;
+      prefix.pop_back();
+      prefix.resize(prefix.rfind('/') + 1);
+    }
+    return std::make_shared<S3Store>(client_, S3Location{bucket_url_, prefix});
   }
 
  private:
   using PartReader = std::function<Result<std::string>(std::uint64_t offset, std::uint64_t size)>;
 
   Result<pugi::xml_document> request_document(const S3Request& request, const char* root_name) {
-    ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
+    ASSIGN_OR_RETURN(const S3Response response, client_->send_request(request));
     pugi::xml_document document;
     if (document.load_string(response.body.c_str()) && document.child(root_name)) return document;
     return make_error(StatusCode::kUnavailable, "S3 {} key={}: response has no {} element",
@@ -117,14 +133,26 @@ class S3Store final : public ObjectStore {
     const std::string full_key = key_prefix_ + key;
     if (size_bytes <= kPartBytes) {
       ASSIGN_OR_RETURN(const std::string bytes, read_part(0, size_bytes));
-      return client_.send_request({"PUT", full_key, {}, bytes}).status();
+      return client_->send_request({"PUT", full_key, {}, bytes}).status();
     }
+    // The server forgets an upload whose completion succeeded, also if the response was lost.
+    for (int attempt_count = 1;; ++attempt_count) {
+      Status status = upload_multipart_object(full_key, size_bytes, read_part);
+      if (!absl::IsAborted(status)) return status;
+      if (attempt_count == kMaxMultipartAttemptCount) {
+        return absl::UnavailableError(status.message());
+      }
+    }
+  }
+
+  Status upload_multipart_object(const std::string& full_key, std::uint64_t size_bytes,
+                                 const PartReader& read_part) {
     ASSIGN_OR_RETURN(const auto document, request_document({"POST", full_key, {{"uploads", ""}}},
                                                            "InitiateMultipartUploadResult"));
     const std::string upload_id = document.document_element().child_value("UploadId");
     Status status = upload_parts(full_key, upload_id, size_bytes, read_part);
     if (!status.ok()) {
-      client_.send_request({"DELETE", full_key, {{"uploadId", upload_id}}}).IgnoreError();
+      client_->send_request({"DELETE", full_key, {{"uploadId", upload_id}}}).IgnoreError();
     }
     return status;
   }
@@ -140,7 +168,7 @@ class S3Store final : public ObjectStore {
           .key = full_key,
           .parameters = {{"partNumber", std::to_string(index + 1)}, {"uploadId", upload_id}},
           .body = bytes};
-      ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
+      ASSIGN_OR_RETURN(const S3Response response, client_->send_request(request));
       etags[index] = response.etag;
       return {};
     };
@@ -151,32 +179,23 @@ class S3Store final : public ObjectStore {
         .status();
   }
 
-  S3Client client_;
+  const std::shared_ptr<S3Client> client_;
+  const std::string bucket_url_;
   const std::string key_prefix_;
 };
 
 }  // namespace
 
 Result<std::shared_ptr<ObjectStore>> open_s3_store(const StoreOptions& options) {
-  const std::vector<std::string> components = absl::StrSplit(options.url, '/', absl::SkipEmpty());
-  if (components.size() < 3 || components[1].find('@') != std::string::npos) {
-    return absl::InvalidArgumentError("an S3 URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]");
+  ASSIGN_OR_RETURN(S3Location location, parse_s3_location(options));
+  ASSIGN_OR_RETURN(S3Credentials credentials, read_s3_credentials(options.credentials_file));
+  StoreOptions client_options = options;
+  if (options.url.starts_with("https://")) {
+    ASSIGN_OR_RETURN(client_options.ca_file, find_ca_bundle(options.ca_file));
   }
-  std::string key_prefix;
-  for (std::size_t index = 3; index < components.size(); ++index) {
-    key_prefix += components[index] + '/';
-  }
-  if (options.credentials_file.empty()) {
-    return absl::InvalidArgumentError("an S3 store requires store.credentials_file");
-  }
-  ASSIGN_OR_RETURN(std::string credentials, read_secret_file(options.credentials_file));
-  if (credentials.find(':') == std::string::npos) {
-    return make_error(StatusCode::kInvalidArgument, "path={} must hold ACCESS_KEY:SECRET_KEY",
-                      options.credentials_file.string());
-  }
-  return std::make_shared<S3Store>(
-      fmt::format("{}//{}/{}", components[0], components[1], components[2]), key_prefix,
-      options.region, std::move(credentials));
+  auto client = std::make_shared<S3Client>(location.bucket_url, std::move(client_options),
+                                           std::move(credentials));
+  return std::make_shared<S3Store>(std::move(client), std::move(location));
 }
 
 }  // namespace kestrel::store

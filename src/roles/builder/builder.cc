@@ -50,7 +50,7 @@ class Builder {
   explicit Builder(const config::NodeContext& context)
       : context_(context),
         client_(context),
-        reporter_(client_, context.node, [this](pb::NodeStatus& status) { fill_status(status); }),
+        reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
         follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
                             .poll_interval = 20ms}) {}
 

@@ -10,6 +10,7 @@
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/update.h"
+#include "cluster/summary/health.h"
 #include "roles/controller/garbage_collector.h"
 #include "roles/controller/planner/planner.h"
 #include "roles/controller/scrubber.h"
@@ -65,7 +66,7 @@ class Controller {
                   .admin_key_sha256 = absl::HexStringToBytes(context.cluster.admin_key_sha256),
                   .settings = context.node.settings}),
         client_(context),
-        reporter_(client_, context.node, [this](pb::NodeStatus& status) { fill_status(status); }),
+        reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
         follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
                             .poll_interval = 20ms}) {}
 
@@ -116,13 +117,16 @@ class Controller {
   }
 
   Status plan_and_commit(const log_client::LogState& state) {
-    ASSIGN_OR_RETURN(pb::ClusterStatus cluster, client_.get_cluster_status(make_deadline(2s)));
-    const std::vector<pb::NodeStatus> statuses(
-        std::make_move_iterator(cluster.mutable_nodes()->begin()),
-        std::make_move_iterator(cluster.mutable_nodes()->end()));
-    const std::optional<pb::Manifest> next = planner_.plan_next_manifest(
+    ASSIGN_OR_RETURN(const pb::ClusterStatus cluster,
+                     client_.get_cluster_status(make_deadline(2s)));
+    const std::vector<pb::NodeStatus> statuses(cluster.nodes().begin(), cluster.nodes().end());
+    std::optional<pb::Manifest> next = planner_.plan_next_manifest(
         *state.manifest, {state.position, state.uploaded_image_count, cluster.log_time_ms()},
         statuses, Clock::now().time_since_epoch() / 1ms);
+    if (auto members = summary::list_updated_members(cluster, *state.manifest)) {
+      if (!next && state.manifest->controller() == context_.node.name) next = *state.manifest;
+      if (next) *next->mutable_members() = *std::move(members);
+    }
     if (!next) return {};
     pb::Write write;
     *write.mutable_update_manifest() = manifest::make_update(*state.manifest, *next);

@@ -43,6 +43,19 @@ Result<LogPosition> commit_edit(log_client::LogClient& log, const ManifestEditor
   return after.commit_position();
 }
 
+// Blocks. Uses the log's clock, which assigns the upload times.
+Status check_time_has_passed(log_client::LogClient& log, TimeMs before_time_ms) {
+  constexpr TimeMs kMaxClockSkewMs = 5000;
+  ASSIGN_OR_RETURN(const auto confirmation, log.confirm_commit(make_deadline(kAdminTimeout)));
+  if (before_time_ms <= confirmation.log_time_ms() + kMaxClockSkewMs) return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "before_time: {} is in the future, and would move every image to the cold "
+      "tier; the log's time is {}",
+      absl::FormatTime(absl::FromUnixMillis(before_time_ms), absl::UTCTimeZone()),
+      absl::FormatTime(absl::FromUnixMillis(confirmation.log_time_ms()), absl::UTCTimeZone()));
+}
+
 // Responds once this gateway has applied the change, so the client's next request observes it.
 void edit_manifest(const Call& call, ManifestEditor edit, http::Response response) {
   const Deadline deadline = make_deadline(kAdminTimeout);
@@ -101,7 +114,9 @@ void handle_request_handoff(const Call& call) {
     };
   } else if (time) {
     const TimeMs time_ms = absl::ToUnixMillis(*time - absl::Nanoseconds(1)) + 1;
-    edit = [time_ms](pb::Manifest& manifest, LogPosition commit_position) {
+    edit = [time_ms, &log = call.worker->services.log](pb::Manifest& manifest,
+                                                       LogPosition commit_position) {
+      RETURN_IF_ERROR(check_time_has_passed(log, time_ms));
       return manifest::request_handoff_before_time(manifest, time_ms, commit_position);
     };
   }

@@ -5,6 +5,7 @@
 #include "io/http/json_reader.h"
 #include "io/http/json_writer.h"
 #include "io/http/message.h"
+#include "roles/gateway/log_monitor.h"
 #include "roles/gateway/read_driver.h"
 #include "roles/gateway/request_metrics.h"
 #include "roles/gateway/routes.h"
@@ -18,6 +19,7 @@ struct Services {
   ClusterState& cluster;
   rpc::EventLoop& admin_loop;  // Runs blocking manifest updates.
   const std::deque<RequestMetrics>& loop_metrics;
+  const LogMonitor& log_monitor;
 };
 
 // The state of one event loop. Used only on its thread.

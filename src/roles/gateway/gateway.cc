@@ -23,7 +23,7 @@ constexpr std::uint64_t kMaxDefaultLoopCount = 4;
 
 Result<http::ServerOptions> make_server_options(const config::NodeContext& context) {
   const config::Settings& settings = context.node.settings;
-  http::ServerOptions options{context.node.address,
+  http::ServerOptions options{context.node.get_listen_address(),
                               context.cluster.get_certificate_path(context.node.name),
                               context.cluster.get_private_key_path(context.node.name)};
   options.limits.max_connections = settings.gateway_max_connections;
@@ -78,7 +78,8 @@ Status run_gateway(const config::NodeContext& context) {
   rpc::EventLoop admin_loop;
   std::deque<rpc::EventLoop> loops(choose_loop_count(context.node.settings));
   std::deque<RequestMetrics> loop_metrics;
-  const Services services{context, log, cluster, admin_loop, loop_metrics};
+  const LogMonitor log_monitor(log, context.cluster, cluster);
+  const Services services{context, log, cluster, admin_loop, loop_metrics, log_monitor};
   std::deque<ApiHandler> handlers;
   const absl::Cleanup stop_loops = [&] { std::ranges::for_each(loops, &rpc::EventLoop::stop); };
   std::vector<http::LoopHandler> loop_handlers;
@@ -108,7 +109,7 @@ Status run_gateway(const config::NodeContext& context) {
   spdlog::info("serving {}://{} on {} threads", server->uses_tls() ? "https" : "http",
                options.address, loops.size());
 
-  const log_client::HeartbeatReporter reporter(log, context.node, [&](pb::NodeStatus& status) {
+  const log_client::HeartbeatReporter reporter(log, context, [&](pb::NodeStatus& status) {
     status.set_is_ready(cluster.is_ready());
     status.set_applied_position(cluster.get_applied_position());
   });

@@ -3,6 +3,7 @@
 
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
+#include "cluster/summary/health.h"
 #include "roles/gateway/endpoints.h"
 
 namespace kestrel::gateway {
@@ -68,6 +69,9 @@ void add_node_samples(const pb::NodeStatus& node, Exposition& output) {
   add_sample("ready", summary::is_node_ready(node), "1 if a recent heartbeat reported readiness.");
   add_sample("heartbeat_age_seconds", node.age_ms() / 1000.0, "Age of the last heartbeat.");
   if (node.incarnation() == 0) return;  // No heartbeat.
+  output.add_sample("node_info", 1, "The node's release.",
+                    {{"node", node.name()}, {"role", node.role()}, {"version", node.version()}});
+  add_sample("store_error", !node.store_error().empty(), "1 if it cannot use the object store.");
   add_sample("applied_position", node.applied_position(), "Last log position applied.");
   add_sample("cpu_seconds_total", node.cpu_seconds(), "CPU time of the process.");
   add_sample("resident_bytes", node.resident_bytes(), "Resident memory.");
@@ -81,9 +85,38 @@ void add_node_samples(const pb::NodeStatus& node, Exposition& output) {
   }
 }
 
-void add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinator& coordinator,
-                         std::uint64_t replica_count, Exposition& output) {
+void add_health_samples(const summary::ClusterHealth& health, Exposition& output) {
+  for (const std::string_view code : summary::kProblemCodes) {
+    output.add_sample("problems",
+                      std::ranges::count(health.problems, code, &summary::Problem::get_code),
+                      "Problems that /v1/status lists.", {{"code", std::string(code)}});
+  }
+  for (const std::string_view role : config::kRoleNames) {
+    const Labels labels = {{"role", std::string(role)}};
+    output.add_sample("role_nodes", std::ranges::count(health.nodes, role, &pb::NodeStatus::role),
+                      "Members.", labels);
+    output.add_sample("role_ready_nodes", health.count_ready_nodes(role), "Ready members.", labels);
+  }
+}
+
+void add_log_survey_samples(const summary::LogSurvey& survey, Exposition& output) {
+  for (const summary::SurveyedReplica& replica : survey.replicas) {
+    output.add_sample("log_replica_state", 1, "A replica's state while the log has no leader.",
+                      {{"node", replica.name}, {"state", std::string(replica.get_state())}});
+  }
+  for (const std::string& name : survey.list_awaited_members()) {
+    output.add_sample("log_awaited_member", 1, "A silent replica that recovery waits for.",
+                      {{"node", name}});
+  }
+}
+
+// Returns true if the cluster is healthy.
+bool add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinator& coordinator,
+                         const config::ClusterConfig& config, Exposition& output) {
   const query::Topology& topology = *coordinator.get_topology();
+  const std::uint64_t replica_count = config.settings.partition_replicas;
+  const summary::ClusterHealth health = summary::assess_health(cluster, topology.manifest, config);
+  add_health_samples(health, output);
   output.add_sample("commit_position", cluster.commit_position(), "Last committed log position.");
   for (const Tier tier : kTiers) {
     const summary::TierSummary summary =
@@ -97,7 +130,7 @@ void add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinato
     output.add_sample("unavailable_partitions", summary.unavailable_partition_count,
                       "Partitions without a ready replica.", labels);
   }
-  for (const pb::NodeStatus& node : summary::list_nodes(cluster, topology.manifest)) {
+  for (const pb::NodeStatus& node : health.nodes) {
     add_node_samples(node, output);
     if (node.applied_position() == 0 || node.role() == "builder" || node.role() == "controller")
       continue;
@@ -108,6 +141,7 @@ void add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinato
                       "Time by which the node trailed this gateway; a lower bound above 4.",
                       {{"node", node.name()}, {"role", node.role()}});
   }
+  return health.problems.empty();
 }
 
 void send_metrics(const Call& call, const Result<pb::ClusterStatus>& cluster) {
@@ -117,12 +151,14 @@ void send_metrics(const Call& call, const Result<pb::ClusterStatus>& cluster) {
   add_gateway_samples(coordinator, output);
   output.add_sample("log_reachable", cluster.ok(),
                     "1 if a log leader answered during this scrape.");
+  if (!cluster.ok()) add_log_survey_samples(services.log_monitor.get_survey(), output);
+  bool is_healthy = false;
   if (const query::Topology* topology = coordinator.get_topology()) {
     add_manifest_samples(topology->manifest, services.cluster.get_uploaded_image_count(), output);
-    if (cluster.ok())
-      add_cluster_samples(*cluster, coordinator,
-                          services.context.cluster.settings.partition_replicas, output);
+    is_healthy = cluster.ok() &&
+                 add_cluster_samples(*cluster, coordinator, services.context.cluster, output);
   }
+  output.add_sample("healthy", is_healthy, "1 if /v1/status lists no problem.");
   call.send_response({.body = prometheus::TextSerializer().Serialize(output.families),
                       .content_type = "text/plain; version=0.0.4; charset=utf-8"});
 }

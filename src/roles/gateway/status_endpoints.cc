@@ -4,6 +4,7 @@
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/time_bounds.h"
 #include "cluster/summary/cluster_summary.h"
+#include "cluster/summary/health.h"
 #include "roles/gateway/api_values.h"
 #include "roles/gateway/endpoints.h"
 
@@ -20,6 +21,8 @@ void write_node(const pb::NodeStatus& node, http::JsonWriter& writer) {
   writer.add_key("address").add_string(node.address());
   writer.add_key("machine").add_string(node.machine());
   writer.add_key("ready").add_bool(summary::is_node_ready(node));
+  if (!node.version().empty()) writer.add_key("version").add_string(node.version());
+  if (!node.store_error().empty()) writer.add_key("store_error").add_string(node.store_error());
   writer.add_key("heartbeat_age_ms").add_number(node.age_ms());
   writer.add_key("applied_position").add_id(node.applied_position());
   writer.add_key("cpu_seconds").add_number(node.cpu_seconds());
@@ -45,12 +48,27 @@ void write_build(const pb::Job& job, http::JsonWriter& writer) {
   writer.add_key("started_at").add_time(job.started_at_ms());
   writer.add_key("tasks").add_number(job.tasks_size());
   writer.add_key("finished_tasks").add_number(manifest::count_completed_tasks(job));
-  const auto failed_task = std::ranges::find_if(job.tasks(), [](const pb::Task& task) {
-    return !task.has_result() && !task.last_error().empty();
-  });
-  if (failed_task != job.tasks().end())
-    writer.add_key("last_error").add_string(failed_task->last_error());
+  if (const std::string error = summary::find_task_error(job); !error.empty()) {
+    writer.add_key("last_error").add_string(error);
+  }
   writer.end_object();
+}
+
+void write_problems(const summary::ClusterHealth& health, http::JsonWriter& writer) {
+  writer.add_key("healthy").add_bool(health.problems.empty());
+  writer.add_key("problems").begin_array();
+  for (const summary::Problem& problem : health.problems) {
+    writer.begin_object().add_key("code").add_string(problem.get_code());
+    writer.add_key("message").add_string(problem.message).end_object();
+  }
+  writer.end_array();
+}
+
+void send_log_error(const Call& call, const Status& error) {
+  const summary::LogSurvey survey = call.worker->services.log_monitor.get_survey();
+  call.send_error(503, "log_unavailable",
+                  survey.replicas.empty() ? get_message(error)
+                                          : "the log has no leader: " + survey.format_summary());
 }
 
 void write_tiers(const query::Topology& topology, const pb::ClusterStatus& cluster,
@@ -82,8 +100,10 @@ void send_status(const Call& call, const pb::ClusterStatus& cluster) {
   const Services& services = call.worker->services;
   const query::Topology& topology = *call.worker->reads.get_coordinator().get_topology();
   const pb::Manifest& manifest = topology.manifest;
+  const summary::ClusterHealth health =
+      summary::assess_health(cluster, manifest, services.context.cluster);
   http::JsonWriter writer;
-  writer.begin_object();
+  write_problems(health, writer.begin_object());
   writer.add_key("commit_position").add_id(cluster.commit_position());
   writer.add_key("watermark").add_id(manifest.watermark());
   writer.add_key("log_leader").add_string(cluster.leader_name());
@@ -94,8 +114,7 @@ void send_status(const Call& call, const pb::ClusterStatus& cluster) {
   writer.add_key("builds").begin_array();
   for (const pb::Job& job : manifest.jobs()) write_build(job, writer);
   writer.end_array().add_key("nodes").begin_array();
-  for (const pb::NodeStatus& node : summary::list_nodes(cluster, manifest))
-    write_node(node, writer);
+  for (const pb::NodeStatus& node : health.nodes) write_node(node, writer);
   writer.end_array().add_key("gateway").begin_object();
   writer.add_key("name").add_string(services.context.node.name);
   writer.add_key("ready").add_bool(services.cluster.is_ready());
@@ -110,8 +129,7 @@ void send_status(const Call& call, const pb::ClusterStatus& cluster) {
 void handle_get_status(const Call& call) {
   const Deadline deadline = make_deadline(kStatusTimeout);
   const auto on_status = [call, deadline](const Result<pb::ClusterStatus>& cluster) {
-    if (!cluster.ok())
-      return call.send_error(503, "log_unavailable", get_message(cluster.status()));
+    if (!cluster.ok()) return send_log_error(call, cluster.status());
     call.wait_for_position(cluster->commit_position(), deadline, [call, cluster](bool is_applied) {
       if (is_applied) return send_status(call, *cluster);
       call.send_error(503, "position_not_reached",

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "base/secrets.h"
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
@@ -16,6 +18,7 @@ namespace kestrel::log {
 namespace {
 
 constexpr std::size_t kRestoreBatchBytes = 1 << 20;
+constexpr std::chrono::milliseconds kMaxCreationCheckDelay{500};
 
 Status commit_command(replica::Replica& replica, const pb::LogCommand& command) {
   ASSIGN_OR_RETURN(const std::string bytes, rpc::wait_for_result<std::string>([&](auto done) {
@@ -94,19 +97,29 @@ Status check_store_has_no_data(store::ObjectStore& store) {
   return {};
 }
 
+bool is_cluster_new(const std::shared_ptr<ownership::OwnedStore>& store) {
+  const Result<bool> has_marker = store->has_creation_marker();
+  if (has_marker.ok() && !*has_marker) return true;
+  const Status status = has_marker.ok() ? store->check_owner() : has_marker.status();
+  if (!status.ok()) spdlog::error("cannot start a new log: {}", get_message(status));
+  return false;
+}
+
 }  // namespace
 
-bool is_cluster_new(const config::ClusterContext& context) {
-  const Result<std::string> marker = context.store->get_object(archive::kCreationMarkerKey);
-  if (marker.ok() && *marker != context.cluster.cluster_id) {
-    spdlog::error("the object store belongs to another cluster: cluster_id={} store.url={}",
-                  *marker, context.cluster.settings.store_url);
-  }
-  return absl::IsNotFound(marker.status());
+std::function<bool()> make_cluster_creation_check(const config::ClusterContext& context) {
+  return [store = context.store, result = std::make_shared<std::future<bool>>()] {
+    if (!result->valid()) *result = std::async(std::launch::async, is_cluster_new, store);
+    return result->wait_for(kMaxCreationCheckDelay) == std::future_status::ready && result->get();
+  };
 }
 
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
                       replica::Replica& replica) {
+  // Only an empty log claims a store, so a cluster with data never adopts an empty mount point.
+  if (state_machine.get_summary().state.position == 0) {
+    RETURN_IF_ERROR(context.store->claim_store());
+  }
   const auto backup = archive::read_descriptor(*context.store, archive::kRestoreMarkerKey);
   if (absl::IsNotFound(backup.status())) {
     // Records without a marker are those of a restore that an earlier leader finished.

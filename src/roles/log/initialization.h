@@ -7,8 +7,9 @@
 
 namespace kestrel::log {
 
-// True only if the store answers and no log has ever used it.
-bool is_cluster_new(const config::ClusterContext& context);
+// Returns a function that is true only if the store answers and no log has ever used it. It logs
+// store errors, and is false while a slow store has not answered, instead of blocking.
+std::function<bool()> make_cluster_creation_check(const config::ClusterContext& context);
 
 // Replays the backup that `kestrel restore` left in the store, if any, and opens the log. Runs on
 // the leader and blocks. After a failure, any leader resumes where the last one stopped.

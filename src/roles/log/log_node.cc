@@ -34,7 +34,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   }
   options.directory = context.node.data_directory / "replica";
   options.credentials = context.credentials;
-  options.is_cluster_new = [context] { return is_cluster_new(context); };
+  options.is_cluster_new = make_cluster_creation_check(context);
   const config::Settings& settings = context.node.settings;
   if (settings.log_chunk_kb == 0 || settings.log_chunk_kb > (1 << 20)) {
     return make_error(StatusCode::kInvalidArgument, "log.chunk_kb={} is outside [1, 1048576]",
@@ -74,12 +74,11 @@ class RunningLogNode final : public LogNode {
                             reader);
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
     access_guard_.emplace(*server_, context_, state_machine_);
-    RETURN_IF_ERROR(server_->listen(context_.node.address).status());
+    RETURN_IF_ERROR(server_->listen(context_.node.get_listen_address()).status());
     archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);
     maintenance_thread_ =
         std::jthread([this](const std::stop_token& token) { run_maintenance(token); });
-    heartbeat_reporter_.emplace(client_, context_.node,
-                                [this](auto& status) { fill_status(status); });
+    heartbeat_reporter_.emplace(client_, context_, [this](auto& status) { fill_status(status); });
     return {};
   }
 

@@ -143,7 +143,7 @@ TEST_F(LogNodeTest, LeaderListsHeartbeats) {
   config::NodeConfig node = get_node_config(0);
   node.name = "hot-0";
   const log_client::HeartbeatReporter reporter(
-      get_client(), node, [](auto& status) { status.set_applied_position(42); });
+      get_client(), {context, node}, [](auto& status) { status.set_applied_position(42); });
   pb::ClusterStatus status;
   ASSERT_TRUE(wait_until([&] {
     status = get_client().get_cluster_status(get_deadline()).value();

@@ -46,9 +46,9 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   server.add_handler(kProbeMethod, [&](const pb::ProbeRequest&, const auto& respond) {
     respond(node.answer_probe());
   });
-  RETURN_IF_ERROR(server.listen(context.node.address).status());
+  RETURN_IF_ERROR(server.listen(context.node.get_listen_address()).status());
 
-  reporter.emplace(client, context.node, std::bind_front(&SearchNode::fill_status, &node));
+  reporter.emplace(client, context, std::bind_front(&SearchNode::fill_status, &node));
   const log_client::Follower follower(
       client,
       {.with_vectors = tier == Tier::kHot,

@@ -1,11 +1,13 @@
 #include "tools/admin/status_report.h"
 
 #include <absl/strings/str_join.h>
+#include <google/protobuf/struct.pb.h>
 #include <google/protobuf/util/json_util.h>
 
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
+#include "cluster/summary/health.h"
 #include "tools/admin/text_format.h"
 
 namespace kestrel::admin {
@@ -26,26 +28,30 @@ std::string format_tiers(const pb::ClusterStatus& cluster, const pb::Manifest& m
   return format_table(table);
 }
 
-std::string format_node_state(const pb::NodeStatus& node, const pb::Manifest& manifest) {
-  constexpr std::uint64_t kSilentAgeMs = 2000;
+std::string format_node_state(const pb::NodeStatus& node, const pb::ClusterStatus& cluster,
+                              const pb::Manifest& manifest) {
   std::string state = summary::is_node_ready(node) ? "ready" : "starting";
   if (node.incarnation() == 0) {
     state = "silent";
-  } else if (node.age_ms() >= kSilentAgeMs) {
+  } else if (summary::is_node_silent(node)) {
     state = fmt::format("silent {} s", node.age_ms() / 1000);
   }
+  const auto member = std::ranges::find(cluster.members(), node.name(), &pb::LogMember::name);
+  if (member != cluster.members().end() && !member->is_voter()) state += ", not voting";
   if (manifest::contains_name(manifest.draining_nodes(), node.name())) state += ", draining";
   return state;
 }
 
-std::string format_nodes(const pb::ClusterStatus& cluster, const pb::Manifest& manifest) {
-  Table table = {{"NODE", "ROLE", "ADDRESS", "STATE", "APPLIED", "SEGMENTS", "ROWS", "MEMORY_MB"}};
-  for (const pb::NodeStatus& node : summary::list_nodes(cluster, manifest)) {
+std::string format_nodes(const summary::ClusterHealth& health, const pb::ClusterStatus& cluster,
+                         const pb::Manifest& manifest) {
+  Table table = {
+      {"NODE", "ROLE", "ADDRESS", "STATE", "VERSION", "APPLIED", "SEGMENTS", "ROWS", "MEMORY_MB"}};
+  for (const pb::NodeStatus& node : health.nodes) {
     const auto ready_count = std::ranges::count_if(node.segments(), &pb::SegmentStatus::is_ready);
     const bool has_segments = !node.segments().empty();
     table.push_back(
-        {node.name(), node.role(), node.address(), format_node_state(node, manifest),
-         to_string(node.applied_position()),
+        {node.name(), node.role(), node.address(), format_node_state(node, cluster, manifest),
+         node.version().empty() ? "-" : node.version(), to_string(node.applied_position()),
          has_segments ? fmt::format("{}/{}", ready_count, node.segments_size()) : "-",
          has_segments ? to_string(summary::sum_segments(node).row_count()) : "-",
          fmt::format("{}/{}", node.resident_bytes() >> 20, node.memory_capacity_bytes() >> 20)});
@@ -78,6 +84,24 @@ std::string format_jobs(const pb::ClusterStatus& cluster, const pb::Manifest& ma
   return format_table(table);
 }
 
+std::string format_problems(const summary::ClusterHealth& health) {
+  Table table = {{"PROBLEM", "DETAILS"}};
+  for (const summary::Problem& problem : health.problems) {
+    table.push_back({std::string(problem.get_code()), problem.message});
+  }
+  return format_table(table);
+}
+
+google::protobuf::ListValue convert_problems(const summary::ClusterHealth& health) {
+  google::protobuf::ListValue list;
+  for (const summary::Problem& problem : health.problems) {
+    auto& fields = *list.add_values()->mutable_struct_value()->mutable_fields();
+    fields["code"].set_string_value(std::string(problem.get_code()));
+    fields["message"].set_string_value(problem.message);
+  }
+  return list;
+}
+
 std::string convert_to_json(const google::protobuf::Message& message) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
@@ -91,8 +115,10 @@ std::string convert_to_json(const google::protobuf::Message& message) {
 }  // namespace
 
 std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
-                               std::uint64_t replica_count) {
+                               const config::ClusterConfig& config) {
+  const summary::ClusterHealth health = summary::assess_health(cluster, manifest, config);
   const Table summary = {
+      {"Health:", health.problems.empty() ? "healthy" : "degraded"},
       {"Log leader:", cluster.leader_name()},
       {"Commit position:", to_string(cluster.commit_position())},
       {"Controller:", manifest.version() == 0 ? "none has started" : manifest.controller()},
@@ -103,12 +129,18 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
       {"Pending builds:", to_string(manifest::count_pending_builds(manifest))}};
   std::string text =
       fmt::format("{}\n{}\n{}", format_table(summary),
-                  format_tiers(cluster, manifest, replica_count), format_nodes(cluster, manifest));
+                  format_tiers(cluster, manifest, config.settings.partition_replicas),
+                  format_nodes(health, cluster, manifest));
   if (!manifest.jobs().empty()) text += '\n' + format_jobs(cluster, manifest);
+  if (!health.problems.empty()) text += '\n' + format_problems(health);
   return text;
 }
 
-std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest) {
+std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
+                               const config::ClusterConfig& config) {
+  const summary::ClusterHealth health = summary::assess_health(cluster, manifest, config);
+  pb::ClusterStatus members = cluster;
+  members.mutable_nodes()->Assign(health.nodes.begin(), health.nodes.end());
   pb::Manifest reduced = manifest;
   for (const Tier tier : kTiers) {
     manifest::get_mutable_layout(reduced, tier).clear_routing();
@@ -117,24 +149,18 @@ std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manif
     }
   }
   for (pb::ApiKey& key : *reduced.mutable_api_keys()) key.clear_sha256();
-  return fmt::format("{{\"cluster\":{},\"manifest\":{}}}\n", convert_to_json(cluster),
-                     convert_to_json(reduced));
+  return fmt::format("{{\"healthy\":{},\"problems\":{},\"cluster\":{},\"manifest\":{}}}\n",
+                     health.problems.empty(), convert_to_json(convert_problems(health)),
+                     convert_to_json(members), convert_to_json(reduced));
 }
 
-std::string format_log_replicas(log_client::LogClient& client,
-                                const config::ClusterConfig& cluster) {
-  Table table = {{"LOG_REPLICA", "ADDRESS", "STATE"}};
-  for (const config::NodeConfig& node : cluster.nodes) {
-    if (node.role != config::Role::kLog) continue;
-    const auto replica =
-        client.describe_replica(node.address, make_deadline(std::chrono::seconds(1)));
-    std::string state = "unreachable";
-    if (replica.ok()) {
-      state = fmt::format("{} term={} applied_position={}",
-                          replica->is_recovering() ? "recovering" : "running", replica->term(),
-                          replica->applied_position());
-    }
-    table.push_back({node.name, node.address, state});
+std::string format_log_survey(const summary::LogSurvey& survey) {
+  Table table = {{"LOG_REPLICA", "ADDRESS", "STATE", "TERM", "APPLIED"}};
+  for (const summary::SurveyedReplica& replica : survey.replicas) {
+    const auto& description = replica.description;
+    table.push_back({replica.name, replica.address, std::string(replica.get_state()),
+                     description ? to_string(description->term()) : "-",
+                     description ? to_string(description->applied_position()) : "-"});
   }
   return format_table(table);
 }

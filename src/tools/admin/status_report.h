@@ -1,20 +1,17 @@
-// The output of `kestrel status`. It comes from the log, so it needs no gateway or controller.
+// The output of `kestrel status`.
 #pragma once
 
 #include <string>
 
-#include "cluster/log_client/log_client.h"
+#include "cluster/summary/log_survey.h"
 
 namespace kestrel::admin {
 
-// `replica_count` is the configured number of replicas per partition.
 std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
-                               std::uint64_t replica_count);
-// Returns {"cluster": ..., "manifest": ...} without routing trees and key hashes.
-std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest);
-
-// Asks each configured log replica for its own state, which works without a leader.
-std::string format_log_replicas(log_client::LogClient& client,
-                                const config::ClusterConfig& cluster);
+                               const config::ClusterConfig& config);
+// Omits the routing trees and the hashes of API keys.
+std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
+                               const config::ClusterConfig& config);
+std::string format_log_survey(const summary::LogSurvey& survey);
 
 }  // namespace kestrel::admin

@@ -102,7 +102,10 @@ Status copy_records(LogClient& client, archive::Archive& output, pb::BackupDescr
     size_bytes = 0;
     return {};
   };
-  return client.read_records({.through_position = descriptor.position()}, add_record);
+  // The log reads trimmed records from the store, and returns none during an outage.
+  return client.read_records(
+      {.through_position = descriptor.position(), .idle_timeout = store::kLongRetryTimeout},
+      add_record);
 }
 
 // Returns kFailedPrecondition with `message` if the object exists.
@@ -112,8 +115,10 @@ Status check_object_absent(store::ObjectStore& store, const char* key, const cha
   return absl::IsNotFound(status) ? Status() : status;
 }
 
-Status check_store_unused(store::ObjectStore& store) {
-  RETURN_IF_ERROR(check_object_absent(store, kDescriptorKey, "the target already holds a backup"));
+Status claim_unused_store(ownership::OwnedStore& store) {
+  RETURN_IF_ERROR(store.claim_store());
+  RETURN_IF_ERROR(check_object_absent(store, archive::kBackupDescriptorKey,
+                                      "the target already holds a backup"));
   return check_object_absent(store, archive::kCreationMarkerKey,
                              "the target is the object store of a cluster that has already run");
 }
@@ -121,10 +126,12 @@ Status check_store_unused(store::ObjectStore& store) {
 }  // namespace
 
 Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster,
-                                           const std::shared_ptr<store::ObjectStore>& output) {
-  RETURN_IF_ERROR(check_store_unused(*output));
+                                           const std::shared_ptr<store::ObjectStore>& location) {
   LogClient client(cluster);
   RETURN_IF_ERROR(client.confirm_commit(make_deadline(kLogTimeout)).status());
+  const auto output = std::make_shared<ownership::OwnedStore>(
+      location, ownership::format_backup_owner(cluster.cluster.cluster_id));
+  RETURN_IF_ERROR(claim_unused_store(*output));
   ManifestPin pin(client);
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
   if (pinned.manifest().has_pending_import()) {
@@ -139,20 +146,21 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
   descriptor.mutable_objects()->Add(objects.begin(), objects.end());
   archive::Archive output_archive(output);
   RETURN_IF_ERROR(copy_records(client, output_archive, descriptor));
-  RETURN_IF_ERROR(archive::write_descriptor(*output, kDescriptorKey, descriptor));
+  RETURN_IF_ERROR(archive::write_descriptor(*output, archive::kBackupDescriptorKey, descriptor));
   return descriptor;
 }
 
 Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluster,
                                             store::ObjectStore& input) {
-  Result<pb::BackupDescriptor> descriptor = archive::read_descriptor(input, kDescriptorKey);
+  Result<pb::BackupDescriptor> descriptor =
+      archive::read_descriptor(input, archive::kBackupDescriptorKey);
   if (absl::IsNotFound(descriptor.status())) {
     return make_error(StatusCode::kNotFound, "the input is not a complete backup: {}",
                       get_message(descriptor.status()));
   }
   RETURN_IF_ERROR(descriptor.status());
-  store::ObjectStore& target = *cluster.store;
-  RETURN_IF_ERROR(check_store_unused(target));
+  ownership::OwnedStore& target = *cluster.store;
+  RETURN_IF_ERROR(claim_unused_store(target));
   RETURN_IF_ERROR(archive::write_descriptor(target, archive::kRestoreMarkerKey, {}));
   // An earlier restore of another backup may have left chunks.
   archive::Archive target_archive(cluster.store);
@@ -162,7 +170,7 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   }
   std::vector objects(descriptor->objects().begin(), descriptor->objects().end());
   RETURN_IF_ERROR(copy_objects(input, target, objects));
-  RETURN_IF_ERROR(check_store_unused(target));
+  RETURN_IF_ERROR(claim_unused_store(target));
   RETURN_IF_ERROR(archive::write_descriptor(target, archive::kRestoreMarkerKey, *descriptor));
   return descriptor;
 }

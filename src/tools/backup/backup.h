@@ -7,12 +7,9 @@
 
 namespace kestrel::backup {
 
-// Written last, so a backup without it is incomplete.
-inline constexpr const char* kDescriptorKey = "backup";
-
 // Backs up a running cluster, including every write acknowledged before the call.
 Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster,
-                                           const std::shared_ptr<store::ObjectStore>& output);
+                                           const std::shared_ptr<store::ObjectStore>& location);
 
 // Verifies a backup and copies it into the store of a cluster that has never run. The log replays
 // it at its first start. Repeat the call after an interruption.

@@ -19,4 +19,3 @@ target_link_libraries(kestrel PRIVATE kestrel_cli)
 # Unlike DT_RUNPATH, DT_RPATH also applies to the dependencies of the packaged libraries.
 target_link_options(kestrel PRIVATE -Wl,--disable-new-dtags)
 set_target_properties(kestrel PROPERTIES BUILD_RPATH "$ORIGIN/../lib")
-target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")

@@ -9,7 +9,7 @@ using BackupOperation = std::function<Result<pb::BackupDescriptor>(
 
 struct BackupOptions {
   std::string config_path;
-  store::StoreOptions location;
+  store::StoreOptions location{.retry_timeout = store::kLongRetryTimeout};
 };
 
 Status run_operation(const BackupOptions& options, const BackupOperation& operation,
@@ -31,7 +31,9 @@ std::shared_ptr<BackupOptions> add_backup_options(CLI::App& command, const char*
   command.add_option(location_option, location.url, "The backup's directory or S3 URL")->required();
   command.add_option("--region", location.region, "The backup's S3 region")->capture_default_str();
   command.add_option("--credentials-file", location.credentials_file,
-                     "File with ACCESS_KEY:SECRET_KEY for the backup's S3 bucket");
+                     "File with ACCESS_KEY:SECRET_KEY[:SESSION_TOKEN] for the backup's bucket");
+  command.add_option("--ca-file", location.ca_file, "PEM file with the S3 server's authority");
+  command.add_flag("--virtual-host", location.is_virtual_host, "The URL's host names the bucket");
   return options;
 }
 

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/version.h"
 #include "tools/cli/command.h"
 
 namespace {
@@ -32,7 +33,7 @@ int main(int argc, char** argv) {
   configure_process();
 
   CLI::App app("Kestrel photo search", "kestrel");
-  app.set_version_flag("--version", KESTREL_VERSION);
+  app.set_version_flag("--version", std::string(kestrel::get_version()));
   app.require_subcommand(1);
   add_local_command(app);
   add_init_command(app);

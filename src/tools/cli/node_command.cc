@@ -36,7 +36,7 @@ void add_definition_options(CLI::App& command, config::NodeDefinition& node) {
   command.add_option("new_name", node.name, "Name of the new node")->required();
   command.add_option("--address", node.address, "HOST:PORT")->required();
   command.add_option("--machine", node.machine, "Failure domain (default: HOST)");
-  command.add_option("--data-dir", node.data_directory, "Data directory (default: nodes/NAME)");
+  command.add_option("--data-dir", node.data_directory, "Data directory (default: as other nodes)");
 }
 
 }  // namespace

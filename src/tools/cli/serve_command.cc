@@ -1,5 +1,8 @@
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "base/version.h"
 #include "cluster/config/node_context.h"
 #include "roles/builder/builder.h"
 #include "roles/controller/controller.h"
@@ -7,9 +10,12 @@
 #include "roles/log/log_node.h"
 #include "roles/search_node/node_main.h"
 #include "tools/cli/command.h"
+#include "tools/cli/probe_server.h"
 
 namespace kestrel::cli {
 namespace {
+
+constexpr std::chrono::seconds kStoreCheckInterval{5};
 
 struct ServeOptions {
   std::string config_path;
@@ -34,13 +40,31 @@ Status run_role(const config::NodeContext& context) {
   return absl::InternalError("role has no entry point");
 }
 
+// Keeps the store error in the node's heartbeats current while the role does not use the store.
+[[noreturn]] void check_store_periodically(const std::shared_ptr<ownership::OwnedStore>& store) {
+  for (Status previous;;) {
+    std::this_thread::sleep_for(kStoreCheckInterval);
+    const Status status = store->check_owner();
+    if (status.ok() && !previous.ok()) spdlog::info("the object store is available again");
+    if (!status.ok() && previous.ok()) spdlog::error("{}", get_message(status));
+    previous = status;
+  }
+}
+
 Status serve_node(const ServeOptions& options) {
   ASSIGN_OR_RETURN(const config::NodeContext context,
                    config::open_node_context(options.config_path, options.node_name));
   const config::NodeConfig& node = context.node;
   ASSIGN_OR_RETURN(const File lock, lock_directory(node.data_directory));
-  spdlog::info("starting node={} role={} address={}", node.name, config::get_role_name(node.role),
-               node.address);
+  spdlog::info("starting node={} role={} address={} version={} threads={} memory_mb={}", node.name,
+               config::get_role_name(node.role), node.address, get_version(),
+               node.settings.node_threads, node.settings.node_memory_mb);
+  ProbeServer probe_server(context);
+  if (!node.settings.node_probe_address.empty()) RETURN_IF_ERROR(probe_server.start_serving());
+  // Detached, because a fatal error must end the process even while the store hangs.
+  if (node.role != config::Role::kGateway) {
+    std::thread(check_store_periodically, context.store).detach();
+  }
   return run_role(context);
 }
 

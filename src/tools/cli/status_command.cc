@@ -10,20 +10,30 @@ struct StatusArguments {
   bool is_json = false;
 };
 
+// A new log does not open without its object store.
+Status explain_log_outage(log_client::LogClient& client, const config::ClusterContext& context,
+                          const Status& error) {
+  const summary::LogSurvey survey = summary::survey_log(client, context.cluster);
+  fmt::print(stderr, "{}", admin::format_log_survey(survey));
+  // Unlike context.store, this one does not retry for minutes.
+  ASSIGN_OR_RETURN(const auto store,
+                   store::open_object_store(config::make_store_options(context.cluster.settings)));
+  const Status store_status =
+      ownership::OwnedStore(store, context.cluster.cluster_id).check_owner();
+  if (!store_status.ok()) fmt::print(stderr, "From this machine, {}\n", get_message(store_status));
+  return make_error(error.code(), "{}: {}", get_message(error), survey.format_summary());
+}
+
 Status print_status(const StatusArguments& arguments) {
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   log_client::LogClient client(context);
   const Deadline deadline = make_deadline(std::chrono::seconds(5));
   const Result<pb::ClusterStatus> cluster = client.get_cluster_status(deadline);
-  if (!cluster.ok()) {
-    fmt::print(stderr, "{}", admin::format_log_replicas(client, context.cluster));
-    return cluster.status();
-  }
+  if (!cluster.ok()) return explain_log_outage(client, context, cluster.status());
   ASSIGN_OR_RETURN(const pb::ManifestResponse state, client.get_manifest(deadline));
-  fmt::print("{}", arguments.is_json
-                       ? admin::format_status_json(*cluster, state.manifest())
-                       : admin::format_status_text(*cluster, state.manifest(),
-                                                   context.cluster.settings.partition_replicas));
+  const auto format_status =
+      arguments.is_json ? admin::format_status_json : admin::format_status_text;
+  fmt::print("{}", format_status(*cluster, state.manifest(), context.cluster));
   return {};
 }
 

@@ -41,6 +41,19 @@ Result<std::vector<RoleAllocation>> allocate_roles(const std::vector<std::string
 
 std::string format_loopback_address(int port) { return fmt::format("127.0.0.1:{}", port); }
 
+// Each role has its own share of the cores and memory, which would override a cluster-wide value.
+std::vector<std::string> expand_assignments(const std::vector<std::string>& assignments) {
+  std::vector<std::string> expanded;
+  for (const std::string& text : assignments) {
+    if (!text.starts_with("node.threads=") && !text.starts_with("node.memory_mb=")) continue;
+    for (const std::string_view role : config::kRoleNames) {
+      expanded.push_back(fmt::format("{}:{}", role, text));
+    }
+  }
+  std::ranges::copy(assignments, std::back_inserter(expanded));
+  return expanded;
+}
+
 Result<config::ClusterConfig> create_config(const LocalClusterOptions& options) {
   ASSIGN_OR_RETURN(const auto allocations, allocate_roles(options.node_counts));
   config::ConfigChange change;
@@ -58,12 +71,13 @@ Result<config::ClusterConfig> create_config(const LocalClusterOptions& options) 
     const std::uint64_t thread_count =
         config::get_core_count() * allocation.core_fraction / allocation.node_count;
     const std::uint64_t memory_mb =
-        config::get_physical_memory_mb() * allocation.memory_fraction / allocation.node_count;
+        config::get_usable_memory_mb() * allocation.memory_fraction / allocation.node_count;
     change.setting_assignments.push_back(
         fmt::format("{}:node.threads={}", role_name, std::max<std::uint64_t>(thread_count, 2)));
     change.setting_assignments.push_back(fmt::format("{}:node.memory_mb={}", role_name, memory_mb));
   }
-  std::ranges::copy(options.settings, std::back_inserter(change.setting_assignments));
+  std::ranges::copy(expand_assignments(options.settings),
+                    std::back_inserter(change.setting_assignments));
   return config::create_cluster(options.directory, change);
 }
 
@@ -72,7 +86,7 @@ Result<config::ClusterConfig> reopen_config(const LocalClusterOptions& options, 
   ASSIGN_OR_RETURN(config::ClusterConfig cluster, config::load_cluster_config(path));
   std::stable_partition(cluster.nodes.begin(), cluster.nodes.end(),
                         [](const auto& node) { return node.role == Role::kGateway; });
-  config::ConfigChange change{.setting_assignments = options.settings};
+  config::ConfigChange change{.setting_assignments = expand_assignments(options.settings)};
   for (const config::NodeConfig& node : cluster.nodes) {
     if (!node.address.starts_with("127.0.0.1:")) {
       return make_error(StatusCode::kFailedPrecondition, "{} is not a local cluster: address={}",

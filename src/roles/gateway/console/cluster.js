@@ -58,12 +58,18 @@ function measureCpuCores(node) {
   return Math.max(cores, 0).toFixed(2);
 }
 
+function createStateBadge(node) {
+  if (!node.ready) return createBadge("not ready", "bad");
+  return node.store_error ? createBadge("store error", "bad") : createBadge("ready", "good");
+}
+
 function createNodeTable(status) {
   const duties = new Map([[status.log_leader, " leader"], [status.controller, " active"]]);
   return createTable(status.nodes, {
     Node: (node) => [node.name, createNote(duties.get(node.name) ?? "")],
     Role: (node) => node.role,
-    State: (node) => (node.ready ? createBadge("ready", "good") : createBadge("not ready", "bad")),
+    State: createStateBadge,
+    Version: (node) => node.version ?? "–",
     Position: (node) => formatInteger(node.applied_position),
     Rows: (node) => (node.segments ? formatNumber(node.rows) : "–"),
     Cores: measureCpuCores,
@@ -74,13 +80,27 @@ function createNodeTable(status) {
   });
 }
 
+function renderProblems(messages) {
+  setContent("problems", ...messages.map((message) => createElement("li", "", message)));
+}
+
+// /metrics describes the log's replicas when no leader answers and /v1/status fails.
+export function renderLogOutage(samples) {
+  const listLabels = (name) =>
+    samples
+      .filter((sample) => sample.name === name)
+      .map((sample) => Array.from(sample.labels.matchAll(/"([^"]*)"/g), (match) => match[1]));
+  renderProblems([
+    ...listLabels("log_awaited_member").map(([node]) => `log recovery waits for ${node}`),
+    ...listLabels("log_replica_state").map(([node, state]) => `log node ${node} is ${state}`),
+  ]);
+}
+
 export function renderCluster(status) {
   const readyCount = status.nodes.filter((node) => node.ready).length;
-  const isHealthy =
-    readyCount === status.nodes.length &&
-    Object.values(status.tiers).every((tier) => tier.missing_replicas === 0);
   const builds = status.builds.map(createBuildRow);
-  setContent("health", isHealthy ? createBadge("healthy", "good") : createBadge("degraded", "warning"));
+  setContent("health", status.healthy ? createBadge("healthy", "good") : createBadge("degraded", "warning"));
+  renderProblems(status.problems.map((problem) => problem.message));
   setContent("summary", `Connected to ${status.gateway.name}`);
   renderTimeline(status);
   setContent("pending-builds", `${status.pending_builds} pending`);

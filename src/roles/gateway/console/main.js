@@ -1,7 +1,7 @@
 // Sign-in and the refresh loop.
 
 import { callApi, fetchMetrics, getKey, setKey } from "./api.js";
-import { renderCluster } from "./cluster.js";
+import { renderCluster, renderLogOutage } from "./cluster.js";
 import { submitSearch } from "./search.js";
 import { renderTraffic } from "./traffic.js";
 import { createBadge, setContent } from "./view.js";
@@ -15,16 +15,19 @@ function changeKey(key) {
   document.querySelector("main").hidden = !key;
   setContent("health");
   setContent("summary");
+  setContent("problems");
 }
 
 async function refreshPage() {
   if (!getKey()) return;
+  const samples = fetchMetrics();
   try {
-    await Promise.all([callApi("v1/status").then(renderCluster), fetchMetrics().then(renderTraffic)]);
+    await Promise.all([callApi("v1/status").then(renderCluster), samples.then(renderTraffic)]);
     setContent("connection-error");
   } catch (error) {
     setContent("connection-error", `Cannot load the cluster status. ${error.message}`);
     setContent("health", createBadge("unknown", "bad"));
+    renderLogOutage(await samples.catch(() => []));
     if (error.status === 401 || error.status === 403) changeKey("");
   }
 }

@@ -63,8 +63,8 @@ void Driver::report_recovery() {
                  consensus_->get_leader_name(), fmt::join(peers, ", "));
   } else {
     spdlog::error(
-        "every log replica is empty, but the cluster is not known to be new: restore the replicas' "
-        "disks or a backup, or force recovery to start an empty log");
+        "every log replica is empty, but the cluster is not known to be new: correct any "
+        "object store error above; without one, restore the replicas' disks or a backup");
   }
 }
 

@@ -1,0 +1,15 @@
+// Checks of a configuration against the machines that it names. Internal to this library.
+#pragma once
+
+#include "cluster/config/cluster_config.h"
+
+namespace kestrel::config {
+
+// Refuses what works only on one machine, if the nodes' hosts are not all this machine.
+// `has_shared_store` is false if store.url is relative to each machine's configuration file.
+Status check_multi_machine_layout(const ClusterConfig& cluster, bool has_shared_store);
+
+// Nodes delete files in their data directory, so it must hold no object store and no backup.
+Status check_data_directory(const NodeConfig& node);
+
+}  // namespace kestrel::config

@@ -1,0 +1,1 @@
+kestrel_add_library(ownership DEPENDS kestrel_archive kestrel_manifest)

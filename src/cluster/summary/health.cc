@@ -1,0 +1,172 @@
+#include "cluster/summary/health.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/requests.h"
+#include "cluster/summary/cluster_summary.h"
+
+namespace kestrel::summary {
+namespace {
+
+using enum ProblemKind;
+
+// Heartbeat metrics that are positive while stored data is damaged.
+constexpr const char* kCorruptionMetrics[] = {"log_damaged_archive_chunks",
+                                              "log_missing_positions"};
+
+std::string find_search_role(const pb::Manifest& manifest, const std::string& node_name) {
+  for (const Tier tier : kTiers) {
+    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
+      if (manifest::contains_name(partition.replicas(), node_name)) return get_tier_name(tier);
+    }
+  }
+  return "unknown";
+}
+
+std::vector<pb::NodeStatus> list_nodes(const pb::ClusterStatus& cluster,
+                                       const pb::Manifest& manifest,
+                                       const config::ClusterConfig& config) {
+  std::map<std::string, pb::NodeStatus> nodes_by_name;
+  for (const pb::NodeStatus& node : cluster.nodes()) {
+    pb::NodeStatus& copy = nodes_by_name[node.name()] = node;
+    if (copy.version().empty()) copy.set_version("0.1.0");
+  }
+  const auto add_if_absent = [&](const std::string& name, std::string_view role,
+                                 const std::string& address) {
+    if (nodes_by_name.contains(name)) return;
+    pb::NodeStatus& node = nodes_by_name[name];
+    node.set_name(name);
+    node.set_role(std::string(role));
+    node.set_address(address);
+    node.set_age_ms(cluster.leader_age_ms());
+  };
+  for (const pb::Member& member : manifest.members()) {
+    add_if_absent(member.name(), member.role(), member.address());
+  }
+  for (const config::NodeConfig& node : config.nodes) {
+    // Release 0.1.0 recorded a removal only by draining the node, or in the log's membership.
+    if (node.role == config::Role::kLog ||
+        manifest::contains_name(manifest.draining_nodes(), node.name)) {
+      continue;
+    }
+    add_if_absent(node.name, config::get_role_name(node.role), node.address);
+  }
+  for (const pb::SearchNode& node : manifest.nodes()) {
+    add_if_absent(node.name(), find_search_role(manifest, node.name()), node.address());
+  }
+  for (const pb::Member& member : manifest.members()) {
+    if (member.is_removed()) nodes_by_name.erase(member.name());
+  }
+  for (const pb::LogMember& member : cluster.members()) {
+    add_if_absent(member.name(), "log", member.address());
+  }
+  std::vector<pb::NodeStatus> nodes;
+  nodes.reserve(nodes_by_name.size());
+  for (auto& [name, node] : nodes_by_name) nodes.push_back(std::move(node));
+  return nodes;
+}
+
+void add_corruption_problems(const pb::NodeStatus& node, std::vector<Problem>& problems) {
+  for (const pb::SegmentStatus& segment : node.segments()) {
+    if (!segment.is_object_corrupt()) continue;
+    problems.push_back({kCorruption, fmt::format("{}: the stored file of segment_id={} is missing "
+                                                 "or corrupt",
+                                                 node.name(), segment.segment_id())});
+  }
+  for (const char* name : kCorruptionMetrics) {
+    const auto metric = node.metrics().find(name);
+    if (metric == node.metrics().end() || metric->second <= 0) continue;
+    problems.push_back({kCorruption, fmt::format("{}: {}={}", node.name(), name, metric->second)});
+  }
+}
+
+void add_node_problems(const std::vector<pb::NodeStatus>& nodes, std::vector<Problem>& problems) {
+  std::map<std::string, std::vector<std::string>> node_names_by_store_error;
+  for (const pb::NodeStatus& node : nodes) {
+    const bool is_silent = is_node_silent(node);
+    if (!is_node_ready(node)) {
+      problems.push_back({kNodeNotReady, fmt::format("{} node {} is {}", node.role(), node.name(),
+                                                     is_silent ? "silent" : "not ready")});
+    }
+    if (is_silent) continue;
+    if (!node.store_error().empty()) {
+      node_names_by_store_error[node.store_error()].push_back(node.name());
+    }
+    add_corruption_problems(node, problems);
+  }
+  for (const auto& [error, names] : node_names_by_store_error) {
+    problems.push_back({kStoreError, fmt::format("{}: {}", fmt::join(names, ", "), error)});
+  }
+}
+
+void add_tier_problems(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
+                       std::uint64_t replica_count, std::vector<Problem>& problems) {
+  for (const Tier tier : kTiers) {
+    const TierSummary summary =
+        summarize_tier(manifest::get_layout(manifest, tier), cluster, replica_count);
+    if (summary.unavailable_partition_count > 0) {
+      problems.push_back({kPartitionUnavailable,
+                          fmt::format("{} partitions without a ready replica: {}",
+                                      get_tier_name(tier), summary.unavailable_partition_count)});
+    }
+    if (summary.missing_replica_count > 0) {
+      problems.push_back(
+          {kReplicasMissing, fmt::format("{} replicas that are not ready: {}", get_tier_name(tier),
+                                         summary.missing_replica_count)});
+    }
+  }
+}
+
+}  // namespace
+
+std::size_t ClusterHealth::count_ready_nodes(std::string_view role) const {
+  return std::ranges::count_if(nodes, [&](const pb::NodeStatus& node) {
+    return node.role() == role && is_node_ready(node);
+  });
+}
+
+ClusterHealth assess_health(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
+                            const config::ClusterConfig& config) {
+  ClusterHealth health{.nodes = list_nodes(cluster, manifest, config)};
+  for (const std::string_view role : config::kRoleNames) {
+    if (health.count_ready_nodes(role) > 0) continue;
+    health.problems.push_back({kRoleUnavailable, fmt::format("no {} node is ready", role)});
+  }
+  add_node_problems(health.nodes, health.problems);
+  add_tier_problems(cluster, manifest, config.settings.partition_replicas, health.problems);
+  for (const pb::Job& job : manifest.jobs()) {
+    const std::string error = find_task_error(job);
+    if (error.empty()) continue;
+    health.problems.push_back(
+        {kBuildFailing, fmt::format("{} job_id={}: {}", manifest::get_job_kind_name(job.kind()),
+                                    job.id(), error)});
+  }
+  std::ranges::stable_sort(health.problems, {}, &Problem::kind);
+  return health;
+}
+
+std::optional<MemberList> list_updated_members(const pb::ClusterStatus& cluster,
+                                               const pb::Manifest& manifest) {
+  bool has_changed = false;
+  MemberList members = manifest.members();
+  for (const pb::NodeStatus& node : cluster.nodes()) {
+    if (is_node_silent(node)) continue;
+    const auto known = std::ranges::find(members, node.name(), &pb::Member::name);
+    if (known != members.end() && (known->is_removed() || known->address() == node.address())) {
+      continue;
+    }
+    pb::Member& member = known != members.end() ? *known : *members.Add();
+    member.set_name(node.name());
+    member.set_role(node.role());
+    member.set_address(node.address());
+    has_changed = true;
+  }
+  if (has_changed) return members;
+  return std::nullopt;
+}
+
+}  // namespace kestrel::summary

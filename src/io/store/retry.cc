@@ -1,0 +1,60 @@
+#include "io/store/retry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <random>
+#include <thread>
+
+namespace kestrel::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMinAttemptCount = 3;
+constexpr Clock::duration kFirstBackoff = 200ms;
+constexpr Clock::duration kMaxBackoff = 10s;
+// The first attempts honor a Retry-After up to this long, whatever the timeout is.
+constexpr Clock::duration kMaxEarlyDelay = 2s;
+constexpr Clock::duration kProgressInterval = 10s;
+
+// Jitter keeps the threads of many processes from retrying together.
+Clock::duration add_jitter(Clock::duration backoff) {
+  std::random_device device;
+  return Clock::duration(
+      std::uniform_int_distribution(backoff.count() / 2, backoff.count())(device));
+}
+
+// Logs at most one line per kProgressInterval for the whole process.
+void log_progress(const Status& error, Clock::duration elapsed, Clock::duration timeout) {
+  static std::atomic<Deadline> next_message_time;
+  Deadline due_time = next_message_time;
+  if (Clock::now() < due_time ||
+      !next_message_time.compare_exchange_strong(due_time, make_deadline(kProgressInterval))) {
+    return;
+  }
+  spdlog::warn("the object store is unavailable; retrying, {} of {} s used: {}", elapsed / 1s,
+               timeout / 1s, get_message(error));
+}
+
+}  // namespace
+
+Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt) {
+  const Clock::time_point start_time = Clock::now();
+  Clock::duration backoff = kFirstBackoff;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const AttemptResult result = send_attempt();
+    if (!absl::IsUnavailable(result.status)) return result.status;
+    const Clock::duration elapsed = Clock::now() - start_time;
+    const Clock::duration delay = std::max(add_jitter(backoff), result.retry_after);
+    if (attempt_count >= kMinAttemptCount || delay > kMaxEarlyDelay) {
+      if (elapsed + delay > timeout) return result.status;
+      log_progress(result.status, elapsed, timeout);
+    }
+    std::this_thread::sleep_for(delay);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+  }
+}
+
+}  // namespace kestrel::store

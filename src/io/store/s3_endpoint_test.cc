@@ -1,0 +1,51 @@
+#include "io/store/s3_endpoint.h"
+
+#include <gmock/gmock.h>
+
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::store {
+namespace {
+
+using testing::HasSubstr;
+
+std::string describe_location(const std::string& url, bool is_virtual_host = false) {
+  const auto location = parse_s3_location({.url = url, .is_virtual_host = is_virtual_host});
+  return location.ok() ? location->bucket_url + " " + location->key_prefix : "error";
+}
+
+TEST(S3EndpointTest, PathNamesTheBucket) {
+  for (const std::string host : {"10.0.0.1:9000", "s3.eu-west-1.amazonaws.com", "a.s3.example",
+                                 "bucket.vpce-1.s3.eu-west-1.vpce.amazonaws.com"}) {
+    EXPECT_EQ(describe_location("https://" + host + "/b/p/q/"), "https://" + host + "/b p/q/");
+  }
+}
+
+TEST(S3EndpointTest, HostNamesTheBucket) {
+  for (const std::string host :
+       {"b.s3.amazonaws.com", "b.s3.eu-west-1.amazonaws.com", "b.s3-eu-west-1.amazonaws.com"}) {
+    EXPECT_EQ(describe_location("https://" + host + "/p"), "https://" + host + " p/");
+  }
+  EXPECT_EQ(describe_location("https://b.example/"), "https://b.example ");
+  EXPECT_EQ(describe_location("https://b.example/p", true), "https://b.example p/");
+}
+
+TEST(S3EndpointTest, UrlWithoutABucketOrWithExtraPartsIsRefused) {
+  for (const char* url : {"https://", "http://10.0.0.1:9000", "http://minio:9000/",
+                          "https://s3.amazonaws.com", "https://a:b@c/d", "https://c/d?e"}) {
+    EXPECT_EQ(describe_location(url), "error") << url;
+  }
+}
+
+TEST(S3EndpointTest, CredentialsAreOneLine) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "key";
+  for (const char* text : {"", "key", "key:", "key:secret\r\nHeader: value"}) {
+    ASSERT_OK(write_file_atomically(path, text));
+    EXPECT_THAT(get_message(read_s3_credentials(path).status()), HasSubstr("ACCESS_KEY:"));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::store

@@ -1,0 +1,40 @@
+#include "tools/cli/probe_server.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr std::size_t kMaxConnectionCount = 64;
+
+http::Response make_not_found_response() {
+  return http::make_error_response(404, "not_found", "expected GET /livez or GET /readyz");
+}
+
+http::Response answer_probe(const http::Request& request, bool is_ready) {
+  const std::string path = request.target.substr(0, request.target.find('?'));
+  if (request.method != "GET") return make_not_found_response();
+  if (path == "/livez") return {.body = R"({"live":true})"};
+  if (path != "/readyz") return make_not_found_response();
+  if (is_ready) return {.body = R"({"ready":true})"};
+  return http::make_error_response(503, "not_ready", "the node is starting or catching up");
+}
+
+}  // namespace
+
+Status ProbeServer::start_serving() {
+  http::ServerOptions options{context_.node.settings.node_probe_address,
+                              context_.cluster.get_certificate_path(context_.node.name),
+                              context_.cluster.get_private_key_path(context_.node.name)};
+  options.limits.max_connections = kMaxConnectionCount;
+  ASSIGN_OR_RETURN(server_, http::Server::start(options, {{&loop_, this}}));
+  return {};
+}
+
+std::optional<http::Response> ProbeServer::check_headers(const http::Request& /*request*/) {
+  return make_not_found_response();
+}
+
+void ProbeServer::handle_request(http::Exchange exchange) {
+  exchange.send_response(answer_probe(exchange.get_request(), *context_.is_ready));
+}
+
+}  // namespace kestrel::cli

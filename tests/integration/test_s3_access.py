@@ -1,0 +1,144 @@
+"""Throttling, credentials, authorities and addressing, against MinIO."""
+
+import itertools
+import re
+import ssl
+import subprocess
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.harness.images import make_images
+from tests.harness.local_cluster import LocalCluster
+from tests.harness.minio import BUCKET
+from tests.harness.polling import wait_until
+from tests.harness.processes import run_command
+from tests.harness.s3_proxy import CONNECTION_RESET, S3Proxy
+from tests.integration.scenarios import fill_tiers
+
+IMAGES = make_images(range(200))
+
+
+@pytest.fixture
+def proxy(minio):
+    with S3Proxy(minio.address) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def source(module_cluster):
+    fill_tiers(module_cluster, IMAGES[:100], IMAGES[100:])
+    return module_cluster
+
+
+def run_backup(cluster, minio, url, *options):
+    key_path = minio.get_settings()["store.credentials_file"]
+    return cluster.run_cli("backup", "--output", url, "--credentials-file", key_path, *options)
+
+
+def fail_first_attempts(proxy, method):
+    """Fail the first object's requests five times, which is more than a node's three attempts."""
+    faults = [429, 503, 500, CONNECTION_RESET, 503]
+
+    def choose_fault(request):
+        if request.command == method and "/builds/" in request.path:
+            attempt_counts[request.path] += 1
+            if request.path == next(iter(attempt_counts)) and faults:
+                return faults.pop()
+
+    attempt_counts = Counter()
+    proxy.choose_fault = choose_fault
+    return faults
+
+
+def test_backup_and_restore_outlast_throttling(source, minio, proxy, tmp_path):
+    url = f"http://127.0.0.1:{proxy.server_port}/{BUCKET}/backup"
+    location = [url, "--credentials-file", minio.get_settings()["store.credentials_file"]]
+    remaining_faults = fail_first_attempts(proxy, "PUT")
+    command = [source.binary, "backup", "--config", source.config_path, "--output", *location]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert not remaining_faults
+    assert re.search(r"the object store is unavailable; retrying.*/builds/", result.stderr)
+
+    remaining_faults = fail_first_attempts(proxy, "GET")
+    restored = LocalCluster(tmp_path / "new")
+    run_command(restored.binary, "local", "--init-only", "--data-dir", restored.directory)
+    restored.run_cli("restore", "--input", *location)
+    assert not remaining_faults
+    with restored:
+        assert restored.gateway.count_images() == (100, 100)
+
+
+def test_import_builds_and_loads_finish_while_requests_are_throttled(start_cluster, minio, proxy):
+    url = f"http://127.0.0.1:{proxy.server_port}/{BUCKET}"
+    cluster = start_cluster(minio.get_settings() | {"store.url": url})
+    remaining_faults = fail_first_attempts(proxy, "PUT")
+    fail_puts, statuses = proxy.choose_fault, itertools.cycle([None, None, 503])
+    proxy.choose_fault = lambda request: fail_puts(request) or next(statuses)
+    cluster.run_cli("import", "--synthetic=0:2000")
+    assert not remaining_faults
+    assert sum(cluster.gateway.count_images()) == 2000
+
+
+def test_permanent_error_fails_at_the_first_request(source, minio, proxy):
+    paths = []
+    proxy.choose_fault = lambda request: paths.append(request.path)
+    with pytest.raises(RuntimeError, match=r"/absent/.*code=NoSuchBucket"):
+        run_backup(source, minio, f"http://127.0.0.1:{proxy.server_port}/absent")
+    assert len(paths) == 1
+
+
+def test_session_token_is_signed(source, minio, proxy, tmp_path):
+    key_path = tmp_path / "temporary.key"
+    key_path.write_text(minio.create_temporary_credentials())
+    url = f"http://127.0.0.1:{proxy.server_port}/{BUCKET}"
+    source.run_cli("backup", "--output", url, "--credentials-file", key_path)
+    assert "backup" in minio.list_keys()
+
+
+def test_virtual_host_addressing(source, minio, proxy):
+    # libcurl resolves every name under localhost to loopback itself.
+    run_backup(source, minio, f"http://{BUCKET}.localhost:{proxy.server_port}/a", "--virtual-host")
+    assert "a/backup" in minio.list_keys()
+
+
+def test_private_authority(source, minio, monkeypatch):
+    tls_directory = source.directory / "tls"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls_directory / "gateway-0.crt", tls_directory / "gateway-0.key")
+    monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)
+    with S3Proxy(minio.address, context) as proxy:
+        url = f"https://127.0.0.1:{proxy.server_port}/{BUCKET}"
+        with pytest.raises(RuntimeError, match=r"SSL certificate problem.*store.ca_file"):
+            run_backup(source, minio, f"{url}/a")
+        run_backup(source, minio, f"{url}/a", "--ca-file", tls_directory / "ca.crt")
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(tls_directory / "ca.crt"))
+        run_backup(source, minio, f"{url}/b")
+    assert {"a/backup", "b/backup"} <= minio.list_keys()
+
+
+def test_first_start_names_the_store_error_and_takes_a_corrected_key(minio, tmp_path):
+    key_path = tmp_path / "s3.key"
+    key_path.write_text("tester:incorrect")
+    settings = minio.get_settings()
+    cluster = LocalCluster(tmp_path / "cluster", settings | {"store.credentials_file": key_path})
+    log_path = cluster.get_log_path("log-0")
+
+    def correct_key():
+        try:
+            wait_until(
+                lambda: log_path.exists() and "SignatureDoesNotMatch" in log_path.read_text(),
+                "the store error in the log",
+            )
+            with pytest.raises(RuntimeError, match="SignatureDoesNotMatch"):
+                cluster.run_cli("status")
+        finally:
+            key_path.write_text(settings["store.credentials_file"].read_text())
+
+    with ThreadPoolExecutor() as executor:
+        correction = executor.submit(correct_key)
+        with cluster:
+            correction.result()
+            fill_tiers(cluster, IMAGES, [])
+            assert cluster.gateway.count_images() == (0, 200)
