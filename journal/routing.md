@@ -60,6 +60,49 @@ data. The last column barely depends on size but does depend on the data, so tra
 it on the sample and stores it in the routing node. The first round assumes a hit distance of 0.8
 times the centroid distance, and the gateway widens if the real one is larger.
 
+## Wrong guess: the gap scales with the distance to the centroid
+
+The recall suite's `brands` corpus has tight clusters of one merchant each. With that merchant
+hidden, 0.1.0 returned 0.74 to 0.79 through real nodes and claimed full coverage: a query next to
+its centroid widened by almost nothing, however far its hits were. The widening was also capped at
+32 partitions, silently.
+
+Measured offline in numpy: 1M rows of each corpus (240,000 photos), 300 queries per class, exact
+results, and three trees: flat with 8 and 250 partitions, and about 250 grown by binary splits. The
+table gives the ratio that keeps 99% of the neighbors, as its range over trees and query classes.
+
+| Corpus | Gap / (centroid distance x hit distance) | Boundary distance / hit distance |
+|---|---|---|
+| reference | 0.20 to 0.86 | 0.16 to 0.42 |
+| photos | 0.33 to 1.23 | 0.18 to 0.51 |
+| long-tail | 0.30 to 3.57 | 0.20 to 0.56 |
+| brands | 0 to 34.6 | 0 to 0.63 |
+| isotropic | 0.12 to 0.35 | 0.24 to 0.31 |
+
+The distance to the bisecting plane is a true lower bound, so its ratio cannot pass 1. At equal
+recall it needs about as many partitions in a flat tree, and a third fewer in a binary one (26
+against 41 on the reference data). Then, simulating both rounds with a ratio calibrated per node:
+
+| Attempt | Result |
+|---|---|
+| Calibrated ratio alone | Still 0.50 to 0.83 on `brands` with hidden neighborhoods, and 0.86 on `long-tail`. The sample has no voids, so no calibration on it sees them |
+| Correct for the sphere's curvature | The ratio varies a little less, but 10% to 40% more partitions. Dropped |
+| Widen again while the outermost partitions hold hits | 0.58 to 0.91 on the same cases, and up to 3.5 rounds: nothing in a void is evidence. Dropped |
+| Also search a partition within the exact bound, less 0.9 times the centroid distance | At least 0.971 everywhere |
+| **The same with 0.7** | **At least 0.986, except 0.977 for hidden photos in the binary tree**; under 15% more partitions on the reference data |
+| Add boundary distances along a path as if orthogonal, instead of their maximum | 20% to 45% fewer partitions in the binary tree for 0.3 to 3 points. Kept, with ratios 3% larger per level, which brings hidden photos to about 0.985 (interpolated) |
+| Distance to the intersection of two half-spaces | 15% to 20% fewer of 250 flat partitions at equal recall. Not built yet: it needs the pairwise centroid distances |
+
+Through real nodes (100,000 rows, 12 partitions), `brands` went from 0.742 to 0.994 with a hidden
+neighborhood, and from 0.785 to 0.990 for a buyer who sees a tenth.
+
+The calibration is conservative for a corpus much denser than its sample: on the reference data
+with 250 partitions it gives 0.41, where 1M rows need 0.34, and keeps 0.997 with 28 partitions
+instead of 0.99 with 17. Lowering the ratio for hits nearer than the sample's would recover that.
+
+Searches limited to merchants used to read every partition without a bound. They are now routed like
+any other, so a large merchant's search stays local and the second round carries a score bound.
+
 ## Splits
 
 Retraining flat k-means moves rows between all partitions. A tree makes a split local: one

@@ -14,19 +14,36 @@
 namespace kestrel::routing {
 namespace {
 
-// These keep about 99% of the 10 nearest products; see journal/routing.md.
-// The lower bound covers data that drifts onto a boundary that was empty during training.
-constexpr float kMinGapRatio = 0.55F;
-// A corpus is denser than its training sample, which lowers the ratio.
-constexpr float kCorpusGapFactor = 0.85F;
+// A partition whose boundary is farther than the last hit holds no better one. That bound selects
+// most partitions, so each node's calibrated ratio tightens it. journal/routing.md has the
+// measurements behind these constants.
+//
+// The lower limit covers data that drifts onto a boundary that was empty during training.
+constexpr float kMinBoundaryRatio = 0.3F;
+constexpr float kUncalibratedBoundaryRatio = 0.4F;
+// Losses add up along a path, so every further level raises all ratios on it by this share.
+constexpr float kRatioGrowthPerLevel = 0.03F;
+// The calibration holds for hits on the scale of the query's distance to its centroid. Farther
+// hits mean that filters removed the rows around the query, and then the bound applies, less this
+// share of that distance.
+constexpr float kBoundDiscount = 0.7F;
 // The first round assumes this distance to the last hit.
-constexpr float kHitDistancePerCentroidDistance = 0.8F;
-constexpr std::size_t kMaxWidenedCount = 32;
+constexpr float kHitDistancePerCentroidDistance = 0.6F;
 
 constexpr float kDistanceScale = 1.0F / (kFixedPointScale * kFixedPointScale);
 
-std::size_t count_partitions_within(const std::vector<RankedPartition>& partitions, float max_gap) {
-  return std::ranges::upper_bound(partitions, max_gap, {}, &RankedPartition::gap) -
+// What separates a query from the vectors under one node of the tree. All 0 on the query's own
+// path.
+struct Separation {
+  std::int32_t gap = 0;            // The largest along the path.
+  float boundary_distance = 0;     // Likewise.
+  float squared_hit_distance = 0;  // The sum along the path, as if boundaries were orthogonal.
+};
+
+std::size_t count_needed_partitions(const std::vector<RankedPartition>& partitions,
+                                    float hit_distance) {
+  return std::ranges::upper_bound(partitions, hit_distance, {},
+                                  &RankedPartition::min_hit_distance) -
          partitions.begin();
 }
 
@@ -64,13 +81,13 @@ struct Router::Node {
   std::size_t first_child_index = 0;
   std::size_t child_count = 0;  // 0 for a partition.
   std::vector<FixedPointVector> centroids;
-  float gap_ratio = 0;
+  float boundary_ratio = kUncalibratedBoundaryRatio;
+  int depth = 0;
 };
 
 std::size_t Route::get_widened_count(float lowest_score) const {
-  const float max_gap = gap_per_hit_distance * std::sqrt(std::max(0.0F, 2 - 2 * lowest_score));
-  return std::max(initial_count,
-                  std::min(count_partitions_within(partitions, max_gap), kMaxWidenedCount));
+  const float hit_distance = std::sqrt(std::max(0.0F, 2 - 2 * lowest_score));
+  return std::max(initial_count, count_needed_partitions(partitions, hit_distance));
 }
 
 Router::Router() = default;
@@ -94,10 +111,14 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
       continue;
     }
     ASSIGN_OR_RETURN(nodes[index].centroids, decode_centroids(*entry.mapped()));
-    nodes[index].gap_ratio = entry.mapped()->gap_ratio();
+    if (entry.mapped()->has_boundary_ratio()) {
+      nodes[index].boundary_ratio = std::max(kMinBoundaryRatio, entry.mapped()->boundary_ratio());
+    }
     nodes[index].first_child_index = nodes.size();
     nodes[index].child_count = entry.mapped()->child_ids_size();
-    for (const PartitionId child_id : entry.mapped()->child_ids()) nodes.push_back({child_id});
+    for (const PartitionId child_id : entry.mapped()->child_ids()) {
+      nodes.push_back({.id = child_id, .depth = nodes[index].depth + 1});
+    }
   }
   if (!unvisited.empty()) return make_tree_error(unvisited.begin()->first, "is unreachable");
   return router;
@@ -114,39 +135,50 @@ PartitionId Router::assign_partition(const HalfVector& vector) const {
 
 Route Router::route_query(const HalfVector& vector) const {
   const FixedPointVector point = convert_to_fixed_point(vector);
-  Route route;
-  route.partitions.reserve(partition_ids_.size());
-  // A node's gap is the largest along its path. Only the query's own path has gap 0.
-  std::vector<std::int32_t> gaps(nodes_.size());
+  std::vector<Separation> separations(nodes_.size());
   std::int32_t own_distance = 0;
-  float gap_ratio = kMinGapRatio;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
-    if (node.child_count == 0) {
-      route.partitions.push_back({node.id, gaps[index] * kDistanceScale});
-      continue;
-    }
-    const auto compute_distance = [&](std::size_t child) {
-      return node.centroids.empty() ? 0 : compute_squared_distance(point, node.centroids[child]);
-    };
+    if (node.child_count == 0) continue;
+    const Separation parent = separations[index];
     const std::size_t nearest_child = node.select_child(vector, point);
-    const std::int32_t nearest_distance = compute_distance(nearest_child);
-    if (gaps[index] == 0) {
-      own_distance = nearest_distance;
-      gap_ratio = std::max(gap_ratio, node.gap_ratio);
-    }
+    const bool has_centroids = !node.centroids.empty();
+    const std::int32_t nearest_distance =
+        has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
+    if (parent.gap == 0) own_distance = nearest_distance;
     for (std::size_t child = 0; child < node.child_count; ++child) {
-      const std::int32_t gap =
-          child == nearest_child ? 0 : std::max(1, compute_distance(child) - nearest_distance);
-      gaps[node.first_child_index + child] = std::max(gaps[index], gap);
+      Separation& separation = separations[node.first_child_index + child] = parent;
+      if (child == nearest_child) continue;
+      separation.gap = std::max(separation.gap, 1);
+      if (!has_centroids) continue;
+      const FixedPointVector& centroid = node.centroids[child];
+      const std::int32_t gap = compute_squared_distance(point, centroid) - nearest_distance;
+      const float distance =
+          compute_boundary_distance(gap, node.centroids[nearest_child], centroid);
+      const float hit_distance = distance / node.boundary_ratio;
+      separation = {std::max(separation.gap, gap), std::max(parent.boundary_distance, distance),
+                    parent.squared_hit_distance + hit_distance * hit_distance};
     }
   }
-  std::ranges::sort(route.partitions, {}, &RankedPartition::gap);
+
   const float centroid_distance = std::sqrt(own_distance * kDistanceScale);
-  route.gap_per_hit_distance = kCorpusGapFactor * gap_ratio * centroid_distance;
-  const float max_gap =
-      route.gap_per_hit_distance * kHitDistancePerCentroidDistance * centroid_distance;
-  route.initial_count = count_partitions_within(route.partitions, max_gap + kDistanceScale);
+  Route route;
+  route.partitions.reserve(partition_ids_.size());
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    const Node& node = nodes_[index];
+    if (node.child_count > 0) continue;
+    const Separation& separation = separations[index];
+    const float calibrated =
+        std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
+    const float bounded = separation.boundary_distance + kBoundDiscount * centroid_distance;
+    route.partitions.push_back(
+        {node.id, separation.gap * kDistanceScale, std::min(calibrated, bounded)});
+  }
+  std::ranges::sort(route.partitions, {}, [](const RankedPartition& partition) {
+    return std::pair(partition.min_hit_distance, partition.gap);
+  });
+  route.initial_count = count_needed_partitions(
+      route.partitions, kHitDistancePerCentroidDistance * centroid_distance);
   return route;
 }
 

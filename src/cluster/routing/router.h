@@ -15,18 +15,20 @@ struct RankedPartition {
   // Squared distance to the partition's nearest centroid, less that to the nearest centroid of
   // all. It is 0 for the query's own partition; useful partitions are typically below 0.2.
   float gap;
+  // A search needs the partition if its last hit is at least this far from the query.
+  float min_hit_distance = 0;
 };
 
 struct Route {
-  // Every partition of the tier in ascending gap. The first is the query's own partition.
+  // Every partition of the tier by ascending min_hit_distance. The first is the query's own
+  // partition.
   std::vector<RankedPartition> partitions;
   // The first round searches this many.
   std::size_t initial_count = 0;
-  // The largest useful gap, per unit of distance between the query and its last hit.
-  float gap_per_hit_distance = 0;
 
   // Returns how many partitions (>= initial_count) a search needs, given the lowest score of its
-  // full result. A search whose result is not full needs all of them.
+  // full result. A search whose result is not full needs all of them, unless it has a minimum
+  // score.
   std::size_t get_widened_count(float lowest_score) const;
 };
 

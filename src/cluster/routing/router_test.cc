@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "cluster/routing/training.h"
 #include "tools/synthetic/embedding.h"
@@ -12,6 +13,40 @@ namespace kestrel::routing {
 namespace {
 
 using Ids = std::vector<PartitionId>;
+
+struct RouteQuality {
+  double covered_share = 0;  // Of the 10 nearest visible vectors.
+  double partition_count = 0;
+};
+
+std::vector<Vector> make_queries(std::size_t query_count = 200) {
+  std::vector<Vector> queries(query_count);
+  for (std::size_t id = 0; id < query_count; ++id)
+    queries[id] = synthetic::embed_query(id * 40, id);
+  return queries;
+}
+
+RouteQuality measure_routes(const Router& router, const std::vector<Vector>& queries,
+                            const std::vector<HalfVector>& visible_vectors) {
+  double covered_count = 0;
+  double partition_count = 0;
+  for (const Vector& query : queries) {
+    std::vector<std::pair<float, const HalfVector*>> scores;
+    scores.reserve(visible_vectors.size());
+    for (const HalfVector& vector : visible_vectors) {
+      scores.emplace_back(compute_dot_product(query, decode_half_vector(vector)), &vector);
+    }
+    std::ranges::partial_sort(scores, scores.begin() + 10, std::greater());
+    Route route = router.route_query(encode_half_vector(query));
+    route.partitions.resize(route.get_widened_count(scores[9].first));
+    partition_count += route.partitions.size();
+    for (const auto& [score, vector] : std::span(scores).first(10)) {
+      covered_count += std::ranges::count(route.partitions, router.assign_partition(*vector),
+                                          &RankedPartition::partition_id);
+    }
+  }
+  return {covered_count / (10 * queries.size()), partition_count / queries.size()};
+}
 
 class RouterTest : public testing::Test {
  protected:
@@ -50,27 +85,36 @@ TEST_F(RouterTest, SplitMovesOnlyItsOwnRowsAndQueriesStartInTheirPartition) {
 }
 
 TEST_F(RouterTest, RouteCoversNearestNeighborsWithFewPartitions) {
-  constexpr int kQueryCount = 200;
-  double covered_count = 0;
-  double partition_count = 0;
-  for (int query_id = 0; query_id < kQueryCount; ++query_id) {
-    const Vector query = synthetic::embed_query(query_id * 40, query_id);
-    std::vector<std::pair<float, const HalfVector*>> scores;
-    scores.reserve(vectors.size());
-    for (const HalfVector& vector : vectors) {
-      scores.emplace_back(compute_dot_product(query, decode_half_vector(vector)), &vector);
-    }
-    std::ranges::partial_sort(scores, scores.begin() + 10, std::greater());
-    Route route = router->route_query(encode_half_vector(query));
-    route.partitions.resize(route.get_widened_count(scores[9].first));
-    partition_count += route.partitions.size();
-    for (const auto& [score, vector] : std::span(scores).first(10)) {
-      covered_count += std::ranges::count(route.partitions, router->assign_partition(*vector),
-                                          &RankedPartition::partition_id);
-    }
-  }
-  EXPECT_GE(covered_count / (10 * kQueryCount), 0.97);
-  EXPECT_LE(partition_count / kQueryCount, 4);
+  const RouteQuality quality = measure_routes(*router, make_queries(), vectors);
+  EXPECT_GE(quality.covered_share, 0.985);
+  EXPECT_LE(quality.partition_count, 4.5);
+}
+
+TEST_F(RouterTest, NodeWithoutCalibrationCoversNearestNeighbors) {
+  tree.mutable_nodes(0)->clear_boundary_ratio();
+  EXPECT_GE(measure_routes(*Router::create(tree).value(), make_queries(), vectors).covered_share,
+            0.985);
+}
+
+TEST_F(RouterTest, RouteCoversNearestNeighborsAmong250Partitions) {
+  Ids child_ids(250);
+  std::iota(child_ids.begin(), child_ids.end(), 2);
+  *tree.mutable_nodes(0) = train_routing_node(1, child_ids, vectors, 2).value();
+  EXPECT_GE(measure_routes(*Router::create(tree).value(), make_queries(), vectors).covered_share,
+            0.985);
+}
+
+TEST_F(RouterTest, QueryAtItsCentroidReachesFarNeighborsIfTheRowsThereAreHidden) {
+  // Each query has a tight cluster, and with it a partition, of its own.
+  const std::vector<Vector> queries = make_queries(8);
+  std::vector<HalfVector> sample = vectors;
+  for (const Vector& query : queries) sample.insert(sample.end(), 4000, encode_half_vector(query));
+  Ids child_ids(24);
+  std::iota(child_ids.begin(), child_ids.end(), 2);
+  *tree.mutable_nodes(0) = train_routing_node(1, child_ids, sample, 2).value();
+  router = Router::create(tree).value();
+  EXPECT_GE(measure_routes(*router, queries, vectors).covered_share, 0.985);
+  EXPECT_EQ(measure_routes(*router, queries, sample).partition_count, 1);
 }
 
 TEST_F(RouterTest, HashNodeSearchesEveryChild) {

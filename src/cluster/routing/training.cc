@@ -17,10 +17,10 @@ using Points = std::vector<FixedPointVector>;
 constexpr int kMaxIterationCount = 40;
 constexpr std::size_t kChunkSize = 8192;
 constexpr std::size_t kCalibrationQueryCount = 1024;
-constexpr std::size_t kCalibrationNeighborCount = 16;
-constexpr std::size_t kCalibrationPointCount = 65'536;
-// Losses add up along a path, so a tree of 8 partitions loses about 1% whatever its shape is.
-constexpr double kLostNeighborSharePerBisection = 0.0033;
+constexpr std::size_t kCalibrationNeighborCount = 10;
+// Losses add up along a path, so a tree of 8 partitions loses under 1% whatever its shape is.
+constexpr double kLostNeighborSharePerBisection = 0.0025;
+constexpr double kMaxLostNeighborShare = 0.0075;
 
 // k-means++ seeding. Returns fewer than `count` centroids if `points` has fewer distinct values.
 Points seed_centroids(const Points& points, std::size_t count) {
@@ -81,38 +81,39 @@ void order_by_similarity(std::span<FixedPointVector> centroids) {
   order_by_similarity(centroids.subspan(centroids.size() / 2));
 }
 
-// Writes the gap ratio (see RoutingNode) that each of the query's nearest neighbors needs.
-void compute_neighbor_gap_ratios(const FixedPointVector& query, const Points& points,
-                                 const Points& centroids, std::span<float> ratios) {
+// Writes the boundary ratio (see RoutingNode) that each of the query's nearest neighbors needs.
+void compute_neighbor_ratios(const FixedPointVector& query, const Points& points,
+                             const Points& centroids, std::span<float> ratios) {
   std::vector<std::pair<std::int32_t, std::uint32_t>> neighbors;
-  const std::size_t stride = 1 + (points.size() - 1) / kCalibrationPointCount;
-  for (std::size_t index = 0; index < points.size(); index += stride) {
+  neighbors.reserve(points.size());
+  for (std::size_t index = 0; index < points.size(); ++index) {
     const std::int32_t distance = compute_squared_distance(query, points[index]);
     if (distance > 0) neighbors.emplace_back(distance, index);
   }
   if (neighbors.size() < ratios.size()) return;
   std::ranges::partial_sort(neighbors, neighbors.begin() + ratios.size());
 
-  const auto compute_centroid_distance = [&](const FixedPointVector& member) -> float {
-    return compute_squared_distance(query, centroids[find_nearest_centroid(member, centroids)]);
-  };
-  const float own_distance = compute_centroid_distance(query);
-  if (own_distance == 0) return;
-  const float scale = std::sqrt(own_distance * neighbors[ratios.size() - 1].first);
+  const float hit_distance = std::sqrt(neighbors[ratios.size() - 1].first) / kFixedPointScale;
+  const FixedPointVector& nearest = centroids[find_nearest_centroid(query, centroids)];
   for (std::size_t rank = 0; rank < ratios.size(); ++rank) {
-    ratios[rank] =
-        (compute_centroid_distance(points[neighbors[rank].second]) - own_distance) / scale;
+    const FixedPointVector& other =
+        centroids[find_nearest_centroid(points[neighbors[rank].second], centroids)];
+    const std::int32_t gap =
+        compute_squared_distance(query, other) - compute_squared_distance(query, nearest);
+    ratios[rank] = compute_boundary_distance(gap, nearest, other) / hit_distance;
   }
 }
 
-float calibrate_gap_ratio(const Points& points, const Points& centroids, std::size_t thread_count) {
+float calibrate_boundary_ratio(const Points& points, const Points& centroids,
+                               std::size_t thread_count) {
   std::vector<float> ratios(kCalibrationQueryCount * kCalibrationNeighborCount);
   run_in_parallel(thread_count, kCalibrationQueryCount, 1, [&](std::size_t index, auto, auto) {
-    compute_neighbor_gap_ratios(
+    compute_neighbor_ratios(
         points[index * points.size() / kCalibrationQueryCount], points, centroids,
         std::span(ratios).subspan(index * kCalibrationNeighborCount, kCalibrationNeighborCount));
   });
-  const double lost_share = kLostNeighborSharePerBisection * std::log2(centroids.size());
+  const double lost_share =
+      std::min(kLostNeighborSharePerBisection * std::log2(centroids.size()), kMaxLostNeighborShare);
   const auto quantile = ratios.begin() + static_cast<std::ptrdiff_t>(lost_share * ratios.size());
   std::ranges::nth_element(ratios, quantile, std::greater());
   return *quantile;
@@ -145,7 +146,7 @@ Result<pb::RoutingNode> train_routing_node(PartitionId partition_id,
   node.set_id(partition_id);
   node.mutable_child_ids()->Add(child_ids.begin(), child_ids.end());
   node.set_centroids(std::string(view_array_bytes(centroids)));
-  node.set_gap_ratio(calibrate_gap_ratio(points, centroids, thread_count));
+  node.set_boundary_ratio(calibrate_boundary_ratio(points, centroids, thread_count));
   return node;
 }
 

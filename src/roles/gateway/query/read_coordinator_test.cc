@@ -111,12 +111,21 @@ TEST_F(ReadTest, FailedPartitionDoesNotCauseWidening) {
   EXPECT_EQ(result->statistics.attempt_count - result->statistics.extra_attempt_count, 1);
 }
 
-TEST_F(ReadTest, MerchantFilterSearchesEveryPartitionWithOneRequestPerTier) {
-  ReadSpec spec = make_search();
+TEST_F(ReadTest, MerchantFilterSearchesEveryPartitionOnlyIfTheResultIsShort) {
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
   spec.request.mutable_search()->add_merchant_ids(7);
-  const ReadStatistics statistics = run_read(spec)->statistics;
-  EXPECT_EQ(statistics.partition_count, 2 * kFakePartitionCount);
-  EXPECT_EQ(statistics.attempt_count, 2);
+  EXPECT_EQ(run_read(spec)->statistics.partition_count, 1);
+  edit_tier(kHot, [](auto& node) { node.hits_per_segment = 0; });
+  EXPECT_EQ(run_read(spec)->statistics.partition_count, kFakePartitionCount);
+}
+
+TEST_F(ReadTest, MinScoreLimitsTheWideningOfAShortResult) {
+  edit_tier(kHot, [](auto& node) { node.hits_per_segment = 0; });
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
+  spec.min_score = 0.99;
+  EXPECT_EQ(run_read(spec)->statistics.partition_count, 1);
+  spec.min_score = -0.5;
+  EXPECT_EQ(run_read(spec)->statistics.partition_count, kFakePartitionCount);
 }
 
 TEST_F(ReadTest, AutoReadsTheColdTierOnlyWithoutAHotMatch) {

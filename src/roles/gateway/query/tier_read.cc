@@ -11,6 +11,9 @@
 namespace kestrel::query {
 namespace {
 
+// A wider search takes about as long as a read of every partition.
+constexpr std::size_t kMaxRoutedPartitionCount = 32;
+
 Failure convert_outcome(pb::TargetOutcome outcome) {
   switch (outcome) {
     case pb::TARGET_OUTCOME_COMPLETE:
@@ -52,7 +55,7 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
       hedge_delay_(&policy.broadcast_delay) {
   if (!can_match()) return;
   const routing::Router& router = *topology.layouts[tier].router;
-  if (spec.request.has_search() && spec.request.search().merchant_ids().empty()) {
+  if (spec.request.has_search()) {
     route_ = router.route_query(encode_query(spec.request.search()));
     hedge_delay_ = &policy.routed_delay;
     can_widen_ = true;
@@ -238,14 +241,16 @@ void TierRead::add_images(const pb::ReadResponse& response) {
 // The first round has no score bound, so a short result means that too few rows pass the filters.
 void TierRead::widen_search(Clock::time_point now) {
   can_widen_ = false;
-  if (images_.size() < spec_.request.search().limit()) {
-    score_bound_ = spec_.min_score;
-    hedge_delay_ = &policy_.broadcast_delay;
-    return add_targets(route_.partitions.size(), now);
+  score_bound_ = spec_.min_score;
+  if (images_.size() >= spec_.request.search().limit()) {
+    score_bound_ = std::max(images_.back().score, spec_.min_score.value_or(-1));
   }
-  const float bound = std::max(images_.back().score, spec_.min_score.value_or(-1));
-  score_bound_ = bound;
-  add_targets(route_.get_widened_count(bound), now);
+  const std::size_t partition_count =
+      score_bound_ ? route_.get_widened_count(*score_bound_) : route_.partitions.size();
+  if (partition_count > kMaxRoutedPartitionCount || !score_bound_) {
+    hedge_delay_ = &policy_.broadcast_delay;
+  }
+  add_targets(partition_count, now);
 }
 
 void TierRead::advance_clock(Clock::time_point now) {
