@@ -46,9 +46,26 @@ def test_run_after_a_killed_run_is_exact_and_avoids_a_dead_gateway(cluster):
 
     assert report["violations"]["total"] == 0, report["violation_examples"]
     assert report["writes"]["acknowledged"] == report["writes"]["scheduled"] > 0
-    for searches in report["searches"].values():
+    for searches in (report["searches"]["hot"], report["searches"]["all"]):
         assert searches["failed"] == 0
         assert searches["recall"] >= 0.95
+
+
+def test_mixed_peak_checks_every_class(cluster):
+    command = [*make_command(cluster, duration_s=6), "--mixed", "--search-rate=800"]
+    command.remove("--search-rate=300")
+    result = subprocess.run([*command, "--cold-share=0.5"], capture_output=True, timeout=300)
+
+    report = json.loads(result.stdout)
+    assert report["violations"]["total"] == 0, report["violation_examples"]
+    searches = report["searches"]
+    assert len(searches) == 13
+    for name, results in searches.items():
+        assert results["failed"] == 0, name
+        assert results["recall"] >= 0.9, name
+    total_count = sum(searches[name]["scheduled"] for name in ("hot", "all", "random"))
+    restricted_count = sum(searches[f"{tiers}_restricted"]["scheduled"] for tiers in ("hot", "all"))
+    assert restricted_count / total_count == pytest.approx(0.047, abs=0.02)
 
 
 def test_items_that_the_model_hides_fail_the_run(cluster):

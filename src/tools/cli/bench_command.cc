@@ -43,7 +43,7 @@ void add_bench_command(CLI::App& app) {
   add_bench_cluster_options(*command, *options);
   const auto add_number = [&](const char* name, auto& value, double minimum, double maximum,
                               const char* description) {
-    command->add_option(name, value, description)
+    return command->add_option(name, value, description)
         ->capture_default_str()
         ->check(CLI::Range(minimum, maximum).description(""));
   };
@@ -51,6 +51,14 @@ void add_bench_command(CLI::App& app) {
   add_number("--warmup-s", options->warmup_s, 0, 1e6, "Load before the measured interval");
   add_number("--search-rate", options->search_rate, 1, 1e7, "Searches per second");
   add_number("--cold-share", options->cold_share, 0, 1, "Share of searches with tiers=all");
+  CLI::Option* mixed = command->add_flag_callback(
+      "--mixed", [options] { options->mix = load::kMixedPeak; }, "Run the mixed peak workload");
+  add_number("--restricted-share", options->mix.restricted_buyer_share, 0, 1,
+             "Share of searches by buyers who see about a tenth of the images")
+      ->excludes(mixed);
+  add_number("--merchant-share", options->mix.named_merchant_share, 0, 1,
+             "Share of searches that name 1 to 20 merchants")
+      ->excludes(mixed);
   add_number("--upload-rate", options->upload_rate, 0, 1e7, "Uploaded images per second");
   add_number("--upload-batch", options->upload_batch_size, 1, 1000, "Images per upload request");
   add_number("--change-scale", options->change_scale, 0, 1000,

@@ -4,16 +4,16 @@
 #include <cmath>
 #include <numeric>
 
-#include "tools/synthetic/embedding.h"
+#include "tools/synthetic/merchant_rules.h"
 
 namespace kestrel::load {
 namespace {
 
-constexpr auto kFreshnessBound = std::chrono::seconds(4);
 // Several times the error of an 8-bit score.
 constexpr double kScoreTolerance = 0.02;
-// With this many products in range, every buyer sees more than kHitLimit of them.
-constexpr std::int64_t kSufficientProductCount = 200;
+// With this many products in range for each hit, every buyer sees enough of them.
+constexpr std::int64_t kSufficientProductsPerHit = 20;
+constexpr std::int64_t kSufficientProductsPerRestrictedHit = 200;
 constexpr std::size_t kMaxDeferredAnswerCount = 100'000;
 constexpr std::uint32_t kExamplesPerKind = 3;
 constexpr std::array kViolationNames = {"removed",        "hidden",    "stale",    "wrong_tier",
@@ -43,6 +43,16 @@ const char* find_coverage_error(const Search& search, const Answer& answer) {
   if (next_position != answer.as_of_position + 1) return "ranges do not end at as_of_position";
   if (answer.is_partial != is_partial) return "`partial` contradicts the ranges";
   return answer.is_full != is_full ? "`full` contradicts the ranges" : nullptr;
+}
+
+bool must_fill_result(const CatalogModel& model, const AnsweredSearch& answered) {
+  const Search& search = answered.search;
+  const std::int64_t products_per_hit = synthetic::is_restricted_buyer(search.buyer_id)
+                                            ? kSufficientProductsPerRestrictedHit
+                                            : kSufficientProductsPerHit;
+  return !answered.answer.is_partial && search.merchant_ids.empty() &&
+         model.count_intact_products(answered.get_after_position()) >=
+             products_per_hit * static_cast<std::int64_t>(search.get_limit());
 }
 
 bool affects_image(const CatalogWrite& write, ImageId image_id) {
@@ -86,7 +96,7 @@ std::optional<Violation> find_hit_violation(const CatalogModel& model,
   const float score = compute_dot_product(search.vector, synthetic::embed_image(hit.image_id));
   if (hit.product_id != synthetic::get_product_id(hit.image_id) ||
       hit.merchant_id != synthetic::get_merchant_id(hit.image_id) ||
-      std::abs(hit.score - score) > kScoreTolerance) {
+      !search.includes_merchant(hit.merchant_id) || std::abs(hit.score - score) > kScoreTolerance) {
     return make_violation(ViolationKind::kWrongHit, "the product, merchant or score is wrong");
   }
   return std::nullopt;
@@ -100,8 +110,7 @@ std::optional<Violation> find_violation(const CatalogModel& model, const Answere
   if (const char* reason = find_coverage_error(search, answer)) {
     return Violation{ViolationKind::kFalseCoverage, reason};
   }
-  if (!answer.is_partial && answer.hits.size() < kHitLimit &&
-      model.count_intact_products(answered.get_after_position()) >= kSufficientProductCount) {
+  if (answer.hits.size() < search.get_limit() && must_fill_result(model, answered)) {
     return Violation{ViolationKind::kFalseCoverage,
                      fmt::format("a complete answer has only {} hits", answer.hits.size())};
   }
@@ -114,7 +123,7 @@ std::optional<Violation> find_violation(const CatalogModel& model, const Answere
     const bool is_misplaced = std::any_of(answer.hits.begin(), hit, [&](const AnswerHit& earlier) {
       return earlier.product_id == hit->product_id || earlier.score < hit->score;
     });
-    if (is_misplaced || answer.hits.size() > kHitLimit) {
+    if (is_misplaced || answer.hits.size() > search.get_limit()) {
       return Violation{ViolationKind::kWrongHit,
                        fmt::format("repeated, unsorted or excess hit: image_id={}", hit->image_id)};
     }

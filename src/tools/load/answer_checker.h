@@ -11,6 +11,8 @@
 
 namespace kestrel::load {
 
+inline constexpr auto kFreshnessBound = std::chrono::seconds(4);
+
 enum class ViolationKind {
   kRemoved,        // A hit is deleted or delisted at as_of_position.
   kHidden,         // The buyer may not see a hit's merchant at as_of_position.

@@ -61,11 +61,18 @@ std::string format_rule_field(const CatalogWrite& write) {
 }  // namespace
 
 HttpRequest make_search_request(const Search& search, std::string_view extra_fields) {
-  return {"POST", "/v1/search",
-          fmt::format(R"({{"vector":[{}],"buyer":{{"id":"{}","region":"{}"}},"tiers":"{}"{}}})",
-                      format_components(search.vector), search.buyer_id,
-                      synthetic::get_buyer_region(search.buyer_id),
-                      search.includes_cold ? "all" : "hot", extra_fields)};
+  std::string body = search.kind == SearchKind::kByImageId
+                         ? fmt::format(R"({{"image_id":"{}")", search.image_id)
+                         : fmt::format(R"({{"vector":[{}])", format_components(search.vector));
+  const auto output = std::back_inserter(body);
+  if (search.get_limit() != kHitLimit) fmt::format_to(output, R"(,"limit":{})", search.get_limit());
+  if (!search.merchant_ids.empty()) {
+    fmt::format_to(output, R"(,"merchant_ids":{})", search.merchant_ids);
+  }
+  fmt::format_to(output, R"(,"buyer":{{"id":"{}","region":"{}"}},"tiers":"{}"{}}})",
+                 search.buyer_id, synthetic::get_buyer_region(search.buyer_id),
+                 search.includes_cold ? "all" : "hot", extra_fields);
+  return {"POST", "/v1/search", std::move(body)};
 }
 
 HttpRequest make_write_request(const CatalogWrite& write) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <thread>
+
 #include "base/secrets.h"
 #include "tools/load/api_requests.h"
 #include "tools/synthetic/merchant_rules.h"
@@ -12,8 +14,8 @@ namespace {
 // Enough that an earlier run cannot have deleted them all.
 constexpr std::uint64_t kUnusedIdProbeCount = 8;
 
-Status write_merchant_rules(ClusterApi& api) {
-  for (const pb::Write& write : synthetic::make_merchant_rule_writes()) {
+Status write_merchant_rules(ClusterApi& api, const std::vector<pb::Write>& writes) {
+  for (const pb::Write& write : writes) {
     HttpRequest request = make_rules_request(write.change_visibility());
     request.idempotency_key = generate_random_token(16);
     RETURN_IF_ERROR(api.send_write(request).status());
@@ -96,7 +98,11 @@ Result<std::unique_ptr<BenchContext>> open_bench_context(const BenchOptions& opt
   ClusterApi api(access);
   RETURN_IF_ERROR(verify_history(api, state_file, options));
   if (options.imported_image_count == 0 && state_file.get_writes().empty()) {
-    RETURN_IF_ERROR(write_merchant_rules(api));
+    RETURN_IF_ERROR(write_merchant_rules(api, synthetic::make_merchant_rule_writes()));
+  }
+  if (options.mix.restricted_buyer_share > 0) {
+    RETURN_IF_ERROR(write_merchant_rules(api, synthetic::make_restriction_writes()));
+    std::this_thread::sleep_for(kFreshnessBound);
   }
   RETURN_IF_ERROR(resolve_unknown_writes(api, state_file));
   ASSIGN_OR_RETURN(const ImportedCorpus corpus,

@@ -7,6 +7,16 @@
 
 namespace kestrel::load {
 
+// The shares of searches that are not a buyer's plain photo search.
+struct SearchMix {
+  double restricted_buyer_share = 0;  // Independent of the other shares.
+  double named_merchant_share = 0;
+  double max_limit_share = 0;
+  double image_id_share = 0;
+  double random_vector_share = 0;
+};
+inline constexpr SearchMix kMixedPeak = {0.05, 0.02, 0.01, 0.01, 0.02};
+
 // The options of `kestrel bench`. The defaults are the evening peak workload.
 struct BenchOptions {
   std::vector<std::string> gateway_urls;
@@ -19,13 +29,14 @@ struct BenchOptions {
   double warmup_s = 2;
   double search_rate = 2000;
   double cold_share = 0.2;
+  SearchMix mix;
   double upload_rate = 1500;  // Images per second.
   std::uint64_t upload_batch_size = 4;
   // Multiplies the rates of deletes, delistings, relistings and rule changes.
   double change_scale = 1;
   std::uint64_t handoff_image_count = 0;
 
-  std::size_t recall_sample_count = 1000;  // For each search class.
+  std::size_t recall_sample_count = 1000;  // For each tier. Smaller classes get at most a quarter.
   bool finds_max_rate = false;
   std::size_t search_thread_count = 0;  // 0 derives it from search_rate.
 };

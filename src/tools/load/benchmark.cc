@@ -18,18 +18,19 @@ constexpr double kRateResolution = 1.05;
 constexpr double kMinSearchRate = 500;
 
 void add_recall(const CatalogModel& model, TrialResult& trial) {
-  for (std::size_t index = 0; index < kClassNames.size(); ++index) {
+  for (std::size_t index = 0; index < kSearchClasses.size(); ++index) {
     const std::vector<AnsweredSearch>& samples = trial.searches.classes[index].recall_samples;
     if (samples.empty()) continue;
     const spdlog::stopwatch stopwatch;
-    pb::SearchClassReport& searches = trial.report.mutable_searches()->at(kClassNames[index]);
+    pb::SearchClassReport& searches =
+        trial.report.mutable_searches()->at(kSearchClasses[index].name);
     const RecallEstimate recall =
         measure_recall(model, samples, std::thread::hardware_concurrency());
     searches.set_recall(recall.mean);
     searches.set_recall_standard_error(recall.standard_error);
     searches.set_recall_samples(samples.size());
-    spdlog::info("exact search: tiers={} sample_count={} elapsed_s={:.1f}", kClassNames[index],
-                 samples.size(), stopwatch.elapsed().count());
+    spdlog::info("exact search: class={} sample_count={} elapsed_s={:.1f}",
+                 kSearchClasses[index].name, samples.size(), stopwatch.elapsed().count());
   }
 }
 

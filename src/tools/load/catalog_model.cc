@@ -16,6 +16,11 @@ std::uint64_t get_region_index(BuyerId buyer_id) {
          synthetic::kRegions.begin();
 }
 
+bool is_restricted(BuyerId buyer_id, MerchantId merchant_id) {
+  return synthetic::is_restricted_buyer(buyer_id) &&
+         synthetic::excludes_restricted_region(merchant_id);
+}
+
 CatalogModel::CatalogModel(ImportedCorpus corpus)
     : corpus_(corpus), is_approved_only_(synthetic::kMerchantCount + 1) {
   for (MerchantId merchant_id = 1; merchant_id <= synthetic::kMerchantCount; ++merchant_id) {
@@ -65,7 +70,7 @@ ImageState CatalogModel::get_image_state(ImageId image_id, BuyerId buyer_id,
     return {Visibility::kRemoved, *position};
   }
   const bool is_hidden =
-      is_set(WriteKind::kSuspend, merchant_id) ||
+      is_restricted(buyer_id, merchant_id) || is_set(WriteKind::kSuspend, merchant_id) ||
       is_set(WriteKind::kBlockBuyer, merchant_id, buyer_id) ||
       is_set(WriteKind::kExcludeRegion, merchant_id, region_index) ||
       (is_approved_only(merchant_id) && !is_set(WriteKind::kApproveBuyer, merchant_id, buyer_id));

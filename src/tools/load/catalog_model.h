@@ -33,6 +33,8 @@ struct ImageState {
 
 // Returns the index of the buyer's region in synthetic::kRegions.
 std::uint64_t get_region_index(BuyerId buyer_id);
+// True if the buyer lives in the restricted region, and the merchant excludes it.
+bool is_restricted(BuyerId buyer_id, MerchantId merchant_id);
 
 // The expected contents of the cluster at any log position, derived from the initial merchant
 // rules and acknowledged writes alone. It shares no logic with the server. Thread-safe.

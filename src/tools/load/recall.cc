@@ -18,12 +18,14 @@ constexpr float kNoScore = -2;
 // Exceeds the difference that the order of summation makes to a score.
 constexpr float kRoundingMargin = 1e-5;
 
-// The highest kHitLimit product scores of one sample, in descending order.
+constexpr float kTieTolerance = 1e-5;
+
+// The highest product scores of one sample, in descending order, up to its limit.
 using BestScores = std::vector<float>;
 
-void add_score(float score, BestScores& scores) {
+void add_score(const AnsweredSearch& sample, float score, BestScores& scores) {
   scores.insert(std::ranges::upper_bound(scores, score, std::greater()), score);
-  if (scores.size() > kHitLimit) scores.pop_back();
+  if (scores.size() > sample.search.get_limit()) scores.pop_back();
 }
 
 // Returns the score of the product's best image that the sample's search should consider.
@@ -85,6 +87,11 @@ class CorpusScanner {
  private:
   void add_candidate(std::size_t sample_index, ProductId product_id) {
     const AnsweredSearch& sample = samples_[sample_index];
+    const MerchantId merchant_id = synthetic::get_merchant_id(product_id * kImagesPerProduct);
+    if (!sample.search.includes_merchant(merchant_id) ||
+        is_restricted(sample.search.buyer_id, merchant_id)) {
+      return;
+    }
     const std::array<std::uint64_t, 4> view = {product_id, sample.search.buyer_id,
                                                sample.get_after_position(),
                                                sample.answer.as_of_position};
@@ -94,12 +101,12 @@ class CorpusScanner {
       last_invisible_view_ = view;
       return;
     }
-    add_score(score, best_scores_[sample_index]);
+    add_score(sample, score, best_scores_[sample_index]);
     raise_min_score(sample_index, best_scores_[sample_index]);
   }
 
   void raise_min_score(std::size_t sample_index, const BestScores& scores) {
-    if (scores.size() < kHitLimit) return;
+    if (scores.size() < samples_[sample_index].search.get_limit()) return;
     float& min_score = panels_[sample_index / kPanelWidth].min_scores[sample_index % kPanelWidth];
     min_score = std::max(min_score, scores.back() - kRoundingMargin);
   }
@@ -116,7 +123,7 @@ class CorpusScanner {
 double compute_recall(const BestScores& returned_scores, const BestScores& exact_scores) {
   if (exact_scores.empty()) return 1;
   const double match_count = std::ranges::count_if(
-      returned_scores, [&](float score) { return score >= exact_scores.back(); });
+      returned_scores, [&](float score) { return score >= exact_scores.back() - kTieTolerance; });
   return match_count / exact_scores.size();
 }
 
@@ -129,7 +136,8 @@ RecallEstimate measure_recall(const CatalogModel& model, std::span<const Answere
   for (std::size_t index = 0; index < samples.size(); ++index) {
     after_position = std::min(after_position, samples[index].get_after_position());
     for (const AnswerHit& hit : samples[index].answer.hits) {
-      add_score(score_product(model, samples[index], hit.product_id), returned_scores[index]);
+      add_score(samples[index], score_product(model, samples[index], hit.product_id),
+                returned_scores[index]);
     }
   }
 
@@ -148,7 +156,8 @@ RecallEstimate measure_recall(const CatalogModel& model, std::span<const Answere
   for (std::size_t index = 0; index < samples.size(); ++index) {
     BestScores exact_scores;
     for (const CorpusScanner& scanner : scanners) {
-      for (const float score : scanner.get_best_scores(index)) add_score(score, exact_scores);
+      for (const float score : scanner.get_best_scores(index))
+        add_score(samples[index], score, exact_scores);
     }
     const double recall = compute_recall(returned_scores[index], exact_scores);
     recall_sum += recall;

@@ -12,11 +12,11 @@ struct RecallEstimate {
   double standard_error;
 };
 
-// Returns the recall@10 by product of `samples`, which must not be empty.
+// Returns the recall by product of `samples`, which must not be empty.
 //
 // The reference is float32 exact search over the images that each sample's buyer could see in the
-// requested tiers at its as_of_position. A returned product counts if it is among the best 10 or
-// ties with the tenth. One pass regenerates the corpus, in constant memory.
+// requested tiers at its as_of_position. A returned product counts if it is among the best `limit`
+// or ties with the last, within 1e-5. One pass regenerates the corpus, in constant memory.
 RecallEstimate measure_recall(const CatalogModel& model, std::span<const AnsweredSearch> samples,
                               std::size_t thread_count);
 

@@ -5,14 +5,18 @@
 
 #include <map>
 
-#include "tools/load/search_results.h"
+#include "tools/load/search_class.h"
 
 namespace kestrel::load {
 namespace {
 
-constexpr std::array<double, kClassNames.size()> kMaxP99Ms = {50, 150};
+constexpr double kMaxHotP99Ms = 50;
+constexpr double kMaxColdP99Ms = 150;
+constexpr double kMaxRandomVectorP99Ms = 400;
 constexpr double kMinCompleteShare = 0.999;
 constexpr double kMinRecall = 0.95;
+// With fewer samples, the standard error of a small class exceeds its margin over kMinRecall.
+constexpr std::uint32_t kMinSmallClassSampleCount = 50;
 constexpr double kMaxUploadToSearchableP95Ms = 1000;
 constexpr double kMaxRemovalP99Ms = 5000;
 
@@ -31,7 +35,7 @@ std::string format_searches(const pb::LoadReport& report) {
   std::string text = fmt::format("{:<26}{:>12}{:>12}\n", "searches", "tiers=hot", "tiers=all");
   const auto add_row = [&](std::string_view label, int precision, auto get_value) {
     text += fmt::format("  {:<24}", label);
-    for (const char* name : kClassNames) {
+    for (const char* name : {"hot", "all"}) {
       const double value = (report.searches().at(name).*get_value)();
       text += fmt::format("{:>12.{}f}", value, precision);
     }
@@ -54,6 +58,44 @@ std::string format_searches(const pb::LoadReport& report) {
   add_row("recall standard error", 4, &Class::recall_standard_error);
   add_row("recall samples", 0, &Class::recall_samples);
   return text;
+}
+
+std::string format_other_classes(const pb::LoadReport& report) {
+  std::string text =
+      fmt::format("{:<26}{:>12}{:>10}{:>10}{:>12}{:>10}{:>12}\n", "class", "complete", "partial",
+                  "p99 ms", "partitions", "reads", "distances");
+  for (const SearchClass& search_class : kSearchClasses) {
+    if (!search_class.kind || !report.searches().contains(search_class.name)) continue;
+    const pb::SearchClassReport& searches = report.searches().at(search_class.name);
+    text += fmt::format("  {:<24}{:>12}{:>10}{:>10.2f}{:>12.2f}{:>10.1f}{:>12.0f}\n",
+                        search_class.name, searches.complete(), searches.partial(),
+                        searches.p99_ms(), searches.partitions_per_search(),
+                        searches.page_reads_per_search(), searches.distances_per_search());
+  }
+  return text;
+}
+
+// A random vector may get a partial answer, within the API's default timeout.
+void check_class_limits(const SearchClass& search_class, pb::LoadReport& report) {
+  const std::string name = search_class.name;
+  if (!report.searches().contains(name)) return;
+  const pb::SearchClassReport searches = report.searches().at(name);
+  if (searches.scheduled() == 0) return;
+  const double scheduled_count = searches.scheduled();
+  if (search_class.kind == SearchKind::kRandomVector) {
+    add_check(name + "_answered_share",
+              (searches.complete() + searches.partial()) / scheduled_count, Bound::kMinimum,
+              kMinCompleteShare, report);
+    add_check(name + "_p99_ms", searches.p99_ms(), Bound::kMaximum, kMaxRandomVectorP99Ms, report);
+  } else if (search_class.kind != SearchKind::kNoMatch) {
+    add_check(name + "_complete_share", searches.complete() / scheduled_count, Bound::kMinimum,
+              kMinCompleteShare, report);
+    add_check(name + "_p99_ms", searches.p99_ms(), Bound::kMaximum,
+              search_class.includes_cold ? kMaxColdP99Ms : kMaxHotP99Ms, report);
+  }
+  if (searches.has_recall() && (!search_class.kind || searches.recall_samples() >= kMinSmallClassSampleCount)) {
+    add_check(name + "_recall", searches.recall(), Bound::kMinimum, kMinRecall, report);
+  }
 }
 
 std::string format_latencies(const pb::LoadReport& report) {
@@ -101,21 +143,9 @@ std::string format_totals(const pb::LoadReport& report) {
 void check_limits(bool expects_handoff, pb::LoadReport& report) {
   report.clear_checks();
   add_check("violations", report.violations().at("total"), Bound::kMaximum, 0, report);
-  double complete_count = 0;
-  for (std::size_t index = 0; index < kClassNames.size(); ++index) {
-    const std::string name = kClassNames[index];
-    const pb::SearchClassReport& searches = report.searches().at(name);
-    if (searches.scheduled() == 0) continue;
-    complete_count += searches.complete();
-    add_check(name + "_complete_share",
-              static_cast<double>(searches.complete()) / searches.scheduled(), Bound::kMinimum,
-              kMinCompleteShare, report);
-    add_check(name + "_p99_ms", searches.p99_ms(), Bound::kMaximum, kMaxP99Ms[index], report);
-    if (searches.has_recall()) {
-      add_check(name + "_recall", searches.recall(), Bound::kMinimum, kMinRecall, report);
-    }
-  }
-  if (complete_count == 0) add_check("complete_searches", 0, Bound::kMinimum, 1, report);
+  for (const SearchClass& search_class : kSearchClasses) check_class_limits(search_class, report);
+  if (count_complete_searches(report) == 0)
+    add_check("complete_searches", 0, Bound::kMinimum, 1, report);
   if (const pb::WriteReport& writes = report.writes(); writes.scheduled() > 0) {
     add_check("acknowledged_write_share",
               static_cast<double>(writes.acknowledged()) / writes.scheduled(), Bound::kMinimum,
@@ -130,6 +160,16 @@ void check_limits(bool expects_handoff, pb::LoadReport& report) {
   report.set_passed(list_failed_checks(report).empty());
 }
 
+double count_complete_searches(const pb::LoadReport& report) {
+  double count = 0;
+  for (const SearchClass& search_class : kSearchClasses) {
+    if (is_primary_class(search_class) && report.searches().contains(search_class.name)) {
+      count += report.searches().at(search_class.name).complete();
+    }
+  }
+  return count;
+}
+
 std::vector<std::string> list_failed_checks(const pb::LoadReport& report) {
   std::vector<std::string> names;
   for (const pb::LimitCheck& check : report.checks()) {
@@ -139,8 +179,9 @@ std::vector<std::string> list_failed_checks(const pb::LoadReport& report) {
 }
 
 std::string format_table(const pb::LoadReport& report) {
-  std::string text = fmt::format("{}\n{}\n{}\n", format_searches(report), format_latencies(report),
-                                 format_totals(report));
+  std::string text =
+      fmt::format("{}\n{}\n{}\n{}\n", format_searches(report), format_other_classes(report),
+                  format_latencies(report), format_totals(report));
   for (const pb::LimitCheck& check : report.checks()) {
     text +=
         fmt::format("{}  {:<30}{:>10.5g} {} {:g}\n", check.passed() ? "pass" : "FAIL", check.name(),

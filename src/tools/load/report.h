@@ -10,6 +10,7 @@ namespace kestrel::load {
 
 // Sets `checks` and `passed`. Recall is checked if it is present.
 void check_limits(bool expects_handoff, pb::LoadReport& report);
+double count_complete_searches(const pb::LoadReport& report);
 std::vector<std::string> list_failed_checks(const pb::LoadReport& report);
 
 std::string format_table(const pb::LoadReport& report);

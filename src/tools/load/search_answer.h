@@ -1,6 +1,7 @@
 // One search of the workload and the gateway's answer to it.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -15,11 +16,32 @@ inline constexpr std::size_t kHitLimit = 10;
 // Images with this ID or a higher one belong to other clients, and are not checked.
 inline constexpr ImageId kFirstForeignImageId = 1ULL << 62;
 
+inline constexpr std::size_t kMaxHitLimit = 100;
+
+// A search with several of these properties has the last.
+enum class SearchKind {
+  kMatch,
+  kNoMatch,
+  kRestrictedBuyer,
+  kNamedMerchants,
+  kMaxLimit,
+  kByImageId,
+  kRandomVector
+};
+
 struct Search {
   Vector vector{};
   BuyerId buyer_id = 0;
   bool includes_cold = false;  // tiers=all, otherwise tiers=hot.
   Clock::time_point scheduled_time;
+  SearchKind kind = SearchKind::kMatch;
+  std::vector<MerchantId> merchant_ids;  // Sorted. Empty means every merchant.
+  ImageId image_id = 0;                  // The target. With kByImageId, `vector` is its embedding.
+
+  std::size_t get_limit() const { return kind == SearchKind::kMaxLimit ? kMaxHitLimit : kHitLimit; }
+  bool includes_merchant(MerchantId id) const {
+    return merchant_ids.empty() || std::ranges::binary_search(merchant_ids, id);
+  }
 };
 
 struct AnswerHit {

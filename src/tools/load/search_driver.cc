@@ -19,7 +19,7 @@ SearchDriver::SearchDriver(BenchContext& context, const BenchOptions& options,
                            LogPosition watermark)
     : context_(context),
       options_(options),
-      generator_(context.model, watermark, options.cold_share),
+      generator_(context.model, watermark, options.cold_share, options.mix),
       client_(loop_, context.access,
               {kTotalPoolSize.minimum / options.search_thread_count,
                kTotalPoolSize.maximum / options.search_thread_count}) {
@@ -73,21 +73,38 @@ void SearchDriver::handle_reply(const GeneratedSearch& generated, const Result<H
   }
   if (search.scheduled_time < schedule_.measurement_time) return;
 
-  ClassResults& results = results_.classes[search.includes_cold];
-  results.add_search((search.scheduled_time - schedule_.measurement_time) / std::chrono::seconds(1),
-                     outcome, latency);
-  if (!answered) return;
-  results.total_cost += answered->answer.cost;
-  if (should_sample_recall(*answered)) results.recall_samples.push_back(*answered);
+  // A write of this run has removed or hidden the query image.
+  if (status_code == 404 && search.kind == SearchKind::kByImageId &&
+      context_.model.get_image_state(search.image_id, search.buyer_id, kLatestPosition)
+              .visibility != Visibility::kVisible) {
+    return;
+  }
+
+  const auto second =
+      (search.scheduled_time - schedule_.measurement_time) / std::chrono::seconds(1);
+  for (std::size_t index = 0; index < kSearchClasses.size(); ++index) {
+    if (!is_in_class(search, kSearchClasses[index])) continue;
+    results_.classes[index].add_search(second, outcome, latency);
+    if (!answered) continue;
+    results_.classes[index].total_cost += answered->answer.cost;
+    sample_recall(*answered, index);
+  }
 }
 
-bool SearchDriver::should_sample_recall(const AnsweredSearch& answered) {
-  const double class_share =
-      answered.search.includes_cold ? options_.cold_share : 1 - options_.cold_share;
-  const double expected_count = options_.search_rate * class_share * options_.duration_s;
+// Keeps a uniform sample of the class's complete answers.
+void SearchDriver::sample_recall(const AnsweredSearch& answered, std::size_t class_index) {
   const auto is_foreign = [](const AnswerHit& hit) { return hit.image_id >= kFirstForeignImageId; };
-  return draw_fraction(random_) * expected_count < options_.recall_sample_count &&
-         !answered.answer.is_partial && std::ranges::none_of(answered.answer.hits, is_foreign);
+  if (answered.answer.is_partial || std::ranges::any_of(answered.answer.hits, is_foreign)) return;
+  const std::size_t divisor =
+      options_.search_thread_count * (kSearchClasses[class_index].kind ? 4 : 1);
+  const std::size_t capacity = (options_.recall_sample_count + divisor - 1) / divisor;
+  ClassResults& results = results_.classes[class_index];
+  const std::size_t slot = random_() % ++results.sample_candidate_count;
+  if (results.recall_samples.size() < capacity) {
+    results.recall_samples.push_back(answered);
+  } else if (slot < capacity) {
+    results.recall_samples[slot] = answered;
+  }
 }
 
 }  // namespace kestrel::load

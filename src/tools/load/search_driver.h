@@ -25,7 +25,7 @@ class SearchDriver {
  private:
   void send_search(Clock::time_point scheduled_time);
   void handle_reply(const GeneratedSearch& generated, const Result<HttpReply>& reply);
-  bool should_sample_recall(const AnsweredSearch& answered);
+  void sample_recall(const AnsweredSearch& answered, std::size_t class_index);
 
   BenchContext& context_;
   const BenchOptions& options_;

@@ -67,13 +67,15 @@ SearchResults& SearchResults::operator+=(const SearchResults& other) {
 
 void SearchResults::fill_report(pb::LoadReport& report) const {
   for (std::size_t index = 0; index < classes.size(); ++index) {
-    (*report.mutable_searches())[kClassNames[index]] = classes[index].make_report();
+    if (index > kAllClassIndex && classes[index].counts_by_second.empty()) continue;
+    (*report.mutable_searches())[kSearchClasses[index].name] = classes[index].make_report();
   }
   const auto get_counts = [](const ClassResults& results, std::size_t second) {
     return second < results.counts_by_second.size() ? results.counts_by_second[second]
                                                     : pb::SearchCounts();
   };
-  const auto& [hot, all] = classes;
+  const ClassResults& hot = classes[kHotClassIndex];
+  const ClassResults& all = classes[kAllClassIndex];
   const std::size_t second_count =
       std::max(hot.counts_by_second.size(), all.counts_by_second.size());
   for (std::size_t second = 0; second < second_count; ++second) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "tools/load/latency_histogram.h"
-#include "tools/load/search_answer.h"
+#include "tools/load/search_class.h"
 
 namespace kestrel::load {
 
@@ -21,17 +21,15 @@ struct ClassResults {
   LatencyHistogram latencies;
   SearchCost total_cost;
   std::vector<AnsweredSearch> recall_samples;
+  std::size_t sample_candidate_count = 0;
 };
-
-// Indexed by Search::includes_cold.
-inline constexpr std::array<const char*, 2> kClassNames = {"hot", "all"};
 
 struct SearchResults {
   SearchResults& operator+=(const SearchResults& other);
   // Sets `searches`, `timeline` and `send_delay`.
   void fill_report(pb::LoadReport& report) const;
 
-  std::array<ClassResults, kClassNames.size()> classes;
+  std::array<ClassResults, kSearchClasses.size()> classes;
   LatencyHistogram send_delays;
 };
 

@@ -5,6 +5,7 @@
 #include <list>
 #include <thread>
 
+#include "tools/load/report.h"
 #include "tools/load/search_driver.h"
 #include "tools/load/write_driver.h"
 
@@ -125,8 +126,7 @@ Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
   context.checker.report_violations(list_unresolved_writes(context.state_file), report);
   report.set_search_rate(options.search_rate);
   report.set_duration_s(std::max(0.0, convert_to_ms(end_time - schedule.measurement_time) / 1000));
-  double complete_count = 0;
-  for (const auto& [name, searches] : report.searches()) complete_count += searches.complete();
+  const double complete_count = count_complete_searches(report);
   if (complete_count == 0) return result;
   report.set_complete_searches_per_second(complete_count / report.duration_s());
   if (first_status.ok() && last_status.ok()) {

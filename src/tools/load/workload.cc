@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/bytes.h"
 #include "tools/synthetic/merchant_rules.h"
@@ -10,6 +11,8 @@ namespace kestrel::load {
 namespace {
 
 constexpr double kNoMatchShare = 0.1;
+constexpr std::uint64_t kMaxNamedMerchantCount = 20;
+constexpr int kMaxImageDrawCount = 100;
 // Products of this rank and more popular ones supply equally many removal targets.
 constexpr double kUniformTargetRank = 256;
 constexpr std::size_t kTargetPoolSize = 32;
@@ -22,6 +25,22 @@ ImageId draw_unknown_design(Random& random) {
     const ImageId image_id = kFirstForeignImageId / 2 + random() % (kFirstForeignImageId / 2);
     if (synthetic::has_unique_design(image_id)) return image_id;
   }
+}
+
+// A merchant is drawn in proportion to its images.
+std::vector<MerchantId> draw_merchants(Random& random) {
+  std::set<MerchantId> ids;
+  for (auto count = 1 + random() % kMaxNamedMerchantCount; count > 0; --count) {
+    ids.insert(synthetic::get_merchant_id(random()));
+  }
+  return {ids.begin(), ids.end()};
+}
+
+Vector draw_unit_vector(Random& random) {
+  std::normal_distribution<double> distribution;
+  std::array<double, kDimension> components;
+  for (double& component : components) component = distribution(random);
+  return *normalize_vector(components);
 }
 
 template <typename Item>
@@ -37,13 +56,45 @@ std::optional<Item> take_oldest(std::deque<Item>& items, std::size_t retained_co
 BuyerId draw_buyer(Random& random) { return 1 + random() % synthetic::kBuyerCount; }
 
 SearchGenerator::SearchGenerator(const CatalogModel& model, LogPosition watermark,
-                                 double cold_share)
+                                 double cold_share, const SearchMix& mix)
     : model_(model),
       first_hot_image_id_(model.get_corpus().find_first_image_after(watermark)),
-      cold_share_(cold_share) {}
+      cold_share_(cold_share),
+      mix_(mix) {}
 
 GeneratedSearch SearchGenerator::generate_search(Random& random) const {
-  const bool includes_cold = draw_fraction(random) < cold_share_;
+  GeneratedSearch generated = generate_photo_search(draw_fraction(random) < cold_share_, random);
+  Search& search = generated.search;
+  if (draw_fraction(random) < mix_.restricted_buyer_share) {
+    search.kind = SearchKind::kRestrictedBuyer;
+    search.buyer_id += synthetic::kBuyerCount;
+  }
+  double draw = draw_fraction(random);
+  const auto is_drawn = [&](double share) { return (draw -= share) < 0; };
+  if (is_drawn(mix_.named_merchant_share)) {
+    search.kind = SearchKind::kNamedMerchants;
+    search.merchant_ids = draw_merchants(random);
+  } else if (is_drawn(mix_.max_limit_share)) {
+    search.kind = SearchKind::kMaxLimit;
+  } else if (is_drawn(mix_.image_id_share)) {
+    for (int attempt = 0; attempt < kMaxImageDrawCount; ++attempt) {
+      const ImageId id = generate_photo_search(search.includes_cold, random).search.image_id;
+      const ImageState state = model_.get_image_state(id, search.buyer_id, kLatestPosition);
+      if (state.visibility != Visibility::kVisible) continue;
+      search.kind = SearchKind::kByImageId;
+      search.image_id = id;
+      search.vector = synthetic::embed_image(id);
+      break;
+    }
+  } else if (is_drawn(mix_.random_vector_share)) {
+    search.kind = SearchKind::kRandomVector;
+    search.includes_cold = true;
+    search.vector = draw_unit_vector(random);
+  }
+  return generated;
+}
+
+GeneratedSearch SearchGenerator::generate_photo_search(bool includes_cold, Random& random) const {
   const ImageId begin = includes_cold ? 0 : first_hot_image_id_;
   // Live uploads are targets only if the tiers hold no imported image, so that ranks are stable.
   const std::uint64_t imported_count = model_.get_corpus().image_count;
@@ -60,7 +111,9 @@ GeneratedSearch SearchGenerator::generate_search(Random& random) const {
   }
   return {{.vector = synthetic::embed_query(target_id, random()),
            .buyer_id = draw_buyer(random),
-           .includes_cold = includes_cold},
+           .includes_cold = includes_cold,
+           .kind = rank == UINT64_MAX ? SearchKind::kNoMatch : SearchKind::kMatch,
+           .image_id = target_id},
           rank};
 }
 
@@ -68,6 +121,7 @@ void RemovalTargetPool::offer_hits(const AnsweredSearch& answered, std::uint64_t
                                    Random& random) {
   const std::vector<AnswerHit>& hits = answered.answer.hits;
   if (is_full_ || hits.empty() || draw_fraction(random) * kUniformTargetRank > target_rank) return;
+  if (answered.search.kind > SearchKind::kNoMatch) return;
   const ImageId image_id = hits[random() % hits.size()].image_id;
   if (image_id >= kFirstForeignImageId) return;
   const std::lock_guard lock(mutex_);

@@ -1,4 +1,4 @@
-// The random choices of the evening peak workload.
+// The random choices of the evening peak and mixed peak workloads.
 #pragma once
 
 #include <atomic>
@@ -7,6 +7,7 @@
 #include <optional>
 #include <random>
 
+#include "tools/load/bench_options.h"
 #include "tools/load/catalog_model.h"
 #include "tools/load/search_answer.h"
 
@@ -28,14 +29,18 @@ struct GeneratedSearch {
 class SearchGenerator {
  public:
   // Borrows `model`. Hot targets are the images above `watermark`.
-  SearchGenerator(const CatalogModel& model, LogPosition watermark, double cold_share);
+  SearchGenerator(const CatalogModel& model, LogPosition watermark, double cold_share,
+                  const SearchMix& mix = {});
 
   GeneratedSearch generate_search(Random& random) const;
 
  private:
+  GeneratedSearch generate_photo_search(bool includes_cold, Random& random) const;
+
   const CatalogModel& model_;
   const ImageId first_hot_image_id_;
   const double cold_share_;
+  const SearchMix mix_;
 };
 
 // An image, and a search that returned it.

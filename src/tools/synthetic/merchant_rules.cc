@@ -14,6 +14,7 @@ constexpr std::uint64_t kBuyerStride = 1'854'103;
 }  // namespace
 
 std::string_view get_buyer_region(BuyerId buyer_id) {
+  if (is_restricted_buyer(buyer_id)) return kRestrictedRegion;
   const std::uint64_t hash = mix_bits(buyer_id);
   return kRegions[std::min(hash % kRegions.size(), (hash >> 32) % kRegions.size())];
 }
@@ -52,6 +53,18 @@ std::vector<pb::Write> make_merchant_rule_writes() {
   for (MerchantId merchant_id = 1; merchant_id <= kMerchantCount; ++merchant_id) {
     pb::Write& write = writes[(merchant_id - 1) / kMerchantsPerWrite];
     *write.mutable_change_visibility()->add_changes() = make_merchant_rule(merchant_id);
+  }
+  return writes;
+}
+
+std::vector<pb::Write> make_restriction_writes() {
+  std::vector<pb::Write> writes(kMerchantCount / kMerchantsPerWrite);
+  for (MerchantId merchant_id = 1; merchant_id <= kMerchantCount; ++merchant_id) {
+    if (!excludes_restricted_region(merchant_id)) continue;
+    pb::Write& write = writes[(merchant_id - 1) / kMerchantsPerWrite];
+    pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
+    change.set_merchant_id(merchant_id);
+    change.add_exclude_regions(std::string(kRestrictedRegion));
   }
   return writes;
 }

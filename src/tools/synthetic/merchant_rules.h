@@ -17,6 +17,14 @@ inline constexpr std::uint64_t kBuyerCount = 3'000'000;
 inline constexpr std::array<std::string_view, 16> kRegions = {
     "US", "DE", "GB", "FR", "IT", "ES", "NL", "PL", "CA", "MX", "BR", "JP", "KR", "AU", "TR", "AE"};
 
+// Buyers (kBuyerCount, 2 * kBuyerCount] live in this region. Once the load generator has written
+// its exclusions, they see about a tenth of the images.
+inline constexpr std::string_view kRestrictedRegion = "XR";
+inline bool is_restricted_buyer(BuyerId buyer_id) {
+  return buyer_id > kBuyerCount && buyer_id <= 2 * kBuyerCount;
+}
+inline bool excludes_restricted_region(MerchantId merchant_id) { return merchant_id % 8 != 5; }
+
 // Earlier elements of kRegions have more buyers.
 std::string_view get_buyer_region(BuyerId buyer_id);
 
@@ -27,5 +35,7 @@ pb::VisibilityChange make_merchant_rule(MerchantId merchant_id);
 
 // Returns the rules of all merchants, as change_visibility writes of 1,000 merchants each.
 std::vector<pb::Write> make_merchant_rule_writes();
+// Returns the writes that exclude kRestrictedRegion.
+std::vector<pb::Write> make_restriction_writes();
 
 }  // namespace kestrel::synthetic
