@@ -93,7 +93,8 @@ void check_class_limits(const SearchClass& search_class, pb::LoadReport& report)
     add_check(name + "_p99_ms", searches.p99_ms(), Bound::kMaximum,
               search_class.includes_cold ? kMaxColdP99Ms : kMaxHotP99Ms, report);
   }
-  if (searches.has_recall() && (!search_class.kind || searches.recall_samples() >= kMinSmallClassSampleCount)) {
+  if (searches.has_recall() &&
+      (!search_class.kind || searches.recall_samples() >= kMinSmallClassSampleCount)) {
     add_check(name + "_recall", searches.recall(), Bound::kMinimum, kMinRecall, report);
   }
 }
