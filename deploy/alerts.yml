@@ -15,14 +15,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No gateway reaches a log leader. Writes fail and searches are refused."
-      - alert: KestrelLogRecordsMissing
-        expr: >-
-          max by (node) (kestrel_node_log_log_missing_positions) > 0
-          or max by (node) (kestrel_node_log_log_damaged_archive_chunks) > 0
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: "Records that {{ $labels.node }} does not hold are missing from the log archive, or corrupt."
       - alert: KestrelLogWaitsForMember
         expr: max by (node) (kestrel_log_awaited_member) == 1
         for: 15s

@@ -138,6 +138,7 @@ def test_gap_in_the_archive_is_reported_and_never_covered(start_cluster, tmp_pat
     expected_counts = [last_position - first_position + 1] * 3
     wait_until(lambda: get_log_metrics(cluster, "log_missing_positions") == expected_counts, "gap")
     assert max(get_log_metrics(cluster, "log_archived_position")) == first_position - 1
+    assert "corruption" in {problem["code"] for problem in cluster.gateway.get_status()["problems"]}
 
     hot_names = cluster.get_node_names("hot")
     cluster.restart_nodes(*hot_names, erase_disk=True)

@@ -1,23 +1,40 @@
-// The safety properties of the replicated log. Each method throws Violation.
+// The safety properties of the replicated log. Each check throws Violation.
 #pragma once
 
 #include <map>
 
+#include "cluster/proto/record.pb.h"
 #include "roles/log/raft/consensus.h"
-#include "simulation/scheduler.h"
+#include "roles/log/replica/state_machine.h"
+#include "simulation/simulated_file_system.h"
 
 namespace kestrel::simulation {
 
+// Reads the durable segments without the production code.
+bool has_corrupt_entry(const SimulatedFileSystem& disk, std::string_view cluster_id);
+
 class LogChecker {
  public:
-  // Call it after every step of a replica.
-  void check_replica(const raft::Consensus& consensus, raft::Incarnation incarnation);
+  // Returns nullptr for a replica that has lost state and not yet recovered.
+  using DiskLookup = std::function<const SimulatedFileSystem*(const std::string& name)>;
+
+  // Call it after every step of a replica. `process_id` differs for each start.
+  void check_replica(const raft::Consensus& consensus, std::uint64_t process_id);
   // A replica that ends recovery holds every entry that was committed before it started.
   void check_recovery(const raft::Consensus& consensus, raft::Index commit_index_at_start) const;
-  void check_applied_entry(const raft::EntryPointer& entry, TimeMs true_wall_time_ms);
+  void check_applied_entry(const replica::CommittedEntry& entry, TimeMs true_wall_time_ms);
+  // For the records that the last applied entry produced.
+  void check_applied_record(const pb::Record& record);
+  // For records that were read back, from the one that holds after_position + 1.
+  void check_stored_records(const std::vector<pb::Record>& records,
+                            LogPosition after_position) const;
+  // Every committed entry from the first record after `archived_position` on is durable on a
+  // majority of the voters. Those that have lost state are excused until they recover.
+  void check_retention(LogPosition archived_position, const DiskLookup& find_disk) const;
 
   // The highest commit index that any replica has had.
   raft::Index get_commit_index() const { return commits_.size(); }
+  LogPosition get_last_position() const { return records_.empty() ? 0 : records_.rbegin()->first; }
 
  private:
   struct Commit {
@@ -25,10 +42,19 @@ class LogChecker {
     // The term of the first replica that committed the entry.
     raft::Term commit_term;
   };
+  struct Record {
+    std::string bytes;
+    raft::Index entry_index;
+  };
 
-  std::map<raft::Term, raft::Incarnation> leaders_;
+  std::map<raft::Term, std::uint64_t> leaders_;
+  // Of each leader, after its previous step.
+  std::map<raft::Term, raft::Index> last_indexes_;
   std::vector<Commit> commits_;
-  raft::Entries applied_entries_;
+  // Those of the leader that committed the last entry.
+  std::vector<std::string> voters_;
+  std::vector<replica::CommittedEntry> applied_entries_;
+  std::map<LogPosition, Record> records_;  // By last position.
 };
 
 }  // namespace kestrel::simulation

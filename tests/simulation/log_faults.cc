@@ -1,22 +1,27 @@
 #include "simulation/log_faults.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::simulation {
 
 LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, TimeMs mean_interval_ms)
-    : scheduler_(scheduler), log_(log), disk_images_(log.get_machine_count(), {SimulatedDisk()}) {
+    : scheduler_(scheduler), log_(log), disk_images_(log.get_machine_count(), {DiskImage()}) {
   using Self = LogFaultInjector;
   for (const Fault fault :
        {&Self::crash_replica, &Self::crash_all_replicas, &Self::replace_disk, &Self::pause_replica,
         &Self::isolate_replica, &Self::partition_network, &Self::slow_down_disk,
-        &Self::shift_wall_clock, &Self::take_snapshot, &Self::change_membership}) {
+        &Self::shift_wall_clock, &Self::change_membership, &Self::crash_during_file_change,
+        &Self::lose_segments, &Self::corrupt_file, &Self::fail_sync, &Self::fill_disk,
+        &Self::interrupt_store}) {
     faults_.insert(faults_.end(), scheduler.draw_option({0, 0, 1, 1, 4}), fault);
   }
   log.network.max_latency_ms = scheduler.draw_option({2, 10, 60});
   log.network.loss_percent = scheduler.draw_option({0, 0, 2, 20});
   log.network.duplicate_percent = scheduler.draw_option({0, 5});
   log.network.long_delay_percent = scheduler.draw_option({0, 0, 2, 20});
+  log.store->put_fault = scheduler.draw_element(
+      std::array{PutFault::kNone, PutFault::kLost, PutFault::kCorrupted, PutFault::kDelayed});
 
   scheduler.repeat_task(mean_interval_ms, [this] {
     const int leader = log_.find_leader();
@@ -26,7 +31,7 @@ LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, Time
   });
   scheduler.repeat_task(500, [this] {
     const int index = scheduler_.draw_between(0, log_.get_machine_count() - 1);
-    disk_images_[index].push_back(log_.get_machine(index).disk);
+    if (is_injecting()) disk_images_[index].push_back(log_.get_machine(index).disk.copy_image());
   });
   // Elections last milliseconds, so faults at random times would rarely hit one.
   log.on_send = [this, percent = scheduler.draw_option({0, 15, 50})](
@@ -47,16 +52,37 @@ void LogFaultInjector::stop_faults() {
       std::ranges::count(faults_, &LogFaultInjector::change_membership) > 0;
   faults_.clear();
   log_.network = {};
+  log_.store->is_down = false;
+  log_.store->put_fault = PutFault::kNone;
   for (int index = 0; index < log_.get_machine_count(); ++index) {
-    log_.get_machine(index).max_write_latency_ms = ReplicaMachine().max_write_latency_ms;
+    log_.get_machine(index).max_write_latency_ms = ReplicaMachine::kNormalWriteLatencyMs;
+    SimulatedFileSystem& disk = log_.get_machine(index).disk;
+    disk.changes_before_crash = disk.changes_after_rename_or_removal = std::nullopt;
+    disk.should_fail_next_sync = disk.is_full = false;
     TimeMs& clock_error_ms = log_.get_machine(index).wall_clock_error_ms;
     if (corrects_clocks && clock_error_ms < 0) clock_error_ms = 0;
     log_.start_replica(index);
   }
 }
 
+void LogFaultInjector::delete_segments(int index) {
+  log_.crash_replica(index);
+  DiskImage image = log_.get_machine(index).disk.copy_image();
+  std::vector<std::string> names;
+  for (const auto& [name, bytes] : image) {
+    if (name.ends_with(".log")) names.push_back(name);
+  }
+  if (names.empty()) return;
+  const std::int64_t last =
+      scheduler_.draw_percent(40) ? names.size() - 1 : scheduler_.draw_between(0, names.size() - 1);
+  for (auto ordinal = scheduler_.draw_percent(70) ? 0 : last; ordinal <= last; ++ordinal)
+    image.erase(names[ordinal]);
+  ++scheduler_.counters["segment_losses"];
+  log_.replace_disk(index, image);
+}
+
 void LogFaultInjector::inject_fault(int index) {
-  if (faults_.empty()) return;
+  if (!is_injecting()) return;
   ++scheduler_.counters["log_faults"];
   (this->*scheduler_.draw_element(faults_))(index);
 }
@@ -79,16 +105,64 @@ void LogFaultInjector::crash_all_replicas(int index) {
   }
 }
 
-void LogFaultInjector::replace_disk(int index) {
+void LogFaultInjector::crash_during_file_change(int index) {
+  SimulatedFileSystem& disk = log_.get_machine(index).disk;
+  (scheduler_.draw_percent(70) ? disk.changes_after_rename_or_removal : disk.changes_before_crash) =
+      scheduler_.draw_between(0, 15);
+}
+
+bool LogFaultInjector::may_lose_state(int index) {
   int lost_count = 0;
   for (int other = 0; other < log_.get_machine_count(); ++other) {
     lost_count += other == index || log_.get_machine(other).has_lost_state;
   }
-  if (lost_count > get_minority_size()) return;
+  return lost_count <= get_minority_size();
+}
+
+void LogFaultInjector::replace_disk(int index) {
+  if (!may_lose_state(index)) return;
   const auto& images = disk_images_[index];
+  const std::int64_t last = images.size() - 1;
   log_.replace_disk(index,
-                    scheduler_.draw_percent(50) ? images.back() : scheduler_.draw_element(images));
+                    images[scheduler_.draw_option({0, last, scheduler_.draw_between(0, last)})]);
   crash_replica(index);
+}
+
+void LogFaultInjector::lose_segments(int index) {
+  if (!may_lose_state(index)) return;
+  delete_segments(index);
+  crash_replica(index);
+}
+
+void LogFaultInjector::corrupt_file(int index) {
+  if (!may_lose_state(index)) return;
+  log_.crash_replica(index);
+  DiskImage image = log_.get_machine(index).disk.copy_image();
+  if (!image.empty()) {
+    auto& [name, bytes] = *std::next(image.begin(), scheduler_.draw_between(0, image.size() - 1));
+    if (!bytes.empty()) bytes[scheduler_.draw_between(0, bytes.size() - 1)] ^= 1;
+    ++scheduler_.counters["corrupted_files"];
+    log_.replace_disk(index, image);
+  }
+  crash_replica(index);
+}
+
+void LogFaultInjector::fail_sync(int index) {
+  ReplicaMachine& machine = log_.get_machine(index);
+  // A repair whose sync fails relies on File::sync evicting the pages, which is not simulated.
+  if (!machine.has_lost_state) machine.had_disk_error = machine.disk.should_fail_next_sync = true;
+}
+
+void LogFaultInjector::fill_disk(int index) {
+  ReplicaMachine& machine = log_.get_machine(index);
+  machine.had_disk_error = machine.disk.is_full = true;
+  scheduler_.schedule_task(draw_duration_ms(), [&machine] { machine.disk.is_full = false; });
+}
+
+void LogFaultInjector::interrupt_store(int) {
+  if (std::exchange(log_.store->is_down, true)) return;
+  scheduler_.schedule_task(scheduler_.draw_between(1, scheduler_.draw_option({1000, 10'000})),
+                           [this] { log_.store->is_down = false; });
 }
 
 void LogFaultInjector::pause_replica(int index) { log_.pause_replica(index, draw_duration_ms()); }
@@ -127,23 +201,24 @@ void LogFaultInjector::shift_wall_clock(int index) {
       scheduler_.draw_option({-30'000'000'000, -3000, 0, 3000, 30'000'000'000});
 }
 
-void LogFaultInjector::take_snapshot(int index) {
-  log_.take_snapshot(index, scheduler_.draw_percent(70));
-}
-
 // Asks every replica that believes it leads, so stale leaders make changes too.
 void LogFaultInjector::change_membership(int index) {
+  const std::string name = SimulatedLog::get_name(index);
   for (int leader = 0; leader < log_.get_machine_count(); ++leader) {
-    log_.run_input(leader, [this, name = SimulatedLog::get_name(index)](ReplicaProcess& process) {
-      raft::Consensus& consensus = process.consensus;
-      const raft::wire::Configuration& configuration = consensus.get_log().get_configuration();
-      int voter_count = 0;
-      for (const auto& member : configuration.members()) voter_count += member.is_voter();
-      const bool is_member = raft::find_member(configuration, name) != nullptr;
-      if (is_member && voter_count < log_.get_initial_member_count()) return;
-      const auto id = is_member ? consensus.remove_member(name) : consensus.add_member(name, name);
-      scheduler_.counters["membership_changes"] += id.ok();
-    });
+    if (!log_.is_leader(leader) ||
+        log_.get_machine(leader).resume_time_ms > scheduler_.get_time_ms())
+      continue;
+    const raft::wire::Configuration& configuration =
+        log_.get_consensus(leader).get_log().get_configuration();
+    replica::Driver& driver = log_.get_machine(leader).process->get_driver();
+    const auto count_change = [this](const Status& status) {
+      scheduler_.counters["membership_changes"] += status.ok();
+    };
+    if (raft::find_member(configuration, name) == nullptr) {
+      driver.add_member(name, name, count_change);
+    } else if (raft::count_voters(configuration) >= log_.get_initial_member_count()) {
+      driver.remove_member(name, count_change);
+    }
   }
 }
 

@@ -12,21 +12,36 @@ class LogFaultInjector {
 
   // Heals the network and the disks, and starts every replica. A minority's clocks may stay wrong.
   void stop_faults();
+  // Injects no new fault for this long.
+  void suspend_faults(TimeMs duration_ms) {
+    resume_time_ms_ = scheduler_.get_time_ms() + duration_ms;
+  }
+  // Deletes all of the replica's segment files, the oldest ones, or any one.
+  void delete_segments(int index);
 
  private:
   using Fault = void (LogFaultInjector::*)(int index);
 
+  bool is_injecting() const {
+    return !faults_.empty() && scheduler_.get_time_ms() >= resume_time_ms_;
+  }
   void inject_fault(int index);
   TimeMs draw_duration_ms();
   void crash_replica(int index);
   void crash_all_replicas(int index);
+  void crash_during_file_change(int index);
+  bool may_lose_state(int index);
   void replace_disk(int index);
+  void lose_segments(int index);
+  void corrupt_file(int index);
+  void fail_sync(int index);
+  void fill_disk(int index);
+  void interrupt_store(int index);
   void pause_replica(int index);
   void isolate_replica(int index);
   void partition_network(int index);
   void slow_down_disk(int index);
   void shift_wall_clock(int index);
-  void take_snapshot(int index);
   void change_membership(int index);
   void block_links(const std::set<std::pair<int, int>>& links);
   int get_minority_size() const { return (log_.get_initial_member_count() - 1) / 2; }
@@ -34,7 +49,8 @@ class LogFaultInjector {
   Scheduler& scheduler_;
   SimulatedLog& log_;
   std::vector<Fault> faults_;
-  std::vector<std::vector<SimulatedDisk>> disk_images_;
+  TimeMs resume_time_ms_ = 0;
+  std::vector<std::vector<DiskImage>> disk_images_;
 };
 
 }  // namespace kestrel::simulation

@@ -1,7 +1,6 @@
 // Scripted schedules for known failure modes of replicated logs.
 #include <gtest/gtest.h>
 
-#include "simulation/log_simulation.h"
 #include "simulation/simulated_log.h"
 
 namespace kestrel::simulation {
@@ -11,8 +10,8 @@ using raft::wire::Message;
 
 // A running cluster. `a` is its first leader, and `b` to `e` are the followers.
 struct Scenario {
-  explicit Scenario(int member_count, std::uint64_t seed = 1, raft::Options options = {})
-      : scheduler(seed), log(scheduler, member_count, 0, make_hash_chain, std::move(options)) {
+  explicit Scenario(int member_count, std::uint64_t seed = 1, LogOptions options = {})
+      : scheduler(seed), log(scheduler, member_count, 0, std::move(options)) {
     scheduler.run_for(2000);
     int index = log.find_leader();
     for (int* replica : {&a, &b, &c, &d, &e}) *replica = index++ % member_count;
@@ -37,7 +36,9 @@ struct Scenario {
     }
   }
 
-  void restart_with_disk(int index, const SimulatedDisk& image) {
+  replica::Driver& get_driver(int index) { return log.get_machine(index).process->get_driver(); }
+
+  void restart_with_disk(int index, const DiskImage& image) {
     log.replace_disk(index, image);
     log.start_replica(index);
   }
@@ -68,7 +69,8 @@ TEST(LogScenarioTest, LibraftDefectHeartbeatDoesNotMatchUncommittedSuffix) {
 TEST(LogScenarioTest, DangerousCaseElectsNoLeaderUntilHolderResumes) {
   for (const bool is_disk_empty : {false, true}) {
     Scenario test(3);
-    const SimulatedDisk image = is_disk_empty ? SimulatedDisk() : test.log.get_machine(test.b).disk;
+    const DiskImage image =
+        is_disk_empty ? DiskImage() : test.log.get_machine(test.b).disk.copy_image();
     test.isolate_replica(test.c);
     ASSERT_TRUE(test.commit_command());
     test.log.pause_replica(test.a, 10'000);
@@ -82,11 +84,12 @@ TEST(LogScenarioTest, DangerousCaseElectsNoLeaderUntilHolderResumes) {
 
 // Figure 8 of the Raft paper, which libraft 0.15 also gets wrong.
 TEST(LogScenarioTest, EntryOfEarlierTermIsNotCommittedByCounting) {
-  raft::Options options;
-  options.max_message_bytes = 1;
+  LogOptions options;
+  options.replica.consensus.max_message_bytes = 1;
   Scenario test(3, 1, options);
   test.isolate_replica(test.a);
   test.log.propose_command(test.a, "overwritten later", [](const auto&) {});
+  test.scheduler.run_for(0);
   const raft::EntryId entry = test.log.get_consensus(test.a).get_log().get_last_id();
   test.log.network.should_drop = [&](const Message& message) {
     const auto& entries = message.append_request().slice().entries();
@@ -104,8 +107,8 @@ TEST(LogScenarioTest, EntryOfEarlierTermIsNotCommittedByCounting) {
 }
 
 TEST(LogScenarioTest, DeposedLeaderCannotCommitWithReplicaThatForgotNewerTerm) {
-  raft::Options options;
-  options.quorum_timeout_ms = 60'000;
+  LogOptions options;
+  options.replica.consensus.quorum_timeout_ms = 60'000;
   Scenario test(3, 1, options);
   test.isolate_replica(test.a);
   ASSERT_TRUE(test.commit_command());
@@ -123,10 +126,11 @@ TEST(LogScenarioTest, DeposedLeaderCannotCommitWithReplicaThatForgotNewerTerm) {
 TEST(LogScenarioTest, OnePollRoundDoesNotEndRecovery) {
   Scenario test(5);
   SimulatedLog& log = test.log;
-  const SimulatedDisk old_image = log.get_machine(test.a).disk;
+  const DiskImage old_image = log.get_machine(test.a).disk.copy_image();
   log.network.blocked_links = {{test.a, test.c}, {test.a, test.d}, {test.a, test.e}};
   bool is_acknowledged = false;
   log.propose_command(test.a, "command", [&](const auto&) { is_acknowledged = true; });
+  test.scheduler.run_for(0);
   const raft::EntryId entry = log.get_consensus(test.a).get_log().get_last_id();
   test.scheduler.run_for(20);
   log.network.blocked_links.insert({{test.a, test.b}, {test.b, test.a}});
@@ -151,7 +155,7 @@ TEST(LogScenarioTest, ForcedRecoverySkipsTermsThatSilentMemberMayHaveUsed) {
   test.log.crash_replica(test.a);
   test.restart_with_disk(test.b, {});
   EXPECT_FALSE(test.commit_command());
-  test.log.run_input(test.b, [](ReplicaProcess& process) { process.consensus.force_recovery(); });
+  test.get_driver(test.b).force_recovery();
   EXPECT_TRUE(test.commit_command());
   EXPECT_GT(test.log.get_consensus(test.c).get_term(), 100'000);
 }
@@ -167,10 +171,11 @@ TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
 TEST(LogScenarioTest, WholeClusterRestartDoesNotWaitForRemovedMember) {
   Scenario test(5);
   test.log.crash_replica(test.e);
-  test.log.run_input(test.a, [&](ReplicaProcess& process) {
-    EXPECT_TRUE(process.consensus.remove_member(SimulatedLog::get_name(test.e)).ok());
-  });
+  Status removal = absl::UnknownError("no result");
+  test.get_driver(test.a).remove_member(SimulatedLog::get_name(test.e),
+                                        [&](const Status& status) { removal = status; });
   test.scheduler.run_for(100);
+  ASSERT_TRUE(removal.ok()) << removal;
   for (const int index : {test.a, test.b, test.c, test.d}) {
     test.log.crash_replica(index);
     test.log.start_replica(index);

@@ -1,4 +1,6 @@
 // Runs a simulation for a range of seeds. Exits with 1 if any seed violates a property.
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <mutex>
@@ -16,14 +18,17 @@ int main(int argc, char** argv) {
   std::uint64_t seed_count = 1000;
   std::size_t thread_count = std::thread::hardware_concurrency();
   bool should_keep_going = false;
+  bool should_log = false;
   CLI::App app("Seeded deterministic simulation");
   app.add_option("simulation", name)->required()->check(CLI::IsMember(simulations));
   app.add_option("--first-seed", first_seed)->capture_default_str();
   app.add_option("--seeds", seed_count)->capture_default_str();
   app.add_option("--threads", thread_count)->capture_default_str();
   app.add_flag("--keep-going", should_keep_going, "Do not stop at the first violation");
+  app.add_flag("--verbose", should_log, "Print the log messages of the simulated nodes");
   CLI11_PARSE(app, argc, argv);
 
+  spdlog::set_level(should_log ? spdlog::level::info : spdlog::level::off);
   std::mutex mutex;
   Counters totals;
   std::atomic<std::uint64_t> violation_count = 0;
@@ -41,7 +46,7 @@ int main(int argc, char** argv) {
       std::fflush(stdout);
     }
   });
-  for (const auto& [counter, count] : totals) fmt::print("{:<28}{}\n", counter, count);
-  fmt::print("{:<28}{}\n", "violations", violation_count.load());
+  for (const auto& [counter, count] : totals) fmt::print("{:<32}{}\n", counter, count);
+  fmt::print("{:<32}{}\n", "violations", violation_count.load());
   return violation_count > 0 ? 1 : 0;
 }

@@ -87,7 +87,7 @@ query::Instant SimulatedGateway::read_clocks() const {
 void SimulatedGateway::request_confirmation() {
   cluster_.send_to_leaders([this, asked_at = read_clocks()](int index) {
     cluster_.log.confirm_read(index, [this, index, asked_at](const auto& read) {
-      const LogPosition position = get_applied_position(*cluster_.log.get_machine(index).process);
+      const LogPosition position = cluster_.log.get_machine(index).process->get_applied_position();
       schedule_task(cluster_.draw_latency_ms(),
                     [this, confirmation = query::Confirmation{position, read->time_ms, asked_at}] {
                       coordinator_->get_freshness().add_confirmation(confirmation);

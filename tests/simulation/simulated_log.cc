@@ -1,51 +1,70 @@
 #include "simulation/simulated_log.h"
 
+#include <spdlog/spdlog.h>
+
 namespace kestrel::simulation {
 namespace {
 
-constexpr TimeMs kTickIntervalMs = 10;
 constexpr TimeMs kMaxLongDelayMs = 4000;
-
-void restore_snapshot(ReplicaMachine& machine) {
-  const Snapshot& snapshot = machine.disk.snapshot;
-  machine.process->applied_index = snapshot.summary.last_index();
-  if (machine.process->applied_index == 0) return;
-  auto block = snapshot.blocks.begin();
-  const Status status = machine.process->state_machine->restore_snapshot(
-      snapshot.summary.last_index(), [&]() -> std::optional<std::string> {
-        if (block == snapshot.blocks.end()) return std::nullopt;
-        return *block++;
-      });
-  check_property(status.ok(), "cannot restore a snapshot: {}", status.ToString());
-}
+constexpr TimeMs kRetentionCheckIntervalMs = 100;
+constexpr TimeMs kMaxRestartDelayMs = 500;
 
 }  // namespace
 
+LogOptions LogOptions::draw_small_sizes(Scheduler& scheduler) {
+  LogOptions options;
+  options.replica.snapshot_interval_entries = scheduler.draw_option({5, 20, 100});
+  options.replica.segment_bytes = scheduler.draw_option({1000, 5000});
+  options.replica.cached_entry_bytes = scheduler.draw_option({0, 2000, 40'000});
+  options.replica.transfer_bytes = scheduler.draw_option({2000, 100'000});
+  options.replica.consensus.voter_timeout_ms = scheduler.draw_option({100, 1000, 180'000});
+  options.replica.consensus.join_timeout_ms = scheduler.draw_option({500, 5000});
+  options.settings.log_trim = scheduler.draw_percent(70);
+  options.settings.log_chunk_kb = scheduler.draw_option({1, 1, 4});
+  options.settings.log_scrub_interval_s = scheduler.draw_option({1, 5});
+  options.block_entry_count = scheduler.draw_option({1, 4, 16});
+  return options;
+}
+
 SimulatedLog::SimulatedLog(Scheduler& scheduler, int member_count, int spare_count,
-                           StateMachineFactory factory, raft::Options options)
-    : scheduler_(scheduler),
-      factory_(std::move(factory)),
-      options_(std::move(options)),
-      machines_(member_count + spare_count) {
+                           LogOptions options)
+    : store(std::make_shared<SimulatedStore>(scheduler)),
+      scheduler_(scheduler),
+      options_(std::move(options)) {
+  options_.replica.cluster_id = kClusterId;
+  options_.replica.is_cluster_new = [this] { return get_commit_index() == 0; };
   for (int index = 0; index < member_count; ++index) {
-    raft::wire::Member& member = *options_.initial_configuration.add_members();
-    member.set_name(get_name(index));
-    member.set_address(get_name(index));
-    member.set_is_voter(true);
+    options_.replica.initial_members.push_back({get_name(index), get_name(index)});
   }
-  for (int index = 0; index < get_machine_count(); ++index) {
-    start_replica(index);
-    scheduler_.repeat_task(kTickIntervalMs, [this, index] {
-      if (machines_[index].resume_time_ms > scheduler_.get_time_ms()) return;
-      run_input(index, [](ReplicaProcess&) {});
-    });
+  for (int index = 0; index < member_count + spare_count; ++index) {
+    // The configuration file lists the nodes that were added later too.
+    options_.replica.configured_addresses[get_name(index)] = get_name(index);
+    machines_.emplace_back(scheduler);
   }
+  for (int index = 0; index < get_machine_count(); ++index) start_replica(index);
+  scheduler_.repeat_task(kRetentionCheckIntervalMs, [this] { check_retention(); });
+}
+
+ReplicaProcess* SimulatedLog::find_process(int index, std::uint64_t id) {
+  ReplicaProcess* process = machines_[index].process.get();
+  return process && process->get_id() == id ? process : nullptr;
+}
+
+const raft::Consensus* SimulatedLog::find_consensus(int index) const {
+  const auto& process = machines_[index].process;
+  return process ? process->get_driver().get_consensus() : nullptr;
+}
+
+const raft::Consensus& SimulatedLog::get_consensus(int index) const {
+  const raft::Consensus* consensus = find_consensus(index);
+  check_property(consensus != nullptr, "a replica is down or repairing: name={}", get_name(index));
+  return *consensus;
 }
 
 int SimulatedLog::find_leader() const {
   int leader = -1;
   for (int index = 0; index < get_machine_count(); ++index) {
-    if (machines_[index].process && get_consensus(index).is_leader() &&
+    if (is_leader(index) &&
         (leader < 0 || get_consensus(index).get_term() > get_consensus(leader).get_term())) {
       leader = index;
     }
@@ -56,14 +75,24 @@ int SimulatedLog::find_leader() const {
 std::string SimulatedLog::describe_replicas() const {
   std::string text;
   for (int index = 0; index < get_machine_count(); ++index) {
-    const raft::Consensus& replica = get_consensus(index);
-    const raft::EntryId last_entry = replica.get_log().get_last_id();
+    text +=
+        fmt::format("\n  {}: has_lost_state={} ", get_name(index), machines_[index].has_lost_state);
+    const raft::Consensus* replica = find_consensus(index);
+    if (replica == nullptr) {
+      text += machines_[index].process ? "repairing" : "down";
+      for (const auto& [name, bytes] : machines_[index].disk.copy_image()) {
+        text += fmt::format(" {}:{}", name.substr(name.find_first_not_of('0')), bytes.size());
+      }
+      continue;
+    }
+    const raft::EntryId last_entry = replica->get_log().get_last_id();
     text += fmt::format(
-        "\n  {}: term={} leader={} is_recovering={} last_entry={}:{} commit_index={}",
-        SimulatedLog::get_name(index), replica.get_term(), replica.get_leader_name(),
-        replica.is_recovering(), last_entry.term, last_entry.index, replica.get_commit_index());
-    for (const auto& member : replica.get_log().get_configuration().members()) {
-      text += fmt::format(" {}={}", member.is_voter() ? "voter" : "learner", member.name());
+        "term={} leader={} is_recovering={} first_index={} last_entry={}:{} commit_index={}",
+        replica->get_term(), replica->get_leader_name(), replica->is_recovering(),
+        replica->get_log().get_first_index(), last_entry.term, last_entry.index,
+        replica->get_commit_index());
+    for (const auto* member : raft::list_replicas(replica->get_log().get_configuration())) {
+      text += fmt::format(" {}={}", member->is_voter() ? "voter" : "other", member->name());
     }
   }
   return text;
@@ -72,33 +101,34 @@ std::string SimulatedLog::describe_replicas() const {
 void SimulatedLog::start_replica(int index) {
   ReplicaMachine& machine = machines_[index];
   if (machine.process) return;
-  raft::Options options = options_;
-  options.name = get_name(index);
-  options.incarnation = scheduler_.draw_bits() | 1;
-  machine.process = std::make_unique<ReplicaProcess>(ReplicaProcess{
-      options.incarnation, raft::Consensus(options, machine.disk.load_state(), read_clocks(index)),
-      factory_(), get_commit_index()});
-  if (get_commit_index() == 0) machine.process->consensus.allow_cluster_creation();
-  restore_snapshot(machine);
+  replica::ReplicaOptions options = options_.replica;
+  options.name = options.address = get_name(index);
+  options.file_system = &machine.disk;
+  machine.had_disk_error = machine.disk.should_fail_next_sync || machine.disk.is_full;
+  machine.process =
+      std::make_shared<ReplicaProcess>(*this, index, next_process_id_++, std::move(options));
+  run_in_process(index, [&] { return machine.process->start_process(); });
+  trace_event(index, "started");
 }
 
 void SimulatedLog::crash_replica(int index) {
   ReplicaMachine& machine = machines_[index];
   if (!machine.process) return;
-  if (const auto& batch = machine.process->pending_write) {
-    ++scheduler_.counters["torn_writes"];
-    machine.disk.write_batch(*batch, machine.process->downloaded_snapshot,
-                             scheduler_.draw_between(0, batch->entries.size() + 2));
+  machine.disk.changes_before_crash = scheduler_.draw_between(0, 3);
+  try {
+    machine.process->run_pending_write();
+  } catch (const ProcessCrash&) {
+    ++scheduler_.counters["interrupted_writes"];
   }
-  ++scheduler_.counters["replica_crashes"];
-  machine.process.reset();
-  machine.resume_time_ms = 0;
+  machine.disk.changes_before_crash.reset();
+  end_process(index);
 }
 
-void SimulatedLog::replace_disk(int index, SimulatedDisk image) {
+void SimulatedLog::replace_disk(int index, const DiskImage& image) {
   crash_replica(index);
   ++scheduler_.counters["replaced_disks"];
-  machines_[index].disk = std::move(image);
+  machines_[index].disk.load_image(image);
+  machines_[index].disk.should_fail_next_sync = false;
   machines_[index].has_lost_state = true;
 }
 
@@ -106,170 +136,113 @@ void SimulatedLog::pause_replica(int index, TimeMs duration_ms) {
   machines_[index].resume_time_ms = scheduler_.get_time_ms() + duration_ms;
 }
 
-void SimulatedLog::take_snapshot(int index, bool should_trim) {
-  run_input(index, [&disk = machines_[index].disk, should_trim](ReplicaProcess& process) {
-    const raft::Log& log = process.consensus.get_log();
-    if (process.is_installing_snapshot || process.applied_index > log.get_durable_index()) return;
-    disk.snapshot = {log.summarize_prefix(process.applied_index)};
-    const Status status = process.state_machine->capture_snapshot()([&](std::string_view block) {
-      disk.snapshot.blocks.emplace_back(block);
-      return Status();
-    });
-    check_property(status.ok(), "cannot write a snapshot: {}", status.ToString());
-    if (should_trim) disk.trim_prefix(process.applied_index);
-    process.consensus.set_first_index(disk.first_index);
-  });
-}
-
-void SimulatedLog::run_input(int index, const std::function<void(ReplicaProcess&)>& input) {
-  ReplicaMachine& machine = machines_[index];
-  if (!machine.process) return;
-  if (const TimeMs pause_ms = machine.resume_time_ms - scheduler_.get_time_ms(); pause_ms > 0) {
-    return schedule_input(index, pause_ms, input);
+void SimulatedLog::check_retention() {
+  for (int index = 0; index < get_machine_count(); ++index) {
+    ReplicaMachine& machine = machines_[index];
+    if (machine.has_lost_state && has_recovered(index)) {
+      machine.has_lost_state = has_corrupt_entry(machine.disk, kClusterId);
+    }
   }
-  machine.process->consensus.advance_clock(read_clocks(index));
-  input(*machine.process);
-  process_output(index);
+  // Without trimming the archive excuses nothing.
+  checker_.check_retention(options_.settings.log_trim ? store->find_archived_position() : 0,
+                           [this](const std::string& name) {
+                             const ReplicaMachine& machine = machines_[get_index(name)];
+                             return machine.has_lost_state ? nullptr : &machine.disk;
+                           });
 }
 
 void SimulatedLog::propose_command(int index, const std::string& command,
                                    rpc::Callback<std::string> done) {
-  run_input(index, [command, done = std::move(done)](ReplicaProcess& process) {
-    const Result<raft::EntryId> id = process.consensus.propose_command(command);
-    if (id.ok()) process.proposals[*id] = done;
-  });
+  if (!machines_[index].process) return;
+  machines_[index].process->get_driver().propose(
+      command, [this, done = std::move(done)](Result<std::string> result) {
+        if (!result.ok()) return;
+        ++scheduler_.counters["acknowledged_commands"];
+        done(std::move(result));
+      });
 }
 
 void SimulatedLog::confirm_read(int index, rpc::Callback<replica::ReadConfirmation> done) {
-  const ReplicaProcess::Read read{std::move(done), get_commit_index()};
-  run_input(index, [read, read_id = next_read_id_++](ReplicaProcess& process) {
-    if (process.consensus.begin_read(read_id).ok()) process.reads[read_id] = read;
-  });
+  if (!machines_[index].process) return;
+  machines_[index].process->get_driver().confirm_read(
+      [this, min_index = get_commit_index(),
+       done = std::move(done)](const Result<replica::ReadConfirmation>& read) {
+        if (!read.ok()) return;
+        check_property(read->index >= min_index, "stale read: index={} expected={}", read->index,
+                       min_index);
+        ++scheduler_.counters["confirmed_reads"];
+        done(read);
+      });
 }
 
-raft::ClockReading SimulatedLog::read_clocks(int index) const {
-  // Monotonic clocks have unrelated origins.
-  return {scheduler_.get_time_ms() + (index + 1) * TimeMs{1'000'000},
-          scheduler_.get_true_wall_time_ms() + machines_[index].wall_clock_error_ms};
+void SimulatedLog::run_in_process(int index, const std::function<Status()>& task) {
+  try {
+    const Status status = task();
+    if (status.ok()) return;
+    check_property(machines_[index].had_disk_error, "a replica stopped: name={} {}",
+                   get_name(index), status.ToString());
+    ++scheduler_.counters["stops_after_disk_errors"];
+  } catch (const ProcessCrash&) {
+    ++scheduler_.counters["interrupted_writes"];
+  }
+  end_process(index);
+  scheduler_.schedule_task(scheduler_.draw_between(1, kMaxRestartDelayMs),
+                           [this, index] { start_replica(index); });
 }
 
-void SimulatedLog::schedule_input(int index, TimeMs delay_ms,
-                                  std::function<void(ReplicaProcess&)> input) {
-  const raft::Incarnation incarnation = machines_[index].process->incarnation;
-  scheduler_.schedule_task(delay_ms, [this, index, incarnation, input = std::move(input)] {
-    const auto& process = machines_[index].process;
-    if (process && process->incarnation == incarnation) run_input(index, input);
-  });
-}
-
-void SimulatedLog::process_output(int index) {
-  ReplicaMachine& machine = machines_[index];
-  ReplicaProcess& process = *machine.process;
-  const bool was_recovering = process.consensus.is_recovering();
-  raft::Output output = process.consensus.take_output();
-  check_property(!output.has_diverged, "a replica reports divergence: name={}", get_name(index));
-  checker_.check_replica(process.consensus, process.incarnation);
-  if (was_recovering && !process.consensus.is_recovering()) {
-    checker_.check_recovery(process.consensus, process.commit_index_at_start);
-    machine.has_lost_state = false;
-    ++scheduler_.counters["recoveries"];
-  }
-
-  for (raft::wire::Message& message : output.messages) send_message(index, std::move(message));
-  if (output.write) {
-    process.pending_write = std::move(output.write);
-    schedule_input(
-        index, scheduler_.draw_between(machine.min_write_latency_ms, machine.max_write_latency_ms),
-        [this, &machine](ReplicaProcess&) { complete_write(machine); });
-  }
-  for (const raft::LoadRequest& request : output.loads) {
-    const raft::Entries entries =
-        machine.disk.read_entries(request.first_index, scheduler_.draw_between(1, 100));
-    schedule_input(index, scheduler_.draw_between(1, 20), [request, entries](auto& loader) {
-      loader.consensus.handle_loaded_entries(request, entries);
-    });
-  }
-  if (!output.snapshot_source.empty()) {
-    fetch_snapshot(index, get_index(output.snapshot_source));
-  }
-
-  apply_entries(machine);
-  for (const raft::ConfirmedRead& confirmed : output.confirmed_reads) {
-    const ReplicaProcess::Read read = std::move(process.reads.extract(confirmed.read_id).mapped());
-    check_property(confirmed.commit_index >= read.min_index, "stale read: index={} expected={}",
-                   confirmed.commit_index, read.min_index);
-    ++scheduler_.counters["confirmed_reads"];
-    read.done(
-        replica::ReadConfirmation{process.applied_index, process.consensus.get_entry_time_ms()});
-  }
-}
-
-void SimulatedLog::send_message(int sender, raft::wire::Message message) {
-  const int recipient = get_index(message.recipient());
-  if (on_send) on_send(sender, message);
-  if (network.blocked_links.contains({sender, recipient}) ||
-      (network.should_drop && network.should_drop(message)) ||
+void SimulatedLog::send_request(int sender, int recipient, replica::wire::DeliverRequest request) {
+  if (on_send) on_send(sender, request.message());
+  if (is_link_blocked(sender, recipient) ||
+      (network.should_drop && network.should_drop(request.message())) ||
       scheduler_.draw_percent(network.loss_percent)) {
     return;
   }
-  const auto deliver_later = [&](raft::wire::Message copy) {
+  const auto deliver_later = [&](replica::wire::DeliverRequest copy) {
     const bool is_delayed = scheduler_.draw_percent(network.long_delay_percent);
     scheduler_.schedule_task(
         scheduler_.draw_between(1, is_delayed ? kMaxLongDelayMs : network.max_latency_ms),
-        [this, recipient, delivered = std::make_shared<raft::wire::Message>(std::move(copy))] {
-          run_input(recipient, [delivered](ReplicaProcess& process) {
-            process.consensus.handle_message(std::move(*delivered));
+        [this, recipient,
+         delivered = std::make_shared<replica::wire::DeliverRequest>(std::move(copy))] {
+          ReplicaProcess* process = machines_[recipient].process.get();
+          if (process == nullptr) return;
+          process->post_task(replica::Thread::kLoop, 0, [process, delivered] {
+            process->get_driver().handle_delivery(std::move(*delivered));
           });
         });
   };
-  if (scheduler_.draw_percent(network.duplicate_percent)) deliver_later(message);
-  deliver_later(std::move(message));
+  if (scheduler_.draw_percent(network.duplicate_percent)) deliver_later(request);
+  deliver_later(std::move(request));
 }
 
-void SimulatedLog::complete_write(ReplicaMachine& machine) {
-  ReplicaProcess& process = *machine.process;
-  const auto batch = std::exchange(process.pending_write, std::nullopt);
-  if (!batch) return;
-  machine.disk.write_batch(*batch, process.downloaded_snapshot);
-  if (batch->installed_snapshot_index > 0) {
-    ++scheduler_.counters["installed_snapshots"];
-    process.is_installing_snapshot = false;
-    restore_snapshot(machine);
+// A connection retransmits, so it fails less often than a message is lost.
+Result<replica::Driver*> SimulatedLog::reach_driver(int client, int server) {
+  const ReplicaMachine& machine = machines_[server];
+  if (!machine.process || machine.resume_time_ms > scheduler_.get_time_ms() ||
+      is_link_blocked(client, server) || is_link_blocked(server, client) ||
+      scheduler_.draw_percent(network.loss_percent / 2)) {
+    return absl::UnavailableError("the peer does not answer");
   }
-  process.consensus.handle_write_completed();
+  return &machine.process->get_driver();
 }
 
-void SimulatedLog::fetch_snapshot(int index, int source) {
-  ReplicaProcess& fetcher = *machines_[index].process;
-  if (fetcher.is_fetching_snapshot || fetcher.is_installing_snapshot) return;
-  if (!machines_[source].process) return;
-  fetcher.is_fetching_snapshot = true;
-  schedule_input(index, scheduler_.draw_between(1, 500),
-                 [snapshot = machines_[source].disk.snapshot,
-                  term = get_consensus(source).get_term()](ReplicaProcess& process) {
-                   process.is_fetching_snapshot = false;
-                   process.downloaded_snapshot = snapshot;
-                   process.is_installing_snapshot =
-                       process.consensus.install_snapshot(snapshot.summary, term);
-                 });
+void SimulatedLog::trace_event(int index, std::string_view event) const {
+  if (!spdlog::should_log(spdlog::level::info)) return;
+  spdlog::info("time_ms={} {} {}:{}", scheduler_.get_time_ms(), get_name(index), event,
+               describe_replicas());
 }
 
-void SimulatedLog::apply_entries(ReplicaMachine& machine) {
-  ReplicaProcess& process = *machine.process;
-  raft::Consensus& consensus = process.consensus;
-  while (!process.is_installing_snapshot && process.applied_index < consensus.get_commit_index()) {
-    raft::Entries entries = consensus.get_log().get_cached_entries(++process.applied_index, 1);
-    if (entries.empty()) entries = machine.disk.read_entries(process.applied_index, 1);
-    const raft::EntryPointer& entry = entries.at(0);
-    checker_.check_applied_entry(entry, scheduler_.get_true_wall_time_ms());
-    const std::string result =
-        process.state_machine->apply_entry({entry->index(), entry->time_ms(), entry->command()});
-    if (const auto proposal = process.proposals.extract(raft::get_entry_id(*entry))) {
-      ++scheduler_.counters["acknowledged_commands"];
-      proposal.mapped()(result);
-    }
-  }
-  consensus.evict_entries(consensus.get_commit_index(), 2 * options_.max_in_flight_bytes);
+bool SimulatedLog::is_link_blocked(int sender, int recipient) const {
+  return network.silent_index == sender || network.silent_index == recipient ||
+         network.blocked_links.contains({sender, recipient});
+}
+
+void SimulatedLog::end_process(int index) {
+  ReplicaMachine& machine = machines_[index];
+  ++scheduler_.counters["replica_crashes"];
+  trace_event(index, "ends");
+  machine.process.reset();
+  machine.resume_time_ms = 0;
+  if (scheduler_.draw_percent(50)) machine.disk.lose_power();
 }
 
 }  // namespace kestrel::simulation

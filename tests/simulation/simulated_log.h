@@ -1,14 +1,26 @@
-// Replicas that run the production raft::Consensus on a simulated network, disks and clocks.
+// Log nodes that run the production code on a simulated network, disks, clocks and object store.
 // A LogChecker examines every step.
 #pragma once
 
 #include <set>
 
-#include "roles/log/replica/replica.h"
 #include "simulation/log_checker.h"
-#include "simulation/simulated_disk.h"
+#include "simulation/replica_process.h"
+#include "simulation/simulated_store.h"
 
 namespace kestrel::simulation {
+
+inline constexpr const char* kClusterId = "simulation";
+
+struct LogOptions {
+  // Draws sizes at which a short run takes snapshots, archives, trims and reads from its disks.
+  static LogOptions draw_small_sizes(Scheduler& scheduler);
+
+  // SimulatedLog sets the identity, the members, the files and the callbacks.
+  replica::ReplicaOptions replica;
+  config::Settings settings;
+  std::uint64_t block_entry_count = log::RecordIndex::kMaxBlockEntryCount;
+};
 
 struct NetworkConditions {
   TimeMs max_latency_ms = 2;
@@ -18,96 +30,94 @@ struct NetworkConditions {
   std::int64_t long_delay_percent = 0;
   // (sender, recipient) pairs.
   std::set<std::pair<int, int>> blocked_links;
+  // A replica that reaches no other one, or -1.
+  int silent_index = -1;
   // If set, drops the messages for which it returns true.
   std::function<bool(const raft::wire::Message&)> should_drop;
 };
 
-// The volatile state of one replica.
-struct ReplicaProcess {
-  struct Read {
-    rpc::Callback<replica::ReadConfirmation> done;
-    raft::Index min_index;
-  };
-
-  raft::Incarnation incarnation;
-  raft::Consensus consensus;
-  std::unique_ptr<replica::StateMachine> state_machine;
-  raft::Index commit_index_at_start;
-  raft::Index applied_index = 0;
-  std::optional<raft::WriteBatch> pending_write;
-  bool is_fetching_snapshot = false;
-  bool is_installing_snapshot = false;
-  Snapshot downloaded_snapshot;
-  std::map<raft::EntryId, rpc::Callback<std::string>> proposals;
-  std::map<std::uint64_t, Read> reads;
-};
-
 struct ReplicaMachine {
+  static constexpr TimeMs kNormalWriteLatencyMs = 3;
+
+  explicit ReplicaMachine(Scheduler& scheduler) : disk(scheduler) {}
+
+  SimulatedFileSystem disk;
   // Null while the replica is down.
-  std::unique_ptr<ReplicaProcess> process;
-  SimulatedDisk disk;
-  // Set by replace_disk and cleared when recovery ends.
+  std::shared_ptr<ReplicaProcess> process;
+  // Set by replace_disk, and cleared once the replica has recovered and repaired its entries.
   bool has_lost_state = false;
+  // Whether an injected disk error excuses a process that stops by itself.
+  bool had_disk_error = false;
   TimeMs min_write_latency_ms = 1;
-  TimeMs max_write_latency_ms = 3;
+  TimeMs max_write_latency_ms = kNormalWriteLatencyMs;
   TimeMs wall_clock_error_ms = 0;
   TimeMs resume_time_ms = 0;
 };
 
 class SimulatedLog {
  public:
-  using StateMachineFactory = std::function<std::unique_ptr<replica::StateMachine>()>;
-
   // Starts `member_count` initial members and `spare_count` replicas that may be added later.
-  SimulatedLog(Scheduler& scheduler, int member_count, int spare_count, StateMachineFactory factory,
-               raft::Options options = {});
+  SimulatedLog(Scheduler& scheduler, int member_count, int spare_count, LogOptions options = {});
 
+  // A replica's name is also its address.
   static std::string get_name(int index) { return {static_cast<char>('A' + index)}; }
   static int get_index(const std::string& name) { return name[0] - 'A'; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  LogChecker& get_checker() { return checker_; }
+  const LogOptions& get_options() const { return options_; }
   int get_machine_count() const { return machines_.size(); }
-  int get_initial_member_count() const { return options_.initial_configuration.members_size(); }
+  int get_initial_member_count() const { return options_.replica.initial_members.size(); }
   ReplicaMachine& get_machine(int index) { return machines_[index]; }
-  const raft::Consensus& get_consensus(int index) const {
-    return machines_[index].process->consensus;
+  ReplicaProcess* find_process(int index, std::uint64_t id);
+  // Null while the replica is down or repairs its files.
+  const raft::Consensus* find_consensus(int index) const;
+  const raft::Consensus& get_consensus(int index) const;
+  bool is_leader(int index) const {
+    return machines_[index].process && machines_[index].process->is_leader();
+  }
+  bool has_recovered(int index) const {
+    return machines_[index].process && machines_[index].process->has_recovered();
   }
   // Returns the running leader with the highest term, or -1.
   int find_leader() const;
   raft::Index get_commit_index() const { return checker_.get_commit_index(); }
-  // Requires every replica to be running.
   std::string describe_replicas() const;
 
   void start_replica(int index);
-  // Loses a random suffix of the write in progress.
+  // Interrupts the write in progress at a random step. The power fails too in half of the calls.
   void crash_replica(int index);
-  void replace_disk(int index, SimulatedDisk image);
+  void replace_disk(int index, const DiskImage& image);
   void pause_replica(int index, TimeMs duration_ms);
-  void take_snapshot(int index, bool should_trim);
+  void check_retention();
+  // Prints every replica's state, with `simulate --verbose`.
+  void trace_event(int index, std::string_view event) const;
 
-  // Runs `input` on the replica once it is not paused, unless it is down or restarts first.
-  void run_input(int index, const std::function<void(ReplicaProcess&)>& input);
   // `done` runs only on success.
   void propose_command(int index, const std::string& command, rpc::Callback<std::string> done);
   void confirm_read(int index, rpc::Callback<replica::ReadConfirmation> done);
 
+  // For ReplicaProcess.
+  // If `task` fails or throws ProcessCrash, ends the process and restarts it after a delay.
+  void run_in_process(int index, const std::function<Status()>& task);
+  void send_request(int sender, int recipient, replica::wire::DeliverRequest request);
+  // For one request and its response.
+  Result<replica::Driver*> reach_driver(int client, int server);
+
+  const std::shared_ptr<SimulatedStore> store;
   NetworkConditions network;
-  // If set, observes every message when it is sent.
+  // If set, observe every message when it is sent, and every record when a replica applies it.
   std::function<void(int sender, const raft::wire::Message&)> on_send;
+  std::function<void(const pb::Record&)> on_record;
 
  private:
-  raft::ClockReading read_clocks(int index) const;
-  void schedule_input(int index, TimeMs delay_ms, std::function<void(ReplicaProcess&)> input);
-  void process_output(int index);
-  void send_message(int sender, raft::wire::Message message);
-  void complete_write(ReplicaMachine& machine);
-  void fetch_snapshot(int index, int source);
-  void apply_entries(ReplicaMachine& machine);
+  bool is_link_blocked(int sender, int recipient) const;
+  void end_process(int index);
 
   Scheduler& scheduler_;
-  StateMachineFactory factory_;
-  raft::Options options_;
-  std::vector<ReplicaMachine> machines_;
+  LogOptions options_;
   LogChecker checker_;
-  std::uint64_t next_read_id_ = 1;
+  std::deque<ReplicaMachine> machines_;
+  std::uint64_t next_process_id_ = 1;
 };
 
 }  // namespace kestrel::simulation

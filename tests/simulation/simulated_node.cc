@@ -5,16 +5,20 @@
 
 namespace kestrel::simulation {
 
-LogPosition get_applied_position(const ReplicaProcess& process) {
-  return static_cast<log::LogStateMachine&>(*process.state_machine).get_summary().state.position;
-}
-
 SimulatedCluster::SimulatedCluster(std::uint64_t seed)
-    : scheduler(seed), log(scheduler, seed % 2 == 0 ? 3 : 5, 1, [this] {
-        return std::make_unique<log::LogStateMachine>([this](auto records, LogPosition) {
-          for (const pb::Record& record : records) history.add_record(record);
-        });
-      }) {}
+    : scheduler(seed),
+      log(scheduler, seed % 2 == 0 ? 3 : 5, 1, LogOptions::draw_small_sizes(scheduler)) {
+  log.on_record = [this](const pb::Record& record) { history.add_record(record); };
+  // Replicas archive only an open log.
+  scheduler.repeat_task(500, [this] {
+    const int leader = log.find_leader();
+    if (leader < 0 || log.get_machine(leader).process->get_state_machine().get_summary().is_open)
+      return;
+    pb::LogCommand command;
+    command.mutable_open_log();
+    log.propose_command(leader, command.SerializeAsString(), [](const auto&) {});
+  });
+}
 
 TimeMs SimulatedCluster::draw_latency_ms() {
   const bool is_delayed = scheduler.draw_percent(log.network.long_delay_percent);
@@ -24,7 +28,7 @@ TimeMs SimulatedCluster::draw_latency_ms() {
 void SimulatedCluster::send_to_leaders(std::function<void(int)> request) {
   scheduler.schedule_task(draw_latency_ms(), [this, request = std::move(request)] {
     for (int index = 0; index < log.get_machine_count(); ++index) {
-      if (log.get_machine(index).process && log.get_consensus(index).is_leader()) request(index);
+      if (log.is_leader(index)) request(index);
     }
   });
 }
@@ -90,8 +94,8 @@ void SimulatedNode::follow_log() {
   const int source = cluster_.scheduler.draw_between(0, cluster_.log.get_machine_count() - 1);
   for (const int index : {source, std::max(cluster_.log.find_leader(), 0)}) {
     const auto& replica = cluster_.log.get_machine(index).process;
-    if (!is_connected() || !replica || replica->consensus.is_recovering()) continue;
-    for (const LogPosition end = get_applied_position(*replica); get_state().position < end;) {
+    if (!is_connected() || !cluster_.log.has_recovered(index)) continue;
+    for (const LogPosition end = replica->get_applied_position(); get_state().position < end;) {
       ++record_count_;
       handle_record();
     }

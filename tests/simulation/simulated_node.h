@@ -72,6 +72,4 @@ class SimulatedNode {
   TimeMs wall_clock_error_ms_ = 0;
 };
 
-LogPosition get_applied_position(const ReplicaProcess& process);
-
 }  // namespace kestrel::simulation

@@ -1,10 +1,17 @@
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include "simulation/cluster_simulation.h"
 #include "simulation/log_simulation.h"
 
 namespace kestrel::simulation {
 namespace {
+
+class SilentLogEnvironment : public testing::Environment {
+  void SetUp() override { spdlog::set_level(spdlog::level::off); }
+};
+// NOLINTNEXTLINE(cert-err58-cpp)
+const auto* const kSilentLog = testing::AddGlobalTestEnvironment(new SilentLogEnvironment());
 
 TEST(SimulationTest, LogRunDependsOnlyOnSeed) {
   const Counters expected = simulate_log(1);

@@ -68,6 +68,14 @@ TEST_F(ArchiverTest, TrimmedRecordsComeFromTheArchiveAndTheirLossIsReported) {
   EXPECT_TRUE(wait_until([&] {
     return testing::Value(get_metric("log_damaged_archive_chunks"), testing::Contains(1));
   }));
+
+  std::filesystem::remove(wait_for_first_chunk());
+  const auto is_missing = testing::Gt(0);
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(get_metric("log_missing_positions"),
+                          testing::ElementsAre(is_missing, is_missing, is_missing));
+  }));
+  EXPECT_THAT(get_metric("log_archived_position"), testing::Each(0));
 }
 
 // Release 0.1.0 took a log that had lost its oldest segments for a trimmed one.

@@ -12,7 +12,6 @@
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/manifest/update.h"
-#include "io/rpc/wait_for_result.h"
 
 namespace kestrel::log {
 namespace {
@@ -20,10 +19,8 @@ namespace {
 constexpr std::size_t kRestoreBatchBytes = 1 << 20;
 constexpr std::chrono::milliseconds kMaxCreationCheckDelay{500};
 
-Status commit_command(replica::Replica& replica, const pb::LogCommand& command) {
-  ASSIGN_OR_RETURN(const std::string bytes, rpc::wait_for_result<std::string>([&](auto done) {
-                     replica.propose(command.SerializeAsString(), done);
-                   }));
+Status commit_command(const CommandCommitter& commit, const pb::LogCommand& command) {
+  ASSIGN_OR_RETURN(const std::string bytes, commit(command.SerializeAsString()));
   pb::AppendResponse response;
   response.ParseFromString(bytes);
   if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) return {};
@@ -31,7 +28,7 @@ Status commit_command(replica::Replica& replica, const pb::LogCommand& command) 
 }
 
 Status replay_chunk(const pb::RecordList& chunk, LogPosition after_position,
-                    replica::Replica& replica) {
+                    const CommandCommitter& commit) {
   pb::LogCommand command;
   std::size_t size_bytes = 0;
   for (const pb::Record& record : chunk.records()) {
@@ -39,7 +36,7 @@ Status replay_chunk(const pb::RecordList& chunk, LogPosition after_position,
     *command.mutable_restored_records()->add_records() = record;
     size_bytes += record.ByteSizeLong();
     if (size_bytes >= kRestoreBatchBytes || &record == &*chunk.records().rbegin()) {
-      RETURN_IF_ERROR(commit_command(replica, command));
+      RETURN_IF_ERROR(commit_command(commit, command));
       command.Clear();
       size_bytes = 0;
     }
@@ -68,13 +65,13 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
 }
 
 Status restore_backup(const config::ClusterContext& context, LogPosition backup_position,
-                      const LogStateMachine& state_machine, replica::Replica& replica) {
+                      const LogStateMachine& state_machine, const CommandCommitter& commit) {
   archive::Archive archive(context.store);
   LogState state;
   while ((state = state_machine.get_summary().state).position < backup_position) {
     spdlog::info("restoring the backup: position={} of {}", state.position, backup_position);
     ASSIGN_OR_RETURN(const auto chunk, archive.load_chunk_at(state.position + 1));
-    RETURN_IF_ERROR(replay_chunk(*chunk, state.position, replica));
+    RETURN_IF_ERROR(replay_chunk(*chunk, state.position, commit));
   }
   if (state.position > backup_position) return {};
   pb::Write write;
@@ -83,7 +80,7 @@ Status restore_backup(const config::ClusterContext& context, LogPosition backup_
   pb::RecordList adaptation;
   *adaptation.add_records() = make_record(
       std::move(write), {state.position, state.time_ms, state.uploaded_image_count}, state.time_ms);
-  return replay_chunk(adaptation, state.position, replica);
+  return replay_chunk(adaptation, state.position, commit);
 }
 
 // A forced recovery of empty replicas must not start a log that overwrites the old one's objects.
@@ -115,7 +112,7 @@ std::function<bool()> make_cluster_creation_check(const config::ClusterContext& 
 }
 
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
-                      replica::Replica& replica) {
+                      const CommandCommitter& commit) {
   // Only an empty log claims a store, so a cluster with data never adopts an empty mount point.
   if (state_machine.get_summary().state.position == 0) {
     RETURN_IF_ERROR(context.store->claim_store());
@@ -130,7 +127,7 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
     RETURN_IF_ERROR(backup.status());
     if (backup->position() == 0)
       return absl::UnavailableError("`kestrel restore` has not finished");
-    RETURN_IF_ERROR(restore_backup(context, backup->position(), state_machine, replica));
+    RETURN_IF_ERROR(restore_backup(context, backup->position(), state_machine, commit));
   }
   RETURN_IF_ERROR(
       context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));
@@ -138,7 +135,7 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
   RETURN_IF_ERROR(context.store->delete_object(archive::kRestoreMarkerKey));
   pb::LogCommand command;
   command.mutable_open_log();
-  return commit_command(replica, command);
+  return commit_command(commit, command);
 }
 
 }  // namespace kestrel::log

@@ -3,7 +3,6 @@
 
 #include "cluster/config/node_context.h"
 #include "roles/log/log_state_machine.h"
-#include "roles/log/replica/replica.h"
 
 namespace kestrel::log {
 
@@ -11,9 +10,12 @@ namespace kestrel::log {
 // store errors, and is false while a slow store has not answered, instead of blocking.
 std::function<bool()> make_cluster_creation_check(const config::ClusterContext& context);
 
+// Proposes a command and waits for the result of Replica::propose.
+using CommandCommitter = std::function<Result<std::string>(std::string command)>;
+
 // Replays the backup that `kestrel restore` left in the store, if any, and opens the log. Runs on
 // the leader and blocks. After a failure, any leader resumes where the last one stopped.
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
-                      replica::Replica& replica);
+                      const CommandCommitter& commit);
 
 }  // namespace kestrel::log

@@ -6,6 +6,7 @@
 
 #include "base/sleep.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "io/rpc/wait_for_result.h"
 #include "roles/log/access_guard.h"
 #include "roles/log/archiver.h"
 #include "roles/log/initialization.h"
@@ -90,7 +91,11 @@ class RunningLogNode final : public LogNode {
     const replica::ReplicaStatus status = replica_->get_status();
     if (status.is_recovering) return false;
     if (state_machine_.get_summary().is_open) return archiver_->run_step(Clock::now());
-    if (status.is_leader) RETURN_IF_ERROR(initialize_log(context_, state_machine_, *replica_));
+    const auto commit = [this](std::string command) {
+      return rpc::wait_for_result<std::string>(
+          [&](auto done) { replica_->propose(std::move(command), done); });
+    };
+    if (status.is_leader) RETURN_IF_ERROR(initialize_log(context_, state_machine_, commit));
     return false;
   }
 

@@ -99,8 +99,14 @@ void Scrubber::overwrite_entries(const raft::Entries& entries) {
 void Scrubber::finish_repair(const Status& status) {
   spdlog::error("log entry is corrupt: index={} repair_status={}", damaged_index_,
                 status.ToString());
-  if (!status.ok()) return context_.jobs.delay_job(repair_job_, kRetryDelayMs);
-  damaged_index_ = 0;
+  if (status.ok()) {
+    damaged_index_ = 0;
+    return;
+  }
+  if (damaged_index_ < context_.peers.get_max_first_index()) {
+    snapshotter_.abandon_archived_entries(damaged_index_);
+  }
+  context_.jobs.delay_job(repair_job_, kRetryDelayMs);
 }
 
 }  // namespace kestrel::replica

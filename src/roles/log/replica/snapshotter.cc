@@ -27,6 +27,11 @@ void Snapshotter::run_jobs(raft::Index trim_index) {
   if (context_.jobs.is_due(trim_job_)) trim_log(std::min(trim_index, snapshot_index_));
 }
 
+void Snapshotter::abandon_archived_entries(raft::Index damaged_index) {
+  if (snapshot_index_ < damaged_index) return require_snapshot();
+  advance_first_index(std::min(context_.peers.get_max_first_index(), snapshot_index_ + 1));
+}
+
 void Snapshotter::fetch_snapshot(const std::string& peer) {
   if (!context_.jobs.is_due(fetch_job_) || is_installing_) return;
   context_.jobs.run_job(
@@ -116,6 +121,12 @@ void Snapshotter::report_fetch_failure(const std::string& peer, const Status& st
   context_.jobs.delay_job(fetch_job_, kFetchIntervalMs);
 }
 
+void Snapshotter::advance_first_index(raft::Index first_index) {
+  if (!is_installing_ && first_index > consensus_.get_log().get_first_index()) {
+    consensus_.set_first_index(first_index);
+  }
+}
+
 void Snapshotter::trim_log(raft::Index last_index) {
   if (last_index < consensus_.get_log().get_first_index()) return;
   context_.jobs.run_job(
@@ -128,7 +139,7 @@ void Snapshotter::trim_log(raft::Index last_index) {
         context_.jobs.delay_job(trim_job_, kTrimIntervalMs);
         if (absl::IsResourceExhausted(first_index.status())) return;
         if (!first_index.ok()) return context_.jobs.stop_with_error(first_index.status());
-        if (!is_installing_) consensus_.set_first_index(*first_index);
+        advance_first_index(*first_index);
       });
 }
 

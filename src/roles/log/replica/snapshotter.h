@@ -16,6 +16,9 @@ class Snapshotter {
   void run_jobs(raft::Index trim_index);
   // Takes a snapshot even if the interval has not passed.
   void require_snapshot() { is_snapshot_required_ = true; }
+  // Stops serving the entries that a peer has trimmed, because `damaged_index` is among them and
+  // cannot be repaired. Readers then use the archive, and followers the snapshot.
+  void abandon_archived_entries(raft::Index damaged_index);
   // Downloads the snapshot of `peer` with the entries that are not archived, and offers it to
   // consensus. Does nothing while an earlier call is in progress.
   void fetch_snapshot(const std::string& peer);
@@ -36,6 +39,7 @@ class Snapshotter {
   void take_snapshot();
   void fetch_unarchived_entries(const std::string& peer, const Download& download);
   void report_fetch_failure(const std::string& peer, const Status& status);
+  void advance_first_index(raft::Index first_index);
   void trim_log(raft::Index last_index);
 
   Context& context_;

@@ -1,0 +1,88 @@
+#include "simulation/simulated_store.h"
+
+#include <cstring>
+
+#include "cluster/archive/archive.h"
+
+namespace kestrel::simulation {
+
+Status SimulatedStore::put_object(const std::string& key, std::string_view bytes) {
+  RETURN_IF_ERROR(check_availability());
+  const bool is_new_chunk = key.starts_with(archive::kChunkKeyPrefix) && !objects_.contains(key);
+  scheduler_.counters["archived_chunks"] += is_new_chunk;
+  Object object{std::string(bytes)};
+  switch (is_new_chunk && scheduler_.draw_percent(30) ? put_fault : PutFault::kNone) {
+    case PutFault::kLost:
+      return {};
+    case PutFault::kDelayed:
+      scheduler_.schedule_task(scheduler_.draw_between(1, 5000),
+                               [this, key, object] { objects_[key] = object; });
+      return absl::UnavailableError("the put timed out");
+    case PutFault::kCorrupted:
+      object.bytes[scheduler_.draw_between(8, bytes.size() - 1)] ^= 1;
+      object.is_corrupt = true;
+      break;
+    case PutFault::kNone:
+      break;
+  }
+  objects_[key] = std::move(object);
+  return {};
+}
+
+Status SimulatedStore::create_object(const std::string& key, std::string_view bytes) {
+  RETURN_IF_ERROR(check_availability());
+  return objects_.contains(key) ? absl::AlreadyExistsError(key) : put_object(key, bytes);
+}
+
+Result<std::string> SimulatedStore::get_object(const std::string& key) {
+  RETURN_IF_ERROR(check_availability());
+  const auto object = objects_.find(key);
+  if (object == objects_.end()) return absl::NotFoundError(key);
+  return object->second.bytes;
+}
+
+Result<std::string> SimulatedStore::get_object_range(const std::string& key, std::uint64_t offset,
+                                                     std::uint64_t size) {
+  ASSIGN_OR_RETURN(const std::string bytes, get_object(key));
+  return bytes.substr(offset, size);
+}
+
+Result<store::ObjectDigest> SimulatedStore::upload_file(const std::string& key, const Path&) {
+  throw Violation("the log uploads no files: key=" + key);
+}
+
+Result<std::vector<store::ObjectInfo>> SimulatedStore::list_objects(const std::string& prefix) {
+  RETURN_IF_ERROR(check_availability());
+  std::vector<store::ObjectInfo> listing;
+  for (const auto& [key, object] : objects_) {
+    if (key.starts_with(prefix)) listing.push_back({key, object.bytes.size()});
+  }
+  return listing;
+}
+
+Status SimulatedStore::delete_object(const std::string& key) {
+  RETURN_IF_ERROR(check_availability());
+  objects_.erase(key);
+  return {};
+}
+
+// Keys are FIRST-LAST, so they are in the order of their first positions.
+LogPosition SimulatedStore::find_archived_position() const {
+  LogPosition position = 0;
+  for (const auto& [key, object] : objects_) {
+    if (!key.starts_with(archive::kChunkKeyPrefix) || object.is_corrupt) continue;
+    char* separator = nullptr;
+    if (std::strtoull(&key[std::strlen(archive::kChunkKeyPrefix)], &separator, 10) > position + 1)
+      break;
+    position = std::max<LogPosition>(position, std::strtoull(separator + 1, nullptr, 10));
+  }
+  return position;
+}
+
+Status SimulatedStore::check_availability() const {
+  if (!is_down) return {};
+  ++scheduler_.counters["requests_during_store_outages"];
+  return absl::UnavailableError("the store is down");
+}
+
+}  // namespace kestrel::simulation

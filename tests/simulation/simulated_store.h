@@ -1,0 +1,47 @@
+// An object store in memory, with outages and faulty puts.
+#pragma once
+
+#include <set>
+
+#include "io/store/object_store.h"
+#include "simulation/scheduler.h"
+
+namespace kestrel::simulation {
+
+// What happens to some puts of new log chunks. Only reading the chunk back reveals the first two.
+enum class PutFault { kNone, kLost, kCorrupted, kDelayed };
+
+class SimulatedStore final : public store::ObjectStore {
+ public:
+  explicit SimulatedStore(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Status put_object(const std::string& key, std::string_view bytes) override;
+  Status create_object(const std::string& key, std::string_view bytes) override;
+  Result<std::string> get_object(const std::string& key) override;
+  Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
+                                       std::uint64_t size) override;
+  Result<store::ObjectDigest> upload_file(const std::string& key, const Path& source) override;
+  Result<std::vector<store::ObjectInfo>> list_objects(const std::string& prefix) override;
+  Status delete_object(const std::string& key) override;
+  std::string get_url() const override { return "simulation"; }
+  std::shared_ptr<ObjectStore> open_ancestor(std::size_t) const override { return nullptr; }
+
+  // Intact log chunks hold every position up to the returned one.
+  LogPosition find_archived_position() const;
+
+  bool is_down = false;
+  PutFault put_fault = PutFault::kNone;
+
+ private:
+  struct Object {
+    std::string bytes;
+    bool is_corrupt = false;
+  };
+
+  Status check_availability() const;
+
+  Scheduler& scheduler_;
+  std::map<std::string, Object> objects_;
+};
+
+}  // namespace kestrel::simulation
