@@ -14,6 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+# Every step of the models is global, so partial-order reduction would only cost time.
+VERIFIER_MACROS = ["-DSAFETY", "-DNOFAIR", "-DNOREDUCE", "-DMEMLIM=9000"]
+
 
 @dataclass(frozen=True)
 class Check:
@@ -43,6 +46,35 @@ CHECKS = [
             "VOTE_IN_RECOVERY_TERM",
         ],
     ),
+    # The readmission of the fifth replica.
+    Check("recovery", "N=5 VOTERS=4 CHANGEABLE=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=1"),
+    # Demotion, its repetition, readmission and promotion, in one run.
+    Check("recovery", "N=3 CHANGEABLE=1 TERMS=2 ENTRIES=4 CAMPAIGNS=1 RESTARTS=1"),
+    # Four voters of five configured replicas, with two lost disks.
+    *remove_each_rule(
+        Check("recovery", "N=4 CONFIGURED=5 CHANGEABLE=1 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"),
+        ["DEMOTION_LOWERS_MAJORITY"],
+    ),
+    *remove_each_rule(
+        Check("recovery", "N=4 CONFIGURED=3 CHANGEABLE=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=1"),
+        ["POLL_SKIPS_PREVIOUS_CONFIGURATION"],
+    ),
+    *remove_each_rule(
+        Check(
+            "recovery",
+            "N=4 CONFIGURED=3 VOTERS=3 LEARNERS=1 CHANGEABLE=1 TERMS=2 ENTRIES=1 CAMPAIGNS=2 "
+            "RESTARTS=2",
+        ),
+        ["POLL_SKIPS_LEARNERS"],
+    ),
+    *remove_each_rule(
+        Check("recovery", "N=4 CONFIGURED=3 CHANGEABLE=4 TERMS=3 ENTRIES=2 CAMPAIGNS=3 RESTARTS=0"),
+        ["CHANGE_BEFORE_COMMIT_IN_TERM"],
+    ),
+    *remove_each_rule(
+        Check("recovery", "N=5 CONFIGURED=3 CHANGEABLE=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=0"),
+        ["CONCURRENT_CHANGES"],
+    ),
     *remove_each_rule(
         Check("handoff", "POSITIONS=2 ATTEMPTS=3"),
         [
@@ -65,6 +97,8 @@ LARGE_CHECKS = [
     Check("recovery", "N=3 TERMS=3 ENTRIES=3 CAMPAIGNS=3 RESTARTS=1"),
     Check("recovery", "N=5 TERMS=2 ENTRIES=2 CAMPAIGNS=2 RESTARTS=1"),
     Check("recovery", "N=5 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"),
+    Check("recovery", "N=5 CHANGEABLE=1 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=1"),
+    Check("recovery", "N=5 CHANGEABLE=1 TERMS=2 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2 RESTARTABLE=2"),
 ]
 
 
@@ -76,7 +110,7 @@ def run_check(check: Check) -> bool:
     with tempfile.TemporaryDirectory() as directory:
         for command in (
             ["spin", *macros, "-a", str(model_path)],
-            ["gcc", "-O1", "-w", "-DSAFETY", "-DNOFAIR", "-DMEMLIM=9000", "-o", "pan", "pan.c"],
+            ["gcc", "-O2", "-w", *VERIFIER_MACROS, "-o", "pan", "pan.c"],
             ["./pan", "-n", "-w25", "-m100000"],
         ):
             output = subprocess.check_output(command, cwd=directory, text=True)

@@ -1,15 +1,39 @@
-/* Raft with the recovery rule of src/roles/log/raft, on disks that can be rolled back.
+/* Raft with the recovery and membership rules of src/roles/log/raft, on disks that can be rolled
+ * back.
  *
  * Checked: each term has one leader, and each leader holds every entry committed in earlier terms.
- * Assumed: at any instant, only a minority has lost state and not yet recovered.
+ * Assumed: at any instant, at most LOSSES replicas have lost state and not yet recovered.
  *
  * Entries form a tree, and a log is named by its last entry. Entry 0 is committed, and replica 0
  * leads term 1. Votes and acknowledgements are sets that a restart of their sender does not clear,
  * which stands for messages that stay in flight. An entry can be delivered at any later time.
- * Membership changes and snapshots are left to the simulator.
+ * Snapshots are left to the simulator.
+ *
+ * A standby is a replica that is not a member, so a demotion is a removal, and a readmission is an
+ * addition and a promotion. Timeouts are arbitrary: a leader may make any change at any time.
  *
  * spec/check_models.py sets the bounds N, TERMS, ENTRIES, CAMPAIGNS and RESTARTS, and the WEAK_*
  * macros, each of which removes one rule. */
+
+/* In entry 0, the first VOTERS replicas vote, the next LEARNERS are learners, and the rest are
+ * standbys. */
+#ifndef VOTERS
+#define VOTERS N
+#endif
+#ifndef LEARNERS
+#define LEARNERS 0
+#endif
+
+/* The membership of the last CHANGEABLE replicas may change. They include all that do not vote. */
+#ifndef CHANGEABLE
+#define CHANGEABLE 0
+#endif
+
+/* The number of replicas that the operator has configured, demoted ones included. */
+#ifndef CONFIGURED
+#define CONFIGURED N
+#endif
+#define LOSSES ((CONFIGURED - 1) / 2)
 
 /* An optional bound: only the first RESTARTABLE replicas restart. */
 #ifndef RESTARTABLE
@@ -19,8 +43,10 @@
 #define BIT(i) (1 << (i))
 #define EVERYONE (BIT(N) - 1)
 #define COUNT(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
-#define IS_MAJORITY(s) (2 * COUNT((s)) > N)
 #define HAS(s, i) ((s & BIT(i)) != 0)
+#define OWN_VOTERS voters[last[self]]
+#define IS_MAJORITY(s) (2 * COUNT((s & OWN_VOTERS)) > COUNT(OWN_VOTERS))
+#define IS_CHANGEABLE(i) (i < N && i >= N - CHANGEABLE)
 #define RANK(e) (entry_term[e] * 8 + e)  /* Orders logs by how up to date they are. */
 
 byte entry_count = 1;
@@ -28,7 +54,16 @@ byte entry_term[5] = 1;
 byte prefix[5] = 1;  /* The entry and those before it. */
 byte acknowledgements[5];
 byte committed = 1;            /* Entries committed in their own term. */
+byte committed_prefix = 1;     /* Those and the entries before them. */
+byte committed_terms = 2;
 byte led_terms = 2;
+
+/* The newest configuration in the log that ends with an entry. */
+byte configuration_entry[5];
+byte voters[5] = BIT(VOTERS) - 1;
+byte members[5] = BIT(VOTERS + LEARNERS) - 1;
+/* The members of the configuration before it. */
+byte previous_members[5] = BIT(VOTERS + LEARNERS) - 1;
 
 byte term[5] = 1;
 byte last[5];
@@ -76,28 +111,103 @@ inline observe_term(new_term) {
 #define COUNTED_BIT (BIT(self) & ~recovering)
 #endif
 
+#if defined(WEAK_POLL_SKIPS_LEARNERS)
+#define POLLED(e) (voters[e] | (previous_members[e] & ~members[e]))
+#elif defined(WEAK_POLL_SKIPS_PREVIOUS_CONFIGURATION)
+#define POLLED(e) members[e]
+#else
+#define POLLED(e) (members[e] | previous_members[e])
+#endif
+
 #ifdef WEAK_POLL_MAJORITY
 #define IS_POLL_COMPLETE IS_MAJORITY(answered[self])
 #else
-#define IS_POLL_COMPLETE (answered[self] == EVERYONE)
+#define IS_POLL_COMPLETE ((POLLED(last[self]) & ~answered[self]) == 0)
 #endif
 
-/* If `peer` is recovering, the entry is its rejoin entry. */
-inline append_entry(peer) {
-  HAS(leaders, self) && entry_count <= ENTRIES && (peer == self || HAS(recovering, peer)) ->
+#ifdef WEAK_CONCURRENT_CHANGES
+#define IS_CONFIGURATION_COMMITTED true
+#else
+#define IS_CONFIGURATION_COMMITTED HAS(committed_prefix, configuration_entry[last[self]])
+#endif
+
+#ifdef WEAK_CHANGE_BEFORE_COMMIT_IN_TERM
+#define HAS_COMMIT_IN_TERM true
+#else
+#define HAS_COMMIT_IN_TERM HAS(committed_terms, term[self])
+#endif
+
+/* Whether a majority of one voter fewer is still a majority of the configured replicas. */
+#ifdef WEAK_DEMOTION_LOWERS_MAJORITY
+#define MAY_LOSE_VOTER true
+#else
+#define MAY_LOSE_VOTER ((COUNT(OWN_VOTERS) - 1) / 2 >= CONFIGURED / 2)
+#endif
+
+#define MAY_APPEND (HAS(leaders, self) && entry_count <= ENTRIES)
+#define MAY_CHANGE (MAY_APPEND && IS_CONFIGURATION_COMMITTED && HAS_COMMIT_IN_TERM)
+
+inline extend_log() {
   entry_term[entry_count] = term[self];
   prefix[entry_count] = prefix[last[self]] | BIT(entry_count);
   acknowledgements[entry_count] = BIT(self);
+  configuration_entry[entry_count] = configuration_entry[last[self]];
+  voters[entry_count] = voters[last[self]];
+  members[entry_count] = members[last[self]];
+  previous_members[entry_count] = previous_members[last[self]];
   last[self] = entry_count;
-  rejoin_entries[peer] = rejoin_entries[peer] | (peer == self -> 0 : BIT(entry_count));
   entry_count++
+}
+
+/* If `peer` is recovering, the entry is its rejoin entry. */
+inline append_entry(peer) {
+  MAY_APPEND && (peer == self || HAS(recovering, peer)) ->
+  extend_log();
+  rejoin_entries[peer] = rejoin_entries[peer] | (peer == self -> 0 : BIT(last[self]))
+}
+
+/* Appends a copy of the current configuration, which the caller may edit. */
+inline append_configuration() {
+  extend_log();
+  configuration_entry[last[self]] = last[self];
+  previous_members[last[self]] = members[last[self]]
+}
+
+/* Makes a standby a learner, or a learner a voter. */
+inline admit_replica(peer) {
+  MAY_CHANGE && IS_CHANGEABLE(peer) && !HAS(OWN_VOTERS, peer) ->
+  append_configuration();
+  OWN_VOTERS = OWN_VOTERS | (members[last[self]] & BIT(peer));
+  members[last[self]] = members[last[self]] | BIT(peer)
+}
+
+inline remove_member(peer) {
+  MAY_CHANGE && IS_CHANGEABLE(peer) && peer != self && HAS(members[last[self]], peer) &&
+      (!HAS(OWN_VOTERS, peer) || MAY_LOSE_VOTER) ->
+  append_configuration();
+  OWN_VOTERS = OWN_VOTERS & ~BIT(peer);
+  members[last[self]] = members[last[self]] & ~BIT(peer)
+}
+
+/* A poll starts again when the set of polled replicas changes. */
+inline replace_log(e) {
+  if
+  :: HAS(recovering, self) && POLLED(e) != POLLED(last[self]) ->
+     answered[self] = BIT(self);
+     required[self] = 0
+  :: else
+  fi;
+  last[self] = e
 }
 
 inline accept_entry(e) {
   e < entry_count && entry_term[e] >= term[self] ->
   observe_term(entry_term[e]);
   votes[self] = 0;
-  last[self] = (HAS(prefix[last[self]], e) -> last[self] : e);
+  if
+  :: !HAS(prefix[last[self]], e) -> replace_log(e)
+  :: else
+  fi;
   acknowledgements[e] = (acknowledgements[e] == 0 -> 0 : acknowledgements[e] | COUNTED_BIT)
 }
 
@@ -105,6 +215,8 @@ inline commit_entry(e) {
   e < entry_count && HAS(leaders, self) && entry_term[e] == term[self] &&
       IS_MAJORITY(acknowledgements[e]) ->
   committed = committed | BIT(e);
+  committed_prefix = committed_prefix | prefix[e];
+  committed_terms = committed_terms | BIT(term[self]);
   acknowledgements[e] = 0
 }
 
@@ -115,7 +227,8 @@ inline check_leader_log(e) {
 }
 
 inline grant_vote(peer) {
-  peer < N && votes[peer] != 0 && MAY_VOTE && RANK(last[peer]) >= RANK(last[self]) &&
+  peer < N && votes[peer] != 0 && HAS(voters[last[peer]], self) && MAY_VOTE &&
+      RANK(last[peer]) >= RANK(last[self]) &&
       (term[peer] > term[self] || (term[peer] == term[self] && !HAS(voted, self))) ->
   observe_term(term[peer]);
   voted = voted | BIT(self);
@@ -123,7 +236,8 @@ inline grant_vote(peer) {
 }
 
 inline poll_peer(peer) {
-  peer < N && HAS(recovering, self) && !HAS(answered[self], peer) ->
+  HAS(recovering, self) && HAS(members[last[self]], self) && HAS(POLLED(last[self]), peer) &&
+      !HAS(answered[self], peer) ->
   observe_term(term[peer]);
   answered[self] = answered[self] | BIT(peer);
   required[self] = (RANK(last[peer]) > required[self] -> RANK(last[peer]) : required[self])
@@ -133,7 +247,7 @@ inline poll_peer(peer) {
 inline end_recovery(e) {
   HAS(recovering, self) &&
       ((HAS(committed, e) && HAS(prefix[last[self]], e) && (prefix[e] & rejoin_entries[self])) ||
-       (IS_POLL_COMPLETE && RANK(last[self]) >= required[self])) ->
+       (HAS(members[last[self]], self) && IS_POLL_COMPLETE && RANK(last[self]) >= required[self])) ->
   recovering = recovering & ~BIT(self);
   lost = lost & ~BIT(self);
 #ifndef WEAK_VOTE_IN_RECOVERY_TERM
@@ -147,11 +261,12 @@ inline end_recovery(e) {
 inline copy_log(peer) {
   peer < N && HAS(recovering, self) && RANK(last[peer]) > RANK(last[self]) ->
   observe_term(term[peer]);
-  last[self] = last[peer]
+  replace_log(last[peer])
 }
 
-/* The followers are interchangeable, so they first restart in index order. */
-#define MAY_RESTART (restart_count < RESTARTS && self <= restarted && self < RESTARTABLE)
+/* The followers that always vote are interchangeable, so they first restart in index order. */
+#define MAY_RESTART \
+  (restart_count < RESTARTS && (self <= restarted || IS_CHANGEABLE(self)) && self < RESTARTABLE)
 
 inline restart_replica() {
   restart_count++;
@@ -168,7 +283,8 @@ inline restart_replica() {
 #ifdef WEAK_SINGLE_POLL_ROUND
     :: index == self ->
 #else
-    :: index == self || (HAS(recovering, index) && !HAS(answered[index], self)) ->
+    :: index == self ||
+           (HAS(recovering, index) && HAS((POLLED(last[index]) & ~answered[index]), self)) ->
 #endif
        answered[index] = BIT(index);
        required[index] = 0
@@ -179,10 +295,10 @@ inline restart_replica() {
 }
 
 inline roll_back_disk(e) {
-  MAY_RESTART && HAS(prefix[last[self]], e) && !IS_MAJORITY(lost | BIT(self)) &&
+  MAY_RESTART && HAS(prefix[last[self]], e) && COUNT((lost | BIT(self))) <= LOSSES &&
       (e != last[self] || entry_term[e] != term[self]) ->
   restart_replica();
-#if 2 * RESTARTS > N
+#if RESTARTS > LOSSES
   lost = lost | BIT(self);
 #endif
   last[self] = e;
@@ -200,6 +316,14 @@ end:
   do
   :: ANY_OF_FIVE(check_leader_log)
   :: ANY_OF_FIVE(append_entry)
+#if CHANGEABLE > 0
+  :: ANY_OF_FIVE(admit_replica)
+  :: ANY_OF_FIVE(remove_member)
+  :: d_step {
+       MAY_CHANGE && (previous_members[last[self]] & ~members[last[self]]) != 0 ->
+       append_configuration()
+     }
+#endif
   :: ANY_OF_FIVE(accept_entry)
   :: ANY_OF_FIVE(commit_entry)
   :: ANY_OF_FIVE(grant_vote)
@@ -209,8 +333,10 @@ end:
   :: ANY_OF_FIVE(roll_back_disk)
   :: d_step { MAY_RESTART -> restart_replica() }
   :: d_step {
-       !HAS(recovering, self) && !HAS(leaders, self) && term[self] < TERMS &&
-           campaign_count < CAMPAIGNS ->
+       /* A restart also ends a leadership, so resignation is modelled only where there is none. */
+       !HAS(recovering, self) && HAS(OWN_VOTERS, self) && (RESTARTS == 0 || !HAS(leaders, self)) &&
+           term[self] < TERMS && campaign_count < CAMPAIGNS ->
+       end_leadership();
        campaign_count++;
        term[self]++;
        voted = voted | BIT(self);

@@ -183,15 +183,13 @@ TEST_F(MembershipTest, SilentLearnerStopsBeingAMember) {
   ASSERT_OK(get_consensus('a').add_member("e", "e"));
   start_replicas("e");
   run_until_configuration("abcd/e/");
-  // The leader must not see the learner as caught up when the entry commits.
+  // The commit is delayed until the leader no longer sees the learner as caught up.
   stop_replicas("e");
-  should_drop = [](const wire::Message& message) {
-    return message.append_request().slice().entries_size() > 0;
-  };
+  should_drop = [](const wire::Message& message) { return message.has_append_response(); };
   run_for(600);
   should_drop = {};
-  run_until_configuration("abcd//e");
-  run_for(100);
+  run_for(1000);
+  EXPECT_EQ(format_configuration(), "abcd//e");
   start_replicas("abcd");
   EXPECT_TRUE(commits_command());
 }
