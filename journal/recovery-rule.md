@@ -53,7 +53,7 @@ the majority that holds it refuses C by the ordinary log comparison.
   still be elected, and after a whole-cluster restart nobody knows what is committed. So recovery
   polls the last two configurations, and a leader repeats a committed removal, which ends the wait
   for a dead X. Learners are polled because one may hold its own promotion. This part is argued and
-  simulated, not model-checked.
+  simulated, and was model-checked later: see [log-membership.md](log-membership.md).
 - **A forced recovery adds over a million to the term.** Otherwise it could reuse a term that only
   the silent member knows. Two different entries would share an ID, and that member would not notice
   on its return that it had diverged. Found by review.

@@ -2,6 +2,7 @@
 
 #include "cluster/config/access_policy.h"
 #include "cluster/config/machine_checks.h"
+#include "io/rpc/host_lookup.h"
 
 namespace kestrel::config {
 namespace {
@@ -25,6 +26,7 @@ Result<ClusterContext> make_context(ClusterConfig cluster, std::string_view iden
 
 Result<ClusterContext> open_cluster_context(const Path& config_path) {
   ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(config_path));
+  rpc::resolve_majority(cluster.get_addresses(Role::kLog));
   return make_context(cluster, kOperatorName, cluster.settings, store::kLongRetryTimeout);
 }
 

@@ -4,7 +4,7 @@
 
 #include "io/http/connection.h"
 #include "io/http/handshake_thread.h"
-#include "io/rpc/address.h"
+#include "io/rpc/host_lookup.h"
 
 namespace kestrel::http {
 namespace {
@@ -38,14 +38,10 @@ class Server::State : public std::enable_shared_from_this<State> {
 
   Status listen(const ServerOptions& options) {
     resources.limits = options.limits;
-    ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(options.address));
+    ASSIGN_OR_RETURN(endpoint, rpc::resolve_listen_address(options.address));
     try {
       const auto executor = accept_loop_.get_io_context().get_executor();
-      endpoint = *tcp::resolver(executor)
-                      .resolve(address.host, "0", tcp::resolver::numeric_service)
-                      .begin();
-      acceptor_ = std::make_unique<tcp::acceptor>(executor,
-                                                  tcp::endpoint(endpoint.address(), address.port));
+      acceptor_ = std::make_unique<tcp::acceptor>(executor, endpoint);
     } catch (const boost::system::system_error& error) {
       return make_error(StatusCode::kUnavailable, "cannot serve HTTP on address={}: {}",
                         options.address, error.code().message());

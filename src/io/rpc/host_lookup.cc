@@ -1,14 +1,18 @@
 #include "io/rpc/host_lookup.h"
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 
+#include <condition_variable>
+#include <list>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "base/types.h"
+#include "io/rpc/address.h"
+#include "io/rpc/failure_log.h"
 
 namespace kestrel::rpc {
 namespace {
@@ -37,6 +41,21 @@ HostCache& get_cache() {
   return *cache;
 }
 
+// Blocks. Returns kNotFound if the name does not exist, and kUnavailable for other failures.
+Result<IpAddresses> resolve_host(const std::string& host) {
+  asio::io_context context;
+  boost::system::error_code error;
+  IpAddresses addresses;
+  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(
+           host, "0", asio::ip::resolver_base::numeric_service, error)) {
+    addresses.push_back(entry.endpoint().address());
+  }
+  if (!addresses.empty()) return addresses;
+  return make_error(
+      error == asio::error::host_not_found ? StatusCode::kNotFound : StatusCode::kUnavailable,
+      "cannot resolve host={}: {}", host, error.message());
+}
+
 void refresh_host(const std::string& host) {
   const Result<IpAddresses> result = resolve_host(host);
   const std::lock_guard lock(get_cache().mutex);
@@ -50,18 +69,36 @@ void refresh_host(const std::string& host) {
 
 }  // namespace
 
-Result<IpAddresses> resolve_host(const std::string& host) {
-  asio::io_context context;
-  boost::system::error_code error;
-  IpAddresses addresses;
-  for (const auto& entry : asio::ip::tcp::resolver(context).resolve(
-           host, "0", asio::ip::resolver_base::numeric_service, error)) {
-    addresses.push_back(entry.endpoint().address());
+Result<asio::ip::tcp::endpoint> resolve_listen_address(const std::string& address) {
+  ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
+  for (;; std::this_thread::sleep_for(kMinLookupInterval)) {
+    const Result<IpAddresses> addresses = resolve_host(parsed.host);
+    if (addresses.ok()) return asio::ip::tcp::endpoint(addresses->front(), parsed.port);
+    if (absl::IsNotFound(addresses.status())) return addresses.status();
+    log_unreachable_peer(address, get_message(addresses.status()));
   }
-  if (!addresses.empty()) return addresses;
-  return make_error(
-      error == asio::error::host_not_found ? StatusCode::kNotFound : StatusCode::kUnavailable,
-      "cannot resolve host={}: {}", host, error.message());
+}
+
+void resolve_majority(const std::vector<std::string>& addresses) {
+  std::mutex mutex;
+  std::condition_variable condition;
+  std::set<std::string> resolved_addresses;
+  std::size_t failure_count = 0;
+  std::list<HostLookup> lookups;
+  for (const std::string& address : addresses) {
+    lookups.emplace_back(parse_address(address).value_or(Address()).host,
+                         [&, address](const Result<IpAddresses>& result) {
+                           const std::lock_guard lock(mutex);
+                           if (result.ok()) resolved_addresses.insert(address);
+                           failure_count += !result.ok();
+                           condition.notify_one();
+                         });
+  }
+  std::unique_lock lock(mutex);
+  condition.wait(lock, [&] {
+    return 2 * resolved_addresses.size() > addresses.size() ||
+           resolved_addresses.size() + failure_count >= addresses.size();
+  });
 }
 
 HostLookup::HostLookup(std::string host, Handler handler) : host_(std::move(host)) {

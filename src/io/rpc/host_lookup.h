@@ -4,7 +4,7 @@
 // host's last addresses, and uses them while a later lookup is slow or fails. Thread-safe.
 #pragma once
 
-#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include <functional>
 #include <string>
@@ -17,15 +17,19 @@ namespace kestrel::rpc {
 // Not empty.
 using IpAddresses = std::vector<boost::asio::ip::address>;
 
-// Blocks, and bypasses the cache. Returns kNotFound if the name does not exist, else kUnavailable.
-Result<IpAddresses> resolve_host(const std::string& host);
+// Resolves "host:port". Blocks until a name server answers. Returns kNotFound for an unknown name.
+Result<boost::asio::ip::tcp::endpoint> resolve_listen_address(const std::string& address);
+
+// Fills the cache for the hosts of "host:port" addresses, so that short timeouts need not cover
+// their lookups. Blocks until a majority is resolved or every lookup has ended.
+void resolve_majority(const std::vector<std::string>& addresses);
 
 class HostLookup {
  public:
   using Handler = std::function<void(const Result<IpAddresses>&)>;
 
   // Calls `handler` with the known addresses, if any, and with the result of a new lookup unless
-  // one has just ended. `handler` runs on any thread under a lock, and must only post a task.
+  // one has just ended. `handler` runs on any thread under a lock, and must not block.
   HostLookup(std::string host, Handler handler);
   // `handler` does not run after this returns.
   ~HostLookup();

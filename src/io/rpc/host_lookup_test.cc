@@ -10,6 +10,7 @@
 #include <future>
 
 #include "io/rpc/channel.h"
+#include "io/rpc/host_lookup.h"
 #include "io/rpc/server.h"
 #include "support/status_assertions.h"
 #include "support/test_credentials.h"
@@ -146,6 +147,20 @@ TEST_F(HostLookupTest, ConnectionToOutdatedAddressIsReplaced) {
   EXPECT_EQ(get_server_address(), "127.0.0.1");
   get_dns().set_record(host, {.address = "127.0.0.2"});
   EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
+}
+
+TEST_F(HostLookupTest, ResolveMajorityWaitsOnlyWhileALookupIsNeeded) {
+  const std::string unknown_host = make_host_name();
+  get_dns().set_record(unknown_host, {.error = EAI_NONAME});
+  get_dns().set_record(host, {.is_blocked = true});
+  resolve_majority({host + ":1", "127.0.0.1:1", make_host_name() + ":1"});
+  resolve_majority({unknown_host + ":1"});
+  auto result = std::async(std::launch::async, [&] {
+    resolve_majority({host + ":1", "127.0.0.1:1", unknown_host + ":1"});
+  });
+  EXPECT_EQ(result.wait_for(50ms), std::future_status::timeout);
+  get_dns().set_record(host, {});
+  result.get();
 }
 
 TEST_F(HostLookupTest, ListenWaitsForNameServerButRejectsUnknownName) {

@@ -3,11 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <thread>
 
-#include "io/rpc/address.h"
 #include "io/rpc/connection.h"
-#include "io/rpc/failure_log.h"
 
 namespace kestrel::rpc {
 namespace {
@@ -16,17 +13,6 @@ using boost::asio::ip::tcp;
 
 // Applies after a failed accept, for example when no file descriptor is free.
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
-constexpr auto kLookupRetryDelay = std::chrono::milliseconds(500);
-
-Result<tcp::endpoint> resolve_listen_address(const std::string& address) {
-  ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
-  for (;; std::this_thread::sleep_for(kLookupRetryDelay)) {
-    const Result<IpAddresses> addresses = resolve_host(parsed.host);
-    if (addresses.ok()) return tcp::endpoint(addresses->front(), parsed.port);
-    if (absl::IsNotFound(addresses.status())) return addresses.status();
-    log_unreachable_peer(address, get_message(addresses.status()));
-  }
-}
 
 void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string frame) {
   std::shared_ptr<Connection> connection = weak_connection.lock();

@@ -1,0 +1,44 @@
+# Certificate roles and revocation
+
+## Problem
+
+Any certificate of the cluster's authority could make any call. A hot node's could create an admin key,
+also after the node's removal. Certificates of 0.1.0 hold a name, a host and a random serial, and no role.
+
+## Where the role comes from
+
+| Option | Outcome |
+|---|---|
+| Each server's `cluster.toml` | Stale: running nodes learn of new ones from the log |
+| The manifest | Raft needs it before the log can be read |
+| The certificate's subject | Chosen. `cluster.toml` is the fallback for certificates without one, which costs one upgrade step: copy the file |
+
+A table of methods was not enough. Gateways, controllers and builders all write the whole manifest with
+the same call, so the leader compares the update with its applied manifest: it reverts the fields that
+the role may change, and requires equality. A field added later is thus refused to gateways and builders
+by default. An update of a version that the leader has not applied is refused, or a client could have
+it checked against nothing and applied a moment later. The check is in admission, not in the state
+machine, so replicas of both releases decide the same outcomes.
+
+Clients check servers too. A removed log replica stays in every node's seed addresses, and could
+otherwise claim a high term and serve a manifest with its own admin key.
+
+## How to name a revoked certificate
+
+| Option | Outcome |
+|---|---|
+| By name | A later node with that name could never work |
+| By name and a generation in the certificate | Needs no certificate file. But a restore brings the old cluster's list to new nodes of generation 0, and would cut the replicas off while they replay it |
+| By serial | Chosen. Serials are random, so a list is harmless in any other cluster. `node remove` takes the serial from the file and from the last heartbeat, and fails if it has neither |
+
+A log replica applies nothing until recovery ends, which is when it most needs to refuse a removed peer.
+So each node also keeps the serials on its disk, as empty files: there is no content to corrupt. A call
+costs one atomic load, and takes the lock only after the list has grown.
+
+## What remains
+
+- A gateway serves `/v1/admin/keys`, so its certificate can create keys. Closing that would need the log
+  to verify the caller's API key for each write.
+- The operator's certificate and the authority cannot be revoked.
+- A node with an empty disk accepts revoked certificates until it has caught up.
+- Store credentials are separate, and every node has some.
