@@ -45,3 +45,10 @@ therefore retries the others for a minute.
 
 `Content-MD5` was chosen over `x-amz-checksum-sha256`, although the SHA-256 is computed anyway: it needs
 no change to multipart completion, and older S3-compatible servers know it.
+
+Measured once, with a throwaway script around `tests/harness/s3_proxy.py` and MinIO on loopback (two
+local clusters on 2 shared cores, load average about 10): every request failed for 150 s, in turn with
+429, 503, 30 s stalls and dropped connections. A backup, an import of 5,000 images and a handoff,
+all started with the outage, finished within 7 s of its end. The slowest of 294 upload-and-search pairs
+during the outage took 113 ms. Slow name lookups were not injected; the connect timeout, which includes
+them, rose from 5 to 20 s.

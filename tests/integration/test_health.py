@@ -72,6 +72,8 @@ def test_dead_nodes_stay_listed_after_the_log_restarts_until_they_are_removed(st
     assert metrics['role_nodes{role="controller"}'] == 2
     assert metrics['role_ready_nodes{role="controller"}'] == metrics["healthy"] == 0
     assert "no controller node is ready" in cluster.run_cli("status")
+    cli_problems = json.loads(cluster.run_cli("status", "--json"))["problems"]
+    assert cli_problems == get_status(cluster)["problems"]
 
     cluster.start_nodes("controller-0", "controller-1", "builder-1")
     cluster.wait_until_ready()
@@ -96,6 +98,7 @@ def test_empty_mount_point_is_reported_and_stays_empty(cluster, tmp_path):
     store_directory.rename(tmp_path / "unmounted")
     store_directory.mkdir()
     cluster.start_cluster()
+    assert not get_status(cluster)["healthy"]
     cluster.restart_nodes("log-2", erase_disk=True)
     cluster.wait_until_ready()
     position = cluster.gateway.delete_images([0])

@@ -152,7 +152,8 @@ Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
 
 Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
   if (document["version"] != kConfigVersion) {
-    return make_field_error("version", fmt::format("must be {}", kConfigVersion));
+    return make_field_error("version",
+                            fmt::format("is required, and must be the integer {}", kConfigVersion));
   }
   RETURN_IF_ERROR(check_keys(NodeView(document), "the file",
                              {"version", "cluster_id", "admin_key_sha256", "initial_log_members",

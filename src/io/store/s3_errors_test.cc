@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/bytes.h"
 #include "io/store/file_transfer.h"
 #include "io/store/object_store.h"
 #include "support/mock_http_server.h"
@@ -180,6 +181,24 @@ TEST_F(S3ErrorsTest, UploadCarriesAChecksumAndTheCurrentCredentials) {
   ASSERT_OK(write_file_atomically(directory.get_path() / "credentials", ""));
   ASSERT_OK(store->put_object("key", "abc"));
   EXPECT_THAT(get_last_header("Authorization"), HasSubstr("Credential=next/"));
+}
+
+// Four threads fetch the first four parts, so the fifth is requested after one has arrived.
+TEST_F(S3ErrorsTest, DownloadWithProgressOutlastsThreeFailedAttempts) {
+  const std::string bytes(4 * kPartBytes + 1, 'x');
+  int failure_count = 0;
+  const MockHttpServer throttling_server([&](const MockHttpServer::Request& request) {
+    if (!request["Range"].starts_with(fmt::format("bytes={}-", 4 * kPartBytes))) {
+      return Response{206, bytes.substr(0, kPartBytes)};
+    }
+    return ++failure_count <= 3 ? make_s3_error(503, "SlowDown") : Response{206, "x"};
+  });
+  store = open_object_store(
+              {.url = fmt::format("http://127.0.0.1:{}/bucket", throttling_server.get_port()),
+               .credentials_file = directory.get_path() / "credentials"})
+              .value();
+  EXPECT_OK(store->download_file("key", {bytes.size(), compute_checksum(bytes)},
+                                 directory.get_path() / "target"));
 }
 
 TEST_F(S3ErrorsTest, CreationIsConditional) {

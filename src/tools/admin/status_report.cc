@@ -102,10 +102,10 @@ google::protobuf::ListValue convert_problems(const summary::ClusterHealth& healt
   return list;
 }
 
-std::string convert_to_json(const google::protobuf::Message& message) {
+std::string convert_to_json(const google::protobuf::Message& message, bool prints_defaults = true) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
-  options.always_print_primitive_fields = true;
+  options.always_print_primitive_fields = prints_defaults;
   std::string json;
   const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
   KESTREL_CHECK(status.ok(), "{}", status.ToString());
@@ -150,7 +150,8 @@ std::string format_status_json(const pb::ClusterStatus& cluster, const pb::Manif
   }
   for (pb::ApiKey& key : *reduced.mutable_api_keys()) key.clear_sha256();
   return fmt::format("{{\"healthy\":{},\"problems\":{},\"cluster\":{},\"manifest\":{}}}\n",
-                     health.problems.empty(), convert_to_json(convert_problems(health)),
+                     health.problems.empty(),
+                     convert_to_json(convert_problems(health), /*prints_defaults=*/false),
                      convert_to_json(members), convert_to_json(reduced));
 }
 

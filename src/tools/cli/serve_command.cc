@@ -16,6 +16,7 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::chrono::seconds kStoreCheckInterval{5};
+constexpr std::chrono::milliseconds kStartupCheckInterval{200};
 
 struct ServeOptions {
   std::string config_path;
@@ -42,8 +43,12 @@ Status run_role(const config::NodeContext& context) {
 
 // Keeps the store error in the node's heartbeats current while the role does not use the store.
 [[noreturn]] void check_store_periodically(const std::shared_ptr<ownership::OwnedStore>& store) {
-  for (Status previous;;) {
-    std::this_thread::sleep_for(kStoreCheckInterval);
+  // The store of a new cluster has no marker until its log opens.
+  const Deadline startup_deadline = make_deadline(kStoreCheckInterval);
+  while (!store->check_owner().ok() && Clock::now() < startup_deadline) {
+    std::this_thread::sleep_for(kStartupCheckInterval);
+  }
+  for (Status previous;; std::this_thread::sleep_for(kStoreCheckInterval)) {
     const Status status = store->check_owner();
     if (status.ok() && !previous.ok()) spdlog::info("the object store is available again");
     if (!status.ok() && previous.ok()) spdlog::error("{}", get_message(status));

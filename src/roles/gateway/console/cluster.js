@@ -63,13 +63,17 @@ function createStateBadge(node) {
   return node.store_error ? createBadge("store error", "bad") : createBadge("ready", "good");
 }
 
+function listVersions(status) {
+  return [...new Set(status.nodes.flatMap((node) => node.version ?? []))];
+}
+
 function createNodeTable(status) {
   const duties = new Map([[status.log_leader, " leader"], [status.controller, " active"]]);
   return createTable(status.nodes, {
-    Node: (node) => [node.name, createNote(duties.get(node.name) ?? "")],
+    Node: (node) => [node.name, createNote((node.ready && duties.get(node.name)) || "")],
     Role: (node) => node.role,
     State: createStateBadge,
-    Version: (node) => node.version ?? "–",
+    ...(listVersions(status).length > 1 && { Version: (node) => node.version ?? "–" }),
     Position: (node) => formatInteger(node.applied_position),
     Rows: (node) => (node.segments ? formatNumber(node.rows) : "–"),
     Cores: measureCpuCores,
@@ -105,6 +109,6 @@ export function renderCluster(status) {
   renderTimeline(status);
   setContent("pending-builds", `${status.pending_builds} pending`);
   setContent("builds", ...(builds.length ? builds : [createNote("No build is running.")]));
-  setContent("node-count", `${readyCount} of ${status.nodes.length} ready`);
+  setContent("node-count", `${readyCount} of ${status.nodes.length} ready · ${listVersions(status).join(", ")}`);
   setContent("nodes", createNodeTable(status));
 }
