@@ -1,6 +1,7 @@
 """A proxy in front of MinIO that injects faults, and can add TLS."""
 
 import http.client
+import os
 import socket
 import ssl
 import struct
@@ -30,6 +31,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         status = self.server.choose_fault(self)
         if status == CONNECTION_RESET:
             self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            os.close(self.connection.detach())  # The server's own shutdown would send FIN first.
             self.close_connection = True
         elif status:
             self.send_body(status, {}, b"<Error><Code>Injected</Code></Error>")
