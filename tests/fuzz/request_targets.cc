@@ -10,6 +10,7 @@
 #include "roles/gateway/write_json.h"
 #include "support/temporary_directory.h"
 #include "tools/import/file/file_source.h"
+#include "tools/import/parallel_reader.h"
 
 namespace kestrel::fuzz {
 namespace {
@@ -104,12 +105,14 @@ bool import_files(const std::map<Path, std::string_view>& contents) {
                                                : options.vector_paths;
     write_input_file(paths.emplace_back(directory.get_path() / name), bytes);
   }
-  const auto source = import_file::FileSource::open(options);
-  if (!source.ok()) return false;
-  std::vector<ImageRow> rows((*source)->get_row_count());
-  KESTREL_CHECK((*source)->read_rows(0, rows).ok(), "validated rows are unreadable");
-  for (const ImageRow& row : rows) check_unit_length(view_array_bytes(row.vector));
-  return true;
+  const auto source = import_file::open_file_source(options);
+  const auto check_rows = [](bulk_import::RowLocation, std::span<const ImageRow> rows) {
+    for (const ImageRow& row : rows) check_unit_length(view_array_bytes(row.vector));
+    return Status();
+  };
+  const bulk_import::FileSlice whole_file;
+  return source.ok() &&
+         bulk_import::ParallelReader(**source, 0, 1).read_slices({&whole_file, 1}, check_rows).ok();
 }
 
 void add_import_targets(const std::string& json_image, Targets& targets) {

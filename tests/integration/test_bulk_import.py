@@ -3,6 +3,9 @@
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+
+import pytest
 
 from tests.harness.images import make_image
 from tests.harness.polling import wait_until
@@ -88,3 +91,89 @@ def test_shards_import_in_parallel(start_cluster):
     with ThreadPoolExecutor() as executor:
         list(executor.map(lambda index: cluster.run_cli(*IMPORT, f"--shard={index}/3"), range(3)))
     assert sum(cluster.gateway.count_images()) == IMAGE_COUNT
+
+
+def get_ranges(gateway, position):
+    answer = gateway.call_endpoint("POST", "/v1/count", {"min_log_position": str(position)})
+    return answer["coverage"]["ranges"]
+
+
+def assert_in_its_range(gateway, image_id, position):
+    record = gateway.call_endpoint("GET", f"/v1/images/{image_id}")
+    (entry,) = (
+        entry
+        for entry in get_ranges(gateway, position)
+        if int(entry["from_position"]) <= int(record["log_position"]) <= int(entry["to_position"])
+    )
+    assert entry["tier"] == record["tier"]
+    assert entry["from_time"] <= record["uploaded_at"] <= entry["to_time"], (record, entry)
+    return record
+
+
+@pytest.mark.parametrize("span_days", [600, 100])
+def test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write(start_cluster, span_days):
+    cluster = start_cluster(SETTINGS)
+    gateway = cluster.gateway
+    command = (*IMPORT, f"--span-days={span_days}")
+    copied_ids = (7, IMAGE_COUNT - 7)
+    copies = [embed_image(cluster, image_id) for image_id in copied_ids]
+    # Live images: replacements of imported IDs, and other IDs with imported vectors.
+    live_images = [
+        make_image(image_id, merchant_id=LIVE_MERCHANT_ID, product_id=10**9 + image_id)
+        for image_id in (1, 10**6, IMAGE_COUNT - 1, 10**6 + 1, 2)
+    ]
+    for index, image in zip((1, 3), copies, strict=True):
+        live_images[index]["vector"] = image["vector"]
+    gateway.change_visibility([LIVE_MERCHANT_ID], mode="public")
+    gateway.change_visibility([image["merchant_id"] for image in copies], mode="public")
+    gateway.run_handoff(gateway.upload_images(live_images[:2]))
+    gateway.upload_images(live_images[2:4])
+
+    cluster.pause_nodes("builder-0")
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(cluster.run_cli, *command, timeout_s=120)
+        wait_for_pending_import(gateway)
+        gateway.delete_images([100, IMAGE_COUNT - 100])
+        cluster.run_cli("import", "--abort")
+        with pytest.raises(RuntimeError, match="aborted"):
+            result.result()
+    cluster.resume_nodes("builder-0")
+    gateway.upload_images(live_images[4:])
+    assert "Imported 40000 images" in cluster.run_cli(*command)
+
+    def check_images():
+        position = gateway.delete_images([10**7])
+        assert sum(gateway.count_images(position)) == IMAGE_COUNT
+        for image_id in (100, IMAGE_COUNT - 100):
+            assert gateway.send_request("GET", f"/v1/images/{image_id}").status == 404
+        oldest, newest = (assert_in_its_range(gateway, i, position) for i in copied_ids)
+        age = datetime.now(UTC) - datetime.fromisoformat(oldest["uploaded_at"])
+        assert round(age / timedelta(days=1)) == span_days
+        for image in live_images:
+            record = assert_in_its_range(gateway, image["image_id"], position)
+            assert record["merchant_id"] == str(LIVE_MERCHANT_ID)
+            hit_ids = find_ids(gateway, image, position, uploaded_after=newest["uploaded_at"])
+            assert hit_ids[0] == image["image_id"]
+        for image, live_id in zip(copies, (10**6, 10**6 + 1), strict=True):
+            hits = gateway.search_vector(image["vector"], min_log_position=position)["hits"]
+            assert {int(hit["image_id"]) for hit in hits[:2]} == {live_id, image["image_id"]}
+            if hits[0]["score"] == hits[1]["score"]:
+                assert hits[0]["image_id"] == str(live_id)
+
+    check_images()
+    before_time = datetime.now(UTC) - timedelta(days=span_days / 8)
+    gateway.call_endpoint("POST", "/v1/admin/handoff", {"before_time": before_time.isoformat()})
+    gateway.run_rebuild()
+    assert abs(gateway.count_images()[0] - IMAGE_COUNT / 8) < 10
+    check_images()
+
+
+def test_later_import_needs_as_uploads(cluster):
+    cluster.run_cli("import", "--synthetic=0:2000")
+    cluster.gateway.delete_images([5])
+    assert "already imported" in cluster.run_cli("import", "--synthetic=0:2000")
+    with pytest.raises(RuntimeError, match="--as-uploads"):
+        cluster.run_cli("import", "--synthetic=0:3000")
+    assert sum(cluster.gateway.count_images(cluster.gateway.delete_images([10**7]))) == 1999
+    cluster.run_cli("import", "--synthetic=0:3000", "--as-uploads")
+    assert sum(cluster.gateway.count_images(cluster.gateway.delete_images([10**7]))) == 3000

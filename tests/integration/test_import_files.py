@@ -3,6 +3,8 @@
 import csv
 import gzip
 import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -113,5 +115,32 @@ def test_files_fill_both_tiers_and_an_invalid_file_commits_nothing(cluster, tmp_
     actual_time = gateway.call_endpoint("GET", "/v1/images/7")["uploaded_at"]
     assert datetime.fromisoformat(actual_time) == datetime.fromisoformat(IMAGES[7]["uploaded_at"])
 
-    cluster.run_cli("import", "--jsonl", write_json_lines(tmp_path / "new.jsonl", new_images))
+    new_path = write_json_lines(tmp_path / "new.jsonl", new_images)
+    with pytest.raises(RuntimeError, match="--as-uploads"):
+        cluster.run_cli("import", "--jsonl", new_path)
+    assert count_images() == (2500, 2500)
+    cluster.run_cli("import", "--jsonl", new_path, "--as-uploads")
     assert count_images() == (4500, 2500)
+
+
+def test_merchants_without_a_mode_stop_the_import_and_later_deletes_hold(cluster, tmp_path):
+    gateway = cluster.gateway
+    paths = [write_json_lines(tmp_path / f"{i}.jsonl", IMAGES[i::2] + IMAGES[:9]) for i in (0, 1)]
+    with pytest.raises(RuntimeError, match=r"no visibility mode.*--merchant-mode"):
+        cluster.run_cli("import", "--jsonl", *paths)
+    assert gateway.count_images(gateway.delete_images([3])) == (0, 0)
+
+    def run_shard(index):
+        cluster.run_cli("import", "--jsonl", *paths, "--merchant-mode=public", f"--shard={index}/2")
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(run_shard, range(2)))
+    assert gateway.count_images(gateway.delete_images([10**9])) == (2500, 2499)
+    assert_found(gateway, IMAGES[::251])
+
+
+def test_pipe_is_read_like_a_file(tmp_path):
+    path = write_json_lines(tmp_path / "images.jsonl", IMAGES)
+    command = [KESTREL_BINARY, "import", "--dry-run", "--jsonl", "/dev/stdin"]
+    result = subprocess.run(command, input=path.read_text(), capture_output=True, text=True)
+    assert result.stdout.strip() == check_files("--jsonl", path).strip()

@@ -19,7 +19,12 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / "build/release"
 MAX_SEED_COUNT = 30_000
-TEST_TARGETS = {"scenarios": "simulation_test", "raft": "raft_test", "log_node": "log_test"}
+TEST_TARGETS = {
+    "scenarios": "simulation_test",
+    "raft": "raft_test",
+    "builder": "builder_test",
+    "log_node": "log_test",
+}
 
 
 def replace_output(command: list[str], output_path: Path) -> list[str]:

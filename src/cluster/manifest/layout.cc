@@ -18,6 +18,14 @@ std::vector<const pb::Partition*> concatenate_partitions(const pb::TierLayout& h
 
 }  // namespace
 
+pb::RowSet get_import_files(const pb::ImportPlan& plan, Tier tier) {
+  if (plan.key_prefix().empty()) return tier == Tier::kHot ? plan.hot_files() : plan.cold_files();
+  pb::RowSet files;
+  files.set_key_prefix(plan.key_prefix());
+  files.set_file_count(plan.file_count());
+  return files;
+}
+
 pb::Manifest make_initial_manifest() {
   pb::Manifest manifest;
   for (const Tier tier : kTiers) {
@@ -67,7 +75,8 @@ std::size_t count_assigned_partitions(const pb::Manifest& manifest, const std::s
 std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier) {
   const pb::ImportPlan& plan = job.import_plan();
   const std::uint64_t row_count =
-      tier == Tier::kCold ? plan.cold_row_count() : plan.row_count() - plan.cold_row_count();
+      (tier == Tier::kCold ? plan.cold_row_count() : plan.row_count() - plan.cold_row_count()) +
+      (tier == get_earlier_uploads_tier(plan) ? plan.earlier_row_count() : 0);
   return row_count / std::max(get_staged_layout(job, tier).partitions_size(), 1);
 }
 
@@ -83,6 +92,14 @@ const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId part
     if (job.partition_id() == partition_id) return &job;
   }
   return nullptr;
+}
+
+const pb::TierLayout* find_imported_layout(const pb::Manifest& manifest,
+                                           const pb::BuildSpec& spec) {
+  const pb::Job* job = find_job(manifest, pb::JOB_KIND_IMPORT);
+  if (job == nullptr) return nullptr;
+  const pb::TierLayout& staged = get_staged_layout(*job, get_tier(spec));
+  return find_by_id(staged.partitions(), spec.partition_id()) != nullptr ? &staged : nullptr;
 }
 
 std::string get_job_kind_name(pb::JobKind kind) {

@@ -26,6 +26,24 @@ inline pb::TierLayout& get_mutable_staged_layout(pb::Job& job, Tier tier) {
   return tier == Tier::kHot ? *job.mutable_staged_hot() : *job.mutable_staged_cold();
 }
 
+inline pb::RowSet& get_mutable_import_files(pb::ImportPlan& plan, Tier tier) {
+  return tier == Tier::kHot ? *plan.mutable_hot_files() : *plan.mutable_cold_files();
+}
+// The files that hold an import's rows of `tier`, without a section or positions.
+pb::RowSet get_import_files(const pb::ImportPlan& plan, Tier tier);
+// The tier whose files hold the uploads that precede the import.
+inline Tier get_earlier_uploads_tier(const pb::ImportPlan& plan) {
+  return plan.cold_row_count() > 0 ? Tier::kCold : Tier::kHot;
+}
+
+inline Tier get_tier(const pb::BuildSpec& spec) { return spec.is_hot() ? Tier::kHot : Tier::kCold; }
+
+inline std::uint64_t get_partition_max_rows(const pb::Manifest& manifest, Tier tier) {
+  return tier == Tier::kCold && manifest.cold_partition_max_rows() > 0
+             ? manifest.cold_partition_max_rows()
+             : manifest.partition_max_rows();
+}
+
 // Returns the element of a repeated field that has this ID, or nullptr.
 template <typename Messages>
 auto* find_by_id(Messages& messages, std::uint64_t id) {
@@ -65,6 +83,9 @@ std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier);
 // Each returns nullptr if there is no such job.
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind);
 const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId partition_id);
+
+// The layout that the import stages, if `spec` builds one of its partitions. Otherwise nullptr.
+const pb::TierLayout* find_imported_layout(const pb::Manifest& manifest, const pb::BuildSpec& spec);
 
 // "import", "handoff", "snapshot", "merge", "rebuild" or "split".
 std::string get_job_kind_name(pb::JobKind kind);

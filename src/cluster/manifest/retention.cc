@@ -31,11 +31,11 @@ References collect_references(const pb::Manifest& manifest) {
       for (const auto& row_set : task.row_sets()) references.row_sets.push_back(row_set);
       for (const auto& partition : task.result().partitions()) references.add_partition(partition);
     }
-    if (job.has_import_plan()) {
-      const pb::ImportPlan& plan = job.import_plan();
-      pb::RowSet& row_set = references.row_sets.emplace_back();
-      row_set.set_key_prefix(plan.key_prefix());
-      row_set.set_file_count(plan.are_files_written() ? plan.file_count() : 0);
+    if (!job.has_import_plan()) continue;
+    for (const Tier tier : kTiers) {
+      pb::RowSet& files =
+          references.row_sets.emplace_back(get_import_files(job.import_plan(), tier));
+      if (!job.import_plan().are_files_written()) files.clear_file_count();
     }
   }
   return references;
@@ -84,6 +84,10 @@ std::set<std::uint64_t> list_needed_build_ids(const pb::Manifest& manifest) {
   for (const pb::RowSet& row_set : references.row_sets) add_key(row_set.key_prefix());
   for (const auto& job : manifest.jobs()) {
     for (const auto& task : job.tasks()) build_ids.insert(task.attempt_id());
+  }
+  const pb::Job* import_job = find_job(manifest, pb::JOB_KIND_IMPORT);
+  if (import_job == nullptr || !import_job->import_plan().are_files_written()) {
+    build_ids.insert(manifest.import_preparation().id());
   }
   for (const auto& pin : manifest.pins()) {
     build_ids.insert(pin.build_ids().begin(), pin.build_ids().end());

@@ -1,8 +1,9 @@
 // Which stored objects a manifest needs.
 //
 // Every object that a build writes has the key builds/BUILD_ID-NAME, where BUILD_ID is a task
-// attempt's ID or an import job's ID. An allocated ID that one manifest version does not need is
-// needed by no later version, so even a stale manifest is a safe basis for garbage collection.
+// attempt's ID or one that an import allocated. An allocated ID that one manifest version does not
+// need is needed by no later version, so even a stale manifest is a safe basis for garbage
+// collection.
 #pragma once
 
 #include <optional>

@@ -73,15 +73,14 @@ pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier
   pb::Task task = tier == Tier::kCold ? make_build_task(tier, partition_id, 0, watermark)
                                       : make_build_task(tier, partition_id, watermark,
                                                         manifest.pending_import().last_position());
-  pb::RowSet& row_set = *task.add_row_sets();
-  row_set.set_key_prefix(plan.key_prefix());
-  row_set.set_file_count(plan.file_count());
+  pb::RowSet& row_set = *task.add_row_sets() = get_import_files(plan, tier);
   row_set.set_section_id(partition_id);
   row_set.set_after_position(task.after_position());
   row_set.set_through_position(task.log_after_position());
   // Replaying from the start also applies the delistings that precede the reservation.
   row_set.set_reflected_position(0);
-  task.mutable_build()->set_keeps_row_sets(true);
+  // A hot partition gets files of its own, so that a handoff reads only their start.
+  task.mutable_build()->set_keeps_row_sets(tier == Tier::kCold);
   task.set_estimated_row_count(estimate_imported_partition_rows(job, tier));
   return task;
 }

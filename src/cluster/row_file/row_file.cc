@@ -1,7 +1,9 @@
 #include "cluster/row_file/row_file.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
 #include <cstring>
-#include <map>
 
 #include "base/bytes.h"
 
@@ -25,20 +27,16 @@ std::uint64_t compute_header_checksum(const Header& header) {
 }
 
 template <typename Element>
-Result<std::vector<Element>> read_array(store::ObjectStore& store, const std::string& key,
-                                        std::uint64_t offset, std::uint64_t element_count,
-                                        std::uint64_t expected_checksum) {
-  if (element_count == 0) return std::vector<Element>();
-  ASSIGN_OR_RETURN(const std::string bytes,
-                   store.get_object_range(key, offset, element_count * sizeof(Element)));
+Result<std::vector<Element>> decode_array(std::string_view bytes, const std::string& key,
+                                          std::uint64_t offset, std::uint64_t expected_checksum) {
   const std::uint64_t checksum = compute_checksum(bytes, offset);
-  if (checksum != expected_checksum || bytes.size() != element_count * sizeof(Element)) {
+  if (checksum != expected_checksum) {
     return make_error(StatusCode::kDataLoss,
                       "checksum mismatch: key={} offset={} expected={:#x} actual={:#x}", key,
                       offset, expected_checksum, checksum);
   }
-  std::vector<Element> elements(element_count);
-  std::memcpy(elements.data(), bytes.data(), bytes.size());
+  std::vector<Element> elements(bytes.size() / sizeof(Element));
+  bytes.copy(reinterpret_cast<char*>(elements.data()), elements.size() * sizeof(Element));
   return elements;
 }
 
@@ -46,30 +44,41 @@ Result<std::vector<Element>> read_array(store::ObjectStore& store, const std::st
 
 std::string encode_row_file(std::span<const ImageRow> rows,
                             std::span<const std::uint64_t> section_ids) {
-  std::map<std::uint64_t, std::vector<const ImageRow*>> groups;
+  absl::flat_hash_map<std::uint64_t, Section> sections_by_id;
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    groups[section_ids[index]].push_back(&rows[index]);
+    const std::uint64_t id = section_ids[index];
+    if (id == kNoSection) continue;
+    const ImageRow& row = rows[index];
+    const Section first{.id = id, .min_position = row.position, .min_time_ms = row.uploaded_at_ms};
+    Section& section = sections_by_id.try_emplace(id, first).first->second;
+    ++section.row_count;
+    section.min_position = std::min(section.min_position, row.position);
+    section.max_position = std::max(section.max_position, row.position);
+    section.min_time_ms = std::min(section.min_time_ms, row.uploaded_at_ms);
   }
-  std::string bytes(sizeof(Header) + groups.size() * sizeof(Section), '\0');
-  bytes.reserve(bytes.size() + rows.size_bytes());
-  std::string directory;
-  for (const auto& [id, group] : groups) {
-    Section section{.id = id,
-                    .offset = bytes.size(),
-                    .row_count = group.size(),
-                    .min_position = group[0]->position,
-                    .min_time_ms = group[0]->uploaded_at_ms};
-    for (const ImageRow* row : group) {
-      bytes += view_object_bytes(*row);
-      section.min_position = std::min(section.min_position, row->position);
-      section.max_position = std::max(section.max_position, row->position);
-      section.min_time_ms = std::min(section.min_time_ms, row->uploaded_at_ms);
-    }
-    section.checksum =
-        compute_checksum(std::string_view(bytes).substr(section.offset), section.offset);
-    directory += view_object_bytes(section);
+  std::vector<Section> sections;
+  for (const auto& [id, section] : sections_by_id) sections.push_back(section);
+  std::ranges::sort(sections, {}, &Section::id);
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> next_offsets;
+  std::uint64_t size = sizeof(Header) + sections.size() * sizeof(Section);
+  for (Section& section : sections) {
+    section.offset = next_offsets[section.id] = size;
+    size += section.row_count * sizeof(ImageRow);
   }
-  Header header{.section_count = static_cast<std::uint32_t>(groups.size()),
+  std::string bytes(size, '\0');
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (section_ids[index] == kNoSection) continue;
+    std::uint64_t& offset = next_offsets[section_ids[index]];
+    std::memcpy(&bytes[offset], &rows[index], sizeof(ImageRow));
+    offset += sizeof(ImageRow);
+  }
+  for (Section& section : sections) {
+    section.checksum = compute_checksum(
+        std::string_view(bytes).substr(section.offset, section.row_count * sizeof(ImageRow)),
+        section.offset);
+  }
+  const std::string_view directory = view_array_bytes(sections);
+  Header header{.section_count = static_cast<std::uint32_t>(sections.size()),
                 .directory_checksum = compute_checksum(directory, sizeof(Header))};
   header.checksum = compute_header_checksum(header);
   bytes.replace(0, sizeof(Header), view_object_bytes(header));
@@ -77,10 +86,15 @@ std::string encode_row_file(std::span<const ImageRow> rows,
   return bytes;
 }
 
-Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key) {
-  ASSIGN_OR_RETURN(const std::string bytes, store.get_object_range(key, 0, sizeof(Header)));
+Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key,
+                                            std::uint32_t max_section_count) {
+  Result<std::string> bytes =
+      store.get_object_range(key, 0, sizeof(Header) + max_section_count * sizeof(Section));
+  // A file with few rows is shorter than the largest directory.
+  if (max_section_count > 0 && absl::IsDataLoss(bytes.status())) return read_directory(store, key);
+  RETURN_IF_ERROR(bytes.status());
   Header header;
-  std::memcpy(&header, bytes.data(), std::min(bytes.size(), sizeof(Header)));
+  std::memcpy(&header, bytes->data(), std::min(bytes->size(), sizeof(Header)));
   if (header.magic != kMagic || header.checksum != compute_header_checksum(header)) {
     return make_error(StatusCode::kDataLoss, "corrupt row file header: key={}", key);
   }
@@ -88,13 +102,20 @@ Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std
     return make_error(StatusCode::kUnimplemented, "unknown row file version={}: key={}",
                       header.version, key);
   }
-  return read_array<Section>(store, key, sizeof(Header), header.section_count,
-                             header.directory_checksum);
+  const std::uint64_t directory_size = header.section_count * sizeof(Section);
+  bytes = header.section_count <= max_section_count
+              ? bytes->substr(sizeof(Header), directory_size)
+              : store.get_object_range(key, sizeof(Header), directory_size);
+  RETURN_IF_ERROR(bytes.status());
+  return decode_array<Section>(*bytes, key, sizeof(Header), header.directory_checksum);
 }
 
 Result<std::vector<ImageRow>> read_section(store::ObjectStore& store, const std::string& key,
                                            const Section& section) {
-  return read_array<ImageRow>(store, key, section.offset, section.row_count, section.checksum);
+  ASSIGN_OR_RETURN(
+      const std::string bytes,
+      store.get_object_range(key, section.offset, section.row_count * sizeof(ImageRow)));
+  return decode_array<ImageRow>(bytes, key, section.offset, section.checksum);
 }
 
 }  // namespace kestrel::row_file

@@ -21,12 +21,16 @@ struct Section {
   TimeMs min_time_ms = 0;
 };
 
-// Returns a file with rows[i] in section section_ids[i]. Sections keep the order of their rows.
+inline constexpr std::uint64_t kNoSection = UINT64_MAX;
+
+// Returns a file with rows[i] in section section_ids[i], unless that is kNoSection. Sections keep
+// the order of their rows.
 std::string encode_row_file(std::span<const ImageRow> rows,
                             std::span<const std::uint64_t> section_ids);
 
-// Returns the non-empty sections in ascending ID.
-Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key);
+// Returns the non-empty sections in ascending ID. An upper bound of their count saves a request.
+Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key,
+                                            std::uint32_t max_section_count = 0);
 Result<std::vector<ImageRow>> read_section(store::ObjectStore& store, const std::string& key,
                                            const Section& section);
 

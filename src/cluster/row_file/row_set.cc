@@ -1,60 +1,81 @@
 #include "cluster/row_file/row_set.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "cluster/manifest/retention.h"
 
 namespace kestrel::row_file {
 namespace {
 
-constexpr std::size_t kMaxDownloadCount = 6;
+// A single-section file has up to 46 MB, and a section of a shuffle's file about 6 MB.
+constexpr std::size_t kMaxFileDownloadCount = 6;
+constexpr std::size_t kMaxSectionDownloadCount = 24;
 constexpr std::size_t kMaxUploadCount = 3;
 
 }  // namespace
 
-Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const std::string& key,
-                                             std::uint64_t section_id,
-                                             const SectionFilter& should_read) {
-  const Result<std::vector<Section>> sections = read_directory(store, key);
+Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
+                                             std::uint64_t file_index,
+                                             const SectionFilter& select_section) {
+  const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
+  const auto sections = read_directory(store, key, row_set.max_section_count());
   if (absl::IsNotFound(sections.status())) {
     return make_error(StatusCode::kDataLoss, "row file is missing: key={}", key);
   }
   RETURN_IF_ERROR(sections.status());
-  const auto section = std::ranges::find(*sections, section_id, &Section::id);
-  if (section == sections->end() || !should_read(*section)) return std::vector<ImageRow>();
+  const auto section = std::ranges::find(*sections, row_set.section_id(), &Section::id);
+  if (section == sections->end() ||
+      (select_section && select_section(*section) != SectionChoice::kRead)) {
+    return std::vector<ImageRow>();
+  }
   return read_section(store, key, *section);
 }
 
-Status read_row_set(store::ObjectStore& store, const pb::RowSet& row_set,
-                    const SectionFilter& should_read, const RowVisitor& visit) {
+Status read_row_sets(store::ObjectStore& store, const RowSets& row_sets, const RowVisitor& visit,
+                     const SectionFilter& select_section) {
+  std::vector<std::atomic<bool>> are_finished(row_sets.size());
   std::deque<std::future<Result<std::vector<ImageRow>>>> downloads;
-  for (std::uint64_t index = 0; index < row_set.file_count() || !downloads.empty();) {
-    if (index < row_set.file_count() && downloads.size() < kMaxDownloadCount) {
-      const std::string key = manifest::make_row_file_key(row_set.key_prefix(), index++);
-      downloads.push_back(std::async(std::launch::async, [&, key] {
-        return read_file_rows(store, key, row_set.section_id(), should_read);
-      }));
-      continue;
+  const auto visit_downloads = [&](std::size_t max_running_count) -> Status {
+    for (; downloads.size() > max_running_count; downloads.pop_front()) {
+      ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, downloads.front().get());
+      RETURN_IF_ERROR(visit(rows));
     }
-    ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, downloads.front().get());
-    downloads.pop_front();
-    RETURN_IF_ERROR(visit(rows));
+    return {};
+  };
+  for (int set_index = 0; set_index < row_sets.size(); ++set_index) {
+    const pb::RowSet& row_set = row_sets[set_index];
+    std::atomic<bool>& is_finished = are_finished[set_index];
+    const SectionFilter record_choice = [&](const Section& section) {
+      const SectionChoice choice = select_section ? select_section(section) : SectionChoice::kRead;
+      if (choice == SectionChoice::kSkipRest && row_set.is_sorted()) is_finished = true;
+      return choice;
+    };
+    const std::size_t max_count =
+        row_set.max_section_count() > 1 ? kMaxSectionDownloadCount : kMaxFileDownloadCount;
+    for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+      RETURN_IF_ERROR(visit_downloads(max_count - 1));
+      if (is_finished) break;
+      downloads.push_back(std::async(std::launch::async, [&store, &row_set, index, record_choice] {
+        return read_file_rows(store, row_set, index, record_choice);
+      }));
+    }
   }
-  return {};
+  return visit_downloads(0);
 }
 
 Status RowSetWriter::add_row(const ImageRow& row, std::uint64_t section_id) {
   rows_.push_back(row);
   section_ids_.push_back(section_id);
   if (rows_.size() < rows_per_file_) return {};
-  RETURN_IF_ERROR(wait_for_uploads(kMaxUploadCount - 1));
+  RETURN_IF_ERROR(uploads_.wait_for_uploads(kMaxUploadCount - 1));
   start_upload();
   return {};
 }
 
 Result<pb::RowSet> RowSetWriter::finish_files() {
   if (!rows_.empty()) start_upload();
-  RETURN_IF_ERROR(wait_for_uploads(0));
+  RETURN_IF_ERROR(uploads_.wait_for_uploads(0));
   pb::RowSet row_set;
   row_set.set_key_prefix(key_prefix_);
   row_set.set_file_count(file_count_);
@@ -62,15 +83,14 @@ Result<pb::RowSet> RowSetWriter::finish_files() {
 }
 
 void RowSetWriter::start_upload() {
-  uploads_.push_back(std::async(
-      std::launch::async,
+  uploads_.start_upload(
       [this, key = manifest::make_row_file_key(key_prefix_, file_count_++),
-       bytes = encode_row_file(rows_, section_ids_)] { return store_.put_object(key, bytes); }));
+       bytes = encode_row_file(rows_, section_ids_)] { return store_.put_object(key, bytes); });
   rows_.clear();
   section_ids_.clear();
 }
 
-Status RowSetWriter::wait_for_uploads(std::size_t max_running_count) {
+Status UploadQueue::wait_for_uploads(std::size_t max_running_count) {
   while (uploads_.size() > max_running_count) {
     const Status status = uploads_.front().get();
     uploads_.pop_front();

@@ -10,25 +10,51 @@
 
 namespace kestrel::row_file {
 
-// Returns whether to read a section. Runs concurrently on several threads.
-using SectionFilter = std::function<bool(const Section&)>;
+using RowSets = google::protobuf::RepeatedPtrField<pb::RowSet>;
+
+enum class SectionChoice {
+  kRead,
+  kSkip,
+  kSkipRest,  // Also skips the later files, if the row set is sorted.
+};
+
+// Runs concurrently on several threads.
+using SectionFilter = std::function<SectionChoice(const Section&)>;
 using RowVisitor = std::function<Status(std::span<const ImageRow>)>;
 
-// Returns one section of one file, or no rows if it has none. A missing file is kDataLoss.
-Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const std::string& key,
-                                             std::uint64_t section_id,
-                                             const SectionFilter& should_read);
+// Returns the row set's section of one file, or no rows if it has none. A missing file is
+// kDataLoss. Without `select_section`, every section is read.
+Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
+                                             std::uint64_t file_index,
+                                             const SectionFilter& select_section = {});
 
-// Passes the row set's section of each file to `visit`, in file order, on the calling thread.
-// A missing file is kDataLoss.
-Status read_row_set(store::ObjectStore& store, const pb::RowSet& row_set,
-                    const SectionFilter& should_read, const RowVisitor& visit);
+// Passes read_file_rows of each file to `visit`, in order, on the calling thread.
+Status read_row_sets(store::ObjectStore& store, const RowSets& row_sets, const RowVisitor& visit,
+                     const SectionFilter& select_section = {});
+
+// Runs each upload on its own thread. Not thread-safe. Destruction waits for them.
+class UploadQueue {
+ public:
+  template <typename Upload>
+  void start_upload(Upload upload) {
+    uploads_.push_back(std::async(std::launch::async, std::move(upload)));
+  }
+  // Returns the first error of the uploads that it waits for.
+  Status wait_for_uploads(std::size_t max_running_count);
+
+ private:
+  std::deque<std::future<Status>> uploads_;
+};
 
 // Not thread-safe. `store` must outlive the writer. Destruction waits for running uploads.
 class RowSetWriter {
  public:
-  RowSetWriter(store::ObjectStore& store, std::string key_prefix, std::size_t rows_per_file)
-      : store_(store), key_prefix_(std::move(key_prefix)), rows_per_file_(rows_per_file) {}
+  RowSetWriter(store::ObjectStore& store, std::string key_prefix, std::size_t rows_per_file,
+               std::uint64_t existing_file_count = 0)
+      : store_(store),
+        key_prefix_(std::move(key_prefix)),
+        rows_per_file_(rows_per_file),
+        file_count_(existing_file_count) {}
 
   Status add_row(const ImageRow& row, std::uint64_t section_id);
   // Makes every added row durable. The result has only key_prefix and file_count.
@@ -36,15 +62,14 @@ class RowSetWriter {
 
  private:
   void start_upload();
-  Status wait_for_uploads(std::size_t max_running_count);
 
   store::ObjectStore& store_;
   const std::string key_prefix_;
   const std::size_t rows_per_file_;
   std::vector<ImageRow> rows_;
   std::vector<std::uint64_t> section_ids_;
-  std::uint64_t file_count_ = 0;
-  std::deque<std::future<Status>> uploads_;
+  std::uint64_t file_count_;
+  UploadQueue uploads_;
 };
 
 }  // namespace kestrel::row_file

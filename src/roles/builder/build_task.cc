@@ -35,27 +35,23 @@ Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
 Result<std::shared_ptr<const routing::Router>> create_router(const TaskContext& context) {
   const pb::Manifest& manifest = *context.state.manifest;
   const pb::BuildSpec& spec = context.task.build();
-  const Tier tier = spec.is_hot() ? Tier::kHot : Tier::kCold;
-  if (const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT)) {
-    const pb::TierLayout& staged = manifest::get_staged_layout(*job, tier);
-    if (manifest::find_by_id(staged.partitions(), spec.partition_id())) {
-      return routing::Router::create(staged.routing());
-    }
-  }
-  return routing::Router::create(manifest::get_layout(manifest, tier).routing());
+  const pb::TierLayout* imported = manifest::find_imported_layout(manifest, spec);
+  return routing::Router::create(
+      (imported ? *imported : manifest::get_layout(manifest, manifest::get_tier(spec))).routing());
 }
 
 Status replay_changes(const TaskContext& context, LogPosition after_position,
                       std::vector<ImageRow>& rows) {
   if (rows.empty() || after_position >= context.state.position) return {};
-  ChangeSet changes;
+  const pb::Manifest& manifest = *context.state.manifest;
+  ChangeSet changes(manifest);
   const log_client::RecordRange range{.after_position = after_position,
                                       .through_position = context.state.position,
                                       .with_vectors = false};
   RETURN_IF_ERROR(context.read_records(range, [&](const pb::Record& record) {
-    changes.add_record(record, *context.state.manifest);
+    changes.add_record(record);
     if (changes.get_entry_count() >= kMaxChangeSetEntries) {
-      std::exchange(changes, {}).apply_to_rows(rows);
+      std::exchange(changes, ChangeSet(manifest)).apply_to_rows(rows);
     }
     return context.check_assignment();
   }));
@@ -97,8 +93,12 @@ Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFil
 // Builds the rows that pass `filter` as the next partition of `result`.
 Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
                   pb::TaskResult& result) {
-  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, filter));
+  ASSIGN_OR_RETURN(std::vector<ImageRow> rows, load_rows(context, filter));
   RETURN_IF_ERROR(check_memory(context, rows.size() * get_build_bytes_per_row(context.task)));
+  // A handoff then finds the oldest rows in the first row files.
+  if (context.task.build().is_hot() && !std::ranges::is_sorted(rows, {}, &ImageRow::position)) {
+    std::ranges::sort(rows, {}, &ImageRow::position);
+  }
   const SegmentId segment_id = context.task.build().first_segment_id() + result.partitions_size();
   pb::Partition& partition = *result.add_partitions();
   partition.set_id(partition_id);

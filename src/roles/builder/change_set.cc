@@ -5,28 +5,27 @@
 #include "cluster/record/decoding.h"
 
 namespace kestrel::builder {
-namespace {
 
-// A delete between an import's start and its reservation counts as following the imported rows.
-// No upload precedes a reservation, so it masks nothing else.
-LogPosition get_min_mask_position(const pb::Record& record, const pb::Manifest& manifest) {
-  if (!manifest.has_import_start_position() ||
-      record.first_position() <= manifest.import_start_position()) {
-    return 0;
-  }
-  return std::max(manifest.imported_through_position(), manifest.pending_import().last_position()) +
-         1;
-}
+ChangeSet::ChangeSet(const pb::Manifest& manifest)
+    : import_after_position_(manifest.has_pending_import()
+                                 ? manifest.pending_import().first_position() - 1
+                                 : manifest.earlier_uploads().last_position()),
+      import_through_position_(std::max(manifest.imported_through_position(),
+                                        manifest.pending_import().last_position())),
+      import_start_position_(manifest.has_import_start_position() ? manifest.import_start_position()
+                                                                  : import_through_position_) {}
 
-}  // namespace
-
-void ChangeSet::add_record(const pb::Record& record, const pb::Manifest& manifest) {
+void ChangeSet::add_record(const pb::Record& record) {
   const std::optional<record::RowChanges> changes = record::get_row_changes(record.write());
   if (!changes) return;
-  const LogPosition min_position = get_min_mask_position(record, manifest);
-  const auto add_masks = [&](MaskPositions& masks) {
+  const bool masks_imported_rows =
+      record.write().has_upload_images() || record.first_position() > import_start_position_;
+  const auto add_masks = [&](Masks& masks) {
     LogPosition position = record.first_position();
-    for (const std::uint64_t id : changes->ids) masks[id] = std::max(position++, min_position);
+    for (const std::uint64_t id : changes->ids) {
+      Mask& mask = masks[id];
+      mask = {position++, masks_imported_rows || mask.masks_imported_rows};
+    }
   };
   switch (changes->change) {
     case RowChange::kMaskImage:
@@ -51,9 +50,12 @@ std::size_t ChangeSet::get_entry_count() const {
 void ChangeSet::apply_to_rows(std::vector<ImageRow>& rows) const {
   if (get_entry_count() == 0) return;
   std::erase_if(rows, [&](const ImageRow& row) {
-    const auto is_masked = [&](const MaskPositions& masks, std::uint64_t id) {
+    const bool is_imported =
+        row.position > import_after_position_ && row.position <= import_through_position_;
+    const auto is_masked = [&](const Masks& masks, std::uint64_t id) {
       const auto mask = masks.find(id);
-      return mask != masks.end() && mask->second > row.position;
+      return mask != masks.end() && (mask->second.position > row.position ||
+                                     (is_imported && mask->second.masks_imported_rows));
     };
     return is_masked(image_masks_, row.image_id) || is_masked(product_masks_, row.product_id) ||
            is_masked(merchant_masks_, row.merchant_id);

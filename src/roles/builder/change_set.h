@@ -12,20 +12,32 @@ namespace kestrel::builder {
 
 class ChangeSet {
  public:
-  // Requires ascending positions. `manifest` says which deletes override a bulk import.
-  void add_record(const pb::Record& record, const pb::Manifest& manifest);
+  // `manifest` says which positions are imported, and which records override them.
+  explicit ChangeSet(const pb::Manifest& manifest);
+
+  // Requires ascending positions.
+  void add_record(const pb::Record& record);
   std::size_t get_entry_count() const;
 
   // Removes the rows that a later delete or upload masks, and sets the listing state of the rest.
+  // For an imported row, every upload counts as later, and every delete since the import began.
   // Applying records that the rows already reflect is harmless if every later record follows.
   void apply_to_rows(std::vector<ImageRow>& rows) const;
 
  private:
-  using MaskPositions = absl::flat_hash_map<std::uint64_t, LogPosition>;
+  struct Mask {
+    LogPosition position : 63;
+    bool masks_imported_rows : 1;  // Whatever their position.
+  };
+  using Masks = absl::flat_hash_map<std::uint64_t, Mask>;
 
-  MaskPositions image_masks_;
-  MaskPositions product_masks_;
-  MaskPositions merchant_masks_;
+  // The imported positions are (import_after_position_, import_through_position_].
+  LogPosition import_after_position_;
+  LogPosition import_through_position_;
+  LogPosition import_start_position_;
+  Masks image_masks_;
+  Masks product_masks_;
+  Masks merchant_masks_;
   absl::flat_hash_map<ProductId, bool> delisted_states_;
 };
 

@@ -43,9 +43,7 @@ Result<std::vector<LogPosition>> copy_intact_rows(const TaskContext& context,
   for (const pb::RowSet& row_set : segment.row_sets()) {
     for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
       RETURN_IF_ERROR(context.check_assignment());
-      const auto rows = row_file::read_file_rows(
-          context.store, manifest::make_row_file_key(row_set.key_prefix(), index),
-          row_set.section_id(), [](const row_file::Section&) { return true; });
+      const auto rows = row_file::read_file_rows(context.store, row_set, index);
       if (absl::IsDataLoss(rows.status())) continue;
       RETURN_IF_ERROR(rows.status());
       for (const ImageRow& row : *rows) {

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <spdlog/stopwatch.h>
 
+#include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
@@ -72,6 +73,8 @@ Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& 
     if (row.position > after_position) RETURN_IF_ERROR(writer.add_row(row, 0));
   }
   ASSIGN_OR_RETURN(pb::RowSet row_set, writer.finish_files());
+  row_set.set_max_section_count(1);
+  row_set.set_is_sorted(std::ranges::is_sorted(rows, {}, &ImageRow::position));
   row_set.set_after_position(after_position);
   row_set.set_through_position(through_position);
   row_set.set_reflected_position(context.state.position);
@@ -81,7 +84,7 @@ Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& 
 }  // namespace
 
 std::uint64_t get_build_bytes_per_row(const pb::Task& task) {
-  return index::kBuildBytesPerRow[task.build().is_hot() ? Tier::kHot : Tier::kCold];
+  return index::kBuildBytesPerRow[manifest::get_tier(task.build())];
 }
 
 Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,

@@ -34,6 +34,7 @@ Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
   result.set_watermark(end.position);
   result.set_watermark_time_ms(end.time_ms);
   if (end.position == task.after_position()) return result;
+  row_set.set_max_section_count(cold.partitions_size());
   row_set.set_after_position(task.after_position());
   row_set.set_through_position(end.position);
   row_set.set_reflected_position(get_input_reflected_position(context, end.position));

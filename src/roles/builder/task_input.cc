@@ -1,20 +1,25 @@
 #include "roles/builder/task_input.h"
 
+#include "cluster/manifest/time_bounds.h"
 #include "cluster/record/decoding.h"
 
 namespace kestrel::builder {
 namespace {
 
-// Applies an InputLimit. Because times never decrease with position, the input ends just before
-// the first position that is too late.
+// Applies an InputLimit. Because handoff times never decrease with position, the input ends just
+// before the first position that is too late.
 class InputSelector {
  public:
-  InputSelector(LogPosition after_position, const InputLimit& limit)
-      : after_position_(after_position), limit_(limit), end_{.position = limit.max_position} {}
+  InputSelector(const pb::Manifest& manifest, LogPosition after_position, const InputLimit& limit)
+      : manifest_(manifest),
+        after_position_(after_position),
+        limit_(limit),
+        end_{.position = limit.max_position} {}
 
   // Returns whether an item at this position and time is within the limit. Thread-safe.
   bool observe_item(LogPosition position, TimeMs time_ms) {
     if (position > limit_.max_position) return false;
+    time_ms = manifest::get_handoff_time_ms(manifest_, position, time_ms);
     const std::lock_guard lock(mutex_);
     end_.time_ms = std::max(end_.time_ms, std::min(time_ms, limit_.before_time_ms));
     if (time_ms < limit_.before_time_ms) return true;
@@ -43,6 +48,7 @@ class InputSelector {
   }
 
  private:
+  const pb::Manifest& manifest_;
   const LogPosition after_position_;
   const InputLimit limit_;
   std::mutex mutex_;
@@ -55,27 +61,33 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
                                  const row_file::RowVisitor& visit_stored_rows,
                                  const row_file::RowVisitor& visit_logged_rows) {
   const pb::Task& task = context.task;
-  InputSelector selector(task.after_position(), limit);
-  const auto should_read = [&](const row_file::Section& section) {
-    return section.max_position > task.after_position() &&
-           section.min_position <= task.log_after_position() &&
-           selector.observe_item(section.min_position, section.min_time_ms);
+  InputSelector selector(*context.state.manifest, task.after_position(), limit);
+  const auto select_section = [&](const row_file::Section& section) {
+    if (section.max_position <= task.after_position()) return row_file::SectionChoice::kSkip;
+    return section.min_position <= task.log_after_position() &&
+                   selector.observe_item(section.min_position, section.min_time_ms)
+               ? row_file::SectionChoice::kRead
+               : row_file::SectionChoice::kSkipRest;
   };
-  for (const pb::RowSet& row_set : task.row_sets()) {
-    RETURN_IF_ERROR(row_file::read_row_set(context.store, row_set, should_read, [&](auto rows) {
-      RETURN_IF_ERROR(context.check_assignment());
-      return selector.visit_selected_rows(rows, task.after_position(), task.log_after_position(),
-                                          visit_stored_rows);
-    }));
+  const auto visit_section = [&](std::span<const ImageRow> rows) {
+    RETURN_IF_ERROR(context.check_assignment());
+    return selector.visit_selected_rows(rows, task.after_position(), task.log_after_position(),
+                                        visit_stored_rows);
+  };
+  RETURN_IF_ERROR(
+      row_file::read_row_sets(context.store, task.row_sets(), visit_section, select_section));
+  if (selector.get_end().position <= task.log_after_position() || task.shuffle().skips_log()) {
+    return selector.get_end();
   }
-  if (selector.get_end().position <= task.log_after_position()) return selector.get_end();
 
   bool has_reached_limit = false;
   const Status status = context.read_records(
       {.after_position = task.log_after_position(), .through_position = limit.max_position},
       [&](const pb::Record& record) -> Status {
         RETURN_IF_ERROR(context.check_assignment());
-        has_reached_limit = !selector.observe_item(record.first_position(), record.time_ms());
+        // An import's record starts with its reserved positions, which have other times.
+        has_reached_limit = !selector.observe_item(
+            std::max(record.first_position(), task.log_after_position() + 1), record.time_ms());
         if (has_reached_limit) return absl::CancelledError("reached before_time_ms");
         ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, record::decode_rows(record));
         return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position,
@@ -87,7 +99,8 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
 
 LogPosition get_input_reflected_position(const TaskContext& context, LogPosition end_position) {
   const pb::Task& task = context.task;
-  const bool has_logged_rows = end_position > task.log_after_position();
+  const bool has_logged_rows =
+      end_position > task.log_after_position() && !task.shuffle().skips_log();
   LogPosition position = has_logged_rows ? task.log_after_position() : context.state.position;
   for (const pb::RowSet& row_set : task.row_sets()) {
     position = std::min(position, row_set.reflected_position());

@@ -11,15 +11,12 @@
 namespace kestrel::builder {
 namespace {
 
-using RowSets = google::protobuf::RepeatedPtrField<pb::RowSet>;
+using row_file::RowSets;
 
 Status verify_row_sets(const TaskContext& context, const RowSets& row_sets) {
-  for (const pb::RowSet& row_set : row_sets) {
-    RETURN_IF_ERROR(row_file::read_row_set(
-        context.store, row_set, [](const row_file::Section&) { return true; },
-        [&](std::span<const ImageRow>) { return context.check_assignment(); }));
-  }
-  return {};
+  return row_file::read_row_sets(context.store, row_sets, [&](std::span<const ImageRow>) {
+    return context.check_assignment();
+  });
 }
 
 // Returns false if `row_sets` has none of the segment's.
@@ -78,10 +75,14 @@ Result<pb::TaskResult> run_task(const TaskContext& context) {
   const pb::Task& task = context.task;
   const auto run = task.has_shuffle() ? run_shuffle_task : run_build_task;
   Result<pb::TaskResult> result = run(context);
-  if (!absl::IsDataLoss(result.status()) || task.build().keeps_row_sets()) return result;
+  const pb::Manifest& manifest = *context.state.manifest;
+  // The rows of an uncommitted import have no other copy.
+  if (!absl::IsDataLoss(result.status()) ||
+      manifest::find_imported_layout(manifest, task.build())) {
+    return result;
+  }
   spdlog::warn("replacing damaged row files: {}", get_message(result.status()));
 
-  const pb::Manifest& manifest = *context.state.manifest;
   TaskContext fallback = context;
   if (task.has_shuffle()) {
     // The snapshots that it was planned from may have been replaced.

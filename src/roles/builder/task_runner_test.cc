@@ -5,16 +5,15 @@
 #include "base/bytes.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/manifest/task_factory.h"
-#include "cluster/manifest/update.h"
+#include "cluster/manifest/time_bounds.h"
 #include "cluster/routing/router.h"
 #include "index/cold/cold_segment.h"
 #include "roles/controller/planner/job_commit.h"
 #include "roles/controller/planner/job_policy.h"
+#include "support/import_rows.h"
 #include "support/row_sets.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
-#include "tools/import/import_files.h"
-#include "tools/import/import_plan.h"
 #include "tools/import/synthetic_source.h"
 #include "tools/synthetic/embedding.h"
 
@@ -23,6 +22,9 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr TimeMs kDayMs = 86'400'000;
+constexpr TimeMs kImportTimeMs = 1000 * kDayMs;
+
 class TaskRunnerTest : public testing::Test {
  protected:
   TaskRunnerTest() {
@@ -30,12 +32,12 @@ class TaskRunnerTest : public testing::Test {
     current.set_hot_capacity_rows(100'000);
   }
 
-  // Record i has time (i + 1) * 1000.
+  // Record i has time first_time_ms + (i + 1) * 1000.
   pb::Write& add_record(std::uint64_t position_count) {
     pb::Record& record = records.emplace_back();
     record.set_first_position(position + 1);
     record.set_last_position(position += position_count);
-    record.set_time_ms(records.size() * 1000);
+    record.set_time_ms(first_time_ms + records.size() * 1000);
     return *record.mutable_write();
   }
 
@@ -50,21 +52,23 @@ class TaskRunnerTest : public testing::Test {
     }
   }
 
+  Status read_records(const log_client::RecordRange& range,
+                      const log_client::LogClient::RecordVisitor& visit) const {
+    for (const pb::Record& record : records) {
+      if (record.last_position() > range.after_position &&
+          record.first_position() <= range.through_position) {
+        RETURN_IF_ERROR(visit(record));
+      }
+    }
+    return {};
+  }
+
   Result<pb::TaskResult> run_attempt(pb::Task task) {
     task.set_attempt_id(manifest::allocate_ids(current));
     if (task.has_build()) {
       task.mutable_build()->set_first_segment_id(manifest::allocate_ids(current, 64));
       task.mutable_build()->set_first_child_id(manifest::allocate_ids(current, 64));
     }
-    const auto read_records = [&](const log_client::RecordRange& range, const auto& visit) {
-      for (const pb::Record& record : records) {
-        if (record.last_position() > range.after_position &&
-            record.first_position() <= range.through_position) {
-          RETURN_IF_ERROR(visit(record));
-        }
-      }
-      return Status();
-    };
     std::mutex compute_mutex;
     log_client::LogState state;
     state.position = position;
@@ -72,7 +76,7 @@ class TaskRunnerTest : public testing::Test {
     return run_task({.task = task,
                      .state = state,
                      .store = *store,
-                     .read_records = read_records,
+                     .read_records = std::bind_front(&TaskRunnerTest::read_records, this),
                      .check_assignment = [] { return Status(); },
                      .compute_mutex = compute_mutex,
                      .temporary_directory = directory.get_path() / "temporary",
@@ -121,28 +125,15 @@ class TaskRunnerTest : public testing::Test {
     return image_ids;
   }
 
-  // Imports the cold images [0, 300) and the hot images [300, 400), 50 to a file.
-  void start_import() {
-    const TimeMs start_time_ms = convert_days_to_ms(1000);
-    const auto source = bulk_import::make_synthetic_source("0:400", 600).value();
-    source->set_start_time(start_time_ms);
-    bulk_import::PreparedImport prepared =
-        bulk_import::prepare_import(
-            *source, current,
-            {start_time_ms, convert_days_to_ms(150), {.start_position = position}})
+  // Imports the images [0, 400), 50 to a file. By default, those before 300 are cold.
+  void start_import(double span_days = 600) {
+    if (!current.has_import_start_position()) current.set_import_start_position(position);
+    const auto source = bulk_import::make_synthetic_source("0:400", span_days).value();
+    current =
+        write_test_import({*source, *store, {.max_rows_per_batch = 50}, "work-", kImportTimeMs},
+                          current, position, std::bind_front(&TaskRunnerTest::read_records, this))
             .value();
-    prepared.plan.set_rows_per_file(50);
-    prepared.plan.set_file_count(8);
-    pb::ManifestUpdate update{};
-    update.set_expected_version(current.version());
-    *update.mutable_manifest() = current;
-    add_import_job(prepared, update);
-    current = manifest::apply_update(current, update, position + 1).value();
     add_record(401);
-    const pb::Job& job = current.jobs(0);
-    ASSERT_OK(write_import_files(*store, *source, job, current.pending_import().first_position(),
-                                 bulk_import::list_missing_files(*store, job.import_plan()).value(),
-                                 1));
   }
 
   pb::Segment build_imported_segment(Tier tier) {
@@ -155,13 +146,28 @@ class TaskRunnerTest : public testing::Test {
     return partition.segments(0);
   }
 
-  // Returns the key prefix of the import's files.
-  std::string commit_import() {
-    start_import();
-    for (const Tier tier : kTiers) build_imported_segment(tier);
-    const pb::Job job = current.jobs(0);
-    planner::commit_job(job.id(), current);
-    return job.import_plan().key_prefix();
+  void commit_import(double span_days = 600) {
+    start_import(span_days);
+    build_imported_segment(Tier::kHot);
+    if (current.jobs(0).has_staged_cold()) build_imported_segment(Tier::kCold);
+    planner::commit_job(current.jobs(0).id(), current);
+  }
+
+  // Rebuilds the tier's partition, and returns its rows by image ID.
+  std::map<ImageId, ImageRow> rebuild_rows(Tier tier) {
+    const pb::TaskResult result =
+        run_attempt(manifest::make_rewrite_task(
+                        current, tier, manifest::get_layout(current, tier).partitions(0), false))
+            .value();
+    std::map<ImageId, ImageRow> rows;
+    for (const ImageRow& row : read_rows(result.partitions(0).segments(0))) {
+      EXPECT_TRUE(rows.emplace(row.image_id, row).second) << row.image_id;
+    }
+    return rows;
+  }
+
+  const pb::Segment& get_segment(Tier tier) const {
+    return manifest::get_layout(current, tier).partitions(0).segments(0);
   }
 
   TemporaryDirectory directory;
@@ -170,6 +176,7 @@ class TaskRunnerTest : public testing::Test {
   pb::Manifest current = manifest::make_initial_manifest();
   std::deque<pb::Record> records;
   LogPosition position = 0;
+  TimeMs first_time_ms = 0;
   std::uint64_t memory_budget_bytes = 1 << 30;
 };
 
@@ -299,7 +306,7 @@ TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
 TEST_F(TaskRunnerTest, DeleteDuringAnAbortedImportWinsOverTheNextImport) {
   start_import();
   add_record(1).mutable_delete_images()->add_ids(399);
-  ASSERT_OK(bulk_import::remove_import_job(current));
+  ASSERT_OK(bulk_import::remove_import(current));
   commit_import();
   EXPECT_EQ(current.hot().partitions(0).segments(0).row_count(), 99);
   EXPECT_EQ(build_cold_segment(position).row_count(), 99);
@@ -307,10 +314,73 @@ TEST_F(TaskRunnerTest, DeleteDuringAnAbortedImportWinsOverTheNextImport) {
   EXPECT_EQ(commit_snapshot().row_count(), 100);
 }
 
+TEST_F(TaskRunnerTest, ImportAfterUploadsUndoesNoWrite) {
+  first_time_ms = kImportTimeMs;
+  upload_images(5, 7);
+  upload_images(1000, 1002);
+  start_import();
+  pb::IdList& deleted = *add_record(3).mutable_delete_images();
+  for (const ImageId id : {10, 310, 1001}) deleted.add_ids(id);
+  add_record(1).mutable_delete_products()->add_ids(synthetic::get_product_id(100));
+  upload_images(320, 321);
+  const LogPosition replaced_position = position;
+  ASSERT_OK(bulk_import::remove_import(current));
+  commit_import();
+
+  const auto cold_rows = rebuild_rows(Tier::kCold);
+  const auto hot_rows = rebuild_rows(Tier::kHot);
+  EXPECT_EQ(cold_rows.size(), get_segment(Tier::kCold).row_count());
+  EXPECT_EQ(hot_rows.size(), 98);
+  for (const ImageId id : {10, 100, 310, 1001}) {
+    EXPECT_FALSE(cold_rows.contains(id) || hot_rows.contains(id)) << id;
+  }
+  EXPECT_EQ(cold_rows.at(5).position, 1);
+  EXPECT_EQ(cold_rows.at(1000).uploaded_at_ms, kImportTimeMs + 2000);
+  EXPECT_EQ(cold_rows.at(320).position, replaced_position);
+  EXPECT_EQ(cold_rows.at(0).uploaded_at_ms, kImportTimeMs - 600 * kDayMs);
+  EXPECT_EQ(manifest::get_max_cold_time_ms(current), records[5].time_ms());
+  EXPECT_EQ(manifest::get_min_hot_time_ms(current), kImportTimeMs - 150 * kDayMs);
+}
+
+TEST_F(TaskRunnerTest, ImportOfRecentRowsKeepsBothTiersOfEarlierUploads) {
+  first_time_ms = kImportTimeMs;
+  upload_images(0, 4);
+  *current.mutable_cold()->mutable_partitions(0)->add_segments() = build_cold_segment(2);
+  current.set_watermark(2);
+  current.set_watermark_time_ms(records[0].time_ms());
+  commit_import(100);
+  EXPECT_EQ(current.watermark(), 2);
+  EXPECT_THAT(read_image_ids(get_segment(Tier::kCold)), ElementsAre(0, 1));
+  const auto hot_rows = rebuild_rows(Tier::kHot);
+  EXPECT_EQ(hot_rows.size(), 398);
+  EXPECT_EQ(hot_rows.at(3).position, 4);
+  EXPECT_EQ(manifest::get_max_cold_time_ms(current), records[0].time_ms());
+  EXPECT_EQ(manifest::get_min_hot_time_ms(current), kImportTimeMs - 100 * kDayMs);
+
+  // The earlier uploads move with the oldest imported image.
+  EXPECT_EQ(shuffle_rows(position, kImportTimeMs - 100 * kDayMs).watermark(), 2);
+  const pb::TaskResult result = shuffle_rows(position, kImportTimeMs - 50 * kDayMs);
+  EXPECT_EQ(result.watermark(), 4 + 200);
+  EXPECT_EQ(result.partitions(0).segments(0).row_count(), 198);
+}
+
+TEST_F(TaskRunnerTest, ImportBuildFailsIfItsFilesAreLost) {
+  start_import();
+  const pb::Job& job = current.jobs(0);
+  ASSERT_OK(store->delete_object(
+      manifest::make_row_file_key(job.import_plan().hot_files().key_prefix(), 0)));
+  const pb::Task task =
+      manifest::make_import_task(current, job, Tier::kHot, job.staged_hot().partitions(0).id());
+  EXPECT_TRUE(absl::IsDataLoss(run_attempt(task).status()));
+}
+
 TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
-  const std::string key_prefix = commit_import();
-  ASSERT_OK(store->delete_object(manifest::make_row_file_key(key_prefix, 0)));
-  ASSERT_OK(store->put_object(manifest::make_row_file_key(key_prefix, 6), std::string(500, 'x')));
+  commit_import();
+  const auto get_key = [&](Tier tier) {
+    return manifest::make_row_file_key(get_segment(tier).row_sets(0).key_prefix(), 0);
+  };
+  ASSERT_OK(store->delete_object(get_key(Tier::kCold)));
+  ASSERT_OK(store->put_object(get_key(Tier::kHot), std::string(500, 'x')));
   for (const ImageId id : {1, 301}) add_record(1).mutable_delete_images()->add_ids(id);
   upload_images(400, 410);
   for (const Tier tier : kTiers) {
@@ -322,7 +392,7 @@ TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
     for (const ImageRow& row : rows) {
       const Vector expected = synthetic::embed_image(row.image_id);
       EXPECT_GT(compute_dot_product(decode_half_vector(row.vector), expected), 0.999);
-      const bool was_lost = row.image_id % 300 < 50;
+      const bool was_lost = row.image_id < 50 || (row.image_id >= 300 && row.image_id < 400);
       EXPECT_TRUE(was_lost || row.vector == encode_half_vector(expected)) << row.image_id;
     }
   }

@@ -34,15 +34,10 @@ Status scrub_segment(store::ObjectStore& store, const pb::Segment& segment,
                      const std::function<void(std::uint64_t)>& throttle) {
   if (segment.has_index_file())
     RETURN_IF_ERROR(scrub_object(store, segment.index_file(), throttle));
-  for (const pb::RowSet& row_set : segment.row_sets()) {
-    RETURN_IF_ERROR(row_file::read_row_set(
-        store, row_set, [](const row_file::Section&) { return true; },
-        [&](std::span<const ImageRow> rows) {
-          throttle(rows.size_bytes());
-          return Status();
-        }));
-  }
-  return {};
+  return row_file::read_row_sets(store, segment.row_sets(), [&](std::span<const ImageRow> rows) {
+    throttle(rows.size_bytes());
+    return Status();
+  });
 }
 
 }  // namespace kestrel::controller

@@ -18,6 +18,7 @@ struct ImportArguments {
   import_file::FileSourceOptions files;
   bool should_abort = false;
   bool is_dry_run = false;
+  bool sends_uploads = false;
 };
 
 Result<bulk_import::ImportOptions> parse_options(const ImportArguments& arguments) {
@@ -36,20 +37,22 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(const ImportArgument
   if (arguments.files.json_lines_paths.empty() && arguments.files.vector_paths.empty()) {
     return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days);
   }
-  ASSIGN_OR_RETURN(auto source, import_file::FileSource::open(arguments.files));
-  fmt::print("{}\nFingerprint: {}\n", source->describe_rows(), source->get_fingerprint());
-  return source;
+  return import_file::open_file_source(arguments.files);
 }
 
 Status run_import(const ImportArguments& arguments) {
-  if (arguments.is_dry_run) return open_source(arguments).status();
+  ASSIGN_OR_RETURN(bulk_import::ImportOptions options, parse_options(arguments));
+  if (arguments.is_dry_run) {
+    ASSIGN_OR_RETURN(const auto source, open_source(arguments));
+    return source->get_fingerprint() ? Status() : bulk_import::check_rows(*source, options);
+  }
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
-  ASSIGN_OR_RETURN(bulk_import::ImportOptions options, parse_options(arguments));
   ASSIGN_OR_RETURN(options.start_position, bulk_import::get_start_position(context));
   ASSIGN_OR_RETURN(const auto source, open_source(arguments));
-  return bulk_import::import_rows(context, *source, options);
+  return arguments.sends_uploads ? bulk_import::import_as_uploads(context, *source, options)
+                                 : bulk_import::import_rows(context, *source, options);
 }
 
 }  // namespace
@@ -64,6 +67,10 @@ void add_import_command(CLI::App& app) {
   source->add_flag("--abort", arguments->should_abort, "Discard the import in progress");
   add_import_file_options(*command, *source, arguments->files);
   command->add_flag("--dry-run", arguments->is_dry_run, "Only check the input; needs no cluster")
+      ->excludes(source->get_option("--abort"));
+  command
+      ->add_flag("--as-uploads", arguments->sends_uploads,
+                 "Send ordinary uploads: they get the current time, and replace or restore images")
       ->excludes(source->get_option("--abort"));
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();

@@ -18,6 +18,10 @@ inline void add_import_file_options(CLI::App& command, CLI::App& source_group,
       ->needs(vectors);
   command.add_flag("--allow-missing-times", options.parsing.allows_missing_times,
                    "Give rows without uploaded_at the time of the import");
+  command.add_flag("--allow-ambiguous-times", options.parsing.allows_ambiguous_times,
+                   "Read a time that --time-zone repeats or skips with the earlier UTC offset");
+  command.add_option("--ignore-field", options.parsing.ignored_names,
+                     "Ignore these fields, even if they look like listing or visibility state");
   const auto set_time_zone = [&options](const std::string& name) {
     if (!absl::LoadTimeZone(name, &options.parsing.time_zone.emplace())) {
       throw CLI::ValidationError("--time-zone", "unknown time zone " + name);

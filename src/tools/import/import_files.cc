@@ -1,90 +1,192 @@
 #include "tools/import/import_files.h"
 
-#include "base/parallel.h"
+#include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/router.h"
-#include "cluster/row_file/row_file.h"
-#include "tools/import/progress_printer.h"
 
 namespace kestrel::bulk_import {
 namespace {
 
-// Threads beyond the computing ones, which keep uploads in flight.
-constexpr std::size_t kUploadThreadCount = 3;
-constexpr int kMaxUploadAttemptCount = 6;
+constexpr std::uint64_t kMaxUploadCount = 4;
+// A RowSetWriter buffers about five files.
+constexpr std::uint64_t kMaxEarlierRowsPerFile = 1 << 21;
 
-struct FileEncoder {
-  const RowSource& source;
-  const pb::ImportPlan& plan;
-  LogPosition first_position;
-  std::shared_ptr<const routing::Router> hot_router;
-  std::shared_ptr<const routing::Router> cold_router;  // Null if no row is cold.
-
-  Result<std::string> encode_file(std::uint64_t file_index) const {
-    std::uint64_t row_index = file_index * plan.rows_per_file();
-    std::vector<ImageRow> rows(std::min(plan.rows_per_file(), plan.row_count() - row_index));
-    RETURN_IF_ERROR(source.read_rows(row_index, rows));
-    std::vector<PartitionId> partition_ids;
-    partition_ids.reserve(rows.size());
-    for (ImageRow& row : rows) {
-      const auto& router = row_index < plan.cold_row_count() ? cold_router : hot_router;
-      partition_ids.push_back(router->assign_partition(row.vector));
-      row.position = first_position + row_index++;
-    }
-    return row_file::encode_row_file(rows, partition_ids);
+struct Batch {
+  explicit Batch(std::size_t row_count)
+      : storage(std::make_unique_for_overwrite<ImageRow[]>(row_count)),
+        rows(storage.get(), row_count) {
+    for (auto& ids : section_ids) ids.assign(row_count, row_file::kNoSection);
   }
+
+  std::unique_ptr<ImageRow[]> storage;
+  std::span<ImageRow> rows;
+  PerTier<std::vector<std::uint64_t>> section_ids;
 };
 
-Status put_with_retries(store::ObjectStore& store, const std::string& key, std::string_view bytes) {
-  for (int attempt = 1;; ++attempt) {
-    Status status = store.put_object(key, bytes);
-    if (!absl::IsUnavailable(status) || attempt == kMaxUploadAttemptCount) return status;
-    std::this_thread::sleep_for(std::chrono::seconds(1 << attempt));
+class ImportFileWriter {
+ public:
+  ImportFileWriter(const ImportContext& context, const pb::Manifest& manifest)
+      : context_(context),
+        manifest_(manifest),
+        job_(*manifest::find_job(manifest, pb::JOB_KIND_IMPORT)),
+        plan_(job_.import_plan()) {}
+
+  Result<pb::ImportPlan> write_files(const InputScan& scan, const DistinctRows& rows,
+                                     const RecordReader& read_records) {
+    for (const Tier tier : kTiers) {
+      ASSIGN_OR_RETURN(routers_[tier],
+                       routing::Router::create(manifest::get_staged_layout(job_, tier).routing()));
+    }
+    ASSIGN_OR_RETURN(
+        const RowRanks ranks,
+        rank_rows(context_, scan, rows,
+                  {make_stage_name("rank"), plan_.rows_per_file(), plan_.cold_row_count()}));
+    number_files(ranks);
+    RETURN_IF_ERROR(write_source_files(scan, ranks));
+    RETURN_IF_ERROR(write_earlier_files(read_records));
+    plan_.set_are_files_written(true);
+    return plan_;
   }
-}
+
+ private:
+  // These stages depend on the job, whose key prefix is random.
+  std::string make_stage_name(std::string_view name) const {
+    return fmt::format("{}{:x}", name, compute_checksum(plan_.hot_files().key_prefix()));
+  }
+
+  // A batch has a file in each tier in which it has rows.
+  void number_files(const RowRanks& ranks) {
+    for (const Tier tier : kTiers) {
+      pb::RowSet& files = manifest::get_mutable_import_files(plan_, tier);
+      std::uint64_t file_count = 0;
+      for (std::size_t index = 0; index < ranks.batch_count; ++index) {
+        file_keys_[tier].push_back(
+            ranks.count_batch_rows(index, tier) == 0
+                ? ""
+                : manifest::make_row_file_key(files.key_prefix(), file_count++));
+      }
+      files.set_file_count(file_count);
+    }
+  }
+
+  Status write_source_files(const InputScan& scan, const RowRanks& ranks) {
+    RankedRowReader reader(context_, scan, ranks);
+    const std::size_t task_count =
+        count_key_tasks(context_, scan.get_row_count(), ranks.batch_count);
+    const auto run_task = [&](std::size_t task_index, const std::string&) {
+      return write_batches(reader, get_share_begin(ranks.batch_count, task_index, task_count),
+                           get_share_begin(ranks.batch_count, task_index + 1, task_count));
+    };
+    ASSIGN_OR_RETURN(
+        const TaskResults results,
+        run_stage(context_, {make_stage_name("write"), "Writing row files", task_count, run_task}));
+    std::uint64_t input_checksum = 0;
+    for (const pb::ImportTaskResult& result : results) input_checksum += result.input_checksum();
+    return check_input_unchanged(scan, input_checksum);
+  }
+
+  // Reads a batch while earlier ones are encoded and uploaded.
+  Result<pb::ImportTaskResult> write_batches(RankedRowReader& reader, std::size_t begin,
+                                             std::size_t end) const {
+    RETURN_IF_ERROR(reader.load_ranks(begin, end));
+    const std::size_t max_upload_count = std::clamp<std::uint64_t>(
+        context_.options.max_rows_per_batch / plan_.rows_per_file(), 1, kMaxUploadCount);
+    row_file::UploadQueue uploads;
+    pb::ImportTaskResult result;
+    for (std::size_t index = begin; index < end; ++index) {
+      Batch batch(reader.get_batch_size(index));
+      ASSIGN_OR_RETURN(const std::uint64_t input_checksum,
+                       reader.read_batch(index, [&](std::size_t first_index, auto rows) {
+                         add_rows(first_index, rows, batch);
+                       }));
+      result.set_input_checksum(result.input_checksum() + input_checksum);
+      RETURN_IF_ERROR(uploads.wait_for_uploads(max_upload_count - 1));
+      uploads.start_upload([this, index, batch = std::move(batch)]() mutable {
+        return upload_batch(index, std::move(batch));
+      });
+    }
+    RETURN_IF_ERROR(uploads.wait_for_uploads(0));
+    return result;
+  }
+
+  void add_rows(std::size_t index, std::span<const ImageRow> rows, Batch& batch) const {
+    for (const ImageRow& row : rows) {
+      if (row.position != kNoRank) {
+        const Tier tier = row.position < plan_.cold_row_count() ? Tier::kCold : Tier::kHot;
+        batch.section_ids[tier][index] = routers_[tier]->assign_partition(row.vector);
+        batch.rows[index] = row;
+        batch.rows[index].position += manifest_.pending_import().first_position();
+      }
+      ++index;
+    }
+  }
+
+  Status upload_batch(std::size_t batch_index, Batch batch) const {
+    for (const Tier tier : kTiers) {
+      const std::string& key = file_keys_[tier][batch_index];
+      if (key.empty()) continue;
+      RETURN_IF_ERROR(context_.store.put_object(
+          key, row_file::encode_row_file(batch.rows, batch.section_ids[tier])));
+    }
+    return {};
+  }
+
+  Status write_earlier_files(const RecordReader& read_records) {
+    const Tier tier = manifest::get_earlier_uploads_tier(plan_);
+    pb::RowSet& files = manifest::get_mutable_import_files(plan_, tier);
+    // Without cold rows, the import leaves the cold tier as it is.
+    const LogPosition after_position = tier == Tier::kCold ? 0 : manifest_.watermark();
+    const LogPosition last_position = manifest_.pending_import().first_position() - 1;
+    const auto run_task = [&](std::size_t, const std::string&) -> Result<pb::ImportTaskResult> {
+      row_file::RowSetWriter writer(context_.store, files.key_prefix(), kMaxEarlierRowsPerFile,
+                                    files.file_count());
+      pb::ImportTaskResult result;
+      const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {
+        if (result.row_count() == 0) result.set_first_time_ms(rows.front().uploaded_at_ms);
+        result.set_last_time_ms(rows.back().uploaded_at_ms);
+        result.set_row_count(result.row_count() + rows.size());
+        for (const ImageRow& row : rows) {
+          RETURN_IF_ERROR(writer.add_row(row, routers_[tier]->assign_partition(row.vector)));
+        }
+        return {};
+      };
+      RETURN_IF_ERROR(read_uploaded_rows(read_records, after_position, last_position, write_rows));
+      ASSIGN_OR_RETURN(const pb::RowSet written, writer.finish_files());
+      result.set_file_count(written.file_count());
+      return result;
+    };
+    ASSIGN_OR_RETURN(
+        const TaskResults results,
+        run_stage(context_, {make_stage_name("earlier"), "Copying earlier uploads", 1, run_task}));
+    const pb::ImportTaskResult& result = results[0];
+    files.set_file_count(result.file_count());
+    plan_.set_earlier_row_count(result.row_count());
+    if (result.row_count() == 0 && after_position == 0) return {};
+
+    pb::EarlierUploads& earlier = *plan_.mutable_earlier_uploads();
+    earlier.set_last_position(last_position);
+    earlier.set_first_time_ms(after_position > 0 ? manifest_.first_time_ms()
+                                                 : result.first_time_ms());
+    earlier.set_last_time_ms(result.row_count() > 0 ? result.last_time_ms()
+                                                    : manifest_.watermark_time_ms());
+    earlier.set_import_first_time_ms(manifest_.pending_import().first_time_ms());
+    return {};
+  }
+
+  const ImportContext& context_;
+  const pb::Manifest& manifest_;
+  const pb::Job& job_;
+  pb::ImportPlan plan_;
+  PerTier<std::shared_ptr<const routing::Router>> routers_;
+  PerTier<std::vector<std::string>> file_keys_;  // By batch; empty if it has no file.
+};
 
 }  // namespace
 
-Result<std::vector<std::uint64_t>> list_missing_files(store::ObjectStore& store,
-                                                      const pb::ImportPlan& plan) {
-  ASSIGN_OR_RETURN(const auto objects, store.list_objects(plan.key_prefix()));
-  std::vector<std::uint64_t> file_indexes;
-  for (std::uint64_t index = 0; index < plan.file_count(); ++index) {
-    if (!std::ranges::binary_search(objects, manifest::make_row_file_key(plan.key_prefix(), index),
-                                    {}, &store::ObjectInfo::key)) {
-      file_indexes.push_back(index);
-    }
-  }
-  return file_indexes;
-}
-
-Status write_import_files(store::ObjectStore& store, const RowSource& source, const pb::Job& job,
-                          LogPosition first_position, std::span<const std::uint64_t> file_indexes,
-                          std::size_t thread_count) {
-  const pb::ImportPlan& plan = job.import_plan();
-  FileEncoder encoder{source, plan, first_position};
-  ASSIGN_OR_RETURN(encoder.hot_router, routing::Router::create(job.staged_hot().routing()));
-  if (plan.cold_row_count() > 0) {
-    ASSIGN_OR_RETURN(encoder.cold_router, routing::Router::create(job.staged_cold().routing()));
-  }
-  ProgressPrinter progress("Writing row files", 0, file_indexes.size());
-  std::vector<Status> statuses(thread_count + kUploadThreadCount);
-  std::atomic<bool> has_failed = false;
-  const auto write_file = [&](std::uint64_t file_index) -> Status {
-    ASSIGN_OR_RETURN(const std::string bytes, encoder.encode_file(file_index));
-    RETURN_IF_ERROR(
-        put_with_retries(store, manifest::make_row_file_key(plan.key_prefix(), file_index), bytes));
-    progress.add_progress(1);
-    return {};
-  };
-  run_in_parallel(statuses.size(), file_indexes.size(), 1,
-                  [&](std::size_t index, std::size_t, std::size_t thread_index) {
-                    if (has_failed) return;
-                    statuses[thread_index] = write_file(file_indexes[index]);
-                    if (!statuses[thread_index].ok()) has_failed = true;
-                  });
-  for (const Status& status : statuses) RETURN_IF_ERROR(status);
-  return {};
+Result<pb::ImportPlan> write_import_files(const ImportContext& context, const InputScan& scan,
+                                          const DistinctRows& rows, const pb::Manifest& manifest,
+                                          const RecordReader& read_records) {
+  return ImportFileWriter(context, manifest).write_files(scan, rows, read_records);
 }
 
 }  // namespace kestrel::bulk_import

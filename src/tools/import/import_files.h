@@ -1,20 +1,16 @@
-// Writes the row files of an import job. File i holds a fixed range of source rows, so any process
-// can write it, and writing it again is harmless.
+// The last stages of an import: write the rows with their positions, in one section per partition.
+// A file holds a fixed set of rows, so any process can write it, and writing it again is harmless.
 #pragma once
 
-#include "io/store/object_store.h"
-#include "tools/import/row_source.h"
+#include "tools/import/earlier_uploads.h"
+#include "tools/import/row_ranking.h"
 
 namespace kestrel::bulk_import {
 
-// Returns the indexes of the files that are not in the store.
-Result<std::vector<std::uint64_t>> list_missing_files(store::ObjectStore& store,
-                                                      const pb::ImportPlan& plan);
-
-// Assigns rows to the job's staged partitions on `thread_count` threads while uploading finished
-// files. Row 0 of `source` gets `first_position`.
-Status write_import_files(store::ObjectStore& store, const RowSource& source, const pb::Job& job,
-                          LogPosition first_position, std::span<const std::uint64_t> file_indexes,
-                          std::size_t thread_count);
+// Writes the files of the import job in `manifest`: those of the source, and then those of the
+// uploads before the reservation. Returns the job's plan with are_files_written.
+Result<pb::ImportPlan> write_import_files(const ImportContext& context, const InputScan& scan,
+                                          const DistinctRows& rows, const pb::Manifest& manifest,
+                                          const RecordReader& read_records);
 
 }  // namespace kestrel::bulk_import

@@ -3,18 +3,25 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/types.h"
+
 namespace kestrel::bulk_import {
 
 struct ImportOptions {
-  // This process handles the files or batches whose index is shard_index modulo shard_count.
+  // This process runs the shard_index-th of shard_count equal shares of each stage's tasks.
   std::uint64_t shard_index = 0;
   std::uint64_t shard_count = 1;
   std::size_t thread_count = 1;
   // 0 derives the count from the partition size limit.
   std::uint64_t hot_partition_count = 0;
   std::uint64_t cold_partition_count = 0;
-  // The commit position before the source was read. Later deletes mask imported rows.
-  std::uint64_t start_position = 0;
+  // The commit position before the source was opened. Later deletes mask imported rows.
+  LogPosition start_position = 0;
+
+  // The next two bound memory, and must be equal in all shards. A task holds up to three copies of
+  // its 32-byte keys, or of one batch of 176-byte rows.
+  std::uint64_t max_keys_per_task = 24'000'000;
+  std::uint64_t max_rows_per_batch = 5'000'000;
 };
 
 }  // namespace kestrel::bulk_import

@@ -1,9 +1,7 @@
 #include "tools/import/import_plan.h"
 
 #include <cmath>
-#include <numeric>
 
-#include "base/bytes.h"
 #include "base/secrets.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
@@ -13,52 +11,58 @@
 namespace kestrel::bulk_import {
 namespace {
 
-// The mean partition's fraction of partition_max_rows, which leaves room for imbalance and growth.
+// The mean partition's fraction of its limit, which leaves room for imbalance and growth.
 constexpr double kPartitionFill = 0.75;
-constexpr std::uint64_t kMinRowsPerFile = 1 << 16;
-constexpr std::uint64_t kMaxRowsPerFile = 1 << 20;
-constexpr std::uint64_t kTargetFileCount = 512;
+// A file's rows per partition, so that the requests of builds grow with the rows alone: 5.8 MB.
+constexpr std::uint64_t kRowsPerSection = 1 << 15;
+constexpr std::uint64_t kMinRowsPerBatch = 1 << 17;
 
-Result<ImageRow> read_row(const RowSource& source, std::uint64_t index) {
-  ImageRow row;
-  RETURN_IF_ERROR(source.read_rows(index, {&row, 1}));
-  return row;
-}
+// A uniform sample, in random order, of `row_count` rows.
+struct VectorSample {
+  std::uint64_t row_count = 0;
+  std::vector<HalfVector> vectors;
+};
 
-Result<std::uint64_t> count_rows_before(const RowSource& source, TimeMs time_ms) {
-  std::uint64_t begin = 0;
-  for (std::uint64_t end = source.get_row_count(); begin < end;) {
-    const std::uint64_t middle = std::midpoint(begin, end);
-    ASSIGN_OR_RETURN(const ImageRow row, read_row(source, middle));
-    if (row.uploaded_at_ms < time_ms) {
-      begin = middle + 1;
-    } else {
-      end = middle;
+// Uses reservoir sampling. A row that is added replaces a random one, which moves to the end.
+Result<VectorSample> sample_earlier_uploads(const ClusterState& cluster,
+                                            LogPosition after_position) {
+  VectorSample sample;
+  const auto add_rows = [&](std::span<const ImageRow> rows) {
+    for (const ImageRow& row : rows) {
+      const std::uint64_t index = mix_bits(row.position) % ++sample.row_count;
+      if (sample.vectors.size() < routing::kTrainingSampleSize) {
+        sample.vectors.push_back(row.vector);
+        std::swap(sample.vectors[index], sample.vectors.back());
+      } else if (index < sample.vectors.size()) {
+        sample.vectors[index] = row.vector;
+      }
     }
-  }
-  return begin;
+    return Status();
+  };
+  RETURN_IF_ERROR(
+      read_uploaded_rows(cluster.read_records, after_position, cluster.position, add_rows));
+  return sample;
 }
 
-// Trains a node, with placeholder IDs, on the rows [begin, end).
-Result<pb::RoutingNode> train_root(const RowSource& source, std::uint64_t begin, std::uint64_t end,
+// Trains a node, with placeholder IDs, on samples that contribute in proportion to their rows.
+Result<pb::RoutingNode> train_root(const std::vector<VectorSample>& samples,
                                    std::uint64_t partition_max_rows, std::uint64_t partition_count,
                                    std::size_t thread_count) {
-  const std::uint64_t row_count = end - begin;
+  std::uint64_t row_count = 0;
+  for (const VectorSample& sample : samples) row_count += sample.row_count;
   if (partition_count == 0) {
     partition_count = std::ceil(row_count / (partition_max_rows * kPartitionFill));
   }
   std::vector<PartitionId> child_ids(std::min(partition_count, row_count));
   if (child_ids.size() < 2) return pb::RoutingNode();
   std::iota(child_ids.begin(), child_ids.end(), 2);
-  // One row at a random offset in each of equal strata.
-  std::vector<HalfVector> sample(std::min<std::uint64_t>(row_count, routing::kTrainingSampleSize));
-  for (std::size_t index = 0; index < sample.size(); ++index) {
-    const std::uint64_t offset =
-        index * row_count / sample.size() + mix_bits(index) % (row_count / sample.size());
-    ASSIGN_OR_RETURN(const ImageRow row, read_row(source, begin + offset));
-    sample[index] = row.vector;
+  std::vector<HalfVector> vectors;
+  for (const VectorSample& sample : samples) {
+    const std::size_t count = std::min(sample.vectors.size(),
+                                       routing::kTrainingSampleSize * sample.row_count / row_count);
+    vectors.insert(vectors.end(), sample.vectors.begin(), sample.vectors.begin() + count);
   }
-  Result<pb::RoutingNode> node = routing::train_routing_node(1, child_ids, sample, thread_count);
+  Result<pb::RoutingNode> node = routing::train_routing_node(1, child_ids, vectors, thread_count);
   return absl::IsFailedPrecondition(node.status()) ? pb::RoutingNode() : node;
 }
 
@@ -78,76 +82,101 @@ pb::TierLayout make_staged_layout(pb::RoutingNode root, pb::Manifest& manifest) 
   return layout;
 }
 
+// Sets the plan's cold_row_count and earlier_row_count, and returns a sample of the earlier rows.
+Result<VectorSample> divide_tiers(const DistinctRows& rows, const ClusterState& cluster,
+                                  pb::ImportPlan& plan) {
+  const std::uint64_t max_hot_count =
+      cluster.manifest.hot_capacity_rows() - planner::get_hot_headroom_rows(cluster.manifest);
+  plan.set_cold_row_count(rows.row_count -
+                          std::min(rows.row_count - rows.aged_row_count, max_hot_count));
+  VectorSample earlier;
+  if (plan.cold_row_count() == 0) {
+    ASSIGN_OR_RETURN(earlier, sample_earlier_uploads(cluster, cluster.manifest.watermark()));
+    // One cold row takes every earlier upload with it.
+    if (earlier.row_count + rows.row_count > max_hot_count) plan.set_cold_row_count(1);
+  }
+  if (plan.cold_row_count() > 0) {
+    ASSIGN_OR_RETURN(earlier, sample_earlier_uploads(cluster, 0));
+  }
+  plan.set_earlier_row_count(earlier.row_count);
+  return earlier;
+}
+
 }  // namespace
 
-Result<PreparedImport> prepare_import(const RowSource& source, const pb::Manifest& manifest,
-                                      const PreparationOptions& options) {
-  const std::uint64_t row_count = source.get_row_count();
-  ASSIGN_OR_RETURN(const ImageRow first_row, read_row(source, 0));
-  ASSIGN_OR_RETURN(const ImageRow last_row, read_row(source, row_count - 1));
-  if (last_row.uploaded_at_ms > options.start_time_ms) {
-    return make_error(StatusCode::kInvalidArgument, "image_id={} has an uploaded_at in the future",
-                      last_row.image_id);
-  }
-  const TimeMs cutoff_time_ms = options.start_time_ms - options.hot_age_ms;
-  ASSIGN_OR_RETURN(const std::uint64_t aged_count, count_rows_before(source, cutoff_time_ms));
-  const std::uint64_t max_hot_count =
-      manifest.hot_capacity_rows() - planner::get_hot_headroom_rows(manifest);
-  const std::uint64_t cold_count = row_count - std::min(row_count - aged_count, max_hot_count);
-  ASSIGN_OR_RETURN(const ImageRow last_cold_row, read_row(source, std::max(cold_count, 1UL) - 1));
-
-  PreparedImport prepared{.start_position = options.import_options.start_position,
-                          .start_time_ms = options.start_time_ms,
-                          .first_time_ms = first_row.uploaded_at_ms,
-                          .last_time_ms = last_row.uploaded_at_ms};
+Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
+                                      const DistinctRows& rows, const ClusterState& cluster) {
+  PreparedImport prepared{.start_time_ms = context.start_time_ms,
+                          .first_time_ms = std::min(rows.first_time_ms, context.start_time_ms),
+                          .last_time_ms = std::min(rows.last_time_ms, context.start_time_ms)};
   pb::ImportPlan& plan = prepared.plan;
-  plan.set_source_fingerprint(source.get_fingerprint());
-  plan.set_row_count(row_count);
-  plan.set_cold_row_count(cold_count);
-  plan.set_watermark_time_ms(std::max(last_cold_row.uploaded_at_ms, cutoff_time_ms));
-  plan.set_rows_per_file(
-      std::clamp(row_count / kTargetFileCount, kMinRowsPerFile, kMaxRowsPerFile));
-  plan.set_file_count((row_count + plan.rows_per_file() - 1) / plan.rows_per_file());
-  const std::uint64_t max_rows = manifest.partition_max_rows();
-  const ImportOptions& counts = options.import_options;
-  ASSIGN_OR_RETURN(prepared.cold_root,
-                   train_root(source, 0, cold_count, max_rows, counts.cold_partition_count,
-                              counts.thread_count));
-  ASSIGN_OR_RETURN(prepared.hot_root, train_root(source, cold_count, row_count, max_rows,
-                                                 counts.hot_partition_count, counts.thread_count));
+  plan.set_source_fingerprint(scan.fingerprint);
+  plan.set_row_count(rows.row_count);
+  ASSIGN_OR_RETURN(VectorSample earlier, divide_tiers(rows, cluster, plan));
+  const std::uint64_t cold_count = plan.cold_row_count();
+  TimeKey last_cold_key{std::numeric_limits<TimeMs>::min(), 0, 0};
+  if (cold_count > 0) {
+    ASSIGN_OR_RETURN(last_cold_key, find_key_by_rank(context, rows, cold_count - 1));
+    plan.set_watermark_time_ms(std::max(last_cold_key.time_ms, cluster.cutoff_time_ms));
+  }
+
+  PerTier<std::vector<VectorSample>> samples;
+  samples[Tier::kCold].push_back({cold_count});
+  samples[Tier::kHot].push_back({rows.row_count - cold_count});
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> sampled_rows, read_sample(context, scan));
+  for (const ImageRow& row : sampled_rows) {
+    const bool is_hot = last_cold_key < TimeKey{row.uploaded_at_ms, row.image_id, 0};
+    samples[is_hot ? Tier::kHot : Tier::kCold][0].vectors.push_back(row.vector);
+  }
+  samples[manifest::get_earlier_uploads_tier(plan)].push_back(std::move(earlier));
+  const ImportOptions& options = context.options;
+  std::uint64_t partition_count = 0;
+  for (const Tier tier : kTiers) {
+    ASSIGN_OR_RETURN(
+        prepared.roots[tier],
+        train_root(samples[tier], manifest::get_partition_max_rows(cluster.manifest, tier),
+                   tier == Tier::kHot ? options.hot_partition_count : options.cold_partition_count,
+                   options.thread_count));
+    partition_count += prepared.roots[tier].child_ids_size();
+  }
+  plan.set_rows_per_file(std::min(std::max(partition_count * kRowsPerSection, kMinRowsPerBatch),
+                                  options.max_rows_per_batch));
   return prepared;
 }
 
 void add_import_job(const PreparedImport& prepared, pb::ManifestUpdate& update) {
   update.set_reserved_position_count(prepared.plan.row_count());
+  update.set_may_follow_uploads(true);
   pb::Manifest& manifest = *update.mutable_manifest();
-  if (!manifest.has_import_start_position()) {
-    manifest.set_import_start_position(prepared.start_position);
-  }
   manifest.mutable_pending_import()->set_first_time_ms(prepared.first_time_ms);
   manifest.mutable_pending_import()->set_last_time_ms(prepared.last_time_ms);
-  // The cluster has no images, so earlier bounds stay true and its jobs have nothing to build.
-  manifest.set_first_time_ms(std::min(manifest.first_time_ms(), prepared.first_time_ms));
-  manifest.set_watermark_time_ms(manifest.first_time_ms());
-  manifest.clear_jobs();
+  // The watermark stays until the import ends. The handoff's request remains queued.
+  manifest::erase_matching(*manifest.mutable_jobs(),
+                           [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_HANDOFF; });
 
   pb::Job& job = *manifest.add_jobs();
   job.set_id(manifest::allocate_ids(manifest));
   job.set_kind(pb::JOB_KIND_IMPORT);
   job.set_started_at_ms(prepared.start_time_ms);
-  *job.mutable_import_plan() = prepared.plan;
-  // A resumed run trusts the files that exist, so no earlier cluster may have used their names.
-  job.mutable_import_plan()->set_key_prefix(manifest::make_build_prefix(job.id()) + "import-" +
-                                            generate_random_token(4));
-  *job.mutable_staged_hot() = make_staged_layout(prepared.hot_root, manifest);
-  if (prepared.plan.cold_row_count() > 0) {
-    *job.mutable_staged_cold() = make_staged_layout(prepared.cold_root, manifest);
+  pb::ImportPlan& plan = *job.mutable_import_plan() = prepared.plan;
+  for (const Tier tier : kTiers) {
+    if (tier == Tier::kCold && plan.cold_row_count() == 0) continue;
+    const pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, tier) =
+        make_staged_layout(prepared.roots[tier], manifest);
+    // Each tier's files have their own ID, so that they are collected separately.
+    pb::RowSet& files = manifest::get_mutable_import_files(plan, tier);
+    files.set_key_prefix(manifest::make_build_prefix(manifest::allocate_ids(manifest)) + "import-" +
+                         generate_random_token(4));
+    files.set_max_section_count(staged.partitions_size());
   }
 }
 
-Status remove_import_job(pb::Manifest& manifest) {
-  if (!manifest.has_pending_import()) return absl::NotFoundError("no import is in progress");
+Status remove_import(pb::Manifest& manifest) {
+  if (!manifest.has_pending_import() && !manifest.has_import_preparation()) {
+    return absl::NotFoundError("no import is in progress");
+  }
   manifest.clear_pending_import();
+  manifest.clear_import_preparation();
   manifest::erase_matching(*manifest.mutable_jobs(),
                            [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_IMPORT; });
   return {};

@@ -1,39 +1,40 @@
-// Turns a row source into an import job, without I/O other than reading the source.
+// Divides an import's rows between the tiers, trains their routing, and edits the manifest's
+// import job.
 #pragma once
 
+#include "base/tier.h"
 #include "cluster/proto/manifest.pb.h"
-#include "tools/import/import_options.h"
-#include "tools/import/row_source.h"
+#include "tools/import/deduplication.h"
+#include "tools/import/earlier_uploads.h"
 
 namespace kestrel::bulk_import {
 
 // An import job before it has IDs. Training takes long, so it is kept across version conflicts.
 struct PreparedImport {
   pb::ImportPlan plan;
-  LogPosition start_position = 0;
   TimeMs start_time_ms = 0;
   TimeMs first_time_ms = 0;
   TimeMs last_time_ms = 0;
   // Without children if the tier needs at most one partition.
-  pb::RoutingNode hot_root;
-  pb::RoutingNode cold_root;
+  PerTier<pb::RoutingNode> roots;
 };
 
-struct PreparationOptions {
-  TimeMs start_time_ms = 0;
-  TimeMs hot_age_ms = 0;
-  ImportOptions import_options;
+struct ClusterState {
+  const pb::Manifest& manifest;
+  LogPosition position = 0;  // The log's.
+  RecordReader read_records;
+  TimeMs cutoff_time_ms = 0;  // That of DistinctRows::aged_row_count.
 };
 
-// Rows older than hot_age_ms go to the cold tier, and so do the next oldest if the rest would
-// exceed the hot capacity in `manifest`.
-Result<PreparedImport> prepare_import(const RowSource& source, const pb::Manifest& manifest,
-                                      const PreparationOptions& options);
+// Aged rows go to the cold tier, and so do the next oldest if the rest would exceed the hot
+// capacity.
+Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
+                                      const DistinctRows& rows, const ClusterState& cluster);
 
 // Makes `update` reserve the import's positions and add its job.
 void add_import_job(const PreparedImport& prepared, pb::ManifestUpdate& update);
 
 // Removes an uncommitted import. Its positions stay empty. kNotFound if there is none.
-Status remove_import_job(pb::Manifest& manifest);
+Status remove_import(pb::Manifest& manifest);
 
 }  // namespace kestrel::bulk_import

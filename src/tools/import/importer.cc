@@ -1,14 +1,16 @@
 #include "tools/import/importer.h"
 
+#include <fmt/format.h>
 #include <spdlog/stopwatch.h>
 
-#include <optional>
 #include <set>
 #include <thread>
 
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/retention.h"
 #include "tools/import/import_files.h"
 #include "tools/import/import_plan.h"
+#include "tools/import/local_workspace.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
 
@@ -21,46 +23,53 @@ constexpr auto kLogTimeout = 60s;
 constexpr auto kPollInterval = 200ms;
 constexpr auto kSlowPollInterval = 2s;
 
+struct CheckedInput {
+  InputScan scan;
+  DistinctRows rows;
+};
+
+Result<CheckedInput> check_input(const ImportContext& context,
+                                 const DeduplicationOptions& options) {
+  CheckedInput input;
+  ASSIGN_OR_RETURN(input.scan, scan_input(context));
+  ASSIGN_OR_RETURN(input.rows, deduplicate_rows(context, input.scan, options));
+  if (!input.scan.ignored_fields.empty()) {
+    fmt::print(stderr, "Ignored fields: {}\n", fmt::join(input.scan.ignored_fields, ", "));
+  }
+  if (!context.source.get_fingerprint()) fmt::print("{}", describe_rows(input.scan, input.rows));
+  return input;
+}
+
+const pb::Job* find_import_job(const pb::Manifest& manifest) {
+  return manifest::find_job(manifest, pb::JOB_KIND_IMPORT);
+}
+
+Status make_conflict_error(const pb::Job& job) {
+  return make_error(StatusCode::kFailedPrecondition,
+                    "another import is in progress ({}); resume it with the same files and "
+                    "options, or discard it with --abort",
+                    job.import_plan().source_fingerprint());
+}
+
 class Importer {
  public:
-  Importer(const config::ClusterContext& context, RowSource& source, const ImportOptions& options)
-      : context_(context), source_(source), options_(options), client_(context) {}
+  Importer(const config::ClusterContext& cluster, const RowSource& source,
+           const ImportOptions& options)
+      : cluster_(cluster),
+        source_(source),
+        options_(options),
+        client_(cluster),
+        read_records_(std::bind_front(&log_client::LogClient::read_records, &client_)) {}
 
   Status run_import() {
-    ASSIGN_OR_RETURN(pb::ManifestResponse state, wait_for_first_manifest());
-    source_.set_start_time(state.log_time_ms());
-    if (is_cluster_empty(state)) {
-      Status status = reserve_positions(state);
-      ASSIGN_OR_RETURN(state, get_manifest());
-      // Otherwise another shard or a live upload came first.
-      if (is_cluster_empty(state)) return status;
-    }
-    const pb::Manifest& manifest = state.manifest();
-    const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT);
-    if (job != nullptr && job->import_plan().source_fingerprint() != source_.get_fingerprint()) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "another import is in progress ({}); resume it, or discard it with --abort",
-                        job->import_plan().source_fingerprint());
-    }
-    if (is_committed(manifest)) {
-      fmt::print(stderr, "This source is already imported.\n");
-      return {};
-    }
-    if (job == nullptr || options_.shard_index == 0) {
-      RETURN_IF_ERROR(append_merchant_rules(client_, source_));
-    }
-    if (job == nullptr) {
-      fmt::print(stderr, "The cluster has images, so rows are uploaded with the current time.\n");
-      return upload_rows(client_, source_, options_);
-    }
-    source_.set_start_time(job->started_at_ms());
-    const pb::ImportPlan& plan = job->import_plan();
-    fmt::print(stderr, "Importing {} cold images in {} partitions and {} hot images in {}.\n",
-               plan.cold_row_count(), job->staged_cold().partitions_size(),
-               plan.row_count() - plan.cold_row_count(), job->staged_hot().partitions_size());
-    RETURN_IF_ERROR(write_files(*job, manifest.pending_import().first_position()));
-    RETURN_IF_ERROR(wait_for_other_shards(*job));
-    return wait_for_commit(*job);
+    ASSIGN_OR_RETURN(const pb::ManifestResponse state, wait_for_first_manifest());
+    RETURN_IF_ERROR(restart_unprepared_job(state.manifest()));
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, update_manifest([&](pb::Manifest& next) {
+                       return join_preparation(state.log_time_ms(), next);
+                     }));
+    preparation_ = manifest.import_preparation();
+    if (!are_files_written(manifest)) RETURN_IF_ERROR(recover_from_error(write_rows()));
+    return wait_for_commit();
   }
 
  private:
@@ -68,21 +77,38 @@ class Importer {
     return client_.get_manifest(make_deadline(kLogTimeout));
   }
 
-  static bool is_cluster_empty(const pb::ManifestResponse& state) {
-    return state.uploaded_image_count() == 0 && !state.manifest().has_pending_import() &&
-           state.manifest().imported_through_position() == 0;
+  Result<pb::Manifest> update_manifest(const std::function<Status(pb::Manifest&)>& edit) {
+    return client_.update_manifest(
+        [&](pb::ManifestUpdate& update) { return edit(*update.mutable_manifest()); },
+        make_deadline(kLogTimeout));
   }
 
-  bool is_committed(const pb::Manifest& manifest) const {
-    return manifest.imported_source_fingerprint() == source_.get_fingerprint();
+  Result<std::string> get_fingerprint() {
+    if (fingerprint_.empty()) {
+      ASSIGN_OR_RETURN(fingerprint_, compute_fingerprint(source_, options_.thread_count));
+    }
+    return fingerprint_;
   }
 
-  // Returns the job's current state, or nothing once it is committed.
-  Result<std::optional<pb::Job>> get_job(std::uint64_t job_id) {
-    ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
-    if (const pb::Job* job = manifest::find_by_id(state.manifest().jobs(), job_id)) return *job;
-    if (is_committed(state.manifest())) return std::nullopt;
-    return absl::AbortedError("the import was aborted");
+  static bool are_files_written(const pb::Manifest& manifest) {
+    const pb::Job* job = find_import_job(manifest);
+    return manifest.imported_through_position() > 0 ||
+           (job != nullptr && job->import_plan().are_files_written());
+  }
+
+  Status check_preparation(const pb::Manifest& manifest) const {
+    if (manifest.import_preparation().id() == preparation_.id()) return {};
+    return absl::AbortedError(
+        "the import was aborted, replaced by one with other files or options, or found invalid by "
+        "another shard");
+  }
+
+  // Returns the manifest while this process has files to write.
+  Result<pb::ManifestResponse> get_active_manifest() {
+    ASSIGN_OR_RETURN(pb::ManifestResponse state, get_manifest());
+    RETURN_IF_ERROR(check_preparation(state.manifest()));
+    if (are_files_written(state.manifest())) return absl::CancelledError("the files are written");
+    return state;
   }
 
   Result<pb::ManifestResponse> wait_for_first_manifest() {
@@ -94,98 +120,226 @@ class Importer {
     return absl::UnavailableError("the cluster needs a running controller and hot node");
   }
 
-  Status reserve_positions(const pb::ManifestResponse& state) {
-    const PreparationOptions options{
-        .start_time_ms = state.log_time_ms(),
-        .hot_age_ms = convert_days_to_ms(context_.cluster.settings.handoff_age_days),
-        .import_options = options_};
-    ASSIGN_OR_RETURN(PreparedImport prepared, prepare_import(source_, state.manifest(), options));
-    if (context_.cluster.settings.partition_hash_routing) {
-      prepared.hot_root.clear_centroids();
-      prepared.cold_root.clear_centroids();
+  // A job of release 0.1.0 has no preparation. The cluster finishes it if its files are written.
+  Status restart_unprepared_job(const pb::Manifest& manifest) {
+    const pb::Job* job = find_import_job(manifest);
+    if (job == nullptr || manifest.has_import_preparation()) return {};
+    ASSIGN_OR_RETURN(const std::string fingerprint, get_fingerprint());
+    if (fingerprint != job->import_plan().source_fingerprint()) return make_conflict_error(*job);
+    const auto remove_job = [&](pb::Manifest& next) {
+      const bool is_unfinished =
+          manifest::find_by_id(next.jobs(), job->id()) != nullptr && !are_files_written(next);
+      return is_unfinished ? remove_import(next) : Status();
+    };
+    return update_manifest(remove_job).status();
+  }
+
+  Status join_preparation(TimeMs time_ms, pb::Manifest& manifest) const {
+    const bool is_same_input =
+        manifest.has_import_preparation() &&
+        manifest.import_preparation().input_signature() == source_.get_signature();
+    if (const pb::Job* job = find_import_job(manifest)) {
+      return is_same_input || !manifest.has_import_preparation() ? Status()
+                                                                 : make_conflict_error(*job);
+    }
+    if (manifest.imported_through_position() > 0) return {};
+    if (!manifest.has_import_start_position() ||
+        options_.start_position < manifest.import_start_position()) {
+      manifest.set_import_start_position(options_.start_position);
+    }
+    if (is_same_input) return {};
+    pb::ImportPreparation& preparation = *manifest.mutable_import_preparation();
+    preparation.set_id(manifest::allocate_ids(manifest));
+    preparation.set_input_signature(source_.get_signature());
+    preparation.set_started_at_ms(time_ms);
+    preparation.set_scan_task_count(count_scan_tasks(source_, options_.shard_count));
+    return {};
+  }
+
+  Status write_rows() {
+    const ImportContext context{
+        .source = source_,
+        .store = *cluster_.store,
+        .options = options_,
+        // The ID alone could repeat after a restore.
+        .key_prefix = fmt::format("{}{}-", manifest::make_build_prefix(preparation_.id()),
+                                  preparation_.started_at_ms()),
+        .start_time_ms = preparation_.started_at_ms(),
+        .scan_task_count = preparation_.scan_task_count(),
+        .check_active = [this] { return get_active_manifest().status(); }};
+    const TimeMs cutoff_time_ms =
+        context.start_time_ms - convert_days_to_ms(cluster_.cluster.settings.handoff_age_days);
+    ASSIGN_OR_RETURN(const CheckedInput input, check_input(context, {cutoff_time_ms}));
+    fingerprint_ = input.scan.fingerprint;
+    // Every shard reports merchants without a mode, but only one sets modes.
+    if (options_.shard_index == 0 || source_.make_merchant_rules(input.scan.merchant_ids).empty()) {
+      RETURN_IF_ERROR(ensure_merchant_modes(client_, source_, input.scan));
+    }
+    ASSIGN_OR_RETURN(pb::ManifestResponse state, get_active_manifest());
+    if (options_.shard_index == 0 && find_import_job(state.manifest()) == nullptr) {
+      RETURN_IF_ERROR(reserve_positions(context, input, state.manifest(), cutoff_time_ms));
+    } else if (find_import_job(state.manifest()) == nullptr) {
+      fmt::print(stderr, "Waiting for shard 0/{} to train the routing.\n", options_.shard_count);
+    }
+    while (find_import_job(state.manifest()) == nullptr) {
+      std::this_thread::sleep_for(kPollInterval);
+      ASSIGN_OR_RETURN(state, get_active_manifest());
+    }
+    print_plan(*find_import_job(state.manifest()));
+    ASSIGN_OR_RETURN(
+        const pb::ImportPlan plan,
+        write_import_files(context, input.scan, input.rows, state.manifest(), read_records_));
+    const std::uint64_t job_id = find_import_job(state.manifest())->id();
+    const auto set_plan = [&](pb::Manifest& next) {
+      pb::Job* job = manifest::find_by_id(*next.mutable_jobs(), job_id);
+      if (job != nullptr) *job->mutable_import_plan() = plan;
+      return check_preparation(next);
+    };
+    return update_manifest(set_plan).status();
+  }
+
+  Status reserve_positions(const ImportContext& context, const CheckedInput& input,
+                           const pb::Manifest& manifest, TimeMs cutoff_time_ms) {
+    ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
+                     client_.confirm_commit(make_deadline(kLogTimeout)));
+    ASSIGN_OR_RETURN(
+        PreparedImport prepared,
+        prepare_import(context, input.scan, input.rows,
+                       {manifest, confirmation.commit_position(), read_records_, cutoff_time_ms}));
+    if (cluster_.cluster.settings.partition_hash_routing) {
+      for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
     }
     const auto add_job = [&](pb::ManifestUpdate& update) {
-      add_import_job(prepared, update);
+      RETURN_IF_ERROR(check_preparation(update.manifest()));
+      if (find_import_job(update.manifest()) == nullptr) add_import_job(prepared, update);
       return Status();
     };
     return client_.update_manifest(add_job, make_deadline(kLogTimeout)).status();
   }
 
-  Status write_files(const pb::Job& job, LogPosition first_position) {
-    ASSIGN_OR_RETURN(auto file_indexes, list_missing_files(*context_.store, job.import_plan()));
-    std::erase_if(file_indexes, [&](std::uint64_t index) {
-      return index % options_.shard_count != options_.shard_index;
-    });
-    return write_import_files(*context_.store, source_, job, first_position, file_indexes,
-                              options_.thread_count);
+  static void print_plan(const pb::Job& job) {
+    const pb::ImportPlan& plan = job.import_plan();
+    fmt::print(stderr, "Importing {} cold images in {} partitions and {} hot images in {}.\n",
+               plan.cold_row_count(), job.staged_cold().partitions_size(),
+               plan.row_count() - plan.cold_row_count(), job.staged_hot().partitions_size());
+    if (plan.cold_row_count() == 0 || plan.earlier_row_count() == 0) return;
+    fmt::print(stderr, "The {} images uploaded before the import move to the cold tier with it.\n",
+               plan.earlier_row_count());
   }
 
-  Status wait_for_other_shards(const pb::Job& job) {
-    for (bool has_waited = false;; has_waited = true) {
-      const auto file_indexes = list_missing_files(*context_.store, job.import_plan());
-      if (!absl::IsUnavailable(file_indexes.status())) RETURN_IF_ERROR(file_indexes.status());
-      if (file_indexes.ok() && file_indexes->empty()) break;
-      ASSIGN_OR_RETURN(const std::optional<pb::Job> current, get_job(job.id()));
-      if (!current) return {};
-      if (!has_waited) fmt::print(stderr, "Waiting for the row files of other shards.\n");
-      std::this_thread::sleep_for(kSlowPollInterval);
-    }
-    const auto mark_written = [&](pb::ManifestUpdate& update) {
-      pb::Job* current = manifest::find_by_id(*update.mutable_manifest()->mutable_jobs(), job.id());
-      if (current != nullptr) current->mutable_import_plan()->set_are_files_written(true);
-      return Status();
+  // Ignores an error if other processes have finished the work. Otherwise, discards the import if
+  // resuming it could only repeat the error, which also stops the other shards.
+  Status recover_from_error(const Status& error) {
+    if (error.ok()) return error;
+    const auto discard_import = [&](pb::Manifest& next) {
+      const bool is_permanent = absl::IsInvalidArgument(error) || absl::IsDataLoss(error);
+      return is_permanent && check_preparation(next).ok() && !are_files_written(next)
+                 ? remove_import(next)
+                 : Status();
     };
-    return client_.update_manifest(mark_written, make_deadline(kLogTimeout)).status();
+    const Result<pb::Manifest> manifest = update_manifest(discard_import);
+    if (!manifest.ok() || !are_files_written(*manifest)) return error;
+    return {};
   }
 
-  Status wait_for_commit(const pb::Job& job) {
-    const std::size_t partition_count = manifest::list_staged_partitions(job).size();
-    std::size_t built_count = manifest::count_completed_tasks(job);
+  // Returns the manifest that follows the job's end.
+  Result<pb::Manifest> wait_for_builds(const pb::Job& first) {
+    const std::size_t partition_count = manifest::list_staged_partitions(first).size();
+    std::size_t built_count = manifest::count_completed_tasks(first);
     ProgressPrinter progress("Building partitions", built_count, partition_count);
     std::set<std::string> printed_errors = {""};
     for (const Clock::time_point start_time = Clock::now();;) {
       // Each poll transfers the whole manifest, so a long import polls less often.
       std::this_thread::sleep_for(std::clamp<Clock::duration>((Clock::now() - start_time) / 20,
                                                               kPollInterval, kSlowPollInterval));
-      ASSIGN_OR_RETURN(const std::optional<pb::Job> current, get_job(job.id()));
-      const std::size_t count =
-          current ? manifest::count_completed_tasks(*current) : partition_count;
+      ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
+      const pb::Job* job = manifest::find_by_id(state.manifest().jobs(), first.id());
+      if (job == nullptr && state.manifest().imported_through_position() == 0) {
+        return absl::AbortedError("the import was aborted");
+      }
+      const std::size_t count = job ? manifest::count_completed_tasks(*job) : partition_count;
       if (count > built_count) progress.add_progress(count - std::exchange(built_count, count));
-      if (!current) return {};
-      for (const pb::Task& task : current->tasks()) {
+      if (job == nullptr) return state.manifest();
+      for (const pb::Task& task : job->tasks()) {
         if (!printed_errors.insert(task.last_error()).second) continue;
         fmt::print(stderr, "A build failed and will be retried: {}\n", task.last_error());
       }
     }
   }
 
-  const config::ClusterContext& context_;
-  RowSource& source_;
+  Status wait_for_commit() {
+    ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
+    pb::Manifest manifest = state.manifest();
+    if (!are_files_written(manifest)) return absl::AbortedError("the import was aborted");
+    std::optional<std::uint64_t> row_count;
+    if (const pb::Job* job = find_import_job(manifest)) {
+      row_count = job->import_plan().row_count();
+      ASSIGN_OR_RETURN(manifest, wait_for_builds(*job));
+    }
+    ASSIGN_OR_RETURN(const std::string fingerprint, get_fingerprint());
+    if (fingerprint != manifest.imported_source_fingerprint()) {
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "the cluster already has the bulk import of other rows ({}), and these were not "
+          "imported. Pass --as-uploads to send them as ordinary uploads, which get the current "
+          "time and replace or restore the images with the same IDs",
+          manifest.imported_source_fingerprint());
+    }
+    if (row_count) {
+      fmt::print("Imported {} images in {:.1f} s.\n", *row_count, stopwatch_);
+    } else {
+      fmt::print("This source is already imported.\n");
+    }
+    return {};
+  }
+
+  const config::ClusterContext& cluster_;
+  const RowSource& source_;
   const ImportOptions options_;
+  const spdlog::stopwatch stopwatch_;
   log_client::LogClient client_;
+  const RecordReader read_records_;
+  pb::ImportPreparation preparation_;
+  std::string fingerprint_;  // Empty until the rows are read.
 };
 
 }  // namespace
 
-Result<LogPosition> get_start_position(const config::ClusterContext& context) {
+Result<LogPosition> get_start_position(const config::ClusterContext& cluster) {
   ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
-                   log_client::LogClient(context).confirm_commit(make_deadline(kLogTimeout)));
+                   log_client::LogClient(cluster).confirm_commit(make_deadline(kLogTimeout)));
   return confirmation.commit_position();
 }
 
-Status import_rows(const config::ClusterContext& context, RowSource& source,
+Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options) {
+  return Importer(cluster, source, options).run_import();
+}
+
+Status import_as_uploads(const config::ClusterContext& cluster, const RowSource& source,
+                         const ImportOptions& options) {
   const spdlog::stopwatch stopwatch;
-  if (source.get_row_count() > 0) RETURN_IF_ERROR(Importer(context, source, options).run_import());
-  fmt::print("Imported {} images in {:.1f} s.\n", source.get_row_count(), stopwatch);
+  ASSIGN_OR_RETURN(const auto workspace,
+                   LocalWorkspace::create(source, options, get_wall_time_ms()));
+  ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));
+  log_client::LogClient client(cluster);
+  RETURN_IF_ERROR(ensure_merchant_modes(client, source, input.scan));
+  RETURN_IF_ERROR(upload_rows(client, workspace->get_context(), input.scan, input.rows, options));
+  fmt::print("Imported {} images in {:.1f} s.\n", input.rows.row_count, stopwatch);
   return {};
 }
 
-Status abort_import(const config::ClusterContext& context) {
+Status check_rows(const RowSource& source, const ImportOptions& options) {
+  ASSIGN_OR_RETURN(const auto workspace,
+                   LocalWorkspace::create(source, options, get_wall_time_ms()));
+  return check_input(workspace->get_context(), {.stores_time_keys = false}).status();
+}
+
+Status abort_import(const config::ClusterContext& cluster) {
   const auto remove_job = [](pb::ManifestUpdate& update) {
-    return remove_import_job(*update.mutable_manifest());
+    return remove_import(*update.mutable_manifest());
   };
-  return log_client::LogClient(context)
+  return log_client::LogClient(cluster)
       .update_manifest(remove_job, make_deadline(kLogTimeout))
       .status();
 }

@@ -1,4 +1,5 @@
-// Loads a row source into a running cluster. docs/import.md describes the steps.
+// Loads a row source into a running cluster. docs/import.md describes the steps. Each function
+// prints its progress to standard error and its result to standard output.
 #pragma once
 
 #include "cluster/config/node_context.h"
@@ -8,14 +9,21 @@
 namespace kestrel::bulk_import {
 
 // Returns the value for ImportOptions::start_position.
-Result<LogPosition> get_start_position(const config::ClusterContext& context);
+Result<LogPosition> get_start_position(const config::ClusterContext& cluster);
 
-// Starts, joins or resumes the import of `source`, and returns once it is committed. A cluster
-// that already has images receives the rows as uploads. Prints progress to standard error.
-Status import_rows(const config::ClusterContext& context, RowSource& source,
+// Starts, joins or resumes the bulk import of `source`, and returns once it is committed. Returns
+// kFailedPrecondition if the cluster has the bulk import of another source.
+Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options);
 
+// Sends the rows as ordinary uploads.
+Status import_as_uploads(const config::ClusterContext& cluster, const RowSource& source,
+                         const ImportOptions& options);
+
+// Validates and describes the rows.
+Status check_rows(const RowSource& source, const ImportOptions& options);
+
 // Discards an uncommitted import.
-Status abort_import(const config::ClusterContext& context);
+Status abort_import(const config::ClusterContext& cluster);
 
 }  // namespace kestrel::bulk_import

@@ -1,5 +1,7 @@
 #include "tools/import/log_upload.h"
 
+#include <fmt/format.h>
+
 #include <thread>
 
 #include "base/bytes.h"
@@ -11,10 +13,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kBatchSize = 1000;
+constexpr std::uint64_t kRowsPerWrite = 1000;
+constexpr std::uint64_t kRowsPerBatch = 250 * kRowsPerWrite;
 constexpr auto kAppendTimeout = 30s;
 // 20,000 images per second. Hot nodes must index them without delaying live uploads.
-constexpr auto kMinBatchInterval = 50ms;
+constexpr auto kMinWriteInterval = 50ms;
 
 Status append_write(log_client::LogClient& client, const pb::Write& write,
                     const std::string& idempotency_key) {
@@ -39,62 +42,88 @@ pb::Write make_upload(std::span<const ImageRow> rows) {
     upload.add_product_ids(row.product_id);
     upload.add_merchant_ids(row.merchant_id);
     upload.mutable_vectors()->append(view_object_bytes(row.vector));
+    upload.add_category_ids(row.category_id);
+  }
+  if (std::ranges::all_of(rows, [](const ImageRow& row) { return row.category_id == 0; })) {
+    upload.clear_category_ids();
   }
   return write;
 }
 
-}  // namespace
-
-Status append_merchant_rules(log_client::LogClient& client, const RowSource& source) {
-  ASSIGN_OR_RETURN(const log_client::LogState state,
-                   client.get_state(make_deadline(kAppendTimeout)));
-  for (pb::Write& write : source.get_merchant_rules()) {
-    auto& changes = *write.mutable_change_visibility()->mutable_changes();
-    manifest::erase_matching(changes, [&](const pb::VisibilityChange& change) {
-      return state.rules->has_mode(change.merchant_id());
-    });
-    if (!changes.empty()) RETURN_IF_ERROR(append_write(client, write, ""));
-  }
-  return {};
+// Returns false if the write has no change left.
+bool remove_merchants_with_mode(const visibility::RuleSet& rules, pb::Write& write) {
+  auto& changes = *write.mutable_change_visibility()->mutable_changes();
+  manifest::erase_matching(changes, [&](const pb::VisibilityChange& change) {
+    return rules.has_mode(change.merchant_id());
+  });
+  return !changes.empty();
 }
 
-Status upload_rows(log_client::LogClient& client, const RowSource& source,
-                   const ImportOptions& options) {
-  std::vector<std::uint64_t> first_indexes;
-  for (std::uint64_t index = options.shard_index * kBatchSize; index < source.get_row_count();
-       index += options.shard_count * kBatchSize) {
-    first_indexes.push_back(index);
-  }
-  std::vector<ImageRow> rows;
-  const auto read_batch = [&](std::uint64_t first_index) {
-    rows.resize(std::min(kBatchSize, source.get_row_count() - first_index));
-    return source.read_rows(first_index, rows);
-  };
+Status check_merchant_modes(const visibility::RuleSet& rules, std::vector<MerchantId> ids) {
+  constexpr std::size_t kMaxListedCount = 5;
+  std::erase_if(ids, [&](MerchantId id) { return rules.has_mode(id); });
+  if (ids.empty()) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "{} merchants have no visibility mode, so no buyer could find their images "
+                    "(merchant_id={}{}). Set their modes, or pass --merchant-mode; nothing was "
+                    "imported",
+                    ids.size(),
+                    fmt::join(std::span(ids).first(std::min(ids.size(), kMaxListedCount)), ", "),
+                    ids.size() > kMaxListedCount ? ", ..." : "");
+}
 
-  // The log would reject such a row only after earlier batches are committed.
-  ASSIGN_OR_RETURN(const log_client::LogState state,
-                   client.get_state(make_deadline(kAppendTimeout)));
-  for (const std::uint64_t first_index : first_indexes) {
-    RETURN_IF_ERROR(read_batch(first_index));
-    for (const ImageRow& row : rows) {
-      if (state.rules->has_mode(row.merchant_id)) continue;
-      return make_error(StatusCode::kFailedPrecondition,
-                        "image_id={}: merchant_id={} has no visibility mode; nothing was imported",
-                        row.image_id, row.merchant_id);
+}  // namespace
+
+Status ensure_merchant_modes(log_client::LogClient& client, const RowSource& source,
+                             const InputScan& scan) {
+  const auto get_state = [&] { return client.get_state(make_deadline(kAppendTimeout)); };
+  ASSIGN_OR_RETURN(log_client::LogState state, get_state());
+  for (pb::Write& write : source.make_merchant_rules(scan.merchant_ids)) {
+    write.mutable_change_visibility()->set_requires_no_mode(true);
+    while (remove_merchants_with_mode(*state.rules, write)) {
+      const Status status = append_write(client, write, "");
+      if (status.ok()) break;
+      // The write is repeated if a client or another shard has set one of its modes.
+      ASSIGN_OR_RETURN(state, get_state());
+      const int change_count = write.change_visibility().changes_size();
+      remove_merchants_with_mode(*state.rules, write);
+      if (write.change_visibility().changes_size() == change_count) return status;
     }
   }
+  ASSIGN_OR_RETURN(state, get_state());
+  return check_merchant_modes(*state.rules, scan.merchant_ids);
+}
 
-  ProgressPrinter progress("Uploading batches", 0, first_indexes.size());
-  for (const std::uint64_t first_index : first_indexes) {
-    const Deadline next_batch_time = make_deadline(kMinBatchInterval * options.shard_count);
-    RETURN_IF_ERROR(read_batch(first_index));
-    RETURN_IF_ERROR(
-        append_write(client, make_upload(rows),
-                     fmt::format("import {} {}", source.get_fingerprint(), first_index)));
-    progress.add_progress(1);
-    std::this_thread::sleep_until(next_batch_time);
+Status upload_rows(log_client::LogClient& client, const ImportContext& context,
+                   const InputScan& scan, const DistinctRows& rows, const ImportOptions& options) {
+  ASSIGN_OR_RETURN(const RowRanks ranks, rank_rows(context, scan, rows, {"rank", kRowsPerBatch}));
+  RankedRowReader reader(context, scan, ranks);
+  ProgressPrinter progress("Uploading", 0, rows.row_count);
+  std::uint64_t input_checksum = 0;
+  std::uint64_t write_index = 0;
+  for (std::size_t batch_index = 0; batch_index < ranks.batch_count; ++batch_index) {
+    std::vector<ImageRow> batch(reader.get_batch_size(batch_index));
+    RETURN_IF_ERROR(reader.load_ranks(batch_index, batch_index + 1));
+    ASSIGN_OR_RETURN(const std::uint64_t batch_checksum,
+                     reader.read_batch(batch_index, [&](std::size_t first_index, auto block) {
+                       std::ranges::copy(block, batch.begin() + first_index);
+                     }));
+    input_checksum += batch_checksum;
+    std::erase_if(batch, [](const ImageRow& row) { return row.position == kNoRank; });
+    for (std::size_t begin = 0; begin < batch.size(); begin += kRowsPerWrite, ++write_index) {
+      const auto part =
+          std::span(batch).subspan(begin, std::min(kRowsPerWrite, batch.size() - begin));
+      if (write_index % options.shard_count == options.shard_index) {
+        const Deadline next_write_time = make_deadline(kMinWriteInterval * options.shard_count);
+        RETURN_IF_ERROR(append_write(client, make_upload(part),
+                                     fmt::format("import {} {:x} {}", scan.fingerprint,
+                                                 context.source.get_signature(), write_index)));
+        std::this_thread::sleep_until(next_write_time);
+      }
+      progress.add_progress(part.size());
+    }
   }
-  return {};
+  return check_input_unchanged(scan, input_checksum);
 }
 
 }  // namespace kestrel::bulk_import

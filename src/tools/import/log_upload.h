@@ -2,17 +2,19 @@
 #pragma once
 
 #include "cluster/log_client/log_client.h"
-#include "tools/import/import_options.h"
-#include "tools/import/row_source.h"
+#include "tools/import/row_ranking.h"
 
 namespace kestrel::bulk_import {
 
-// Appends the source's rules for the merchants that have no mode.
-Status append_merchant_rules(log_client::LogClient& client, const RowSource& source);
+// Appends the source's rules for the merchants that have no mode. It never changes a mode. Returns
+// kFailedPrecondition if one of the rows' merchants still has none.
+Status ensure_merchant_modes(log_client::LogClient& client, const RowSource& source,
+                             const InputScan& scan);
 
-// Uploads this shard's rows, which get the current time. Waits while the hot tier is full. Each
-// batch has an idempotency key, so a repeated run within 24 hours skips what was saved.
-Status upload_rows(log_client::LogClient& client, const RowSource& source,
-                   const ImportOptions& options);
+// Uploads the share of the rows that `options` selects. They get the current time. Waits while the
+// hot tier is full. Each write has an idempotency key, so a repeated run within 24 hours skips what
+// was saved.
+Status upload_rows(log_client::LogClient& client, const ImportContext& context,
+                   const InputScan& scan, const DistinctRows& rows, const ImportOptions& options);
 
 }  // namespace kestrel::bulk_import

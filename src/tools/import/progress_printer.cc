@@ -10,7 +10,7 @@ ProgressPrinter::ProgressPrinter(std::string label, std::uint64_t initial_count,
       initial_count_(initial_count),
       total_count_(total_count),
       completed_count_(initial_count) {
-  fmt::print(stderr, "{}: {}/{}\n", label_, initial_count, total_count);
+  if (total_count > 0) fmt::print(stderr, "{}: {}/{}\n", label_, initial_count, total_count);
 }
 
 void ProgressPrinter::add_progress(std::uint64_t added_count) {

@@ -1,5 +1,10 @@
+// The input of an import: files whose rows may be in any order and may repeat an image ID.
 #pragma once
 
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -9,25 +14,55 @@
 
 namespace kestrel::bulk_import {
 
-// The rows of an import, by index. They are valid, have distinct image IDs, and are ordered by
-// upload time. The const methods are thread-safe.
+// The upload time of a row that has none. It sorts last and becomes the time of the import.
+inline constexpr TimeMs kMissingTime = std::numeric_limits<TimeMs>::max();
+
+// A row's file index times kMaxRowsPerFile, plus its index in that file.
+using RowLocation = std::uint64_t;
+inline constexpr std::uint64_t kMaxRowsPerFile = std::uint64_t{1} << 40;
+
+// Consecutive rows that have been read but not parsed.
+struct RowBlock {
+  std::size_t row_count = 0;
+  // Fills row_count valid rows, with 0 for position and is_delisted. May run on any thread while
+  // the reader exists. The error for an invalid row is kInvalidArgument.
+  std::function<Status(std::span<ImageRow>)> parse_rows;
+  // Of the last row, from 1, in a text file.
+  std::uint64_t last_line_number = 0;
+};
+
+// Reads one file from its start. Not thread-safe.
+class BlockReader {
+ public:
+  virtual ~BlockReader() = default;
+  // Returns no rows only at the end of the file.
+  virtual Result<RowBlock> read_block(std::size_t max_row_count) = 0;
+};
+
+// Thread-safe.
 class RowSource {
  public:
   virtual ~RowSource() = default;
 
-  virtual std::uint64_t get_row_count() const = 0;
-  // Short text that is equal for two sources exactly if they hold the same rows, on any machine.
-  // Shards and resumed runs of one import are matched by it.
-  virtual std::string get_fingerprint() const = 0;
-  // Sets every field of rows[i] to that of row first_index + i, with 0 for position and
-  // is_delisted.
-  virtual Status read_rows(std::uint64_t first_index, std::span<ImageRow> rows) const = 0;
+  // The approximate bytes of each file, by which shards divide the files.
+  virtual std::vector<std::uint64_t> get_file_sizes() const = 0;
+  // Matches the shards and resumed runs of one import without reading the whole input.
+  virtual std::uint64_t get_signature() const = 0;
+  // `start_time_ms` is the log time at which the import began, which is the same in every shard.
+  virtual Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
+                                                         TimeMs start_time_ms) const = 0;
+  // Names a row in an error message.
+  virtual std::string describe_row(RowLocation location) const = 0;
+  // change_visibility writes, given the rows' merchants. They apply to those that have no mode.
+  virtual std::vector<pb::Write> make_merchant_rules(
+      std::span<const MerchantId> merchant_ids) const = 0;
 
-  // Called before read_rows with the log time at which the import began, which is the same in every
-  // shard and resumed run. No upload time may be later.
-  virtual void set_start_time(TimeMs /*time_ms*/) {}
-  // change_visibility writes. They are applied only to merchants that have no mode.
-  virtual std::vector<pb::Write> get_merchant_rules() const { return {}; }
+  // Set if the rows can be identified without reading them.
+  virtual std::optional<std::string> get_fingerprint() const { return std::nullopt; }
+  // Whether rows with and without an upload time may be mixed.
+  virtual bool allows_missing_times() const { return false; }
+  // The fields that the rows parsed so far had, and that the import does not use.
+  virtual std::vector<std::string> list_ignored_fields() const { return {}; }
 };
 
 }  // namespace kestrel::bulk_import

@@ -4,44 +4,92 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/bytes.h"
 #include "tools/synthetic/merchant_rules.h"
 
 namespace kestrel::bulk_import {
 namespace {
 
 constexpr double kMaxSpanDays = 10'000;
+constexpr std::uint64_t kMaxRowCount = std::uint64_t{1} << 38;
+constexpr std::uint64_t kRowsPerFile = 1 << 18;
+// A float32 vector and a CSV row.
+constexpr std::uint64_t kBytesPerRow = 300;
 
-class SyntheticSource final : public RowSource {
+struct ImageRange {
+  ImageId first_id;
+  std::uint64_t row_count;
+  TimeMs span_ms;
+};
+
+class SyntheticReader final : public BlockReader {
  public:
-  SyntheticSource(ImageId first_id, ImageId end_id, TimeMs span_ms)
-      : first_id_(first_id), row_count_(end_id - first_id), span_ms_(span_ms) {}
+  SyntheticReader(const ImageRange& range, std::size_t file_index, TimeMs end_time_ms)
+      : range_(range),
+        first_time_ms_(end_time_ms - range.span_ms),
+        next_index_(file_index * kRowsPerFile),
+        end_index_(std::min(next_index_ + kRowsPerFile, range.row_count)) {}
 
-  std::uint64_t get_row_count() const override { return row_count_; }
-
-  std::string get_fingerprint() const override {
-    return fmt::format("synthetic {}:{} span_ms={}", first_id_, first_id_ + row_count_, span_ms_);
+  Result<RowBlock> read_block(std::size_t max_row_count) override {
+    const RowBlock block{std::min(max_row_count, end_index_ - next_index_),
+                         std::bind_front(&SyntheticReader::generate_rows, this, next_index_)};
+    next_index_ += block.row_count;
+    return block;
   }
 
-  Status read_rows(std::uint64_t first_index, std::span<ImageRow> rows) const override {
-    std::uint64_t index = first_index;
+ private:
+  Status generate_rows(std::uint64_t index, std::span<ImageRow> rows) const {
     for (ImageRow& row : rows) {
-      const auto offset_ms = static_cast<TimeMs>(absl::uint128(index) * span_ms_ / row_count_);
-      row = synthetic::make_image_row(first_id_ + index++, 0, end_time_ms_ - span_ms_ + offset_ms);
+      const auto offset_ms =
+          static_cast<TimeMs>(absl::uint128(index) * range_.span_ms / range_.row_count);
+      row = synthetic::make_image_row(range_.first_id + index++, 0, first_time_ms_ + offset_ms);
     }
     return {};
   }
 
-  void set_start_time(TimeMs time_ms) override { end_time_ms_ = time_ms; }
+  const ImageRange range_;
+  const TimeMs first_time_ms_;
+  std::uint64_t next_index_;
+  const std::uint64_t end_index_;
+};
 
-  std::vector<pb::Write> get_merchant_rules() const override {
+class SyntheticSource final : public RowSource {
+ public:
+  explicit SyntheticSource(const ImageRange& range) : range_(range) {}
+
+  std::vector<std::uint64_t> get_file_sizes() const override {
+    std::vector<std::uint64_t> sizes;
+    for (std::uint64_t index = 0; index < range_.row_count; index += kRowsPerFile) {
+      sizes.push_back(std::min(kRowsPerFile, range_.row_count - index) * kBytesPerRow);
+    }
+    return sizes;
+  }
+
+  std::uint64_t get_signature() const override {
+    return compute_checksum(view_object_bytes(range_));
+  }
+
+  Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
+                                                 TimeMs start_time_ms) const override {
+    return std::make_unique<SyntheticReader>(range_, file_index, start_time_ms);
+  }
+
+  std::string describe_row(RowLocation location) const override {
+    return fmt::format("synthetic row {}",
+                       location / kMaxRowsPerFile * kRowsPerFile + location % kMaxRowsPerFile);
+  }
+
+  std::vector<pb::Write> make_merchant_rules(std::span<const MerchantId>) const override {
     return synthetic::make_merchant_rule_writes();
   }
 
+  std::optional<std::string> get_fingerprint() const override {
+    return fmt::format("synthetic {}:{} span_ms={}", range_.first_id,
+                       range_.first_id + range_.row_count, range_.span_ms);
+  }
+
  private:
-  const ImageId first_id_;
-  const std::uint64_t row_count_;
-  const TimeMs span_ms_;
-  TimeMs end_time_ms_ = 0;
+  const ImageRange range_;
 };
 
 }  // namespace
@@ -56,11 +104,16 @@ Result<std::unique_ptr<RowSource>> make_synthetic_source(const std::string& id_r
     return make_error(StatusCode::kInvalidArgument, "'{}' is not FIRST:END with FIRST < END",
                       id_range);
   }
+  if (end_id - first_id > kMaxRowCount) {
+    return make_error(StatusCode::kInvalidArgument, "'{}' has more than {} images", id_range,
+                      kMaxRowCount);
+  }
   if (!(span_days >= 0 && span_days <= kMaxSpanDays)) {
     return make_error(StatusCode::kInvalidArgument, "span_days={} is outside [0, {}]", span_days,
                       kMaxSpanDays);
   }
-  return std::make_unique<SyntheticSource>(first_id, end_id, convert_days_to_ms(span_days));
+  return std::make_unique<SyntheticSource>(
+      ImageRange{first_id, end_id - first_id, convert_days_to_ms(span_days)});
 }
 
 }  // namespace kestrel::bulk_import

@@ -6,15 +6,25 @@ namespace kestrel::planner {
 namespace {
 
 void commit_import(const pb::Job& job, pb::Manifest& manifest) {
+  const pb::ImportPlan& plan = job.import_plan();
+  const pb::PendingImport& pending = manifest.pending_import();
+  const bool has_cold_rows = plan.cold_row_count() > 0;
   *manifest.mutable_hot() = job.staged_hot();
-  if (job.import_plan().cold_row_count() > 0) *manifest.mutable_cold() = job.staged_cold();
+  if (has_cold_rows) *manifest.mutable_cold() = job.staged_cold();
   manifest.set_watermark(manifest::get_import_watermark(manifest, job));
-  manifest.set_watermark_time_ms(job.import_plan().watermark_time_ms());
-  manifest.set_imported_through_position(manifest.pending_import().last_position());
-  manifest.set_imported_source_fingerprint(job.import_plan().source_fingerprint());
+  manifest.set_watermark_time_ms(
+      has_cold_rows ? plan.watermark_time_ms()
+                    : std::min(manifest.watermark_time_ms(), pending.first_time_ms()));
+  manifest.set_first_time_ms(std::min(manifest.first_time_ms(), pending.first_time_ms()));
+  if (plan.has_earlier_uploads()) *manifest.mutable_earlier_uploads() = plan.earlier_uploads();
+  manifest.set_imported_through_position(pending.last_position());
+  manifest.set_imported_source_fingerprint(plan.source_fingerprint());
   manifest.clear_pending_import();
-  // Any other job rewrites a hot partition that no longer exists.
-  manifest.clear_jobs();
+  manifest.clear_import_preparation();
+  // The other jobs rewrite one partition each.
+  manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& other) {
+    return manifest::find_by_id(manifest.cold().partitions(), other.partition_id()) == nullptr;
+  });
 }
 
 void commit_handoff(const pb::Job& job, pb::Manifest& manifest) {
@@ -29,7 +39,7 @@ void commit_handoff(const pb::Job& job, pb::Manifest& manifest) {
 }
 
 void commit_rewrite(const pb::Job& job, pb::Manifest& manifest) {
-  const Tier tier = job.tasks(0).build().is_hot() ? Tier::kHot : Tier::kCold;
+  const Tier tier = manifest::get_tier(job.tasks(0).build());
   const pb::TierLayout& staged = manifest::get_staged_layout(job, tier);
   pb::TierLayout& layout = manifest::get_mutable_layout(manifest, tier);
   if (staged.has_routing()) {

@@ -1,5 +1,7 @@
 #include "tools/import/file/csv_file.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <map>
 
@@ -10,7 +12,7 @@ namespace {
 
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr std::uint64_t kMaxHeaderLineNumber = 100;
-constexpr std::size_t kMaxCellBytes = 1 << 20;
+constexpr std::size_t kMaxRecordBytes = 1 << 20;
 
 using Cells = std::vector<std::string>;
 
@@ -48,11 +50,12 @@ std::size_t count_used_cells(const Cells& cells) {
   return count;
 }
 
-class CsvReader {
+class CsvReader final : public bulk_import::BlockReader {
  public:
-  explicit CsvReader(LineReader lines) : lines_(std::move(lines)) {}
+  CsvReader(LineReader lines, VectorFile vectors, const ParseOptions& options)
+      : lines_(std::move(lines)), vectors_(std::move(vectors)), options_(options) {}
 
-  Status read_header() {
+  Status read_header(IgnoredFields& ignored_fields) {
     while (lines_.get_line_number() < kMaxHeaderLineNumber) {
       ASSIGN_OR_RETURN(const auto line, lines_.read_line());
       if (!line) break;
@@ -62,7 +65,7 @@ class CsvReader {
         split_line(*line, delimiter, header_, is_quoted);
         delimiter_ = delimiter;
         if (std::ranges::count(header_, kImageId, find_field) > 0) {
-          return add_row_context(map_columns(), lines_.get_line_number());
+          return add_row_context(map_columns(ignored_fields), lines_.get_line_number());
         }
       }
     }
@@ -71,36 +74,41 @@ class CsvReader {
         "uploaded_at");
   }
 
-  // Returns the next data row, which is valid until the next call, or nothing at the end.
-  Result<std::optional<RawRow>> read_row() {
-    do {
-      RETURN_IF_ERROR(read_cells());
-      if (cells_.empty()) return std::nullopt;
-    } while (count_used_cells(cells_) == 0 || cells_ == header_);
-    if (count_used_cells(cells_) > header_.size() || cells_.size() < min_cell_count_) {
-      return make_error(StatusCode::kInvalidArgument, "row {}: has {} cells, but the header has {}",
-                        row_number_, cells_.size(), header_.size());
+  Result<bulk_import::RowBlock> read_block(std::size_t max_row_count) override {
+    const std::uint64_t first_row_index = row_count_;
+    TextRecords records;
+    while (!records.is_full(max_row_count)) {
+      ASSIGN_OR_RETURN(const auto text, read_data_record());
+      if (text && ++row_count_ <= vectors_.get_row_count()) {
+        records.add_record(*text, record_line_number_);
+      } else if (!text || records.get_count() > 0) {
+        break;
+      }
     }
-    RawRow row;
-    row.unknown_field = unknown_column_;
-    for (const auto& [field, column] : columns_) row.texts[field] = cells_[column];
-    return row;
+    if (records.get_count() == 0 && row_count_ != vectors_.get_row_count()) {
+      return make_error(StatusCode::kInvalidArgument, "has {} data rows, but {} has {} vectors",
+                        row_count_, vectors_.get_path().string(), vectors_.get_row_count());
+    }
+    bulk_import::RowBlock block{records.get_count(), {}, records.get_last_line_number()};
+    block.parse_rows =
+        std::bind_front(&CsvReader::parse_rows, this, std::move(records), first_row_index);
+    return block;
   }
 
-  std::uint64_t get_row_number() const { return row_number_; }
-
  private:
-  Status map_columns() {
+  Status map_columns(IgnoredFields& ignored_fields) {
     for (std::size_t column = 0; column < header_.size(); ++column) {
       const std::optional<Field> field = find_field(header_[column]);
       if (!field || field == kVector) {
-        if (!header_[column].empty()) unknown_column_ = header_[column];
+        if (header_[column].empty()) continue;
+        unknown_columns_.emplace(column, make_unknown_field(header_[column], options_));
+        ignored_fields.add_name(header_[column]);
         continue;
       }
       if (!columns_.emplace(*field, column).second) {
         return make_error(StatusCode::kInvalidArgument, "{}: appears twice", kFieldNames[*field]);
       }
-      min_cell_count_ = column + 1;
+      if (field != kCategoryId) min_cell_count_ = column + 1;
     }
     for (const Field field : {kProductId, kMerchantId}) {
       if (columns_.contains(field)) continue;
@@ -110,52 +118,104 @@ class CsvReader {
     return {};
   }
 
-  // Leaves cells_ empty at the end of the file.
-  Status read_cells() {
+  // Returns the text of the next record that is neither blank nor a repeated header, or nothing at
+  // the end of the file. It is valid until the next call.
+  Result<std::optional<std::string_view>> read_data_record() {
+    while (true) {
+      ASSIGN_OR_RETURN(const auto line, lines_.read_line());
+      if (!line) return line;
+      record_line_number_ = lines_.get_line_number();
+      // One thread at a time runs this, so most rows are not split here.
+      if (!line->empty() && absl::ascii_isdigit(line->front()) &&
+          !header_[0].starts_with(line->front()) && line->find('"') == std::string_view::npos) {
+        return line;
+      }
+      RETURN_IF_ERROR(read_continued_record(*line));
+      if (count_used_cells(cells_) > 0 && cells_ != header_) return record_;
+    }
+  }
+
+  // Sets record_ and cells_.
+  Status read_continued_record(std::string_view first_line) {
+    record_ = first_line;
     cells_.clear();
-    row_number_ = lines_.get_line_number() + 1;
     bool is_quoted = false;
-    do {
+    split_line(first_line, delimiter_, cells_, is_quoted);
+    while (is_quoted && record_.size() < kMaxRecordBytes) {
       ASSIGN_OR_RETURN(const auto line, lines_.read_line());
       if (!line) break;
+      (record_ += '\n') += *line;
       split_line(*line, delimiter_, cells_, is_quoted);
-    } while (is_quoted && cells_.back().size() < kMaxCellBytes);
+    }
     if (!is_quoted) return {};
     return make_error(StatusCode::kInvalidArgument, "row {}: cell {} has no closing quote",
-                      row_number_, cells_.size());
+                      record_line_number_, cells_.size());
+  }
+
+  // `cells` is a buffer.
+  Result<ImageRow> parse_record(std::string_view text, std::span<const double> vector,
+                                Cells& cells) const {
+    bool is_quoted = false;
+    cells.clear();
+    split_line(text, delimiter_, cells, is_quoted);
+    if (count_used_cells(cells) > header_.size() || cells.size() < min_cell_count_) {
+      return make_error(StatusCode::kInvalidArgument, "has {} cells, but the header has {}",
+                        cells.size(), header_.size());
+    }
+    cells.resize(header_.size());
+    RawRow raw{.vector = vector};
+    for (const auto& [field, column] : columns_) raw.texts[field] = cells[column];
+    for (const auto& [column, field] : unknown_columns_) {
+      raw.unknown_texts.emplace_back(&field, cells[column]);
+    }
+    return parse_row(raw, options_);
+  }
+
+  Status parse_rows(const TextRecords& records, std::uint64_t first_row_index,
+                    std::span<ImageRow> rows) const {
+    ASSIGN_OR_RETURN(VectorBlock vectors, vectors_.read_block(first_row_index, rows.size()));
+    Cells cells;
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const std::span<const double> vector = vectors.get_vector(index);
+      const Result<ImageRow> row = parse_record(records.get_text(index), vector, cells);
+      if (row.ok()) {
+        rows[index] = *row;
+        continue;
+      }
+      Status status = add_row_context(row.status(), records.get_line_number(index));
+      if (normalize_vector(vector).ok()) return status;
+      return make_error(status.code(), "{} (index {} of {})", get_message(status),
+                        first_row_index + index, vectors_.get_path().string());
+    }
+    return {};
   }
 
   LineReader lines_;
+  const VectorFile vectors_;
+  const ParseOptions& options_;
+  // Constant after read_header.
   char delimiter_ = ',';
   Cells header_;
   std::map<Field, std::size_t> columns_;
+  std::map<std::size_t, UnknownField> unknown_columns_;
   std::size_t min_cell_count_ = 0;
-  std::string unknown_column_;
+
+  std::string record_;
   Cells cells_;
-  std::uint64_t row_number_ = 0;
+  std::uint64_t record_line_number_ = 0;
+  std::uint64_t row_count_ = 0;
 };
 
 }  // namespace
 
-Status read_csv_file(const Path& path, VectorFile& vectors, const RowVisitor& visit) {
+Result<std::unique_ptr<bulk_import::BlockReader>> open_csv_file(const Path& path,
+                                                                VectorFile vectors,
+                                                                const ParseOptions& options,
+                                                                IgnoredFields& ignored_fields) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::open(path));
-  CsvReader reader(std::move(lines));
-  RETURN_IF_ERROR(reader.read_header());
-  std::uint64_t row_count = 0;
-  for (;; ++row_count) {
-    ASSIGN_OR_RETURN(std::optional<RawRow> row, reader.read_row());
-    if (!row) break;
-    if (row_count >= vectors.get_row_count()) continue;
-    ASSIGN_OR_RETURN(row->vector, vectors.read_vector(row_count));
-    Status status = add_row_context(visit(*row, reader.get_row_number()), reader.get_row_number());
-    if (status.ok()) continue;
-    if (normalize_vector(row->vector).ok()) return status;
-    return make_error(status.code(), "{} (index {} of {})", get_message(status), row_count,
-                      vectors.get_path().string());
-  }
-  if (row_count == vectors.get_row_count()) return {};
-  return make_error(StatusCode::kInvalidArgument, "has {} data rows, but {} has {} vectors",
-                    row_count, vectors.get_path().string(), vectors.get_row_count());
+  auto reader = std::make_unique<CsvReader>(std::move(lines), std::move(vectors), options);
+  RETURN_IF_ERROR(reader->read_header(ignored_fields));
+  return reader;
 }
 
 }  // namespace kestrel::import_file

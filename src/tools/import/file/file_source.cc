@@ -1,157 +1,182 @@
 #include "tools/import/file/file_source.h"
 
-#include <algorithm>
+#include <fstream>
 
 #include "base/bytes.h"
+#include "base/secrets.h"
 #include "tools/import/file/csv_file.h"
 #include "tools/import/file/json_lines_file.h"
 
 namespace kestrel::import_file {
 namespace {
 
-constexpr std::uint64_t kLocationsPerFile = 1ULL << 40;
+using bulk_import::BlockReader;
+using bulk_import::RowBlock;
+
 constexpr int kMerchantsPerWrite = 1000;
+constexpr std::uint64_t kSignatureBytes = 4096;
 
-std::uint64_t hash_row(ImageRow row) {
-  row.position = 0;
-  return compute_checksum(view_object_bytes(row));
+struct InputPath {
+  std::string name;
+  Path path;
+  File copy;  // Of a pipe.
+};
+
+Result<File> copy_to_unlinked_file(const Path& source) {
+  const Path path =
+      std::filesystem::temp_directory_path() / ("kestrel-import-" + generate_random_token(8));
+  ASSIGN_OR_RETURN(File copy, File::open(path, O_RDWR | O_CREAT | O_EXCL));
+  std::filesystem::remove(path);
+  std::ifstream input(source, std::ios::binary);
+  std::string buffer(1 << 20, '\0');
+  for (std::uint64_t offset = 0; input; offset += input.gcount()) {
+    input.read(buffer.data(), buffer.size());
+    RETURN_IF_ERROR(copy.write_at(offset, std::string_view(buffer).substr(0, input.gcount())));
+  }
+  if (!input.eof()) return make_file_error(errno, "read", source);
+  return copy;
 }
 
-std::string format_time(TimeMs time_ms) {
-  if (time_ms == kMissingTime) return "now";
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
+Status add_file_context(const Status& status, const std::string& name) {
+  return status.ok() ? status : make_error(status.code(), "{}: {}", name, get_message(status));
 }
+
+// Prefixes errors with the file's name.
+class NamedReader final : public BlockReader {
+ public:
+  NamedReader(std::unique_ptr<BlockReader> reader, std::string name)
+      : reader_(std::move(reader)), name_(std::move(name)) {}
+
+  Result<RowBlock> read_block(std::size_t max_row_count) override {
+    Result<RowBlock> block = reader_->read_block(max_row_count);
+    RETURN_IF_ERROR(add_file_context(block.status(), name_));
+    block->parse_rows = [this, parse = std::move(block->parse_rows)](std::span<ImageRow> rows) {
+      return add_file_context(parse(rows), name_);
+    };
+    return block;
+  }
+
+ private:
+  const std::unique_ptr<BlockReader> reader_;
+  const std::string name_;
+};
+
+class FileSource final : public bulk_import::RowSource {
+ public:
+  explicit FileSource(FileSourceOptions options) : options_(std::move(options)) {}
+
+  Status add_files() {
+    const ParseOptions& parsing = options_.parsing;
+    signature_ =
+        compute_checksum(fmt::format("{} {}", parsing.time_zone ? parsing.time_zone->name() : "",
+                                     parsing.allows_ambiguous_times));
+    for (std::size_t index = 0; index < options_.csv_paths.size(); ++index) {
+      sizes_.push_back(0);
+      ASSIGN_OR_RETURN(text_files_.emplace_back(), add_file(options_.csv_paths[index]));
+      ASSIGN_OR_RETURN(vector_files_.emplace_back(), add_file(options_.vector_paths[index]));
+    }
+    for (const std::string& name : options_.json_lines_paths) {
+      sizes_.push_back(0);
+      ASSIGN_OR_RETURN(text_files_.emplace_back(), add_file(name));
+    }
+    return {};
+  }
+
+  std::vector<std::uint64_t> get_file_sizes() const override { return sizes_; }
+  std::uint64_t get_signature() const override { return signature_; }
+
+  Result<std::unique_ptr<BlockReader>> open_file(std::size_t file_index,
+                                                 TimeMs /*start_time_ms*/) const override {
+    const InputPath& text = text_files_[file_index];
+    Result<std::unique_ptr<BlockReader>> reader;
+    if (file_index < vector_files_.size()) {
+      ASSIGN_OR_RETURN(VectorFile vectors, VectorFile::open(vector_files_[file_index].path));
+      reader = open_csv_file(text.path, std::move(vectors), options_.parsing, ignored_fields_);
+    } else {
+      reader = open_json_lines_file(text.path, options_.parsing, ignored_fields_);
+    }
+    RETURN_IF_ERROR(add_file_context(reader.status(), text.name));
+    return std::make_unique<NamedReader>(*std::move(reader), text.name);
+  }
+
+  std::string describe_row(bulk_import::RowLocation location) const override {
+    const std::size_t file_index = location / bulk_import::kMaxRowsPerFile;
+    const auto line_number = find_line_number(file_index, location % bulk_import::kMaxRowsPerFile);
+    return line_number.ok() ? fmt::format("{}: row {}", text_files_[file_index].name, *line_number)
+                            : get_message(line_number.status());
+  }
+
+  std::vector<pb::Write> make_merchant_rules(
+      std::span<const MerchantId> merchant_ids) const override {
+    std::vector<pb::Write> writes;
+    if (options_.merchant_mode == pb::MERCHANT_MODE_UNSPECIFIED) return writes;
+    for (const MerchantId merchant_id : merchant_ids) {
+      if (writes.empty() ||
+          writes.back().change_visibility().changes_size() == kMerchantsPerWrite) {
+        writes.emplace_back();
+      }
+      pb::VisibilityChange& change = *writes.back().mutable_change_visibility()->add_changes();
+      change.set_merchant_id(merchant_id);
+      change.set_mode(options_.merchant_mode);
+    }
+    return writes;
+  }
+
+  bool allows_missing_times() const override { return options_.parsing.allows_missing_times; }
+  std::vector<std::string> list_ignored_fields() const override {
+    return ignored_fields_.list_names();
+  }
+
+ private:
+  // Adds the file to the signature and to the last size.
+  Result<InputPath> add_file(const std::string& name) {
+    InputPath input{name, name};
+    std::error_code ignored_error;
+    if (std::filesystem::is_other(input.path, ignored_error)) {
+      ASSIGN_OR_RETURN(input.copy, copy_to_unlinked_file(input.path));
+      input.path = fmt::format("/proc/self/fd/{}", input.copy.get_descriptor());
+    }
+    ASSIGN_OR_RETURN(const File file, File::open(input.path, O_RDONLY));
+    ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+    sizes_.back() += size;
+    std::string bytes(std::min(size, kSignatureBytes), '\0');
+    for (const std::uint64_t offset : {std::uint64_t{0}, size - bytes.size()}) {
+      RETURN_IF_ERROR(file.read_at(offset, bytes.data(), bytes.size()));
+      signature_ = compute_checksum(bytes, signature_ + size);
+    }
+    return input;
+  }
+
+  Result<std::uint64_t> find_line_number(std::size_t file_index, std::uint64_t row_index) const {
+    constexpr std::uint64_t kRowsPerBlock = 4096;
+    ASSIGN_OR_RETURN(const auto reader, open_file(file_index, 0));
+    for (std::uint64_t remaining_count = row_index + 1;;) {
+      ASSIGN_OR_RETURN(const RowBlock block,
+                       reader->read_block(std::min(remaining_count, kRowsPerBlock)));
+      remaining_count -= block.row_count;
+      if (remaining_count == 0 || block.row_count == 0) return block.last_line_number;
+    }
+  }
+
+  const FileSourceOptions options_;
+  std::vector<InputPath> text_files_;  // The CSV files come first.
+  std::vector<InputPath> vector_files_;
+  std::vector<std::uint64_t> sizes_;
+  std::uint64_t signature_ = 0;
+  mutable IgnoredFields ignored_fields_;
+};
 
 }  // namespace
 
-Result<std::unique_ptr<FileSource>> FileSource::open(FileSourceOptions options) {
+Result<std::unique_ptr<bulk_import::RowSource>> open_file_source(FileSourceOptions options) {
   if (options.csv_paths.size() != options.vector_paths.size()) {
     return make_error(StatusCode::kInvalidArgument,
                       "each --vectors file needs one --csv file, got {} and {}",
                       options.vector_paths.size(), options.csv_paths.size());
   }
-  const std::size_t file_count = options.csv_paths.size() + options.json_lines_paths.size();
-  auto source = std::make_unique<FileSource>();
-  source->options_ = std::move(options);
-  ASSIGN_OR_RETURN(source->spool_, RowSpool::create());
-  for (std::size_t index = 0; index < file_count; ++index)
-    RETURN_IF_ERROR(source->read_input_file(index));
-  if (source->keys_.empty()) return absl::InvalidArgumentError("the input files have no rows");
-  RETURN_IF_ERROR(source->spool_.flush_rows());
-  RETURN_IF_ERROR(source->remove_replaced_rows());
-  std::ranges::sort(source->keys_);
+  auto source = std::make_unique<FileSource>(std::move(options));
+  RETURN_IF_ERROR(source->add_files());
   return source;
-}
-
-const std::string& FileSource::get_path(std::size_t file_index) const {
-  const std::size_t csv_count = options_.csv_paths.size();
-  return file_index < csv_count ? options_.csv_paths[file_index]
-                                : options_.json_lines_paths[file_index - csv_count];
-}
-
-std::string FileSource::describe_location(std::uint64_t location) const {
-  return fmt::format("{}: row {}", get_path(location / kLocationsPerFile),
-                     location % kLocationsPerFile);
-}
-
-Status FileSource::read_input_file(std::size_t file_index) {
-  const RowVisitor visit = [&](const RawRow& raw, std::uint64_t row_number) {
-    return add_row(raw, file_index * kLocationsPerFile + row_number);
-  };
-  const std::string& path = get_path(file_index);
-  Status status;
-  if (file_index < options_.csv_paths.size()) {
-    ASSIGN_OR_RETURN(VectorFile vectors, VectorFile::open(options_.vector_paths[file_index]));
-    status = read_csv_file(path, vectors, visit);
-  } else {
-    status = read_json_lines_file(path, visit);
-  }
-  return status.ok() ? status : make_error(status.code(), "{}: {}", path, get_message(status));
-}
-
-Status FileSource::add_row(const RawRow& raw, std::uint64_t location) {
-  ASSIGN_OR_RETURN(ImageRow row, parse_row(raw, options_.parsing));
-  const bool has_time = row.uploaded_at_ms != kMissingTime;
-  if (!options_.parsing.allows_missing_times && !keys_.empty() &&
-      has_time != (keys_[0].time_ms != kMissingTime)) {
-    return make_error(
-        StatusCode::kInvalidArgument,
-        "uploaded_at: {}, unlike in the preceding rows; pass --allow-missing-times to "
-        "give rows without it the time of the import",
-        has_time ? "present" : "missing");
-  }
-  keys_.push_back({row.uploaded_at_ms, row.image_id, keys_.size()});
-  merchant_ids_.insert(row.merchant_id);
-  row_hash_sum_ += hash_row(row);
-  row.position = location;
-  return spool_.append_row(row);
-}
-
-Status FileSource::remove_replaced_rows() {
-  std::ranges::sort(keys_, {}, [](const RowKey& key) {
-    return std::tuple(key.image_id, key.time_ms, key.spool_index);
-  });
-  auto kept = keys_.begin();
-  for (auto next = kept + 1; next != keys_.end(); *kept = *next++) {
-    if (next->image_id != kept->image_id) {
-      ++kept;
-      continue;
-    }
-    ImageRow older;
-    ImageRow newer;
-    RETURN_IF_ERROR(spool_.read_rows(kept->spool_index, {&older, 1}));
-    RETURN_IF_ERROR(spool_.read_rows(next->spool_index, {&newer, 1}));
-    if (older.uploaded_at_ms == newer.uploaded_at_ms && hash_row(older) != hash_row(newer)) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "{}: image_id: {} has other values in {}, and neither row is newer",
-                        describe_location(newer.position), newer.image_id,
-                        describe_location(older.position));
-    }
-    row_hash_sum_ -= hash_row(older);
-    ++replaced_row_count_;
-  }
-  keys_.erase(kept + 1, keys_.end());
-  return {};
-}
-
-std::string FileSource::get_fingerprint() const {
-  return fmt::format("files:{}:{:016x}", keys_.size(), row_hash_sum_);
-}
-
-Status FileSource::read_rows(std::uint64_t first_index, std::span<ImageRow> rows) const {
-  const auto keys = keys_.begin() + first_index;
-  // Rows that are adjacent in the input share a read.
-  for (std::size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
-    while (end < rows.size() && keys[end].spool_index == keys[end - 1].spool_index + 1) ++end;
-    RETURN_IF_ERROR(spool_.read_rows(keys[begin].spool_index, rows.subspan(begin, end - begin)));
-  }
-  for (ImageRow& row : rows) {
-    row.position = 0;
-    row.uploaded_at_ms = std::min(row.uploaded_at_ms, start_time_ms_);
-  }
-  return {};
-}
-
-std::vector<pb::Write> FileSource::get_merchant_rules() const {
-  std::vector<pb::Write> writes;
-  if (options_.merchant_mode == pb::MERCHANT_MODE_UNSPECIFIED) return writes;
-  for (const MerchantId merchant_id : merchant_ids_) {
-    if (writes.empty() || writes.back().change_visibility().changes_size() == kMerchantsPerWrite) {
-      writes.emplace_back();
-    }
-    pb::VisibilityChange& change = *writes.back().mutable_change_visibility()->add_changes();
-    change.set_merchant_id(merchant_id);
-    change.set_mode(options_.merchant_mode);
-  }
-  return writes;
-}
-
-std::string FileSource::describe_rows() const {
-  return fmt::format(
-      "Read {} images of {} merchants, uploaded from {} to {}. Skipped {} repeated or replaced "
-      "rows.",
-      keys_.size(), merchant_ids_.size(), format_time(keys_.front().time_ms),
-      format_time(keys_.back().time_ms), replaced_row_count_);
 }
 
 }  // namespace kestrel::import_file

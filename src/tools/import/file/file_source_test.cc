@@ -3,10 +3,13 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <zlib.h>
 
 #include "base/bytes.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
+#include "tools/import/local_workspace.h"
+#include "tools/import/row_ranking.h"
 
 namespace kestrel::import_file {
 namespace {
@@ -48,6 +51,20 @@ std::string make_json_line(ImageId image_id, std::size_t row_index, std::string_
       fmt::join(make_axis_vector(row_index), ","));
 }
 
+std::string compress_member(std::string text) {
+  z_stream stream{};
+  deflateInit2(&stream, 1, Z_DEFLATED, 16 + MAX_WBITS, 8, Z_DEFAULT_STRATEGY);
+  std::string member(deflateBound(&stream, text.size()), '\0');
+  stream.next_in = reinterpret_cast<Bytef*>(text.data());
+  stream.avail_in = text.size();
+  stream.next_out = reinterpret_cast<Bytef*>(member.data());
+  stream.avail_out = member.size();
+  EXPECT_EQ(deflate(&stream, Z_FINISH), Z_STREAM_END);
+  member.resize(stream.total_out);
+  deflateEnd(&stream);
+  return member;
+}
+
 class FileSourceTest : public testing::Test {
  protected:
   std::string write_input(const char* name, std::string_view bytes) {
@@ -55,12 +72,36 @@ class FileSourceTest : public testing::Test {
     return directory.get_path() / name;
   }
 
-  static Result<Rows> load_rows(const FileSourceOptions& source_options) {
-    ASSIGN_OR_RETURN(const auto source, FileSource::open(source_options));
-    source->set_start_time(kTimeMs + 5000);
-    Rows rows(source->get_row_count());
-    RETURN_IF_ERROR(source->read_rows(0, rows));
+  // Returns the distinct rows by rank, and sets `fingerprint`.
+  Result<Rows> load_rows(const FileSourceOptions& source_options) {
+    ASSIGN_OR_RETURN(const auto source, open_file_source(source_options));
+    ASSIGN_OR_RETURN(const auto workspace, bulk_import::LocalWorkspace::create(
+                                               *source, {.thread_count = 3}, kTimeMs + 5000));
+    const bulk_import::ImportContext& context = workspace->get_context();
+    ASSIGN_OR_RETURN(const auto scan, scan_input(context));
+    ASSIGN_OR_RETURN(const auto distinct, deduplicate_rows(context, scan, {}));
+    ASSIGN_OR_RETURN(const auto ranks,
+                     rank_rows(context, scan, distinct, {"rank", scan.get_row_count()}));
+    fingerprint = bulk_import::format_fingerprint(distinct.row_count, distinct.row_checksum);
+    ignored_fields = scan.ignored_fields;
+    Rows rows(distinct.row_count);
+    bulk_import::RankedRowReader reader(context, scan, ranks);
+    RETURN_IF_ERROR(reader.load_ranks(0, 1));
+    const auto store_rows = [&](std::size_t, std::span<const ImageRow> block) {
+      for (const ImageRow& row : block) {
+        if (row.position != bulk_import::kNoRank) (rows[row.position] = row).position = 0;
+      }
+    };
+    RETURN_IF_ERROR(reader.read_batch(0, store_rows).status());
     return rows;
+  }
+
+  // Adds a column to kCsv.
+  Result<Rows> load_csv_column(const std::string& name, const std::string& first_value,
+                               const std::string& second_value) {
+    return load_csv(absl::StrReplaceAll(kCsv, {{"_at\n", "_at," + name + "\n"},
+                                               {"21Z", "21Z," + first_value},
+                                               {"20Z", "20Z," + second_value}}));
   }
 
   Result<Rows> load_csv(const std::string& text, std::uint32_t vector_count = 2) {
@@ -76,6 +117,8 @@ class FileSourceTest : public testing::Test {
 
   TemporaryDirectory directory;
   ParseOptions parsing;
+  std::string fingerprint;
+  std::vector<std::string> ignored_fields;
   const Rows expected_rows = {make_row(66, 1, kTimeMs), make_row(kLargestId, 0, kTimeMs + 1000)};
   const std::string json = make_json_line(kLargestId, 0, R"("uploaded_at": 1700000001, )") +
                            make_json_line(66, 1, R"("uploaded_at": "2023-11-14T22:13:20Z", )");
@@ -116,6 +159,14 @@ TEST_F(FileSourceTest, CsvErrorsNameFileRowAndField) {
            {",81,", ",81,5,", "row 3: has 5 cells"},
            {",81,", ",\"81,", "row 3: cell 3 has no closing quote"},
            {"2023-11-14T22:13:20Z", "01/02/2024", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "202601311900", "row 3: uploaded_at: \"202601311900\""},
+           {"2023-11-14T22:13:20Z", "310120231900", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "20230131190000", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "2023013119", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "20230131", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "45244.9", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "0", "row 3: uploaded_at"},
+           {"2023-11-14T22:13:20Z", "1970-01-20T16:13:20Z", "row 3: uploaded_at"},
            {"2023-11-14T22:13:20Z", "", "row 3: uploaded_at: missing"},
            {"11-14", "02-30", "row 2: uploaded_at"},
            {"2023-", "2923-", "row 2: uploaded_at"},
@@ -135,6 +186,94 @@ TEST_F(FileSourceTest, TimeWithoutOffsetNeedsATimeZone) {
   EXPECT_THAT(get_message(load_csv(text).status()), HasSubstr("--time-zone"));
   parsing.time_zone = absl::FixedTimeZone(3600);
   EXPECT_EQ(load_csv(text).value(), expected_rows);
+}
+
+TEST_F(FileSourceTest, LocalTimeAtAnOffsetChangeNeedsAnOption) {
+  ASSERT_TRUE(absl::LoadTimeZone("Europe/Berlin", &parsing.time_zone.emplace()));
+  const auto load_time = [&](const char* time) {
+    return load_csv(absl::StrReplaceAll(kCsv, {{"2023-11-14T22:13:20Z", time}}));
+  };
+  EXPECT_THAT(get_message(load_time("2023-10-29 02:30").status()), HasSubstr("occurs twice"));
+  EXPECT_THAT(get_message(load_time("2023-03-26 02:30").status()), HasSubstr("does not exist"));
+  parsing.allows_ambiguous_times = true;
+  EXPECT_EQ(load_time("2023-10-29 02:30:00.25").value()[0].uploaded_at_ms, 1'698'539'400'250);
+}
+
+TEST_F(FileSourceTest, EveryGzipMemberIsRead) {
+  const std::string members = compress_member(json.substr(0, 100)) + compress_member("") +
+                              compress_member(json.substr(100) + std::string(300'000, '\n'));
+  EXPECT_EQ(load_json(members).value(), expected_rows);
+}
+
+TEST_F(FileSourceTest, DamagedGzipIsRejected) {
+  const std::string first = compress_member(json);
+  const std::string second = compress_member(make_json_line(7, 0, R"("uploaded_at": 1700000000,)"));
+  for (std::size_t size = 1; size < second.size(); ++size) {
+    ASSERT_THAT(get_message(load_json(first + second.substr(0, size)).status()), HasSubstr("gzip"))
+        << size;
+  }
+  for (const std::string& suffix : {json, std::string(512, '\0'), "\n" + second}) {
+    EXPECT_THAT(get_message(load_json(first + suffix).status()),
+                HasSubstr(fmt::format("a.jsonl: the gzip data ends at byte {}", first.size())));
+  }
+  std::string corrupt = first;
+  corrupt[first.size() - 6] ^= 1;
+  EXPECT_THAT(get_message(load_json(corrupt).status()), HasSubstr("corrupt gzip"));
+  EXPECT_FALSE(load_json(json + second).ok());
+}
+
+TEST_F(FileSourceTest, BinaryFormatsAreNamed) {
+  const std::string parquet("PAR1\x15\x04\x15\0PAR1", 12);
+  EXPECT_THAT(get_message(load_json(parquet).status()), HasSubstr("a.jsonl: is a Parquet file"));
+  EXPECT_THAT(get_message(load_csv(compress_member(parquet)).status()), HasSubstr("Parquet"));
+  EXPECT_THAT(get_message(load_csv("PK\3\4abc").status()), HasSubstr(".xlsx"));
+  EXPECT_THAT(
+      get_message(
+          load_rows({{}, {write_input("a.csv", kCsv)}, {write_input("v", parquet)}}).status()),
+      HasSubstr("v: is a Parquet file"));
+  EXPECT_OK(load_csv(std::string("ORCHID catalog\n") + kCsv));
+}
+
+TEST_F(FileSourceTest, CategoryIsOptional) {
+  Rows expected = expected_rows;
+  expected[0].category_id = 65535;
+  EXPECT_EQ(load_csv_column("Category ID", "", "65535").value(), expected);
+  EXPECT_EQ(
+      load_json(absl::StrReplaceAll(json, {{": 66,", R"(: 66, "category_id": 65535,)"}})).value(),
+      expected);
+  for (const char* value : {"65536", "-1", "1.5", "shirts"}) {
+    EXPECT_THAT(get_message(load_csv_column("category_id", "1", value).status()),
+                HasSubstr("row 3: category_id"));
+  }
+}
+
+TEST_F(FileSourceTest, StateThatWouldBeIgnoredIsRejected) {
+  for (const auto& [name, default_value, other_value] : std::vector<std::array<const char*, 3>>{
+           {"listed", "true", "false"},
+           {"Is Listed", "1", "0"},
+           {"product_status", "Active", "draft"},
+           {"delisted", "FALSE", "TRUE"},
+           {"deleted_at", "", "2024-01-01"},
+           {"merchant_mode", "public", "approved_only"},
+           {"excluded_regions", "", "DE"},
+           {"category", "shirts", "12"},
+       }) {
+    parsing.ignored_names = {};
+    EXPECT_EQ(load_csv_column(name, default_value, default_value).value(), expected_rows) << name;
+    EXPECT_THAT(ignored_fields, testing::ElementsAre(quote_text(name)));
+    EXPECT_THAT(get_message(load_csv_column(name, default_value, other_value).status()),
+                HasSubstr(fmt::format(R"(row 3: field "{}" is "{}")", name, other_value)));
+    parsing.ignored_names = {name};
+    EXPECT_EQ(load_csv_column(name, default_value, other_value).value(), expected_rows) << name;
+  }
+  const auto load_fields = [&](const std::string& fields) {
+    return load_json(absl::StrReplaceAll(json, {{": 66,", ": 66," + fields + ","}}));
+  };
+  EXPECT_EQ(load_fields(R"("listed": true, "blocked_buyers": [ ], "a": [[1]])").value(),
+            expected_rows);
+  for (const char* fields : {R"("listed": false)", R"("blocked_buyers": [1])"}) {
+    EXPECT_THAT(get_message(load_fields(fields).status()), HasSubstr("row 2: field"));
+  }
 }
 
 TEST_F(FileSourceTest, RowNumbersStayExactWhenCrlfSpansReadBuffers) {
@@ -182,8 +321,9 @@ TEST_F(FileSourceTest, NewestRowOfAnImageWinsAndDeterminesTheFingerprint) {
   const FileSourceOptions repeated{
       {single.json_lines_paths[0], write_input("b.jsonl", json + older_row)}};
   EXPECT_EQ(load_rows(repeated).value(), expected_rows);
-  EXPECT_EQ(FileSource::open(repeated).value()->get_fingerprint(),
-            FileSource::open(single).value()->get_fingerprint());
+  const std::string repeated_fingerprint = fingerprint;
+  ASSERT_OK(load_rows(single));
+  EXPECT_EQ(fingerprint, repeated_fingerprint);
 }
 
 TEST_F(FileSourceTest, ConflictingRowsWithOneTimeAreRejected) {

@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include <bitset>
+#include <map>
 
 #include "tools/import/file/line_reader.h"
 
@@ -18,6 +19,9 @@ Status make_syntax_error() {
 // The On-Demand API keeps a number's text and reports which field is malformed.
 class ObjectParser {
  public:
+  ObjectParser(const ParseOptions& options, IgnoredFields& ignored_fields)
+      : options_(options), ignored_fields_(ignored_fields) {}
+
   // The result is valid until the next call.
   Result<RawRow> parse_line(std::string_view line) {
     padded_line_.reserve(line.size() + simdjson::SIMDJSON_PADDING);
@@ -37,7 +41,9 @@ class ObjectParser {
       if (member.unescaped_key().get(name) || member.value().get(value)) return make_syntax_error();
       const std::optional<Field> field = find_field(name);
       if (!field) {
-        row.unknown_field = name;
+        std::string_view text;
+        if (!read_text(value, text)) return make_syntax_error();
+        row.unknown_texts.emplace_back(&get_unknown_field(name), text);
         continue;
       }
       const char* problem = is_seen[*field] ? "appears twice" : read_value(*field, value, row);
@@ -52,14 +58,31 @@ class ObjectParser {
   }
 
  private:
+  const UnknownField& get_unknown_field(std::string_view name) {
+    auto field = unknown_fields_.find(name);
+    if (field == unknown_fields_.end()) {
+      field = unknown_fields_.emplace(name, make_unknown_field(name, options_)).first;
+      ignored_fields_.add_name(name);
+    }
+    return field->second;
+  }
+
+  // An array or object that is not empty gives its first token. Returns false if it is malformed.
+  static bool read_text(ondemand::value value, std::string_view& text) {
+    text = trim_whitespace(value.raw_json_token());
+    if (text.starts_with('"')) return value.get(text) == simdjson::SUCCESS;
+    if (text == "null") text = "";
+    ondemand::array array;
+    bool is_empty = false;
+    if (text == "[" && (value.get(array) || array.is_empty().get(is_empty))) return false;
+    if (is_empty) text = "[]";
+    return true;
+  }
+
   // Returns the problem, or nullptr.
   const char* read_value(Field field, ondemand::value value, RawRow& row) {
     if (field != kVector) {
-      std::string_view text = trim_whitespace(value.raw_json_token());
-      if (text == "null") text = "";
-      if (text.starts_with('"') && value.get(text)) return "malformed string";
-      row.texts[field] = text;
-      return nullptr;
+      return read_text(value, row.texts[field].emplace()) ? nullptr : "malformed value";
     }
     components_.clear();
     ondemand::array array;
@@ -72,25 +95,55 @@ class ObjectParser {
     return nullptr;
   }
 
+  const ParseOptions& options_;
+  IgnoredFields& ignored_fields_;
+  std::map<std::string, UnknownField, std::less<>> unknown_fields_;
   ondemand::parser parser_;
   std::string padded_line_;
   std::vector<double> components_;
 };
 
+class JsonLinesReader final : public bulk_import::BlockReader {
+ public:
+  JsonLinesReader(LineReader lines, const ParseOptions& options, IgnoredFields& ignored_fields)
+      : lines_(std::move(lines)), options_(options), ignored_fields_(ignored_fields) {}
+
+  Result<bulk_import::RowBlock> read_block(std::size_t max_row_count) override {
+    TextRecords records;
+    while (!records.is_full(max_row_count)) {
+      ASSIGN_OR_RETURN(const auto line, lines_.read_line());
+      if (!line) break;
+      const std::string_view text = trim_whitespace(*line);
+      if (!text.empty()) records.add_record(text, lines_.get_line_number());
+    }
+    bulk_import::RowBlock block{records.get_count(), {}, records.get_last_line_number()};
+    block.parse_rows = std::bind_front(&JsonLinesReader::parse_rows, this, std::move(records));
+    return block;
+  }
+
+ private:
+  Status parse_rows(const TextRecords& records, std::span<ImageRow> rows) const {
+    ObjectParser parser(options_, ignored_fields_);
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const Result<RawRow> raw = parser.parse_line(records.get_text(index));
+      const Result<ImageRow> row = raw.ok() ? parse_row(*raw, options_) : raw.status();
+      if (!row.ok()) return add_row_context(row.status(), records.get_line_number(index));
+      rows[index] = *row;
+    }
+    return {};
+  }
+
+  LineReader lines_;
+  const ParseOptions& options_;
+  IgnoredFields& ignored_fields_;
+};
+
 }  // namespace
 
-Status read_json_lines_file(const Path& path, const RowVisitor& visit) {
+Result<std::unique_ptr<bulk_import::BlockReader>> open_json_lines_file(
+    const Path& path, const ParseOptions& options, IgnoredFields& ignored_fields) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::open(path));
-  ObjectParser parser;
-  while (true) {
-    ASSIGN_OR_RETURN(const auto line, lines.read_line());
-    if (!line) return {};
-    const std::string_view text = trim_whitespace(*line);
-    if (text.empty()) continue;
-    const Result<RawRow> row = parser.parse_line(text);
-    const std::uint64_t row_number = lines.get_line_number();
-    RETURN_IF_ERROR(add_row_context(row.ok() ? visit(*row, row_number) : row.status(), row_number));
-  }
+  return std::make_unique<JsonLinesReader>(std::move(lines), options, ignored_fields);
 }
 
 }  // namespace kestrel::import_file

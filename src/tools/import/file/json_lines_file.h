@@ -1,11 +1,13 @@
 #pragma once
 
 #include "base/file.h"
-#include "tools/import/file/row_parser.h"
+#include "tools/import/file/input_file.h"
 
 namespace kestrel::import_file {
 
-// Visits the JSON object on each non-blank line. An error names the row.
-Status read_json_lines_file(const Path& path, const RowVisitor& visit);
+// Reads the JSON object on each non-blank line. An error names the row. `options` and
+// `ignored_fields` must outlive the reader.
+Result<std::unique_ptr<bulk_import::BlockReader>> open_json_lines_file(
+    const Path& path, const ParseOptions& options, IgnoredFields& ignored_fields);
 
 }  // namespace kestrel::import_file

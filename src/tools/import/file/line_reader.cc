@@ -1,18 +1,31 @@
 #include "tools/import/file/line_reader.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "tools/import/file/file_format.h"
 
 namespace kestrel::import_file {
 namespace {
 
-constexpr std::size_t kReadBytes = 64 << 10;
 constexpr std::size_t kMaxLineBytes = 16 << 20;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-// Two memchr calls are much faster than find_first_of.
+// Two memchr calls are much faster than find_first_of. The window keeps a file without line feeds
+// from being searched to the end of the buffer for every line.
 std::size_t find_line_end(std::string_view text) {
-  const std::size_t line_feed = text.find('\n');
-  return std::min(line_feed, text.substr(0, line_feed).find('\r'));
+  constexpr std::size_t kWindowBytes = 1024;
+  for (std::size_t offset = 0; offset < text.size(); offset += kWindowBytes) {
+    const std::string_view window = text.substr(offset, kWindowBytes);
+    const std::size_t line_feed = window.find('\n');
+    const std::size_t end = std::min(line_feed, window.substr(0, line_feed).find('\r'));
+    if (end != std::string_view::npos) return offset + end;
+  }
+  return std::string_view::npos;
+}
+
+bool is_control_character(unsigned char character) {
+  return character < ' ' && character != '\t' && character != '\n' && character != '\r';
 }
 
 }  // namespace
@@ -26,8 +39,7 @@ std::string_view trim_whitespace(std::string_view text) {
 
 Result<LineReader> LineReader::open(const Path& path) {
   LineReader reader;
-  reader.file_.reset(gzopen(path.c_str(), "rbe"));
-  if (!reader.file_) return make_file_error(errno, "open", path);
+  ASSIGN_OR_RETURN(reader.stream_, ByteStream::open(path));
   return reader;
 }
 
@@ -38,14 +50,15 @@ Status LineReader::fill_buffer() {
     return make_error(StatusCode::kInvalidArgument, "row {}: longer than {} bytes",
                       line_number_ + 1, kMaxLineBytes);
   }
-  buffer_.resize(size + kReadBytes);
-  const int byte_count = gzread(file_.get(), buffer_.data() + size, kReadBytes);
-  int error_code = Z_OK;
-  const char* message = gzerror(file_.get(), &error_code);
-  if (error_code != Z_OK)
-    return make_error(StatusCode::kInvalidArgument, "cannot read {}", message);
-  buffer_.resize(size + byte_count);
-  is_at_end_ = byte_count == 0;
+  ASSIGN_OR_RETURN(const bool has_bytes, stream_.append_bytes(buffer_));
+  is_at_end_ = !has_bytes;
+  const auto format = line_number_ == 0 ? find_binary_format(buffer_) : std::nullopt;
+  // A title row may start like a short magic number.
+  if (format && std::ranges::any_of(buffer_, is_control_character)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "is {}; expected JSON Lines or CSV text, plain or in one layer of gzip",
+                      *format);
+  }
   if (buffer_.find('\0', size) == std::string::npos) return {};
   return absl::InvalidArgumentError("not UTF-8 text (it has NUL bytes); save it as UTF-8");
 }

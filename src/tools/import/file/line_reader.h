@@ -1,11 +1,8 @@
 #pragma once
 
-#include <zlib.h>
-
-#include <memory>
 #include <optional>
 
-#include "base/file.h"
+#include "tools/import/file/byte_stream.h"
 
 namespace kestrel::import_file {
 
@@ -25,7 +22,7 @@ class LineReader {
  private:
   Status fill_buffer();
 
-  std::unique_ptr<gzFile_s, int (*)(gzFile)> file_{nullptr, gzclose};
+  ByteStream stream_;
   std::string buffer_;
   std::size_t offset_ = 0;
   bool is_at_end_ = false;

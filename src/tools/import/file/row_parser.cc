@@ -1,8 +1,8 @@
 #include "tools/import/file/row_parser.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "tools/import/file/line_reader.h"
@@ -12,13 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxQuotedBytes = 48;
 constexpr std::uint64_t kMaxExactDouble = 1ULL << 53;
-// Unix seconds from 1973 to 2286. Read as milliseconds, they would all lie in 1970.
-constexpr double kMinUnixSeconds = 1e8;
-constexpr double kMaxUnixSeconds = 1e10;
-
-std::string quote_text(std::string_view text) {
-  return '"' + absl::Utf8SafeCHexEscape(std::string(text.substr(0, kMaxQuotedBytes))) + '"';
-}
 
 Status make_value_error(Field field, std::string_view text, std::string_view problem) {
   return make_error(StatusCode::kInvalidArgument, "{}: {} {}", kFieldNames[field], quote_text(text),
@@ -38,74 +31,70 @@ Result<std::uint64_t> parse_id(const RawRow& raw, Field field) {
                           "is not an unsigned 64-bit integer written with all its digits");
 }
 
-std::optional<TimeMs> parse_unix_time(std::string_view text) {
-  double value = 0;
-  if (std::from_chars(text.begin(), text.end(), value, std::chars_format::fixed).ptr !=
-      text.end()) {
-    return std::nullopt;
-  }
-  for (const double units_per_second : {1.0, 1e3, 1e6, 1e9}) {
-    const double seconds = value / units_per_second;
-    if (seconds >= kMinUnixSeconds && seconds < kMaxUnixSeconds)
-      return std::llround(seconds * 1000);
-  }
-  return std::nullopt;
+Result<CategoryId> parse_category(const RawRow& raw) {
+  const std::string_view text = trim_whitespace(raw.texts[kCategoryId].value_or(""));
+  if (text.empty()) return 0;
+  const Result<std::uint64_t> id = parse_id(raw, kCategoryId);
+  if (id.ok() && *id <= std::numeric_limits<CategoryId>::max()) return *id;
+  return make_value_error(kCategoryId, text, "is not an integer from 0 to 65535");
 }
 
-Result<TimeMs> parse_time(std::string_view text, const ParseOptions& options) {
-  if (text.size() < 10 || text[4] != '-' || !absl::ascii_isdigit(text[0])) {
-    if (const auto time_ms = parse_unix_time(text)) return *time_ms;
-  } else {
-    std::string normalized(text);
-    if (normalized.size() > 10 && normalized[10] == ' ') normalized[10] = 'T';
-    if (normalized.ends_with(" UTC")) normalized.replace(normalized.size() - 4, 4, "Z");
-    absl::Time time;
-    // A space in a format matches any amount of whitespace, including none.
-    for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M %Ez"}) {
-      if (absl::ParseTime(format, normalized, &time, nullptr)) return absl::ToUnixMillis(time);
-    }
-    const absl::TimeZone zone = options.time_zone.value_or(absl::UTCTimeZone());
-    for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d"}) {
-      if (!absl::ParseTime(format, normalized, zone, &time, nullptr)) continue;
-      if (options.time_zone) return absl::ToUnixMillis(time);
-      return make_value_error(kUploadedAt, text,
-                              "has no UTC offset; pass --time-zone, such as --time-zone UTC");
-    }
-  }
-  return make_value_error(kUploadedAt, text,
-                          "is neither a time such as 2026-01-31T19:00:00Z nor a Unix time");
-}
-
-Result<TimeMs> parse_upload_time(const RawRow& raw, const ParseOptions& options) {
+Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
   const std::string_view text = trim_whitespace(raw.texts[kUploadedAt].value_or(""));
-  if (text.empty()) {
-    const bool is_omitted = !raw.texts[kUploadedAt];
-    if (options.allows_missing_times || (is_omitted && raw.unknown_field.empty()))
-      return kMissingTime;
-    return make_error(
-        StatusCode::kInvalidArgument,
-        "uploaded_at: missing{}; pass --allow-missing-times to use the time of the import",
-        is_omitted ? ", and " + quote_text(raw.unknown_field) + " is an unknown field" : "");
+  if (!text.empty()) {
+    const Result<TimeMs> time_ms = parse_upload_time(text, options);
+    return time_ms.ok() ? time_ms
+                        : make_value_error(kUploadedAt, text, get_message(time_ms.status()));
   }
-  ASSIGN_OR_RETURN(const TimeMs time_ms, parse_time(text, options));
-  if (time_ms < 0) return make_value_error(kUploadedAt, text, "is before 1970");
-  if (time_ms > options.max_time_ms) return make_value_error(kUploadedAt, text, "is in the future");
-  return time_ms;
+  if (options.allows_missing_times) return bulk_import::kMissingTime;
+  std::string hint;
+  if (!raw.texts[kUploadedAt]) {
+    // An unknown field might be the upload time under another name.
+    const auto* const unknown = std::ranges::find_if(raw.unknown_texts, [](const auto& entry) {
+      return !entry.first->is_declared && !entry.first->state;
+    });
+    if (unknown == raw.unknown_texts.end()) return bulk_import::kMissingTime;
+    hint = ", and " + quote_text(unknown->first->name) + " is an unknown field";
+  }
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "uploaded_at: missing{}; pass --allow-missing-times to use the time of the import", hint);
+}
+
+Status check_state_fields(const RawRow& raw) {
+  for (const auto& [field, text] : raw.unknown_texts) {
+    if (!field->state || is_default_state(*field->state, text)) continue;
+    const bool is_category = field->state == StateField::kCategory;
+    if (is_category && raw.texts[kCategoryId]) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "field {} is {}, but {}, or pass --ignore-field with its name",
+                      quote_text(field->name), quote_text(text),
+                      is_category ? "only category_id is imported. Rename it"
+                                  : "an import stores no listing, deletion or visibility state. "
+                                    "Remove such rows, or first delist their products or set their "
+                                    "merchants' rules and remove the field");
+  }
+  return {};
 }
 
 }  // namespace
 
+std::string quote_text(std::string_view text) {
+  return '"' + absl::Utf8SafeCHexEscape(std::string(text.substr(0, kMaxQuotedBytes))) + '"';
+}
+
 std::optional<Field> find_field(std::string_view name) {
   constexpr std::array<std::string_view, kFieldCount> kNormalizedNames = {
-      "imageid", "productid", "merchantid", "uploadedat", "vector"};
-  std::string normalized;
-  for (const char character : trim_whitespace(name)) {
-    if (character != ' ' && character != '-' && character != '_')
-      normalized += absl::ascii_tolower(character);
-  }
-  const auto* const match = std::ranges::find(kNormalizedNames, normalized);
+      "imageid", "productid", "merchantid", "uploadedat", "categoryid", "vector"};
+  const auto* const match = std::ranges::find(kNormalizedNames, normalize_name(name));
   if (match == kNormalizedNames.end()) return std::nullopt;
   return static_cast<Field>(match - kNormalizedNames.begin());
+}
+
+UnknownField make_unknown_field(std::string_view name, const ParseOptions& options) {
+  const bool is_declared =
+      std::ranges::count(options.ignored_names, normalize_name(name), normalize_name) > 0;
+  return {std::string(name), is_declared, is_declared ? std::nullopt : find_state_field(name)};
 }
 
 Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options) {
@@ -117,13 +106,15 @@ Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options) {
   if (!vector.ok())
     return make_error(StatusCode::kInvalidArgument, "vector: {}", get_message(vector.status()));
   row.vector = encode_half_vector(*vector);
-  ASSIGN_OR_RETURN(row.uploaded_at_ms, parse_upload_time(raw, options));
+  ASSIGN_OR_RETURN(row.uploaded_at_ms, parse_time(raw, options));
+  ASSIGN_OR_RETURN(row.category_id, parse_category(raw));
+  RETURN_IF_ERROR(check_state_fields(raw));
   return row;
 }
 
-Status add_row_context(const Status& status, std::uint64_t row_number) {
+Status add_row_context(const Status& status, std::uint64_t line_number) {
   if (status.ok()) return status;
-  return make_error(status.code(), "row {}: {}", row_number, get_message(status));
+  return make_error(status.code(), "row {}: {}", line_number, get_message(status));
 }
 
 }  // namespace kestrel::import_file

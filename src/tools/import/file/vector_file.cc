@@ -7,12 +7,12 @@
 #include <cstring>
 #include <limits>
 
+#include "tools/import/file/file_format.h"
+
 namespace kestrel::import_file {
 namespace {
 
-constexpr std::string_view kNpyMagic = "\x93NUMPY";
 constexpr std::uint64_t kMaxHeaderBytes = 4096;
-constexpr std::uint64_t kBlockRowCount = 4096;
 constexpr std::uint16_t kHalfExponentMask = 0x7C00;
 
 // Returns 0 for the bytes beyond `bytes`.
@@ -33,10 +33,13 @@ Result<VectorFile> VectorFile::open(const Path& path) {
   const auto make_format_error = [&](const std::string& problem) {
     return make_error(StatusCode::kInvalidArgument, "{}: {}", path.string(), problem);
   };
-  if (prefix.starts_with("PK\3\4") && size != 8 + load_integer(prefix, 0, 4) * sizeof(Vector)) {
-    return make_format_error("is a ZIP or .npz archive; write the matrix with numpy.save");
-  }
   const bool is_npy = prefix.starts_with(kNpyMagic);
+  // An .fbin row count may equal a magic number.
+  const auto format = find_binary_format(prefix);
+  if (format && !is_npy && size != 8 + load_integer(prefix, 0, 4) * sizeof(Vector)) {
+    return make_format_error(fmt::format(
+        "is {}; expected an uncompressed .npy matrix from numpy.save, or an .fbin file", *format));
+  }
   const auto dimension =
       is_npy ? vectors.parse_npy_header(prefix) : vectors.parse_fbin_header(prefix);
   if (!dimension.ok()) return make_format_error(get_message(dimension.status()));
@@ -92,38 +95,42 @@ Result<std::uint64_t> VectorFile::parse_fbin_header(std::string_view prefix) {
   return load_integer(prefix, 4, 4);
 }
 
-Status VectorFile::load_block(std::uint64_t first_row_index) {
-  block_first_row_ = first_row_index;
-  block_row_count_ = std::min(kBlockRowCount, row_count_ - first_row_index);
-  const std::size_t column_bytes = block_row_count_ * component_bytes_;
-  block_.resize(column_bytes * kDimension);
+Result<VectorBlock> VectorFile::read_block(std::uint64_t first_row_index,
+                                           std::size_t row_count) const {
+  const std::size_t column_bytes = row_count * component_bytes_;
+  VectorBlock block;
+  block.bytes_ = std::make_unique_for_overwrite<char[]>(column_bytes * kDimension);
+  block.row_count_ = row_count;
+  block.component_bytes_ = component_bytes_;
+  block.is_column_major_ = is_column_major_;
   if (!is_column_major_) {
-    return file_.read_at(data_offset_ + first_row_index * kDimension * component_bytes_,
-                         block_.data(), block_.size());
+    RETURN_IF_ERROR(file_.read_at(data_offset_ + first_row_index * kDimension * component_bytes_,
+                                  block.bytes_.get(), column_bytes * kDimension));
+    return block;
   }
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
     RETURN_IF_ERROR(
         file_.read_at(data_offset_ + (axis * row_count_ + first_row_index) * component_bytes_,
-                      &block_[axis * column_bytes], column_bytes));
+                      &block.bytes_[axis * column_bytes], column_bytes));
   }
-  return {};
+  return block;
 }
 
 template <typename Component>
-std::array<Component, kDimension> VectorFile::gather_row(std::size_t row_offset) const {
+std::array<Component, kDimension> VectorBlock::gather_row(std::size_t row_offset) const {
   std::array<Component, kDimension> row;
+  if (!is_column_major_) {
+    std::memcpy(row.data(), &bytes_[row_offset * sizeof(row)], sizeof(row));
+    return row;
+  }
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    const std::size_t index =
-        is_column_major_ ? axis * block_row_count_ + row_offset : row_offset * kDimension + axis;
-    std::memcpy(&row[axis], &block_[index * sizeof(Component)], sizeof(Component));
+    std::memcpy(&row[axis], &bytes_[(axis * row_count_ + row_offset) * sizeof(Component)],
+                sizeof(Component));
   }
   return row;
 }
 
-Result<std::span<const double>> VectorFile::read_vector(std::uint64_t row_index) {
-  KESTREL_CHECK(row_index < row_count_, "row_index={} row_count={}", row_index, row_count_);
-  if (row_index - block_first_row_ >= block_row_count_) RETURN_IF_ERROR(load_block(row_index));
-  const std::size_t row_offset = row_index - block_first_row_;
+std::span<const double> VectorBlock::get_vector(std::size_t row_offset) {
   if (component_bytes_ == sizeof(double)) {
     components_ = gather_row<double>(row_offset);
   } else if (component_bytes_ == sizeof(float)) {

@@ -1,0 +1,248 @@
+#include "tools/import/input_scan.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <set>
+
+namespace kestrel::bulk_import {
+namespace {
+
+// An interrupted run repeats at most this much input.
+constexpr std::uint64_t kBytesPerScanTask = std::uint64_t{7} << 30;
+constexpr std::size_t kSampleRowCount = 1 << 20;
+constexpr std::size_t kMinTaskSampleRowCount = 1 << 13;
+
+std::uint64_t compute_row_checksum(const ImageRow& row) {
+  return compute_checksum(view_object_bytes(row));
+}
+
+// Keeps the rows with the lowest priorities, so the result is independent of their order. A kept
+// row's `position` is its priority. Not thread-safe.
+class RowSampler {
+ public:
+  explicit RowSampler(std::size_t row_count) : row_count_(row_count) {
+    rows_.reserve(row_count * 3 / 2 + 1);
+  }
+
+  void add_row(const ImageRow& row, std::uint64_t priority) {
+    if (priority >= priority_limit_) return;
+    rows_.emplace_back(row).position = priority;
+    if (rows_.size() == rows_.capacity()) select_rows();
+  }
+  std::span<const ImageRow> select_rows() {
+    if (rows_.size() <= row_count_) return rows_;
+    std::ranges::nth_element(rows_, rows_.begin() + row_count_, {}, &ImageRow::position);
+    priority_limit_ = rows_[row_count_].position;
+    rows_.resize(row_count_);
+    return rows_;
+  }
+  std::uint64_t get_priority_limit() const { return priority_limit_; }
+
+ private:
+  const std::size_t row_count_;
+  std::uint64_t priority_limit_ = UINT64_MAX;
+  std::vector<ImageRow> rows_;
+};
+
+// Task i gets the files whose middle lies in the i-th share of the input's bytes.
+std::vector<FileSlice> list_task_files(const ImportContext& context, std::size_t task_index) {
+  const std::vector<std::uint64_t> sizes = context.source.get_file_sizes();
+  const std::uint64_t share_bytes =
+      std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}) / context.scan_task_count + 1;
+  std::vector<FileSlice> slices;
+  std::uint64_t offset = 0;
+  for (std::size_t index = 0; index < sizes.size(); offset += sizes[index++]) {
+    if ((offset + sizes[index] / 2) / share_bytes == task_index) slices.push_back({index});
+  }
+  return slices;
+}
+
+class ScanTask {
+ public:
+  ScanTask(const ImportContext& context, std::size_t task_index, const std::string& key_prefix)
+      : context_(context),
+        key_prefix_(key_prefix),
+        slices_(list_task_files(context, task_index)),
+        key_writer_(context.store, key_prefix, kKeyBucketCount, context.options.max_keys_per_task,
+                    [](const ImageKey& key) { return mix_bits(key.image_id) % kKeyBucketCount; }),
+        sampler_(std::max(kSampleRowCount / context.scan_task_count, kMinTaskSampleRowCount)) {
+    result_.mutable_file_row_counts()->Resize(slices_.size(), 0);
+  }
+
+  Result<pb::ImportTaskResult> scan_files() {
+    ParallelReader reader(context_.source, context_.start_time_ms, context_.options.thread_count);
+    RETURN_IF_ERROR(reader.read_slices(slices_, std::bind_front(&ScanTask::add_rows, this)));
+    ASSIGN_OR_RETURN(*result_.mutable_outputs(), key_writer_.finish_objects());
+    BucketWriter<ImageRow> sample_writer(context_.store, key_prefix_ + "-sample", 1, SIZE_MAX,
+                                         [](const ImageRow&) { return 0; });
+    RETURN_IF_ERROR(sample_writer.add_entries(sampler_.select_rows()));
+    ASSIGN_OR_RETURN(*result_.mutable_samples(), sample_writer.finish_objects());
+    result_.set_sample_priority_limit(sampler_.get_priority_limit());
+    result_.mutable_merchant_ids()->Assign(merchant_ids_.begin(), merchant_ids_.end());
+    for (const std::string& name : context_.source.list_ignored_fields()) {
+      result_.add_ignored_fields(name);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  Status add_rows(RowLocation first_location, std::span<const ImageRow> rows) {
+    std::vector<ImageKey> keys;
+    keys.reserve(rows.size());
+    std::uint64_t row_checksum = 0;
+    for (const ImageRow& row : rows) {
+      keys.push_back({row.image_id, row.uploaded_at_ms, first_location + keys.size(),
+                      compute_row_checksum(row)});
+      row_checksum += keys.back().row_checksum;
+    }
+    const std::uint64_t input_checksum = compute_input_checksum(first_location, rows);
+    RETURN_IF_ERROR(key_writer_.add_entries(keys));
+
+    const std::lock_guard lock(mutex_);
+    result_.set_row_checksum(result_.row_checksum() + row_checksum);
+    result_.set_input_checksum(result_.input_checksum() + input_checksum);
+    (*result_
+          .mutable_file_row_counts())[first_location / kMaxRowsPerFile - slices_[0].file_index] +=
+        rows.size();
+    RowLocation location = first_location;
+    for (const ImageRow& row : rows) {
+      merchant_ids_.insert(row.merchant_id);
+      sampler_.add_row(row, mix_bits(location));
+      record_time_presence(row, location++);
+    }
+    return {};
+  }
+
+  void record_time_presence(const ImageRow& row, RowLocation location) {
+    if (row.uploaded_at_ms != kMissingTime) {
+      if (!result_.has_first_location_with_time() || location < result_.first_location_with_time())
+        result_.set_first_location_with_time(location);
+    } else if (!result_.has_first_location_without_time() ||
+               location < result_.first_location_without_time()) {
+      result_.set_first_location_without_time(location);
+    }
+  }
+
+  const ImportContext& context_;
+  const std::string key_prefix_;
+  const std::vector<FileSlice> slices_;
+  BucketWriter<ImageKey> key_writer_;
+  std::mutex mutex_;  // Guards the fields below.
+  RowSampler sampler_;
+  absl::flat_hash_set<MerchantId> merchant_ids_;
+  pb::ImportTaskResult result_;
+};
+
+Status check_time_presence(const RowSource& source, const TaskResults& results) {
+  const auto with_time =
+      std::ranges::find_if(results, &pb::ImportTaskResult::has_first_location_with_time);
+  const auto without_time =
+      std::ranges::find_if(results, &pb::ImportTaskResult::has_first_location_without_time);
+  if (source.allows_missing_times() || with_time == results.end() ||
+      without_time == results.end()) {
+    return {};
+  }
+  const RowLocation present = with_time->first_location_with_time();
+  const RowLocation missing = without_time->first_location_without_time();
+  return make_error(StatusCode::kInvalidArgument,
+                    "{}: uploaded_at: {}, unlike in the preceding rows; pass --allow-missing-times "
+                    "to give rows without it the time of the import",
+                    source.describe_row(std::max(present, missing)),
+                    present > missing ? "present" : "missing");
+}
+
+}  // namespace
+
+std::vector<FileSlice> InputScan::make_slices(std::uint64_t begin, std::uint64_t end) const {
+  std::vector<FileSlice> slices;
+  while (begin < end) {
+    const auto next = std::ranges::upper_bound(first_ordinals, begin);
+    const std::size_t file_index = next - first_ordinals.begin() - 1;
+    const std::uint64_t slice_end = std::min(end, *next);
+    slices.push_back(
+        {file_index, begin - first_ordinals[file_index], slice_end - first_ordinals[file_index]});
+    begin = slice_end;
+  }
+  return slices;
+}
+
+std::size_t count_scan_tasks(const RowSource& source, std::uint64_t shard_count) {
+  const std::vector<std::uint64_t> sizes = source.get_file_sizes();
+  const std::uint64_t total_bytes = std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0});
+  return (total_bytes / kBytesPerScanTask / shard_count + 1) * shard_count;
+}
+
+Result<InputScan> scan_input(const ImportContext& context) {
+  const auto run_task = [&](std::size_t task_index, const std::string& key_prefix) {
+    return ScanTask(context, task_index, key_prefix).scan_files();
+  };
+  ASSIGN_OR_RETURN(
+      const TaskResults results,
+      run_stage(context, {"scan", "Reading input", context.scan_task_count, run_task}));
+  RETURN_IF_ERROR(check_time_presence(context.source, results));
+  InputScan scan{.first_ordinals = {0}, .image_keys = collect_outputs(results)};
+  std::uint64_t row_checksum = 0;
+  absl::flat_hash_set<MerchantId> merchant_ids;
+  std::set<std::string> ignored_fields;
+  for (const pb::ImportTaskResult& result : results) {
+    for (const std::uint64_t row_count : result.file_row_counts()) {
+      scan.first_ordinals.push_back(scan.get_row_count() + row_count);
+    }
+    row_checksum += result.row_checksum();
+    scan.input_checksum += result.input_checksum();
+    merchant_ids.insert(result.merchant_ids().begin(), result.merchant_ids().end());
+    ignored_fields.insert(result.ignored_fields().begin(), result.ignored_fields().end());
+    scan.samples.MergeFrom(result.samples());
+    scan.sample_priority_limit =
+        std::min(scan.sample_priority_limit, result.sample_priority_limit());
+  }
+  if (scan.get_row_count() == 0) return absl::InvalidArgumentError("the input files have no rows");
+  scan.fingerprint = context.source.get_fingerprint().value_or(
+      format_fingerprint(scan.get_row_count(), row_checksum));
+  scan.merchant_ids.assign(merchant_ids.begin(), merchant_ids.end());
+  std::ranges::sort(scan.merchant_ids);
+  scan.ignored_fields.assign(ignored_fields.begin(), ignored_fields.end());
+  return scan;
+}
+
+Result<std::vector<ImageRow>> read_sample(const ImportContext& context, const InputScan& scan) {
+  ASSIGN_OR_RETURN(auto buckets, read_buckets<ImageRow>(context.store, scan.samples, 0, 1));
+  std::vector<ImageRow> rows = std::move(buckets[0]);
+  std::erase_if(rows,
+                [&](const ImageRow& row) { return row.position >= scan.sample_priority_limit; });
+  std::ranges::sort(rows, {}, &ImageRow::position);
+  for (ImageRow& row : rows) {
+    row.uploaded_at_ms = std::min(row.uploaded_at_ms, context.start_time_ms);
+  }
+  return rows;
+}
+
+Result<std::string> compute_fingerprint(const RowSource& source, std::size_t thread_count) {
+  if (const auto fingerprint = source.get_fingerprint()) return *fingerprint;
+  std::vector<FileSlice> slices(source.get_file_sizes().size());
+  for (std::size_t index = 0; index < slices.size(); ++index) slices[index].file_index = index;
+  std::atomic<std::uint64_t> row_count = 0;
+  std::atomic<std::uint64_t> row_checksum = 0;
+  const auto add_rows = [&](RowLocation, std::span<const ImageRow> rows) {
+    row_count += rows.size();
+    row_checksum += std::transform_reduce(rows.begin(), rows.end(), std::uint64_t{0}, std::plus(),
+                                          compute_row_checksum);
+    return Status();
+  };
+  RETURN_IF_ERROR(ParallelReader(source, 0, thread_count).read_slices(slices, add_rows));
+  return format_fingerprint(row_count, row_checksum);
+}
+
+std::string format_fingerprint(std::uint64_t row_count, std::uint64_t row_checksum) {
+  return fmt::format("files:{}:{:016x}", row_count, row_checksum);
+}
+
+std::uint64_t compute_input_checksum(RowLocation first_location, std::span<const ImageRow> rows) {
+  std::uint64_t checksum = 0;
+  for (const ImageRow& row : rows) {
+    checksum += compute_checksum(view_object_bytes(row), first_location++);
+  }
+  return checksum;
+}
+
+}  // namespace kestrel::bulk_import

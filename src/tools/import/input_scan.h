@@ -1,0 +1,57 @@
+// The first stage of an import: validates every row, and stores its key by a hash of its image ID.
+#pragma once
+
+#include "tools/import/parallel_reader.h"
+#include "tools/import/stage_runner.h"
+
+namespace kestrel::bulk_import {
+
+// The buckets of the shuffles by image ID and by upload time. One bucket must fit in memory.
+inline constexpr std::size_t kKeyBucketCount = 1024;
+
+struct ImageKey {
+  ImageId image_id;
+  TimeMs time_ms;  // As in the input: it may be kMissingTime.
+  RowLocation location;
+  std::uint64_t row_checksum;
+};
+
+struct InputScan {
+  // Of each file, the number of rows in the files before it. The total follows.
+  std::vector<std::uint64_t> first_ordinals;
+  // Identifies the rows, in any order and format.
+  std::string fingerprint;
+  std::uint64_t input_checksum = 0;
+  std::vector<MerchantId> merchant_ids;
+  std::vector<std::string> ignored_fields;
+  BucketedObjects image_keys;
+  BucketedObjects samples;
+  std::uint64_t sample_priority_limit = UINT64_MAX;
+
+  std::uint64_t get_row_count() const { return first_ordinals.back(); }
+  // A row's index in the concatenation of all files.
+  std::uint64_t get_ordinal(RowLocation location) const {
+    return first_ordinals[location / kMaxRowsPerFile] + location % kMaxRowsPerFile;
+  }
+  // The rows with ordinals [begin, end).
+  std::vector<FileSlice> make_slices(std::uint64_t begin, std::uint64_t end) const;
+};
+
+// Returns the value for ImportContext::scan_task_count.
+std::size_t count_scan_tasks(const RowSource& source, std::uint64_t shard_count);
+
+// Returns kInvalidArgument, with the file, row and field, for invalid input.
+Result<InputScan> scan_input(const ImportContext& context);
+
+// Returns a uniform sample of up to about a million rows, which is the same in every shard. Their
+// times are at most the import's start time.
+Result<std::vector<ImageRow>> read_sample(const ImportContext& context, const InputScan& scan);
+
+// Returns InputScan::fingerprint by reading every file in this process. Stores nothing.
+Result<std::string> compute_fingerprint(const RowSource& source, std::size_t thread_count);
+
+std::string format_fingerprint(std::uint64_t row_count, std::uint64_t row_checksum);
+// The term of InputScan::input_checksum for the rows that start at `first_location`.
+std::uint64_t compute_input_checksum(RowLocation first_location, std::span<const ImageRow> rows);
+
+}  // namespace kestrel::bulk_import
