@@ -57,6 +57,20 @@ class ListEditor {
   std::vector<Operation> operations_;
 };
 
+auto group_by_merchant(const pb::VisibilityChanges& changes) {
+  std::map<MerchantId, std::vector<const pb::VisibilityChange*>> changes_by_merchant;
+  for (const pb::VisibilityChange& change : changes.changes()) {
+    changes_by_merchant[change.merchant_id()].push_back(&change);
+  }
+  return changes_by_merchant;
+}
+
+// Each edit copies one leaf.
+template <typename Item>
+std::size_t count_copied_items(const PersistentSet<Item>& list, std::size_t edit_count) {
+  return std::min(list.get_size(), edit_count * PlainLeaf<Item>::kMaxSize);
+}
+
 // Edits each list once, however many of `changes` name it.
 MerchantRule fold_changes(MerchantRule rule, std::span<const pb::VisibilityChange* const> changes) {
   ListEditor<BuyerId> approvals;
@@ -103,12 +117,8 @@ std::size_t export_items(const MerchantRule& rule, std::size_t first_item, std::
 }  // namespace
 
 std::shared_ptr<const RuleSet> RuleSet::apply_changes(const pb::VisibilityChanges& changes) const {
-  std::map<MerchantId, std::vector<const pb::VisibilityChange*>> changes_by_merchant;
-  for (const pb::VisibilityChange& change : changes.changes()) {
-    changes_by_merchant[change.merchant_id()].push_back(&change);
-  }
   std::vector<EntrySet::Edit> edits;
-  for (const auto& [merchant_id, merchant_changes] : changes_by_merchant) {
+  for (const auto& [merchant_id, merchant_changes] : group_by_merchant(changes)) {
     const MerchantRule* old_rule = find_rule(merchant_id);
     auto rule = std::make_shared<MerchantRule>(
         fold_changes(old_rule != nullptr ? *old_rule : MerchantRule(), merchant_changes));
@@ -117,6 +127,27 @@ std::shared_ptr<const RuleSet> RuleSet::apply_changes(const pb::VisibilityChange
   auto next = std::make_shared<RuleSet>(*this);
   next->entries_.apply_edits(edits);
   return next;
+}
+
+std::uint64_t RuleSet::estimate_copy_cost(const pb::VisibilityChanges& changes) const {
+  constexpr std::uint64_t kCostPerRegion = 14;
+  std::uint64_t cost = 0;
+  for (const auto& [merchant_id, merchant_changes] : group_by_merchant(changes)) {
+    const MerchantRule* rule = find_rule(merchant_id);
+    if (rule == nullptr || merchant_changes.back()->replace()) continue;
+    std::size_t approval_count = 0;
+    std::size_t block_count = 0;
+    std::size_t region_count = 0;
+    for (const pb::VisibilityChange* change : merchant_changes) {
+      approval_count += change->approve_buyers_size() + change->revoke_buyers_size();
+      block_count += change->block_buyers_size() + change->unblock_buyers_size();
+      region_count += change->exclude_regions_size() + change->include_regions_size();
+    }
+    cost += count_copied_items(rule->approved_buyers, approval_count) +
+            count_copied_items(rule->blocked_buyers, block_count) +
+            kCostPerRegion * count_copied_items(rule->excluded_regions, region_count);
+  }
+  return cost;
 }
 
 const MerchantRule* RuleSet::find_rule(MerchantId merchant_id) const {

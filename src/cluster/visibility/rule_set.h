@@ -37,6 +37,9 @@ class RuleSet {
   [[nodiscard]] std::shared_ptr<const RuleSet> apply_changes(
       const pb::VisibilityChanges& changes) const;
 
+  // Bounds the stored buyers that apply_changes would copy. A region counts as 14 buyers.
+  std::uint64_t estimate_copy_cost(const pb::VisibilityChanges& changes) const;
+
   // Returns nullptr for an unknown merchant. The rule lives as long as this set.
   const MerchantRule* find_rule(MerchantId merchant_id) const;
   bool has_mode(MerchantId merchant_id) const;

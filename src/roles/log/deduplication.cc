@@ -46,55 +46,49 @@ SnapshotPart RequestTable::capture_snapshot() const {
       requests_, 10'000, [](const auto& request, auto& block) { *block.add_requests() = request; });
 }
 
-const KeyTable::AcceptedWrite* KeyTable::find_write(const std::string& key_hash) const {
+std::optional<AcceptedWrite> KeyTable::find_write(const std::string& key_hash) const {
   const Hash128 key = load_hash(key_hash);
   for (const auto& generation : generations_) {
-    const auto iterator = generation->writes.find(key);
-    if (iterator != generation->writes.end()) return &iterator->second;
+    if (const auto write = generation->find_write(key)) return write;
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 void KeyTable::add_key(const std::string& key_hash, AcceptedWrite write, TimeMs time_ms) {
-  if (generations_.empty() || generations_.back()->writes.size() >= kMaxGenerationSize ||
-      time_ms - generations_.back()->first_time_ms >= kHourMs) {
-    generations_.push_back(std::make_shared<Generation>(Generation{time_ms, time_ms}));
+  if (generations_.empty() || generations_.back()->get_size() >= kMaxGenerationSize ||
+      time_ms - generations_.back()->get_first_time_ms() >= kHourMs) {
+    add_generation(KeyGeneration(time_ms));
   }
-  generations_.back()->last_time_ms = time_ms;
-  generations_.back()->writes[load_hash(key_hash)] = write;
+  generations_.back()->add_key(load_hash(key_hash), write, time_ms);
   ++size_;
 }
 
 void KeyTable::expire_keys(TimeMs time_ms) {
-  while (!generations_.empty() && time_ms - generations_.front()->last_time_ms > kKeyRetentionMs) {
-    size_ -= generations_.front()->writes.size();
+  while (!generations_.empty() &&
+         time_ms - generations_.front()->get_last_time_ms() > kKeyRetentionMs) {
+    size_ -= generations_.front()->get_size();
     generations_.pop_front();
   }
 }
 
 SnapshotPart KeyTable::capture_snapshot() const {
   auto generations = generations_;
-  if (!generations.empty()) generations.back() = std::make_shared<Generation>(*generations.back());
+  if (!generations.empty()) {
+    generations.back() = std::make_shared<KeyGeneration>(*generations.back());
+  }
   return make_snapshot_part(std::move(generations), 1, [](const auto& generation, auto& block) {
-    pb::KeyGeneration& stored = *block.mutable_key_generation();
-    stored.set_first_time_ms(generation.first_time_ms);
-    stored.set_last_time_ms(generation.last_time_ms);
-    for (const auto& [key, write] : generation.writes) {
-      const std::array values = {key[0], key[1], write.fingerprint, write.last_position};
-      stored.mutable_values()->Add(values.begin(), values.end());
-    }
+    generation.export_keys(*block.mutable_key_generation());
   });
 }
 
 void KeyTable::restore_generation(const pb::KeyGeneration& stored) {
-  Generation generation{stored.first_time_ms(), stored.last_time_ms()};
-  const auto& values = stored.values();
-  generation.writes.reserve(values.size() / 4);
-  for (int index = 0; index + 4 <= values.size(); index += 4) {
-    generation.writes[{values[index], values[index + 1]}] = {values[index + 2], values[index + 3]};
-  }
-  size_ += generation.writes.size();
-  generations_.push_back(std::make_shared<Generation>(std::move(generation)));
+  add_generation(KeyGeneration(stored));
+}
+
+void KeyTable::add_generation(KeyGeneration generation) {
+  if (!generations_.empty()) generations_.back()->pack_keys();
+  size_ += generation.get_size();
+  generations_.push_back(std::make_shared<KeyGeneration>(std::move(generation)));
 }
 
 }  // namespace kestrel::log

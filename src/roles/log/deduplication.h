@@ -3,17 +3,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
 
 #include "base/types.h"
+#include "roles/log/key_generation.h"
 #include "roles/log/snapshot_sink.h"
 
 namespace kestrel::log {
-
-using Hash128 = std::array<std::uint64_t, 2>;
 
 // The responses to appends whose deadline has not passed, by request ID.
 class RequestTable {
@@ -33,15 +31,10 @@ class RequestTable {
   absl::flat_hash_map<Hash128, const pb::AppendResponse*> responses_;
 };
 
-// The idempotency keys of accepted writes, for 24 to 25 hours, at about 38 bytes each.
+// The idempotency keys of accepted writes, for 24 to 25 hours, at about 29 bytes each.
 class KeyTable {
  public:
-  struct AcceptedWrite {
-    std::uint64_t fingerprint;
-    LogPosition last_position;
-  };
-
-  const AcceptedWrite* find_write(const std::string& key_hash) const;
+  std::optional<AcceptedWrite> find_write(const std::string& key_hash) const;
   void add_key(const std::string& key_hash, AcceptedWrite write, TimeMs time_ms);
   void expire_keys(TimeMs time_ms);
 
@@ -50,14 +43,10 @@ class KeyTable {
   void restore_generation(const pb::KeyGeneration& stored);
 
  private:
-  // Keys expire a generation at a time. Only the newest generation changes.
-  struct Generation {
-    TimeMs first_time_ms;
-    TimeMs last_time_ms;
-    absl::flat_hash_map<Hash128, AcceptedWrite> writes = {};
-  };
+  void add_generation(KeyGeneration generation);
 
-  std::deque<std::shared_ptr<Generation>> generations_;
+  // Keys expire a generation at a time. Only the newest generation changes.
+  std::deque<std::shared_ptr<KeyGeneration>> generations_;
   std::size_t size_ = 0;
 };
 

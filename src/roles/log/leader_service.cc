@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/manifest/admission.h"
 #include "cluster/proto/log_methods.h"
+#include "roles/log/write_admission.h"
 
 namespace kestrel::log {
 namespace {
@@ -11,6 +11,7 @@ namespace {
 using replica::ReadConfirmation;
 
 constexpr std::chrono::milliseconds kBatchInterval{5};
+constexpr std::chrono::milliseconds kPacingInterval{10};
 
 Status make_initializing_error() { return absl::UnavailableError("the log is initializing"); }
 
@@ -26,6 +27,7 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
                              replica::Replica& replica, const LogStateMachine& state_machine,
                              RecordReader reader)
     : name_(std::move(name)),
+      replica_loop_(replica_loop),
       replica_(replica),
       state_machine_(state_machine),
       reader_(reader),
@@ -37,6 +39,7 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
   server.add_handler(log_methods::kHeartbeat, [this](pb::NodeStatus node, const auto& respond) {
     const replica::ReplicaStatus status = replica_.get_status();
     if (!status.is_leader) return respond(absl::FailedPreconditionError("not the leader"));
+    pacer_.record_heartbeat(node, Clock::now());
     nodes_.record_heartbeat(status.term, std::move(node), Clock::now());
     respond(pb::EmptyMessage());
   });
@@ -122,29 +125,40 @@ void LeaderService::append_write(pb::AppendRequest request,
                                  rpc::Callback<pb::AppendResponse> respond) {
   const StateSummary summary = state_machine_.get_summary();
   if (!summary.is_open) return respond(make_initializing_error());
-  if (request.write().has_upload_images()) {
-    auto rejection = check_upload_limit(summary.state, request.write().upload_images());
-    if (replica_.get_status().is_disk_low) {
-      rejection = make_rejection(pb::APPEND_OUTCOME_NO_SPACE,
-                                 "the log's disks have too little free space for uploads");
-    }
-    if (rejection) return refuse_write(request.identity(), *rejection, respond);
+  if (const auto rejection =
+          check_admission(summary.state, request.write(), replica_.get_status().is_disk_low)) {
+    return refuse_write(request.identity(), *rejection, respond);
   }
-  if (request.write().has_update_manifest()) {
-    const Status status = manifest::check_update_admission(*summary.state.manifest,
-                                                           request.write().update_manifest());
-    if (!status.ok()) {
-      const auto outcome = absl::IsAborted(status) ? pb::APPEND_OUTCOME_MANIFEST_CONFLICT
-                                                   : pb::APPEND_OUTCOME_INVALID;
-      return refuse_write(request.identity(), make_rejection(outcome, get_message(status)),
-                          respond);
-    }
-  }
+  const WriteCost cost = estimate_cost(request.write());
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();
   *command.mutable_write() = std::move(*request.mutable_write());
-  auto finish_append = [this, identity = request.identity(),
+  auto decide = [this, cost, identity = request.identity(), bytes = command.SerializeAsString(),
+                 respond = std::move(respond)](bool is_admitted) mutable {
+    if (is_admitted) return propose_write(std::move(bytes), identity, cost, std::move(respond));
+    refuse_write(identity,
+                 make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
+                                "the search nodes are still indexing earlier writes"),
+                 respond);
+  };
+  pacer_.submit_write(cost, std::move(decide), Clock::now());
+  schedule_pacing();
+}
+
+void LeaderService::schedule_pacing() {
+  if (!pacer_.has_waiting_writes() || is_pacing_scheduled_.exchange(true)) return;
+  replica_loop_.post_after(kPacingInterval, [this] {
+    pacer_.decide_waiting_writes(Clock::now());
+    is_pacing_scheduled_ = false;
+    schedule_pacing();
+  });
+}
+
+void LeaderService::propose_write(std::string command, const pb::AppendIdentity& identity,
+                                  WriteCost cost, rpc::Callback<pb::AppendResponse> respond) {
+  auto finish_append = [this, identity, cost,
                         respond = std::move(respond)](const Result<std::string>& result) {
+    pacer_.finish_write(cost, state_machine_.get_summary().state.position, Clock::now());
     if (absl::IsResourceExhausted(result.status())) {
       const auto outcome = replica_.get_status().is_disk_low ? pb::APPEND_OUTCOME_NO_SPACE
                                                              : pb::APPEND_OUTCOME_UPLOAD_LIMIT;
@@ -155,7 +169,7 @@ void LeaderService::append_write(pb::AppendRequest request,
     response.ParseFromString(*result);
     respond(std::move(response));
   };
-  batcher_.add_proposal(command.SerializeAsString(), std::move(finish_append));
+  batcher_.add_proposal(std::move(command), std::move(finish_append));
 }
 
 // Writes nothing, so retries cannot use up the space that deletes need. The quorum round ensures

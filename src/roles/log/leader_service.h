@@ -5,6 +5,7 @@
 #include "roles/log/proposal_batcher.h"
 #include "roles/log/record_reader.h"
 #include "roles/log/request_pool.h"
+#include "roles/log/write_pacer.h"
 
 namespace kestrel::log {
 
@@ -22,15 +23,21 @@ class LeaderService {
   template <typename M, typename Handler>
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
+  void schedule_pacing();
+  void propose_write(std::string command, const pb::AppendIdentity& identity, WriteCost cost,
+                     rpc::Callback<pb::AppendResponse> respond);
   void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,
                     const rpc::Callback<pb::AppendResponse>& respond);
   pb::ReplicaDescription describe_replica() const;
 
   const std::string name_;
+  rpc::EventLoop& replica_loop_;
   replica::Replica& replica_;
   const LogStateMachine& state_machine_;
   const RecordReader reader_;
   ProposalBatcher batcher_;
+  WritePacer pacer_;
+  std::atomic<bool> is_pacing_scheduled_ = false;
   NodeTable nodes_;
   RequestPool workers_{1};
 };

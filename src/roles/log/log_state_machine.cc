@@ -1,11 +1,17 @@
 #include "roles/log/log_state_machine.h"
 
+#include <utility>
+
 #include "base/vector.h"
 
 namespace kestrel::log {
 namespace {
 
 constexpr std::uint32_t kSnapshotFormatVersion = 1;
+
+std::span<const ProductId> view_ids(const pb::IdList& list) {
+  return {list.ids().data(), static_cast<std::size_t>(list.ids_size())};
+}
 
 pb::AppendResponse make_acceptance(LogPosition last_position) {
   pb::AppendResponse response;
@@ -73,9 +79,9 @@ pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
 std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
     const pb::AppendIdentity& identity) const {
   if (const auto* response = requests_.find_response(identity)) return *response;
-  const auto* accepted =
-      identity.key_hash().empty() ? nullptr : keys_.find_write(identity.key_hash());
-  if (accepted == nullptr) return std::nullopt;
+  if (identity.key_hash().empty()) return std::nullopt;
+  const std::optional<AcceptedWrite> accepted = keys_.find_write(identity.key_hash());
+  if (!accepted) return std::nullopt;
   if (accepted->fingerprint == identity.fingerprint())
     return make_acceptance(accepted->last_position);
   return make_rejection(pb::APPEND_OUTCOME_KEY_CONFLICT,
@@ -171,8 +177,8 @@ std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
 
 Status LogStateMachine::commit_record(pb::Record record) {
   RETURN_IF_ERROR(state_.apply_record(record));
-  for (const ProductId id : record.write().delist_products().ids()) delisted_products_.insert(id);
-  for (const ProductId id : record.write().relist_products().ids()) delisted_products_.erase(id);
+  delisted_products_.insert_ids(view_ids(record.write().delist_products()));
+  delisted_products_.erase_ids(view_ids(record.write().relist_products()));
   entry_records_.push_back(std::move(record));
   return {};
 }
@@ -227,21 +233,29 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   requests_ = {};
   keys_ = {};
   std::vector<pb::IndexBlock> index_blocks;
+  std::vector<ProductId> product_ids;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<std::string> bytes, source());
     if (!bytes) break;
     pb::LogSnapshotBlock block;
     if (!block.ParseFromString(*bytes) || block.format_version() != kSnapshotFormatVersion) {
-      return make_error(StatusCode::kDataLoss, "unreadable snapshot: index={} format_version={}",
-                        index, block.format_version());
+      const bool is_later_version = block.format_version() > kSnapshotFormatVersion;
+      return make_error(is_later_version ? StatusCode::kUnimplemented : StatusCode::kDataLoss,
+                        "unreadable snapshot: index={} format_version={}", index,
+                        block.format_version());
     }
     is_open_ = block.is_open();
     if (block.has_state_page()) state_.import_page(block.state_page());
-    for (const ProductId id : block.delisted_product_ids()) delisted_products_.insert(id);
+    std::ranges::copy(block.delisted_product_ids(), std::back_inserter(product_ids));
+    // Blocks need not be sorted, so an insertion can rewrite the whole set and must be large.
+    if (product_ids.size() > delisted_products_.get_size() / 8) {
+      delisted_products_.insert_ids(std::exchange(product_ids, {}));
+    }
     for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
   }
+  delisted_products_.insert_ids(product_ids);
   index_.replace_blocks(std::move(index_blocks));
   publish_changes();
   return {};

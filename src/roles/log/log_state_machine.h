@@ -12,7 +12,7 @@ namespace kestrel::log {
 
 using log_client::LogState;
 
-// About 2.4 GB, or twice an evening peak of single-image uploads that each have a key.
+// About 1.9 GB, or twice an evening peak of single-image uploads that each have a key.
 inline constexpr std::size_t kMaxKeyCount = 64'000'000;
 
 struct StateSummary {

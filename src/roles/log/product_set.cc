@@ -1,31 +1,57 @@
 #include "roles/log/product_set.h"
 
-#include "base/bytes.h"
+#include <google/protobuf/io/coded_stream.h>
+
+#include <array>
 
 namespace kestrel::log {
+namespace {
 
-ProductSet::ProductSet() : shards_(kShardCount, std::make_shared<Shard>()) {}
+constexpr std::size_t kIdsPerBlock = 250'000;
+constexpr std::size_t kMaxVarintBytes = 10;
 
-bool ProductSet::contains(ProductId product_id) const {
-  return shards_[mix_bits(product_id) % kShardCount]->contains(product_id);
+}  // namespace
+
+ProductSet::PackedLeaf::PackedLeaf(std::span<const ProductId> ids) {
+  std::array<std::uint8_t, kMaxSize * kMaxVarintBytes> bytes;
+  std::uint8_t* end = bytes.data();
+  ProductId previous_id = 0;
+  for (const ProductId id : ids) {
+    end = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(id - previous_id, end);
+    previous_id = id;
+  }
+  differences_.assign(bytes.data(), end);
 }
 
-ProductSet::Shard& ProductSet::get_mutable_shard(ProductId product_id) {
-  const std::size_t shard_index = mix_bits(product_id) % kShardCount;
-  std::shared_ptr<Shard>& shard = shards_[shard_index];
-  if (!is_exclusive_[shard_index]) shard = std::make_shared<Shard>(*shard);
-  is_exclusive_[shard_index] = true;
-  return *shard;
+std::span<const ProductId> ProductSet::PackedLeaf::get_items(std::vector<ProductId>& buffer) const {
+  google::protobuf::io::CodedInputStream input(differences_.data(),
+                                               static_cast<int>(differences_.size()));
+  buffer.reserve(kMaxSize);
+  for (ProductId id = 0, difference = 0; input.ReadVarint64(&difference);) {
+    buffer.push_back(id += difference);
+  }
+  return buffer;
 }
 
-SnapshotPart ProductSet::capture_snapshot() {
-  is_exclusive_.reset();
-  std::vector<std::shared_ptr<const Shard>> shards;
-  std::copy_if(shards_.begin(), shards_.end(), std::back_inserter(shards),
-               [](const auto& shard) { return !shard->empty(); });
-  return make_snapshot_part(std::move(shards), 64, [](const Shard& shard, auto& block) {
-    block.mutable_delisted_product_ids()->Add(shard.begin(), shard.end());
-  });
+void ProductSet::edit_ids(std::span<const ProductId> product_ids, bool is_insertion) {
+  std::vector<IdSet::Edit> edits;
+  edits.reserve(product_ids.size());
+  for (const ProductId id : product_ids) edits.push_back({id, is_insertion});
+  std::ranges::sort(edits, {}, &IdSet::Edit::item);
+  edits.erase(std::ranges::unique(edits, {}, &IdSet::Edit::item).begin(), edits.end());
+  ids_.apply_edits(edits);
+}
+
+SnapshotPart ProductSet::capture_snapshot() const {
+  return [ids = ids_](const SnapshotSink& sink) {
+    for (std::size_t first_index = 0; first_index < ids.get_size(); first_index += kIdsPerBlock) {
+      const std::vector<ProductId> block_ids = ids.list_items(first_index, kIdsPerBlock);
+      pb::LogSnapshotBlock block;
+      block.mutable_delisted_product_ids()->Add(block_ids.begin(), block_ids.end());
+      RETURN_IF_ERROR(sink(std::move(block)));
+    }
+    return Status();
+  };
 }
 
 }  // namespace kestrel::log

@@ -1,40 +1,41 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <bitset>
-#include <memory>
-#include <vector>
-
+#include "base/persistent_set.h"
 #include "base/types.h"
 #include "roles/log/snapshot_sink.h"
 
 namespace kestrel::log {
 
-// A hash set in copy-on-write shards, so neither a snapshot nor a rehash stalls the log for a time
-// proportional to the whole set. Not thread-safe.
+// A sorted set that stores the differences between neighboring IDs: 2 to 3 bytes per ID if IDs are
+// assigned in sequence, and about 7 if they are random. A snapshot shares its memory. Not
+// thread-safe.
 class ProductSet {
  public:
-  ProductSet();
+  bool contains(ProductId product_id) const { return ids_.contains(product_id); }
+  // Both accept unsorted and repeated IDs.
+  void insert_ids(std::span<const ProductId> product_ids) { edit_ids(product_ids, true); }
+  void erase_ids(std::span<const ProductId> product_ids) { edit_ids(product_ids, false); }
 
-  bool contains(ProductId product_id) const;
-  void insert(ProductId product_id) {
-    size_ += get_mutable_shard(product_id).insert(product_id).second;
-  }
-  void erase(ProductId product_id) { size_ -= get_mutable_shard(product_id).erase(product_id); }
-
-  std::size_t get_size() const { return size_; }
-  SnapshotPart capture_snapshot();
+  std::size_t get_size() const { return ids_.get_size(); }
+  SnapshotPart capture_snapshot() const;
 
  private:
-  using Shard = absl::flat_hash_set<ProductId>;
-  static constexpr std::size_t kShardCount = 16'384;
+  class PackedLeaf {
+   public:
+    static constexpr std::size_t kMaxSize = 256;
 
-  Shard& get_mutable_shard(ProductId product_id);
+    PackedLeaf() = default;
+    explicit PackedLeaf(std::span<const ProductId> ids);
+    std::span<const ProductId> get_items(std::vector<ProductId>& buffer) const;
 
-  std::vector<std::shared_ptr<Shard>> shards_;
-  std::bitset<kShardCount> is_exclusive_;
-  std::size_t size_ = 0;
+   private:
+    std::vector<std::uint8_t> differences_;  // Base-128 varints.
+  };
+  using IdSet = PersistentSet<ProductId, PackedLeaf>;
+
+  void edit_ids(std::span<const ProductId> product_ids, bool is_insertion);
+
+  IdSet ids_;
 };
 
 }  // namespace kestrel::log

@@ -33,8 +33,8 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   log_client::LogClient client(context);
   std::optional<log_client::HeartbeatReporter> reporter;
   NodeOptions options = make_node_options(tier, context, client);
-  // Segments change only after the follower has started, and `reporter` is set before that.
-  options.on_segments_changed = [&] { reporter.value().request_heartbeat(); };
+  // It runs only after the follower has started, and `reporter` is set before that.
+  options.request_heartbeat = [&] { reporter.value().request_heartbeat(); };
   SearchNode node(std::move(options));
 
   std::vector<rpc::EventLoop> loops(context.node.settings.node_threads);

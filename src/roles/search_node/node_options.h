@@ -23,8 +23,9 @@ struct NodeOptions {
   Path cache_directory;
   std::shared_ptr<store::ObjectStore> store;
   RecordReader read_records;
-  // Runs on a background thread whenever a segment starts or stops being served.
-  std::function<void()> on_segments_changed = [] {};
+  // Runs on a background thread whenever a segment starts or stops being served, and during a
+  // burst of writes, which the log leader admits as the node reports them applied.
+  std::function<void()> request_heartbeat = [] {};
 
   std::size_t thread_count = 1;
   std::size_t queue_limit = 4096;

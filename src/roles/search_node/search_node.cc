@@ -4,6 +4,8 @@ namespace kestrel::search_node {
 namespace {
 
 constexpr auto kMaxReadyLag = std::chrono::seconds(5);
+constexpr LogPosition kPositionsPerReport = 1000;
+constexpr auto kMinReportInterval = std::chrono::milliseconds(50);
 // Searches scan unlinked rows, and scanning this many costs less than waking a thread for each.
 constexpr std::size_t kRowsPerLinkTask = 32;
 constexpr std::size_t kLinkQueueLimit = 256;
@@ -46,6 +48,12 @@ void SearchNode::apply_pending_batch() {
   table_.apply_pending_batch();
   const ServingState state = table_.get_state();
   scheduler_.resume_reads(state.applied_position);
+  if (state.applied_position >= reported_position_ + kPositionsPerReport &&
+      Clock::now() >= reported_at_ + kMinReportInterval) {
+    reported_position_ = state.applied_position;
+    reported_at_ = Clock::now();
+    options_.request_heartbeat();
+  }
   for (const auto& entry : *state.segments) {
     const std::size_t task_count = std::min(
         entry.second->get_unlinked_row_count() / kRowsPerLinkTask, get_link_thread_count(options_));

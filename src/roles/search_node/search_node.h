@@ -32,6 +32,9 @@ class SearchNode {
   std::shared_ptr<const pb::Manifest> manifest_;
   // The node is not ready after this time unless it catches up with the log again.
   std::atomic<Deadline> readiness_deadline_ = Deadline::min();
+  // When the node last requested a heartbeat for applied records.
+  LogPosition reported_position_ = 0;
+  Clock::time_point reported_at_;
   SegmentTable table_;
   WorkerPool link_pool_;
   ReadScheduler scheduler_;

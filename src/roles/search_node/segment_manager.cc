@@ -212,7 +212,7 @@ void SegmentManager::publish_status() {
     const std::lock_guard lock(mutex_);
     status_ = std::move(status);
   }
-  if (std::exchange(have_segments_changed_, false)) options_.on_segments_changed();
+  if (std::exchange(have_segments_changed_, false)) options_.request_heartbeat();
 }
 
 bool SegmentManager::is_load_due(const Entry& entry) const {

@@ -1,0 +1,83 @@
+#include "roles/log/key_generation.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::size_t kKeysPerBucket = 4;
+
+}  // namespace
+
+KeyGeneration::KeyGeneration(const pb::KeyGeneration& stored)
+    : first_time_ms_(stored.first_time_ms()), last_time_ms_(stored.last_time_ms()) {
+  const auto& values = stored.values();
+  writes_.reserve(values.size() / 4);
+  for (int index = 0; index + 4 <= values.size(); index += 4) {
+    writes_[{values[index], values[index + 1]}] = {values[index + 2], values[index + 3]};
+  }
+}
+
+void KeyGeneration::add_key(const Hash128& key, AcceptedWrite write, TimeMs time_ms) {
+  last_time_ms_ = time_ms;
+  writes_[key] = write;
+}
+
+void KeyGeneration::pack_keys() {
+  min_position_ = UINT64_MAX;
+  for (const auto& [key, write] : writes_)
+    min_position_ = std::min(min_position_, write.last_position);
+  // A key that follows an import's reservation of billions of positions stays in the hash table.
+  const auto is_packable = [&](const AcceptedWrite& write) {
+    return write.last_position - min_position_ <= UINT32_MAX;
+  };
+  bucket_starts_.resize(writes_.size() / kKeysPerBucket + 2);
+  for (const auto& [key, write] : writes_) {
+    if (is_packable(write)) ++bucket_starts_[get_bucket_index(key)];
+  }
+  std::partial_sum(bucket_starts_.begin(), bucket_starts_.end(), bucket_starts_.begin());
+  packed_keys_.resize(bucket_starts_.back());
+  for (const auto& [key, write] : std::exchange(writes_, {})) {
+    if (is_packable(write)) {
+      packed_keys_[--bucket_starts_[get_bucket_index(key)]] = {
+          key[0], key[1], write.fingerprint,
+          static_cast<std::uint32_t>(write.last_position - min_position_)};
+    } else {
+      writes_[key] = write;
+    }
+  }
+}
+
+std::optional<AcceptedWrite> KeyGeneration::find_write(const Hash128& key) const {
+  if (!bucket_starts_.empty()) {
+    const std::size_t bucket_index = get_bucket_index(key);
+    for (auto index = bucket_starts_[bucket_index]; index < bucket_starts_[bucket_index + 1];
+         ++index) {
+      const PackedKey& packed = packed_keys_[index];
+      if (packed.key_low == key[0] && packed.key_high == key[1]) {
+        return AcceptedWrite{packed.fingerprint, min_position_ + packed.position_offset};
+      }
+    }
+  }
+  const auto entry = writes_.find(key);
+  return entry == writes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void KeyGeneration::export_keys(pb::KeyGeneration& stored) const {
+  stored.set_first_time_ms(first_time_ms_);
+  stored.set_last_time_ms(last_time_ms_);
+  const auto add_values = [&](const std::array<std::uint64_t, 4>& values) {
+    stored.mutable_values()->Add(values.begin(), values.end());
+  };
+  for (const PackedKey& packed : packed_keys_) {
+    add_values({packed.key_low, packed.key_high, packed.fingerprint,
+                min_position_ + packed.position_offset});
+  }
+  for (const auto& [key, write] : writes_) {
+    add_values({key[0], key[1], write.fingerprint, write.last_position});
+  }
+}
+
+}  // namespace kestrel::log

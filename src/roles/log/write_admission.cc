@@ -1,0 +1,63 @@
+#include "roles/log/write_admission.h"
+
+#include "cluster/manifest/admission.h"
+
+namespace kestrel::log {
+namespace {
+
+using Rejection = std::optional<pb::AppendResponse>;
+
+// About 150 ms on the thread that runs consensus, whose election timeout is 550 ms.
+constexpr std::uint64_t kMaxRuleCopyCost = 25'000'000;
+
+Rejection check_categories(const pb::ImageUpload& upload) {
+  if (!upload.category_ids().empty() && upload.category_ids_size() != upload.image_ids_size()) {
+    return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                          fmt::format("category_ids has {} elements, expected 0 or {}",
+                                      upload.category_ids_size(), upload.image_ids_size()));
+  }
+  constexpr std::uint32_t kMaxCategoryId = std::numeric_limits<CategoryId>::max();
+  for (int index = 0; index < upload.category_ids_size(); ++index) {
+    if (upload.category_ids(index) <= kMaxCategoryId) continue;
+    return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                          fmt::format("images[{}].category_id={} exceeds {}", index,
+                                      upload.category_ids(index), kMaxCategoryId));
+  }
+  return std::nullopt;
+}
+
+Rejection check_upload(const LogState& state, const pb::ImageUpload& upload, bool is_disk_low) {
+  if (Rejection rejection = check_categories(upload)) return rejection;
+  if (!is_disk_low) return check_upload_limit(state, upload);
+  return make_rejection(pb::APPEND_OUTCOME_NO_SPACE,
+                        "the log's disks have too little free space for uploads");
+}
+
+Rejection check_rule_changes(const LogState& state, const pb::VisibilityChanges& changes) {
+  const std::uint64_t cost = state.rules->estimate_copy_cost(changes);
+  if (cost <= kMaxRuleCopyCost) return std::nullopt;
+  return make_rejection(
+      pb::APPEND_OUTCOME_INVALID,
+      fmt::format("changes: too many items for lists of this length (cost={} limit={}); send at "
+                  "most 150000 buyers or 50000 regions per request",
+                  cost, kMaxRuleCopyCost));
+}
+
+Rejection check_manifest_update(const LogState& state, const pb::ManifestUpdate& update) {
+  const Status status = manifest::check_update_admission(*state.manifest, update);
+  if (status.ok()) return std::nullopt;
+  return make_rejection(
+      absl::IsAborted(status) ? pb::APPEND_OUTCOME_MANIFEST_CONFLICT : pb::APPEND_OUTCOME_INVALID,
+      get_message(status));
+}
+
+}  // namespace
+
+Rejection check_admission(const LogState& state, const pb::Write& write, bool is_disk_low) {
+  if (write.has_upload_images()) return check_upload(state, write.upload_images(), is_disk_low);
+  if (write.has_change_visibility()) return check_rule_changes(state, write.change_visibility());
+  if (write.has_update_manifest()) return check_manifest_update(state, write.update_manifest());
+  return std::nullopt;
+}
+
+}  // namespace kestrel::log

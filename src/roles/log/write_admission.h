@@ -1,0 +1,13 @@
+// The leader's checks of a write before it enters the log. Unlike those of the state machine, they
+// may differ between releases.
+#pragma once
+
+#include "roles/log/log_state_machine.h"
+
+namespace kestrel::log {
+
+// Returns the rejection, if any.
+std::optional<pb::AppendResponse> check_admission(const LogState& state, const pb::Write& write,
+                                                  bool is_disk_low);
+
+}  // namespace kestrel::log

@@ -1,0 +1,52 @@
+#include "roles/log/write_admission.h"
+
+#include <gmock/gmock.h>
+
+#include "support/log_writes.h"
+#include "support/visibility_writes.h"
+
+namespace kestrel::log {
+namespace {
+
+using testing::HasSubstr;
+
+// Empty if the write is admitted.
+std::string get_rejection_message(const LogState& state, const pb::Write& write) {
+  const auto rejection = check_admission(state, write, /*is_disk_low=*/false);
+  EXPECT_TRUE(!rejection || rejection->outcome() == pb::APPEND_OUTCOME_INVALID);
+  return rejection ? rejection->message() : "";
+}
+
+TEST(WriteAdmissionTest, CategoriesAreAbsentOrOnePerImageAndFitSixteenBits) {
+  pb::Manifest manifest;
+  manifest.set_upload_limit(2);
+  const LogState state{.manifest = std::make_shared<pb::Manifest>(manifest)};
+  pb::Write write = make_upload_write(1, 2);
+  EXPECT_EQ(get_rejection_message(state, write), "");
+  write.mutable_upload_images()->add_category_ids(0);
+  EXPECT_THAT(get_rejection_message(state, write), HasSubstr("has 1 elements, expected 0 or 2"));
+  write.mutable_upload_images()->add_category_ids(65'535);
+  EXPECT_EQ(get_rejection_message(state, write), "");
+  write.mutable_upload_images()->set_category_ids(1, 65'536);
+  EXPECT_THAT(get_rejection_message(state, write), HasSubstr("images[1].category_id=65536"));
+}
+
+TEST(WriteAdmissionTest, OnlyALargeEditOfMillionsOfRegionsMustBeSplit) {
+  const auto make_write = [](std::size_t region_count) {
+    pb::Write write;
+    *write.mutable_change_visibility() =
+        visibility::make_list_write(0, region_count, true, [](auto& change, auto number) {
+          change.add_exclude_regions(std::to_string(10'000'000 + number));
+        });
+    return write;
+  };
+  LogState state;
+  const pb::Write large_write = make_write(2'000'000);
+  EXPECT_EQ(get_rejection_message(state, large_write), "");
+  state.rules = state.rules->apply_changes(large_write.change_visibility());
+  EXPECT_EQ(get_rejection_message(state, make_write(50'000)), "");
+  EXPECT_THAT(get_rejection_message(state, make_write(100'000)), HasSubstr("50000 regions"));
+}
+
+}  // namespace
+}  // namespace kestrel::log

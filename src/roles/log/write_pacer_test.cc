@@ -1,0 +1,191 @@
+#include "roles/log/write_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "support/log_writes.h"
+
+namespace kestrel::log {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kStep = 10ms;
+constexpr WriteCost kUpload{1000, LagPolicy::kRefuse, /*is_upload=*/true};
+
+// A log that commits at once, with one position per unit of work, and nodes of a fixed speed.
+class WritePacerTest : public testing::Test {
+ protected:
+  struct Node {
+    std::string role;
+    std::uint64_t work_per_s;
+    bool is_serving = true;
+    bool is_paused = false;
+    std::uint64_t unlinked_row_count = 0;
+    LogPosition position = 0;
+  };
+
+  struct Client {
+    WriteCost cost;
+    bool is_waiting = false;
+    std::size_t admitted_count = 0;
+    std::size_t refused_count = 0;
+  };
+
+  void submit_write(Client& client) {
+    client.is_waiting = true;
+    const auto decide = [this, &client](bool is_admitted) {
+      client.is_waiting = false;
+      ++(is_admitted ? client.admitted_count : client.refused_count);
+      if (is_admitted) pacer_.finish_write(client.cost, position_ += client.cost.work, now_);
+    };
+    pacer_.submit_write(client.cost, decide, now_);
+  }
+
+  void send_heartbeat(std::size_t node_index) {
+    const Node& node = nodes_[node_index];
+    pb::NodeStatus status;
+    status.set_name(std::to_string(node_index));
+    status.set_role(node.role);
+    status.set_applied_position(node.position);
+    (*status.mutable_metrics())["unlinked_rows"] = node.unlinked_row_count;
+    pb::SegmentStatus& segment = *status.add_segments();
+    segment.set_segment_id(node.role == "hot" ? 1 : 2);
+    segment.set_is_ready(node.is_serving);
+    pacer_.record_heartbeat(status, now_);
+  }
+
+  // Each client sends its next write in the step after the decision. Sets max_backlog_.
+  void run_clients(Clock::duration duration) {
+    for (int step = 0; step < duration / kStep; ++step, now_ += kStep) {
+      for (std::size_t index = 0; index < nodes_.size(); ++index) {
+        Node& node = nodes_[index];
+        if (node.is_paused) continue;
+        node.position = std::min(position_, node.position + node.work_per_s / (1s / kStep));
+        if (step % 10 == 0) send_heartbeat(index);
+      }
+      pacer_.decide_waiting_writes(now_);
+      for (Client& client : clients_) {
+        if (!client.is_waiting) submit_write(client);
+      }
+      max_backlog_ = std::max(max_backlog_, position_ - nodes_[0].position);
+    }
+  }
+
+  std::size_t count_refusals() const {
+    std::size_t refused_count = 0;
+    for (const Client& client : clients_) refused_count += client.refused_count;
+    return refused_count;
+  }
+
+  WritePacer pacer_;
+  Clock::time_point now_ = Clock::time_point(1h);
+  LogPosition position_ = 0;
+  std::uint64_t max_backlog_ = 0;  // Of the first node.
+  std::vector<Node> nodes_;
+  std::deque<Client> clients_;
+};
+
+TEST_F(WritePacerTest, BurstRunsAtTheSpeedOfTheNodesWithBoundedLag) {
+  nodes_ = {{"hot", 0}, {"hot", 0}};
+  clients_.resize(200, {kUpload});
+  for (const std::uint64_t work_per_s : {5'000, 20'000, 100'000}) {
+    nodes_[0].work_per_s = nodes_[1].work_per_s = work_per_s;
+    const LogPosition start_position = position_;
+    run_clients(20s);
+    EXPECT_LE(max_backlog_, work_per_s);
+    EXPECT_GT(position_ - start_position, 0.9 * 20 * work_per_s);
+  }
+  EXPECT_GT(count_refusals(), 0);
+}
+
+TEST_F(WritePacerTest, SequentialUploadsAreDelayedAndNotRefused) {
+  nodes_ = {{"hot", 2'000}};
+  clients_ = {{kUpload}};
+  run_clients(20s);
+  EXPECT_LE(max_backlog_, ApplyBacklog::kMinWindow + kUpload.work);
+  EXPECT_EQ(count_refusals(), 0);
+}
+
+TEST_F(WritePacerTest, SmallWritesPassABurstAndRemovalsAreNeverRefused) {
+  nodes_ = {{"hot", 10'000}};
+  clients_.resize(100, {kUpload});
+  const Client& small_upload = clients_.emplace_back(WriteCost{6, LagPolicy::kRefuse});
+  const Client& small_removal = clients_.emplace_back(WriteCost{1, LagPolicy::kAdmit});
+  const Client& large_removal = clients_.emplace_back(WriteCost{2000, LagPolicy::kDelay});
+  run_clients(10s);
+  EXPECT_GT(count_refusals(), 0);
+  EXPECT_GT(small_upload.admitted_count, 50);
+  EXPECT_EQ(small_removal.admitted_count, 10s / kStep);
+  EXPECT_GE(large_removal.admitted_count, 3);
+  EXPECT_EQ(small_upload.refused_count + large_removal.refused_count, 0);
+}
+
+TEST_F(WritePacerTest, OneSlowReplicaOrALoadingNodeDelaysNothing) {
+  nodes_ = {
+      {"hot", 1'000'000}, {"hot", 100}, {.role = "cold", .work_per_s = 0, .is_serving = false}};
+  clients_ = {{{100, LagPolicy::kRefuse}}};
+  run_clients(10s);
+  EXPECT_EQ(clients_[0].admitted_count, 10s / kStep);
+}
+
+TEST_F(WritePacerTest, PausedTierCausesNoRefusalAlsoWhileItCatchesUp) {
+  nodes_ = {{"hot", 50'000}, {"hot", 50'000}};
+  clients_ = {{{300, LagPolicy::kRefuse}}};
+  run_clients(1s);
+  nodes_[0].is_paused = nodes_[1].is_paused = true;
+  run_clients(4s);
+  const std::size_t admitted_count = clients_[0].admitted_count;
+  EXPECT_GT(admitted_count, 3s / kStep);
+  nodes_[0].is_paused = nodes_[1].is_paused = false;
+  run_clients(2s);
+  EXPECT_EQ(clients_[0].admitted_count - admitted_count, 2s / kStep);
+  EXPECT_EQ(count_refusals(), 0);
+}
+
+TEST_F(WritePacerTest, StuckNodeStopsCounting) {
+  nodes_ = {{"hot", 0}};
+  clients_ = {{kUpload}};
+  run_clients(4s);
+  clients_[0].admitted_count = 0;
+  run_clients(10s);
+  EXPECT_EQ(clients_[0].admitted_count, 10s / kStep);
+}
+
+TEST_F(WritePacerTest, SlowColdTierLimitsBurstsButNotTheEveningPeak) {
+  nodes_ = {{"cold", 100}};
+  clients_ = {{kUpload}};
+  run_clients(20s);
+  EXPECT_NEAR(position_ / 20.0, ApplyBacklog::kMinWindow, 500);
+  EXPECT_EQ(count_refusals(), 0);
+}
+
+TEST_F(WritePacerTest, UnlinkedRowsStopOnlyUploads) {
+  nodes_ = {{.role = "hot", .work_per_s = 1'000'000, .unlinked_row_count = 100'000}};
+  clients_ = {{kUpload}, {{1000, LagPolicy::kDelay}}};
+  run_clients(2s);
+  EXPECT_GT(clients_[1].admitted_count, 50);
+  EXPECT_EQ(clients_[0].admitted_count, 0);
+  EXPECT_EQ(clients_[0].refused_count, 1);
+}
+
+TEST(WriteCostTest, OnlyUploadsRelistingsAndBulkEditsAreRefusable) {
+  EXPECT_EQ(estimate_cost(make_upload_write(1, 1)).lag_policy, LagPolicy::kRefuse);
+  EXPECT_EQ(estimate_cost(make_delete_write(1)).lag_policy, LagPolicy::kAdmit);
+  pb::Write write;
+  for (const auto get_list :
+       {&pb::Write::mutable_delete_images, &pb::Write::mutable_delete_products,
+        &pb::Write::mutable_delete_merchants, &pb::Write::mutable_delist_products,
+        &pb::Write::mutable_relist_products}) {
+    (write.*get_list)()->mutable_ids()->Resize(1000, 1);
+    EXPECT_EQ(estimate_cost(write).lag_policy,
+              write.has_relist_products() ? LagPolicy::kRefuse : LagPolicy::kDelay);
+  }
+  auto& blocked_ids = *write.mutable_change_visibility()->add_changes()->mutable_block_buyers();
+  blocked_ids.Resize(10'000, 1);
+  EXPECT_EQ(estimate_cost(write).lag_policy, LagPolicy::kDelay);
+  blocked_ids.Add(1);
+  EXPECT_EQ(estimate_cost(write).lag_policy, LagPolicy::kRefuse);
+}
+
+}  // namespace
+}  // namespace kestrel::log
