@@ -5,12 +5,18 @@
 namespace kestrel::log_client {
 
 Status LogState::apply_record(const pb::Record& record) {
+  RETURN_IF_ERROR(apply_record_without_rules(record));
+  const pb::Write& write = record.write();
+  if (write.has_change_visibility()) rules = rules->apply_changes(write.change_visibility());
+  return {};
+}
+
+Status LogState::apply_record_without_rules(const pb::Record& record) {
   if (record.first_position() != position + 1) {
     return make_error(StatusCode::kDataLoss, "record with first_position={} follows position={}",
                       record.first_position(), position);
   }
   const pb::Write& write = record.write();
-  if (write.has_change_visibility()) rules = rules->apply_changes(write.change_visibility());
   if (write.has_update_manifest()) {
     auto next = manifest::apply_update(*manifest, write.update_manifest(), record.first_position());
     if (!next.ok()) return absl::DataLossError(next.status().message());

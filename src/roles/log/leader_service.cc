@@ -126,7 +126,7 @@ void LeaderService::append_write(pb::AppendRequest request,
   const StateSummary summary = state_machine_.get_summary();
   if (!summary.is_open) return respond(make_initializing_error());
   if (const auto rejection =
-          check_admission(summary.state, request.write(), replica_.get_status().is_disk_low)) {
+          check_admission(summary, request.write(), replica_.get_status().is_disk_low)) {
     return refuse_write(request.identity(), *rejection, respond);
   }
   const WriteCost cost = estimate_cost(request.write());

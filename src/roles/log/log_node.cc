@@ -56,6 +56,7 @@ class RunningLogNode final : public LogNode {
   ~RunningLogNode() override {
     heartbeat_reporter_.reset();
     maintenance_thread_ = {};
+    rule_thread_ = {};
     server_.reset();
     fan_out_loop_.stop();
     // Worker threads use the replica, and the replica's callbacks use the services.
@@ -77,6 +78,9 @@ class RunningLogNode final : public LogNode {
     access_guard_.emplace(*server_, context_, state_machine_);
     RETURN_IF_ERROR(server_->listen(context_.node.get_listen_address()).status());
     archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);
+    rule_thread_ = std::jthread([this](const std::stop_token& token) {
+      while (sleep_unless_stopped(token, 200ms)) state_machine_.compute_state();
+    });
     maintenance_thread_ =
         std::jthread([this](const std::stop_token& token) { run_maintenance(token); });
     heartbeat_reporter_.emplace(client_, context_, [this](auto& status) { fill_status(status); });
@@ -143,6 +147,7 @@ class RunningLogNode final : public LogNode {
   std::optional<AccessGuard> access_guard_;
   std::optional<rpc::Server> server_;
   std::optional<Archiver> archiver_;
+  std::jthread rule_thread_;
   std::jthread maintenance_thread_;
   log_client::LogClient client_{context_};
   std::optional<log_client::HeartbeatReporter> heartbeat_reporter_;

@@ -109,7 +109,7 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
     if (auto rejection = check_manifest_update(write.update_manifest())) return *rejection;
   } else if (write.change_visibility().requires_no_mode()) {
     for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
-      if (!state_.rules->has_mode(change.merchant_id())) continue;
+      if (!rules_.has_mode(change.merchant_id())) continue;
       return make_rejection(pb::APPEND_OUTCOME_INVALID,
                             fmt::format("merchant_id={} already has a mode", change.merchant_id()));
     }
@@ -149,7 +149,7 @@ std::optional<pb::AppendResponse> LogStateMachine::check_upload(
         fmt::format("the upload's arrays do not match image_count={}", image_count));
   }
   for (int index = 0; index < image_count; ++index) {
-    if (state_.rules->has_mode(upload.merchant_ids(index))) continue;
+    if (rules_.has_mode(upload.merchant_ids(index))) continue;
     pb::AppendResponse rejection = make_rejection(
         pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE,
         fmt::format("merchant {} has no visibility mode", upload.merchant_ids(index)));
@@ -176,7 +176,10 @@ std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
 }
 
 Status LogStateMachine::commit_record(pb::Record record) {
-  RETURN_IF_ERROR(state_.apply_record(record));
+  RETURN_IF_ERROR(state_.apply_record_without_rules(record));
+  if (record.write().has_change_visibility()) {
+    rules_.add_changes(record.write().change_visibility(), record.last_position());
+  }
   delisted_products_.insert_ids(view_ids(record.write().delist_products()));
   delisted_products_.erase_ids(view_ids(record.write().relist_products()));
   entry_records_.push_back(std::move(record));
@@ -186,8 +189,13 @@ Status LogStateMachine::commit_record(pb::Record record) {
 void LogStateMachine::publish_changes() {
   {
     const std::lock_guard lock(mutex_);
-    summary_ = {state_, is_open_, requests_.get_size(), keys_.get_size(),
-                delisted_products_.get_size()};
+    if (const auto computed = std::exchange(computed_state_, std::nullopt)) {
+      retired_rules_ = rules_;
+      rules_.set_applied_rules(computed->rules, computed->position);
+    }
+    summary_ = {state_,           rules_,
+                is_open_,         requests_.get_size(),
+                keys_.get_size(), delisted_products_.get_size()};
   }
   if (listener_) listener_(entry_records_, state_.position);
   entry_records_.clear();
@@ -198,9 +206,24 @@ StateSummary LogStateMachine::get_summary() const {
   return summary_;
 }
 
+LogState LogStateMachine::compute_state() const {
+  const std::lock_guard compute_lock(compute_mutex_);
+  const StateSummary summary = get_summary();
+  LogState state = summary.state;
+  state.rules = summary.rules.compute_rules();
+  DeferredRules retired_rules;  // Freed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  std::swap(retired_rules, retired_rules_);
+  summary_.rules.set_applied_rules(state.rules, state.position);
+  computed_state_ = state;
+  return state;
+}
+
 replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   std::vector<SnapshotPart> parts;
-  parts.emplace_back([state = state_](const SnapshotSink& sink) {
+  parts.emplace_back([captured = state_, rules = rules_](const SnapshotSink& sink) {
+    LogState state = captured;
+    state.rules = rules.compute_rules();
     std::uint64_t cursor = 0;
     do {
       pb::LogSnapshotBlock block;
@@ -255,6 +278,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
   }
+  rules_ = DeferredRules(std::exchange(state_.rules, LogState().rules), state_.position);
   delisted_products_.insert_ids(product_ids);
   index_.replace_blocks(std::move(index_blocks));
   publish_changes();

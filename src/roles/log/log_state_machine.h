@@ -4,6 +4,7 @@
 
 #include "cluster/log_client/log_state.h"
 #include "roles/log/deduplication.h"
+#include "roles/log/deferred_rules.h"
 #include "roles/log/product_set.h"
 #include "roles/log/record_index.h"
 #include "roles/log/replica/state_machine.h"
@@ -16,7 +17,8 @@ using log_client::LogState;
 inline constexpr std::size_t kMaxKeyCount = 64'000'000;
 
 struct StateSummary {
-  LogState state;
+  LogState state;  // With empty rules. See LogStateMachine::compute_state.
+  DeferredRules rules;
   bool is_open = false;
   std::size_t request_count = 0;
   std::size_t key_count = 0;
@@ -50,8 +52,11 @@ class LogStateMachine final : public replica::StateMachine {
   // Returns the response that a repeated request ID or idempotency key determines, if any.
   std::optional<pb::AppendResponse> find_earlier_response(const pb::AppendIdentity& identity) const;
 
-  // Both thread-safe.
+  // The next three methods are thread-safe.
   StateSummary get_summary() const;
+  // Applies the queued rule changes on the calling thread, and returns the state with its rules.
+  // Call it periodically to keep that queue short.
+  LogState compute_state() const;
   const RecordIndex& get_index() const { return index_; }
 
  private:
@@ -67,7 +72,8 @@ class LogStateMachine final : public replica::StateMachine {
 
   const RecordListener listener_;
   const std::size_t max_key_count_;
-  LogState state_;
+  LogState state_;  // With empty rules.
+  DeferredRules rules_;
   bool is_open_ = false;
   ProductSet delisted_products_;
   RequestTable requests_;
@@ -75,8 +81,13 @@ class LogStateMachine final : public replica::StateMachine {
   RecordIndex index_;
   std::vector<pb::Record> entry_records_;  // Produced by the entry that is being applied.
 
-  mutable std::mutex mutex_;
-  StateSummary summary_;  // Guarded by mutex_.
+  mutable std::mutex compute_mutex_;  // Serializes compute_state. Locked before mutex_.
+  mutable std::mutex mutex_;          // Guards the fields below.
+  mutable StateSummary summary_;
+  // A result of compute_state that rules_ does not reflect yet.
+  mutable std::optional<LogState> computed_state_;
+  // Replaced rules, which compute_state frees so that apply_entry does not.
+  mutable DeferredRules retired_rules_;
 };
 
 }  // namespace kestrel::log

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
 #include "base/file.h"
 #include "cluster/manifest/update.h"
@@ -194,7 +195,7 @@ TEST_F(LogStateMachineTest, SnapshotHoldsTheStateAtCaptureAndNoLaterChange) {
 
   restore_from(write_snapshot);
   EXPECT_EQ(machine->get_index().find_block_by_position(5), nullptr);
-  EXPECT_FALSE(machine->get_summary().state.rules->has_mode(99));
+  EXPECT_FALSE(machine->compute_state().rules->has_mode(99));
   EXPECT_EQ(apply_command(delisting).last_position(), 3);
   EXPECT_EQ(apply_write(make_delete_write(1), "before").last_position(), 4);
   EXPECT_EQ(apply_write(make_upload_write(1, 3), "after").last_position(), 7);
@@ -241,6 +242,34 @@ TEST_F(LogStateMachineTest, IndexDerivesEveryRecordFromItsCommand) {
   }
 }
 
+TEST_F(LogStateMachineTest, ListsAreAppliedOutsideApplyEntryAndModesAtOnce) {
+  pb::Write write = make_mode_write(99, pb::MERCHANT_MODE_PUBLIC);
+  write.mutable_change_visibility()->mutable_changes(0)->add_block_buyers(5);
+  apply_write(write);
+  EXPECT_TRUE(machine->get_summary().rules.has_mode(99));
+  EXPECT_EQ(machine->get_summary().rules.get_applied_rules().find_rule(99), nullptr);
+  EXPECT_TRUE(machine->compute_state().rules->find_rule(99)->blocked_buyers.contains(5));
+  apply_write(make_delete_write(1));
+  EXPECT_NE(machine->get_summary().rules.get_applied_rules().find_rule(99), nullptr);
+}
+
+TEST_F(LogStateMachineTest, ComputedRulesMatchTheirPositionDuringWrites) {
+  constexpr LogPosition kLastPosition = 1000;
+  const LogPosition first_position = machine->get_summary().state.position;
+  const std::jthread reader([&] {
+    for (LogState state; state.position < kLastPosition;) {
+      state = machine->compute_state();
+      const auto& blocked_ids = state.rules->find_rule(kTestMerchantId)->blocked_buyers;
+      ASSERT_EQ(blocked_ids.get_size(), state.position - first_position);
+    }
+  });
+  for (LogPosition position = first_position; position < kLastPosition; ++position) {
+    pb::Write write = make_mode_write();
+    write.mutable_change_visibility()->mutable_changes(0)->add_block_buyers(position);
+    apply_write(write);
+  }
+}
+
 TEST_F(LogStateMachineTest, RulesOfOneMerchantSpanStatePages) {
   for (BuyerId buyer_id = UINT64_MAX - 1'000'000; buyer_id < UINT64_MAX;) {
     pb::Write write = make_mode_write(99, pb::MERCHANT_MODE_APPROVED_ONLY);
@@ -250,7 +279,7 @@ TEST_F(LogStateMachineTest, RulesOfOneMerchantSpanStatePages) {
     change.add_exclude_regions(std::to_string(buyer_id));
     apply_write(write);
   }
-  const LogState state = machine->get_summary().state;
+  const LogState state = machine->compute_state();
   LogState imported;
   pb::StatePage page;
   do {

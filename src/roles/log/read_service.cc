@@ -60,7 +60,7 @@ Result<LogState> ReadService::select_state(const pb::StatePageRequest& request) 
     return make_error(StatusCode::kUnavailable, "the state at position={} has expired",
                       request.position());
   }
-  const LogState state = state_machine_.get_summary().state;
+  const LogState state = state_machine_.compute_state();
   if (state.position < request.min_position()) {
     return make_error(StatusCode::kUnavailable, "applied_position={} precedes min_position={}",
                       state.position, request.min_position());

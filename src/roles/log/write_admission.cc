@@ -7,7 +7,7 @@ namespace {
 
 using Rejection = std::optional<pb::AppendResponse>;
 
-// About 150 ms on the thread that runs consensus, whose election timeout is 550 ms.
+// Under half a second on a gateway or search node, which applies no removal meanwhile.
 constexpr std::uint64_t kMaxRuleCopyCost = 25'000'000;
 
 Rejection check_categories(const pb::ImageUpload& upload) {
@@ -33,8 +33,9 @@ Rejection check_upload(const LogState& state, const pb::ImageUpload& upload, boo
                         "the log's disks have too little free space for uploads");
 }
 
-Rejection check_rule_changes(const LogState& state, const pb::VisibilityChanges& changes) {
-  const std::uint64_t cost = state.rules->estimate_copy_cost(changes);
+Rejection check_rule_changes(const visibility::RuleSet& rules,
+                             const pb::VisibilityChanges& changes) {
+  const std::uint64_t cost = rules.estimate_copy_cost(changes);
   if (cost <= kMaxRuleCopyCost) return std::nullopt;
   return make_rejection(
       pb::APPEND_OUTCOME_INVALID,
@@ -53,9 +54,12 @@ Rejection check_manifest_update(const LogState& state, const pb::ManifestUpdate&
 
 }  // namespace
 
-Rejection check_admission(const LogState& state, const pb::Write& write, bool is_disk_low) {
+Rejection check_admission(const StateSummary& summary, const pb::Write& write, bool is_disk_low) {
+  const LogState& state = summary.state;
   if (write.has_upload_images()) return check_upload(state, write.upload_images(), is_disk_low);
-  if (write.has_change_visibility()) return check_rule_changes(state, write.change_visibility());
+  if (write.has_change_visibility()) {
+    return check_rule_changes(summary.rules.get_applied_rules(), write.change_visibility());
+  }
   if (write.has_update_manifest()) return check_manifest_update(state, write.update_manifest());
   return std::nullopt;
 }

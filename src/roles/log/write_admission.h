@@ -7,7 +7,7 @@
 namespace kestrel::log {
 
 // Returns the rejection, if any.
-std::optional<pb::AppendResponse> check_admission(const LogState& state, const pb::Write& write,
-                                                  bool is_disk_low);
+std::optional<pb::AppendResponse> check_admission(const StateSummary& summary,
+                                                  const pb::Write& write, bool is_disk_low);
 
 }  // namespace kestrel::log

@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 // Empty if the write is admitted.
-std::string get_rejection_message(const LogState& state, const pb::Write& write) {
+std::string get_rejection_message(const StateSummary& state, const pb::Write& write) {
   const auto rejection = check_admission(state, write, /*is_disk_low=*/false);
   EXPECT_TRUE(!rejection || rejection->outcome() == pb::APPEND_OUTCOME_INVALID);
   return rejection ? rejection->message() : "";
@@ -20,7 +20,7 @@ std::string get_rejection_message(const LogState& state, const pb::Write& write)
 TEST(WriteAdmissionTest, CategoriesAreAbsentOrOnePerImageAndFitSixteenBits) {
   pb::Manifest manifest;
   manifest.set_upload_limit(2);
-  const LogState state{.manifest = std::make_shared<pb::Manifest>(manifest)};
+  const StateSummary state{.state = {.manifest = std::make_shared<pb::Manifest>(manifest)}};
   pb::Write write = make_upload_write(1, 2);
   EXPECT_EQ(get_rejection_message(state, write), "");
   write.mutable_upload_images()->add_category_ids(0);
@@ -40,10 +40,10 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfMillionsOfRegionsMustBeSplit) {
         });
     return write;
   };
-  LogState state;
+  StateSummary state;
   const pb::Write large_write = make_write(2'000'000);
   EXPECT_EQ(get_rejection_message(state, large_write), "");
-  state.rules = state.rules->apply_changes(large_write.change_visibility());
+  state.rules = {visibility::RuleSet().apply_changes(large_write.change_visibility()), 1};
   EXPECT_EQ(get_rejection_message(state, make_write(50'000)), "");
   EXPECT_THAT(get_rejection_message(state, make_write(100'000)), HasSubstr("50000 regions"));
 }

@@ -45,8 +45,8 @@ WriteCost estimate_cost(const pb::Write& write) {
 void WritePacer::submit_write(WriteCost cost, Decision decide, Clock::time_point now) {
   std::unique_lock lock(mutex_);
   const bool is_smallest = waiting_writes_.empty() || cost.work < waiting_writes_.begin()->first;
-  const bool must_wait =
-      cost.lag_policy != LagPolicy::kAdmit && !(is_smallest && backlog_.has_capacity(cost.is_upload, now));
+  const bool must_wait = cost.lag_policy != LagPolicy::kAdmit &&
+                         !(is_smallest && backlog_.has_capacity(cost.is_upload, now));
   const bool is_refusable = cost.lag_policy == LagPolicy::kRefuse;
   if (must_wait && waiting_writes_.size() < kMaxWaitingWriteCount &&
       (is_smallest || waiting_work_ < kMaxWaitingWork)) {

@@ -23,6 +23,13 @@ TEST(MaskCheckpointFormatTest, MatchesGoldenFileAndDetectsEveryDamage) {
   }
 }
 
+TEST(MaskCheckpointFormatTest, LaterVersionIsUnimplemented) {
+  std::string bytes = encode_checkpoint({});
+  bytes[16] = 99;
+  bytes.replace(8, 8, view_object_bytes(compute_checksum(bytes.substr(16))));
+  EXPECT_TRUE(absl::IsUnimplemented(decode_checkpoint(bytes).status()));
+}
+
 // A stopped node whose checkpoint has image 1 deleted and product 7 delisted.
 class MaskCheckpointTest : public SearchNodeFixture {
  protected:

@@ -20,6 +20,8 @@ class BothTiersTest : public SearchNodeFixture, public testing::WithParamInterfa
  protected:
   BothTiersTest() : SearchNodeFixture(GetParam()) {}
 
+  static std::size_t get_version_offset() { return GetParam() == Tier::kHot ? 8 : 16; }
+
   void expect_corrupt_object_report() {
     create_node();
     EXPECT_TRUE(wait_until([&] {
@@ -232,6 +234,33 @@ TEST_P(BothTiersTest, StoreObjectOfUnknownFormatIsReported) {
   object.set_size_bytes(bytes.size());
   object.set_checksum(compute_checksum(bytes));
   expect_corrupt_object_report();
+}
+
+TEST_P(BothTiersTest, FileOfALaterVersionIsKeptAndNotReportedCorrupt) {
+  std::string bytes = options.store->get_object("index").value();
+  bytes[get_version_offset()] = 99;
+  ASSERT_OK(options.store->put_object("index", bytes));
+  get_layout().mutable_partitions(0)->mutable_segments(0)->mutable_index_file()->set_checksum(
+      compute_checksum(bytes));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    create_node();
+    ASSERT_TRUE(wait_until(
+        [&] { return (*get_status().mutable_metrics())["segments_with_unknown_version"] == 1; }));
+    const pb::NodeStatus status = get_status();
+    EXPECT_FALSE(status.is_ready());
+    EXPECT_FALSE(status.segments(0).is_object_corrupt());
+    EXPECT_EQ(status.metrics().at("segment_load_failures_total"), 0);
+    EXPECT_EQ(list_cached_files().size(), 1);
+    std::filesystem::remove_all(directory.get_path() / "store");  // A download would now fail.
+  }
+}
+
+TEST_P(BothTiersTest, DamagedVersionOfACachedFileIsRepaired) {
+  start_node();
+  node.reset();
+  ASSERT_OK(File::open(list_cached_files().at(0), O_WRONLY)->write_at(get_version_offset(), "c"));
+  start_node();
+  EXPECT_THAT(search_image_ids(1, state.position), Contains(1));
 }
 
 TEST_F(ColdNodeTest, CorruptPageIsNotCoveredAndIsRepaired) {
