@@ -291,6 +291,7 @@ components:
       additionalProperties: false
       required: [buyer]
       oneOf: [{required: [vector]}, {required: [image_id]}]
+      anyOf: [{properties: {tiers: {enum: [hot, all]}}}, {required: [match_score]}]
       properties:
         vector: {$ref: "#/components/schemas/Vector"}
         image_id: {$ref: "#/components/schemas/Id"}
@@ -298,7 +299,9 @@ components:
         limit: {type: integer, minimum: 1, maximum: 100, default: 10}
         group_by: {type: string, enum: [product, none], default: product}
         tiers: {type: string, enum: [hot, all, auto], default: all}
-        match_score: {type: number, minimum: -1, maximum: 1, default: 0.9}
+        match_score:
+          $ref: "#/components/schemas/Score"
+          description: Required if `tiers` is `auto`.
         merchant_ids: {$ref: "#/components/schemas/FilterIds"}
         exclude_product_ids: {$ref: "#/components/schemas/FilterIds"}
         uploaded_after: {$ref: "#/components/schemas/Time"}
@@ -348,7 +351,7 @@ components:
         to_time: {$ref: "#/components/schemas/Time"}
         status: {enum: [covered, partial, missing, not_requested]}
         reason: {enum: [timeout, unavailable, overloaded, lagging, not_loaded, corrupt,
-          import_pending]}
+          import_pending, work_limit]}
     SearchStatistics:
       type: object
       additionalProperties: false
@@ -595,6 +598,7 @@ components:
       properties:
         code: {enum: [invalid_argument, unauthenticated, permission_denied, not_found,
           method_not_allowed, request_timeout, conflict, body_too_large, headers_too_large,
+          unsupported_encoding,
           overloaded, visibility_unconfirmed, position_not_reached, incomplete_coverage,
           log_unavailable, insufficient_storage]}
         message: {type: string}

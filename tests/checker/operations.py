@@ -135,6 +135,8 @@ class RequestGenerator:
         else:
             search = {"image_id": image_id, "buyer": self.make_buyer()}
         search["tiers"] = self.random.choice(("all", "all", "all", "hot", "auto"))
+        if search["tiers"] == "auto":
+            search["match_score"] = 0.9
         search["group_by"] = self.random.choice(("none", "none", "product"))
         if self.random.random() < 0.1:
             search["min_log_position"] = merchant.last_position

@@ -84,6 +84,14 @@ def test_search_by_vector_shows_the_nearest_image_first(console):
     console.wait_for_text("#hits tbody td:nth-child(2)", "123")
 
 
+def test_auto_tiers_send_the_match_score(console):
+    console.find_element(By.CSS_SELECTOR, "#search [name=tiers]").send_keys("auto")
+    console.submit_form("#search", query=MAX_ID)
+    console.wait_for_text("#search-error", "tiers=auto requires match_score")
+    console.submit_form("#search", match_score=0.5)
+    console.wait_for_text("#search-statistics", "complete")
+
+
 def test_invalid_search_shows_the_error(console):
     console.submit_form("#search", query="1, 2, 3")
     console.wait_for_text("#search-error", "vector: expected 64 numbers, got 3")

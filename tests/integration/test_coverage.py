@@ -54,8 +54,8 @@ def test_reads_that_need_the_cold_tier_fail_without_it(cluster, stop_nodes):
         assert gateway.send_request(*request).error == (503, "incomplete_coverage"), request
     count = gateway.call_endpoint("POST", "/v1/count", {})
     assert (count["hot"], count["partial"]) == (200, True)
-    for tiers in ("hot", "auto"):
-        assert not search_within_timeout(gateway, IMAGES[-1], tiers=tiers)["partial"]
+    for fields in ({"tiers": "hot"}, {"tiers": "auto", "match_score": 0.9}):
+        assert not search_within_timeout(gateway, IMAGES[-1], **fields)["partial"]
 
 
 @pytest.mark.parametrize("tier", ["hot", "cold"])

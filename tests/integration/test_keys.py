@@ -1,6 +1,8 @@
 """API keys: scopes, rotation and secrecy."""
 
 import stat
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -8,6 +10,7 @@ from tests.harness.gateway import DEFAULT_BUYER, Gateway
 from tests.harness.images import make_vector
 from tests.harness.polling import wait_until
 
+FRESHNESS_BOUND_S = 4
 REQUESTS_BY_SCOPE = {
     "search": [("POST", "/v1/search", {"vector": make_vector(1), "buyer": DEFAULT_BUYER})],
     "write": [
@@ -72,6 +75,43 @@ def test_admin_key_is_rotated_online_and_stays_revoked_after_a_restart(cluster):
     keys = cluster.gateway.call_endpoint("GET", "/v1/admin/keys")["keys"]
     assert [(key["name"], key["scopes"]) for key in keys] == [("second", ["admin"])]
     assert "second" in cluster.run_cli("key", "list")
+
+
+def create_key(cluster, name):
+    body = {"name": name, "scopes": ["admin"]}
+    key = cluster.gateway.call_endpoint("POST", "/v1/admin/keys", body)["key"]
+    wait_for_key_state(cluster, key, is_valid=True)
+    return key
+
+
+def test_resumed_gateway_does_nothing_for_a_revoked_key(cluster):
+    client = Gateway(cluster.gateways[1].url, create_key(cluster, "leaked"))
+    requests = [request for requests in REQUESTS_BY_SCOPE.values() for request in requests]
+    requests += [
+        ("POST", "/v1/admin/keys", {"name": "minted", "scopes": ["admin"]}),
+        ("DELETE", "/v1/admin/keys/admin"),
+    ]
+    cluster.pause_nodes("gateway-1")
+    cluster.gateway.call_endpoint("DELETE", "/v1/admin/keys/leaked")
+    position = cluster.gateway.get_status()["commit_position"]
+    with ThreadPoolExecutor(len(requests)) as pool:
+        responses = [pool.submit(client.send_request, *request) for request in requests]
+        time.sleep(FRESHNESS_BOUND_S + 0.5)
+        cluster.resume_nodes("gateway-1")
+    assert {response.result().status for response in responses} <= {401, 503}
+    assert cluster.gateway.get_status()["commit_position"] == position
+
+
+def test_waiting_search_fails_if_its_key_is_revoked_meanwhile(cluster):
+    client = Gateway(cluster.gateway.url, create_key(cluster, "leaked"))
+    position = int(cluster.gateway.get_status()["commit_position"])
+    body = {"vector": make_vector(1), "buyer": DEFAULT_BUYER}
+    body |= {"min_log_position": position + 500, "timeout_ms": 20_000}
+    with ThreadPoolExecutor() as pool:
+        response = pool.submit(client.send_request, "POST", "/v1/search", body)
+        cluster.gateway.call_endpoint("DELETE", "/v1/admin/keys/leaked")
+        cluster.gateway.delete_images(range(1000))
+    assert response.result().error == (401, "unauthenticated")
 
 
 def test_secrets_are_only_in_private_files(cluster):

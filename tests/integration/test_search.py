@@ -95,8 +95,8 @@ def test_search_by_image_id(gateway, image):
     ("image", "fields", "cold_status"),
     [
         (COLD_IMAGE, {"tiers": "hot"}, "not_requested"),
-        (HOT_IMAGE, {"tiers": "auto"}, "not_requested"),
-        (COLD_IMAGE, {"tiers": "auto"}, "covered"),
+        (HOT_IMAGE, {"tiers": "auto", "match_score": 0.9}, "not_requested"),
+        (COLD_IMAGE, {"tiers": "auto", "match_score": 0.9}, "covered"),
         (COLD_IMAGE, {"tiers": "auto", "match_score": 0}, "not_requested"),
     ],
 )

@@ -17,9 +17,10 @@ COLD_IMAGE, HOT_IMAGE = make_images([1, 2])
 OTHER_IMAGES = make_images(range(100, 300), merchant_id=2)
 RULES_PATH = "/v1/merchants/1/visibility"
 APPROVED = {"mode": "approved_only", "approved_buyers": [7]}
+AUTO_FIELDS = {"tiers": "auto", "match_score": 0.9}
 READS = [
-    ("POST", "/v1/search", {"vector": HOT_IMAGE["vector"], "buyer": DEFAULT_BUYER, "tiers": tiers})
-    for tiers in ("hot", "all", "auto")
+    ("POST", "/v1/search", {"vector": HOT_IMAGE["vector"], "buyer": DEFAULT_BUYER, **fields})
+    for fields in ({"tiers": "hot"}, {"tiers": "all"}, AUTO_FIELDS)
 ] + [
     ("POST", "/v1/search", {"image_id": 2, "buyer": DEFAULT_BUYER}),
     ("POST", "/v1/count", {}),
@@ -61,7 +62,7 @@ def test_rules_apply_on_every_search_path(gateway, rules, buyer, is_visible):
     for image in (COLD_IMAGE, HOT_IMAGE):
         for fields in (
             {},
-            {"tiers": "auto"},
+            AUTO_FIELDS,
             {"group_by": "none", "limit": 100},
             {"merchant_ids": [1]},
             {"min_score": 0.9, "uploaded_after": "2020-01-01T00:00:00Z"},

@@ -51,6 +51,10 @@ inline pb::Manifest make_fake_manifest(int node_count = 2) {
 struct FakeNode {
   Clock::duration latency = std::chrono::milliseconds(1);
   Clock::duration mean_extra_latency = {};  // Exponentially distributed.
+  // The node serves reads one at a time, and each takes this long.
+  Clock::duration service_time = {};
+  Clock::time_point busy_until;
+  std::uint64_t spent_work = 0;
   Clock::time_point paused_until;
   bool is_down = false;
   std::optional<LogPosition> stalled_position;  // Otherwise it applies records at once.
@@ -87,9 +91,9 @@ class FakeSearchCluster : private Transport {
     return spec;
   }
 
-  void start_read(ReadSpec spec, ReadCallback callback) {
+  std::optional<ReadId> start_read(ReadSpec spec, ReadCallback callback) {
     spec.received_at = now.steady;
-    coordinator.start_read(std::move(spec), std::move(callback), now);
+    return coordinator.start_read(std::move(spec), std::move(callback), now);
   }
 
   // Sets last_latency.
@@ -117,6 +121,7 @@ class FakeSearchCluster : private Transport {
   Instant now = {Clock::time_point(std::chrono::seconds(10)), 10'000, 10'000};
   ReadCoordinator coordinator{*this, 1};
   std::map<std::string, FakeNode> nodes;
+  std::vector<std::uint64_t> cancelled_ids;
   LogPosition position = 0;
   bool is_log_reachable = true;
   TimeMs node_time_ms = 0;
@@ -149,6 +154,7 @@ class FakeSearchCluster : private Transport {
     pb::ReadResponse response;
     response.set_applied_position(node.stalled_position.value_or(position));
     response.set_applied_time_ms(node_time_ms);
+    response.set_spent_work(node.spent_work);
     for (const pb::SegmentTarget& target : request.targets()) {
       const auto failure = node.failures.find(target.segment_id());
       auto outcome = failure == node.failures.end() ? pb::TARGET_OUTCOME_COMPLETE : failure->second;
@@ -171,9 +177,17 @@ class FakeSearchCluster : private Transport {
                  const pb::ReadRequest& request) override {
     FakeNode& node = nodes[endpoint.name];
     node.requests.push_back(request);
-    schedule_event(draw_delay(node), [=, this, &node] {
-      coordinator.handle_read_response(attempt_id, execute_read(node, request), now);
+    const Clock::duration queue_delay = std::max(node.busy_until - now.steady, {});
+    node.busy_until = now.steady + queue_delay + node.service_time;
+    schedule_event(queue_delay + node.service_time + draw_delay(node), [=, this, &node] {
+      Result<pb::ReadResponse> response = execute_read(node, request);
+      if (response.ok()) response->set_queue_delay_us(queue_delay / std::chrono::microseconds(1));
+      coordinator.handle_read_response(attempt_id, response, now);
     });
+  }
+
+  void send_cancel(const NodeEndpoint&, const pb::CancelReadRequest& request) override {
+    cancelled_ids.push_back(request.read_id());
   }
 
   void send_probe(const NodeEndpoint& endpoint) override {

@@ -85,7 +85,10 @@ class Client:
         timeout_ms: int = 400,
         allow_partial: bool = True,
     ) -> SearchResult:
-        """Find what `buyer` may see near `vector`, or near the stored image `image_id`."""
+        """Find what `buyer` may see near `vector`, or near the stored image `image_id`.
+
+        `tiers="auto"` requires `match_score`, the score from which a hot hit counts as a match.
+        """
         body = encode_fields(
             vector=vector,
             image_id=image_id,

@@ -34,6 +34,7 @@ pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& op
 struct Appender::Operation {
   pb::AppendRequest request;
   Deadline deadline;
+  std::function<Result<TimeMs>()> authorize;
   rpc::Callback<pb::AppendResponse> done;
   std::size_t attempt_count = 0;
 };
@@ -44,6 +45,7 @@ void Appender::append(pb::Write write, const AppendOptions& options,
   *operation->request.mutable_identity() = make_identity(write, options);
   *operation->request.mutable_write() = std::move(write);
   operation->deadline = std::min(options.deadline, make_deadline(kMaxTimeout));
+  operation->authorize = options.authorize;
   operation->done = std::move(done);
   replicas_.get_loop().post([this, operation] { send_append(operation); });
 }
@@ -63,10 +65,17 @@ void Appender::send_append(const std::shared_ptr<Operation>& operation) {
       confirmation.ok() ? send_append(operation) : operation->done(confirmation.status());
     });
   }
+  const Result<TimeMs> max_deadline_ms = operation->authorize ? operation->authorize() : INT64_MAX;
+  if (absl::IsUnavailable(max_deadline_ms.status()) && Clock::now() < operation->deadline) {
+    return replicas_.get_loop().post_after(kRetryDelay,
+                                           [this, operation] { send_append(operation); });
+  }
+  if (!max_deadline_ms.ok()) return operation->done(max_deadline_ms.status());
   const auto timeout = std::chrono::floor<std::chrono::milliseconds>(operation->deadline -
                                                                      clock_sample_->received_at);
   pb::AppendIdentity& identity = *operation->request.mutable_identity();
-  identity.set_deadline_ms(clock_sample_->log_time_ms + timeout.count());
+  identity.set_deadline_ms(
+      std::min(clock_sample_->log_time_ms + timeout.count(), *max_deadline_ms));
   identity.set_deadline_entry_index(clock_sample_->entry_index + kDeadlineEntryCount);
   replicas_.call_leader(
       log_methods::kAppend, {operation, &operation->request}, operation->deadline,

@@ -32,6 +32,10 @@ struct AppendOptions {
   std::uint64_t fingerprint = 0;
   // The log does not accept the write after this time, whatever the local wall clock says.
   Deadline deadline = make_deadline(std::chrono::seconds(10));
+  // Runs on the client's thread before the write is sent, and again after the log has found it
+  // expired. Returns the log time after which the log must not accept it. After kUnavailable the
+  // append waits and asks again; any other error ends it without a write.
+  std::function<Result<TimeMs>()> authorize = nullptr;
 };
 
 struct RecordRange {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "cluster/log_client/follower.h"
 #include "cluster/proto/log_methods.h"
 #include "support/log_writes.h"
@@ -125,6 +127,21 @@ TEST_F(LogClientTest, ExpiredAppendIsNotRenewedAfterAnAttemptWithUnknownOutcome)
   second.time_ms = 9'000'000;
   second.term = 2;
   EXPECT_EQ(response.get().status().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(LogClientTest, WriteThatArrivesAfterItsAuthorizationExpiredIsAuthorizedAgain) {
+  first.time_ms = 7000;
+  std::deque<Result<TimeMs>> answers = {5000, absl::UnavailableError("stale"),
+                                        absl::UnauthenticatedError("revoked")};
+  const auto authorize = [&] {
+    Result<TimeMs> answer = answers.at(0);
+    answers.pop_front();
+    return answer;
+  };
+  const auto response =
+      client.append(make_delete_write(1), {.deadline = make_deadline(60s), .authorize = authorize});
+  EXPECT_EQ(response.status().code(), StatusCode::kUnauthenticated);
+  EXPECT_EQ(first.deadline_ms, 5000);
 }
 
 TEST_F(LogClientTest, FollowerLeavesASilentReplica) {

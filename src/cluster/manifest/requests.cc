@@ -1,8 +1,11 @@
 #include "cluster/manifest/requests.h"
 
+#include <fmt/format.h>
+
 #include <absl/strings/ascii.h>
 
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/scopes.h"
 
 namespace kestrel::manifest {
 namespace {
@@ -102,7 +105,7 @@ void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs
   pb::ApiKey& key = *manifest.add_api_keys();
   key.set_name(kName);
   key.set_sha256(sha256);
-  for (const char* scope : {"search", "write", "admin"}) key.add_scopes(scope);
+  for (const std::string_view scope : kScopes) key.add_scopes(std::string(scope));
   key.set_created_at_ms(time_ms);
 }
 
@@ -114,9 +117,9 @@ Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key) {
   }
   if (key.scopes().empty()) return absl::InvalidArgumentError("a key needs at least one scope");
   for (const auto& scope : key.scopes()) {
-    if (scope != "search" && scope != "write" && scope != "admin") {
-      return make_error(StatusCode::kInvalidArgument,
-                        "unknown scope \"{}\": expected search, write or admin", scope);
+    if (std::ranges::count(kScopes, scope) == 0) {
+      return make_error(StatusCode::kInvalidArgument, "unknown scope \"{}\": expected one of {}",
+                        scope, fmt::join(kScopes, ", "));
     }
   }
   for (const auto& existing : manifest.api_keys()) {
@@ -134,7 +137,7 @@ Status revoke_api_key(pb::Manifest& manifest, const std::string& name) {
     return make_error(StatusCode::kNotFound, "key \"{}\" does not exist", name);
   }
   if (std::ranges::none_of(manifest.api_keys(), [&](const pb::ApiKey& key) {
-        return !has_name(key) && contains_name(key.scopes(), "admin");
+        return !has_name(key) && contains_name(key.scopes(), std::string(kAdminScope));
       })) {
     return make_error(StatusCode::kFailedPrecondition,
                       "key \"{}\" is the last with the admin scope; create another first", name);

@@ -26,6 +26,12 @@ const std::string& get_date_header() {
   return header;
 }
 
+// RFC 9112 section 2.2: some clients send a CRLF after a body.
+void skip_empty_lines(boost::beast::flat_buffer& input) {
+  const std::string_view text(static_cast<const char*>(input.cdata().data()), input.size());
+  input.consume(std::min(text.find_first_not_of("\r\n"), text.size()));
+}
+
 }  // namespace
 
 const Request& Exchange::get_request() const { return connection_->get_request(); }
@@ -34,24 +40,25 @@ void Exchange::send_response(const Response& response) const {
   connection_->send_response(response);
 }
 
+void Exchange::set_cancel_handler(std::function<void()> cancel) const {
+  connection_->set_cancel_handler(std::move(cancel));
+}
+
 Connection::Connection(Socket socket, TlsSession session, Shard& shard, SharedResources& resources)
     : socket_(std::move(socket)), shard_(shard), resources_(resources), limits_(resources.limits) {
   if (session) tls_stream_.emplace(socket_, session.release());
 }
 
-void Connection::start(bool is_over_limit) {
-  shard_.connections.insert(shared_from_this());
-  if (!is_over_limit) return begin_request();
-  refuse_request(make_error_response(
-      429, "overloaded",
-      fmt::format("the limit of {} connections is reached", limits_.max_connections)));
+void Connection::start() {
+  has_slot_ = shard_.connections.add_connection(shared_from_this());
+  begin_request();
 }
 
 void Connection::begin_request() {
   RequestParser& parser = parser_.emplace(request_);
   parser.header_limit(limits_.max_header_bytes);
   parser.body_limit(limits_.max_body_bytes);
-  enter_phase(Phase::kIdle, limits_.idle_timeout);
+  enter_phase(Phase::kIdle, has_slot_ ? limits_.idle_timeout : limits_.header_timeout);
   parse_input();
 }
 
@@ -59,6 +66,7 @@ void Connection::parse_input() {
   if (!parser_) return;
   RequestParser& parser = *parser_;
   while (!parser.is_done()) {
+    if (phase_ == Phase::kIdle) skip_empty_lines(input_);
     if (input_.size() == 0) return read_input();
     if (phase_ == Phase::kIdle) enter_phase(Phase::kHeaders, limits_.header_timeout);
     error_code error;
@@ -74,15 +82,60 @@ void Connection::parse_input() {
         reserved_body_bytes_ == 0 && request_.body.size() > limits_.small_body_bytes;
     if (is_large_chunked_body && !reserve_large_body(limits_.max_body_bytes)) return;
   }
-  keeps_alive_ = parser.keep_alive();
-  phase_ = Phase::kHandling;
+  keeps_alive_ = has_slot_ && parser.keep_alive();
+  submit_request();
+}
+
+void Connection::submit_request() {
+  phase_ = Phase::kWaiting;
   deadline_ = Deadline::max();
   request_.received_at = Clock::now();
+  if (has_slot_ || flow_.request_class == RequestClass::kPublic ||
+      flow_.request_class == RequestClass::kControl) {
+    return shard_.admission->add_request(shared_from_this());
+  }
+  shard_.admission->add_refusal(shared_from_this());
+}
+
+void Connection::start_handler() {
+  phase_ = Phase::kHandling;
   shard_.handler->handle_request(Exchange(shared_from_this()));
+}
+
+void Connection::shed_request() {
+  shard_.handler->record_shed_request(request_);
+  send_response(make_error_response(
+      429, "overloaded",
+      has_slot_ ? "the request was not admitted within its queue timeout"
+                : fmt::format("the limit of {} connections is reached", limits_.max_connections)));
+}
+
+void Connection::evict() {
+  if (phase_ != Phase::kWaiting && phase_ != Phase::kHandling) return close();
+  has_slot_ = keeps_alive_ = false;
+  cancel_handler();
+  shed_request();
+}
+
+bool Connection::has_cancellable_read() const {
+  return flow_.request_class == RequestClass::kRead && (is_waiting() || cancel_);
+}
+
+void Connection::cancel_handler() {
+  if (cancel_) std::exchange(cancel_, nullptr)();
 }
 
 bool Connection::begin_body(const RequestParser& parser) {
   enter_phase(Phase::kBody, limits_.body_timeout);
+  if (parser.has_content_coding()) {
+    Response response = make_error_response(415, "unsupported_encoding",
+                                            "Content-Encoding: send the body uncompressed");
+    response.headers = "Accept-Encoding: identity\r\n";
+    refuse_request(response);
+    return false;
+  }
+  flow_ = shard_.handler->classify_request(request_);
+  has_slot_ = shard_.connections.assign_flow(*this, flow_);
   const std::size_t body_bytes = parser.content_length().value_or(0);
   if (body_bytes > limits_.small_body_bytes && !reserve_large_body(body_bytes)) return false;
   // With this padding, simdjson parses the body without copying it.
@@ -97,17 +150,20 @@ bool Connection::reserve_large_body(std::size_t byte_count) {
   std::optional<Response> refusal = shard_.handler->check_headers(request_);
   if (!refusal) {
     reserved_body_bytes_ = byte_count;
-    if ((resources_.large_body_bytes += byte_count) <= limits_.max_large_body_total_bytes)
-      return true;
+    if ((get_large_body_bytes() += byte_count) <= limits_.max_large_body_total_bytes) return true;
     refusal = make_error_response(429, "overloaded", "too many large requests are in progress");
   }
   refuse_request(*refusal);
   return false;
 }
 
+std::atomic<std::size_t>& Connection::get_large_body_bytes() const {
+  return resources_.large_body_bytes[static_cast<std::size_t>(flow_.request_class)];
+}
+
 void Connection::release_large_body() {
   if (reserved_body_bytes_ == 0) return;
-  resources_.large_body_bytes -= std::exchange(reserved_body_bytes_, 0);
+  get_large_body_bytes() -= std::exchange(reserved_body_bytes_, 0);
   std::string().swap(request_.body);
 }
 
@@ -132,6 +188,8 @@ void Connection::refuse_request(const Response& response) {
 
 void Connection::send_response(const Response& response) {
   if (is_closed_) return;
+  cancel_ = nullptr;
+  if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
   const std::string_view reason = obsolete_reason(static_cast<beast_http::status>(response.status));
   fmt::format_to(std::back_inserter(output_),
@@ -184,11 +242,14 @@ void Connection::check_timeout(Clock::time_point now) {
 
 void Connection::close() {
   if (std::exchange(is_closed_, true)) return;
+  const auto self = shared_from_this();
+  cancel_handler();
+  if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
   error_code ignored;
   socket_.close(ignored);
   --shard_.connection_count;
-  shard_.connections.erase(shared_from_this());
+  shard_.connections.remove_connection(*this);
 }
 
 void Connection::enter_phase(Phase phase, Clock::duration timeout) {

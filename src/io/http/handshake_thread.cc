@@ -20,14 +20,18 @@ bool has_peer_closed(Socket& socket) {
 
 struct HandshakeThread::Handshake {
   Socket socket;
-  Callback callback;  // Null once the handshake has finished.
   boost::asio::steady_timer timer{socket.get_executor()};
   TlsSession session;
+  std::uint64_t arrival_index = 0;
   std::uint64_t hello_index = 0;
 };
 
-HandshakeThread::HandshakeThread(SSL_CTX* context, Clock::duration timeout)
-    : context_(context), timeout_(timeout) {
+HandshakeThread::HandshakeThread(CertificateSource& certificate, Clock::duration timeout,
+                                 std::size_t max_pending_count, Callback callback)
+    : certificate_(certificate),
+      timeout_(timeout),
+      max_pending_count_(max_pending_count),
+      callback_(std::move(callback)) {
   // OpenSSL writes to the socket without MSG_NOSIGNAL.
   loop_.post([] {
     sigset_t signals;
@@ -39,20 +43,24 @@ HandshakeThread::HandshakeThread(SSL_CTX* context, Clock::duration timeout)
 
 HandshakeThread::~HandshakeThread() { loop_.stop(); }
 
-void HandshakeThread::add_handshake(boost::asio::ip::tcp::socket socket, Callback callback) {
-  auto handshake = std::make_shared<Handshake>(
-      Handshake{move_socket(std::move(socket), loop_), std::move(callback)});
+void HandshakeThread::add_handshake(boost::asio::ip::tcp::socket socket) {
+  auto handshake = std::make_shared<Handshake>(Handshake{move_socket(std::move(socket), loop_)});
   loop_.post([this, handshake = std::move(handshake)] { wait_for_hello(handshake); });
 }
 
 void HandshakeThread::wait_for_hello(const HandshakePointer& handshake) {
+  if (pending_handshakes_.size() >= max_pending_count_) {
+    finish_handshake(*HandshakePointer(pending_handshakes_.begin()->second), false);
+  }
+  handshake->arrival_index = ++event_count_;
+  pending_handshakes_.emplace(handshake->arrival_index, handshake);
   handshake->timer.expires_after(timeout_);
   handshake->timer.async_wait(
       [this, handshake](error_code) { finish_handshake(*handshake, false); });
   handshake->socket.async_wait(Socket::wait_read, [this, handshake](error_code error) {
     if (!error) handshake->socket.native_non_blocking(true, error);
     if (error) return finish_handshake(*handshake, false);
-    handshake->hello_index = ++hello_count_;
+    handshake->hello_index = ++event_count_;
     startable_handshakes_.emplace(handshake->hello_index, handshake);
     if (!std::exchange(is_start_scheduled_, true)) loop_.post([this] { start_newest_handshake(); });
   });
@@ -66,7 +74,7 @@ void HandshakeThread::start_newest_handshake() {
   const HandshakePointer handshake = startable_handshakes_.rbegin()->second;
   startable_handshakes_.erase(handshake->hello_index);
   if (has_peer_closed(handshake->socket)) return finish_handshake(*handshake, false);
-  handshake->session.reset(SSL_new(context_));
+  handshake->session = certificate_.create_session();
   if (!handshake->session ||
       SSL_set_fd(handshake->session.get(), handshake->socket.native_handle()) != 1) {
     return finish_handshake(*handshake, false);
@@ -76,7 +84,7 @@ void HandshakeThread::start_newest_handshake() {
 
 // OpenSSL reads exactly the handshake's records, so the first request stays in the socket.
 void HandshakeThread::advance_handshake(const HandshakePointer& handshake) {
-  if (!handshake->callback) return;
+  if (!pending_handshakes_.contains(handshake->arrival_index)) return;
   SSL* session = handshake->session.get();
   ERR_clear_error();
   const int state = SSL_get_error(session, SSL_accept(session));
@@ -89,11 +97,12 @@ void HandshakeThread::advance_handshake(const HandshakePointer& handshake) {
 }
 
 void HandshakeThread::finish_handshake(Handshake& handshake, bool is_established) {
-  const Callback callback = std::exchange(handshake.callback, nullptr);
-  if (!callback) return;
+  if (pending_handshakes_.erase(handshake.arrival_index) == 0) return;
   startable_handshakes_.erase(handshake.hello_index);
   handshake.timer.cancel();
-  callback(std::move(handshake.socket), is_established ? std::move(handshake.session) : nullptr);
+  if (is_established) return callback_(std::move(handshake.socket), std::move(handshake.session));
+  error_code ignored;
+  handshake.socket.close(ignored);
 }
 
 }  // namespace kestrel::http

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "io/http/socket.h"
+#include "io/http/certificate_source.h"
 
 namespace kestrel::http {
 
@@ -13,15 +13,17 @@ namespace kestrel::http {
 // that have left. In arrival order, every handshake would end just as its client times out.
 class HandshakeThread {
  public:
-  // Runs on this thread. `session` is null if the handshake failed.
+  // Runs on this thread, for a handshake that succeeded.
   using Callback = std::function<void(Socket socket, TlsSession session)>;
 
-  HandshakeThread(SSL_CTX* context, Clock::duration timeout);
-  // Drops pending handshakes without their callbacks.
+  // Borrows `certificate`. Beyond `max_pending_count`, the oldest pending handshake is dropped.
+  HandshakeThread(CertificateSource& certificate, Clock::duration timeout,
+                  std::size_t max_pending_count, Callback callback);
+  // Drops pending handshakes.
   ~HandshakeThread();
 
-  // Thread-safe. The caller bounds the number of pending handshakes.
-  void add_handshake(boost::asio::ip::tcp::socket socket, Callback callback);
+  // Thread-safe.
+  void add_handshake(boost::asio::ip::tcp::socket socket);
 
  private:
   struct Handshake;
@@ -33,9 +35,12 @@ class HandshakeThread {
   void finish_handshake(Handshake& handshake, bool is_established);
 
   rpc::EventLoop loop_;
-  SSL_CTX* const context_;
+  CertificateSource& certificate_;
   const Clock::duration timeout_;
-  std::uint64_t hello_count_ = 0;
+  const std::size_t max_pending_count_;
+  const Callback callback_;
+  std::uint64_t event_count_ = 0;
+  std::map<std::uint64_t, HandshakePointer> pending_handshakes_;    // By arrival of the connection.
   std::map<std::uint64_t, HandshakePointer> startable_handshakes_;  // By arrival of the hello.
   bool is_start_scheduled_ = false;
 };

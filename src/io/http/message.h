@@ -1,18 +1,21 @@
 // Requests and responses, free of Boost types.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/fair_queue.h"
 #include "base/types.h"
 
 namespace kestrel::http {
 
 struct Request {
   std::string method;  // HEAD is reported as GET; the server then omits the response body.
-  std::string target;
+  std::string target;  // Percent-encoded letters, digits and "-._~" are decoded.
   std::string authorization;
   std::optional<std::string> idempotency_key;
   std::string body;
@@ -29,6 +32,28 @@ struct Response {
 // Returns {"error": {"code", "message"}}, with Retry-After if `status` is 429.
 Response make_error_response(int status, std::string_view code, std::string_view message);
 
+// Requests of one class never wait behind those of another.
+enum class RequestClass : std::uint8_t {
+  kPublic,   // Needs no key, or is refused at once. Served even without a free connection slot.
+  kControl,  // Removals and administration. Served even without a free connection slot.
+  kWrite,
+  kRead,  // Dropped if the client disconnects.
+};
+inline constexpr std::array kRequestClasses = {RequestClass::kPublic, RequestClass::kControl,
+                                               RequestClass::kWrite, RequestClass::kRead};
+
+// The unit of fairness under overload.
+struct Flow {
+  RequestClass request_class = RequestClass::kPublic;
+  ClientId client_id = 0;
+
+  bool operator==(const Flow&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const Flow& flow) {
+    return State::combine(std::move(state), flow.request_class, flow.client_id);
+  }
+};
+
 class Connection;
 
 // One request that awaits its response. Copies refer to the same request.
@@ -40,6 +65,9 @@ class Exchange {
   const Request& get_request() const;
   // Call it exactly once, on the connection's loop.
   void send_response(const Response& response) const;
+  // Allows the server to end the request when its client disconnects or its connection is evicted.
+  // It then calls `cancel`, after which the exchange must not be used. Replaces an earlier handler.
+  void set_cancel_handler(std::function<void()> cancel) const;
 
  private:
   std::shared_ptr<Connection> connection_;
@@ -49,9 +77,15 @@ class Exchange {
 class Handler {
  public:
   virtual ~Handler() = default;
+  // Runs before the body is read.
+  virtual Flow classify_request(const Request& /*request*/) { return {}; }
   // Runs before a large body is read. A returned response refuses the request.
   virtual std::optional<Response> check_headers(const Request& request) = 0;
+  // While this is false, requests of class kRead wait.
+  virtual bool can_start_read() { return true; }
   virtual void handle_request(Exchange exchange) = 0;
+  // Reports a 429 that the server sent itself.
+  virtual void record_shed_request(const Request& /*request*/) {}
 };
 
 }  // namespace kestrel::http

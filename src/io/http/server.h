@@ -13,19 +13,28 @@ namespace kestrel::http {
 struct Limits {
   std::size_t max_header_bytes = 16 << 10;
   std::size_t max_body_bytes = 8 << 20;
-  // A larger body must pass Handler::check_headers, and counts toward max_large_body_total_bytes
-  // until its response is sent. Large uploads therefore cannot exclude searches and deletes.
+  // A larger body must pass Handler::check_headers, and counts toward its class's
+  // max_large_body_total_bytes until its response is sent.
   std::size_t small_body_bytes = 64 << 10;
-  std::size_t max_large_body_total_bytes = 512 << 20;
+  std::size_t max_large_body_total_bytes = 256 << 20;
+  // The bodies of class kWrite, and those of class kControl, that one loop handles at a time.
+  std::size_t write_window_bytes = 4 << 20;
+  // A request that has waited this long for admission gets 429.
+  Clock::duration read_queue_timeout = std::chrono::milliseconds(200);
+  Clock::duration write_queue_timeout = std::chrono::seconds(2);  // For every other class.
   std::size_t max_connections = 4096;
+  // Connections beyond the limit, and pending TLS handshakes, are each limited to max_connections
+  // or to this, if it is more.
+  std::size_t min_overflow_count = 512;
   Clock::duration header_timeout = std::chrono::seconds(5);  // Also for the TLS handshake.
   Clock::duration body_timeout = std::chrono::seconds(30);   // Also for writing a response.
-  Clock::duration idle_timeout = std::chrono::seconds(120);
+  Clock::duration idle_timeout = std::chrono::seconds(650);
 };
 
 struct ServerOptions {
   std::string address;  // "host:port"
-  // PEM files. They are used if `always_use_tls` is set or the address is not a loopback address.
+  // PEM files. They are used if `always_use_tls` is set or the address is not a loopback address,
+  // and are loaded again when they change.
   Path certificate_chain_path;
   Path private_key_path;
   bool always_use_tls = false;

@@ -7,10 +7,13 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
+#include "io/http/certificate_source.h"
 #include "io/http/request_parser.h"
 #include "io/rpc/credentials.h"
+#include "support/http_server_fixture.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace kestrel::http {
 namespace {
@@ -27,17 +30,6 @@ std::string make_headers(std::size_t body_bytes, std::string_view extra = "Conne
   return fmt::format("POST / HTTP/1.1\r\nContent-Length: {}\r\n{}\r\n", body_bytes, extra);
 }
 
-// Sends `text`, and returns what arrives until the connection ends.
-template <typename Stream>
-std::string exchange_text(Stream&& stream, const std::string& text) {
-  asio::write(stream, asio::buffer(text));
-  std::string response;
-  boost::system::error_code error;
-  asio::read(stream, asio::dynamic_buffer(response), error);
-  EXPECT_EQ(error, asio::error::eof);
-  return response;
-}
-
 std::string request_continue(tcp::socket& socket, std::size_t body_bytes) {
   asio::write(socket, asio::buffer(make_headers(body_bytes,
                                                 "Expect: 100-continue\r\nConnection: close\r\n")));
@@ -46,35 +38,26 @@ std::string request_continue(tcp::socket& socket, std::size_t body_bytes) {
   return response;
 }
 
-// The handler echoes the body.
-class HttpServerTest : public testing::Test, public Handler {
- protected:
-  tcp::socket open_connection() {
-    if (!server) server = Server::start(options, {{&loops[0], this}, {&loops[1], this}}).value();
-    tcp::socket socket(client_context);
-    socket.connect({asio::ip::address_v4::loopback(), server->get_port()});
-    return socket;
-  }
-
-  std::optional<Response> check_headers(const Request& request) override {
-    if (request.authorization != "invalid") return std::nullopt;
-    return make_error_response(401, "unauthenticated", "");
-  }
-  void handle_request(Exchange exchange) override {
-    exchange.send_response({.body = exchange.get_request().body});
-  }
-  void TearDown() override { server.reset(); }
-
-  ServerOptions options{"127.0.0.1:0"};
-  asio::io_context client_context;
-  rpc::EventLoop loops[2];
-  std::unique_ptr<Server> server;
-};
-
 TEST_F(HttpServerTest, PipelinedRequestsAreAnsweredInOrder) {
   EXPECT_THAT(
       exchange_text(open_connection(), make_headers(5, "") + "first" + make_headers(6) + "second"),
       AllOf(HasSubstr("\r\n\r\nfirstHTTP/1.1 200 OK"), EndsWith("\r\n\r\nsecond")));
+}
+
+TEST_F(HttpServerTest, EmptyLinesBeforeARequestAreIgnored) {
+  EXPECT_THAT(exchange_text(open_connection(),
+                            "\r\n" + make_headers(1, "") + "a\r\n\r\n" + make_headers(1) + "b"),
+              AllOf(HasSubstr("\r\n\r\naHTTP/1.1 200 OK"), EndsWith("\r\n\r\nb")));
+}
+
+TEST_F(HttpServerTest, CompressedBodyGets415) {
+  EXPECT_THAT(
+      exchange_text(open_connection(), make_headers(2, "Content-Encoding: gzip\r\n") + "ab"),
+      AllOf(StartsWith("HTTP/1.1 415"), HasSubstr("Accept-Encoding: identity")));
+  EXPECT_THAT(
+      exchange_text(open_connection(),
+                    make_headers(2, "Content-Encoding: identity\r\nConnection: close\r\n") + "ab"),
+      EndsWith("ab"));
 }
 
 TEST_F(HttpServerTest, ChunkedBodyIsJoined) {
@@ -125,7 +108,7 @@ TEST_F(HttpServerTest, HandlerRefusesALargeBodyBeforeItIsSent) {
               StartsWith("HTTP/1.1 401"));
 }
 
-TEST_F(HttpServerTest, LargeBodiesShareABudgetThatSmallOnesDoNotNeed) {
+TEST_F(HttpServerTest, LargeBodiesShareABudgetThatSmallOnesAndOtherClassesDoNotNeed) {
   options.limits.small_body_bytes = 4;
   options.limits.max_large_body_total_bytes = 9;
   tcp::socket first = open_connection();
@@ -133,6 +116,9 @@ TEST_F(HttpServerTest, LargeBodiesShareABudgetThatSmallOnesDoNotNeed) {
   EXPECT_THAT(exchange_text(open_connection(), make_headers(5) + "large"),
               StartsWith("HTTP/1.1 429"));
   EXPECT_THAT(exchange_text(open_connection(), make_headers(2) + "ab"), EndsWith("ab"));
+  EXPECT_THAT(
+      exchange_text(open_connection(), "POST /remove" + make_headers(5).substr(6) + "large"),
+      EndsWith("large"));
   EXPECT_THAT(exchange_text(first, "first"), EndsWith("first"));
   EXPECT_THAT(exchange_text(open_connection(), make_headers(5) + "large"), EndsWith("large"));
 }
@@ -156,13 +142,25 @@ TEST_F(HttpServerTest, SlowClientsAreDisconnected) {
 class HttpsServerTest : public HttpServerTest {
  protected:
   void SetUp() override {
-    const rpc::Identity authority = rpc::create_certificate_authority("test-ca").value();
-    const rpc::Identity identity = rpc::issue_certificate(authority, "test", {"127.0.0.1"}).value();
+    const rpc::Identity identity = issue_identity("first");
     options = {options.address, directory.get_path() / "crt", directory.get_path() / "key", true};
     ASSERT_OK(write_file_atomically(options.certificate_chain_path, identity.certificate_pem));
     ASSERT_OK(write_file_atomically(options.private_key_path, identity.private_key_pem));
     tls_context.add_certificate_authority(asio::buffer(authority.certificate_pem));
     tls_context.set_verify_mode(asio::ssl::verify_peer);
+  }
+
+  rpc::Identity issue_identity(const std::string& name) const {
+    return rpc::issue_certificate(authority, name, {"127.0.0.1"}).value();
+  }
+
+  std::string get_served_name() {
+    auto stream = open_tls_connection();
+    std::array<char, 64> name = {};
+    X509_NAME_get_text_by_NID(
+        X509_get_subject_name(SSL_get0_peer_certificate(stream.native_handle())), NID_commonName,
+        name.data(), name.size());
+    return name.data();
   }
 
   asio::ssl::stream<tcp::socket> open_tls_connection() {
@@ -171,17 +169,47 @@ class HttpsServerTest : public HttpServerTest {
     return stream;
   }
 
+  const rpc::Identity authority = rpc::create_certificate_authority("test-ca").value();
   TemporaryDirectory directory;
   asio::ssl::context tls_context{asio::ssl::context::tls_client};
 };
 
-TEST_F(HttpsServerTest, HandshakeThatTimesOutFreesItsConnectionSlot) {
+TEST_F(HttpsServerTest, SilentHandshakeTakesNoConnectionSlotAndTimesOut) {
   options.limits.header_timeout = 1s;
   options.limits.max_connections = 1;
   tcp::socket silent_client = open_connection();
-  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 429"));
-  EXPECT_EQ(exchange_text(silent_client, ""), "");
   EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(exchange_text(silent_client, ""), "");
+}
+
+TEST_F(HttpsServerTest, OldestSilentHandshakeIsDroppedForANewOne) {
+  options.limits.header_timeout = 1h;
+  options.limits.min_overflow_count = options.limits.max_connections = 2;
+  std::vector<tcp::socket> silent_clients;
+  while (silent_clients.size() < 10) silent_clients.push_back(open_connection());
+  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(exchange_text(silent_clients[0], ""), "");
+}
+
+TEST_F(HttpsServerTest, ChangedCertificateIsServedAndOpenConnectionsSurvive) {
+  auto earlier_stream = open_tls_connection();
+  EXPECT_EQ(get_served_name(), "first");
+  const rpc::Identity identity = issue_identity("second");
+  ASSERT_OK(write_file_atomically(options.certificate_chain_path, identity.certificate_pem));
+  ASSERT_OK(write_file_atomically(options.private_key_path, identity.private_key_pem));
+  EXPECT_TRUE(wait_until([&] { return get_served_name() == "second"; }));
+  EXPECT_THAT(exchange_text(earlier_stream, make_headers(0)), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpsServerTest, CertificateWithoutItsKeyIsNotLoaded) {
+  CertificateSource source(options.certificate_chain_path, options.private_key_path);
+  EXPECT_TRUE(source.load_files().value());
+  EXPECT_FALSE(source.load_files().value());
+  const TlsSession before = source.create_session();
+  ASSERT_OK(write_file_atomically(options.certificate_chain_path,
+                                  issue_identity("second").certificate_pem));
+  EXPECT_THAT(get_message(source.load_files().status()), HasSubstr("cannot load certificate"));
+  EXPECT_EQ(SSL_get_SSL_CTX(source.create_session().get()), SSL_get_SSL_CTX(before.get()));
 }
 
 TEST_F(HttpsServerTest, ServesPipelinedAndLargeRequests) {
@@ -205,9 +233,11 @@ TEST_F(HttpServerTest, TransferCodingOtherThanChunkedGets400) {
   }
 }
 
-TEST(RequestParserTest, AbsoluteTargetIsReducedToItsPath) {
+TEST(RequestParserTest, TargetIsNormalized) {
   for (const auto& [target, expected] : {std::pair("http://host:80/a?b=c", "/a?b=c"),
                                          {"https://host", "/"},
+                                         {"/%761/%31%2e?a=%5F", "/v1/1.?a=_"},
+                                         {"/a%2Fb%3f%2531%00%zz%+1%3", "/a%2Fb%3f%2531%00%zz%+1%3"},
                                          {"/a?b=http://c/d", "/a?b=http://c/d"}}) {
     Request request;
     boost::system::error_code error;

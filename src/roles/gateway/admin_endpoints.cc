@@ -1,6 +1,7 @@
 #include "base/secrets.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
+#include "cluster/manifest/scopes.h"
 #include "roles/gateway/endpoints.h"
 
 namespace kestrel::gateway {
@@ -8,10 +9,10 @@ namespace {
 
 using http::kOptional;
 using http::kRequired;
+using manifest::kScopes;
 
 constexpr auto kAdminTimeout = std::chrono::seconds(5);
 constexpr std::size_t kKeyByteCount = 32;
-constexpr std::string_view kScopes[] = {"search", "write", "admin"};
 
 using ManifestEditor = std::function<Status(pb::Manifest& manifest, LogPosition commit_position)>;
 
@@ -19,6 +20,8 @@ void send_admin_error(const Call& call, const Status& error) {
   switch (error.code()) {
     case StatusCode::kInvalidArgument:
       return call.send_error(400, "invalid_argument", get_message(error));
+    case StatusCode::kUnauthenticated:
+      return call.send_response(make_unauthenticated_response(get_message(error)));
     case StatusCode::kNotFound:
       return call.send_error(404, "not_found", get_message(error));
     case StatusCode::kAlreadyExists:
@@ -31,11 +34,13 @@ void send_admin_error(const Call& call, const Status& error) {
   }
 }
 
-// Blocks. Returns a position that includes the change.
-Result<LogPosition> commit_edit(log_client::LogClient& log, const ManifestEditor& edit,
-                                Deadline deadline) {
+// Blocks. Returns a position that includes the change. The log accepts an edit only of its newest
+// manifest, so no edit follows the revocation of its key.
+Result<LogPosition> commit_edit(log_client::LogClient& log, ClientId client_id,
+                                const ManifestEditor& edit, Deadline deadline) {
   ASSIGN_OR_RETURN(const pb::CommitConfirmation before, log.confirm_commit(deadline));
   const auto edit_update = [&](pb::ManifestUpdate& update) {
+    RETURN_IF_ERROR(check_key_exists(update.manifest(), client_id));
     return edit(*update.mutable_manifest(), before.commit_position());
   };
   RETURN_IF_ERROR(log.update_manifest(edit_update, deadline).status());
@@ -66,9 +71,9 @@ void edit_manifest(const Call& call, ManifestEditor edit, http::Response respons
                                [call, response](bool) { call.send_response(response); });
       });
   const Services& services = call.worker->services;
-  services.admin_loop.post([&log = services.log, edit = std::move(edit), deadline, finish] {
-    finish(commit_edit(log, edit, deadline));
-  });
+  services.admin_loop.post([&log = services.log, client_id = call.client_id, edit = std::move(edit),
+                            deadline,
+                            finish] { finish(commit_edit(log, client_id, edit, deadline)); });
 }
 
 void write_key_fields(const pb::ApiKey& key, http::JsonWriter& writer) {
@@ -135,6 +140,8 @@ void handle_request_rebuild(const Call& call) {
 void handle_list_keys(const Call& call) {
   const auto finish = call.bind_to_loop([call](const Result<pb::ManifestResponse>& response) {
     if (!response.ok()) return send_admin_error(call, response.status());
+    const Status key_status = check_key_exists(response->manifest(), call.client_id);
+    if (!key_status.ok()) return send_admin_error(call, key_status);
     http::JsonWriter writer;
     writer.begin_object().add_key("keys").begin_array();
     for (const pb::ApiKey& key : response->manifest().api_keys()) {

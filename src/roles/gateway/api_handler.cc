@@ -4,53 +4,75 @@
 #include <absl/strings/match.h>
 
 #include "base/secrets.h"
+#include "cluster/manifest/scopes.h"
 
 namespace kestrel::gateway {
 namespace {
 
 constexpr absl::string_view kBearerPrefix = "Bearer ";
 
-http::Response make_unauthenticated_response(std::string_view message) {
-  http::Response response = http::make_error_response(401, "unauthenticated", message);
-  response.headers = "WWW-Authenticate: Bearer\r\n";
-  return response;
-}
-
-std::string_view get_endpoint_name(const RouteMatch& match) {
-  return match.route != nullptr ? match.route->name : "unknown";
-}
+// The flow of requests that are refused, apart from that of probes.
+constexpr http::Flow kRefusedFlow{http::RequestClass::kPublic, 1};
 
 }  // namespace
 
+http::Flow ApiHandler::classify_request(const http::Request& request) {
+  const RouteMatch match = match_route(request.method, request.target);
+  const Access access = check_access(request, match);
+  return access.refusal ? kRefusedFlow : http::Flow{match.route->request_class, access.client_id};
+}
+
 std::optional<http::Response> ApiHandler::check_headers(const http::Request& request) {
   const RouteMatch match = match_route(request.method, request.target);
-  std::optional<http::Response> refusal = check_access(request, match);
-  if (refusal) worker_.metrics.record_response(get_endpoint_name(match), refusal->status, {});
+  std::optional<http::Response> refusal = check_access(request, match).refusal;
+  if (refusal) record_refusal(match, refusal->status, {});
   return refusal;
+}
+
+bool ApiHandler::can_start_read() {
+  return worker_.reads.get_coordinator().can_start_read(Clock::now());
 }
 
 void ApiHandler::handle_request(http::Exchange exchange) {
   const http::Request& request = exchange.get_request();
   const RouteMatch match = match_route(request.method, request.target);
-  Call call{&worker_, std::move(exchange), get_endpoint_name(match), match.path_parameter};
-  if (const auto refusal = check_access(request, match)) return call.send_response(*refusal);
+  const Access access = check_access(request, match);
+  if (access.refusal) {
+    record_refusal(match, access.refusal->status, Clock::now() - request.received_at);
+    return exchange.send_response(*access.refusal);
+  }
+  Call call{.worker = &worker_,
+            .exchange = std::move(exchange),
+            .endpoint_name = match.route->name,
+            .path_parameter = match.path_parameter,
+            .client_id = access.client_id,
+            .manifest_version = key_manifest_version_};
   const Status status = parse_parameters(match, call.parameters);
   if (!status.ok()) return call.send_error(400, "invalid_argument", get_message(status));
   match.route->handle(call);
 }
 
-std::optional<http::Response> ApiHandler::check_access(const http::Request& request,
-                                                       const RouteMatch& match) {
-  if (match.route != nullptr) {
-    return match.route->scope.empty() ? std::nullopt
-                                      : check_key(request.authorization, *match.route);
-  }
+void ApiHandler::record_shed_request(const http::Request& request) {
+  record_refusal(match_route(request.method, request.target), 429,
+                 Clock::now() - request.received_at);
+}
+
+void ApiHandler::record_refusal(const RouteMatch& match, int status, Clock::duration latency) {
+  worker_.metrics.record_response(match.route != nullptr ? match.route->name : "unknown", status,
+                                  latency);
+  if (status == 503 && match.route->request_class == http::RequestClass::kRead)
+    worker_.metrics.record_refused_read();
+}
+
+ApiHandler::Access ApiHandler::check_access(const http::Request& request, const RouteMatch& match) {
+  if (match.route != nullptr)
+    return match.route->scope.empty() ? Access() : check_key(request.authorization, *match.route);
   if (match.allowed_methods.empty())
-    return http::make_error_response(404, "not_found", "no endpoint has this path");
+    return {http::make_error_response(404, "not_found", "no endpoint has this path")};
   http::Response response = http::make_error_response(405, "method_not_allowed",
                                                       "this path accepts " + match.allowed_methods);
   response.headers = fmt::format("Allow: {}\r\n", match.allowed_methods);
-  return response;
+  return {response};
 }
 
 bool ApiHandler::is_connected() {
@@ -59,26 +81,28 @@ bool ApiHandler::is_connected() {
   return coordinator.is_ready(now) && !coordinator.is_connecting(now.steady);
 }
 
-std::optional<http::Response> ApiHandler::check_key(const std::string& authorization,
-                                                    const Route& route) {
+ApiHandler::Access ApiHandler::check_key(const std::string& authorization, const Route& route) {
   if (!absl::StartsWithIgnoreCase(authorization, kBearerPrefix)) {
-    return make_unauthenticated_response("expected the header \"Authorization: Bearer KEY\"");
+    return {make_unauthenticated_response("expected the header \"Authorization: Bearer KEY\"")};
   }
-  const query::Topology* topology = worker_.reads.get_coordinator().get_topology();
-  if (topology == nullptr) {
-    const bool is_read = route.dependency == Dependency::kVisibilityState;
-    if (is_read) worker_.metrics.record_refused_read();
-    return http::make_error_response(503, is_read ? "visibility_unconfirmed" : "log_unavailable",
-                                     "the gateway has not loaded the manifest from the log yet");
+  const query::ReadCoordinator& coordinator = worker_.reads.get_coordinator();
+  const query::Topology* topology = coordinator.get_topology();
+  const pb::ApiKey* key =
+      topology == nullptr ? nullptr : find_key(authorization, topology->manifest);
+  if (key == nullptr) {
+    if (coordinator.is_ready(read_clocks()))
+      return {make_unauthenticated_response("the key is unknown or revoked")};
+    const bool is_read = route.request_class == http::RequestClass::kRead;
+    return {http::make_error_response(503, is_read ? "visibility_unconfirmed" : "log_unavailable",
+                                      "the gateway cannot confirm its list of keys with the log")};
   }
-  const pb::ApiKey* key = find_key(authorization, topology->manifest);
-  if (key == nullptr) return make_unauthenticated_response("the key is unknown or revoked");
   for (const std::string& scope : key->scopes()) {
-    if (scope == route.scope || scope == "admin") return std::nullopt;
+    if (scope == route.scope || scope == manifest::kAdminScope)
+      return {.client_id = get_client_id(*key)};
   }
-  return http::make_error_response(
+  return {http::make_error_response(
       403, "permission_denied",
-      fmt::format("key \"{}\" lacks the {} scope", key->name(), route.scope));
+      fmt::format("key \"{}\" lacks the {} scope", key->name(), route.scope))};
 }
 
 const pb::ApiKey* ApiHandler::find_key(const std::string& authorization,

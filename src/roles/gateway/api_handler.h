@@ -12,15 +12,23 @@ class ApiHandler final : public http::Handler {
   ApiHandler(const Services& services, rpc::EventLoop& loop, RequestMetrics& metrics)
       : worker_{services, loop, metrics} {}
 
+  http::Flow classify_request(const http::Request& request) override;
   std::optional<http::Response> check_headers(const http::Request& request) override;
+  bool can_start_read() override;
   void handle_request(http::Exchange exchange) override;
+  void record_shed_request(const http::Request& request) override;
   // Whether reads are fresh and need no new connection. Call it on the handler's loop.
   bool is_connected();
 
  private:
-  // Each returns the refusal, if there is one.
-  std::optional<http::Response> check_access(const http::Request& request, const RouteMatch& match);
-  std::optional<http::Response> check_key(const std::string& authorization, const Route& route);
+  struct Access {
+    std::optional<http::Response> refusal;
+    ClientId client_id = 0;  // 0 without a key.
+  };
+
+  Access check_access(const http::Request& request, const RouteMatch& match);
+  Access check_key(const std::string& authorization, const Route& route);
+  void record_refusal(const RouteMatch& match, int status, Clock::duration latency);
   const pb::ApiKey* find_key(const std::string& authorization, const pb::Manifest& manifest);
 
   Worker worker_;

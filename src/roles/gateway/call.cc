@@ -7,9 +7,36 @@ constexpr auto kPositionPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
+http::Response make_unauthenticated_response(std::string_view message) {
+  http::Response response = http::make_error_response(401, "unauthenticated", message);
+  response.headers = "WWW-Authenticate: Bearer\r\n";
+  return response;
+}
+
 bool Call::read_body(http::JsonVisitor visit) const {
   const Status status = worker->json.read_document(get_request().body, visit);
   if (!status.ok()) send_error(400, "invalid_argument", get_message(status));
+  return status.ok();
+}
+
+void Call::start_read(query::ReadSpec spec,
+                      std::function<void(const query::ReadResult&)> done) const {
+  spec.request.set_client_id(client_id);
+  ReadDriver& reads = worker->reads;
+  const auto read_id = reads.start_read(
+      std::move(spec),
+      [call = *this, done = std::move(done)](const Result<query::ReadResult>& result) {
+        if (!call.check_key()) return;
+        result.ok() ? done(*result) : call.send_read_error(result.status());
+      });
+  if (read_id) exchange.set_cancel_handler([&reads, id = *read_id] { reads.cancel_read(id); });
+}
+
+bool Call::check_key() const {
+  const pb::Manifest& manifest = worker->reads.get_coordinator().get_topology()->manifest;
+  if (manifest.version() == manifest_version) return true;
+  const Status status = check_key_exists(manifest, client_id);
+  if (!status.ok()) send_response(make_unauthenticated_response(get_message(status)));
   return status.ok();
 }
 

@@ -31,11 +31,22 @@ struct Worker {
   http::JsonReader json;
 };
 
-// One authorized request. Exactly one send_* call, on the worker's loop, ends it. Copyable.
+// Returns 401 with the WWW-Authenticate header.
+http::Response make_unauthenticated_response(std::string_view message);
+
+// One request whose key was valid in the gateway's manifest when it arrived. That manifest can be
+// stale, so whatever acts on the request checks the key again: start_read(), an append through
+// ClusterState::authorize_write(), and any use of a newer manifest through check_key_exists().
+// Exactly one send_* call, on the worker's loop, ends it. Copyable.
 struct Call {
   const http::Request& get_request() const { return exchange.get_request(); }
   // Returns false, after sending a 400, if the body is invalid.
   [[nodiscard]] bool read_body(http::JsonVisitor visit) const;
+
+  // Calls `done` with a fresh result, unless it sends an error or the client disconnects.
+  void start_read(query::ReadSpec spec, std::function<void(const query::ReadResult&)> done) const;
+  // Returns false, after sending a 401, if the gateway's manifest no longer holds the key.
+  [[nodiscard]] bool check_key() const;
 
   void send_response(const http::Response& response) const;
   void send_json(http::JsonWriter& writer, int status = 200) const;
@@ -62,6 +73,8 @@ struct Call {
   std::string_view endpoint_name;
   std::string_view path_parameter;  // Borrowed from the request.
   Parameters parameters;
+  ClientId client_id = 0;
+  std::uint64_t manifest_version = 0;  // Of the manifest that authenticated the request.
 };
 
 }  // namespace kestrel::gateway

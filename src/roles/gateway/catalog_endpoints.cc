@@ -17,10 +17,7 @@ void start_catalog_read(const Call& call, query::ReadSpec spec,
                         void (*send_result)(const Call&, const query::ReadResult&)) {
   ClusterState& cluster = call.worker->services.cluster;
   spec.min_position = std::max(spec.min_position, cluster.acknowledged_writes.get_position());
-  call.worker->reads.start_read(
-      std::move(spec), [call, send_result](const Result<query::ReadResult>& result) {
-        result.ok() ? send_result(call, *result) : call.send_read_error(result.status());
-      });
+  call.start_read(std::move(spec), std::bind_front(send_result, call));
 }
 
 void write_record_fields(const query::Image& image, http::JsonWriter& writer) {

@@ -54,6 +54,14 @@ bool ClusterState::is_ready() const {
   return topology_ && freshness_.is_fresh(history_.get_newest().position, read_clocks());
 }
 
+Result<TimeMs> ClusterState::authorize_write(ClientId client_id) const {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_key_exists(topology_->manifest, client_id));
+  const LogPosition position = history_.get_newest().position;
+  if (!freshness_.is_fresh(position, read_clocks())) return query::make_stale_error();
+  return freshness_.get_expiry_log_time_ms(position);
+}
+
 LogPosition ClusterState::get_applied_position() const {
   const std::lock_guard lock(mutex_);
   return history_.is_empty() ? 0 : history_.get_newest().position;

@@ -5,6 +5,7 @@
 
 #include "cluster/log_client/log_state.h"
 #include "cluster/visibility/rule_history.h"
+#include "roles/gateway/key_identity.h"
 #include "roles/gateway/query/read_coordinator.h"
 
 namespace kestrel::gateway {
@@ -36,6 +37,9 @@ class ClusterState {
   // Updates `coordinator` and `version` unless `version` is current.
   void synchronize_coordinator(query::ReadCoordinator& coordinator, std::uint64_t& version) const;
   bool is_ready() const;
+  // Has the contract of log_client::AppendOptions::authorize: the log accepts the write only within
+  // the freshness bound of a state that holds the key, however long this process pauses.
+  Result<TimeMs> authorize_write(ClientId client_id) const;
   LogPosition get_applied_position() const;
   // Null before the first log state.
   std::shared_ptr<const visibility::RuleSet> get_newest_rules() const {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <thread>
 
 #include "cluster/log_client/follower.h"
@@ -73,6 +74,8 @@ void confirm_commit_position(log_client::LogClient& log, ClusterState& cluster) 
 
 Status run_gateway(const config::NodeContext& context) {
   ASSIGN_OR_RETURN(const http::ServerOptions options, make_server_options(context));
+  // Certificate renewal hooks send it, but the server notices changed files by itself.
+  std::signal(SIGHUP, SIG_IGN);
   ClusterState cluster;
   log_client::LogClient log(context);
   rpc::EventLoop admin_loop;

@@ -21,10 +21,13 @@ ReadDriver::ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials,
   loop_.post([this] { schedule_wakeup(); });
 }
 
-void ReadDriver::start_read(query::ReadSpec spec, query::ReadCallback callback) {
+std::optional<query::ReadId> ReadDriver::start_read(query::ReadSpec spec,
+                                                    query::ReadCallback callback) {
   spec.preferred_position = cluster_.answered_reads.get_position();
-  get_coordinator().start_read(std::move(spec), std::move(callback), read_clocks());
+  const auto read_id =
+      get_coordinator().start_read(std::move(spec), std::move(callback), read_clocks());
   schedule_wakeup();
+  return read_id;
 }
 
 query::ReadCoordinator& ReadDriver::get_coordinator() {
@@ -48,6 +51,12 @@ void ReadDriver::send_probe(const query::NodeEndpoint& node) {
                            get_coordinator().handle_probe_response(node_id, response,
                                                                    read_clocks());
                          });
+}
+
+void ReadDriver::send_cancel(const query::NodeEndpoint& node,
+                             const pb::CancelReadRequest& request) {
+  get_channel(node).call(kCancelReadMethod, request, make_deadline(kProbeTimeout),
+                         [](const auto&) {});
 }
 
 rpc::Channel& ReadDriver::get_channel(const query::NodeEndpoint& node) {

@@ -12,7 +12,9 @@ class ReadDriver final : private query::Transport {
  public:
   ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials, const ClusterState& cluster);
 
-  void start_read(query::ReadSpec spec, query::ReadCallback callback);
+  // See query::ReadCoordinator.
+  std::optional<query::ReadId> start_read(query::ReadSpec spec, query::ReadCallback callback);
+  void cancel_read(query::ReadId read_id) { coordinator_.cancel_read(read_id, Clock::now()); }
   // Brings the coordinator up to date with the cluster state first.
   query::ReadCoordinator& get_coordinator();
 
@@ -20,6 +22,7 @@ class ReadDriver final : private query::Transport {
   void send_read(const query::NodeEndpoint& node, query::AttemptId attempt_id,
                  const pb::ReadRequest& request) override;
   void send_probe(const query::NodeEndpoint& node) override;
+  void send_cancel(const query::NodeEndpoint& node, const pb::CancelReadRequest& request) override;
   rpc::Channel& get_channel(const query::NodeEndpoint& node);
   void schedule_wakeup();
 

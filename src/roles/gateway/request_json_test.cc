@@ -83,6 +83,7 @@ TEST_F(SearchJsonTest, ErrorsNameTheField) {
       {R"("merchant_ids": [[[[[[[[1]]]]]]]])", "body: JSON nesting exceeds 8"},
       {R"("limit": 101)", "limit: expected an integer from 1 to 100"},
       {R"("limit": true)", "limit: expected an integer"},
+      {R"("tiers": "auto")", "body: tiers=auto requires match_score"},
       {R"("tiers": "cold")", R"(tiers: expected one of "hot", "all", "auto")"},
       {R"("uploaded_after": "infinite-past")", "uploaded_after: expected an RFC 3339 time"},
   };

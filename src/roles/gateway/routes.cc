@@ -3,42 +3,48 @@
 #include <algorithm>
 #include <bitset>
 
+#include "cluster/manifest/scopes.h"
 #include "roles/gateway/endpoints.h"
 
 namespace kestrel::gateway {
 namespace {
 
-using enum Dependency;
+using enum http::RequestClass;
+using manifest::kAdminScope;
+using manifest::kSearchScope;
+using manifest::kWriteScope;
 
 constexpr QueryParameter kReadParameters[] = {{"min_log_position", &Parameters::min_log_position}};
 constexpr QueryParameter kListParameters[] = {
     kReadParameters[0], {"limit", &Parameters::limit}, {"cursor", &Parameters::cursor}};
 
 constexpr Route kRoutes[] = {
-    {"POST", "/v1/search", "search", handle_search, "search", kVisibilityState},
-    {"POST", "/v1/images", "upload_images", handle_upload_images, "write", kLog},
-    {"POST", "/v1/images/delete", "delete_images", handle_delete_images, "write", kLog},
-    {"POST", "/v1/products/delist", "delist_products", handle_delist_products, "write", kLog},
-    {"POST", "/v1/products/relist", "relist_products", handle_relist_products, "write", kLog},
-    {"POST", "/v1/products/delete", "delete_products", handle_delete_products, "write", kLog},
-    {"POST", "/v1/merchants/delete", "delete_merchants", handle_delete_merchants, "write", kLog},
-    {"POST", "/v1/merchants/visibility", "change_visibility", handle_change_visibility, "write",
-     kLog},
+    {"POST", "/v1/search", "search", handle_search, kSearchScope, kRead},
+    {"POST", "/v1/images", "upload_images", handle_upload_images, kWriteScope, kWrite},
+    {"POST", "/v1/images/delete", "delete_images", handle_delete_images, kWriteScope, kControl},
+    {"POST", "/v1/products/delist", "delist_products", handle_delist_products, kWriteScope,
+     kControl},
+    {"POST", "/v1/products/relist", "relist_products", handle_relist_products, kWriteScope, kWrite},
+    {"POST", "/v1/products/delete", "delete_products", handle_delete_products, kWriteScope,
+     kControl},
+    {"POST", "/v1/merchants/delete", "delete_merchants", handle_delete_merchants, kWriteScope,
+     kControl},
+    {"POST", "/v1/merchants/visibility", "change_visibility", handle_change_visibility, kWriteScope,
+     kControl},
     {"PUT", "/v1/merchants/{id}/visibility", "replace_visibility", handle_replace_visibility,
-     "write", kLog},
-    {"GET", "/v1/merchants/{id}/visibility", "get_visibility", handle_get_visibility, "write",
-     kVisibilityState, kReadParameters},
-    {"GET", "/v1/merchants/{id}/images", "list_images", handle_list_images, "write",
-     kVisibilityState, kListParameters},
-    {"GET", "/v1/images/{id}", "get_image", handle_get_image, "write", kVisibilityState,
-     kReadParameters},
-    {"POST", "/v1/count", "count_images", handle_count_images, "write", kVisibilityState},
-    {"GET", "/v1/status", "get_status", handle_get_status, "admin", kLog},
-    {"POST", "/v1/admin/handoff", "request_handoff", handle_request_handoff, "admin", kLog},
-    {"POST", "/v1/admin/rebuild", "request_rebuild", handle_request_rebuild, "admin", kLog},
-    {"GET", "/v1/admin/keys", "list_keys", handle_list_keys, "admin", kLog},
-    {"POST", "/v1/admin/keys", "create_key", handle_create_key, "admin", kLog},
-    {"DELETE", "/v1/admin/keys/{name}", "delete_key", handle_delete_key, "admin", kLog},
+     kWriteScope, kControl},
+    {"GET", "/v1/merchants/{id}/visibility", "get_visibility", handle_get_visibility, kWriteScope,
+     kRead, kReadParameters},
+    {"GET", "/v1/merchants/{id}/images", "list_images", handle_list_images, kWriteScope, kRead,
+     kListParameters},
+    {"GET", "/v1/images/{id}", "get_image", handle_get_image, kWriteScope, kRead, kReadParameters},
+    {"POST", "/v1/count", "count_images", handle_count_images, kWriteScope, kRead},
+    {"GET", "/v1/status", "get_status", handle_get_status, kAdminScope, kControl},
+    {"POST", "/v1/admin/handoff", "request_handoff", handle_request_handoff, kAdminScope, kControl},
+    {"POST", "/v1/admin/rebuild", "request_rebuild", handle_request_rebuild, kAdminScope, kControl},
+    {"GET", "/v1/admin/keys", "list_keys", handle_list_keys, kAdminScope, kControl},
+    {"POST", "/v1/admin/keys", "create_key", handle_create_key, kAdminScope, kControl},
+    {"DELETE", "/v1/admin/keys/{name}", "delete_key", handle_delete_key, kAdminScope, kControl},
     {"GET", "/livez", "get_liveness", handle_get_liveness},
     {"GET", "/readyz", "get_readiness", handle_get_readiness},
     {"GET", "/metrics", "get_metrics", handle_get_metrics},

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "io/http/message.h"
 
 namespace kestrel::gateway {
 
@@ -23,16 +24,13 @@ struct QueryParameter {
   std::uint64_t Parameters::*field;
 };
 
-enum class Dependency { kNone, kVisibilityState, kLog };
-
 struct Route {
   std::string_view method;
   std::string_view path;  // May contain one segment "{id}" or "{name}".
   std::string_view name;  // The "endpoint" label of metrics.
   void (*handle)(const Call&);
   std::string_view scope = {};  // Empty if no key is needed.
-  // Selects the 503 code while the gateway has no manifest, and therefore no keys.
-  Dependency dependency = Dependency::kNone;
+  http::RequestClass request_class = http::RequestClass::kPublic;
   std::span<const QueryParameter> query_parameters = {};
 };
 

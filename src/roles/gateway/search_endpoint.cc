@@ -5,20 +5,17 @@ namespace kestrel::gateway {
 namespace {
 
 void search_by_vector(const Call& call, SearchRequest& request) {
-  call.worker->reads.start_read(
-      std::move(request.spec),
-      [call, allows_partial = request.allows_partial](const Result<query::ReadResult>& result) {
-        if (!result.ok()) return call.send_read_error(result.status());
-        const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
-        call.worker->metrics.record_search(*result, elapsed);
-        if (!result->coverage.is_partial()) {
-          call.worker->services.cluster.answered_reads.observe_position(
-              result->coverage.read_position);
-        } else if (!allows_partial) {
-          return call.send_coverage_error(result->coverage);
-        }
-        call.send_response({.body = write_search_response(*result, elapsed)});
-      });
+  call.start_read(std::move(request.spec), [call, allows_partial = request.allows_partial](
+                                               const query::ReadResult& result) {
+    const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
+    call.worker->metrics.record_search(result, elapsed);
+    if (!result.coverage.is_partial()) {
+      call.worker->services.cluster.answered_reads.observe_position(result.coverage.read_position);
+    } else if (!allows_partial) {
+      return call.send_coverage_error(result.coverage);
+    }
+    call.send_response({.body = write_search_response(result, elapsed)});
+  });
 }
 
 // A hidden image gets the same response as an unknown one.
@@ -49,12 +46,10 @@ void search_by_image(const Call& call, ImageId image_id, SearchRequest request) 
                          .received_at = request.spec.received_at,
                          .timeout = request.spec.timeout};
   lookup.request.mutable_lookup()->set_image_id(image_id);
-  call.worker->reads.start_read(
-      std::move(lookup),
-      [call, request = std::move(request)](const Result<query::ReadResult>& result) mutable {
-        result.ok() ? search_by_found_image(call, request, *result)
-                    : call.send_read_error(result.status());
-      });
+  call.start_read(std::move(lookup),
+                  [call, request = std::move(request)](const query::ReadResult& result) mutable {
+                    search_by_found_image(call, request, result);
+                  });
 }
 
 }  // namespace

@@ -45,6 +45,7 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   pb::SearchOperation& search = *spec.request.mutable_search();
   search.set_limit(kDefaultLimit);
   search.set_group_by_product(true);
+  std::optional<float> match_score;
   body.read_object({
       {"vector", kOptional,
        [&](auto& value) { search.set_vector(read_vector(value).data(), sizeof(Vector)); }},
@@ -58,7 +59,7 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
       {"image_id", kOptional, [&](auto& value) { request.image_id = value.read_id(); }},
       {"group_by", kOptional,
        [&](auto& value) { search.set_group_by_product(value.read_choice(kGroupings) == 0); }},
-      {"match_score", kOptional, [&](auto& value) { spec.match_score = value.read_number(-1, 1); }},
+      {"match_score", kOptional, [&](auto& value) { match_score = value.read_number(-1, 1); }},
       {"min_score", kOptional, [&](auto& value) { spec.min_score = value.read_number(-1, 1); }},
       {"merchant_ids", kOptional,
        [&](auto& value) {
@@ -78,6 +79,12 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   });
   if (request.image_id.has_value() != search.vector().empty()) {
     body.report_error("expected exactly one of vector and image_id");
+  }
+  if (match_score) {
+    spec.match_score = *match_score;
+  } else if (spec.tiers == query::TierSelection::kAuto) {
+    body.report_error(
+        "tiers=auto requires match_score, because the score of a match depends on the encoder");
   }
 }
 

@@ -131,6 +131,7 @@ void handle_get_status(const Call& call) {
   const auto on_status = [call, deadline](const Result<pb::ClusterStatus>& cluster) {
     if (!cluster.ok()) return send_log_error(call, cluster.status());
     call.wait_for_position(cluster->commit_position(), deadline, [call, cluster](bool is_applied) {
+      if (!call.check_key()) return;
       if (is_applied) return send_status(call, *cluster);
       call.send_error(503, "position_not_reached",
                       fmt::format("the gateway has not applied commit_position={}",

@@ -30,6 +30,8 @@ void send_rejection(const Call& call, const pb::AppendResponse& response) {
 
 void send_append_result(const Call& call, std::size_t image_count,
                         const Result<pb::AppendResponse>& response) {
+  if (absl::IsUnauthenticated(response.status()))
+    return call.send_response(make_unauthenticated_response(get_message(response.status())));
   if (!response.ok()) {
     return call.send_error(
         503, "log_unavailable",
@@ -57,7 +59,10 @@ void append_write(const Call& call,
   const std::size_t image_count = write.upload_images().image_ids_size();
   call.worker->services.log.append(
       std::move(write),
-      {.idempotency_key = key.value_or(""), .deadline = make_deadline(kWriteTimeout)},
+      {.idempotency_key = key.value_or(""),
+       .deadline = make_deadline(kWriteTimeout),
+       .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
+                                    call.client_id)},
       call.bind_to_loop([call, image_count](const Result<pb::AppendResponse>& response) {
         send_append_result(call, image_count, response);
       }));

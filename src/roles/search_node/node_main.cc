@@ -43,6 +43,10 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   for (rpc::EventLoop& loop : loops) loop_pointers.push_back(&loop);
   rpc::Server server(loop_pointers, context.credentials);
   server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
+  server.add_handler(kCancelReadMethod, [&](const auto& request, const auto& respond) {
+    node.cancel_reads(request.read_id());
+    respond(pb::CancelReadResponse());
+  });
   server.add_handler(kProbeMethod, [&](const pb::ProbeRequest&, const auto& respond) {
     respond(node.answer_probe());
   });

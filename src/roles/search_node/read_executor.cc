@@ -61,7 +61,7 @@ class ReadExecution {
   }
 
   void search_targets(const pb::ReadRequest& request, const SegmentTable& table,
-                      Deadline deadline) {
+                      index::WorkBudget& budget) {
     if (targets_.empty()) return;
     const pb::SearchOperation& search = request.search();
     index::SearchQuery query = make_query(search);
@@ -70,7 +70,6 @@ class ReadExecution {
     if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
     query.view = view_;
     query.visibility = &visibility;
-    index::WorkBudget budget(deadline);
     query.budget = &budget;
     absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
     for (const ReadableTarget& target : targets_) {
@@ -92,6 +91,7 @@ class ReadExecution {
     for (const index::Hit& hit : hits.get_hits()) add_image(hit, response_).set_score(hit.score);
     response_.set_page_read_count(statistics.page_read_count);
     response_.set_distance_count(statistics.distance_count);
+    response_.set_spent_work(budget.get_spent_work());
   }
 
   void count_images() {
@@ -113,11 +113,11 @@ class ReadExecution {
     }
   }
 
-  void list_images(const pb::ListOperation& list, Deadline deadline) {
+  void list_images(const pb::ListOperation& list, index::WorkBudget& budget) {
     std::vector<ImageRow> rows;
     for (const ReadableTarget& target : targets_) {
-      if (Clock::now() >= deadline) {
-        response_.set_outcomes(target.target_index, pb::TARGET_OUTCOME_TIMEOUT);
+      if (!budget.charge_work(index::WorkBudget::kCheckpointInterval)) {
+        record_status(target, budget.get_status());
         continue;
       }
       const auto page = target.segment->get_index()->list_merchant_images(
@@ -152,8 +152,10 @@ class ReadExecution {
   void record_status(const ReadableTarget& target, const Status& status) {
     if (status.ok()) return;
     pb::TargetOutcome outcome = pb::TARGET_OUTCOME_CORRUPT;
-    if (absl::IsDeadlineExceeded(status)) {
+    if (absl::IsDeadlineExceeded(status) || absl::IsCancelled(status)) {
       outcome = pb::TARGET_OUTCOME_TIMEOUT;
+    } else if (index::is_work_limit_error(status)) {
+      outcome = pb::TARGET_OUTCOME_WORK_LIMIT;
     } else if (absl::IsResourceExhausted(status)) {
       outcome = pb::TARGET_OUTCOME_OVERLOADED;
     } else {
@@ -198,7 +200,7 @@ pb::ReadResponse reject_read(const ServingState& state, const pb::ReadRequest& r
 }
 
 pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const ServingState& state,
-                              const pb::ReadRequest& request, Deadline deadline) {
+                              const pb::ReadRequest& request, index::WorkBudget& budget) {
   if (request.read_position() > state.applied_position) {
     return reject_read(state, request, pb::TARGET_OUTCOME_LAGGING);
   }
@@ -207,10 +209,10 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
   };
   if (!is_expired()) {
     ReadExecution execution(tier, state, request);
-    if (request.has_search()) execution.search_targets(request, table, deadline);
+    if (request.has_search()) execution.search_targets(request, table, budget);
     if (request.has_count()) execution.count_images();
     if (request.has_lookup()) execution.find_image(request.lookup());
-    if (request.has_list()) execution.list_images(request.list(), deadline);
+    if (request.has_list()) execution.list_images(request.list(), budget);
     // History that expired during the read may have exposed later changes to it.
     if (!is_expired()) return execution.take_response();
   }

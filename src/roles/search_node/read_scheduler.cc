@@ -13,9 +13,11 @@ namespace {
 // A cold search spends most of its time waiting for the disk.
 constexpr std::size_t kColdThreadsPerCore = 4;
 constexpr std::size_t kMaxColdThreadCount = 128;
-constexpr auto kExpiryInterval = std::chrono::milliseconds(10);
-// A default hot search takes well under a tenth of this.
-constexpr auto kCheapReadTimeSlice = std::chrono::milliseconds(4);
+constexpr auto kExpiryInterval = std::chrono::milliseconds(5);
+// Other requests on the caller's connections wait for an inline search.
+constexpr index::WorkUnits kMaxInlineWork = 4'000'000;
+// For a search without work_allowance.
+constexpr index::WorkUnits kDefaultAllowance = 20'000'000;
 // A thread is saturated once it has run reads this long without a gap of kIdleGap.
 constexpr auto kSaturationTime = std::chrono::milliseconds(2);
 constexpr auto kIdleGap = std::chrono::microseconds(200);
@@ -29,16 +31,19 @@ bool admit_inline_read(Clock::time_point now) {
   return now - burst_start_time < kSaturationTime;
 }
 
-bool is_expensive_read(const pb::ReadRequest& request) {
-  if (!request.has_search()) return !request.has_lookup();
-  const pb::SearchOperation& search = request.search();
-  return !search.merchant_ids().empty() || search.has_min_uploaded_at_ms() ||
-         search.has_max_uploaded_at_ms();
+// Only a search can be cut short: the other reads are useless unless they are complete.
+index::WorkUnits get_allowance(const pb::ReadRequest& request) {
+  if (!request.has_search()) return UINT64_MAX;
+  return request.has_work_allowance() ? request.work_allowance() : kDefaultAllowance;
 }
 
-std::size_t get_cheap_thread_count(const NodeOptions& options) {
+std::size_t get_foreground_thread_count(const NodeOptions& options) {
   if (options.tier == Tier::kHot) return options.thread_count;
   return std::min(options.thread_count * kColdThreadsPerCore, kMaxColdThreadCount);
+}
+
+bool is_stopped(int outcome) {
+  return outcome == pb::TARGET_OUTCOME_WORK_LIMIT || outcome == pb::TARGET_OUTCOME_TIMEOUT;
 }
 
 }  // namespace
@@ -46,9 +51,12 @@ std::size_t get_cheap_thread_count(const NodeOptions& options) {
 ReadScheduler::ReadScheduler(const NodeOptions& options, const SegmentTable& table)
     : options_(options),
       table_(table),
-      expensive_pool_("read-expensive", (get_cheap_thread_count(options) + 1) / 2,
-                      options.queue_limit),
-      cheap_pool_("read-cheap", get_cheap_thread_count(options), options.queue_limit) {}
+      pool_({.foreground_thread_count = get_foreground_thread_count(options),
+             .core_count = options.thread_count,
+             .queue_limit = options.queue_limit,
+             .execute_read = std::bind_front(&ReadScheduler::run_read, this),
+             .finish_read = std::bind_front(&ReadScheduler::send_response, this),
+             .on_background_queue = std::bind_front(&ReadScheduler::schedule_expiry, this)}) {}
 
 ReadScheduler::~ReadScheduler() { expiry_loop_.stop(); }
 
@@ -56,38 +64,42 @@ void ReadScheduler::submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadR
   if (Status status = validate_read(request); !status.ok()) return respond(std::move(status));
   const Clock::time_point now = Clock::now();
   const Deadline deadline = now + std::chrono::microseconds(request.timeout_us());
-  const bool is_expensive = is_expensive_read(request);
-  Read read{std::move(request), std::move(respond), deadline, is_expensive};
+  const index::WorkUnits allowance = get_allowance(request);
+  const bool is_short =
+      options_.tier == Tier::kHot && (request.has_search() || request.has_lookup());
+  auto read =
+      std::make_unique<Read>(Read{std::move(request), std::move(respond), deadline, allowance});
 
   const ServingState state = table_.get_state();
   const auto is_held = [&](const pb::SegmentTarget& target) {
     return state.segments->contains(target.segment_id());
   };
-  if (std::ranges::none_of(read.request.targets(), is_held)) {
-    send_rejection(read, pb::TARGET_OUTCOME_NOT_HELD);
-  } else if (read.request.read_position() > state.applied_position) {
+  if (std::ranges::none_of(read->request.targets(), is_held)) {
+    send_response(*read, pb::TARGET_OUTCOME_NOT_HELD);
+  } else if (read->request.read_position() > state.applied_position) {
     suspend_read(std::move(read));
-  } else if (options_.tier == Tier::kHot && !is_expensive && admit_inline_read(now)) {
-    run_read(read, state, now);
+  } else if (now >= deadline) {
+    send_response(*read, pb::TARGET_OUTCOME_TIMEOUT);
+  } else if (is_short && admit_inline_read(now) &&
+             !pool_.has_foreground_queue(read->request.client_id())) {
+    run_inline(std::move(read));
     burst_end_time = Clock::now();
   } else {
     enqueue_read(std::move(read));
   }
 }
 
-void ReadScheduler::suspend_read(Read read) {
+void ReadScheduler::suspend_read(std::unique_ptr<Read> read) {
   suspended_read_count_.fetch_add(1, std::memory_order_relaxed);
   std::unique_lock lock(mutex_);
   if (waiting_reads_.size() >= options_.queue_limit) {
     lock.unlock();
-    return send_rejection(read, pb::TARGET_OUTCOME_LAGGING);
+    return send_response(*read, pb::TARGET_OUTCOME_LAGGING);
   }
-  const LogPosition read_position = read.request.read_position();
+  const LogPosition read_position = read->request.read_position();
   waiting_reads_.emplace(read_position, std::move(read));
-  if (!std::exchange(is_expiry_scheduled_, true)) {
-    expiry_loop_.post_after(kExpiryInterval, [this] { expire_waiting_reads(); });
-  }
   lock.unlock();
+  schedule_expiry();
   // The position may have been applied since the caller compared it.
   resume_reads(table_.get_state().applied_position);
 }
@@ -102,69 +114,75 @@ void ReadScheduler::resume_reads(LogPosition applied_position) {
   }
 }
 
-void ReadScheduler::expire_waiting_reads() {
-  std::vector<Read> expired_reads;
-  {
-    const std::lock_guard lock(mutex_);
-    const Clock::time_point now = Clock::now();
-    for (auto entry = waiting_reads_.begin(); entry != waiting_reads_.end();) {
-      if (entry->second.deadline > now) {
-        ++entry;
-        continue;
-      }
-      expired_reads.push_back(std::move(entry->second));
-      entry = waiting_reads_.erase(entry);
-    }
-    is_expiry_scheduled_ = !waiting_reads_.empty();
-    if (is_expiry_scheduled_) {
-      expiry_loop_.post_after(kExpiryInterval, [this] { expire_waiting_reads(); });
-    }
-  }
-  for (const Read& read : expired_reads) send_rejection(read, pb::TARGET_OUTCOME_LAGGING);
+void ReadScheduler::schedule_expiry() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(is_expiry_scheduled_, true)) return;
+  expiry_loop_.post_after(kExpiryInterval, [this] { expire_reads(); });
 }
 
-void ReadScheduler::enqueue_read(Read read) {
+void ReadScheduler::expire_reads() {
+  const Clock::time_point now = Clock::now();
+  std::vector<std::unique_ptr<Read>> expired_reads;
+  std::unique_lock lock(mutex_);
+  is_expiry_scheduled_ = false;
+  for (auto entry = waiting_reads_.begin(); entry != waiting_reads_.end();) {
+    if (entry->second->deadline > now) {
+      ++entry;
+      continue;
+    }
+    expired_reads.push_back(std::move(entry->second));
+    entry = waiting_reads_.erase(entry);
+  }
+  const bool has_waiting_read = !waiting_reads_.empty();
+  lock.unlock();
+  for (const auto& read : expired_reads) send_response(*read, pb::TARGET_OUTCOME_LAGGING);
+  // Early rather than late, so that the hits found so far reach the gateway by its cutoff.
+  const bool has_background_queue = pool_.expire_background_reads(now + kExpiryInterval);
+  if (has_waiting_read || has_background_queue) schedule_expiry();
+}
+
+void ReadScheduler::enqueue_read(std::unique_ptr<Read> read) {
   queued_read_count_.fetch_add(1, std::memory_order_relaxed);
-  WorkerPool& pool = read.is_expensive ? expensive_pool_ : cheap_pool_;
-  const auto queued_read = std::make_shared<Read>(std::move(read));
-  const bool is_accepted = pool.try_submit([this, queued_read, enqueued_at = Clock::now()] {
-    LoadShedder& shedder = queued_read->is_expensive ? expensive_shedder_ : cheap_shedder_;
-    const Clock::time_point now = Clock::now();
-    if (shedder.should_shed(enqueued_at, queued_read->deadline, now)) {
-      return send_rejection(*queued_read, pb::TARGET_OUTCOME_OVERLOADED);
-    }
-    run_read(*queued_read, table_.get_state(), now);
+  pool_.submit_read(std::move(read));
+}
+
+void ReadScheduler::run_inline(std::unique_ptr<Read> read) {
+  const index::WorkUnits max_work = std::min(read->allowance, kMaxInlineWork);
+  index::WorkBudget budget(read->deadline, [max_work](index::WorkUnits spent_work) {
+    return spent_work > max_work ? index::make_work_limit_error(spent_work, max_work) : Status();
   });
-  if (!is_accepted) send_rejection(*queued_read, pb::TARGET_OUTCOME_OVERLOADED);
+  run_read(*read, budget);
+  if (!index::is_work_limit_error(budget.get_status()))
+    return send_response(*read, pb::TARGET_OUTCOME_TIMEOUT);
+  restarted_read_count_.fetch_add(1, std::memory_order_relaxed);
+  read->is_over_allowance = budget.get_spent_work() > read->allowance;
+  if (!read->is_over_allowance) read->response.reset();
+  enqueue_read(std::move(read));
 }
 
-void ReadScheduler::run_read(Read& read, const ServingState& state, Clock::time_point now) {
-  if (now >= read.deadline) return send_rejection(read, pb::TARGET_OUTCOME_TIMEOUT);
-  // Cold reads have no time slice: restarting them would add load to a disk that is already slow.
-  const bool has_time_slice = options_.tier == Tier::kHot && !read.is_expensive &&
-                              now + 2 * kCheapReadTimeSlice < read.deadline;
+void ReadScheduler::run_read(Read& read, index::WorkBudget& budget) {
   pb::ReadResponse response =
-      execute_read(options_.tier, table_, state, read.request,
-                   has_time_slice ? now + kCheapReadTimeSlice : read.deadline);
-  if (has_time_slice && std::ranges::count(response.outcomes(), pb::TARGET_OUTCOME_TIMEOUT) > 0) {
-    restarted_read_count_.fetch_add(1, std::memory_order_relaxed);
-    read.is_expensive = true;
-    return enqueue_read(std::move(read));
-  }
-  send_response(read, std::move(response));
-}
-
-void ReadScheduler::send_response(const Read& read, pb::ReadResponse response) {
-  read_count_.fetch_add(1, std::memory_order_relaxed);
+      execute_read(options_.tier, table_, table_.get_state(), read.request, budget);
   page_read_count_.fetch_add(response.page_read_count(), std::memory_order_relaxed);
-  for (const int outcome : response.outcomes()) {
-    outcome_counts_[outcome].fetch_add(1, std::memory_order_relaxed);
-  }
-  read.respond(std::move(response));
+  const bool is_behind_earlier_run = read.response && !budget.get_status().ok() &&
+                                     response.spent_work() < read.response->spent_work();
+  if (!is_behind_earlier_run) read.response = std::move(response);
 }
 
-void ReadScheduler::send_rejection(const Read& read, pb::TargetOutcome outcome) {
-  send_response(read, reject_read(table_.get_state(), read.request, outcome));
+void ReadScheduler::send_response(Read& read, pb::TargetOutcome outcome) {
+  pb::ReadResponse response = read.response
+                                  ? *std::move(read.response)
+                                  : reject_read(table_.get_state(), read.request, outcome);
+  response.set_queue_delay_us(read.queue_delay / std::chrono::microseconds(1));
+  const bool is_work_limited = read.is_over_allowance && read.request.has_work_allowance();
+  for (int& target_outcome : *response.mutable_outcomes()) {
+    if (is_stopped(target_outcome))
+      target_outcome = is_work_limited ? pb::TARGET_OUTCOME_WORK_LIMIT : pb::TARGET_OUTCOME_TIMEOUT;
+    outcome_counts_[target_outcome].fetch_add(1, std::memory_order_relaxed);
+  }
+  read_count_.fetch_add(1, std::memory_order_relaxed);
+  if (read.is_over_allowance) over_allowance_count_.fetch_add(1, std::memory_order_relaxed);
+  read.respond(std::move(response));
 }
 
 void ReadScheduler::fill_metrics(pb::NodeStatus& status) const {
@@ -173,9 +191,9 @@ void ReadScheduler::fill_metrics(pb::NodeStatus& status) const {
   metrics["reads_queued_total"] = queued_read_count_;
   metrics["reads_suspended_total"] = suspended_read_count_;
   metrics["reads_restarted_total"] = restarted_read_count_;
+  metrics["reads_over_allowance_total"] = over_allowance_count_;
   metrics["page_reads_total"] = page_read_count_;
-  metrics["read_queue_length"] =
-      cheap_pool_.get_queue_length() + expensive_pool_.get_queue_length();
+  metrics["read_queue_length"] = pool_.get_queue_length();
   for (int outcome = pb::TARGET_OUTCOME_COMPLETE; outcome <= pb::TargetOutcome_MAX; ++outcome) {
     const std::string name = absl::AsciiStrToLower(pb::TargetOutcome_Name(outcome));
     metrics[name + "_total"] = outcome_counts_[outcome];

@@ -22,6 +22,7 @@ class SearchNode {
   void submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadResponse> respond) {
     scheduler_.submit_read(std::move(request), std::move(respond));
   }
+  void cancel_reads(std::uint64_t read_id) { scheduler_.cancel_reads(read_id); }
   pb::ProbeResponse answer_probe() const;
   void fill_status(pb::NodeStatus& status) const;
 

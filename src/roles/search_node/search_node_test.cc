@@ -324,8 +324,9 @@ TEST_F(HotNodeTest, FullNodeKeepsMaskingAndDoesNotCoverUnindexedRows) {
   table.apply_pending_batch();
 
   const auto count_at = [&](LogPosition position) {
+    index::WorkBudget budget;
     return execute_read(Tier::kHot, table, table.get_state(), make_request("count {}", position),
-                        Deadline::max());
+                        budget);
   };
   EXPECT_THAT(count_at(indexed_position).outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
   EXPECT_THAT(count_at(state.position).outcomes(), ElementsAre(pb::TARGET_OUTCOME_LAGGING));

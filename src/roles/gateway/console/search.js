@@ -8,13 +8,19 @@ import {
 
 const STATUS_COLORS = { covered: "good", partial: "warning", missing: "bad", not_requested: "muted" };
 
+function parseOptionalNumber(text) {
+  return text === "" ? undefined : Number(text);
+}
+
 function buildRequest(form) {
-  const { query, buyer, region, tiers, limit } = Object.fromEntries(new FormData(form));
+  const fields = Object.fromEntries(new FormData(form));
+  const { query, buyer, region, tiers, limit } = fields;
   const tokens = query.match(/[^\s,[\]]+/g) ?? [];
   return {
     ...(tokens.length === 1 ? { image_id: tokens[0] } : { vector: tokens.map(Number) }),
     buyer: { id: buyer.trim(), region: region.trim() || undefined },
     tiers,
+    match_score: parseOptionalNumber(fields.match_score),
     limit: Number(limit),
   };
 }

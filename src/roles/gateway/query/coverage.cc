@@ -13,9 +13,9 @@ std::string_view get_status_name(RangeStatus status) {
 }
 
 std::string_view get_failure_name(Failure failure) {
-  static constexpr std::string_view kNames[] = {"none",       "timeout",       "unavailable",
-                                                "overloaded", "lagging",       "not_loaded",
-                                                "corrupt",    "import_pending"};
+  static constexpr std::string_view kNames[] = {"none",       "timeout",        "unavailable",
+                                                "overloaded", "lagging",        "not_loaded",
+                                                "corrupt",    "import_pending", "work_limit"};
   return kNames[static_cast<std::size_t>(failure)];
 }
 

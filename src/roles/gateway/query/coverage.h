@@ -21,6 +21,7 @@ enum class Failure : std::uint8_t {
   kNotLoaded,
   kCorrupt,
   kImportPending,
+  kWorkLimit,
 };
 
 std::string_view get_status_name(RangeStatus status);

@@ -5,6 +5,12 @@
 
 namespace kestrel::query {
 
+Status make_stale_error() {
+  return make_error(StatusCode::kUnavailable,
+                    "the log has not confirmed this gateway's visibility state within {} ms",
+                    kFreshnessBoundMs);
+}
+
 void FreshnessTracker::add_confirmation(const Confirmation& confirmation) {
   const std::int64_t asked_at_ms = confirmation.asked_at.boot_ms;
   if (!confirmations_.empty() && asked_at_ms <= confirmations_.back().asked_at.boot_ms) return;
@@ -41,11 +47,19 @@ LogPosition FreshnessTracker::get_confirmed_position(std::int64_t max_age_ms,
 
 std::int64_t FreshnessTracker::get_staleness_ms(LogPosition read_position,
                                                 const Instant& now) const {
+  const Confirmation* newest = find_confirmation(read_position);
+  return newest == nullptr ? std::numeric_limits<std::int64_t>::max() : get_age_ms(*newest, now);
+}
+
+TimeMs FreshnessTracker::get_expiry_log_time_ms(LogPosition read_position) const {
+  return find_confirmation(read_position)->log_time_ms + kFreshnessBoundMs;
+}
+
+const Confirmation* FreshnessTracker::find_confirmation(LogPosition read_position) const {
   const auto newest = std::find_if(
       confirmations_.rbegin(), confirmations_.rend(),
       [&](const Confirmation& candidate) { return candidate.commit_position <= read_position; });
-  return newest == confirmations_.rend() ? std::numeric_limits<std::int64_t>::max()
-                                         : get_age_ms(*newest, now);
+  return newest == confirmations_.rend() ? nullptr : &*newest;
 }
 
 std::int64_t FreshnessTracker::get_age_ms(const Confirmation& confirmation,

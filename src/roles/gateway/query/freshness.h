@@ -4,11 +4,14 @@
 
 #include <deque>
 
+#include "base/status.h"
 #include "base/types.h"
 
 namespace kestrel::query {
 
 inline constexpr std::int64_t kFreshnessBoundMs = 4000;
+
+Status make_stale_error();
 
 // One reading of every local clock.
 struct Instant {
@@ -42,8 +45,12 @@ class FreshnessTracker {
   LogPosition get_confirmed_position(std::int64_t max_age_ms, const Instant& now) const;
   // Returns the age of the newest confirmation at or below `read_position`; INT64_MAX if none.
   std::int64_t get_staleness_ms(LogPosition read_position, const Instant& now) const;
+  // Returns the log time at which `read_position` stops being fresh. Requires is_fresh().
+  TimeMs get_expiry_log_time_ms(LogPosition read_position) const;
 
  private:
+  // Returns the newest confirmation at or below `read_position`, or null.
+  const Confirmation* find_confirmation(LogPosition read_position) const;
   std::int64_t get_age_ms(const Confirmation& confirmation, const Instant& now) const;
 
   std::deque<Confirmation> confirmations_;  // Oldest first.

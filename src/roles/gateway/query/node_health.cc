@@ -12,6 +12,8 @@ constexpr auto kEjectionSilence = 250ms;
 constexpr auto kUnresponsiveSilence = 1s;
 constexpr auto kRecoveryDuration = 2s;
 constexpr auto kIdleProbeInterval = 1000ms;
+// A node that runs only a long search is silent too, and must not be ejected for it.
+constexpr auto kProbedSilence = 100ms;
 constexpr auto kLatencyLifetime = 100ms;
 constexpr auto kNegligibleLag = 2ms;
 constexpr auto kHighLag = 100ms;
@@ -25,11 +27,11 @@ void NodeHealth::start_attempt(Clock::time_point now) {
   silent_since_ = silent_since_.value_or(now);
 }
 
-void NodeHealth::finish_attempt(bool has_response, Clock::time_point sent_at,
+void NodeHealth::finish_attempt(bool has_response, std::optional<Clock::duration> sample,
                                 Clock::time_point now) {
   --outstanding_count_;
-  if (has_response) {
-    const auto latency = std::min<Clock::duration>(now - sent_at, kEjectionSilence);
+  if (sample) {
+    const auto latency = std::min<Clock::duration>(*sample, kEjectionSilence);
     const bool is_mean_outdated = now - latency_updated_at_ > kLatencyLifetime;
     mean_latency_ += (latency - mean_latency_) / (is_mean_outdated ? 1 : 8);
     latency_updated_at_ = now;
@@ -40,7 +42,7 @@ void NodeHealth::finish_attempt(bool has_response, Clock::time_point sent_at,
 bool NodeHealth::is_probe_due(Clock::time_point now) const {
   if (is_probing_) return false;
   if (!last_call_finished_at_ || !unready_segment_ids_.empty()) return true;
-  const bool is_unhealthy = has_failed_ || lag_ > kHighLag;
+  const bool is_unhealthy = has_failed_ || lag_ > kHighLag || get_silence(now) > kProbedSilence;
   return is_unhealthy || now - *last_call_finished_at_ >= kIdleProbeInterval;
 }
 

@@ -43,7 +43,9 @@ class NodeHealth {
 
   // An attempt is outstanding until the node or the transport answers, even if its read has ended.
   void start_attempt(Clock::time_point now);
-  void finish_attempt(bool has_response, Clock::time_point sent_at, Clock::time_point now);
+  // `sample` is the latency, if it is typical of the node.
+  void finish_attempt(bool has_response, std::optional<Clock::duration> sample,
+                      Clock::time_point now);
   bool has_finished_call() const { return last_call_finished_at_.has_value(); }
   bool is_probe_due(Clock::time_point now) const;
   void start_probe(Clock::time_point now);

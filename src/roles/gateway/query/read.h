@@ -14,10 +14,11 @@ namespace kestrel::query {
 enum class TierSelection : std::uint8_t { kHotOnly, kAll, kAuto };
 
 struct ReadSpec {
-  // Only the operation is set, without min_score. A search vector has kDimension components.
+  // Only client_id and the operation, without min_score, are set. A search vector has kDimension
+  // components.
   pb::ReadRequest request;
   TierSelection tiers = TierSelection::kAll;
-  float match_score = 0.9F;      // kAuto reads the cold tier if no hot hit reaches this score.
+  float match_score = 1;         // kAuto reads the cold tier if no hot hit reaches this score.
   bool matches_nothing = false;  // A filter is empty, so no partition is needed.
   std::optional<float> min_score;
   LogPosition min_position = 0;  // The read waits for this position.

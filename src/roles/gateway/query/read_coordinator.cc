@@ -14,15 +14,15 @@ constexpr auto kMaxConnectingDuration = 1s;
 constexpr Clock::duration kMinPollInterval = 250us;
 constexpr Clock::duration kMaxPollInterval = 20ms;
 
-Status make_stale_error() {
-  return make_error(StatusCode::kUnavailable,
-                    "the log has not confirmed this gateway's visibility state within {} ms",
-                    kFreshnessBoundMs);
+bool is_congested(const pb::ReadResponse& response) {
+  return std::chrono::microseconds(response.queue_delay_us()) > ConcurrencyLimit::kMaxQueueDelay ||
+         std::ranges::count(response.outcomes(), pb::TARGET_OUTCOME_OVERLOADED) > 0;
 }
 
 }  // namespace
 
-ReadCoordinator::ReadCoordinator(Transport& transport, std::uint64_t seed) : transport_(transport) {
+ReadCoordinator::ReadCoordinator(Transport& transport, std::uint64_t seed)
+    : transport_(transport), seed_(seed) {
   for (const Tier tier : kTiers) policies_[tier].random.seed(mix_bits(mix_bits(seed) + tier));
 }
 
@@ -49,11 +49,21 @@ bool ReadCoordinator::is_connecting(Clock::time_point now) const {
   return now < connecting_until_ && !std::ranges::all_of(nodes_, &NodeHealth::has_finished_call);
 }
 
-void ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback, const Instant& now) {
-  const auto entry = reads_.try_emplace(reads_.end(), next_id_++);
+std::optional<ReadId> ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback,
+                                                  const Instant& now) {
+  const ReadId read_id = next_id_++;
+  const auto entry = reads_.try_emplace(reads_.end(), read_id);
   entry->second.spec = std::move(spec);
   entry->second.callback = std::move(callback);
   advance_read(entry, now);
+  return reads_.contains(read_id) ? std::optional(read_id) : std::nullopt;
+}
+
+void ReadCoordinator::cancel_read(ReadId read_id, Clock::time_point now) {
+  const auto entry = reads_.find(read_id);
+  KESTREL_CHECK(entry != reads_.end(), "read_id={} is not in progress", read_id);
+  entry->second.callback = [](const auto&) {};
+  finish_read(entry, absl::CancelledError(), now);
 }
 
 void ReadCoordinator::handle_read_response(AttemptId attempt_id,
@@ -62,21 +72,29 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
   const auto handle = pending_attempts_.extract(attempt_id);
   KESTREL_CHECK(!handle.empty(), "attempt_id={} is not pending", attempt_id);
   const PendingAttempt& attempt = handle.mapped();
-  attempt.node->finish_attempt(response.ok(), attempt.sent_at, now.steady);
+  // Work beyond the allowance waits for idle capacity, so its latency says nothing about the node.
+  std::optional<Clock::duration> latency;
+  if (response.ok() && response->spent_work() <= attempt.work_allowance)
+    latency = now.steady - attempt.sent_at;
+  attempt.node->finish_attempt(response.ok(), latency, now.steady);
   if (response.ok()) {
     freshness_.observe_log_time(response->applied_time_ms());
     attempt.node->observe_position(response->applied_position(), history_, now.steady);
-    if (std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0) {
-      attempt.hedge_delay->add_latency(now.steady - attempt.sent_at);
+    policies_[attempt.tier].concurrency.add_response(is_congested(*response), now.steady);
+    if (latency && std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0) {
+      attempt.hedge_delay->add_latency(*latency);
     }
   }
-  const auto entry = reads_.find(attempt.read_id);
-  if (entry == reads_.end()) return;
-  Read& read = entry->second;
-  if (!read.plan || read.plan_count != attempt.plan_count) return;
-  read.plan->find_tier(attempt.tier)
-      ->handle_response(attempt.attempt_index, response.ok() ? &*response : nullptr, now.steady);
-  advance_read(entry, now);
+  if (const auto entry = reads_.find(attempt.read_id); entry != reads_.end()) {
+    Read& read = entry->second;
+    if (read.plan && read.plan_count == attempt.plan_count) {
+      read.plan->find_tier(attempt.tier)
+          ->handle_response(attempt.attempt_index, response.ok() ? &*response : nullptr,
+                            now.steady);
+      advance_read(entry, now);
+    }
+  }
+  start_waiting_reads(now);
 }
 
 void ReadCoordinator::handle_probe_response(std::size_t node_id,
@@ -100,42 +118,100 @@ void ReadCoordinator::handle_probe_response(std::size_t node_id,
 
 void ReadCoordinator::advance_clock(const Instant& now) {
   if (now.steady >= next_probe_at_) send_probes(now.steady);
-  next_wakeup_ = next_probe_at_;
-  for (auto next = reads_.begin(); next != reads_.end();) {
-    const auto entry = next++;
-    if (entry->second.wakeup <= now.steady) {
-      advance_read(entry, now);
-    } else {
-      next_wakeup_ = std::min(next_wakeup_, entry->second.wakeup);
-    }
+  absl::InlinedVector<ReadId, 16> due_ids;
+  for (const auto& [wakeup, read_id] : wakeups_) {
+    if (wakeup > now.steady) break;
+    due_ids.push_back(read_id);
   }
+  for (const ReadId read_id : due_ids) {
+    if (const auto entry = reads_.find(read_id); entry != reads_.end()) advance_read(entry, now);
+  }
+  start_waiting_reads(now);
+}
+
+Deadline ReadCoordinator::get_next_wakeup() const {
+  return wakeups_.empty() ? next_probe_at_ : std::min(next_probe_at_, wakeups_.begin()->first);
 }
 
 void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) {
   Read& read = entry->second;
   if (!read.plan) {
-    if (Status status = plan_read(read, now); !status.ok()) return finish_read(entry, status);
+    if (Status status = plan_read(read, now); !status.ok())
+      return finish_read(entry, status, now.steady);
   }
   if (!read.plan) {
     const Clock::duration interval =
         std::clamp((now.steady - read.spec.received_at) / 8, kMinPollInterval, kMaxPollInterval);
-    return schedule_read(read, std::min(now.steady + interval, get_cutoff(read.spec, kHot)));
+    return schedule_read(entry, std::min(now.steady + interval, get_cutoff(read.spec, kHot)));
   }
   ReadPlan& plan = *read.plan;
   plan.advance_clock(now.steady);
+  acquire_slots(entry->first, read, plan, now.steady);
   if (!plan.is_finished()) {
     send_attempts(entry->first, read, plan, now.steady);
-    return schedule_read(read, plan.get_next_wakeup());
+    return schedule_read(
+        entry, std::min(plan.get_next_wakeup(), read.cold_wait_deadline.value_or(Deadline::max())));
+  }
+  for (const Tier tier : kTiers) {
+    if (const TierRead* tier_read = plan.find_tier(tier)) tier_read->record_work(now.steady);
   }
   ReadResult result = plan.make_result();
   if (should_replan(read, result.coverage, &plan.get_topology() != get_topology(), now)) {
-    read.plan.reset();
+    drop_plan(read, now.steady);
     return advance_read(entry, now);
   }
   if (!freshness_.is_fresh(result.coverage.read_position, now)) {
-    return finish_read(entry, make_stale_error());
+    return finish_read(entry, make_stale_error(), now.steady);
   }
-  finish_read(entry, std::move(result));
+  finish_read(entry, std::move(result), now.steady);
+}
+
+void ReadCoordinator::acquire_slots(ReadId read_id, Read& read, ReadPlan& plan,
+                                    Clock::time_point now) {
+  set_slot(read, kHot, !plan.find_tier(kHot)->is_finished());
+  TierRead* cold = plan.find_tier(kCold);
+  if (cold == nullptr || (read.has_slot[kCold] && !cold->is_finished())) return;
+  if (cold->is_finished()) {
+    read.cold_wait_deadline.reset();
+    set_slot(read, kCold, false);
+  } else if (read.cold_wait_deadline) {
+    if (now < *read.cold_wait_deadline) return;
+    read.cold_wait_deadline.reset();
+    cold->shed_read();
+  } else if (policies_[kCold].concurrency.has_free_slot(now)) {
+    set_slot(read, kCold, true);
+  } else {
+    read.cold_wait_deadline = now + (cold->get_next_wakeup() - now) / 2;
+    cold_queue_.push_item(read.spec.request.client_id(), read_id, now);
+  }
+}
+
+void ReadCoordinator::set_slot(Read& read, Tier tier, bool has_slot) {
+  if (std::exchange(read.has_slot[tier], has_slot) == has_slot) return;
+  ConcurrencyLimit& limit = policies_[tier].concurrency;
+  has_slot ? limit.add_read() : limit.remove_read();
+  if (tier == kHot) return;
+  const ClientId client_id = read.spec.request.client_id();
+  has_slot ? cold_read_counts_.increment_count(client_id)
+           : cold_read_counts_.decrement_count(client_id);
+}
+
+void ReadCoordinator::start_waiting_reads(const Instant& now) {
+  const auto find_waiting_read = [this](ReadId read_id) {
+    const auto entry = reads_.find(read_id);
+    return entry != reads_.end() && entry->second.cold_wait_deadline ? entry : reads_.end();
+  };
+  cold_queue_.take_oldest_entries(
+      [&](const auto& waiting) { return find_waiting_read(waiting.item) == reads_.end(); });
+  while (policies_[kCold].concurrency.has_free_slot(now.steady)) {
+    const auto waiting = cold_queue_.pop_entry(
+        now.steady, std::bind_front(&ClientCounts::get_count, &cold_read_counts_));
+    if (!waiting) return;
+    const auto entry = find_waiting_read(waiting->item);
+    if (entry == reads_.end()) continue;
+    entry->second.cold_wait_deadline.reset();
+    advance_read(entry, now);
+  }
 }
 
 Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
@@ -159,25 +235,54 @@ Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
       read.spec, view_, policies_, history_,
       std::clamp(confirmed_position, required_position, applied_position), now.steady);
   ++read.plan_count;
+  read.spec.request.set_read_id(mix_bits(mix_bits(seed_) + next_id_++));
   read.spec.request.set_watermark(plan.get_topology().manifest.watermark());
   read.spec.request.set_read_position(plan.get_read_position());
   return {};
 }
 
-void ReadCoordinator::send_attempts(std::uint64_t read_id, Read& read, ReadPlan& plan,
+void ReadCoordinator::send_attempts(ReadId read_id, Read& read, ReadPlan& plan,
                                     Clock::time_point now) {
   for (const Tier tier : kTiers) {
     TierRead* tier_read = plan.find_tier(tier);
-    while (tier_read != nullptr && tier_read->has_unsent_attempt()) {
+    while (read.has_slot[tier] && tier_read->has_unsent_attempt()) {
       const std::size_t attempt_index = tier_read->take_attempt(read.spec.request, now);
       const Attempt& attempt = tier_read->get_attempt(attempt_index);
       const AttemptId attempt_id = next_id_++;
-      pending_attempts_[attempt_id] = {read_id,      read.plan_count,     tier, attempt_index,
-                                       attempt.node, attempt.hedge_delay, now};
+      const pb::ReadRequest& request = read.spec.request;
+      pending_attempts_[attempt_id] = {
+          .read_id = read_id,
+          .plan_count = read.plan_count,
+          .tier = tier,
+          .attempt_index = attempt_index,
+          .node = attempt.node,
+          .hedge_delay = attempt.hedge_delay,
+          .sent_at = now,
+          .deadline = now + std::chrono::microseconds(request.timeout_us()),
+          .work_allowance = request.work_allowance()};
+      read.attempt_ids.push_back(attempt_id);
       attempt.node->start_attempt(now);
-      transport_.send_read(attempt.node->get_endpoint(), attempt_id, read.spec.request);
+      transport_.send_read(attempt.node->get_endpoint(), attempt_id, request);
     }
   }
+}
+
+void ReadCoordinator::drop_plan(Read& read, Clock::time_point now) {
+  for (const Tier tier : kTiers) set_slot(read, tier, false);
+  read.cold_wait_deadline.reset();
+  read.plan.reset();
+  for (const AttemptId attempt_id : read.attempt_ids) {
+    const auto pending = pending_attempts_.find(attempt_id);
+    // A lookup costs a node no more than its cancellation would.
+    if (pending == pending_attempts_.end() || now >= pending->second.deadline ||
+        read.spec.request.has_lookup()) {
+      continue;
+    }
+    pb::CancelReadRequest request;
+    request.set_read_id(read.spec.request.read_id());
+    transport_.send_cancel(pending->second.node->get_endpoint(), request);
+  }
+  read.attempt_ids.clear();
 }
 
 // A new plan is not a retry: it needs a new manifest or read position, or follows a long wait.
@@ -194,15 +299,18 @@ bool ReadCoordinator::should_replan(const Read& read, const Coverage& coverage,
   return read.plan_count == 1 && !freshness_.is_fresh(coverage.read_position, now);
 }
 
-void ReadCoordinator::finish_read(ReadMap::iterator entry, Result<ReadResult> result) {
+void ReadCoordinator::finish_read(ReadMap::iterator entry, Result<ReadResult> result,
+                                  Clock::time_point now) {
   const ReadCallback callback = std::move(entry->second.callback);
+  drop_plan(entry->second, now);
+  wakeups_.erase({entry->second.wakeup, entry->first});
   reads_.erase(entry);
   callback(std::move(result));
 }
 
-void ReadCoordinator::schedule_read(Read& read, Deadline wakeup) {
-  read.wakeup = wakeup;
-  next_wakeup_ = std::min(next_wakeup_, wakeup);
+void ReadCoordinator::schedule_read(ReadMap::iterator entry, Deadline wakeup) {
+  wakeups_.erase({std::exchange(entry->second.wakeup, wakeup), entry->first});
+  wakeups_.insert({wakeup, entry->first});
 }
 
 void ReadCoordinator::send_probes(Clock::time_point now) {

@@ -6,6 +6,7 @@
 // responses confirmed; a read ends before its timeout if advance_clock() is called on time.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -17,6 +18,7 @@
 namespace kestrel::query {
 
 using AttemptId = std::uint64_t;
+using ReadId = std::uint64_t;
 
 // Implemented by the driver, which answers each call exactly once, never from inside it, with
 // handle_read_response() or handle_probe_response(). A lost message is answered with an error.
@@ -26,6 +28,9 @@ class Transport {
   virtual void send_read(const NodeEndpoint& node, AttemptId attempt_id,
                          const pb::ReadRequest& request) = 0;
   virtual void send_probe(const NodeEndpoint& node) = 0;
+  // Needs no answer, and only saves work.
+  virtual void send_cancel(const NodeEndpoint& /*node*/, const pb::CancelReadRequest& /*request*/) {
+  }
 };
 
 class ReadCoordinator {
@@ -45,8 +50,16 @@ class ReadCoordinator {
   // True until the first probes, which open the connections, finish or have run for a second.
   bool is_connecting(Clock::time_point now) const;
 
-  // Runs `callback` exactly once, possibly inside this call. The callback may start reads.
-  void start_read(ReadSpec spec, ReadCallback callback, const Instant& now);
+  // False while the hot tier is overloaded. The driver then delays or refuses new reads. If the
+  // cold tier is overloaded, reads wait for it here, and then answer without it.
+  bool can_start_read(Clock::time_point now) const {
+    return policies_[kHot].concurrency.has_free_slot(now);
+  }
+  // Runs `callback` exactly once, possibly inside this call, unless the read is cancelled. The
+  // callback may start reads. Returns nothing if the read has already finished.
+  std::optional<ReadId> start_read(ReadSpec spec, ReadCallback callback, const Instant& now);
+  // Requires an unfinished read. Drops its callback and stops its work on the nodes.
+  void cancel_read(ReadId read_id, Clock::time_point now);
   void handle_read_response(AttemptId attempt_id, const Result<pb::ReadResponse>& response,
                             const Instant& now);
   // `node_id` is NodeEndpoint::id.
@@ -54,7 +67,7 @@ class ReadCoordinator {
                              const Instant& now);
   void advance_clock(const Instant& now);
   // When advance_clock() is next due. Any other call may make it earlier.
-  Deadline get_next_wakeup() const { return next_wakeup_; }
+  Deadline get_next_wakeup() const;
 
  private:
   struct Read {
@@ -63,27 +76,38 @@ class ReadCoordinator {
     std::optional<ReadPlan> plan;  // Absent while the gateway has not applied min_position.
     std::uint32_t plan_count = 0;
     Deadline wakeup;
+    PerTier<bool> has_slot = {};  // Whether it counts toward the tier's concurrency limit.
+    std::optional<Deadline> cold_wait_deadline;  // Set while it waits in cold_queue_.
+    absl::InlinedVector<AttemptId, 4> attempt_ids;
   };
-  using ReadMap = std::map<std::uint64_t, Read>;
+  using ReadMap = std::map<ReadId, Read>;
 
   struct PendingAttempt {
-    std::uint64_t read_id;
+    ReadId read_id;
     std::uint32_t plan_count;
     Tier tier;
     std::size_t attempt_index;
     NodeHealth* node;
     HedgeDelay* hedge_delay;
     Clock::time_point sent_at;
+    Deadline deadline;  // The node stops by then.
+    std::uint64_t work_allowance;
   };
 
   void advance_read(ReadMap::iterator entry, const Instant& now);
   // Leaves the plan absent if the read must wait.
   Status plan_read(Read& read, const Instant& now);
-  void send_attempts(std::uint64_t read_id, Read& read, ReadPlan& plan, Clock::time_point now);
+  // Takes a slot in each tier that has attempts to send, or waits for one.
+  void acquire_slots(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
+  void set_slot(Read& read, Tier tier, bool has_slot);
+  void start_waiting_reads(const Instant& now);
+  void send_attempts(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
+  // Releases the plan's slots and cancels its outstanding attempts.
+  void drop_plan(Read& read, Clock::time_point now);
   bool should_replan(const Read& read, const Coverage& coverage, bool is_topology_outdated,
                      const Instant& now) const;
-  void finish_read(ReadMap::iterator entry, Result<ReadResult> result);
-  void schedule_read(Read& read, Deadline wakeup);
+  void finish_read(ReadMap::iterator entry, Result<ReadResult> result, Clock::time_point now);
+  void schedule_read(ReadMap::iterator entry, Deadline wakeup);
   void send_probes(Clock::time_point now);
 
   Transport& transport_;
@@ -93,11 +117,15 @@ class ReadCoordinator {
   std::shared_ptr<const ClusterView> view_;
   PerTier<TierPolicy> policies_;
   ReadMap reads_;  // The driver bounds it: a gateway has one read per client connection.
+  absl::btree_set<std::pair<Deadline, ReadId>> wakeups_;
+  // Reads that wait for a slot in the cold tier. Those that no longer do are removed lazily.
+  FairQueue<ReadId> cold_queue_{ConcurrencyLimit::kMaxQueueDelay};
+  ClientCounts cold_read_counts_;
   absl::flat_hash_map<AttemptId, PendingAttempt> pending_attempts_;
+  const std::uint64_t seed_;
   std::uint64_t next_id_ = 1;
   Deadline connecting_until_ = Deadline::max();
   Deadline next_probe_at_;
-  Deadline next_wakeup_;
 };
 
 }  // namespace kestrel::query

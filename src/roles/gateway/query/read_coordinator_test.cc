@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <set>
+
 #include "support/fake_search_cluster.h"
 
 namespace kestrel::query {
@@ -111,6 +114,51 @@ TEST_F(ReadTest, FailedPartitionDoesNotCauseWidening) {
   EXPECT_EQ(result->statistics.attempt_count - result->statistics.extra_attempt_count, 1);
 }
 
+TEST_F(ReadTest, SearchThatIsCutShortKeepsItsHitsAndIsNotRetried) {
+  edit_tier(kCold, [](auto& node) {
+    node.best_score = 1;
+    node.failures[get_fake_segment_id(kCold, 0)] = pb::TARGET_OUTCOME_WORK_LIMIT;
+  });
+  const Result<ReadResult> result = run_read();
+  EXPECT_EQ(describe_ranges(result), "1-900 partial work_limit, 901-1000 covered");
+  EXPECT_EQ(result->images.at(0).tier, kCold);
+  EXPECT_EQ(list_requests(kCold).size(), 1);
+}
+
+TEST_F(ReadTest, NodesAndRoundsShareOneBudget) {
+  set_manifest(make_fake_manifest(8));
+  for (int index = 0; index < 8; ++index) {
+    FakeNode& node = nodes[fmt::format("hot-{}", index)];
+    node.hits_per_segment = 0;
+    node.spent_work = BudgetEstimator::kMinBudget / 4;
+  }
+  const ReadStatistics statistics = run_read(make_search(TierSelection::kHotOnly))->statistics;
+  std::multiset<std::uint64_t, std::greater<>> allowances;
+  for (const auto& [name, node] : nodes) {
+    for (const pb::ReadRequest& request : node.requests)
+      allowances.insert(request.work_allowance());
+  }
+  ASSERT_GT(statistics.attempt_count, 4);
+  EXPECT_EQ(*allowances.begin(), BudgetEstimator::kMinBudget);
+  EXPECT_NEAR(std::accumulate(std::next(allowances.begin()), allowances.end(), 0.0),
+              0.75 * BudgetEstimator::kMinBudget, statistics.attempt_count);
+}
+
+TEST_F(ReadTest, CancelledReadStopsItsAttemptsAndNeverCallsBack) {
+  edit_tier(kCold, [](auto& node) { node.latency = 15ms; });
+  const auto read_id = start_read(make_search(), [](const auto&) { ADD_FAILURE(); });
+  advance_time(5ms);
+  coordinator.cancel_read(read_id.value(), now.steady);
+  advance_time(1s);
+  EXPECT_EQ(cancelled_ids, std::vector{list_requests(kCold).at(0).read_id()});
+}
+
+TEST_F(ReadTest, SlowerAttemptOfAHedgedReadIsCancelled) {
+  edit_tier(kCold, [](auto& node) { node.latency = 50ms; });
+  EXPECT_EQ(run_read()->statistics.extra_attempt_count, 1);
+  EXPECT_EQ(cancelled_ids.size(), 1);
+}
+
 TEST_F(ReadTest, MerchantFilterSearchesEveryPartitionOnlyIfTheResultIsShort) {
   ReadSpec spec = make_search(TierSelection::kHotOnly);
   spec.request.mutable_search()->add_merchant_ids(7);
@@ -129,7 +177,8 @@ TEST_F(ReadTest, MinScoreLimitsTheWideningOfAShortResult) {
 }
 
 TEST_F(ReadTest, AutoReadsTheColdTierOnlyWithoutAHotMatch) {
-  const ReadSpec spec = make_search(TierSelection::kAuto);
+  ReadSpec spec = make_search(TierSelection::kAuto);
+  spec.match_score = 0.9F;
   EXPECT_EQ(describe_ranges(run_read(spec)), "1-900 not_requested, 901-1000 covered");
   EXPECT_TRUE(list_requests(kCold).empty());
   edit_tier(kHot, [](auto& node) { node.best_score = 0.89F; });

@@ -29,6 +29,8 @@ Failure convert_outcome(pb::TargetOutcome outcome) {
       return Failure::kOverloaded;
     case pb::TARGET_OUTCOME_CORRUPT:
       return Failure::kCorrupt;
+    case pb::TARGET_OUTCOME_WORK_LIMIT:
+      return Failure::kWorkLimit;
     default:
       return Failure::kUnavailable;
   }
@@ -123,12 +125,17 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
     if (target.attempt_count++ == 0) target.first_node = choice.node;
     if (target.pending_count++ == 0) ++open_target_count_;
   }
+  if (kind == AttemptKind::kFirst && attempts_.size() > first_new_index) {
+    attempt_allowance_ =
+        (work_budget_ - std::min(work_budget_, spent_work_)) / (attempts_.size() - first_new_index);
+  }
 }
 
 bool TierRead::plan_extra_attempts(std::size_t attempt_index, AttemptKind kind,
                                    Clock::time_point now) {
   const auto is_eligible = [&](std::uint32_t index) {
-    return !targets_[index].is_complete && targets_[index].attempt_count == 1;
+    const Target& target = targets_[index];
+    return !target.is_complete && !target.is_cut_short && target.attempt_count == 1;
   };
   TargetIndexes indexes;
   std::ranges::copy_if(attempts_[attempt_index].target_indexes, std::back_inserter(indexes),
@@ -166,6 +173,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   }
   // The node stops earlier, so that its completed targets and its reasons arrive by the cutoff.
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining * 19 / 20).count());
+  if (request.has_search()) request.set_work_allowance(attempt_allowance_);
   if (score_bound_) {
     request.mutable_search()->set_min_score(*score_bound_);
   } else if (request.has_search()) {
@@ -199,7 +207,8 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
 void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& response) {
   page_read_count_ += response.page_read_count();
   distance_count_ += response.distance_count();
-  const std::size_t previous_complete_count = complete_target_count_;
+  spent_work_ += response.spent_work();
+  bool has_useful_images = false;
   int outcome_index = 0;
   for (const std::uint32_t index : attempt.target_indexes) {
     Target& target = targets_[index];
@@ -217,13 +226,16 @@ void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& r
       }
       ++outcome_index;
     }
-    if (target.is_complete || target.failure != Failure::kNone) continue;
+    if (target.is_complete) continue;
+    target.is_cut_short |= target.failure == Failure::kWorkLimit;
+    has_useful_images |= target.failure == Failure::kNone || target.failure == Failure::kWorkLimit;
+    if (target.failure != Failure::kNone) continue;
     target.is_complete = true;
     image_count_ += image_count;
     ++complete_target_count_;
     --open_target_count_;
   }
-  if (complete_target_count_ > previous_complete_count) add_images(response);
+  if (has_useful_images) add_images(response);
 }
 
 void TierRead::add_images(const pb::ReadResponse& response) {
@@ -253,6 +265,11 @@ void TierRead::widen_search(Clock::time_point now) {
   add_targets(partition_count, now);
 }
 
+void TierRead::shed_read() {
+  for (Target& target : targets_) target.failure = Failure::kOverloaded;
+  open_target_count_ = 0;
+}
+
 void TierRead::advance_clock(Clock::time_point now) {
   if (now >= cutoff_) open_target_count_ = 0;
   if (is_finished()) return;
@@ -275,8 +292,19 @@ Deadline TierRead::get_next_wakeup() const {
 TierOutcome TierRead::get_outcome() const {
   const auto* incomplete = std::ranges::find(targets_, false, &Target::is_complete);
   if (incomplete == targets_.end()) return {RangeStatus::kCovered};
-  return {complete_target_count_ > 0 ? RangeStatus::kPartial : RangeStatus::kMissing,
-          incomplete->failure};
+  const bool has_result =
+      complete_target_count_ > 0 || std::ranges::any_of(targets_, &Target::is_cut_short);
+  return {has_result ? RangeStatus::kPartial : RangeStatus::kMissing,
+          incomplete->is_cut_short ? Failure::kWorkLimit : incomplete->failure};
+}
+
+// A merchant filter can make a search arbitrarily cheap, so it says nothing about the data.
+void TierRead::record_work(Clock::time_point now) const {
+  const Failure failure = get_outcome().failure;
+  if (spent_work_ > 0 && spec_.request.search().merchant_ids().empty() &&
+      (failure == Failure::kNone || failure == Failure::kWorkLimit)) {
+    policy_.work.add_search(spent_work_, spec_.request.client_id(), now);
+  }
 }
 
 void TierRead::add_to_result(ReadResult& result) const {

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "roles/gateway/query/budget_estimator.h"
+#include "roles/gateway/query/concurrency_limit.h"
 #include "roles/gateway/query/hedging.h"
 #include "roles/gateway/query/node_health.h"
 #include "roles/gateway/query/read.h"
@@ -16,6 +18,8 @@ struct TierPolicy {
   AttemptBudget budget;
   HedgeDelay routed_delay;     // Searches of the nearest partitions.
   HedgeDelay broadcast_delay;  // Reads of every partition.
+  ConcurrencyLimit concurrency;
+  BudgetEstimator work;
   std::minstd_rand random;
 };
 
@@ -43,20 +47,24 @@ class TierRead {
   LogPosition estimate_position(const PositionHistory& history, Clock::time_point now) const;
 
   bool has_unsent_attempt() const { return !is_finished() && sent_count_ < attempts_.size(); }
-  // Marks the next attempt as sent, writes its targets, timeout and score bound to `request`, and
-  // returns its index.
+  // Marks the next attempt as sent, writes its targets, timeout, allowance and score bound to
+  // `request`, and returns its index.
   std::size_t take_attempt(pb::ReadRequest& request, Clock::time_point now);
   const Attempt& get_attempt(std::size_t index) const { return attempts_[index]; }
 
   // `response` is null after a transport error.
   void handle_response(std::size_t attempt_index, const pb::ReadResponse* response,
                        Clock::time_point now);
+  // Ends the read of this tier before it has sent anything.
+  void shed_read();
   void advance_clock(Clock::time_point now);
   Deadline get_next_wakeup() const;
 
   bool is_finished() const { return open_target_count_ == 0; }
   const std::vector<Image>& get_images() const { return images_; }
   TierOutcome get_outcome() const;
+  // Reports the work of a finished search to the budget estimator.
+  void record_work(Clock::time_point now) const;
   // Adds this tier's images, count and statistics.
   void add_to_result(ReadResult& result) const;
 
@@ -68,6 +76,7 @@ class TierRead {
     std::uint8_t attempt_count = 0;
     std::uint8_t pending_count = 0;
     bool is_complete = false;
+    bool is_cut_short = false;  // A replica answered WORK_LIMIT, so it gets no extra attempt.
     Failure failure = Failure::kTimeout;
   };
   using TargetIndexes = absl::InlinedVector<std::uint32_t, 8>;
@@ -87,6 +96,7 @@ class TierRead {
   const std::span<NodeHealth* const> nodes_;
   TierPolicy& policy_;
   const Deadline cutoff_;
+  const std::uint64_t work_budget_ = policy_.work.get_budget();
 
   routing::Route route_;
   HedgeDelay* hedge_delay_;
@@ -95,6 +105,8 @@ class TierRead {
   absl::InlinedVector<Target, 8> targets_;  // A prefix of route_.partitions.
   absl::InlinedVector<Attempt, 4> attempts_;
   std::size_t sent_count_ = 0;
+  std::uint64_t spent_work_ = 0;
+  std::uint64_t attempt_allowance_ = 0;  // Each node's share of the budget in the current round.
   std::size_t open_target_count_ = 0;
   std::size_t complete_target_count_ = 0;
 

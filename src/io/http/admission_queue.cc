@@ -1,0 +1,144 @@
+#include "io/http/admission_queue.h"
+
+#include "io/http/connection.h"
+
+namespace kestrel::http {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Below this many requests of a class in progress, a new one skips the empty queue.
+constexpr std::size_t kMaxDirectStartCount = 32;
+// Bounds the time for other events before a round, so that they cannot starve admission.
+constexpr auto kMaxDrainTime = 5ms;
+constexpr auto kClassTimeSlice = 500us;
+constexpr auto kTickInterval = 1ms;
+// A request expires only after this many rounds have passed it over, so a pause of the process
+// sheds nothing.
+constexpr std::uint64_t kMinWaitedRoundCount = 16;
+constexpr auto kRefusalInterval = 250us;
+constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
+constexpr std::size_t kMinRequestBytes = 4 << 10;
+
+std::size_t get_charged_bytes(const Connection& connection) {
+  return std::max(connection.get_request().body.size(), kMinRequestBytes);
+}
+
+}  // namespace
+
+void AdmissionQueue::add_request(std::shared_ptr<Connection> connection) {
+  const Flow flow = connection->get_flow();
+  ClassState& state = get_state(flow.request_class);
+  if (!is_round_scheduled_ && state.waiting.is_empty() &&
+      state.in_progress.get_total() < kMaxDirectStartCount && can_start(flow)) {
+    return start_request(*connection);
+  }
+  const Clock::time_point now = connection->get_request().received_at;
+  state.waiting.push_item(flow.client_id, {std::move(connection), round_number_}, now);
+  if (can_start(flow) || !is_tick_scheduled_) schedule_round();
+}
+
+void AdmissionQueue::add_refusal(std::shared_ptr<Connection> connection) {
+  refusals_.push_back(std::move(connection));
+  if (!is_tick_scheduled_) schedule_round();
+}
+
+void AdmissionQueue::finish_request(const Connection& connection) {
+  ClassState& state = get_state(connection.get_flow().request_class);
+  state.in_progress.decrement_count(connection.get_flow().client_id);
+  state.in_progress_bytes -= get_charged_bytes(connection);
+  if (!state.waiting.is_empty()) schedule_round();
+}
+
+void AdmissionQueue::close() {
+  is_closed_ = true;
+  classes_ = {};
+  refusals_.clear();
+}
+
+AdmissionQueue::ClassState& AdmissionQueue::get_state(RequestClass request_class) {
+  return classes_[static_cast<std::size_t>(request_class)];
+}
+
+bool AdmissionQueue::can_start(const Flow& flow) {
+  if (flow.request_class == RequestClass::kPublic) return true;
+  if (flow.request_class == RequestClass::kRead) return handler_.can_start_read();
+  const ClassState& state = get_state(flow.request_class);
+  return state.in_progress_bytes < limits_.write_window_bytes ||
+         state.in_progress.get_count(flow.client_id) == 0;
+}
+
+void AdmissionQueue::start_request(Connection& connection) {
+  ClassState& state = get_state(connection.get_flow().request_class);
+  state.in_progress.increment_count(connection.get_flow().client_id);
+  state.in_progress_bytes += get_charged_bytes(connection);
+  connection.start_handler();
+}
+
+void AdmissionQueue::schedule_round() {
+  if (std::exchange(is_round_scheduled_, true)) return;
+  loop_.post([self = shared_from_this()] { self->run_round(); });
+}
+
+void AdmissionQueue::run_round() {
+  const Deadline drain_deadline = make_deadline(kMaxDrainTime);
+  while (loop_.get_io_context().poll_one() > 0 && Clock::now() < drain_deadline) {
+  }
+  if (is_closed_) return;
+  ++round_number_;
+  bool has_startable_request = false;
+  for (const RequestClass request_class : kRequestClasses) {
+    expire_requests(request_class, Clock::now());
+    has_startable_request |= start_requests(request_class);
+  }
+  send_refusals(Clock::now());
+  is_round_scheduled_ = false;
+  if (has_startable_request) return schedule_round();
+  if (!has_waiting_request() || std::exchange(is_tick_scheduled_, true)) return;
+  loop_.post_after(kTickInterval, [self = shared_from_this()] {
+    self->is_tick_scheduled_ = false;
+    self->schedule_round();
+  });
+}
+
+bool AdmissionQueue::start_requests(RequestClass request_class) {
+  ClassState& state = get_state(request_class);
+  const auto get_usage = [&](ClientId client_id) -> std::optional<std::uint64_t> {
+    if (!can_start({request_class, client_id})) return std::nullopt;
+    return state.in_progress.get_count(client_id);
+  };
+  const Clock::time_point start_time = Clock::now();
+  while (const auto entry = state.waiting.pop_entry(start_time, get_usage)) {
+    if (entry->item.connection->is_waiting()) start_request(*entry->item.connection);
+    if (Clock::now() - start_time > kClassTimeSlice) return !state.waiting.is_empty();
+  }
+  return false;
+}
+
+void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_point now) {
+  const Clock::duration timeout = request_class == RequestClass::kRead
+                                      ? limits_.read_queue_timeout
+                                      : limits_.write_queue_timeout;
+  get_state(request_class).waiting.take_oldest_entries([&](auto& entry) {
+    const bool is_expired = now - entry.enqueued_at > timeout &&
+                            round_number_ - entry.item.round_number >= kMinWaitedRoundCount;
+    if (is_expired) refusals_.push_back(std::move(entry.item.connection));
+    return is_expired;
+  });
+}
+
+void AdmissionQueue::send_refusals(Clock::time_point now) {
+  next_refusal_at_ = std::max(next_refusal_at_, now - kMaxRefusalBurst);
+  for (; !refusals_.empty() && next_refusal_at_ <= now; refusals_.pop_front()) {
+    if (!refusals_.front()->is_waiting()) continue;
+    refusals_.front()->shed_request();
+    next_refusal_at_ += kRefusalInterval;
+  }
+}
+
+bool AdmissionQueue::has_waiting_request() const {
+  return !refusals_.empty() ||
+         std::ranges::any_of(classes_, [](const auto& state) { return !state.waiting.is_empty(); });
+}
+
+}  // namespace kestrel::http

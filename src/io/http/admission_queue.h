@@ -1,0 +1,66 @@
+// Internal to the HTTP library.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "io/http/server.h"
+
+namespace kestrel::http {
+
+// Decides when the requests that one loop has received reach their handler, and refuses the rest
+// before their bodies are parsed. Used only on that loop. See journal/overload.md.
+//
+// - Work in progress goes first: a round of admissions starts once the loop has no other event.
+// - Classes take turns. Within a class, the client with the fewest requests in progress is next.
+// - Refusals are paced. Each costs a third of a search, and a connection that awaits one sends
+//   nothing, so pacing bounds their share of the CPU at any offered load.
+class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
+ public:
+  AdmissionQueue(const LoopHandler& loop_handler, const Limits& limits)
+      : loop_(*loop_handler.loop), handler_(*loop_handler.handler), limits_(limits) {}
+
+  // Each leads to one call of Connection::start_handler() or Connection::shed_request(), unless the
+  // connection stops waiting first.
+  void add_request(std::shared_ptr<Connection> connection);
+  void add_refusal(std::shared_ptr<Connection> connection);
+  // Call it once for each start_handler(), while the connection still holds the request.
+  void finish_request(const Connection& connection);
+  // The handler is not used after this.
+  void close();
+
+ private:
+  struct WaitingRequest {
+    std::shared_ptr<Connection> connection;
+    std::uint64_t round_number;
+  };
+  struct ClassState {
+    FairQueue<WaitingRequest> waiting{std::chrono::milliseconds(20)};
+    ClientCounts in_progress;
+    std::size_t in_progress_bytes = 0;
+  };
+
+  ClassState& get_state(RequestClass request_class);
+  bool can_start(const Flow& flow);
+  void start_request(Connection& connection);
+  void schedule_round();
+  void run_round();
+  // Returns true if the time slice ended before the class ran out of startable requests.
+  bool start_requests(RequestClass request_class);
+  void expire_requests(RequestClass request_class, Clock::time_point now);
+  void send_refusals(Clock::time_point now);
+  bool has_waiting_request() const;
+
+  rpc::EventLoop& loop_;
+  Handler& handler_;
+  const Limits limits_;
+  std::array<ClassState, kRequestClasses.size()> classes_;
+  std::deque<std::shared_ptr<Connection>> refusals_;
+  Clock::time_point next_refusal_at_;
+  std::uint64_t round_number_ = 0;
+  bool is_round_scheduled_ = false;
+  bool is_tick_scheduled_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace kestrel::http

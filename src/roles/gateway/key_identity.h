@@ -1,0 +1,21 @@
+// Lets a request check its key again, against a later manifest than the one that authenticated it.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/fair_queue.h"
+#include "base/status.h"
+#include "cluster/proto/manifest.pb.h"
+
+namespace kestrel::gateway {
+
+inline ClientId get_client_id(const pb::ApiKey& key) { return compute_checksum(key.sha256()); }
+
+// Returns kUnauthenticated unless `manifest` holds the key.
+inline Status check_key_exists(const pb::Manifest& manifest, ClientId client_id) {
+  for (const pb::ApiKey& key : manifest.api_keys()) {
+    if (get_client_id(key) == client_id) return {};
+  }
+  return absl::UnauthenticatedError("the key was revoked while the request was in progress");
+}
+
+}  // namespace kestrel::gateway

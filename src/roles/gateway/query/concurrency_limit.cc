@@ -1,0 +1,44 @@
+#include "roles/gateway/query/concurrency_limit.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kInterval = 50ms;
+// A backlog that drains within this many intervals, such as after a pause, starts no limit.
+constexpr std::size_t kMinCongestedIntervalCount = 4;
+constexpr auto kLimitDuration = 2s;
+constexpr std::size_t kMinLimit = 2;
+
+}  // namespace
+
+void ConcurrencyLimit::add_read() { peak_read_count_ = std::max(peak_read_count_, ++read_count_); }
+
+void ConcurrencyLimit::add_response(bool is_congested, Clock::time_point now) {
+  ++response_count_;
+  congested_count_ += is_congested;
+  if (now >= interval_end_) finish_interval(now);
+}
+
+void ConcurrencyLimit::finish_interval(Clock::time_point now) {
+  const bool is_limited = now < limited_until_;
+  // A node that serves under a tenth of the reads sheds its own overload.
+  const bool is_congested = 10 * congested_count_ > response_count_;
+  if (!is_congested || now - interval_end_ > kLimitDuration) congested_interval_count_ = 0;
+  if (!is_congested) {
+    limit_ += 1 + std::min(limit_, peak_read_count_) / 8;
+  } else if (++congested_interval_count_ >= kMinCongestedIntervalCount || is_limited) {
+    const std::size_t used_count =
+        is_limited ? std::min(limit_, peak_read_count_) : peak_read_count_;
+    limit_ = std::max(kMinLimit, used_count * 3 / 4);
+    limited_until_ = now + kLimitDuration;
+  }
+  interval_end_ = now + kInterval;
+  peak_read_count_ = read_count_;
+  response_count_ = congested_count_ = 0;
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace kestrel::query {
+
+// Limits the reads that one event loop has in progress in a tier, so that the queues of its nodes
+// stay short but never empty. Without it, each node sheds different searches, and little of the
+// work that the others do ends in a complete answer. Not thread-safe. See journal/overload.md.
+//
+// There is no limit until responses have reported queueing for a while. A silent node reports
+// nothing, so it does not throttle the reads of other nodes.
+class ConcurrencyLimit {
+ public:
+  // A response that waited longer than this in its node's queue reports congestion.
+  static constexpr std::chrono::milliseconds kMaxQueueDelay{20};
+
+  bool has_free_slot(Clock::time_point now) const {
+    return now >= limited_until_ || read_count_ < limit_;
+  }
+  void add_read();
+  void remove_read() { --read_count_; }
+  void add_response(bool is_congested, Clock::time_point now);
+
+ private:
+  void finish_interval(Clock::time_point now);
+
+  std::size_t read_count_ = 0;
+  std::size_t limit_ = 0;
+  Deadline limited_until_;
+  std::size_t congested_interval_count_ = 0;  // Consecutive.
+
+  // The current interval.
+  Deadline interval_end_;
+  std::size_t peak_read_count_ = 0;
+  std::size_t response_count_ = 0;
+  std::size_t congested_count_ = 0;
+};
+
+}  // namespace kestrel::query

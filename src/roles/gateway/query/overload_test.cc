@@ -1,0 +1,116 @@
+// The concurrency limits and the work budget under open-loop load, in simulated time. The fake
+// nodes shed nothing, so without a limit their queues grow until no answer is complete.
+#include <gtest/gtest.h>
+
+#include "support/fake_search_cluster.h"
+
+namespace kestrel::query {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Clock::duration kServiceTime = 4ms;
+constexpr Clock::duration kCapacityInterval = kServiceTime / 2;  // A tier has two nodes.
+
+struct Outcomes {
+  int complete_count = 0;
+  int hot_covered_count = 0;
+  int started_count = 0;
+};
+
+class OverloadTest : public testing::TestWithParam<int>, public FakeSearchCluster {
+ protected:
+  void limit_tier(Tier tier) {
+    for (const int index : {0, 1})
+      nodes[fmt::format("{}-{}", get_tier_name(tier), index)].service_time = kServiceTime;
+  }
+
+  void offer_search(ClientId client_id) {
+    if (!coordinator.can_start_read(now.steady)) return;
+    ReadSpec spec = make_search();
+    spec.request.set_client_id(client_id);
+    ++outcomes[client_id].started_count;
+    start_read(spec, [=, this](const Result<ReadResult>& result) {
+      outcomes[client_id].complete_count += result->coverage.is_full();
+      outcomes[client_id].hot_covered_count +=
+          result->coverage.ranges[1].outcome.status == RangeStatus::kCovered;
+    });
+  }
+
+  // Client 1 offers `factor` times the capacity, and client 2 a tenth of it.
+  void run_load(double factor, Clock::duration duration) {
+    outcomes = {};
+    const auto interval = std::chrono::duration_cast<Clock::duration>(kCapacityInterval / factor);
+    for (int index = 0; index < duration / interval; ++index) {
+      offer_search(1);
+      if (index % static_cast<int>(10 * factor) == 0) offer_search(2);
+      advance_time(interval);
+    }
+  }
+
+  void expect_goodput_near_capacity() {
+    run_load(GetParam(), 10s);
+    run_load(GetParam(), 4s);
+    EXPECT_GT(outcomes[1].complete_count + outcomes[2].complete_count,
+              0.9 * (4s / kCapacityInterval));
+  }
+
+  std::array<Outcomes, 3> outcomes;
+};
+
+TEST_P(OverloadTest, OverloadedHotTierKeepsItsGoodput) {
+  limit_tier(kHot);
+  expect_goodput_near_capacity();
+}
+
+TEST_P(OverloadTest, OverloadedColdTierKeepsItsGoodputAndDelaysNoHotSearchOrOtherClient) {
+  limit_tier(kCold);
+  expect_goodput_near_capacity();
+  EXPECT_GT(outcomes[1].hot_covered_count, 0.98 * GetParam() * (4s / kCapacityInterval));
+  EXPECT_GT(outcomes[2].complete_count, 0.95 * outcomes[2].started_count);
+}
+
+TEST_P(OverloadTest, LoadBelowCapacityIsCompleteAfterAnOverload) {
+  for (const Tier tier : kTiers) limit_tier(tier);
+  run_load(GetParam(), 10s);
+  run_load(0.7, 1s);
+  advance_time(400ms);
+  run_load(0.7, 2s);
+  advance_time(400ms);
+  EXPECT_EQ(outcomes[1].complete_count, 0.7 * (2s / kCapacityInterval));
+}
+
+INSTANTIATE_TEST_SUITE_P(Factors, OverloadTest, testing::Values(3, 10));
+
+constexpr std::uint64_t kOrdinaryWork = 1'000'000;
+
+std::uint64_t learn_budget(
+    const std::function<std::pair<std::uint64_t, ClientId>(int)>& get_search) {
+  BudgetEstimator estimator;
+  for (int index = 0; index < 100'000; ++index) {
+    const auto [work, client_id] = get_search(index);
+    estimator.add_search(work, client_id, Clock::time_point(index * 1ms));
+  }
+  return estimator.get_budget();
+}
+
+TEST(BudgetEstimatorTest, BudgetFollowsTheCostOfOrdinarySearchesWithinItsBounds) {
+  EXPECT_EQ(learn_budget([](int) { return std::pair(1000, 1); }), BudgetEstimator::kMinBudget);
+  EXPECT_NEAR(learn_budget([](int) { return std::pair(kOrdinaryWork, 1); }), 16 * kOrdinaryWork,
+              kOrdinaryWork);
+  EXPECT_EQ(learn_budget([](int) { return std::pair(1'000'000'000, 1); }),
+            BudgetEstimator::kMaxBudget);
+}
+
+TEST(BudgetEstimatorTest, ExpensiveMajorityAndAnotherKeysFloodDoNotRaiseTheBudget) {
+  const auto get_work = [](bool is_ordinary) { return kOrdinaryWork * (is_ordinary ? 1 : 100); };
+  EXPECT_LT(learn_budget([&](int index) { return std::pair(get_work(index % 3 == 0), 1); }),
+            18 * kOrdinaryWork);
+  EXPECT_LT(learn_budget([&](int index) {
+              return std::pair(get_work(index % 50 == 0), 1 + (index % 50 == 0));
+            }),
+            18 * kOrdinaryWork);
+}
+
+}  // namespace
+}  // namespace kestrel::query

@@ -1,0 +1,244 @@
+#include "roles/search_node/read_pool.h"
+
+#include <bit>
+#include <tuple>
+
+namespace kestrel::search_node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A background search takes the lock, and may yield, after this much work.
+constexpr index::WorkUnits kBackgroundCheckWork = 200'000;
+// Clients alternate in the background after about this much work.
+constexpr index::WorkUnits kBackgroundQuantum = 2'000'000;
+// Threads beyond the cores let a search that is slightly over its allowance pass a long one.
+constexpr std::size_t kExtraBackgroundCount = 3;
+constexpr std::size_t kBackgroundClientCount = 3;
+// Well below a gateway's limit of outstanding attempts, which other clients need too.
+constexpr std::size_t kMaxClientBackgroundQueueLength = 256;
+constexpr auto kUsageHalfLife = 250ms;
+// Exceeds the longest timeout that a gateway sends.
+constexpr auto kCancellationLifetime = 4s;
+
+}  // namespace
+
+ReadPool::ReadPool(Options options)
+    : options_(std::move(options)),
+      max_client_background_count_(options_.core_count + kExtraBackgroundCount),
+      max_background_count_(kBackgroundClientCount * max_client_background_count_),
+      workers_("read", options_.foreground_thread_count + max_background_count_, SIZE_MAX) {}
+
+ReadPool::~ReadPool() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  for (Run* run : background_runs_) run->condition.notify_one();
+}
+
+void ReadPool::submit_read(std::unique_ptr<Read> read) {
+  std::unique_lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  if (enqueue_read(read, now)) return dispatch_runs(now);
+  lock.unlock();
+  options_.finish_read(*read, pb::TARGET_OUTCOME_OVERLOADED);
+}
+
+void ReadPool::cancel_reads(std::uint64_t read_id) {
+  if (read_id == 0) return;
+  const std::lock_guard lock(mutex_);
+  expire_history(Clock::now());
+  cancelled_ids_[0].insert(read_id);
+  for (Run* run : background_runs_) {
+    if (is_cancelled(*run->read)) run->condition.notify_one();
+  }
+}
+
+bool ReadPool::expire_background_reads(Deadline deadline) {
+  std::vector<std::unique_ptr<Read>> expired_reads;
+  std::unique_lock lock(mutex_);
+  background_queue_.take_entries([&](auto& entry) {
+    if (entry.item->deadline > deadline && !is_cancelled(*entry.item)) return false;
+    expired_reads.push_back(std::move(entry.item));
+    return true;
+  });
+  const bool has_remaining_read = !background_queue_.is_empty();
+  lock.unlock();
+  for (const auto& read : expired_reads) options_.finish_read(*read, pb::TARGET_OUTCOME_TIMEOUT);
+  return has_remaining_read;
+}
+
+bool ReadPool::has_foreground_queue(ClientId client_id) const {
+  const std::lock_guard lock(mutex_);
+  return foreground_queue_.count_items(client_id) > 0;
+}
+
+std::size_t ReadPool::get_queue_length() const {
+  const std::lock_guard lock(mutex_);
+  return foreground_queue_.get_size() + background_queue_.get_size();
+}
+
+// The thread keeps taking reads, which saves a wakeup for each one under load.
+void ReadPool::run_reads(std::unique_ptr<Run> run) {
+  while (run) {
+    if (!run->rejection) {
+      index::WorkBudget budget(run->read->deadline, [this, &run](index::WorkUnits spent_work) {
+        return pass_checkpoint(*run, spent_work);
+      });
+      options_.execute_read(*run->read, budget);
+    }
+    std::unique_lock lock(mutex_);
+    const Clock::time_point now = Clock::now();
+    release_run(*run, now);
+    const bool is_queued = run->needs_restart && enqueue_read(run->read, now);
+    std::unique_ptr<Run> next_run = take_run(now);
+    dispatch_runs(now);
+    lock.unlock();
+    if (!is_queued)
+      options_.finish_read(*run->read, run->rejection.value_or(pb::TARGET_OUTCOME_TIMEOUT));
+    run = std::move(next_run);
+  }
+}
+
+Status ReadPool::pass_checkpoint(Run& run, index::WorkUnits spent_work) {
+  Read& read = *run.read;
+  const bool is_check_due =
+      run.is_background ? spent_work == 0 || spent_work >= run.reported_work + kBackgroundCheckWork
+                        : spent_work > read.allowance;
+  if (!is_check_due) return {};
+  const ClientId client_id = read.request.client_id();
+  std::unique_lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  expire_history(now);
+  if (!run.is_background) {
+    read.is_over_allowance = true;
+    run.needs_restart = !has_background_thread(client_id);
+    if (run.needs_restart) return index::make_work_limit_error(spent_work, read.allowance);
+    leave_foreground(run, now);
+    enter_background(run);
+    run.reported_work = spent_work;
+    dispatch_runs(now);
+  }
+  clients_[client_id].background_work += spent_work - std::exchange(run.reported_work, spent_work);
+  update_background_permits();
+  const auto is_ended = [&] { return is_stopping_ || is_cancelled(read); };
+  run.condition.wait_until(lock, read.deadline, [&] { return run.may_proceed || is_ended(); });
+  return is_ended() ? absl::CancelledError("the read was cancelled") : Status();
+}
+
+bool ReadPool::enqueue_read(std::unique_ptr<Read>& read, Clock::time_point now) {
+  const ClientId client_id = read->request.client_id();
+  auto& queue = read->is_over_allowance ? background_queue_ : foreground_queue_;
+  // Half of the queue is for clients that have few entries in it.
+  const std::size_t max_client_length =
+      read->is_over_allowance ? kMaxClientBackgroundQueueLength : (options_.queue_limit + 1) / 2;
+  if (queue.get_size() >= options_.queue_limit || queue.count_items(client_id) >= max_client_length)
+    return false;
+  if (read->is_over_allowance) options_.on_background_queue();
+  queue.push_item(client_id, std::move(read), now);
+  return true;
+}
+
+std::unique_ptr<ReadPool::Run> ReadPool::take_run(Clock::time_point now) {
+  if (is_stopping_) return nullptr;
+  expire_history(now);
+  std::optional<FairQueue<std::unique_ptr<Read>>::Entry> entry;
+  if (foreground_count_ < options_.foreground_thread_count) {
+    entry = foreground_queue_.pop_entry(now,
+                                        [this](ClientId id) { return clients_[id].foreground_ns; });
+  }
+  if (!entry) {
+    entry = background_queue_.pop_entry(now, [this](ClientId id) {
+      return has_background_thread(id) ? std::optional(clients_[id].background_work) : std::nullopt;
+    });
+  }
+  if (!entry) return nullptr;
+  auto run = std::make_unique<Run>();
+  run->read = std::move(entry->item);
+  run->started_at = now;
+  Read& read = *run->read;
+  if (now >= read.deadline || is_cancelled(read)) run->rejection = pb::TARGET_OUTCOME_TIMEOUT;
+  if (read.is_over_allowance) {
+    enter_background(*run);
+    // With a backlog, searches that start just before their deadlines would all be cut short.
+    const bool is_late = now - entry->enqueued_at > 2 * (read.deadline - now);
+    if (is_late && background_queue_.count_items(entry->client_id) > max_client_background_count_)
+      run->rejection = pb::TARGET_OUTCOME_TIMEOUT;
+  } else {
+    ++foreground_count_;
+    read.queue_delay = now - entry->enqueued_at;
+    if (clients_[entry->client_id].shedder.should_shed(entry->enqueued_at, read.deadline, now))
+      run->rejection = pb::TARGET_OUTCOME_OVERLOADED;
+  }
+  return run;
+}
+
+void ReadPool::dispatch_runs(Clock::time_point now) {
+  while (std::unique_ptr<Run> run = take_run(now)) {
+    workers_.try_submit([this, holder = std::make_shared<std::unique_ptr<Run>>(std::move(run))] {
+      run_reads(std::move(*holder));
+    });
+  }
+  update_background_permits();
+}
+
+void ReadPool::leave_foreground(Run& run, Clock::time_point now) {
+  --foreground_count_;
+  clients_[run.read->request.client_id()].foreground_ns += (now - run.started_at) / 1ns;
+}
+
+void ReadPool::enter_background(Run& run) {
+  run.is_background = true;
+  background_runs_.push_back(&run);
+  background_counts_.increment_count(run.read->request.client_id());
+}
+
+void ReadPool::release_run(Run& run, Clock::time_point now) {
+  if (!run.is_background) return leave_foreground(run, now);
+  std::erase(background_runs_, &run);
+  background_counts_.decrement_count(run.read->request.client_id());
+}
+
+bool ReadPool::has_background_thread(ClientId client_id) const {
+  return background_runs_.size() < max_background_count_ &&
+         background_counts_.get_count(client_id) < max_client_background_count_;
+}
+
+// Within a client, a search yields to one that has done a quarter of its work or less. Otherwise
+// the older goes first, because searches that advance together also miss their deadlines together.
+void ReadPool::update_background_permits() {
+  std::ranges::sort(background_runs_, {}, [this](const Run* run) {
+    const auto client = clients_.find(run->read->request.client_id());
+    const index::WorkUnits usage = client == clients_.end() ? 0 : client->second.background_work;
+    return std::tuple(usage / kBackgroundQuantum,
+                      std::bit_width(run->reported_work / kBackgroundQuantum) / 2, run->started_at);
+  });
+  const std::size_t idle_count =
+      std::min(options_.core_count, options_.foreground_thread_count - foreground_count_);
+  for (std::size_t rank = 0; rank < background_runs_.size(); ++rank) {
+    Run& run = *background_runs_[rank];
+    if (!std::exchange(run.may_proceed, rank < idle_count) && run.may_proceed)
+      run.condition.notify_one();
+  }
+}
+
+bool ReadPool::is_cancelled(const Read& read) const {
+  return std::ranges::any_of(cancelled_ids_,
+                             [&](const auto& ids) { return ids.contains(read.request.read_id()); });
+}
+
+void ReadPool::expire_history(Clock::time_point now) {
+  if (now >= next_rotation_at_) {
+    next_rotation_at_ = now + kCancellationLifetime;
+    cancelled_ids_[1] = std::exchange(cancelled_ids_[0], {});
+  }
+  if (now < next_decay_at_) return;
+  next_decay_at_ = now + kUsageHalfLife;
+  absl::erase_if(clients_, [](auto& entry) {
+    Client& client = entry.second;
+    client.foreground_ns /= 2;
+    client.background_work /= 2;
+    return client.foreground_ns == 0 && client.background_work == 0;
+  });
+}
+
+}  // namespace kestrel::search_node
