@@ -42,7 +42,8 @@ The same floor refuses an operator's removal of a healthy voter beside a demoted
 
 `spec/recovery.pml` now carries a configuration with each entry. With membership changes switched off
 its state counts are unchanged (8,034,204 and 1,077,296). All searches are exhaustive; measured with
-`spec/check_models.py`, with `--large` for the last two rows.
+`spec/check_models.py`, with `--large` for the last two rows. The default run takes
+465 s of CPU, on up to 8 threads.
 
 | Replicas (voters at first) | Terms | Entries | Campaigns | Restarts | States | Fails without |
 |---|---|---|---|---|---|---|
@@ -52,7 +53,7 @@ its state counts are unchanged (8,034,204 and 1,077,296). All searches are exhau
 | 4 (4) | 2 | 2 | 1 | 1 | 1,472,311 | Polling the previous configuration |
 | 4 (3) | 2 | 1 | 2 | 2 | 4,777,086 | Polling learners |
 | 4 (4) | 3 | 2 | 3 | 0 | 635,004 | A commit in the term before a change |
-| 5 (5) | 2 | 2 | 1 | 0 | 114,897 | One change at a time |
+| 5 (5) | 2 | 2 | 1 | 0 | 148,611 | One change at a time |
 | 5 (5) | 2 | 2 | 1 | 1 | 29,310,936 | |
 | 5 (5) | 2 | 1 | 1 | 2, of two replicas | 13,516,625 | |
 

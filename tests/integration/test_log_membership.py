@@ -8,6 +8,7 @@ import pytest
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
 from tests.harness.served_cluster import ServedCluster
+from tests.harness.transport import ApiError
 from tests.integration.scenarios import assert_found, fill_tiers
 
 IMAGES = make_images(range(200))
@@ -65,3 +66,19 @@ def test_four_of_five_replicas_restart_and_readmit_the_fifth(start_cluster):
     cluster.kill_nodes("log-0", "log-1")
     cluster.wait_until_ready()
     assert_found(cluster.gateway, IMAGES[1::10])
+
+
+def test_waiting_log_reports_the_silent_member_and_the_cause(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    cluster.kill_nodes("log-2")
+    cluster.get_log_path("log-1").write_text("")
+    cluster.restart_nodes("log-1")
+    expected_line = f"cannot reach address={cluster.nodes['log-2'].address}: Connection refused"
+    wait_until(lambda: expected_line in cluster.get_log_path("log-1").read_text(), "the log line")
+
+    def get_status_error():
+        with pytest.raises(ApiError) as error:
+            cluster.gateway.call_endpoint("GET", "/v1/status")
+        return str(error.value)
+
+    wait_until(lambda: "recovery waits for log-2" in get_status_error(), "the status error")

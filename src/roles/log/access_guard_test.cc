@@ -15,8 +15,6 @@
 namespace kestrel::log {
 namespace {
 
-using config::Role;
-
 class AccessGuardTest : public testing::Test {
  protected:
   AccessGuardTest() {

@@ -127,19 +127,19 @@ Status NodeMembership::add_node(const config::NodeDefinition& node) {
 Status NodeMembership::add_log_member(const std::string& name, const std::string& address) {
   Deadline renewal_time;
   bool is_joining = false;
-  const Status status = wait_until(
-      name + " has caught up and votes",
-      [&](const pb::ClusterStatus& cluster, const auto&) -> Result<bool> {
-        const auto member = std::ranges::find(cluster.members(), name, &pb::LogMember::name);
-        const bool is_listed = member != cluster.members().end();
-        const bool is_voter = is_listed && member->is_voter();
-        is_joining = !is_voter && !(is_listed && member->is_demoted());
-        if (Clock::now() >= renewal_time) {
-          RETURN_IF_ERROR(client_.add_member(name, address, deadline_));
-          renewal_time = make_deadline(kJoinRenewalInterval);
-        }
-        return is_voter;
-      });
+  Status status = wait_until(name + " has caught up and votes",
+                             [&](const pb::ClusterStatus& cluster, const auto&) -> Result<bool> {
+                               const auto member =
+                                   std::ranges::find(cluster.members(), name, &pb::LogMember::name);
+                               const bool is_listed = member != cluster.members().end();
+                               const bool is_voter = is_listed && member->is_voter();
+                               is_joining = !is_voter && !(is_listed && member->is_demoted());
+                               if (Clock::now() >= renewal_time) {
+                                 RETURN_IF_ERROR(client_.add_member(name, address, deadline_));
+                                 renewal_time = make_deadline(kJoinRenewalInterval);
+                               }
+                               return is_voter;
+                             });
   if (!status.ok() && is_joining) {
     client_.remove_member(name, make_deadline(kJoinRenewalInterval)).IgnoreError();
   }
