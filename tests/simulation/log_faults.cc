@@ -8,13 +8,17 @@ namespace kestrel::simulation {
 LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, TimeMs mean_interval_ms)
     : scheduler_(scheduler), log_(log), disk_images_(log.get_machine_count(), {DiskImage()}) {
   using Self = LogFaultInjector;
-  for (const Fault fault :
-       {&Self::crash_replica, &Self::crash_all_replicas, &Self::replace_disk, &Self::pause_replica,
-        &Self::isolate_replica, &Self::partition_network, &Self::slow_down_disk,
-        &Self::shift_wall_clock, &Self::change_membership, &Self::crash_during_file_change,
-        &Self::lose_segments, &Self::corrupt_file, &Self::fail_sync, &Self::fill_disk,
-        &Self::interrupt_store}) {
-    faults_.insert(faults_.end(), scheduler.draw_option({0, 0, 1, 1, 4}), fault);
+  const auto enable_some = [&](std::initializer_list<Fault> faults) {
+    for (const Fault fault : faults)
+      faults_.insert(faults_.end(), scheduler.draw_option({0, 0, 1, 1, 4}), fault);
+  };
+  enable_some({&Self::crash_replica, &Self::crash_all_replicas, &Self::replace_disk,
+               &Self::pause_replica, &Self::isolate_replica, &Self::partition_network,
+               &Self::slow_down_disk, &Self::shift_wall_clock, &Self::change_membership});
+  // Storage faults keep replicas down, which makes the rare schedules of consensus rarer.
+  if (scheduler.draw_percent(60)) {
+    enable_some({&Self::crash_during_file_change, &Self::lose_segments, &Self::corrupt_file,
+                 &Self::fail_sync, &Self::fill_disk, &Self::interrupt_store});
   }
   log.network.max_latency_ms = scheduler.draw_option({2, 10, 60});
   log.network.loss_percent = scheduler.draw_option({0, 0, 2, 20});

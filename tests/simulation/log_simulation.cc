@@ -157,6 +157,14 @@ class LogSimulation {
     return members;
   }
 
+  // Allows for the records that do not fill a chunk yet. A position takes at least 8 bytes.
+  bool has_archived(const ReplicaProcess& process) const {
+    const config::Settings& settings = log_.get_options().settings;
+    return (!settings.log_trim && !process.is_leader()) ||
+           process.get_archiver().get_archived_position() + 2 * (settings.log_chunk_kb << 10) / 8 >=
+               process.get_applied_position();
+  }
+
   // True if every member but `dead_index` is a recovered voter with the leader's state.
   bool has_converged(int dead_index) {
     const int leader = log_.find_leader();
@@ -167,7 +175,7 @@ class LogSimulation {
       const ReplicaMachine& machine = log_.get_machine(index);
       if (index == dead_index) return true;
       // A corrupt entry that the peers have trimmed stays on the disk until it is trimmed too.
-      return replica->is_voter() && log_.has_recovered(index) &&
+      return replica->is_voter() && log_.has_recovered(index) && has_archived(*machine.process) &&
              (!machine.has_lost_state ||
               log_.get_consensus(index).get_log().get_first_index() > 1) &&
              machine.process->get_applied_position() == log_.get_checker().get_last_position();

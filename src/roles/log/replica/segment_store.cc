@@ -84,7 +84,7 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
 // Reads only the end of the file, so that a start does not read the whole log.
 Result<bool> SegmentStore::ends_with_entry(Index segment, Index index) const {
   const std::uint64_t size = files_.get_size(segment);
-  for (std::uint64_t tail_bytes = kTailSearchBytes;; tail_bytes *= 8) {
+  for (std::uint64_t tail_bytes = kTailSearchBytes;; tail_bytes *= 2) {
     ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, size - std::min(size, tail_bytes)));
     while (!reader.is_at_end()) {
       const Result<Frame> frame = reader.read_frame();

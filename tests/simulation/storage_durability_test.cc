@@ -1,0 +1,113 @@
+// The replica's files under failed syncs, and under a crash at each step of a change.
+#include <gtest/gtest.h>
+
+#include "roles/log/replica/storage.h"
+#include "simulation/simulated_file_system.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::simulation {
+namespace {
+
+using replica::LoadedState;
+
+raft::Entries make_entries(raft::Index first_index, raft::Index last_index) {
+  raft::Entries entries;
+  for (raft::Index index = first_index; index <= last_index; ++index) {
+    auto entry = std::make_shared<raft::wire::Entry>();
+    entry->set_index(index);
+    entry->set_term(1);
+    entry->set_command("command");
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+class StorageDurabilityTest : public testing::Test {
+ protected:
+  StorageDurabilityTest() {
+    options_.cluster_id = "test-cluster";
+    options_.file_system = &disk_;
+    options_.segment_bytes = 100;
+  }
+
+  LoadedState restart_process() { return storage_.emplace(options_).load_state().value(); }
+
+  // Keeps only what was synced.
+  LoadedState restart_machine() {
+    storage_.reset();
+    disk_.load_image(disk_.copy_image());
+    return restart_process();
+  }
+
+  // Leaves the files as they are before a batch installs snapshot `last_index`.
+  void download_snapshot(raft::Index first_index, raft::Index last_index) {
+    raft::wire::LogSummary summary;
+    for (const auto& entry : make_entries(1, last_index)) raft::extend_summary(summary, *entry);
+    const replica::SnapshotStore& snapshots = storage_->get_snapshots();
+    ASSERT_OK(snapshots.write_snapshot(summary, [](const auto& sink) { return sink("state"); }));
+    const Path path = replica::IndexedFiles{"", ".snapshot"}.get_path(last_index);
+    ASSERT_OK(disk_.rename_durably(path, snapshots.get_download_path()));
+    replica::SegmentStore& segments = storage_->get_downloaded_segments();
+    ASSERT_OK(segments.reset_entries(first_index));
+    for (const auto& entry : make_entries(first_index, last_index)) {
+      ASSERT_OK(segments.append_entries({entry}));
+    }
+  }
+
+  Scheduler scheduler_{1};
+  SimulatedFileSystem disk_{scheduler_};
+  replica::ReplicaOptions options_;
+  std::optional<replica::Storage> storage_;
+};
+
+TEST_F(StorageDurabilityTest, EntriesThatARestartFindsAfterAFailedSyncAreDurable) {
+  restart_process();
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 1)}));
+  disk_.should_fail_next_sync = true;
+  ASSERT_FALSE(storage_->write_batch({1, 0, make_entries(2, 3)}).ok());
+  ASSERT_EQ(restart_process().state.summary.last_index(), 3);
+  EXPECT_EQ(restart_machine().state.summary.last_index(), 3);
+}
+
+TEST_F(StorageDurabilityTest, TermThatARestartFindsAfterAFailedSyncIsDurable) {
+  restart_process();
+  disk_.should_fail_next_sync = true;
+  ASSERT_FALSE(storage_->write_batch({7}).ok());
+  ASSERT_EQ(restart_process().state.term, 7);
+  EXPECT_EQ(restart_machine().state.term, 7);
+}
+
+TEST_F(StorageDurabilityTest, InterruptedInstallationNeverLooksLikeATrimmedLog) {
+  constexpr raft::Index kFirstUnarchivedIndex = 10;
+  constexpr raft::Index kSnapshotIndex = 20;
+  int incomplete_count = 0;
+  for (bool is_finished = false; !is_finished;) {
+    const std::int64_t step_count = scheduler_.counters["crashes_between_file_changes"];
+    storage_.reset();
+    disk_.load_image({});
+    restart_process();
+    for (const auto& entry : make_entries(1, 6)) ASSERT_OK(storage_->write_batch({1, 0, {entry}}));
+    download_snapshot(kFirstUnarchivedIndex, kSnapshotIndex);
+    disk_.changes_before_crash = step_count;
+    try {
+      ASSERT_OK(storage_->write_batch({1, kSnapshotIndex}));
+      is_finished = true;
+    } catch (const ProcessCrash&) {
+      is_finished = false;
+    }
+    disk_.changes_before_crash.reset();
+
+    const LoadedState loaded = restart_machine();
+    incomplete_count += !loaded.is_complete();
+    EXPECT_TRUE(loaded.is_complete() || !is_finished);
+    EXPECT_LE(loaded.first_required_index, kFirstUnarchivedIndex) << "step=" << step_count;
+    if (!loaded.is_complete()) continue;
+    const bool is_installed = loaded.state.snapshot_index > 0;
+    EXPECT_EQ(loaded.state.first_index, is_installed ? kFirstUnarchivedIndex : 1);
+    EXPECT_EQ(loaded.state.summary.last_index(), is_installed ? kSnapshotIndex : 6);
+  }
+  EXPECT_GT(incomplete_count, 0);
+}
+
+}  // namespace
+}  // namespace kestrel::simulation
