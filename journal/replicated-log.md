@@ -69,5 +69,6 @@ That is about 30 times the 15,000 images/s that uploads need, so nothing was tun
 ## Limits
 
 - A wiped replica copies the whole untrimmed log, about 24 GB per month at full scale.
-- A missing oldest segment looks like a trimmed one and is not fetched again.
+- A missing oldest segment looked like a trimmed one. That was filed here as a limit, but it lost
+  data; see [log-retention.md](log-retention.md).
 - Restoring a snapshot blocks the event loop. Only a follower or a starting replica does it.

@@ -14,7 +14,8 @@ LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, Time
   };
   enable_some({&Self::crash_replica, &Self::crash_all_replicas, &Self::replace_disk,
                &Self::pause_replica, &Self::isolate_replica, &Self::partition_network,
-               &Self::slow_down_disk, &Self::shift_wall_clock, &Self::change_membership});
+               &Self::slow_down_disk, &Self::shift_wall_clock, &Self::change_membership,
+               &Self::isolate_with_deposed_leader});
   // Storage faults keep replicas down, which makes the rare schedules of consensus rarer.
   if (scheduler.draw_percent(60)) {
     enable_some({&Self::crash_during_file_change, &Self::lose_segments, &Self::corrupt_file,
@@ -173,7 +174,7 @@ void LogFaultInjector::pause_replica(int index) { log_.pause_replica(index, draw
 
 void LogFaultInjector::isolate_replica(int index) {
   const std::int64_t direction = scheduler_.draw_between(0, 3);
-  std::set<std::pair<int, int>> links;
+  Links links;
   for (int other = 0; other < log_.get_machine_count(); ++other) {
     if (direction != 0) links.emplace(index, other);
     if (direction != 1) links.emplace(other, index);
@@ -184,16 +185,18 @@ void LogFaultInjector::isolate_replica(int index) {
 // Replica `index` may stay connected to both sides.
 void LogFaultInjector::partition_network(int index) {
   const std::uint64_t sides = scheduler_.draw_bits();
-  const int bridge = scheduler_.draw_percent(50) ? index : -1;
-  std::set<std::pair<int, int>> links;
-  for (int sender = 0; sender < log_.get_machine_count(); ++sender) {
-    for (int recipient = 0; recipient < log_.get_machine_count(); ++recipient) {
-      const bool crosses_sides = (((sides >> sender) ^ (sides >> recipient)) & 1) != 0;
-      if (crosses_sides && sender != bridge && recipient != bridge)
-        links.emplace(sender, recipient);
-    }
-  }
-  block_links(links);
+  block_links(list_crossing_links(sides, scheduler_.draw_percent(50) ? index : -1));
+}
+
+// A replica forgets the newer term, and then hears only a leader that has not learned of it.
+void LogFaultInjector::isolate_with_deposed_leader(int index) {
+  const int leader = log_.find_leader();
+  if (leader < 0 || leader == index) return;
+  scheduler_.schedule_task(block_links(list_crossing_links(1U << leader)), [=, this] {
+    if (!is_injecting()) return;
+    block_links(list_crossing_links(1U << leader | 1U << index));
+    replace_disk(index);
+  });
 }
 
 void LogFaultInjector::slow_down_disk(int index) {
@@ -226,11 +229,25 @@ void LogFaultInjector::change_membership(int index) {
   }
 }
 
-void LogFaultInjector::block_links(const std::set<std::pair<int, int>>& links) {
+auto LogFaultInjector::list_crossing_links(std::uint64_t sides, int bridge) const -> Links {
+  Links links;
+  for (int sender = 0; sender < log_.get_machine_count(); ++sender) {
+    for (int recipient = 0; recipient < log_.get_machine_count(); ++recipient) {
+      const bool crosses_sides = (((sides >> sender) ^ (sides >> recipient)) & 1) != 0;
+      if (crosses_sides && sender != bridge && recipient != bridge)
+        links.emplace(sender, recipient);
+    }
+  }
+  return links;
+}
+
+TimeMs LogFaultInjector::block_links(const Links& links) {
   log_.network.blocked_links.insert(links.begin(), links.end());
-  scheduler_.schedule_task(scheduler_.draw_between(100, 3000), [this, links] {
+  const TimeMs duration_ms = scheduler_.draw_between(100, 3000);
+  scheduler_.schedule_task(duration_ms, [this, links] {
     for (const auto& link : links) log_.network.blocked_links.erase(link);
   });
+  return duration_ms;
 }
 
 }  // namespace kestrel::simulation

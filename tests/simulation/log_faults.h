@@ -20,6 +20,7 @@ class LogFaultInjector {
   void delete_segments(int index);
 
  private:
+  using Links = std::set<std::pair<int, int>>;
   using Fault = void (LogFaultInjector::*)(int index);
 
   bool is_injecting() const {
@@ -40,10 +41,14 @@ class LogFaultInjector {
   void pause_replica(int index);
   void isolate_replica(int index);
   void partition_network(int index);
+  void isolate_with_deposed_leader(int index);
   void slow_down_disk(int index);
   void shift_wall_clock(int index);
   void change_membership(int index);
-  void block_links(const std::set<std::pair<int, int>>& links);
+  // Returns the links between the replicas whose bits in `sides` differ, except those of `bridge`.
+  Links list_crossing_links(std::uint64_t sides, int bridge = -1) const;
+  // Returns the duration.
+  TimeMs block_links(const Links& links);
   int get_minority_size() const { return (log_.get_initial_member_count() - 1) / 2; }
 
   Scheduler& scheduler_;

@@ -17,12 +17,20 @@ class ArchiverTest : public testing::Test, public LogCluster {
     context.cluster.settings.log_scrub_interval_s = 0;
   }
 
-  // Each write is about half a chunk. 250 fill an index block, which is the unit of trimming.
+  // Each write is about half a chunk.
   LogPosition upload_images(int write_count) {
     LogPosition position = commit_write(make_listing_write(40, false));
+    const std::size_t image_count = 4 * context.cluster.settings.log_chunk_kb;
     for (int index = 0; index < write_count; ++index)
-      position = commit_write(make_upload_write(index, 32));
+      position = commit_write(make_upload_write(index, image_count));
     return position;
+  }
+
+  // 32 writes then fill an index block, which is the unit of trimming.
+  void start_with_trimming() {
+    context.cluster.settings.log_trim = true;
+    context.cluster.settings.log_chunk_kb = 64;
+    start_and_allow_uploads();
   }
 
   // Returns the metric's value for each replica that has reported `min_position`.
@@ -52,9 +60,8 @@ class ArchiverTest : public testing::Test, public LogCluster {
 };
 
 TEST_F(ArchiverTest, TrimmedRecordsComeFromTheArchiveAndTheirLossIsReported) {
-  context.cluster.settings.log_trim = true;
-  start_and_allow_uploads();
-  const LogPosition last_position = upload_images(300);
+  start_with_trimming();
+  const LogPosition last_position = upload_images(40);
   const std::vector<std::string> expected_records = read_log(last_position);
   ASSERT_TRUE(wait_for_trimming());
   stop_nodes();
@@ -113,11 +120,10 @@ TEST_F(ArchiverTest, RecordsThatOneReplicaLostInFirstReleaseAreArchivedAtOnce) {
 }
 
 TEST_F(ArchiverTest, StoreOutageStopsTrimmingAndNoWrite) {
-  context.cluster.settings.log_trim = true;
-  start_and_allow_uploads();
+  start_with_trimming();
   const Path obstacle = get_store_directory() / "log/chunks";
   ASSERT_OK(write_file_atomically(obstacle, "not a directory"));
-  const LogPosition last_position = upload_images(300);
+  const LogPosition last_position = upload_images(40);
   std::vector<double> first_indexes;
   ASSERT_TRUE(wait_until([&] {
     return (first_indexes = get_metric("log_first_entry_index", last_position)).size() == 3;

@@ -1,0 +1,78 @@
+# Keeping every record in a majority's logs or in the archive
+
+## Problem
+
+An independent stress test replaced the three log replicas of release 0.1.0 one at a time, with
+`log.trim` and no failure, and lost acknowledged uploads. Wiping them in turn did the same, and so
+did deleting each one's `*.log` files without trimming. No metric showed it.
+
+Raft assumes that a snapshot replaces the entries before it. Ours does not: it holds the manifest,
+the rules and an index, and the images exist only in entries. Three places ignored that:
+
+- Installing a snapshot began the log after it. The entries between the end of the archive and the
+  snapshot lost one copy with each replacement.
+- A start took whichever segment was oldest for the beginning of a trimmed log.
+- The archiver assumed that whatever its replica lacked was archived.
+
+Reading for the same kind found three more. A start never looked at segments behind the snapshot, so
+a missing one in the middle waited for the scrubber. A segment that was deleted under a running
+replica still accepted appends. And after a crash in the middle of an installation, uncommitted
+entries could stay behind the snapshot, because only the snapshot's last entry was compared.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Take a snapshot only at an archived index | Snapshots would stop during a store outage, and restarts would slow down. Does nothing for deleted files |
+| Restart consensus after an installation, and repair as at a start | A lagging follower would become a recovering one. With one of three replicas dead, the log would stop |
+| Reset the log to the source's first index, and let Raft replicate the rest | The state machine is then ahead of the log, and readers can meet entries that are not committed |
+| Store nothing, and ask every member for its first index during recovery | Answers from different times do not add up, so it needs the two poll rounds, inside consensus |
+| Let the archive's listing vouch for missing entries | A listed chunk may be one that nobody has read back. Recovery would also depend on the store |
+| **Store the first required index; fetch what is missing before consensus starts or a snapshot is adopted** | Chosen. It needs no change to Raft or the recovery rule, and no store |
+
+"The entries before index N are archived" never becomes false, so the index can be learned from any
+peer, and an old or lost copy errs on the safe side. It lives in the `term` file, as a second frame.
+A file of its own could not tell a directory of 0.1.0 from one that had lost that file. For a
+directory of 0.1.0 the index is a guess, so the archiver checks it: any replica that holds records
+which a peer lacks archives them at once, and what nobody holds raises an alert. I first planned to
+copy those entries back to the peer instead, but that races with its trimming.
+
+The price: replicas that all lost the same old segment now wait for `recover-log`, even if the
+archive has it. A start also reads the end of each old segment.
+
+## Failed syncs
+
+Linux marks pages clean when writing them fails. A restarted replica read them, synced nothing, and
+acknowledged them. A start now writes the last segment and the term again. Only evicting the file
+before reading it would save that write, but eviction is advisory. It is done too, in `File::sync`,
+for the one case that rewriting misses: a failed repair of an older segment. No real disk error was
+injected; the evidence is the simulated page cache.
+
+The other files that are reopened (snapshots, mask checkpoints, index files, objects of a directory
+store) are renamed into place only after a successful sync, so they cannot have this fault.
+
+## Simulating the real code
+
+The simulator had modelled the driver, with the same wrong assumption and no archive. The driver now
+takes its threads, clocks and network from `Environment`, and its files from `FileSystem`.
+
+Fibers would let a blocking call interleave with other work. They were rejected because the
+sanitizers need annotations for them. A task runs at one instant instead, and the file system throws
+at a chosen operation to crash the process there. The replay of a backup blocks, so it drives the
+scheduler from outside.
+
+The main check parses the durable segment files itself, about every 100 ms: each committed entry
+that no intact chunk holds must be on a majority. It reports the first missing copy, long before the
+last one goes.
+
+RUNS
+
+## The flaky tail cache test
+
+The test posted an empty task to an event loop, to wait for a task that the previous one had posted.
+With a concurrency hint of 1, Asio keeps a handler's own posts in a private queue until the handler
+returns. `run_and_wait` returns slightly earlier, so the empty task could overtake. A program that
+widens this window to 5 ms saw it in 200 of 200 tries, and in 0 of 200 with a hint of 2 (measured).
+The cache was right, and the test now waits for the reply itself.
