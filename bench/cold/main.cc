@@ -81,7 +81,8 @@ Result<index::SearchStatistics> search_tier(const OpenTier& tier, const SearchQu
   index::SearchStatistics statistics;
   const auto search_partitions = [&](std::size_t begin, std::size_t end) {
     std::vector<std::vector<index::SearchTarget>> targets_by_node(tier.node_count);
-    for (const auto& [id, gap] : std::span(route.partitions).subspan(begin, end - begin)) {
+    for (const auto& [id, gap, min_hit_distance] :
+         std::span(route.partitions).subspan(begin, end - begin)) {
       targets_by_node[id * tier.node_count / tier.segments.size()].push_back(
           {tier.segments[id].get(), gap});
     }
