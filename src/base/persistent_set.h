@@ -18,7 +18,7 @@ class PlainLeaf {
   PlainLeaf() = default;
   explicit PlainLeaf(std::span<Item> items)
       : items_(std::make_move_iterator(items.begin()), std::make_move_iterator(items.end())) {}
-  // A compressed leaf decodes into its argument.
+  // A compressed leaf decodes into its argument, which is empty.
   std::span<const Item> get_items(std::vector<Item>& /*buffer*/) const { return items_; }
 
  private:
@@ -87,15 +87,16 @@ class PersistentSet {
       expand_nodes(height, old_nodes);
       expand_nodes(height, new_nodes);
     }
-    const std::vector<Item> old_items = list_leaf_items(old_nodes);
-    const std::vector<Item> new_items = list_leaf_items(new_nodes);
-    auto old_item = old_items.begin();
-    for (const Item& new_item : new_items) {
-      while (old_item != old_items.end() && *old_item < new_item) visit(&*old_item++, nullptr);
-      const bool is_in_both = old_item != old_items.end() && !(new_item < *old_item);
-      visit(is_in_both ? &*old_item++ : nullptr, &new_item);
+    ItemCursor old_items(old_nodes);
+    for (ItemCursor new_items(new_nodes); old_items.get_item() || new_items.get_item();) {
+      const Item* old_item = old_items.get_item();
+      const Item* new_item = new_items.get_item();
+      if (old_item && new_item && *old_item < *new_item) new_item = nullptr;
+      if (old_item && new_item && *new_item < *old_item) old_item = nullptr;
+      visit(old_item, new_item);
+      if (old_item) old_items.advance_item();
+      if (new_item) new_items.advance_item();
     }
-    while (old_item != old_items.end()) visit(&*old_item++, nullptr);
   }
 
  private:
@@ -121,6 +122,31 @@ class PersistentSet {
 
     std::size_t get_size() const { return items.size() + children.size(); }
     std::size_t get_node_limit() const { return items.empty() ? kMaxChildCount : Leaf::kMaxSize; }
+  };
+
+  // Iterates over the items of `leaves`, which it borrows.
+  class ItemCursor {
+   public:
+    explicit ItemCursor(const NodeList& leaves) : leaves_(leaves) { load_next_leaf(); }
+
+    // Null at the end.
+    const Item* get_item() const { return items_.empty() ? nullptr : items_.data(); }
+    void advance_item() {
+      items_ = items_.subspan(1);
+      if (items_.empty()) load_next_leaf();
+    }
+
+   private:
+    void load_next_leaf() {
+      if (leaves_.empty()) return;
+      buffer_.clear();
+      items_ = leaves_.front()->leaf.get_items(buffer_);
+      leaves_ = leaves_.subspan(1);
+    }
+
+    std::span<const Node* const> leaves_;
+    std::vector<Item> buffer_;
+    std::span<const Item> items_;
   };
 
   int get_height() const { return root_ ? root_->height : 0; }
@@ -222,13 +248,6 @@ class PersistentSet {
       for (const NodePointer& child : node->children) children.push_back(child.get());
     }
     nodes = std::move(children);
-  }
-
-  static std::vector<Item> list_leaf_items(const NodeList& leaves) {
-    std::vector<Item> items;
-    std::size_t skip_count = 0;
-    for (const Node* leaf : leaves) collect_items(*leaf, skip_count, SIZE_MAX, items);
-    return items;
   }
 
   NodePointer root_;

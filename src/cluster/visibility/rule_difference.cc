@@ -11,12 +11,12 @@ namespace {
 std::uint64_t get_set_key(BuyerId buyer_id) { return buyer_id; }
 
 // The seed is unknown to clients, so two regions share a key with a probability of 2^-64.
-std::uint64_t get_set_key(std::string_view region) {
+std::uint64_t get_set_key(const Region& region) {
   static const std::uint64_t kSeed = [] {
     std::random_device device;
     return std::uniform_int_distribution<std::uint64_t>()(device);
   }();
-  return compute_checksum(region, kSeed);
+  return compute_checksum(view_object_bytes(region), kSeed);
 }
 
 void add_rule_difference(MerchantOrdinal ordinal, const MerchantRule& old_rule,
@@ -49,7 +49,7 @@ void add_rule_difference(MerchantOrdinal ordinal, const MerchantRule& old_rule,
 BuyerSets list_buyer_sets(BuyerId buyer_id, std::string_view region) {
   return {SetName{kPublic}, SetName{kApprovedOnly},
           region.empty() ? SetName{kExcludingAnyRegion}
-                         : SetName{kExcludingRegion, get_set_key(region)},
+                         : SetName{kExcludingRegion, get_set_key(Region(region))},
           SetName{kApprovingBuyer, buyer_id}, SetName{kBlockingBuyer, buyer_id}};
 }
 

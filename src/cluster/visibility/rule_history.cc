@@ -35,7 +35,7 @@ std::optional<bool> RuleHistory::find_visibility(LogPosition read_position, Merc
   std::array memberships = {
       rule->mode == pb::MERCHANT_MODE_PUBLIC, rule->mode == pb::MERCHANT_MODE_APPROVED_ONLY,
       region.empty() ? rule->excluded_regions.get_size() > 0
-                     : rule->excluded_regions.contains(region),
+                     : rule->excluded_regions.contains(Region(region)),
       rule->approved_buyers.contains(buyer_id), rule->blocked_buyers.contains(buyer_id)};
   const BuyerSets sets = list_buyer_sets(buyer_id, region);
   const MerchantOrdinal ordinal = assign_merchant_ordinal(merchant_id);

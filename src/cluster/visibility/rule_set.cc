@@ -1,7 +1,6 @@
 #include "cluster/visibility/rule_set.h"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <cstring>
 #include <map>
 
 namespace kestrel::visibility {
@@ -10,51 +9,31 @@ namespace {
 constexpr std::size_t kPageItemCount = 250'000;
 constexpr std::size_t kPageMerchantCount = 10'000;
 
-// An integer whose order agrees with that of the items.
-std::uint64_t get_sort_key(BuyerId buyer_id) { return buyer_id; }
-std::uint64_t get_sort_key(const std::string& region) {
-  std::uint64_t prefix = 0;
-  std::memcpy(&prefix, region.data(), std::min(region.size(), sizeof(prefix)));
-  return __builtin_bswap64(prefix);
-}
-
 // Collects a write's insertions and removals for one list. The last one of an item decides.
 template <typename Item>
 class ListEditor {
  public:
-  // Borrows the elements of `items`.
-  template <typename Items>
-  void add_operations(const Items& items, bool is_insertion) {
-    for (const Item& item : items) {
-      operations_.push_back({get_sort_key(item), &item,
-                             static_cast<std::uint32_t>(operations_.size()), is_insertion});
+  template <typename Values>
+  void add_operations(const Values& values, bool is_insertion) {
+    for (const auto& value : values) {
+      operations_.emplace_back(Item(value), 2 * operations_.size() + (is_insertion ? 1 : 0));
     }
   }
 
   void apply_operations(PersistentSet<Item>& list) {
-    boost::sort::pdqsort_branchless(
-        operations_.begin(), operations_.end(), [](const Operation& left, const Operation& right) {
-          if (left.sort_key != right.sort_key) return left.sort_key < right.sort_key;
-          return std::tie(*left.item, left.sequence) < std::tie(*right.item, right.sequence);
-        });
+    boost::sort::pdqsort_branchless(operations_.begin(), operations_.end());
     std::vector<typename PersistentSet<Item>::Edit> edits;
     edits.reserve(operations_.size());
-    for (const Operation& operation : operations_) {
-      if (edits.empty() || edits.back().item != *operation.item) edits.push_back({*operation.item});
-      edits.back().is_insertion = operation.is_insertion;
+    for (const auto& [item, code] : operations_) {
+      if (edits.empty() || edits.back().item != item) edits.push_back({item});
+      edits.back().is_insertion = code % 2 == 1;
     }
     list.apply_edits(edits);
   }
 
  private:
-  struct Operation {
-    std::uint64_t sort_key;
-    const Item* item;
-    std::uint32_t sequence;
-    bool is_insertion;
-  };
-
-  std::vector<Operation> operations_;
+  // The second element is twice the sequence number, plus 1 for an insertion.
+  std::vector<std::pair<Item, std::size_t>> operations_;
 };
 
 auto group_by_merchant(const pb::VisibilityChanges& changes) {
@@ -75,7 +54,7 @@ std::size_t count_copied_items(const PersistentSet<Item>& list, std::size_t edit
 MerchantRule fold_changes(MerchantRule rule, std::span<const pb::VisibilityChange* const> changes) {
   ListEditor<BuyerId> approvals;
   ListEditor<BuyerId> blocks;
-  ListEditor<std::string> exclusions;
+  ListEditor<Region> exclusions;
   for (const pb::VisibilityChange* change : changes) {
     if (change->mode() != pb::MERCHANT_MODE_UNSPECIFIED) rule.mode = change->mode();
     if (change->replace()) {
@@ -102,15 +81,16 @@ MerchantRule fold_changes(MerchantRule rule, std::span<const pb::VisibilityChang
 std::size_t export_items(const MerchantRule& rule, std::size_t first_item, std::size_t max_count,
                          pb::VisibilityChange& change) {
   std::size_t item_count = 0;
-  const auto export_list = [&](const auto& list, auto& field) {
+  const auto export_list = [&](const auto& list, const auto& add_item) {
     const auto items = list.list_items(first_item, max_count - item_count);
-    field.Add(items.begin(), items.end());
+    std::ranges::for_each(items, add_item);
     item_count += items.size();
     first_item -= std::min(first_item, list.get_size());
   };
-  export_list(rule.approved_buyers, *change.mutable_approve_buyers());
-  export_list(rule.blocked_buyers, *change.mutable_block_buyers());
-  export_list(rule.excluded_regions, *change.mutable_exclude_regions());
+  export_list(rule.approved_buyers, [&](BuyerId id) { change.add_approve_buyers(id); });
+  export_list(rule.blocked_buyers, [&](BuyerId id) { change.add_block_buyers(id); });
+  export_list(rule.excluded_regions,
+              [&](const Region& region) { change.add_exclude_regions(region.get_name()); });
   return item_count;
 }
 
@@ -130,7 +110,7 @@ std::shared_ptr<const RuleSet> RuleSet::apply_changes(const pb::VisibilityChange
 }
 
 std::uint64_t RuleSet::estimate_copy_cost(const pb::VisibilityChanges& changes) const {
-  constexpr std::uint64_t kCostPerRegion = 14;
+  constexpr std::uint64_t kCostPerRegion = 5;
   std::uint64_t cost = 0;
   for (const auto& [merchant_id, merchant_changes] : group_by_merchant(changes)) {
     const MerchantRule* rule = find_rule(merchant_id);

@@ -2,16 +2,16 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "base/persistent_set.h"
 #include "base/types.h"
 #include "cluster/proto/record.pb.h"
+#include "cluster/visibility/region.h"
 
 namespace kestrel::visibility {
 
 using BuyerSet = PersistentSet<BuyerId>;
-using RegionSet = PersistentSet<std::string>;
+using RegionSet = PersistentSet<Region>;
 
 struct MerchantRule {
   // Unspecified if the merchant has lists but no mode yet. Such a merchant is invisible.
@@ -37,7 +37,7 @@ class RuleSet {
   [[nodiscard]] std::shared_ptr<const RuleSet> apply_changes(
       const pb::VisibilityChanges& changes) const;
 
-  // Bounds the stored buyers that apply_changes would copy. A region counts as 14 buyers.
+  // Bounds the stored buyers that apply_changes would copy. A region counts as 5 buyers.
   std::uint64_t estimate_copy_cost(const pb::VisibilityChanges& changes) const;
 
   // Returns nullptr for an unknown merchant. The rule lives as long as this set.

@@ -55,6 +55,15 @@ TEST(RuleSetTest, BuyerWithoutRegionSeesNoMerchantThatExcludesAny) {
   EXPECT_TRUE(is_visible(apply_change("include_regions: 'FR'", rules), 5, ""));
 }
 
+TEST(RegionTest, KeepsTheNameAndItsOrder) {
+  const std::vector<std::string> names = {"A", "A B", "ABCDEFGH", "ABCDEFGHI",
+                                          std::string(32, '~')};
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    EXPECT_EQ(Region(names[index]).get_name(), names[index]);
+    EXPECT_TRUE(index == 0 || Region(names[index - 1]) < Region(names[index]));
+  }
+}
+
 // Applies one change at a time to plain containers.
 struct ModelRule {
   pb::MerchantMode mode = pb::MERCHANT_MODE_UNSPECIFIED;

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "cluster/visibility/region.h"
+
 namespace kestrel::gateway {
 namespace {
 
-constexpr std::size_t kMaxRegionLength = 32;
+constexpr std::size_t kMaxRegionLength = visibility::Region::kMaxLength;
 constexpr std::uint32_t kMaxTimeoutMs = 60'000;
 
 }  // namespace

@@ -76,7 +76,9 @@ void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
   write_buyers(rule->approved_buyers, writer.add_key("approved_buyers"));
   write_buyers(rule->blocked_buyers, writer.add_key("blocked_buyers"));
   writer.add_key("excluded_regions").begin_array();
-  for (const std::string& region : rule->excluded_regions.list_items()) writer.add_string(region);
+  for (const auto& region : rule->excluded_regions.list_items()) {
+    writer.add_string(region.get_name());
+  }
   call.send_json(writer.end_array().end_object());
 }
 

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "base/status.h"
-
 namespace kestrel::log {
 
 DeferredRules::DeferredRules(RulesPointer rules, LogPosition position)
@@ -15,25 +13,24 @@ DeferredRules::DeferredRules(RulesPointer rules, LogPosition position)
   merchants_with_mode_.apply_edits(insertions);
 }
 
-void DeferredRules::add_changes(const pb::VisibilityChanges& changes, LogPosition position) {
+void DeferredRules::add_changes(std::shared_ptr<const pb::VisibilityChanges> changes,
+                                LogPosition position) {
   std::set<MerchantId> merchant_ids;
-  for (const pb::VisibilityChange& change : changes.changes()) {
+  for (const pb::VisibilityChange& change : changes->changes()) {
     if (change.mode() != pb::MERCHANT_MODE_UNSPECIFIED) merchant_ids.insert(change.merchant_id());
   }
   std::vector<PersistentSet<MerchantId>::Edit> insertions;
   insertions.reserve(merchant_ids.size());
   for (const MerchantId merchant_id : merchant_ids) insertions.push_back({merchant_id, true});
   merchants_with_mode_.apply_edits(insertions);
-  const QueuedChanges queued{position, std::make_shared<std::string>(changes.SerializeAsString())};
+  const QueuedChanges queued{position, std::move(changes)};
   queue_.apply_edits({{{queued, true}}});
 }
 
 DeferredRules::RulesPointer DeferredRules::compute_rules() const {
   RulesPointer rules = applied_rules_;
   for (const QueuedChanges& queued : queue_.list_items()) {
-    pb::VisibilityChanges changes;
-    KESTREL_CHECK(changes.ParseFromString(*queued.bytes), "position={}", queued.position);
-    rules = rules->apply_changes(changes);
+    rules = rules->apply_changes(*queued.changes);
   }
   return rules;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "cluster/visibility/rule_set.h"
 
@@ -19,7 +18,7 @@ class DeferredRules {
   DeferredRules(RulesPointer rules, LogPosition position);
 
   // Queues the changes of the record that ends at `position`.
-  void add_changes(const pb::VisibilityChanges& changes, LogPosition position);
+  void add_changes(std::shared_ptr<const pb::VisibilityChanges> changes, LogPosition position);
   bool has_mode(MerchantId merchant_id) const { return merchants_with_mode_.contains(merchant_id); }
 
   // Returns the rules after every queued change, at the cost of applying them.
@@ -32,7 +31,7 @@ class DeferredRules {
  private:
   struct QueuedChanges {
     LogPosition position = 0;
-    std::shared_ptr<const std::string> bytes;  // A serialized pb::VisibilityChanges.
+    std::shared_ptr<const pb::VisibilityChanges> changes;
 
     bool operator<(const QueuedChanges& other) const { return position < other.position; }
   };

@@ -47,7 +47,7 @@ std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
       command.ParseFromString(entry.command)
           ? apply_command(command, entry)
           : make_rejection(pb::APPEND_OUTCOME_INVALID, "malformed command");
-  index_.add_entry(entry, previous, entry_records_);
+  index_.add_entry(entry, previous, *entry_records_);
   publish_changes();
   response.set_log_time_ms(entry.time_ms);
   response.set_entry_index(entry.index);
@@ -131,7 +131,7 @@ pb::AppendResponse LogStateMachine::apply_restored_records(pb::RecordList& list)
   if (is_open_) return make_rejection(pb::APPEND_OUTCOME_INVALID, "the log is already open");
   for (pb::Record& record : *list.mutable_records()) {
     const Status status = commit_record(std::move(record));
-    KESTREL_CHECK(status.ok() || entry_records_.empty(), "inconsistent records in the backup: {}",
+    KESTREL_CHECK(status.ok() || entry_records_->empty(), "inconsistent records in the backup: {}",
                   get_message(status));
     if (!status.ok()) return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
   }
@@ -178,11 +178,13 @@ std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
 Status LogStateMachine::commit_record(pb::Record record) {
   RETURN_IF_ERROR(state_.apply_record_without_rules(record));
   if (record.write().has_change_visibility()) {
-    rules_.add_changes(record.write().change_visibility(), record.last_position());
+    // Moving a record does not move its submessages.
+    rules_.add_changes({entry_records_, &record.write().change_visibility()},
+                       record.last_position());
   }
   delisted_products_.insert_ids(view_ids(record.write().delist_products()));
   delisted_products_.erase_ids(view_ids(record.write().relist_products()));
-  entry_records_.push_back(std::move(record));
+  entry_records_->push_back(std::move(record));
   return {};
 }
 
@@ -197,8 +199,8 @@ void LogStateMachine::publish_changes() {
                 is_open_,         requests_.get_size(),
                 keys_.get_size(), delisted_products_.get_size()};
   }
-  if (listener_) listener_(entry_records_, state_.position);
-  entry_records_.clear();
+  if (listener_) listener_(*entry_records_, state_.position);
+  entry_records_ = std::make_shared<std::vector<pb::Record>>();
 }
 
 StateSummary LogStateMachine::get_summary() const {

@@ -34,7 +34,7 @@ pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message
 class LogStateMachine final : public replica::StateMachine {
  public:
   // Receives an entry's records after get_summary reflects them. After restore_snapshot it receives
-  // no records, and the position may have jumped.
+  // no records, and the position may have jumped. It may modify only uploads.
   using RecordListener = std::function<void(std::span<pb::Record> records, LogPosition position)>;
 
   // The last two arguments must be equal on every replica.
@@ -79,7 +79,9 @@ class LogStateMachine final : public replica::StateMachine {
   RequestTable requests_;
   KeyTable keys_;
   RecordIndex index_;
-  std::vector<pb::Record> entry_records_;  // Produced by the entry that is being applied.
+  // Produced by the entry that is being applied. Shared with rules_, which queues their changes.
+  std::shared_ptr<std::vector<pb::Record>> entry_records_ =
+      std::make_shared<std::vector<pb::Record>>();
 
   mutable std::mutex compute_mutex_;  // Serializes compute_state. Locked before mutex_.
   mutable std::mutex mutex_;          // Guards the fields below.

@@ -41,11 +41,11 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfMillionsOfRegionsMustBeSplit) {
     return write;
   };
   StateSummary state;
-  const pb::Write large_write = make_write(2'000'000);
+  const pb::Write large_write = make_write(5'500'000);
   EXPECT_EQ(get_rejection_message(state, large_write), "");
   state.rules = {visibility::RuleSet().apply_changes(large_write.change_visibility()), 1};
-  EXPECT_EQ(get_rejection_message(state, make_write(50'000)), "");
-  EXPECT_THAT(get_rejection_message(state, make_write(100'000)), HasSubstr("50000 regions"));
+  EXPECT_EQ(get_rejection_message(state, make_write(150'000)), "");
+  EXPECT_THAT(get_rejection_message(state, make_write(200'000)), HasSubstr("at most 150000"));
 }
 
 }  // namespace

@@ -1,0 +1,2 @@
+add_executable(log_memory_benchmark main.cc)
+target_link_libraries(log_memory_benchmark PRIVATE kestrel_log)

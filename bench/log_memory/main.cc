@@ -1,0 +1,57 @@
+// Measures the memory and CPU time of the log's delisted products and idempotency keys.
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <ctime>
+
+#include "base/bytes.h"
+#include "roles/log/deduplication.h"
+#include "roles/log/product_set.h"
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::uint64_t kItemCount = 4'000'000;
+
+std::size_t get_heap_bytes() {
+  const struct mallinfo2 usage = mallinfo2();
+  return usage.uordblks + usage.hblkhd;
+}
+
+void measure_items(std::string_view name, const std::function<void(std::uint64_t)>& add_item) {
+  const std::size_t start_bytes = get_heap_bytes();
+  const std::clock_t start = std::clock();
+  for (std::uint64_t number = 0; number < kItemCount; ++number) add_item(number);
+  fmt::print("{}: {:.1f} bytes and {:.2f} us each\n", name,
+             static_cast<double>(get_heap_bytes() - start_bytes) / kItemCount,
+             1e6 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC / kItemCount);
+}
+
+// Delists random IDs below `id_limit`, 1,000 per write.
+void measure_products(std::string_view name, ProductId id_limit) {
+  ProductSet products;
+  std::vector<ProductId> ids;
+  measure_items(name, [&](std::uint64_t number) {
+    ids.push_back(mix_bits(number) % id_limit);
+    if (ids.size() == 1000) products.insert_ids(std::exchange(ids, {}));
+  });
+}
+
+// 1,500 keys per second, each looked up before it is added.
+void measure_keys() {
+  KeyTable keys;
+  measure_items("idempotency keys", [&](std::uint64_t number) {
+    const std::string hash(view_object_bytes(Hash128{mix_bits(number), number}));
+    if (!keys.find_write(hash)) keys.add_key(hash, {number, number}, number * 2 / 3);
+  });
+}
+
+}  // namespace
+}  // namespace kestrel::log
+
+int main() {
+  using namespace kestrel::log;
+  measure_products("one in 50 sequential product IDs", 50 * kItemCount);
+  measure_products("random 64-bit product IDs", UINT64_MAX);
+  measure_keys();
+}
