@@ -16,6 +16,7 @@ catches up.
 | Replay from the log, then from a shared window of recent records | Chosen |
 
 The window holds 32,768 positions. A segment takes the writer's lock only for its last 1,000.
+[Batches](write-pacing.md) later replaced that rule.
 
 ## Threads
 
