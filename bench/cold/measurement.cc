@@ -1,7 +1,11 @@
 #include "cold/measurement.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <ctime>
 
+#include "base/bytes.h"
+#include "base/file.h"
 #include "index/common/row_filter.h"
 #include "index/simd/instruction_set.h"
 
@@ -10,12 +14,72 @@ namespace kestrel::cold {
 // POSIX fixes the unit of std::clock.
 static_assert(CLOCKS_PER_SEC == 1'000'000);
 
+namespace {
+
+constexpr float kTieTolerance = 1e-5F;
+
+// The cache holds `limit` hits for each query. Those with position 0 are absent.
+Result<dataset::SearchResults> find_exact_results(const dataset::Dataset& data,
+                                                  const Path& cache_path, std::uint32_t limit,
+                                                  const dataset::RowPredicate& predicate,
+                                                  const BenchmarkOptions& options) {
+  std::vector<index::Hit> cached(data.queries.size() * limit);
+  dataset::SearchResults results(data.queries.size());
+  if (options.truth_prefix.empty() || !std::filesystem::exists(cache_path)) {
+    results = dataset::search_exactly(data, options.dataset.thread_count, limit, predicate);
+    if (options.truth_prefix.empty()) return results;
+    for (std::size_t query = 0; query < results.size(); ++query) {
+      std::ranges::copy(results[query], &cached[query * limit]);
+    }
+    RETURN_IF_ERROR(write_file_atomically(cache_path, view_array_bytes(cached)));
+    return results;
+  }
+  ASSIGN_OR_RETURN(const File file, File::open(cache_path, O_RDONLY));
+  RETURN_IF_ERROR(file.read_at(0, cached.data(), view_array_bytes(cached).size()));
+  for (std::size_t index = 0; index < cached.size(); ++index) {
+    if (cached[index].position != 0) results[index / limit].push_back(cached[index]);
+  }
+  return results;
+}
+
+std::string format_recalls(const dataset::Dataset& data, const dataset::SearchResults& expected,
+                           const dataset::SearchResults& actual) {
+  double sum = 0;
+  double unmatched_sum = 0;
+  double unmatched_count = 0;
+  double low_count = 0;
+  dataset::SearchResults single(expected.size());
+  for (std::size_t query = 0; query < expected.size(); ++query) {
+    single[query] = expected[query];
+    if (!single[query].empty()) single[query].back().score -= kTieTolerance;
+    const double recall = dataset::compute_recall(data, single, actual);
+    single[query].clear();
+    sum += recall;
+    low_count += recall < 0.5;
+    unmatched_sum += dataset::has_match(query) ? 0 : recall;
+    unmatched_count += !dataset::has_match(query);
+  }
+  return fmt::format(R"("recall": {:.4f}, "no_match_recall": {:.3f}, "share_below_half": {:.3f})",
+                     sum / expected.size(), unmatched_sum / std::max(unmatched_count, 1.0),
+                     low_count / expected.size());
+}
+
+}  // namespace
+
+bool is_case_selected(std::string_view case_name, const BenchmarkOptions& options) {
+  return std::ranges::any_of(options.case_prefixes,
+                             [&](const auto& prefix) { return case_name.starts_with(prefix); });
+}
+
 void add_benchmark_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--index", options.index_path, "The index file, on the disk to measure")
       ->required();
-  app.add_option("--case", options.case_prefix, "Measure only the cases with this prefix");
+  app.add_option("--cases", options.case_prefixes, "Prefixes of case names; '' selects all")
+      ->delimiter(',');
+  app.add_option("--truth", options.truth_prefix,
+                 "Path prefix of cached exact results, for one data set and query set");
   app.add_option("--efforts", options.efforts)->delimiter(',');
-  app.add_option("--dataset", options.dataset.name, "reference, clustered or fashion-mnist");
+  app.add_option("--dataset", options.dataset.name, "See bench/dataset/dataset.h");
   app.add_option("--rows", options.dataset.row_count);
   app.add_option("--queries", options.dataset.query_count)->check(CLI::PositiveNumber);
   app.add_option("--query-seed", options.dataset.query_seed);
@@ -34,15 +98,22 @@ Status measure_build(std::size_t row_count, const std::function<Status()>& build
 Status measure_searches(std::string_view case_name, const dataset::Dataset& data,
                         const BenchmarkOptions& options, index::SearchQuery query,
                         const Searcher& search, std::span<const ProductId> delisted_ids) {
-  if (!case_name.starts_with(options.case_prefix)) return {};
+  if (!is_case_selected(case_name, options)) return {};
+  absl::flat_hash_set<MerchantId> visible_ids;
+  query.visibility->visit_merchants([&](MerchantOrdinal ordinal) {
+    visible_ids.insert(get_merchant_id(ordinal));
+    return true;
+  });
   const auto passes_filters = [&](const ImageRow& row) {
-    return passes_merchant_filters(query, row.merchant_id) &&
-           passes_row_filters(query,
-                              {.position = row.position, .uploaded_at_ms = row.uploaded_at_ms}) &&
+    return visible_ids.contains(row.merchant_id) &&
+           passes_row_filters(query, {.position = row.position,
+                                      .uploaded_at_ms = row.uploaded_at_ms,
+                                      .category_id = row.category_id}) &&
            !std::ranges::binary_search(delisted_ids, row.product_id);
   };
-  const auto expected =
-      dataset::search_exactly(data, options.dataset.thread_count, query.limit, passes_filters);
+  ASSIGN_OR_RETURN(const auto expected,
+                   find_exact_results(data, options.truth_prefix + std::string(case_name),
+                                      query.limit, passes_filters, options));
   for (const float effort : options.efforts) {
     query.effort = effort;
     dataset::SearchResults actual;
@@ -63,12 +134,12 @@ Status measure_searches(std::string_view case_name, const dataset::Dataset& data
     const double count = data.queries.size();
     std::ranges::sort(latencies_ms);
     fmt::print(
-        "{{\"case\": \"{}\", \"effort\": {}, \"recall\": {:.4f}, \"reads\": {:.2f}, "
+        "{{\"case\": \"{}\", \"effort\": {}, {}, \"reads\": {:.2f}, "
         "\"rounds\": {:.2f}, \"distances\": {:.0f}, \"cpu_us\": {:.1f}, \"p50_ms\": {:.2f}, "
         "\"p99_ms\": {:.2f}}}\n",
-        case_name, effort, dataset::compute_recall(data, expected, actual),
-        total.page_read_count / count, total.round_count / count, total.distance_count / count,
-        cpu_us / count, latencies_ms[count / 2], latencies_ms[count * 0.99]);
+        case_name, effort, format_recalls(data, expected, actual), total.page_read_count / count,
+        total.round_count / count, total.distance_count / count, cpu_us / count,
+        latencies_ms[count / 2], latencies_ms[count * 0.99]);
     std::fflush(stdout);
   }
   return {};

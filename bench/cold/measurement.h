@@ -15,7 +15,8 @@ struct BenchmarkOptions {
   dataset::DatasetOptions dataset{.query_seed = 1,
                                   .thread_count = std::thread::hardware_concurrency()};
   std::string index_path;
-  std::string case_prefix;
+  std::string truth_prefix;
+  std::vector<std::string> case_prefixes = {"unfiltered"};
   std::vector<float> efforts = {1};
 };
 
@@ -30,11 +31,14 @@ inline void add_statistics(const index::SearchStatistics& part, index::SearchSta
 
 void add_benchmark_options(CLI::App& app, BenchmarkOptions& options);
 
+bool is_case_selected(std::string_view case_name, const BenchmarkOptions& options);
+
 // Calls `build_index` and prints its CPU time per row.
 Status measure_build(std::size_t row_count, const std::function<Status()>& build_index);
 
-// For each effort, searches for every query in turn on one thread, with the filters of `query`, and
-// prints one line. CPU time includes the kernel's. `delisted_ids` must be sorted.
+// If the case is selected, searches at each effort for every query in turn on one thread, with the
+// filters of `query`, and prints one line. CPU time includes the kernel's. `delisted_ids` must be
+// sorted.
 Status measure_searches(std::string_view case_name, const dataset::Dataset& data,
                         const BenchmarkOptions& options, index::SearchQuery query,
                         const Searcher& search, std::span<const ProductId> delisted_ids = {});

@@ -13,6 +13,14 @@ namespace {
 
 constexpr std::size_t kBlockSize = 512;
 
+// The length of a HalfVector is off by about 3e-5, which would reorder near duplicates.
+Vector decode_unit_vector(const HalfVector& encoded) {
+  Vector vector = decode_half_vector(encoded);
+  const float norm = std::sqrt(compute_dot_product(vector, vector));
+  for (float& component : vector) component /= norm;
+  return vector;
+}
+
 // 8-bit scores select the rows to score in float32. The selection is exact, because a score's error
 // is at most the distance between the row and its decoded code.
 void search_block(const Dataset& dataset, std::span<const simd::Int16Query> queries,
@@ -23,7 +31,7 @@ void search_block(const Dataset& dataset, std::span<const simd::Int16Query> quer
   std::vector<simd::Int8Vector> codes;
   float min_cosine = 1;
   for (const ImageRow* row : rows) {
-    vectors.push_back(decode_half_vector(row->vector));
+    vectors.push_back(decode_unit_vector(row->vector));
     codes.push_back(simd::quantize_vector(vectors.back()));
     min_cosine = std::min(min_cosine,
                           simd::compute_cosine(simd::quantize_query(vectors.back()), codes.back()));
@@ -81,7 +89,7 @@ double compute_recall(const Dataset& dataset, const SearchResults& expected,
     for (const index::Hit& hit : actual[query]) {
       const ImageRow& row = dataset.rows[hit.position - 1];
       const float score =
-          compute_dot_product(dataset.queries[query], decode_half_vector(row.vector));
+          compute_dot_product(dataset.queries[query], decode_unit_vector(row.vector));
       if (score >= expected[query].back().score ||
           std::ranges::count(expected[query], row.product_id, &index::Hit::product_id) > 0) {
         correct_products.insert(row.product_id);

@@ -4,8 +4,8 @@
 
 #include "base/parallel.h"
 #include "index/cold/arrays.h"
-#include "index/cold/cell_frontier.h"
 #include "index/cold/clustering.h"
+#include "ivf/list_frontier.h"
 
 namespace kestrel::ivf {
 namespace {
@@ -101,7 +101,7 @@ Result<index::SearchStatistics> IvfIndex::search_lists(const index::SearchQuery&
                                                        index::HitCollector& hits) const {
   const simd::Int16Query vector = simd::quantize_query(query.vector);
   const simd::CentroidQuery centroid_query(simd::quantize_vector(query.vector));
-  cold::CellFrontier frontier(tree_, centroid_query);
+  ListFrontier frontier(tree_, centroid_query);
   index::SearchStatistics statistics;
   absl::flat_hash_set<std::uint32_t> requested_pages;
   std::vector<std::uint32_t> queued_pages;

@@ -2,7 +2,7 @@
 #include "base/bytes.h"
 #include "cluster/row_file/row_file.h"
 #include "fuzz/targets.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/segment_search.h"
 #include "index/hot/hot_index.h"
 #include "support/temporary_directory.h"
 
@@ -88,7 +88,8 @@ Target make_damage_target(const char* golden_name, Result<Answers> (*read_answer
 
 void add_index_targets(Targets& targets) {
   targets["hot_snapshot"] = make_damage_target("hot_snapshot_v1.bin", read_hot_snapshot);
-  targets["cold_segment"] = make_damage_target("cold_segment_v1.bin", read_cold_segment);
+  targets["cold_segment"] = make_damage_target("cold_segment_v2.bin", read_cold_segment);
+  targets["cold_segment_v1"] = make_damage_target("cold_segment_v1.bin", read_cold_segment);
   targets["row_file"] = make_damage_target("row_file_v1-000000.rows", read_row_file);
 }
 

@@ -5,9 +5,10 @@
 #include <functional>
 #include <random>
 
-#include "index/cold/cold_segment.h"
 #include "index/cold/segment_builder.h"
+#include "index/cold/segment_search.h"
 #include "index/common/row_filter.h"
+#include "index/common/scorer.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
 #include "tools/synthetic/embedding.h"
@@ -62,11 +63,17 @@ class ColdSegmentFixture : public testing::Test {
     return {.vector = vector, .visibility = &visibility_};
   }
 
-  // Sets targets_ and statistics_.
-  std::vector<index::Hit> search_unchecked(const index::SearchQuery& query) {
+  // Restricts the visibility to the query's merchants, as a search node does. Sets targets_ and
+  // statistics_.
+  std::vector<index::Hit> search_unchecked(index::SearchQuery query,
+                                           std::span<const index::Hit> initial_hits = {}) {
+    MerchantFilter visibility = *query.visibility;
+    if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
+    query.visibility = &visibility;
     targets_.clear();
     for (const auto& segment : segments_) targets_.push_back({segment.get()});
     index::HitCollector hits(query.limit, query.group_by_product);
+    for (const index::Hit& hit : initial_hits) hits.add_hit(hit);
     statistics_ = search_segments(query, targets_, hits);
     return hits.get_hits();
   }
@@ -80,16 +87,16 @@ class ColdSegmentFixture : public testing::Test {
   // Scores every listed row of rows_.
   std::vector<index::Hit> search_exactly(const index::SearchQuery& query) const {
     std::vector<float> scores(rows_.size());
-    const simd::Int16Query vector = simd::quantize_query(query.vector);
-    simd::compute_cosines(vector, vectors_.data(), kDimension, scores.size(), scores.data());
+    const index::Scorer scorer(query.vector);
+    simd::compute_cosines(scorer.get_query(), vectors_.data(), kDimension, scores.size(),
+                          scores.data());
     index::HitCollector hits(query.limit, query.group_by_product);
     for (std::size_t index = 0; index < rows_.size(); ++index) {
       if (scores[index] < hits.get_score_bound() - 0.01F) continue;
       const ImageRow& row = rows_[index];
-      const float score = simd::compute_refined_cosine(vector, vectors_[index],
-                                                       simd::compute_refinement(row.vector));
-      const index::Hit hit{row.image_id, row.product_id,     row.merchant_id,
-                           row.position, row.uploaded_at_ms, score};
+      const index::Hit hit{row.image_id,   row.product_id,     row.merchant_id,
+                           row.position,   row.uploaded_at_ms, scorer.compute_score(row.vector),
+                           row.category_id};
       if (row.is_delisted == 0 && passes_merchant_filters(query, row.merchant_id) &&
           passes_row_filters(query, hit)) {
         hits.add_hit(hit);

@@ -1,7 +1,8 @@
-// Array operations that several build steps share.
+// Array operations that several parts of the index share.
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <numeric>
 #include <span>
@@ -21,6 +22,28 @@ simd::HugeArray<T> copy_to_huge_array(const std::vector<T>& values) {
 
 inline void add_scaled_vector(const Vector& vector, float factor, Vector& sum) {
   for (std::size_t axis = 0; axis < kDimension; ++axis) sum[axis] += factor * vector[axis];
+}
+
+// Scales `vector` to unit length, unless it is zero. Returns its former length.
+inline float normalize_in_place(Vector& vector) {
+  const float norm = std::sqrt(compute_dot_product(vector, vector));
+  const float factor = norm > 0 ? 1 / norm : 0;
+  for (float& component : vector) component *= factor;
+  return norm;
+}
+
+// LEB128.
+inline void write_varint(std::uint64_t value, std::uint8_t*& output) {
+  for (; value >= 0x80; value >>= 7) *output++ = value | 0x80;
+  *output++ = value;
+}
+
+inline std::uint64_t read_varint(const std::uint8_t*& input) {
+  std::uint64_t value = 0;
+  for (int shift = 0;; shift += 7) {
+    value |= std::uint64_t{*input & 0x7FU} << shift;
+    if (*input++ < 0x80) return value;
+  }
 }
 
 // The indexes of `labels` grouped by label, ascending within each bucket.

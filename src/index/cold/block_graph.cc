@@ -12,14 +12,14 @@ using graph::Neighbor;
 using graph::NeighborLists;
 
 constexpr std::size_t kChunkSize = 4096;
-constexpr std::uint32_t kNeighborCount = kMaxEdgeCount;
+constexpr std::uint32_t kMinNeighborCount = 32;
 constexpr std::uint32_t kLeavesPerBlock = 24;
 // A block is offered as an edge to this many of its nearest neighbors.
 constexpr std::size_t kReverseEdgeCount = 32;
 // A block's local scale is its distance to the neighbor of this rank.
 constexpr std::size_t kLocalScaleRank = 20;
 // An edge within a cell is useless whenever the search has scanned that cell.
-constexpr float kSameCellCostFactor = 1.15F;
+constexpr float kSameCellCostFactor = 2;
 
 simd::HugeArray<simd::Int8Vector> compute_block_means(const RowLayout& layout,
                                                       std::size_t thread_count) {
@@ -76,10 +76,12 @@ std::vector<float> compute_cost_factors(const NeighborLists& lists) {
 
 NeighborLists build_block_graph(const RowLayout& layout, std::uint32_t max_edge_count,
                                 std::size_t thread_count) {
-  NeighborLists lists = graph::build_neighbor_lists(compute_block_means(layout, thread_count),
-                                                    {.neighbor_count = kNeighborCount,
-                                                     .leaves_per_vector = kLeavesPerBlock,
-                                                     .thread_count = thread_count});
+  NeighborLists lists =
+      graph::build_neighbor_lists(compute_block_means(layout, thread_count),
+                                  {.neighbor_count = std::max(kMinNeighborCount, max_edge_count),
+                                   .leaves_per_vector = kLeavesPerBlock,
+                                   .thread_count = thread_count});
+  const std::uint32_t blocks_per_page = layout.rows_per_page / kRowsPerBlock;
   const ReverseEdges reverse_edges = find_reverse_edges(lists);
   const std::vector<float> cost_factors = compute_cost_factors(lists);
   run_in_parallel(thread_count, layout.cells.size(), 16, [&](auto begin, auto end, auto) {
@@ -90,7 +92,7 @@ NeighborLists build_block_graph(const RowLayout& layout, std::uint32_t max_edge_
       const std::uint32_t end_block = first_block + cell.row_count / kRowsPerBlock;
       for (std::size_t block = first_block; block < end_block; ++block) {
         const auto offer_edge = [&](const Neighbor& target) {
-          if (target.index / kBlocksPerPage == block / kBlocksPerPage) return;
+          if (target.index / blocks_per_page == block / blocks_per_page) return;
           const bool is_in_cell = target.index >= first_block && target.index < end_block;
           const float cost = (1 - target.cosine) * cost_factors[target.index];
           edges.emplace_back(is_in_cell ? cost * kSameCellCostFactor : cost, target);

@@ -1,73 +1,186 @@
 #include "index/cold/calibration.h"
 
+#include <atomic>
+
+#include "index/cold/arrays.h"
+#include "index/cold/cell_frontier.h"
+#include "index/cold/run_tasks.h"
+#include "index/cold/segment_search.h"
+
 namespace kestrel::cold {
 namespace {
 
-constexpr std::size_t kQueryCount = 400;
-constexpr double kTargetRecall = 0.982;
-constexpr float kMinScanWidth = 0.4F;
-constexpr float kMaxScanWidth = 1.3F;
-constexpr float kScanWidthFactor = 1.08F;
-// Ends the sampling in a segment where searches are slow, such as one with a few huge products.
-constexpr std::uint64_t kMaxReferenceReadCount = 100 * kQueryCount;
+constexpr std::size_t kMinSampleCount = 96;
+constexpr std::size_t kMaxSampleCount = 384;
+constexpr std::size_t kRowsPerSample = 4096;
+// The share of a complete scan's hits that each class of queries must find.
+constexpr double kTargetRecall = 0.985;
+constexpr ScanWidths kMinWidths = {.cell_width = 4, .border_width = kUsualBorderWidth};
+constexpr ScanWidths kMaxWidths = {.cell_width = 16, .border_width = 1.5F};
+constexpr int kBisectionCount = 5;
+// A sample reads this many rows, from a range of the file that spans a few cells.
+constexpr std::size_t kLocalRowCount = 8;
+constexpr std::uint32_t kLocalRange = 4096;
+// A query is dropped if a complete scan costs more than this per row, as it does among near ties.
+constexpr index::WorkUnits kMaxWorkPerRow = 20;
 
-class SampleSearcher {
+// A search, and the result that it should have.
+struct Probe {
+  Vector vector;
+  std::optional<ProductId> excluded_product_id;
+  std::uint32_t limit = 10;
+  float min_score = -1;
+  std::size_t expected_count = 0;
+  float best_expected_score = 0;
+  float worst_expected_score = 0;
+};
+
+// The query classes that one range of rows yields.
+struct Sample {
+  Probe stored_row;  // With its own product excluded.
+  Probe new_item;    // Distributed like the rows around it, but a copy of none.
+  // These expect one hit, just above min_score.
+  Probe nearest_neighbor;
+  Probe new_photo;  // Of a stored item.
+};
+
+class Calibrator {
  public:
-  explicit SampleSearcher(ColdSegment& segment)
-      : segment_(segment), position_(segment.get_file().header.max_position) {}
+  Calibrator(const ColdSegment& segment, std::size_t thread_count)
+      : segment_(segment),
+        row_count_(segment.get_file().header.graph_row_count),
+        thread_count_(thread_count),
+        samples_(std::clamp(row_count_ / kRowsPerSample, kMinSampleCount, kMaxSampleCount)) {}
 
-  // Delisting keeps the search from reading the row's own page, whose edges are the answer.
-  Result<index::HitCollector> search_neighbors(const ImageRow& row) {
-    const std::span product_ids(&row.product_id, 1);
-    RETURN_IF_ERROR(segment_.apply_changes(RowChange::kDelistProduct, product_ids, ++position_));
-    const auto visibility = MerchantFilter::make_unrestricted();
-    const index::SearchQuery query{.vector = decode_half_vector(row.vector),
-                                   .visibility = &visibility};
-    index::HitCollector hits(query.limit, query.group_by_product);
-    index::SearchTarget target{&segment_};
-    read_count_ += search_segments(query, {&target, 1}, hits).page_read_count;
-    RETURN_IF_ERROR(target.status);
-    RETURN_IF_ERROR(segment_.apply_changes(RowChange::kRelistProduct, product_ids, ++position_));
-    return hits;
+  Result<ScanWidths> find_widths() {
+    RETURN_IF_ERROR(run_tasks(thread_count_, samples_.size(),
+                              [&](std::size_t index) { return draw_sample(index); }));
+    ScanWidths widths = kMinWidths;
+    RETURN_IF_ERROR(raise_width(&Sample::stored_row, &ScanWidths::cell_width, widths));
+    RETURN_IF_ERROR(raise_width(&Sample::new_item, &ScanWidths::cell_width, widths));
+    RETURN_IF_ERROR(raise_width(&Sample::new_photo, &ScanWidths::border_width, widths));
+    RETURN_IF_ERROR(raise_width(&Sample::nearest_neighbor, &ScanWidths::border_width, widths));
+    return widths;
   }
 
-  std::uint64_t get_read_count() const { return read_count_; }
-
  private:
-  ColdSegment& segment_;
-  LogPosition position_;
-  std::uint64_t read_count_ = 0;
+  Result<std::vector<StoredRow>> read_local_rows(std::uint64_t seed) const {
+    const ResidentSections& resident = segment_.get_file().resident;
+    const std::uint32_t first_row = mix_bits(seed) % row_count_;
+    std::vector<LookupEntry> entries;
+    for (seed = mix_bits(seed); entries.size() < kLocalRowCount; seed = mix_bits(seed)) {
+      const std::uint32_t row = (first_row + seed % kLocalRange) % row_count_;
+      if (!resident.is_padding(resident.get_tag(row))) entries.push_back({.row_index = row});
+    }
+    return segment_.get_file().read_rows(entries);
+  }
+
+  static void expect_one_hit(float score, Probe& probe) {
+    probe.limit = probe.expected_count = 1;
+    probe.worst_expected_score = probe.min_score = score - 0.05F * (1 - score) - 1e-4F;
+  }
+
+  Status draw_sample(std::size_t sample_index) {
+    ASSIGN_OR_RETURN(const std::vector<StoredRow> rows, read_local_rows(sample_index));
+    Vector row = decode_half_vector(rows[0].vector);
+    normalize_in_place(row);
+    Vector mean{};
+    Vector noise{};  // Has the covariance of the rows.
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const Vector vector = decode_half_vector(rows[index].vector);
+      add_scaled_vector(vector, 1.0F / kLocalRowCount, mean);
+      add_scaled_vector(vector, (index % 2 == 0 ? -1 : 1) / std::sqrt(float{kLocalRowCount}),
+                        noise);
+    }
+    Sample& sample = samples_[sample_index];
+    sample.stored_row = {.vector = row, .excluded_product_id = rows[0].hit.product_id};
+    RETURN_IF_ERROR(find_expected_hits(sample.stored_row));
+    if (sample.stored_row.expected_count > 0) {
+      sample.nearest_neighbor = sample.stored_row;
+      expect_one_hit(sample.stored_row.best_expected_score, sample.nearest_neighbor);
+    }
+    sample.new_photo.vector = row;
+    add_scaled_vector(noise, 0.5F, sample.new_photo.vector);
+    if (normalize_in_place(sample.new_photo.vector) > 0) {
+      expect_one_hit(compute_dot_product(row, sample.new_photo.vector), sample.new_photo);
+    }
+    sample.new_item.vector = mean;
+    add_scaled_vector(noise, 0.9F, sample.new_item.vector);
+    return normalize_in_place(sample.new_item.vector) > 0 ? find_expected_hits(sample.new_item)
+                                                          : Status();
+  }
+
+  Status search_probe(const Probe& probe, ScanWidths widths, index::WorkBudget* budget,
+                      index::HitCollector& hits) const {
+    index::SearchQuery query{.vector = probe.vector,
+                             .limit = probe.limit,
+                             .visibility = &visibility_,
+                             .min_score = probe.min_score,
+                             .budget = budget};
+    if (probe.excluded_product_id) query.excluded_product_ids = {&*probe.excluded_product_id, 1};
+    return search_with_widths(query, segment_, widths, hits);
+  }
+
+  Status find_expected_hits(Probe& probe) const {
+    const index::WorkUnits allowance = 1'000'000 + kMaxWorkPerRow * row_count_;
+    index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
+      return work <= allowance ? Status() : index::make_work_limit_error(work, allowance);
+    });
+    index::HitCollector hits(probe.limit, true);
+    const Status status = search_probe(probe, {kExhaustiveScanWidth, 0}, &budget, hits);
+    if (index::is_work_limit_error(status)) return {};
+    if (!status.ok() || hits.get_hits().empty()) return status;
+    probe.expected_count = hits.get_hits().size();
+    probe.best_expected_score = hits.get_hits().front().score;
+    probe.worst_expected_score = hits.get_hits().back().score;
+    return {};
+  }
+
+  // False if no probe of the class expects a hit, because nothing is known then.
+  Result<bool> reaches_target(Probe Sample::*query_class, ScanWidths widths) const {
+    std::atomic<std::size_t> expected_count = 0;
+    std::atomic<std::size_t> found_count = 0;
+    RETURN_IF_ERROR(run_tasks(thread_count_, samples_.size(), [&](std::size_t index) {
+      const Probe& probe = samples_[index].*query_class;
+      if (probe.expected_count == 0) return Status();
+      index::HitCollector hits(probe.limit, true);
+      RETURN_IF_ERROR(search_probe(probe, widths, nullptr, hits));
+      expected_count += probe.expected_count;
+      for (const index::Hit& hit : hits.get_hits()) {
+        if (hit.score >= probe.worst_expected_score) ++found_count;
+      }
+      return Status();
+    }));
+    return expected_count > 0 && found_count >= kTargetRecall * expected_count;
+  }
+
+  Status raise_width(Probe Sample::*query_class, float ScanWidths::*width,
+                     ScanWidths& widths) const {
+    ASSIGN_OR_RETURN(bool is_enough, reaches_target(query_class, widths));
+    if (is_enough) return {};
+    float low = widths.*width;
+    float high = kMaxWidths.*width;
+    for (int step = 0; step < kBisectionCount; ++step) {
+      widths.*width = std::sqrt(low * high);
+      ASSIGN_OR_RETURN(is_enough, reaches_target(query_class, widths));
+      (is_enough ? high : low) = widths.*width;
+    }
+    widths.*width = high;
+    return {};
+  }
+
+  const ColdSegment& segment_;
+  const std::size_t row_count_;
+  const std::size_t thread_count_;
+  const MerchantFilter visibility_ = MerchantFilter::make_unrestricted();
+  std::vector<Sample> samples_;
 };
 
 }  // namespace
 
-Result<float> calibrate_scan_width(ColdSegment& segment, std::span<const ImageRow> rows) {
-  if (segment.is_scanned_exhaustively()) return kMaxScanWidth;
-  SampleSearcher searcher(segment);
-  segment.set_scan_width(kMaxScanWidth);
-  std::vector<std::pair<const ImageRow*, float>> samples;
-  std::size_t expected_count = 0;
-  for (std::size_t index = 0;
-       index < kQueryCount && searcher.get_read_count() < kMaxReferenceReadCount; ++index) {
-    const ImageRow& row = rows[mix_bits(index) % rows.size()];
-    const KeyRange product{row.product_id, row.product_id};
-    const LookupTable products = segment.get_file().get_lookup_table(kByProduct);
-    if (row.is_delisted != 0 || products.select_pages({&product, 1}).size() > 2) continue;
-    ASSIGN_OR_RETURN(const index::HitCollector hits, searcher.search_neighbors(row));
-    samples.emplace_back(&row, hits.get_score_bound());
-    expected_count += hits.get_hits().size();
-  }
-  if (samples.empty()) return kMaxScanWidth;
-  for (float width = kMinScanWidth; width < kMaxScanWidth; width *= kScanWidthFactor) {
-    segment.set_scan_width(width);
-    std::size_t found_count = 0;
-    for (const auto& [row, score_bound] : samples) {
-      ASSIGN_OR_RETURN(const index::HitCollector hits, searcher.search_neighbors(*row));
-      for (const index::Hit& hit : hits.get_hits()) found_count += hit.score >= score_bound;
-    }
-    if (found_count >= kTargetRecall * expected_count) return width;
-  }
-  return kMaxScanWidth;
+Result<ScanWidths> calibrate_scan_widths(const ColdSegment& segment, std::size_t thread_count) {
+  if (is_scanned_exhaustively(segment.get_file())) return kMaxWidths;
+  return Calibrator(segment, thread_count).find_widths();
 }
 
 }  // namespace kestrel::cold

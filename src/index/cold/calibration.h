@@ -2,15 +2,18 @@
 // data, which a single query cannot estimate reliably.
 #pragma once
 
-#include <span>
-
 #include "index/cold/cold_segment.h"
 
 namespace kestrel::cold {
 
-// Searches for a sample of `rows`, the rows of `segment`, each with its own product hidden. Returns
-// the lowest scan width that finds nearly all that a very wide scan finds. Deterministic. Changes
-// the listing state and the scan width of `segment`, which the caller then discards.
-Result<float> calibrate_scan_width(ColdSegment& segment, std::span<const ImageRow> rows);
+// True if the segment is so small that every search of it is exhaustive.
+inline bool is_scanned_exhaustively(const SegmentFile& file) {
+  return file.header.graph_row_count <= 32'768;
+}
+
+// Derives several classes of queries from a sample of the segment's rows. Returns the lowest widths
+// with which each class finds nearly all that a scan of every cell finds. The result does not
+// depend on `thread_count`.
+Result<ScanWidths> calibrate_scan_widths(const ColdSegment& segment, std::size_t thread_count);
 
 }  // namespace kestrel::cold

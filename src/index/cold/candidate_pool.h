@@ -1,100 +1,94 @@
-// The unread rows of one search that may still enter its result.
+// The unread rows of one search that may still enter its result, and the choice of pages to read.
+//
+// Before any read, the candidates' estimates stand in for hits and give a provisional score bound.
+// It can be too high, for example if several candidates turn out to be one product. The pool
+// notices that at the end, and the search is then repeated with more provisional hits.
 #pragma once
 
-#include <algorithm>
-#include <cmath>
-#include <cstdint>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <limits>
 #include <vector>
+
+#include "index/common/hit_collector.h"
 
 namespace kestrel::cold {
 
 inline constexpr float kLowestScore = -std::numeric_limits<float>::infinity();
 
 struct Candidate {
-  float upper_bound;  // The estimate plus a multiple of its standard deviation.
   float estimate;
-  std::uint32_t row_index;
+  float deviation;  // The standard deviation of `estimate`, times the search's effort.
+  // Rows with equal keys belong to one product. For a large product, this is its ID.
+  std::uint64_t product_key;
+  MerchantId merchant_id;
   std::uint32_t target_index;
+  std::uint32_t row_index;
+  std::uint32_t page_index;
+  // If not 0, older copies follow this row, and this many are the next candidates.
+  std::uint32_t next_copy_count;
+  bool may_fail_filter;
 };
 
-// Keeps at least the `capacity` candidates with the highest upper bounds. Not thread-safe.
+// Borrows `query` and `hits`. Not thread-safe.
 class CandidatePool {
  public:
-  explicit CandidatePool(std::size_t capacity) : initial_capacity_(capacity), capacity_(capacity) {}
+  // A candidate is kept while its estimate is within this many deviations of the bound.
+  static constexpr float kMaxDeviationCount = 3;
 
-  // A candidate with a lower upper bound is not kept.
-  float get_threshold() const { return std::max(score_bound_, overflow_bound_); }
-  // True if a candidate that would probably enter the result was dropped for lack of capacity.
-  bool has_overflowed() const { return max_dropped_estimate_ > score_bound_; }
-  // Multiplies the margin of new candidates. Among near ties every hit lies at the score bound,
-  // where
-  // the usual margin misses the most.
-  float get_margin_factor() const {
-    return capacity_ > initial_capacity_ ? kNearTieMarginFactor : 1;
+  CandidatePool(const index::SearchQuery& query, const index::HitCollector& hits);
+
+  // The score that a row must reach. It is provisional, and slightly below predict_score_bound().
+  float get_admission_bound() const { return admission_bound_; }
+  // Returns the score that the worst hit will probably have once the candidates are read.
+  float predict_score_bound() const;
+  // True if min_score ends the result, so that no other hit would replace a missed one.
+  bool is_bounded_by_min_score() const {
+    return query_.min_score > kLowestScore && predict_score_bound() == query_.min_score;
   }
-  const std::vector<Candidate>& get_candidates() const { return candidates_; }
-
-  void add_candidate(const Candidate& candidate) {
-    if (candidate.upper_bound < get_threshold()) return;
-    candidates_.push_back(candidate);
-    if (candidates_.size() >= capacity_ + capacity_ / 2) prune_or_grow();
+  // Returns how many hits the result will probably have.
+  std::size_t count_likely_hits() const {
+    return std::min<std::size_t>(provisional_hits_.get_hits().size(), query_.limit);
   }
 
-  // Drops the candidates that cannot reach `score_bound`.
-  void raise_score_bound(float score_bound) {
-    score_bound_ = score_bound;
-    std::erase_if(candidates_,
-                  [&](const Candidate& other) { return other.upper_bound < score_bound; });
-  }
+  void add_candidate(const Candidate& candidate);
+  // True if the candidates yield no useful bound, so that the scan should pause for a read.
+  bool needs_early_read() const { return needs_early_read_; }
 
-  // Offers the candidates to accept(candidate), best first, and removes them until it returns
-  // false.
-  template <typename Predicate>
-  void take_candidates(const Predicate& accept) {
-    std::ranges::sort(candidates_, RanksBefore());
-    candidates_.erase(candidates_.begin(), std::ranges::find_if_not(candidates_, accept));
-  }
+  // Removes and returns the candidates of the next I/O round, which lie on at most `max_page_count`
+  // pages. Empty if no candidate is likely enough to be a hit. Call update_bounds after the reads.
+  std::vector<Candidate> take_candidates(std::size_t max_page_count);
+  // Reports the exact score of a passing row.
+  void record_score(std::uint64_t product_key, float score);
+  void update_bounds();
+
+  // Returns true, and starts over with a lower admission bound, if rows were rejected by a bound
+  // that the hits did not reach.
+  bool restart_if_bound_was_missed();
 
  private:
-  struct RanksBefore {
-    // Of two rows with the same vector, the newer one has the lower index.
-    bool operator()(const Candidate& left, const Candidate& right) const {
-      return left.upper_bound != right.upper_bound ? left.upper_bound > right.upper_bound
-                                                   : left.row_index < right.row_index;
-    }
-  };
+  float get_exact_bound() const { return std::max(hits_.get_score_bound(), query_.min_score); }
+  // True if the candidate needs no read, whatever the bound is.
+  bool is_superseded(const Candidate& candidate) const;
+  void add_provisional_hit(const Candidate& candidate);
+  void prune_candidates();
+  // Returns how many deviations below the predicted bound a candidate is still worth a read.
+  float choose_deviation_count(float predicted_bound, float deviation) const;
 
-  void prune_or_grow() {
-    std::ranges::nth_element(candidates_, candidates_.begin() + capacity_, RanksBefore());
-    const float cutoff = candidates_[capacity_].upper_bound;
-    // Among near ties, few candidates are clearly better than those that would be dropped.
-    const std::size_t better_count = std::ranges::count_if(
-        candidates_, [&](const Candidate& other) { return other.estimate >= cutoff; });
-    if (better_count < initial_capacity_ / 4 && capacity_ < kMaxGrowthFactor * initial_capacity_) {
-      const float previous_factor = get_margin_factor();
-      capacity_ *= 2;
-      for (Candidate& other : candidates_) {
-        other.upper_bound =
-            std::lerp(other.estimate, other.upper_bound, get_margin_factor() / previous_factor);
-      }
-      return;
-    }
-    overflow_bound_ = std::max(overflow_bound_, cutoff);
-    for (; candidates_.size() > capacity_; candidates_.pop_back()) {
-      max_dropped_estimate_ = std::max(max_dropped_estimate_, candidates_.back().estimate);
-    }
-  }
-
-  static constexpr std::size_t kMaxGrowthFactor = 8;
-  static constexpr float kNearTieMarginFactor = 1.6F;
-
-  const std::size_t initial_capacity_;
-  std::size_t capacity_;
+  const index::SearchQuery& query_;
+  const index::HitCollector& hits_;
+  std::uint32_t provisional_limit_;
+  index::HitCollector provisional_hits_;  // The hits, and the best candidates.
+  float admission_bound_ = kLowestScore;
+  // The hits must reach this, or a row that was not admitted may belong to the result.
+  float required_bound_ = kLowestScore;
   std::vector<Candidate> candidates_;
-  float score_bound_ = kLowestScore;
-  float overflow_bound_ = kLowestScore;
-  float max_dropped_estimate_ = kLowestScore;
+  std::size_t next_prune_size_ = 0;
+  bool needs_early_read_ = false;
+  std::uint32_t round_count_ = 0;
+  absl::flat_hash_set<std::uint64_t> taken_pages_;
+  absl::flat_hash_map<std::uint64_t, float> scores_by_product_key_;
 };
 
 }  // namespace kestrel::cold

@@ -3,74 +3,114 @@
 namespace kestrel::cold {
 namespace {
 
-// A group's cells spread around its centroid, so it is opened somewhat before its own gap.
-constexpr float kGroupGapWeight = 0.75F;
+constexpr std::uint32_t kGroupFlag = 1U << 31;
+constexpr float kRemovedDistance = 2 * kUnboundedDistance;
+// A group has far more rows than a cell, so its most extreme one lies at a smaller angle.
+constexpr float kGroupWidthFactor = 1.8F;
+// A query that was rounded differently from the stored vector may rank its cell slightly lower.
+constexpr std::size_t kScannedHomeCellCount = kHomeCellCount + 2;
+// The error of a centroid's distance, from the 8-bit query: 4 standard deviations, and a bound.
+constexpr float kLikelyDistanceError = 0.003F;
+constexpr float kMaxDistanceError = 0.032F;
 
 }  // namespace
 
-CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query)
-    : tree_(tree), query_(query), group_keys_(tree.group_tiles.size() * simd::kCentroidsPerTile) {
-  simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
-  next_group_key_ = simd::find_next_key(group_keys_, 0);
-  group_origin_ = simd::get_key_distance(next_group_key_);
-  for (std::size_t count = 0; count < kHomeGroupCount && simd::is_valid_key(next_group_key_);
-       ++count)
-    open_next_group();
-  if (!open_groups_.empty()) cell_origin_ = get_next_cell_gap();
+CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query,
+                           float scan_width)
+    : tree_(tree),
+      query_(query),
+      scan_width_(scan_width),
+      distance_error_(scan_width >= kExhaustiveScanWidth ? kMaxDistanceError
+                                                         : kLikelyDistanceError),
+      group_distances_(tree.group_tiles.size() * simd::kCentroidsPerTile),
+      scored_centroid_count_(group_distances_.size()) {
+  std::vector<simd::CentroidKey> group_keys(group_distances_.size());
+  simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys.data());
+  simd::estimate_min_distances(group_keys.data(), tree.group_extents,
+                               scan_width * kGroupWidthFactor, distance_error_,
+                               group_distances_.data());
+  for (auto key = simd::find_next_key(group_keys, 0);
+       simd::is_valid_key(key) && home_groups_.size() < kHomeGroupCount;
+       key = simd::find_next_key(group_keys, key + 1)) {
+    const std::uint32_t group = home_groups_.emplace_back(simd::get_key_index(key));
+    group_distances_[group] = kRemovedDistance;
+    score_cells(group);
+  }
+  const simd::CentroidKey nearest_key = simd::find_next_key(cell_keys_, 0);
+  if (simd::is_valid_key(nearest_key)) {
+    const float distance = cell_distances_[simd::get_key_index(nearest_key)];
+    home_distance_ = std::clamp(distance, 0.0F, simd::get_key_distance(nearest_key));
+  }
 }
 
-float CellFrontier::get_next_group_gap() const {
-  if (!simd::is_valid_key(next_group_key_)) return kInfiniteDistance;
-  return (simd::get_key_distance(next_group_key_) - group_origin_) * kGroupGapWeight;
-}
-
-float CellFrontier::get_next_cell_gap() const {
-  if (open_groups_.empty()) return kInfiniteDistance;
-  return compute_gap(simd::get_key_distance(open_groups_.top().next_key));
+void CellFrontier::score_cells(std::uint32_t group) {
+  const auto tiles = tree_.get_cell_tiles(group);
+  const std::size_t first_index = cell_keys_.size();
+  cell_keys_.resize(first_index + tiles.size() * simd::kCentroidsPerTile);
+  cell_distances_.resize(cell_keys_.size());
+  simd::compute_centroid_keys(query_, tiles, first_index, cell_keys_.data() + first_index);
+  simd::estimate_min_distances(cell_keys_.data() + first_index, tree_.get_cell_extents(group),
+                               scan_width_, distance_error_, cell_distances_.data() + first_index);
+  scored_centroid_count_ += tiles.size() * simd::kCentroidsPerTile;
 }
 
 std::span<const std::uint32_t> CellFrontier::pop_home_cells() {
-  popped_cells_.clear();
-  while (popped_cells_.size() < kHomeCellCount && !open_groups_.empty()) pop_next_cell();
-  return popped_cells_;
-}
-
-std::span<const std::uint32_t> CellFrontier::pop_cells(std::size_t max_count, float max_gap) {
-  popped_cells_.clear();
-  while (popped_cells_.size() < max_count && get_next_gap() < max_gap) {
-    if (get_next_group_gap() < get_next_cell_gap()) {
-      open_next_group();
-    } else {
-      pop_next_cell();
+  for (auto key = simd::find_next_key(cell_keys_, 0);
+       simd::is_valid_key(key) && popped_cells_.size() < kScannedHomeCellCount;
+       key = simd::find_next_key(cell_keys_, key + 1)) {
+    std::uint32_t index = simd::get_key_index(key);
+    cell_distances_[index] = kRemovedDistance;
+    for (const std::uint32_t group : home_groups_) {
+      const std::size_t slot_count = tree_.get_cell_tiles(group).size() * simd::kCentroidsPerTile;
+      if (index < slot_count) {
+        popped_cells_.push_back(tree_.groups[group].first_cell + index);
+        break;
+      }
+      index -= slot_count;
     }
   }
   return popped_cells_;
 }
 
-void CellFrontier::open_next_group() {
-  const std::uint32_t group_index = simd::get_key_index(next_group_key_);
-  next_group_key_ = simd::find_next_key(group_keys_, next_group_key_ + 1);
-  const auto tiles = tree_.get_cell_tiles(group_index);
-  const OpenGroup group{
-      .first_key_index = static_cast<std::uint32_t>(cell_keys_.size()),
-      .key_count = static_cast<std::uint32_t>(tiles.size() * simd::kCentroidsPerTile),
-      .first_cell = tree_.groups[group_index].first_cell};
-  cell_keys_.resize(group.first_key_index + group.key_count);
-  simd::compute_centroid_keys(query_, tiles, 0, cell_keys_.data() + group.first_key_index);
-  queue_group(group, 0);
+void CellFrontier::queue_range(std::span<const float> distances, std::uint32_t first_id,
+                               float max_distance) {
+  // A branch here would be unpredictable.
+  near_indexes_.resize(std::max(near_indexes_.size(), distances.size()));
+  std::size_t near_count = 0;
+  for (std::uint32_t index = 0; index < distances.size(); ++index) {
+    near_indexes_[near_count] = index;
+    near_count += distances[index] <= max_distance ? 1 : 0;
+  }
+  for (const std::uint32_t index : std::span(near_indexes_).first(near_count)) {
+    queue_.push_item(distances[index], first_id + index);
+  }
 }
 
-void CellFrontier::pop_next_cell() {
-  const OpenGroup group = open_groups_.top();
-  open_groups_.pop();
-  queue_group(group, group.next_key + 1);
-  popped_cells_.push_back(group.first_cell + simd::get_key_index(group.next_key));
+void CellFrontier::queue_clusters(float max_distance) {
+  queue_range(group_distances_, kGroupFlag, max_distance);
+  std::span<const float> distances = cell_distances_;
+  for (const std::uint32_t group : home_groups_) {
+    const std::size_t slot_count = tree_.get_cell_tiles(group).size() * simd::kCentroidsPerTile;
+    queue_range(distances.first(slot_count), tree_.groups[group].first_cell, max_distance);
+    distances = distances.subspan(slot_count);
+  }
 }
 
-void CellFrontier::queue_group(OpenGroup group, simd::CentroidKey min_key) {
-  group.next_key =
-      simd::find_next_key({cell_keys_.data() + group.first_key_index, group.key_count}, min_key);
-  if (simd::is_valid_key(group.next_key)) open_groups_.push(group);
+std::span<const std::uint32_t> CellFrontier::pop_cells(std::size_t max_count, float distance,
+                                                       float max_distance) {
+  popped_cells_.clear();
+  // Opened groups count too, so that the work of a call is bounded.
+  for (std::size_t count = 0; count < max_count && get_next_distance() <= distance; ++count) {
+    const std::uint32_t id = queue_.pop_item();
+    if ((id & kGroupFlag) == 0) {
+      popped_cells_.push_back(id);
+      continue;
+    }
+    cell_keys_.clear();
+    score_cells(id - kGroupFlag);
+    queue_range(cell_distances_, tree_.groups[id - kGroupFlag].first_cell, max_distance);
+  }
+  return popped_cells_;
 }
 
 }  // namespace kestrel::cold

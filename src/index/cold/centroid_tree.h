@@ -23,9 +23,17 @@ struct CentroidTree {
             cell_tiles.data() + groups[group + 1].first_tile};
   }
 
+  std::span<const simd::ExtentTile> get_cell_extents(std::size_t group) const {
+    return {cell_extents.data() + groups[group].first_tile,
+            cell_extents.data() + groups[group + 1].first_tile};
+  }
+
   simd::HugeArray<simd::CentroidTile> group_tiles;
   simd::HugeArray<simd::CentroidTile> cell_tiles;
   simd::HugeArray<CellGroup> groups;  // Ends with a sentinel.
+  // One per tile. Empty until the cells are encoded.
+  simd::HugeArray<simd::ExtentTile> group_extents;
+  simd::HugeArray<simd::ExtentTile> cell_extents;
 };
 
 }  // namespace kestrel::cold

@@ -24,7 +24,7 @@ constexpr std::size_t kPrefetchDistance = 8;
 constexpr std::size_t kMaxJointVectorCount = 16;
 
 // The cells that may hold one vector, nearest first. Missing entries repeat the last cell.
-struct HomeCells {
+struct NearestCells {
   std::array<std::uint32_t, kHomeCellCount> cells;
   std::array<float, kHomeCellCount> distances;
 };
@@ -122,8 +122,8 @@ void pack_cell_tiles(std::span<const Vector> centroids, CentroidTree& tree) {
 }
 
 // `keys` is scratch space.
-HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
-                          std::vector<CentroidKey>& keys) {
+NearestCells find_nearest_cells(const CentroidTree& tree, const Int8Vector& vector,
+                                std::vector<CentroidKey>& keys) {
   const simd::CentroidQuery query(vector);
   keys.clear();
   append_keys(query, tree.group_tiles, keys);
@@ -139,7 +139,7 @@ HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
     first_indexes.push_back(keys.size());
     append_keys(query, tree.get_cell_tiles(group), keys);
   }
-  HomeCells home{};
+  NearestCells nearest{};
   CentroidKey key = simd::find_next_key(keys, 0);
   for (std::size_t rank = 0; rank < kHomeCellCount; ++rank) {
     if (rank > 0) {
@@ -149,46 +149,48 @@ HomeCells find_home_cells(const CentroidTree& tree, const Int8Vector& vector,
     const std::uint32_t index = simd::get_key_index(key);
     const auto slot =
         std::ranges::count_if(first_indexes, [&](auto first) { return first <= index; }) - 1;
-    home.cells[rank] = tree.groups[groups[slot]].first_cell + index - first_indexes[slot];
-    home.distances[rank] = simd::get_key_distance(key);
+    nearest.cells[rank] = tree.groups[groups[slot]].first_cell + index - first_indexes[slot];
+    nearest.distances[rank] = simd::get_key_distance(key);
   }
-  return home;
+  return nearest;
 }
 
 // Visits the vectors in `order`, which keeps the tiles of neighboring groups in the CPU cache.
 void rank_cells(Vectors vectors, std::span<const std::uint32_t> order, const CentroidTree& tree,
-                std::size_t thread_count, std::span<HomeCells> homes) {
+                std::size_t thread_count, std::span<NearestCells> nearest_cells) {
   run_in_parallel(thread_count, order.size(), kChunkSize, [&](auto begin, auto end, auto) {
     std::vector<CentroidKey> keys;
     for (std::size_t index = begin; index < end; ++index) {
       __builtin_prefetch(&vectors[order[std::min(index + kPrefetchDistance, end - 1)]]);
-      __builtin_prefetch(&homes[order[index]]);
-      homes[order[index]] = find_home_cells(tree, vectors[order[index]], keys);
+      __builtin_prefetch(&nearest_cells[order[index]]);
+      nearest_cells[order[index]] = find_nearest_cells(tree, vectors[order[index]], keys);
     }
   });
 }
 
-// Returns the home cell of members[0] that the most members share, then the nearest one in total.
+// Returns the candidate cell of members[0] that the most members share, then the nearest one in
+// total.
 std::uint32_t choose_common_cell(std::span<const std::uint32_t> members,
-                                 std::span<const HomeCells> homes) {
-  std::pair<int, float> best_merit{0, 0};
+                                 std::span<const NearestCells> nearest_cells) {
+  std::pair<int, float> best_score{0, 0};
   std::uint32_t best_cell = 0;
-  for (const std::uint32_t cell : homes[members[0]].cells) {
-    std::pair<int, float> merit{0, 0};
+  for (const std::uint32_t cell : nearest_cells[members[0]].cells) {
+    std::pair<int, float> score{0, 0};
     for (const std::uint32_t member : members) {
-      const HomeCells& home = homes[member];
-      const std::size_t rank = std::ranges::find(home.cells, cell) - home.cells.begin();
-      if (rank < kHomeCellCount) merit = {merit.first + 1, merit.second - home.distances[rank]};
+      const NearestCells& nearest = nearest_cells[member];
+      const std::size_t rank = std::ranges::find(nearest.cells, cell) - nearest.cells.begin();
+      if (rank < kHomeCellCount) score = {score.first + 1, score.second - nearest.distances[rank]};
     }
-    if (merit > best_merit) {
-      best_merit = merit;
+    if (score > best_score) {
+      best_score = score;
       best_cell = cell;
     }
   }
   return best_cell;
 }
 
-void assign_products(std::span<const ProductId> product_ids, std::span<const HomeCells> homes,
+void assign_products(std::span<const ProductId> product_ids,
+                     std::span<const NearestCells> nearest_cells,
                      std::span<std::uint32_t> cell_indexes) {
   std::vector<std::pair<ProductId, std::uint32_t>> order(product_ids.size());
   for (std::uint32_t index = 0; index < order.size(); ++index) {
@@ -204,10 +206,11 @@ void assign_products(std::span<const ProductId> product_ids, std::span<const Hom
       members.push_back(entry->second);
     }
     while (!members.empty()) {
-      const std::uint32_t cell = choose_common_cell(members, homes);
+      const std::uint32_t cell = choose_common_cell(members, nearest_cells);
       for (const std::uint32_t member : members) cell_indexes[member] = cell;
-      std::erase_if(members,
-                    [&](auto member) { return std::ranges::count(homes[member].cells, cell) > 0; });
+      std::erase_if(members, [&](auto member) {
+        return std::ranges::count(nearest_cells[member].cells, cell) > 0;
+      });
     }
   }
 }
@@ -241,11 +244,11 @@ Clustering cluster_vectors(Vectors vectors, std::span<const ProductId> product_i
   clustering.cell_count = centroids.size();
   clustering.cell_indexes.resize(vectors.size());
 
-  simd::HugeArray<HomeCells> homes(vectors.size());
+  simd::HugeArray<NearestCells> nearest_cells(vectors.size());
 
   pack_cell_tiles(centroids, tree);
-  rank_cells(vectors, groups.get_all_members(), tree, thread_count, homes);
-  assign_products(product_ids, homes, clustering.cell_indexes);
+  rank_cells(vectors, groups.get_all_members(), tree, thread_count, nearest_cells);
+  assign_products(product_ids, nearest_cells, clustering.cell_indexes);
   return clustering;
 }
 

@@ -3,169 +3,211 @@
 namespace kestrel::cold {
 namespace {
 
-// The pool's threshold is refreshed after this many codes.
-constexpr std::uint32_t kMaxRangeRowCount = 64;
-constexpr std::size_t kPrefetchRowCount = 256;
-
+// The first stage misses 2% of the rows at the admission bound, and about 0.1% of the hits.
+constexpr float kSignDeviationCount = 2.1F;
+// See CandidatePool::is_bounded_by_min_score.
+constexpr float kMinScoreSignDeviationCount = 4;
+// The pool's bound is refreshed after this many rows of the first and of the second stage.
+constexpr std::uint32_t kMaxRangeRowCount = 512;
+constexpr std::size_t kMaxPendingRowCount = 128;
 constexpr std::size_t kSeenBlockTableSize = 2048;
-constexpr std::uint32_t kMinCopyBatchSize = 16;
-// A row whose estimate is within this many deviations of 1 may be the query's own vector, and is
-// read even if the bound is close to 1. That margin is far below 1 - kMinIdenticalEstimate.
-constexpr float kIdenticalDeviationCount = 7;
-constexpr float kMinIdenticalEstimate = 0.96F;
+
+constexpr index::WorkUnits kCellCost = 100;
+constexpr index::WorkUnits kTagCost = 4;
+constexpr index::WorkUnits kMagnitudeCost = 15;
+constexpr index::WorkUnits kCandidateCost = 60;
 
 // g++ deletes calls to a function that only prefetches, unless it inlines them first.
-[[gnu::always_inline]] inline void prefetch_codes(std::span<const simd::CodeBlock> blocks) {
-  const std::string_view bytes = view_array_bytes(blocks);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
-    __builtin_prefetch(&bytes[offset]);
+[[gnu::always_inline]] inline void prefetch_bytes(const void* address, std::size_t size) {
+  for (std::size_t offset = 0; offset < size + 63; offset += 64) {
+    __builtin_prefetch(static_cast<const char*>(address) + std::min(offset, size));
   }
-  __builtin_prefetch(&bytes.back());
-}
-
-// Returns the blocks from the one that holds `first_row`.
-std::span<const simd::CodeBlock> get_blocks(const ResidentSections& resident,
-                                            std::uint32_t first_row,
-                                            std::uint32_t row_count = kRowsPerBlock) {
-  return {&resident.code_blocks[first_row / kRowsPerBlock], row_count / kRowsPerBlock};
-}
-
-[[gnu::always_inline]] inline void prefetch_cell(const Cell& cell) {
-  __builtin_prefetch(&cell.direction);
-  __builtin_prefetch(&cell.row_count);
 }
 
 }  // namespace
 
-CodeScanner::CodeScanner(const ResidentSections& resident, const Vector& query,
-                         float deviation_count, std::uint32_t target_index, SegmentFilter& filter,
-                         CandidatePool& pool, ScanCounters& counters)
-    : resident_(resident),
-      centroid_query_(simd::quantize_query(query)),
-      query_(resident.quantizer[0].quantize_query(query)),
-      deviation_count_(deviation_count),
-      identical_margin_(kIdenticalDeviationCount * query_.compute_deviation(1)),
+CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& query,
+                         float margin_factor, std::uint32_t target_index,
+                         const SegmentFilter& filter, CandidatePool& pool)
+    : row_format_(file.header.row_format),
+      resident_(file.resident),
+      quantizer_(resident_.quantizer[0]),
+      query_(query),
+      rotated_query_(convert_to_fixed_point(quantizer_.rotate_vector(query.vector))),
+      codes_{resident_.centroids.data(), resident_.signs.data(), resident_.magnitudes.data(),
+             quantizer_.fine_bytes, quantizer_.levels},
+      margin_factor_(margin_factor),
       target_index_(target_index),
       filter_(filter),
       pool_(pool),
-      counters_(counters),
-      is_cell_scanned_(resident.cells.size()) {}
+      is_cell_scanned_(resident_.cells.size()) {}
 
-float CodeScanner::compute_margin(float score) const {
-  return deviation_count_ * pool_.get_margin_factor() * query_.compute_deviation(score);
+[[gnu::always_inline]] inline void CodeScanner::prefetch_cell(std::uint32_t cell_index) const {
+  const Cell& cell = resident_.cells[cell_index];
+  const std::size_t row_count = std::min(cell.row_count, kMaxRangeRowCount);
+  prefetch_bytes(&resident_.signs[cell.first_row], row_count * sizeof(simd::SignCode));
+  prefetch_bytes(&resident_.norms[cell.first_row], row_count);
 }
 
-simd::CodeThreshold CodeScanner::make_threshold(std::uint32_t cell_index) {
-  CentroidScore& cached = centroid_scores_[cell_index % centroid_scores_.size()];
-  if (cached.cell_index != cell_index) {
+[[gnu::always_inline]] inline void CodeScanner::prefetch_code(
+    const simd::CodeLocation& location) const {
+  const std::size_t byte_count = quantizer_.get_magnitude_bytes();
+  __builtin_prefetch(&resident_.magnitudes[location.row_index * byte_count]);
+  __builtin_prefetch(&resident_.magnitudes[(location.row_index + 1) * byte_count]);
+}
+
+void CodeScanner::scan_cells(std::span<const std::uint32_t> cell_indexes, bool are_home_cells) {
+  for (const std::uint32_t cell_index : cell_indexes) {
+    __builtin_prefetch(&resident_.cells[cell_index]);
+    __builtin_prefetch(&resident_.centroids[cell_index].components[0]);
+    __builtin_prefetch(&resident_.centroids[cell_index].components[kDimension / 2]);
+  }
+  if (!cell_indexes.empty()) prefetch_cell(cell_indexes[0]);
+  // The exponent keeps the first stage selective at a high effort.
+  const float deviation_count =
+      (pool_.is_bounded_by_min_score() ? kMinScoreSignDeviationCount : kSignDeviationCount) *
+      std::pow(margin_factor_, 0.7F);
+  std::array<std::uint32_t, kMaxRangeRowCount + simd::kCodePaddingCount> matches;
+  for (std::size_t index = 0; index < cell_indexes.size(); ++index) {
+    if (index + 1 < cell_indexes.size()) prefetch_cell(cell_indexes[index + 1]);
+    const std::uint32_t cell_index = cell_indexes[index];
     const Cell& cell = resident_.cells[cell_index];
-    cached = {cell_index, cell.length * simd::compute_cosine(centroid_query_, cell.direction)};
-  }
-  const float min_score = pool_.get_threshold();
-  const float margin = compute_margin(min_score);
-  return {
-      .centroid_score = cached.score,
-      .margin = min_score < kMinIdenticalEstimate ? margin : std::max(margin, identical_margin_),
-      .min_score = min_score};
-}
-
-float CodeScanner::compute_upper_bound(const simd::CodeMatch& match) const {
-  const float scale = simd::decode_scale(match.tag);
-  if (const float bound = match.estimate + scale * identical_margin_; bound >= 1) return bound;
-  return match.estimate + scale * compute_margin(match.estimate);
-}
-
-void CodeScanner::add_best_match(std::span<const simd::CodeMatch> matches) {
-  const simd::CodeMatch* best = nullptr;
-  for (const simd::CodeMatch& match : matches) {
-    if (best != nullptr && match.estimate <= best->estimate) continue;
-    const auto tag = std::bit_cast<RowTag>(match.tag);
-    if (filter_.may_pass(match.index, tag)) {
-      best = &match;
-    } else if (tag.has_older_copy) {
-      add_older_copies(match.index, match.estimate, compute_upper_bound(match));
+    is_cell_scanned_[cell_index] = true;
+    for (std::uint32_t offset = 0; offset < cell.row_count; offset += kMaxRangeRowCount) {
+      const std::uint32_t first_row = cell.first_row + offset;
+      const simd::SignTest test = quantizer_.make_sign_test(
+          rotated_query_, resident_.centroids[cell_index], cell.norm_scale,
+          convert_to_distance(pool_.get_admission_bound()), deviation_count, are_home_cells);
+      const std::size_t match_count =
+          simd::scan_signs(test, &resident_.signs[first_row], &resident_.norms[first_row],
+                           std::min(kMaxRangeRowCount, cell.row_count - offset), matches.data());
+      const bool filters_first = is_filter_selective();
+      for (const std::uint32_t match : std::span(matches).first(match_count)) {
+        const simd::CodeLocation& location =
+            pending_rows_.emplace_back(first_row + match, cell_index);
+        if (filters_first) {
+          filter_.prefetch_row(location.row_index);
+        } else {
+          prefetch_code(location);
+        }
+      }
+      if (pending_rows_.size() >= kMaxPendingRowCount) score_pending_rows();
     }
+    code_count_ += cell.row_count;
+    work_ += kCellCost + cell.row_count * index::kScannedCodeCost;
   }
-  if (best == nullptr) {
-    ++counters_.rejected_block_count;
+  score_pending_rows();
+}
+
+void CodeScanner::remove_failing_rows() {
+  work_ += pending_rows_.size() * kTagCost;
+  std::erase_if(pending_rows_, [&](const simd::CodeLocation& location) {
+    const RowTag tag = resident_.get_tag(location.row_index);
+    if (!tag.has_older_copy && !filter_.may_pass(location.row_index, tag)) {
+      ++rejected_count_;
+      return true;
+    }
+    ++accepted_count_;
+    prefetch_code(location);
+    return false;
+  });
+}
+
+void CodeScanner::score_pending_rows() {
+  if (is_filter_selective()) remove_failing_rows();
+  products_.resize(pending_rows_.size());
+  simd::multiply_codes(rotated_query_, codes_, pending_rows_, products_.data());
+  const float max_distance = convert_to_distance(pool_.get_admission_bound());
+  for (std::size_t index = 0; index < pending_rows_.size(); ++index) {
+    const auto [row, cell] = pending_rows_[index];
+    auto [distance, deviation, may_be_identical] = quantizer_.estimate_distance(
+        products_[index], resident_.cells[cell].norm_scale.decode_norm(resident_.norms[row]));
+    deviation *= margin_factor_;
+    // Such a row is read whatever the bound is.
+    if (may_be_identical) deviation = std::max(deviation, distance);
+    if (distance - CandidatePool::kMaxDeviationCount * deviation > max_distance) continue;
+    filter_.prefetch_row(row);
+    estimates_.push_back({row, 1 - distance / 2, deviation / 2});
+  }
+  work_ += pending_rows_.size() * kMagnitudeCost;
+  pending_rows_.clear();
+  // The best rows come first, so that they raise the bound for the others.
+  if (estimates_.size() > query_.limit) {
+    std::ranges::nth_element(estimates_, estimates_.begin() + estimates_.size() / 4, std::greater(),
+                             &Estimate::score);
+  }
+  for (const Estimate& estimate : estimates_) add_estimate(estimate);
+  estimates_.clear();
+}
+
+void CodeScanner::add_estimate(const Estimate& estimate) {
+  if (estimate.score + CandidatePool::kMaxDeviationCount * estimate.deviation <
+      pool_.get_admission_bound()) {
     return;
   }
-
-  pool_.add_candidate({compute_upper_bound(*best), best->estimate, best->index, target_index_});
+  const RowTag tag = resident_.get_tag(estimate.row_index);
+  if (tag.has_older_copy) {
+    if (!expanded_graph_rows_.insert(estimate.row_index).second) return;
+    add_copies(estimate.row_index, query_.limit, estimate.score, estimate.deviation);
+  } else if (filter_.may_pass(estimate.row_index, tag)) {
+    ++accepted_count_;
+    add_candidate(estimate, tag, 0);
+  } else {
+    ++rejected_count_;
+  }
 }
 
-void CodeScanner::add_older_copies(std::uint32_t row_index, float estimate, float upper_bound) {
-  const std::uint32_t first_copy_row =
-      resident_.find_older_copy(resident_.find_graph_row(row_index));
-  row_index = resident_.find_older_copy(row_index);
-  // The batch grows with the copies already passed, so a long run takes few I/O rounds.
-  std::uint32_t remaining_count = kMinCopyBatchSize + (row_index - first_copy_row) / 2;
-  for (std::uint32_t last_page = 0; remaining_count > 0; ++row_index) {
+void CodeScanner::add_copies(std::uint32_t row_index, std::uint32_t count, float estimate,
+                             float deviation) {
+  const LargeProduct* previous_product = nullptr;
+  for (std::uint32_t remaining_count = count;; row_index = resident_.find_older_copy(row_index)) {
     const RowTag tag = resident_.get_tag(row_index);
-    if (filter_.may_pass(row_index, tag)) {
-      --remaining_count;
-      if (const std::uint32_t page = get_row_page_index(row_index); page != last_page) {
-        if (requested_pages_.contains(page)) return;  // That page continues the run itself.
-        pool_.add_candidate({upper_bound, estimate, row_index, target_index_});
-        last_page = page;
-      }
+    work_ += kTagCost;
+    const LargeProduct* const product = resident_.find_large_product(tag.owner_index);
+    if ((product == nullptr || product != previous_product) && filter_.may_pass(row_index, tag)) {
+      if (query_.group_by_product && !filter_.is_time_uncertain(tag)) previous_product = product;
+      // Each batch is twice as large, so a long run of copies takes few I/O rounds.
+      const bool ends_batch = --remaining_count == 0 && tag.has_older_copy;
+      add_candidate({row_index, estimate, deviation}, tag, ends_batch ? 2 * count : 0);
     }
-    if (!tag.has_older_copy) return;
+    if (remaining_count == 0 || !tag.has_older_copy) return;
   }
 }
 
-void CodeScanner::scan_range(const CodeRange& range) {
-  std::array<simd::CodeMatch, kMaxRangeRowCount> matches;
-  const std::size_t match_count =
-      simd::scan_codes(query_.code_query, get_blocks(resident_, range.first_row, range.row_count),
-                       make_threshold(range.cell_index), matches.data());
-  // Matches wait for one range, so that the prefetches for their filters complete.
-  filter_pending_matches();
-  for (simd::CodeMatch& match : std::span(matches).first(match_count)) {
-    match.index += range.first_row;
-    filter_.prefetch_row(match.index, std::bit_cast<RowTag>(match.tag));
-    pending_matches_.push_back(match);
-  }
-  counters_.code_count += range.row_count;
-}
-
-void CodeScanner::filter_pending_matches() {
-  for (auto begin = pending_matches_.begin(), end = begin; begin != pending_matches_.end();
-       begin = end) {
-    const std::uint32_t block = begin->index / kRowsPerBlock;
-    while (end != pending_matches_.end() && end->index / kRowsPerBlock == block) ++end;
-    add_best_match({begin, end});
-  }
-  pending_matches_.clear();
-}
-
-void CodeScanner::scan_ranges() {
-  auto next_prefetch = ranges_.begin();
-  std::size_t prefetched_row_count = 0;
-  for (const CodeRange& range : ranges_) {
-    for (; next_prefetch != ranges_.end() && prefetched_row_count < kPrefetchRowCount;
-         ++next_prefetch) {
-      prefetch_codes(get_blocks(resident_, next_prefetch->first_row, next_prefetch->row_count));
-      prefetched_row_count += next_prefetch->row_count;
+std::uint64_t CodeScanner::make_product_key(std::uint32_t row_index, RowTag tag) const {
+  if (query_.group_by_product) {
+    if (const auto* product = resident_.find_large_product(tag.owner_index)) {
+      return product->product_id;
     }
-    scan_range(range);
-    prefetched_row_count -= range.row_count;
-  }
-  ranges_.clear();
-  filter_pending_matches();
-}
-
-void CodeScanner::scan_cells(std::span<const std::uint32_t> cell_indexes) {
-  for (const std::uint32_t cell_index : cell_indexes) prefetch_cell(resident_.cells[cell_index]);
-  for (const std::uint32_t cell_index : cell_indexes) {
-    is_cell_scanned_[cell_index] = true;
-    const Cell& cell = resident_.cells[cell_index];
-    for (std::uint32_t offset = 0; offset < cell.row_count; offset += kMaxRangeRowCount) {
-      ranges_.push_back({cell_index, cell.first_row + offset,
-                         std::min(kMaxRangeRowCount, cell.row_count - offset)});
+    for (std::uint32_t count = 0; tag.continues_product && count < kMinLargeProductRowCount;
+         ++count) {
+      tag = resident_.get_tag(--row_index);
     }
   }
-  scan_ranges();
+  // Hashing twice keeps the key apart from IDs that are hashes of small numbers.
+  return mix_bits(mix_bits(~(std::uint64_t{target_index_} << 32 | row_index)));
+}
+
+void CodeScanner::add_candidate(const Estimate& estimate, const RowTag& tag,
+                                std::uint32_t next_copy_count) {
+  work_ += kCandidateCost;
+  const LargeProduct* const product = resident_.find_large_product(tag.owner_index);
+  const bool is_excluded =
+      product != nullptr &&
+      std::ranges::binary_search(query_.excluded_product_ids, product->product_id);
+  if (is_excluded && next_copy_count == 0) return;
+  const bool is_time_exact =
+      is_time_exact_ && !tag.has_older_copy && resident_.is_graph_row(estimate.row_index);
+  pool_.add_candidate(
+      {.estimate = estimate.score,
+       .deviation = estimate.deviation,
+       .product_key = make_product_key(estimate.row_index, tag),
+       .merchant_id = 0,
+       .target_index = target_index_,
+       .row_index = estimate.row_index,
+       .page_index = row_format_.get_page_index(estimate.row_index),
+       .next_copy_count = next_copy_count,
+       .may_fail_filter = is_excluded || (!is_time_exact && filter_.is_time_uncertain(tag))});
 }
 
 void CodeScanner::queue_blocks(std::span<const Edge> edges) {
@@ -173,47 +215,56 @@ void CodeScanner::queue_blocks(std::span<const Edge> edges) {
   for (const Edge& edge : edges) {
     const std::uint32_t block = edge.get_block_index();
     if (std::exchange(seen_blocks_[block % kSeenBlockTableSize], block + 1) == block + 1) continue;
-    __builtin_prefetch(&resident_.first_cell_by_page[block / kBlocksPerPage]);
+    __builtin_prefetch(&resident_.first_cell_by_chunk[block * kRowsPerBlock / kRowsPerChunk]);
     queued_blocks_.push_back(block);
   }
 }
 
 void CodeScanner::scan_queued_blocks() {
   for (const std::uint32_t block : queued_blocks_) {
-    prefetch_cell(resident_.cells[resident_.first_cell_by_page[block / kBlocksPerPage]]);
+    __builtin_prefetch(
+        &resident_.cells[resident_.first_cell_by_chunk[block * kRowsPerBlock / kRowsPerChunk]]);
   }
   for (const std::uint32_t block : queued_blocks_) {
-    const std::uint32_t cell_index = resident_.find_cell(block * kRowsPerBlock);
-    if (is_cell_scanned_[cell_index]) continue;
-    ranges_.push_back({cell_index, block * kRowsPerBlock, kRowsPerBlock});
+    const std::uint32_t first_row = block * kRowsPerBlock;
+    const std::uint32_t cell_index = resident_.find_cell(first_row);
+    if (!is_cell_scanned_[cell_index]) queue_rows({first_row, cell_index}, kRowsPerBlock);
   }
   queued_blocks_.clear();
-  scan_ranges();
+  score_pending_rows();
 }
 
-void CodeScanner::scan_rows(std::span<const LookupEntry> entries) {
-  constexpr std::size_t kPrefetchDistance = 32;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    const std::uint32_t later_row =
-        entries[std::min(index + kPrefetchDistance, entries.size() - 1)].row_index;
-    if (resident_.is_graph_row(later_row)) {
-      prefetch_codes(get_blocks(resident_, later_row));
-      prefetch_cell(resident_.cells[resident_.first_cell_by_page[later_row / kRowsPerPage]]);
-    }
-    const std::uint32_t row = entries[index].row_index;
-    if (!filter_.may_pass(row, resident_.get_tag(row))) continue;
-    const std::uint32_t graph_row = resident_.find_graph_row(row);
-    const simd::CodeThreshold threshold = make_threshold(resident_.find_cell(graph_row));
-    const std::uint32_t slot = graph_row % kRowsPerBlock;
-    std::array<simd::CodeMatch, kRowsPerBlock> matches;
-    const std::size_t match_count = simd::scan_codes(
-        query_.code_query, get_blocks(resident_, graph_row), threshold, matches.data());
-    for (const simd::CodeMatch& match : std::span(matches).first(match_count)) {
-      if (match.index != slot) continue;
-      pool_.add_candidate({compute_upper_bound(match), match.estimate, row, target_index_});
-    }
-    ++counters_.code_count;
+void CodeScanner::queue_rows(simd::CodeLocation first, std::uint32_t row_count) {
+  if (pending_rows_.size() >= kMaxPendingRowCount) score_pending_rows();
+  const std::size_t byte_count = quantizer_.get_magnitude_bytes();
+  prefetch_bytes(&resident_.magnitudes[first.row_index * byte_count], row_count * byte_count);
+  __builtin_prefetch(&resident_.signs[first.row_index]);
+  __builtin_prefetch(&resident_.norms[first.row_index]);
+  __builtin_prefetch(&resident_.centroids[first.cell_index].components[0]);
+  __builtin_prefetch(&resident_.centroids[first.cell_index].components[kDimension / 2]);
+  if (is_filter_selective()) filter_.prefetch_row(first.row_index);
+  for (std::uint32_t index = 0; index < row_count; ++index) {
+    pending_rows_.push_back({first.row_index + index, first.cell_index});
   }
+  code_count_ += row_count;
+  work_ += kMagnitudeCost;
+}
+
+void CodeScanner::scan_rows(std::span<const std::uint32_t> row_indexes, bool is_time_exact) {
+  constexpr std::size_t kPrefetchDistance = 16;
+  is_time_exact_ = is_time_exact;
+  const auto find_chunk = [&](std::size_t index) {
+    const std::uint32_t row = row_indexes[std::min(index, row_indexes.size() - 1)];
+    return &resident_.first_cell_by_chunk[resident_.is_graph_row(row) ? row / kRowsPerChunk : 0];
+  };
+  for (std::size_t index = 0; index < row_indexes.size(); ++index) {
+    __builtin_prefetch(find_chunk(index + 2 * kPrefetchDistance));
+    __builtin_prefetch(&resident_.cells[*find_chunk(index + kPrefetchDistance)]);
+    const std::uint32_t row = resident_.find_graph_row(row_indexes[index]);
+    const std::uint32_t cell_index = resident_.find_cell(row);
+    if (!is_cell_scanned_[cell_index]) queue_rows({row, cell_index}, 1);
+  }
+  score_pending_rows();
 }
 
 }  // namespace kestrel::cold

@@ -1,5 +1,5 @@
 // Turns the resident codes of one segment into candidates: for cells, for the blocks that edges
-// lead to, and for listed rows.
+// lead to, and for listed rows. A cell's rows pass two stages, and the others only the second.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -12,77 +12,76 @@
 
 namespace kestrel::cold {
 
-struct ScanCounters {
-  std::uint64_t code_count = 0;
-  std::uint64_t rejected_block_count = 0;  // Near enough for the pool, but failed the filter.
-};
+// Returns the squared distance between unit vectors with this cosine.
+inline float convert_to_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
 
-// Borrows its reference arguments for one search. Not thread-safe.
+// Borrows its reference arguments for one pass of a search. Not thread-safe.
 class CodeScanner {
  public:
-  // An upper bound lies `deviation_count` standard deviations above its estimate.
-  CodeScanner(const ResidentSections& resident, const Vector& query, float deviation_count,
-              std::uint32_t target_index, SegmentFilter& filter, CandidatePool& pool,
-              ScanCounters& counters);
+  // Both stages widen their margins by `margin_factor`.
+  CodeScanner(const SegmentFile& file, const index::SearchQuery& query, float margin_factor,
+              std::uint32_t target_index, const SegmentFilter& filter, CandidatePool& pool);
 
-  // Adds the best passing row of each block of the cells.
-  void scan_cells(std::span<const std::uint32_t> cell_indexes);
+  // Home cells get a margin that a row with the query's own vector always passes.
+  void scan_cells(std::span<const std::uint32_t> cell_indexes, bool are_home_cells);
   // Queues the blocks that no earlier edge led to.
   void queue_blocks(std::span<const Edge> edges);
-  // Adds the best passing row of each queued block outside the scanned cells.
+  // Scores the queued blocks outside the scanned cells.
   void scan_queued_blocks();
-  void scan_rows(std::span<const LookupEntry> entries);
+  // `is_time_exact` is true if every row is known to lie in the query's time range.
+  void scan_rows(std::span<const std::uint32_t> row_indexes, bool is_time_exact);
 
-  // Adds the next few passing rows that are older copies of `row_index`. The search repeats the
-  // call from the last row of each page that it reads, while copies can still enter the result.
-  void add_older_copies(std::uint32_t row_index, float estimate, float upper_bound);
+  // Adds up to `count` passing rows, starting at `row_index` and continuing with its older copies.
+  void add_copies(std::uint32_t row_index, std::uint32_t count, float estimate, float deviation);
+  // See Candidate::product_key.
+  std::uint64_t make_product_key(std::uint32_t row_index, RowTag tag) const;
 
-  // Returns false if the row's page was already requested.
-  bool mark_page_requested(std::uint32_t row_index) {
-    return requested_pages_.insert(get_row_page_index(row_index)).second;
-  }
+  std::uint64_t get_code_count() const { return code_count_; }
+  index::WorkUnits get_work() const { return work_; }
+  // True if most rows that were near enough have failed the filter.
+  bool is_filter_selective() const { return rejected_count_ > accepted_count_; }
 
  private:
-  // Whole blocks of one cell.
-  struct CodeRange {
-    std::uint32_t cell_index;
-    std::uint32_t first_row;
-    std::uint32_t row_count;
+  struct Estimate {
+    std::uint32_t row_index;
+    float score;
+    float deviation;
   };
 
-  struct CentroidScore {
-    std::uint32_t cell_index = std::numeric_limits<std::uint32_t>::max();
-    float score = 0;
-  };
+  void prefetch_cell(std::uint32_t cell_index) const;
+  void prefetch_code(const simd::CodeLocation& location) const;
+  // Adds consecutive rows of one cell to pending_rows_, without the first stage.
+  void queue_rows(simd::CodeLocation first, std::uint32_t row_count);
+  // Runs the second stage on pending_rows_, and clears them.
+  void score_pending_rows();
+  void remove_failing_rows();
+  void add_estimate(const Estimate& estimate);
+  // Does nothing for an excluded large product.
+  void add_candidate(const Estimate& estimate, const RowTag& tag, std::uint32_t next_copy_count);
 
-  // Returns the distance from estimate to upper bound for a code of scale 1.
-  float compute_margin(float score) const;
-  simd::CodeThreshold make_threshold(std::uint32_t cell_index);
-  float compute_upper_bound(const simd::CodeMatch& match) const;
-  void scan_range(const CodeRange& range);
-  // Scans and clears ranges_, prefetching ahead.
-  void scan_ranges();
-  void filter_pending_matches();
-  // `matches` belong to one block.
-  void add_best_match(std::span<const simd::CodeMatch> matches);
-
+  const RowFormat& row_format_;
   const ResidentSections& resident_;
-  const simd::Int16Query centroid_query_;
-  const QuantizedQuery query_;
-  const float deviation_count_;
-  const float identical_margin_;
+  const ResidualQuantizer& quantizer_;
+  const index::SearchQuery& query_;
+  const simd::FixedPointVector rotated_query_;
+  const simd::CodeArrays codes_;
+  const float margin_factor_;
   const std::uint32_t target_index_;
-  SegmentFilter& filter_;
+  const SegmentFilter& filter_;
   CandidatePool& pool_;
-  ScanCounters& counters_;
-  std::vector<CodeRange> ranges_;
+
   std::vector<bool> is_cell_scanned_;
-  std::vector<simd::CodeMatch> pending_matches_;  // Their indexes are row indexes.
+  std::vector<simd::CodeLocation> pending_rows_;
+  std::vector<simd::CodeProducts> products_;
+  std::vector<Estimate> estimates_;
   std::vector<std::uint32_t> queued_blocks_;
-  // Both tables are direct-mapped caches: an eviction only repeats work .
-  std::array<CentroidScore, 512> centroid_scores_;
-  std::vector<std::uint32_t> seen_blocks_;
-  absl::flat_hash_set<std::uint32_t> requested_pages_;
+  std::vector<std::uint32_t> seen_blocks_;  // A direct-mapped cache: an eviction only repeats work.
+  absl::flat_hash_set<std::uint32_t> expanded_graph_rows_;
+  bool is_time_exact_ = false;
+  std::uint64_t code_count_ = 0;
+  std::uint64_t accepted_count_ = 0;
+  std::uint64_t rejected_count_ = 0;
+  index::WorkUnits work_ = 0;
 };
 
 }  // namespace kestrel::cold

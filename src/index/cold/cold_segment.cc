@@ -4,18 +4,25 @@
 
 #include <numeric>
 
+#include "index/cold/calibration.h"
+#include "index/cold/segment_v1.h"
 #include "index/common/row_filter.h"
 
 namespace kestrel::cold {
 
 Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
   ASSIGN_OR_RETURN(SegmentFile file, SegmentFile::open(path));
-  file.pages.bypass_page_cache();
-  return std::make_unique<ColdSegment>(std::move(file));
+  auto segment = std::make_unique<ColdSegment>(std::move(file));
+  SegmentHeader& header = segment->file_.header;
+  if (header.version == 1) {
+    ASSIGN_OR_RETURN(header.scan_widths, calibrate_scan_widths(*segment, kConversionThreadCount));
+  }
+  segment->file_.pages.bypass_page_cache();
+  return segment;
 }
 
 ColdSegment::ColdSegment(SegmentFile file) : file_(std::move(file)), masks_(file_) {
-  for (const MerchantId id : file_.resident.merchant_ids) assign_merchant_ordinal(id);
+  file_.resident.delisted_masks = {};
 }
 
 Status ColdSegment::apply_changes(RowChange change, std::span<const std::uint64_t> ids,
@@ -54,7 +61,8 @@ ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_ind
           .merchant_id = hit.merchant_id,
           .position = hit.position,
           .uploaded_at_ms = hit.uploaded_at_ms,
-          .is_delisted = masks_.get_state(row_index, read_position).is_delisted};
+          .is_delisted = masks_.get_state(row_index, read_position).is_delisted,
+          .category_id = hit.category_id};
 }
 
 Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
@@ -68,7 +76,7 @@ Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
         make_image_row(rows[index], entries[index].row_index, view.read_position);
     if (contains_position(view, image.position) && (!newest || image.position > newest->position)) {
       newest = image;
-      newest->vector = encode_half_vector(simd::dequantize_vector(rows[index].vector));
+      newest->vector = rows[index].vector;
     }
   }
   return newest;
@@ -82,14 +90,14 @@ std::uint64_t ColdSegment::count_images(index::ReadView view) const {
     return header.image_count - masks_.count_masked(view.read_position);
   }
   // No manifest has a watermark inside a cold segment, so this scan is not on the serving path.
-  std::vector<std::uint32_t> page_indexes(file_.get_row_count() / kRowsPerPage);
-  std::iota(page_indexes.begin(), page_indexes.end(), get_row_page_index(0));
+  const std::uint32_t rows_per_page = header.row_format.rows_per_page;
+  std::vector<std::uint32_t> page_indexes(file_.get_row_count() / rows_per_page);
+  std::iota(page_indexes.begin(), page_indexes.end(), header.row_format.get_page_index(0));
   std::uint64_t image_count = 0;
   const auto count_page = [&](std::size_t index, const RowPage& page) {
-    for (std::size_t slot = 0; slot < kRowsPerPage; ++slot) {
-      const std::uint32_t row = index * kRowsPerPage + slot;
-      image_count += file_.resident.get_tag(row).scale != 0 &&
-                     contains_position(view, file_.make_hit(page, slot, 0).position) &&
+    for (std::uint32_t row = index * rows_per_page; row < (index + 1) * rows_per_page; ++row) {
+      image_count += !file_.resident.is_padding(file_.resident.get_tag(row)) &&
+                     contains_position(view, file_.make_hit(page, row, 0).position) &&
                      !masks_.get_state(row, view.read_position).is_masked;
     }
   };
@@ -127,12 +135,11 @@ Result<std::vector<ImageRow>> ColdSegment::list_merchant_images(MerchantId merch
 }
 
 index::IndexUsage ColdSegment::get_usage() const {
-  std::uint64_t memory_bytes = sizeof(*this) + masks_.get_memory_bytes();
-  for (const SectionExtent& section : file_.header.sections) memory_bytes += section.byte_count;
-  return {.row_count = file_.header.image_count,
-          .masked_row_count = masks_.count_masked(index::ReadView().read_position),
-          .memory_bytes = memory_bytes,
-          .disk_bytes = file_.header.page_count * kPageBytes};
+  return {
+      .row_count = file_.header.image_count,
+      .masked_row_count = masks_.count_masked(index::ReadView().read_position),
+      .memory_bytes = sizeof(*this) + masks_.get_memory_bytes() + file_.resident.get_memory_bytes(),
+      .disk_bytes = file_.header.page_count * kPageBytes};
 }
 
 }  // namespace kestrel::cold

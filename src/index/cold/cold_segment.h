@@ -15,7 +15,7 @@ namespace kestrel::cold {
 class ColdSegment final : public index::SegmentIndex {
  public:
   // Loads and verifies the resident sections. Pages are verified whenever they are read.
-  // Returns kDataLoss for a corrupt or truncated file.
+  // Returns kDataLoss for a corrupt or truncated file. A file of version 1 is read completely.
   static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
   explicit ColdSegment(SegmentFile file);
 
@@ -34,13 +34,6 @@ class ColdSegment final : public index::SegmentIndex {
   const SegmentMasks& get_masks() const { return masks_; }
   SegmentMasks& get_masks() { return masks_; }
 
-  // True if the segment is so small that a search scans every code and is effectively exact.
-  bool is_scanned_exhaustively() const { return file_.resident.get_graph_row_count() <= 32'768; }
-  // An unfiltered search scans the cells whose centroids are within 1 + this many search radii.
-  // Only the build sets it; that is not thread-safe.
-  float get_scan_width() const { return scan_width_; }
-  void set_scan_width(float scan_width) { scan_width_ = scan_width; }
-
  private:
   // Returns the entries of `key` whose rows are not masked at `read_position`.
   Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
@@ -49,15 +42,8 @@ class ColdSegment final : public index::SegmentIndex {
   ImageRow make_image_row(const StoredRow& row, std::uint32_t row_index,
                           LogPosition read_position) const;
 
-  const SegmentFile file_;
+  SegmentFile file_;  // Constant once it is open.
   SegmentMasks masks_;
-  float scan_width_ = file_.header.scan_width;
 };
-
-// The cold tier's index::SearchFunction. Every target must be a ColdSegment. One beam is shared by
-// all targets. Blocks on the calling thread's own io_uring.
-index::SearchStatistics search_segments(const index::SearchQuery& query,
-                                        std::span<index::SearchTarget> targets,
-                                        index::HitCollector& hits);
 
 }  // namespace kestrel::cold

@@ -1,3 +1,4 @@
+#include "index/common/row_costs.h"
 #include "support/cold_segment_fixture.h"
 
 namespace kestrel::cold {
@@ -20,6 +21,7 @@ TEST_F(ColdSegmentTest, FindsEveryImageWithSparseIdsInAnyOrder) {
   std::vector<ImageRow> rows = make_rows(1500);
   for (ImageRow& row : rows) {
     row.is_delisted = row.product_id % 7 == 0;
+    row.category_id = mix_bits(row.image_id);
     row.image_id = mix_bits(row.image_id);
     row.product_id = mix_bits(row.product_id);
     row.merchant_id = mix_bits(row.merchant_id);
@@ -32,12 +34,7 @@ TEST_F(ColdSegmentTest, FindsEveryImageWithSparseIdsInAnyOrder) {
   std::ranges::shuffle(rows, std::mt19937(1));
   const ColdSegment& segment = add_segment(rows);
   for (const ImageRow& expected : rows) {
-    ImageRow actual = segment.find_image(expected.image_id, {}).value().value();
-    EXPECT_GT(
-        compute_dot_product(decode_half_vector(actual.vector), decode_half_vector(expected.vector)),
-        0.999);
-    actual.vector = expected.vector;
-    EXPECT_EQ(actual, expected);
+    EXPECT_EQ(segment.find_image(expected.image_id, {}).value(), expected);
     EXPECT_EQ(segment.find_image(expected.image_id ^ 1, {}).value(), std::nullopt);
   }
 }
@@ -109,7 +106,7 @@ TEST_F(ColdSegmentTest, ListsAMerchantsImagesInAscendingId) {
 }
 
 TEST_F(ColdSegmentTest, FileDoesNotDependOnThreadCount) {
-  const std::vector<ImageRow> rows = make_rows(10'000);
+  const std::vector<ImageRow> rows = make_rows(40'000);
   add_segment(rows);
   ASSERT_OK(build_segment(rows, get_segment_path(1), 1));
   EXPECT_TRUE(read_file(get_segment_path(0)).value() == read_file(get_segment_path(1)).value());
@@ -151,20 +148,70 @@ TEST_F(ColdSegmentTest, CorruptLookupPageFailsTheChange) {
 
 TEST_F(ColdSegmentTest, UnknownVersionIsNotCorruption) {
   add_segment(make_rows(10));
-  corrupt_byte(offsetof(SegmentHeader, version));
+  corrupt_byte(offsetof(HeaderPrefix, version));
   EXPECT_EQ(ColdSegment::open(get_segment_path(0)).status().code(), StatusCode::kUnimplemented);
 }
 
-// The file holds make_rows(40), with the vector of image 3 repeated in image 39.
-TEST_F(ColdSegmentTest, OpensTheGoldenFile) {
-  segments_.push_back(ColdSegment::open(KESTREL_TEST_DATA "/cold_segment_v1.bin").value());
-  EXPECT_EQ(segments_[0]->count_images({}), 40);
-  const ImageRow image = segments_[0]->find_image(21, {}).value().value();
-  EXPECT_EQ(image.merchant_id, synthetic::get_merchant_id(21));
-  EXPECT_EQ(image.uploaded_at_ms, kFirstTimeMs + 21'000);
+TEST_F(ColdSegmentTest, StaysWithinItsRowCostsWithEveryAttributeAtItsWorst) {
+  std::vector<ImageRow> rows = make_rows(300'000);
+  for (ImageRow& row : rows) {
+    row.vector = encode_half_vector(synthetic::embed_query(4 * row.image_id, row.image_id));
+    row.image_id = mix_bits(row.image_id);
+    row.product_id = mix_bits(row.image_id);
+    row.merchant_id = mix_bits(row.image_id % 3000);
+    row.category_id = row.product_id % 4000;
+  }
+  const index::IndexUsage usage = add_segment(rows).get_usage();
+  EXPECT_LE(usage.memory_bytes, rows.size() * index::kResidentBytesPerRow[Tier::kCold]);
+  EXPECT_LE(usage.disk_bytes, rows.size() * index::kColdDiskBytesPerRow);
+}
+
+// Both files hold make_rows(40), with the vector of image 3 repeated in image 39. In version 2, the
+// category is the product ID.
+class GoldenFileTest : public ColdSegmentFixture, public testing::WithParamInterface<int> {
+ protected:
+  ColdSegment& segment_ = *segments_.emplace_back(
+      ColdSegment::open(fmt::format(KESTREL_TEST_DATA "/cold_segment_v{}.bin", GetParam()))
+          .value());
+};
+
+TEST_P(GoldenFileTest, HoldsEveryImage) {
+  EXPECT_EQ(segment_.count_images({}), 40);
+  for (ImageRow expected : make_rows(39)) {
+    expected.category_id = GetParam() == 1 ? 0 : expected.product_id;
+    ImageRow actual = segment_.find_image(expected.image_id, {}).value().value();
+    index::SearchQuery query = make_query(decode_half_vector(expected.vector));
+    EXPECT_GT(compute_dot_product(query.vector, decode_half_vector(actual.vector)), 0.999);
+    actual.vector = expected.vector;
+    EXPECT_EQ(actual, expected);
+    query.min_score = 1;
+    EXPECT_THAT(get_image_ids(search_index(query)), testing::Contains(expected.image_id));
+  }
   index::SearchQuery query = make_query(synthetic::embed_image(3));
   query.limit = 2;
   EXPECT_THAT(get_image_ids(search_index(query)), ElementsAre(39, 3));
+  const CategoryId category_id = 5;
+  query.category_ids = {&category_id, 1};
+  EXPECT_EQ(search_index(query).size(), GetParam() == 1 ? 0 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, GoldenFileTest, testing::Values(1, 2));
+
+// Release 0.1.0 wrote these flags after it masked image 21 and 3, and delisted product 2.
+TEST_F(ColdSegmentTest, RestoresTheMaskCheckpointOfVersion1) {
+  const std::string flags(
+      "\xaa\x00\x00\x00\x00\x00\x00\x04\x00\x00\x00\x00"
+      "\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00",
+      24);
+  const auto segment = ColdSegment::open(KESTREL_TEST_DATA "/cold_segment_v1.bin").value();
+  ASSERT_EQ(segment->get_masks().encode_flags(100).size(), flags.size());
+  segment->get_masks().restore_flags(flags);
+  for (ImageId id = 0; id < 40; ++id) {
+    const std::optional<ImageRow> image = segment->find_image(id, {}).value();
+    EXPECT_EQ(image.has_value(), id != 21 && id != 3) << id;
+    EXPECT_EQ(image && image->is_delisted != 0, id / 4 == 2) << id;
+  }
+  EXPECT_EQ(segment->get_masks().encode_flags(100), flags);
 }
 
 }  // namespace

@@ -7,8 +7,6 @@
 namespace kestrel::cold {
 namespace {
 
-// Gives about 1% false positives.
-constexpr std::size_t kFilterBitsPerKey = 10;
 constexpr int kKeyCodeBits = 4;
 constexpr std::uint64_t kLongKeyCode = (1 << kKeyCodeBits) - 1;
 constexpr std::size_t kMaxEntryBytes = 6 + 10;
@@ -23,32 +21,20 @@ struct FilterProbe {
   std::uint64_t bits;
 };
 
-simd::HugeArray<LookupIndex::FilterBlock> build_filter(std::span<const LookupEntry> entries) {
+simd::HugeArray<LookupIndex::FilterBlock> build_filter(std::span<const LookupEntry> entries,
+                                                       std::size_t bits_per_key) {
   std::size_t key_count = 0;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     key_count += index == 0 || entries[index].key != entries[index - 1].key;
   }
   simd::HugeArray<LookupIndex::FilterBlock> filter(
-      divide_rounding_up(key_count * kFilterBitsPerKey, 8 * sizeof(LookupIndex::FilterBlock)));
+      divide_rounding_up(key_count * bits_per_key, 8 * sizeof(LookupIndex::FilterBlock)));
   for (const LookupEntry& entry : entries) {
     const FilterProbe probe(entry.key, filter.size());
     LookupIndex::FilterBlock& block = filter[probe.block_index];
     for (std::size_t word = 0; word < block.size(); ++word) block[word] |= probe.get_mask(word);
   }
   return filter;
-}
-
-void write_varint(std::uint64_t value, std::uint8_t*& output) {
-  for (; value >= 0x80; value >>= 7) *output++ = value | 0x80;
-  *output++ = value;
-}
-
-std::uint64_t read_varint(const std::uint8_t*& input) {
-  std::uint64_t value = 0;
-  for (int shift = 0;; shift += 7) {
-    value |= std::uint64_t{*input & 0x7FU} << shift;
-    if (*input++ < 0x80) return value;
-  }
 }
 
 // The photos of a product have consecutive rows and nearly equal keys, so most entries take 1 byte.
@@ -71,8 +57,8 @@ void decode_entry(const std::uint8_t*& input, LookupEntry& entry) {
 
 }  // namespace
 
-std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries, bool has_filter,
-                                            LookupIndex& index) {
+std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries,
+                                            std::size_t filter_bits_per_key, LookupIndex& index) {
   std::vector<LookupPage> pages;
   std::vector<std::uint64_t> first_keys;
   for (auto entry = entries.begin(); entry != entries.end();) {
@@ -86,7 +72,7 @@ std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries
     }
   }
   index.first_keys = copy_to_huge_array(first_keys);
-  if (has_filter) index.filter = build_filter(entries);
+  if (filter_bits_per_key > 0) index.filter = build_filter(entries, filter_bits_per_key);
   return pages;
 }
 

@@ -31,9 +31,9 @@ struct LookupIndex {
 };
 
 // Encodes `entries`, which must be sorted by key. Fills `index` and returns the pages, whose
-// checksums are not set.
-std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries, bool has_filter,
-                                            LookupIndex& index);
+// checksums are not set. With 0 filter bits per key there is no filter.
+std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries,
+                                            std::size_t filter_bits_per_key, LookupIndex& index);
 
 // A thread-safe view that borrows `source` and `index`.
 class LookupTable {

@@ -1,108 +1,174 @@
 #include "index/cold/residual_quantizer.h"
 
 #include <Eigen/Eigenvalues>
+#include <Eigen/QR>
 #include <algorithm>
-#include <cmath>
-#include <limits>
+
+#include "base/bytes.h"
 
 namespace kestrel::cold {
 namespace {
 
 using Array = Eigen::Array<float, kDimension, 1>;
 using Matrix = Eigen::Matrix<float, kDimension, kDimension>;
+using Eigen::Index;
+using Eigen::MatrixXf;
 
-// Scales are tried downwards from the lowest one that clips no axis.
-constexpr int kScaleTrialCount = 5;
-constexpr int kMaxAdjustmentCount = 6;
-// The cost of squared error along the vector, relative to squared error across it.
-constexpr float kParallelErrorWeight = 25;
+// The Lloyd-Max levels of a standard normal distribution, in the order of simd::LevelTable.
+constexpr std::array<float, 16> kNormalLevels = {0.245F, 0.245F, 0.756F, 0.756F, 1.344F, 1.344F,
+                                                 2.152F, 2.152F, 0.128F, 0.388F, 0.657F, 0.942F,
+                                                 1.256F, 1.618F, 2.069F, 2.733F};
+// A fourth bit divides the squared error by about this, so the total error is lowest if fine axes
+// have this much more variance.
+constexpr float kFineVarianceRatio = 3.3F;
+// The encoder tries each of these scales of the levels.
+constexpr std::array kTrialScales = {0.86F, 0.93F, 1.0F, 1.08F, 1.18F};
+// Used for a sample that is too small to measure the accuracy.
+constexpr std::size_t kMinSampleCount = 256;
+// Covers the 5-bit weights of a sign test, relative to the offset.
+constexpr float kMaxWeightError = 0.05F;
 
 Eigen::Map<const Array> view_array(const Vector& vector) {
   return Eigen::Map<const Array>(vector.data());
 }
 
-Array make_axis_values(float four_bit_value, float three_bit_value) {
-  Array values = Array::Constant(three_bit_value);
-  values.head<simd::kFineAxisCount>() = four_bit_value;
+Array make_random_array(std::uint64_t seed) {
+  Array values;
+  for (Index axis = 0; axis < values.size(); ++axis) {
+    values[axis] = static_cast<float>(std::popcount(mix_bits(mix_bits(seed) + axis)) - 32);
+  }
   return values;
 }
 
-// Level l of an axis decodes to (l - mid level) * step * scale.
-const Array kMidLevels = make_axis_values(7.5F, 3.5F);
-
-// Returns the lowest non-zero scale code that decodes to at least `scale`, or the highest code.
-std::uint32_t encode_scale(float scale) {
-  scale = std::clamp(scale, simd::decode_scale(1), simd::decode_scale(simd::kScaleMask));
-  return ((std::bit_cast<std::uint32_t>(scale) - simd::kMinScaleBits - 1) >> simd::kScaleShift) + 1;
+// Rotates the columns of `basis` within their span, so that each has the same variance.
+MatrixXf equalize_variances(MatrixXf basis, const MatrixXf& covariance) {
+  const Index count = basis.cols();
+  if (count == 0) return basis;
+  MatrixXf random(count, count);
+  for (Index column = 0; column < count; ++column) {
+    random.col(column) = make_random_array(column).head(count);
+  }
+  basis *= MatrixXf(Eigen::HouseholderQR<MatrixXf>(random).householderQ());
+  Eigen::VectorXf variances = (basis.transpose() * covariance * basis).diagonal();
+  for (Index step = 0; step < 4 * count; ++step) {
+    Index low = 0;
+    Index high = 0;
+    const float difference = variances.maxCoeff(&high) - variances.minCoeff(&low);
+    if (low == high) break;
+    const Eigen::VectorXf first = basis.col(high);
+    const Eigen::VectorXf second = basis.col(low);
+    const float angle = std::atan2(-difference, 2 * first.dot(covariance * second)) / 2;
+    basis.col(high) = std::cos(angle) * first + std::sin(angle) * second;
+    basis.col(low) = std::cos(angle) * second - std::sin(angle) * first;
+    variances[low] = variances[high] = variances[low] + difference / 2;
+  }
+  return basis;
 }
 
-// Moves single levels by one while that lowers |error|^2 + weight * (error . vector)^2.
-void cancel_parallel_error(const Array& vector, const Array& residual, const Array& steps,
-                           Array& levels) {
-  for (int count = 0; count < kMaxAdjustmentCount; ++count) {
-    const Array errors = (levels - kMidLevels) * steps - residual;
-    const float parallel_error = (errors * vector).sum();
-    Array moves;
-    Array costs;
-    for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      moves[axis] = std::copysign(1.0F, -parallel_error * vector[axis]);
-      const float change = moves[axis] * steps[axis];
-      const float parallel_change = change * vector[axis];
-      const float cost =
-          change * (2 * errors[axis] + change) +
-          kParallelErrorWeight * parallel_change * (2 * parallel_error + parallel_change);
-      const bool is_in_range =
-          std::fabs(levels[axis] + moves[axis] - kMidLevels[axis]) <= kMidLevels[axis];
-      costs[axis] = is_in_range ? cost : 0;
+// The fine axes span consecutive principal axes: the first that stay within kFineVarianceRatio.
+void train_rotation(const MatrixXf& covariance, ResidualQuantizer& quantizer) {
+  constexpr Index kAxisCount = kDimension;
+  const Index fine_count = Index{8} * quantizer.fine_bytes;
+  const Index coarse_count = kAxisCount - fine_count;
+  const Eigen::SelfAdjointEigenSolver<MatrixXf> solver(covariance);
+  const Eigen::VectorXf variances = solver.eigenvalues().reverse();
+  const MatrixXf axes = solver.eigenvectors().rowwise().reverse();
+  float fine_variance = 0;
+  float coarse_variance = 0;
+  Index first = -1;
+  do {
+    const float fine_sum = variances.segment(++first, fine_count).sum();
+    fine_variance = fine_sum / static_cast<float>(std::max<Index>(fine_count, 1));
+    coarse_variance = (variances.sum() - fine_sum) / static_cast<float>(coarse_count);
+  } while (fine_variance > kFineVarianceRatio * coarse_variance && first < coarse_count);
+  MatrixXf coarse_axes(kAxisCount, coarse_count);
+  coarse_axes << axes.leftCols(first), axes.rightCols(coarse_count - first);
+  MatrixXf basis(kAxisCount, kAxisCount);
+  basis << equalize_variances(axes.middleCols(first, fine_count), covariance),
+      equalize_variances(coarse_axes, covariance);
+  Eigen::Map<Matrix>(quantizer.rotation[0].data()) = basis.transpose();
+
+  // The floor keeps rows outside the sample's subspace encodable.
+  const float fine_deviation = std::sqrt(std::max(fine_variance, coarse_variance / 2));
+  const float coarse_deviation = std::sqrt(coarse_variance);
+  std::fill_n(quantizer.axis_deviations.begin(), kDimension, coarse_deviation);
+  std::fill_n(quantizer.axis_deviations.begin(), fine_count, fine_deviation);
+  Eigen::Map<Array>(quantizer.axis_deviations.data()).matrix().normalize();
+  const float unit =
+      std::max(fine_deviation * kNormalLevels[15], coarse_deviation * kNormalLevels[7]) / 127;
+  for (std::size_t level = 0; level < kNormalLevels.size(); ++level) {
+    quantizer.levels[level] =
+        std::lround(kNormalLevels[level] * (level < 8 ? coarse_deviation : fine_deviation) / unit);
+  }
+}
+
+CodeAccuracy measure_accuracy(const Eigen::ArrayXf& cosines) {
+  const float mean = cosines.mean();
+  return {
+      .mean_cosine = mean,
+      .min_cosine = cosines.minCoeff(),
+      .parallel_deviation = std::sqrt((cosines - mean).square().mean()) / mean,
+      .orthogonal_deviation = std::sqrt((1 - cosines.square().mean()) / (kDimension - 1)) / mean};
+}
+
+// Rounds `count` magnitudes to the nearest of every kStride-th element of scale * table. Writes
+// the indexes of those elements to `levels`, and the unscaled elements to `values`.
+template <int kStride>
+void round_magnitudes(const float* magnitudes, std::size_t count, const float* table, float scale,
+                      float* levels, float* values) {
+  std::array<float, 8> thresholds{};
+  for (int level = kStride; level < 8; level += kStride) {
+    thresholds[level] = scale * (table[level - kStride] + table[level]) / 2;
+  }
+  for (std::size_t axis = 0; axis < count; ++axis) {
+    float level_sum = 0;
+    float value = table[0];
+#pragma GCC unroll 8
+    for (int level = kStride; level < 8; level += kStride) {
+      const bool is_above = magnitudes[axis] > thresholds[level];
+      level_sum += is_above ? kStride : 0.0F;
+      value += is_above ? table[level] - table[level - kStride] : 0.0F;
     }
-    const float min_cost = costs.minCoeff();
-    if (min_cost >= 0) return;
-    const auto axis = std::find(costs.begin(), costs.end(), min_cost) - costs.begin();
-    levels[axis] += moves[axis];
+    levels[axis] = level_sum;
+    values[axis] = value;
   }
 }
 
 }  // namespace
 
-float QuantizedQuery::compute_deviation(float score) const {
-  return std::sqrt(code_variance * std::clamp(2 - 2 * score, 0.0F, 1.0F) + constant_variance);
+simd::FixedPointVector convert_to_fixed_point(const Vector& vector) {
+  simd::FixedPointVector converted;
+  Eigen::Map<Eigen::Array<std::int16_t, kDimension, 1>>(converted.components) =
+      (view_array(vector) * simd::kFixedPointScale).rint().cast<std::int16_t>();
+  return converted;
 }
 
-ResidualQuantizer ResidualQuantizer::train(std::span<const Vector> vectors,
-                                           std::span<const Vector> centroids) {
-  const float sample_count = std::max<std::size_t>(vectors.size(), 1);
-  Eigen::MatrixXf covariance = Matrix::Zero();
-  for (std::size_t index = 0; index < vectors.size(); ++index) {
-    const Array residual = view_array(vectors[index]) - view_array(centroids[index]);
-    covariance.noalias() += residual.matrix() * residual.matrix().transpose();
+ResidualQuantizer ResidualQuantizer::train(std::span<const Vector> directions,
+                                           std::uint32_t fine_bytes) {
+  Eigen::Matrix<float, kDimension, Eigen::Dynamic> sample(
+      kDimension, std::max(directions.size(), kMinSampleCount));
+  for (Index index = 0; index < sample.cols(); ++index) {
+    sample.col(index) = index < std::ssize(directions)
+                            ? view_array(directions[index]).matrix().eval()
+                            : make_random_array(~index).matrix().normalized();
   }
-  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf> solver(covariance / sample_count);
-  ResidualQuantizer quantizer{};
-  Eigen::Map<Matrix>(quantizer.rotation[0].data()) =
-      solver.eigenvectors().rowwise().reverse().transpose();
-  // The floor keeps rows outside the sample's subspace encodable.
-  const float min_variance = std::max(solver.eigenvalues().mean() / 100, 1e-8F);
-  // These are the optimal uniform steps for a normal distribution, in standard deviations.
-  Eigen::Map<Array>(quantizer.steps.data()) =
-      solver.eigenvalues().reverse().array().max(min_variance).sqrt() *
-      make_axis_values(0.335F, 0.586F);
+  ResidualQuantizer quantizer{.fine_bytes = fine_bytes};
+  train_rotation(sample * sample.transpose() / sample.cols(), quantizer);
 
-  float squared_error = 0;
-  float squared_parallel_error = 0;
-  float squared_scale = std::numeric_limits<float>::min();
-  for (std::size_t index = 0; index < vectors.size(); ++index) {
-    const Vector vector = quantizer.rotate_vector(vectors[index]);
-    const Vector centroid = quantizer.rotate_vector(centroids[index]);
-    simd::CodeBlock block{};
-    quantizer.encode_vector(vector, centroid, 0, 0, block);
-    const Vector residual = quantizer.decode_residual(block, 0);
-    const Array error = view_array(centroid) + view_array(residual) - view_array(vector);
-    squared_error += error.square().mean();
-    squared_parallel_error += std::pow((error * view_array(vector)).sum(), 2.0F);
-    squared_scale += std::pow(simd::decode_scale(block.tags[0]), 2.0F);
+  Eigen::ArrayXf sign_cosines(sample.cols());
+  Eigen::ArrayXf code_cosines(sample.cols());
+  for (Index index = 0; index < sample.cols(); ++index) {
+    Vector direction;
+    std::ranges::copy(sample.col(index), direction.begin());
+    direction = quantizer.rotate_vector(direction);
+    simd::SignCode signs = 0;
+    std::array<std::uint8_t, simd::kCoarseBytes + simd::kMaxFineBytes> magnitudes;
+    const CodeCosines cosines = quantizer.encode_direction(direction, signs, magnitudes.data());
+    sign_cosines[index] = cosines.sign_cosine;
+    code_cosines[index] = cosines.code_cosine;
   }
-  quantizer.error_variance = squared_error / squared_scale;
-  quantizer.parallel_error_variance = squared_parallel_error / squared_scale;
+  quantizer.sign_accuracy = measure_accuracy(sign_cosines);
+  quantizer.code_accuracy = measure_accuracy(code_cosines);
   return quantizer;
 }
 
@@ -113,57 +179,69 @@ Vector ResidualQuantizer::rotate_vector(const Vector& vector) const {
   return rotated;
 }
 
-void ResidualQuantizer::encode_vector(const Vector& vector, const Vector& centroid,
-                                      std::uint32_t tag, std::size_t slot,
-                                      simd::CodeBlock& block) const {
-  const Array residual = view_array(vector) - view_array(centroid);
-  const Array step_counts = residual / view_array(steps);
-  const int max_scale_code = encode_scale((step_counts.abs() / (kMidLevels + 0.5F)).maxCoeff());
+CodeCosines ResidualQuantizer::encode_direction(const Vector& direction, simd::SignCode& signs,
+                                                std::uint8_t* magnitudes) const {
+  const std::size_t fine_count = std::size_t{8} * fine_bytes;
+  const Array absolute = view_array(direction).abs();
+  std::array<float, 16> table;
+  std::ranges::copy(levels, table.begin());
+  const float unit = axis_deviations.back() * kNormalLevels[7] / table[7];
   Array best_levels = Array::Zero();
-  int best_scale_code = max_scale_code;
-  float min_error = std::numeric_limits<float>::infinity();
-  for (int scale_code = max_scale_code; scale_code > std::max(0, max_scale_code - kScaleTrialCount);
-       --scale_code) {
-    const float scale = simd::decode_scale(scale_code);
-    const Array levels = (step_counts * (1 / scale) + kMidLevels).rint().max(0).min(2 * kMidLevels);
-    const float error =
-        ((levels - kMidLevels) * scale * view_array(steps) - residual).square().sum();
-    if (error < min_error) {
-      min_error = error;
-      best_levels = levels;
-      best_scale_code = scale_code;
+  float best_cosine = 0;
+  for (const float scale : kTrialScales) {
+    Array trial_levels;
+    Array values;
+    round_magnitudes<1>(absolute.data(), fine_count, &table[8], unit * scale, trial_levels.data(),
+                        values.data());
+    round_magnitudes<2>(absolute.data() + fine_count, kDimension - fine_count, table.data(),
+                        unit * scale, trial_levels.data() + fine_count, values.data() + fine_count);
+    if (const float cosine = (absolute * values).sum() / values.matrix().norm();
+        cosine > best_cosine) {
+      best_cosine = cosine;
+      best_levels = trial_levels;
     }
   }
-  cancel_parallel_error(view_array(vector), residual,
-                        view_array(steps) * simd::decode_scale(best_scale_code), best_levels);
-
-  block.tags[slot] = (tag & ~simd::kScaleMask) | best_scale_code;
-  simd::CodeLevels levels;
-  std::copy(best_levels.begin(), best_levels.end(), levels.begin());
-  block.set_levels(slot, levels);
+  const Eigen::Array<int, kDimension, 1> codes = best_levels.cast<int>();
+  signs = 0;
+  std::fill_n(magnitudes, get_magnitude_bytes(), 0);
+  for (int axis = 0; axis < codes.size(); ++axis) {
+    signs |= simd::SignCode{direction[axis] > 0} << (axis % 8 * 8 + axis / 8);
+  }
+  for (int index = 0; index < 16; ++index) {
+    magnitudes[index] = codes[index] >> 1 | codes[index + 16] >> 1 << 2 |
+                        codes[index + 32] >> 1 << 4 | codes[index + 48] >> 1 << 6;
+  }
+  for (int axis = 0; axis < static_cast<int>(fine_count); ++axis) {
+    magnitudes[simd::kCoarseBytes + axis / 8] |= (codes[axis] & 1) << (axis % 8);
+  }
+  return {(absolute * view_array(axis_deviations)).sum(), best_cosine};
 }
 
-Vector ResidualQuantizer::decode_residual(const simd::CodeBlock& block, std::size_t slot) const {
-  Array levels;
-  std::ranges::copy(block.get_levels(slot), levels.data());
-  Vector residual;
-  Eigen::Map<Array>(residual.data()) =
-      (levels - kMidLevels) * view_array(steps) * simd::decode_scale(block.tags[slot]);
-  return residual;
-}
-
-QuantizedQuery ResidualQuantizer::quantize_query(const Vector& query) const {
-  const Vector rotated = rotate_vector(query);
-  const Array exact_weights = view_array(rotated) * view_array(steps);
-  const float unit = exact_weights.abs().maxCoeff() / 127;
-  const Array weights = (exact_weights / unit).rint();
-  // A rounding error has variance unit^2 / 12, and a row's squared levels add up to about 288.
-  QuantizedQuery quantized{.code_variance = error_variance,
-                           .constant_variance = 24 * unit * unit + parallel_error_variance};
-  std::copy(weights.begin(), weights.end(), quantized.code_query.weights);
-  quantized.code_query.unit = unit;
-  quantized.code_query.offset = -unit * (weights * kMidLevels).sum();
-  return quantized;
+simd::SignTest ResidualQuantizer::make_sign_test(const simd::FixedPointVector& query,
+                                                 const simd::FixedPointVector& centroid,
+                                                 simd::NormScale norm_scale, float max_distance,
+                                                 float deviation_count,
+                                                 bool finds_identical_row) const {
+  simd::SignTest test;
+  const float squared_offset = simd::prepare_sign_test(query, centroid, axis_deviations, test);
+  // The offset's component across a row's direction is at most the row's distance.
+  const float squared_across = std::min(max_distance, squared_offset);
+  const auto& [mean_cosine, min_cosine, parallel_deviation, orthogonal_deviation] = sign_accuracy;
+  const float parallel_variance = parallel_deviation * parallel_deviation;
+  float margin =
+      deviation_count * std::sqrt(orthogonal_deviation * orthogonal_deviation * squared_across +
+                                  parallel_variance * (squared_offset - squared_across / 2));
+  if (finds_identical_row) {
+    margin = std::max(margin,
+                      (1 + kMaxWeightError - min_cosine / mean_cosine) * std::sqrt(squared_offset) +
+                          kIdenticalDistance);
+  }
+  const float factor = 2 / mean_cosine;
+  test.sum_factor *= factor;
+  test.offset = factor * test.offset + 2 * margin;
+  test.max_value = max_distance - squared_offset;
+  test.norm_scale = norm_scale;
+  return test;
 }
 
 }  // namespace kestrel::cold

@@ -1,12 +1,14 @@
-// Encodes the difference between a unit vector and its cell's centroid in 26 bytes.
+// Encodes the direction of a residual, the difference between a row and its cell's centroid, and
+// estimates distances from that code with a known standard deviation.
 //
-// Residuals are rotated to their principal axes. The 16 axes of highest variance get 16 uniform
-// levels, the others 8, and each row has its own scale. The encoder makes the quantization error
-// orthogonal to the vector, so the error of an estimated score is proportional to the distance
-// between query and row, and no norm needs to be stored.
+// As in RaBitQ (Gao and Long, SIGMOD 2024), the norm is stored apart and the estimate is divided by
+// the mean cosine between a direction and its code. That makes it unbiased, with an error
+// proportional to the norm times the distance between query and row, at any scale of the data.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <span>
 
 #include "base/vector.h"
@@ -14,35 +16,89 @@
 
 namespace kestrel::cold {
 
-// A query prepared for the codes of one segment.
-struct QuantizedQuery {
-  // Returns the standard deviation of the estimate of a row with scale 1 and this score.
-  float compute_deviation(float score) const;
-
-  simd::CodeQuery code_query;
-  float code_variance;      // Per unit of squared distance.
-  float constant_variance;  // From the 8-bit query weights and the error along the row.
+// The error of one stage's estimate of offset . direction, measured on the segment's own rows.
+struct CodeAccuracy {
+  float mean_cosine;  // Between a direction and its code.
+  float min_cosine;   // Over every row of the segment.
+  // Standard deviations per unit of the offset's components along and across the direction.
+  float parallel_deviation;
+  float orthogonal_deviation;
 };
+
+struct DistanceEstimate {
+  float distance;  // Squared.
+  float deviation;
+  bool may_be_identical;  // Never false for a row with the query's own vector.
+};
+
+// Between a direction and its signs, and between it and its whole code.
+struct CodeCosines {
+  float sign_cosine = 1;
+  float code_cosine = 1;
+};
+
+// Vectors this near have the score 1.
+inline constexpr float kIdenticalDistance = 0.004F;
+// The relative error of simd::NormScale over its widest range.
+inline constexpr float kMaxNormError = 0.04F;
 
 // Stored as is. The const methods are thread-safe.
 struct ResidualQuantizer {
-  // centroids[i] is the centroid of the unit vector vectors[i].
-  static ResidualQuantizer train(std::span<const Vector> vectors,
-                                 std::span<const Vector> centroids);
+  // `directions` are unit vectors. The first 8 * fine_bytes rotated axes get 4 bits, the others 3.
+  // The minimum cosines are those of the sample, until add_cosines lowers them.
+  static ResidualQuantizer train(std::span<const Vector> directions, std::uint32_t fine_bytes);
+
+  void add_cosines(CodeCosines cosines) {
+    sign_accuracy.min_cosine = std::min(sign_accuracy.min_cosine, cosines.sign_cosine);
+    code_accuracy.min_cosine = std::min(code_accuracy.min_cosine, cosines.code_cosine);
+  }
 
   Vector rotate_vector(const Vector& vector) const;
-  // Both vectors must be rotated. The code's tag is `tag` with a non-zero scale in its low bits.
-  void encode_vector(const Vector& vector, const Vector& centroid, std::uint32_t tag,
-                     std::size_t slot, simd::CodeBlock& block) const;
-  // Returns the rotated residual.
-  Vector decode_residual(const simd::CodeBlock& block, std::size_t slot) const;
-  QuantizedQuery quantize_query(const Vector& query) const;
+  std::size_t get_magnitude_bytes() const { return simd::kCoarseBytes + fine_bytes; }
+  // `direction` is a rotated unit vector. Writes get_magnitude_bytes() bytes to `magnitudes`.
+  CodeCosines encode_direction(const Vector& direction, simd::SignCode& signs,
+                               std::uint8_t* magnitudes) const;
 
-  std::array<Vector, kDimension> rotation;  // [input axis][principal axis]
-  Vector steps;                             // The level spacing of each axis at scale 1.
-  // The mean squared errors at scale 1: per axis, and along the encoded vector.
-  float error_variance;
-  float parallel_error_variance;
+  // Returns the test that a row of the cell passes if its squared distance, by its signs alone, is
+  // within `deviation_count` standard deviations of `max_distance`. If `finds_identical_row`, a row
+  // with the query's own vector passes at any max_distance.
+  simd::SignTest make_sign_test(const simd::FixedPointVector& query,
+                                const simd::FixedPointVector& centroid, simd::NormScale norm_scale,
+                                float max_distance, float deviation_count,
+                                bool finds_identical_row) const;
+
+  DistanceEstimate estimate_distance(const simd::CodeProducts& products, float norm) const {
+    constexpr float kUnit = 1 / simd::kFixedPointScale;
+    // Of float32 arithmetic, and per unit of squared distance, of the reported score itself.
+    constexpr float kRoundingVariance = 1e-12F;
+    constexpr float kScoreVariance = 1e-8F;
+    const float squared_offset = static_cast<float>(products.squared_offset) * (kUnit * kUnit);
+    const float projection = static_cast<float>(products.offset_times_code) * kUnit /
+                             std::sqrt(static_cast<float>(products.squared_code));
+    const float distance =
+        squared_offset + norm * (norm - 2 * projection / code_accuracy.mean_cosine);
+    const float parallel_error = code_accuracy.parallel_deviation * projection;
+    const float variance = parallel_error * parallel_error +
+                           code_accuracy.orthogonal_deviation * code_accuracy.orthogonal_deviation *
+                               std::abs(squared_offset - projection * projection);
+    const float offset = std::sqrt(squared_offset);
+    const bool may_be_identical =
+        projection + kIdenticalDistance >= code_accuracy.min_cosine * offset &&
+        std::abs(offset - norm) <= kMaxNormError * norm + kIdenticalDistance;
+    return {distance,
+            std::sqrt(4 * norm * norm * variance + kScoreVariance * std::abs(distance) +
+                      kRoundingVariance),
+            may_be_identical};
+  }
+
+  std::array<Vector, kDimension> rotation;  // [input axis][rotated axis]
+  Vector axis_deviations;                   // Of a direction's components; a unit vector.
+  simd::LevelTable levels;
+  std::uint32_t fine_bytes;
+  CodeAccuracy sign_accuracy;
+  CodeAccuracy code_accuracy;
 };
+
+simd::FixedPointVector convert_to_fixed_point(const Vector& vector);
 
 }  // namespace kestrel::cold

@@ -8,75 +8,131 @@
 namespace kestrel::cold {
 namespace {
 
-constexpr std::size_t kVectorCount = 1000;
+constexpr std::size_t kVectorCount = 1001;
 
 // Runs each test with every supported instruction set.
 class ColdKernelTest : public testing::TestWithParam<simd::InstructionSet> {
  protected:
   ColdKernelTest() {
     simd::set_instruction_set(GetParam());
-    for (std::size_t index = 0; index < kVectorCount; ++index)
-      vectors_.push_back(perturb_vector(center_, 0.5, index));
-    for (const Vector& vector : vectors_) add_scaled_vector(vector, 1.0F / kVectorCount, centroid_);
-    quantizer_ = ResidualQuantizer::train(vectors_, std::vector(kVectorCount, centroid_));
-    for (std::size_t index = 0; index < kVectorCount; ++index) {
-      quantizer_.encode_vector(quantizer_.rotate_vector(vectors_[index]),
-                               quantizer_.rotate_vector(centroid_), mix_bits(index),
-                               index % kRowsPerBlock, codes_[index / kRowsPerBlock]);
-    }
+    encode_cell(0.5, 2);
   }
   ~ColdKernelTest() override {
     simd::set_instruction_set(simd::get_supported_instruction_sets().back());
   }
 
-  std::vector<simd::CodeMatch> scan_codes(const Vector& query, float margin,
-                                          float min_score) const {
-    std::vector<simd::CodeMatch> matches(kVectorCount);
-    matches.resize(simd::scan_codes(quantizer_.quantize_query(query).code_query, codes_,
-                                    {compute_dot_product(query, centroid_), margin, min_score},
-                                    matches.data()));
+  void encode_cell(double radius, std::uint32_t fine_bytes) {
+    vectors_.clear();
+    Vector centroid{};
+    for (std::size_t index = 0; index < kVectorCount; ++index) {
+      add_scaled_vector(vectors_.emplace_back(perturb_vector(center_, radius, index)),
+                        1.0F / kVectorCount, centroid);
+    }
+    std::vector<Vector> directions = vectors_;
+    std::vector<float> norms;
+    for (Vector& direction : directions) {
+      add_scaled_vector(centroid, -1, direction);
+      norms.push_back(normalize_in_place(direction));
+    }
+    quantizer_ = ResidualQuantizer::train(directions, fine_bytes);
+    centroid_ = convert_to_fixed_point(quantizer_.rotate_vector(centroid));
+    norm_scale_ = simd::NormScale::create(std::ranges::min(norms), std::ranges::max(norms));
+    for (std::size_t index = 0; index < kVectorCount; ++index) {
+      norms_[index] = norm_scale_.encode_norm(norms[index]);
+      quantizer_.encode_direction(quantizer_.rotate_vector(directions[index]), signs_[index],
+                                  &magnitudes_[index * quantizer_.get_magnitude_bytes()]);
+    }
+  }
+
+  std::vector<simd::CodeProducts> multiply_codes(const Vector& query) const {
+    std::vector<simd::CodeLocation> locations(kVectorCount);
+    for (std::uint32_t row = 0; row < kVectorCount; ++row) locations[row].row_index = row;
+    std::vector<simd::CodeProducts> products(kVectorCount);
+    simd::multiply_codes(
+        convert_to_fixed_point(quantizer_.rotate_vector(query)),
+        {&centroid_, signs_.data(), magnitudes_.data(), quantizer_.fine_bytes, quantizer_.levels},
+        locations, products.data());
+    return products;
+  }
+
+  std::vector<std::uint32_t> scan_signs(const Vector& query, float max_distance,
+                                        bool finds_identical_row = false) const {
+    const simd::SignTest test =
+        quantizer_.make_sign_test(convert_to_fixed_point(quantizer_.rotate_vector(query)),
+                                  centroid_, norm_scale_, max_distance, 2.5F, finds_identical_row);
+    std::vector<std::uint32_t> matches(kPaddedCount);
+    matches.resize(
+        simd::scan_signs(test, signs_.data(), norms_.data(), kVectorCount, matches.data()));
     return matches;
   }
 
+  float compute_distance(const Vector& query, std::size_t index) const {
+    Vector difference = vectors_[index];
+    add_scaled_vector(query, -1, difference);
+    return compute_dot_product(difference, difference);
+  }
+
+  static constexpr std::size_t kPaddedCount = kVectorCount + simd::kCodePaddingCount;
   const Vector center_ = synthetic::embed_image(0);
-  Vector centroid_{};
   std::vector<Vector> vectors_;
   ResidualQuantizer quantizer_;
-  std::vector<simd::CodeBlock> codes_{kVectorCount / kRowsPerBlock};
+  simd::FixedPointVector centroid_;
+  simd::NormScale norm_scale_;
+  std::vector<simd::SignCode> signs_ = std::vector<simd::SignCode>(kPaddedCount);
+  std::vector<std::uint8_t> norms_ = std::vector<std::uint8_t>(kPaddedCount);
+  std::vector<std::uint8_t> magnitudes_ =
+      std::vector<std::uint8_t>(kPaddedCount * (simd::kCoarseBytes + simd::kMaxFineBytes));
 };
 
-TEST_P(ColdKernelTest, EstimatesHaveThePredictedDeviation) {
-  constexpr std::size_t kQueryCount = 30;
-  double sum = 0;
-  double squared_sum = 0;
-  for (std::size_t seed = 0; seed < kQueryCount; ++seed) {
-    const Vector query = perturb_vector(center_, 0.5, ~seed);
-    const QuantizedQuery quantized = quantizer_.quantize_query(query);
-    const auto matches = scan_codes(query, 0, -2);
-    ASSERT_EQ(matches.size(), kVectorCount);
-    for (const simd::CodeMatch& match : matches) {
-      EXPECT_EQ(match.tag | simd::kScaleMask,
-                static_cast<std::uint32_t>(mix_bits(match.index)) | simd::kScaleMask);
-      const float score = compute_dot_product(query, vectors_[match.index]);
-      const float deviation = simd::decode_scale(match.tag) * quantized.compute_deviation(score);
-      sum += (match.estimate - score) / deviation;
-      squared_sum += std::pow((match.estimate - score) / deviation, 2);
+TEST_P(ColdKernelTest, EstimatesAreUnbiasedWithThePredictedDeviationAtAnyScale) {
+  constexpr std::size_t kQueryCount = 20;
+  for (const auto& [radius, fine_bytes] : {std::pair(0.8, 0), {0.3, 1}, {0.1, 4}, {0.02, 2}}) {
+    encode_cell(radius, fine_bytes);
+    double sum = 0;
+    double squared_sum = 0;
+    for (std::size_t seed = 0; seed < kQueryCount; ++seed) {
+      const Vector query = perturb_vector(center_, radius, ~seed);
+      const auto products = multiply_codes(query);
+      for (std::size_t row = 0; row < kVectorCount; ++row) {
+        const auto [distance, deviation, may_be_identical] =
+            quantizer_.estimate_distance(products[row], norm_scale_.decode_norm(norms_[row]));
+        const double error = (distance - compute_distance(query, row)) / deviation;
+        sum += error;
+        squared_sum += error * error;
+      }
     }
+    EXPECT_NEAR(sum / kVectorCount / kQueryCount, 0, 0.15) << radius;
+    EXPECT_NEAR(std::sqrt(squared_sum / kVectorCount / kQueryCount), 1, 0.15) << radius;
   }
-  // Quantization shrinks residuals, which biases the estimates upwards for a query in the same
-  // cell.
-  const double bias = sum / kVectorCount / kQueryCount;
-  EXPECT_THAT(bias, testing::AllOf(testing::Gt(0), testing::Lt(1)));
-  EXPECT_NEAR(std::sqrt(squared_sum / kVectorCount / kQueryCount - bias * bias), 1, 0.2);
 }
 
-TEST_P(ColdKernelTest, ScanEqualsThePortableKernel) {
-  const auto actual = scan_codes(vectors_[0], 0.01F, 0.83F);
-  simd::set_instruction_set(simd::InstructionSet::kPortable);
-  const auto expected = scan_codes(vectors_[0], 0.01F, 0.83F);
-  EXPECT_GT(expected.size(), 10);
-  EXPECT_LT(expected.size(), kVectorCount - 10);
-  EXPECT_TRUE(view_array_bytes(actual) == view_array_bytes(expected));
+TEST_P(ColdKernelTest, SignsKeepTheNearRowsAndRejectMostOthers) {
+  std::size_t missed_count = 0;
+  std::size_t match_count = 0;
+  for (std::size_t row = 0; row < kVectorCount; ++row) {
+    const Vector query = perturb_vector(vectors_[row], 0.4, ~row);
+    const auto matches = scan_signs(query, compute_distance(query, row));
+    missed_count += !std::ranges::binary_search(matches, row);
+    match_count += matches.size();
+    EXPECT_THAT(scan_signs(vectors_[row], 0, true), testing::Contains(row));
+  }
+  EXPECT_LT(missed_count, kVectorCount / 50);
+  EXPECT_LT(match_count, kVectorCount * kVectorCount / 50);
+}
+
+TEST_P(ColdKernelTest, BothStagesEqualThePortableKernels) {
+  for (std::uint32_t fine_bytes = 0; fine_bytes <= simd::kMaxFineBytes; ++fine_bytes) {
+    encode_cell(0.5, fine_bytes);
+    simd::set_instruction_set(GetParam());
+    const auto actual_matches = scan_signs(vectors_[0], 0.3F);
+    const auto actual_products = multiply_codes(vectors_[0]);
+    EXPECT_EQ(scan_signs(vectors_[0], 4).size(), kVectorCount);
+    simd::set_instruction_set(simd::InstructionSet::kPortable);
+    EXPECT_THAT(actual_matches.size(),
+                testing::AllOf(testing::Gt(10), testing::Lt(kVectorCount - 10)));
+    EXPECT_EQ(actual_matches, scan_signs(vectors_[0], 0.3F));
+    EXPECT_TRUE(view_array_bytes(actual_products) == view_array_bytes(multiply_codes(vectors_[0])));
+  }
 }
 
 TEST_P(ColdKernelTest, KeysEnumerateCentroidsByDistance) {

@@ -2,12 +2,11 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <cmath>
+#include <numeric>
 
 #include "base/parallel.h"
 #include "index/cold/arrays.h"
 #include "index/cold/clustering.h"
-#include "index/graph/duplicate_groups.h"
 
 namespace kestrel::cold {
 namespace {
@@ -23,15 +22,15 @@ struct Block {
   Vector mean;
 };
 
-// Removes and returns the block with the highest merit among the last kMaxComparedBlockCount.
-template <typename MeritFunction>
-Block take_best_block(std::vector<Block>& blocks, const MeritFunction& compute_merit) {
+// Removes and returns the block with the highest score among the last kMaxComparedBlockCount.
+template <typename ScoreFunction>
+Block take_best_block(std::vector<Block>& blocks, const ScoreFunction& compute_score) {
   auto best = blocks.end() - std::min(blocks.size(), kMaxComparedBlockCount);
-  auto best_merit = compute_merit(*best);
+  auto best_score = compute_score(*best);
   for (auto block = best + 1; block != blocks.end(); ++block) {
-    if (const auto merit = compute_merit(*block); merit > best_merit) {
+    if (const auto score = compute_score(*block); score > best_score) {
       best = block;
-      best_merit = merit;
+      best_score = score;
     }
   }
   std::iter_swap(best, blocks.end() - 1);
@@ -83,23 +82,18 @@ Block merge_partial_blocks(std::vector<Block>& blocks, Vectors vectors) {
   return {};
 }
 
-// Sets the geometry of `cell`, and writes its members to its range of `vector_indexes`.
+// Writes the members of `cell` to its range of `vector_indexes`.
 void pack_cell(std::span<const std::uint32_t> members, Vectors vectors,
-               std::span<const ProductId> product_ids, Cell& cell,
-               std::span<std::uint32_t> vector_indexes) {
+               std::span<const ProductId> product_ids, const Cell& cell,
+               std::uint32_t rows_per_page, std::span<std::uint32_t> vector_indexes) {
   const Vector centroid = compute_mean_vector(vectors, members);
-  const float squared_length = compute_dot_product(centroid, centroid);
-  cell.length = std::sqrt(squared_length);
-
-  cell.direction = squared_length > 0 ? simd::quantize_vector(centroid) : simd::Int8Vector{1};
-
   std::vector<Block> blocks =
       split_by_product({members.begin(), members.end()}, vectors, product_ids);
   const Block remainder = merge_partial_blocks(blocks, vectors);
   std::uint32_t row = cell.first_row;
   // A page starts with the block farthest from the centroid and grows around its own mean.
   for (Vector page_sum{}; !blocks.empty(); row += kRowsPerBlock) {
-    const bool starts_page = row == cell.first_row || row % kRowsPerPage == 0;
+    const bool starts_page = row == cell.first_row || row % rows_per_page == 0;
     if (starts_page) page_sum = {};
     const Block block = take_best_block(blocks, [&](const Block& other) {
       return starts_page ? -compute_dot_product(centroid, other.mean)
@@ -126,32 +120,72 @@ std::vector<std::uint32_t> arrange_graph_rows(Vectors vectors,
   }
   std::vector vector_indexes(layout.graph_row_count, kPaddingRow);
   run_in_parallel(thread_count, layout.cells.size(), 1, [&](auto cell, auto, auto) {
-    pack_cell(members.get_members(cell), vectors, product_ids, layout.cells[cell], vector_indexes);
+    pack_cell(members.get_members(cell), vectors, product_ids, layout.cells[cell],
+              layout.rows_per_page, vector_indexes);
   });
   return vector_indexes;
 }
 
 void pad_to_page(RowLayout& layout) {
   const auto row_count =
-      divide_rounding_up(layout.input_indexes.size(), kRowsPerPage) * kRowsPerPage;
+      divide_rounding_up(layout.input_indexes.size(), layout.rows_per_page) * layout.rows_per_page;
   layout.input_indexes.resize(row_count, kPaddingRow);
   layout.has_older_copy.resize(row_count);
 }
 
+struct DistinctVectors {
+  simd::HugeArray<simd::Int8Vector> vectors;  // In the order of their first rows.
+  std::vector<std::uint32_t> vector_indexes;  // One per row.
+};
+
+DistinctVectors find_distinct_vectors(std::span<const ImageRow> rows, std::size_t thread_count) {
+  constexpr std::size_t kChunkSize = 4096;
+  std::vector<std::pair<std::uint64_t, std::uint32_t>> hashes(rows.size());
+  for (std::uint32_t row = 0; row < rows.size(); ++row) {
+    hashes[row] = {compute_checksum(view_array_bytes(rows[row].vector)), row};
+  }
+  std::ranges::sort(hashes);
+  // Holds the first row with the same vector until the vectors are numbered.
+  std::vector<std::uint32_t> indexes(rows.size());
+  for (std::size_t index = 0, first = 0; index < hashes.size(); ++index) {
+    if (hashes[index].first != hashes[first].first ||
+        rows[hashes[index].second].vector != rows[hashes[first].second].vector) {
+      first = index;
+    }
+    indexes[hashes[index].second] = hashes[first].second;
+  }
+  std::vector<std::uint32_t> first_rows;
+  for (std::uint32_t row = 0; row < rows.size(); ++row) {
+    const bool is_first = indexes[row] == row;
+    indexes[row] = is_first ? first_rows.size() : indexes[indexes[row]];
+    if (is_first) first_rows.push_back(row);
+  }
+  simd::HugeArray<simd::Int8Vector> vectors(first_rows.size());
+  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
+    for (std::size_t index = begin; index < end; ++index) {
+      vectors[index] = simd::quantize_vector(rows[first_rows[index]].vector);
+    }
+  });
+  return {std::move(vectors), std::move(indexes)};
+}
+
 }  // namespace
 
-RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t thread_count) {
-  const graph::DuplicateGroups groups = graph::group_duplicates(rows, thread_count);
-  const Buckets copies(groups.group_indexes, groups.vectors.size());
-  const auto get_position = [&](std::uint32_t input_index) { return rows[input_index].position; };
-  std::vector<ProductId> product_ids(groups.vectors.size());
+RowLayout arrange_rows(std::span<const ImageRow> rows, std::uint32_t rows_per_page,
+                       std::size_t thread_count) {
+  const DistinctVectors distinct = find_distinct_vectors(rows, thread_count);
+  const Buckets copies(distinct.vector_indexes, distinct.vectors.size());
+  const auto get_recency = [&](std::uint32_t input_index) {
+    return std::pair(rows[input_index].uploaded_at_ms, rows[input_index].position);
+  };
+  std::vector<ProductId> product_ids(distinct.vectors.size());
   for (std::size_t index = 0; index < product_ids.size(); ++index) {
     product_ids[index] =
-        rows[std::ranges::max(copies.get_members(index), {}, get_position)].product_id;
+        rows[std::ranges::max(copies.get_members(index), {}, get_recency)].product_id;
   }
 
-  RowLayout layout;
-  layout.input_indexes = arrange_graph_rows(groups.vectors, product_ids, thread_count, layout);
+  RowLayout layout{.rows_per_page = rows_per_page};
+  layout.input_indexes = arrange_graph_rows(distinct.vectors, product_ids, thread_count, layout);
   pad_to_page(layout);
   // Replaces each vector index with its newest input row, and appends the older ones.
   std::vector<std::uint32_t> newest_first;
@@ -161,7 +195,7 @@ RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t thread_count)
     layout.input_indexes[row] = members[0];
     if (members.size() == 1) continue;
     newest_first.assign(members.begin(), members.end());
-    std::ranges::sort(newest_first, std::greater(), get_position);
+    std::ranges::sort(newest_first, std::greater(), get_recency);
     layout.input_indexes[row] = newest_first[0];
     layout.has_older_copy[row] = true;
     layout.duplicate_sets.push_back({row, static_cast<std::uint32_t>(layout.input_indexes.size())});
@@ -172,14 +206,14 @@ RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t thread_count)
   }
   pad_to_page(layout);
 
-  layout.vectors = simd::HugeArray<simd::Int8Vector>(layout.input_indexes.size());
+  layout.vectors = simd::HugeArray<simd::Int8Vector>(layout.graph_row_count);
   run_in_parallel(thread_count, layout.vectors.size(), 1 << 16, [&](auto begin, auto end, auto) {
-    // No page starts with a padding row, so row - 1 is in the same chunk.
+    // No block starts with a padding row, so row - 1 is in the same chunk.
     for (std::size_t row = begin; row < end; ++row) {
       const std::uint32_t input_index = layout.input_indexes[row];
       layout.vectors[row] = input_index == kPaddingRow
                                 ? layout.vectors[row - 1]
-                                : groups.vectors[groups.group_indexes[input_index]];
+                                : distinct.vectors[distinct.vector_indexes[input_index]];
     }
   });
   return layout;

@@ -7,24 +7,44 @@
 namespace kestrel::cold {
 namespace {
 
+// This leaves 13 to 48 edges per block, depending on the fields. 20 rows would leave more, but
+// they gain little.
+constexpr std::uint8_t kHalfRowsPerPage = 24;
+constexpr std::size_t kMaxEdgeCount = 48;
+
+struct TenBitPage {
+  std::array<std::uint8_t, 1536> fields_and_edges;
+  std::array<simd::Refinement, kMaxRowsPerPage> refinements;
+  std::array<simd::Int8Vector, kMaxRowsPerPage> codes;
+};
+static_assert(sizeof(TenBitPage) == kPageBytes);
+
 std::size_t get_edge_offset(const RowFormat& format, std::size_t block_slot) {
-  return kRowsPerPage * format.row_bytes + block_slot * format.max_edge_count * sizeof(Edge);
+  return format.rows_per_page * format.row_bytes +
+         block_slot * format.max_edge_count * sizeof(Edge);
+}
+
+std::size_t get_vector_offset(const RowFormat& format, std::size_t row_slot) {
+  return sizeof(RowPage::packed_bytes) - (format.rows_per_page - row_slot) * sizeof(HalfVector);
 }
 
 }  // namespace
 
 RowFormat RowFormat::create(const RowFields& minima, const RowFields& maxima) {
-  RowFormat format{.minima = minima};
+  RowFormat format{.minima = minima, .rows_per_page = kHalfRowsPerPage};
   for (std::size_t field = 0; field < kRowFieldCount; ++field) {
     format.field_bytes[field] = (std::bit_width((maxima[field] - minima[field]) | 1) + 7) / 8;
     format.row_bytes += format.field_bytes[field];
   }
-  const std::size_t edge_bytes = sizeof(RowPage::packed_bytes) - get_edge_offset(format, 0);
-  format.max_edge_count = std::min(kMaxEdgeCount, edge_bytes / sizeof(Edge) / kBlocksPerPage);
+  const std::size_t edge_bytes = get_vector_offset(format, 0) - get_edge_offset(format, 0);
+  format.max_edge_count =
+      std::min(kMaxEdgeCount, edge_bytes / sizeof(Edge) / format.get_blocks_per_page());
   return format;
 }
 
-void RowFormat::write_fields(const RowFields& fields, std::size_t row_slot, RowPage& page) const {
+void RowFormat::write_row(const RowFields& fields, const HalfVector& vector, std::size_t row_slot,
+                          RowPage& page) const {
+  std::memcpy(&page.packed_bytes[get_vector_offset(*this, row_slot)], &vector, sizeof(vector));
   std::uint8_t* output = &page.packed_bytes[row_slot * row_bytes];
   for (std::size_t field = 0; field < kRowFieldCount; output += field_bytes[field++]) {
     const std::uint64_t difference = fields[field] - minima[field];
@@ -37,11 +57,28 @@ RowFields RowFormat::read_fields(const RowPage& page, std::size_t row_slot) cons
   RowFields fields = minima;
   for (std::size_t field = 0; field < kRowFieldCount; input += field_bytes[field++]) {
     std::uint64_t word = 0;
-    std::memcpy(&word, input,
-                sizeof(word));  // Edges follow the last field, so this stays in bounds.
+    // Edges follow the last field, so this stays in bounds.
+    std::memcpy(&word, input, sizeof(word));
     fields[field] += word & (~0ULL >> (64 - 8 * field_bytes[field]));
   }
   return fields;
+}
+
+HalfVector RowFormat::read_vector(const RowPage& page, std::size_t row_slot) const {
+  if (vector_encoding == VectorEncoding::kTenBits) {
+    return simd::dequantize_fine_vector(read_fine_vector(page, row_slot));
+  }
+  HalfVector vector;
+  std::memcpy(&vector, &page.packed_bytes[get_vector_offset(*this, row_slot)], sizeof(vector));
+  return vector;
+}
+
+simd::FineVector RowFormat::read_fine_vector(const RowPage& page, std::size_t row_slot) const {
+  if (vector_encoding == VectorEncoding::kHalf) {
+    return simd::quantize_finely(read_vector(page, row_slot));
+  }
+  const auto& rows = reinterpret_cast<const TenBitPage&>(page);
+  return simd::combine_codes(rows.codes[row_slot], rows.refinements[row_slot]);
 }
 
 void RowFormat::append_edge(std::uint32_t block_index, std::size_t block_slot,

@@ -1,28 +1,22 @@
 #include "index/cold/segment_builder.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include <mutex>
-#include <tuple>
-
-#include "base/parallel.h"
 #include "index/cold/arrays.h"
 #include "index/cold/block_graph.h"
 #include "index/cold/calibration.h"
-#include "index/cold/row_layout.h"
-#include "index/cold/segment_file.h"
+#include "index/cold/cell_encoder.h"
+#include "index/cold/row_attributes.h"
+#include "index/cold/run_tasks.h"
 
 namespace kestrel::cold {
 namespace {
-
-constexpr std::size_t kQuantizerSampleCount = 16'384;
 
 constexpr std::size_t kPagesPerWrite = 256;
 
 // Returns a header with the fields that follow from the rows alone.
 SegmentHeader make_header(std::span<const ImageRow> rows) {
   SegmentHeader header{
-      .magic = kSegmentMagic, .version = kSegmentVersion, .image_count = rows.size()};
+      {.magic = kSegmentMagic, .version = kSegmentVersion, .image_count = rows.size()}};
+  header.row_format = RowFormat::create({}, {});
   if (rows.empty()) return header;
   header.min_position = header.max_position = rows[0].position;
   header.min_time_ms = header.max_time_ms = rows[0].uploaded_at_ms;
@@ -33,19 +27,19 @@ SegmentHeader make_header(std::span<const ImageRow> rows) {
     header.min_time_ms = std::min(header.min_time_ms, row.uploaded_at_ms);
     header.max_time_ms = std::max(header.max_time_ms, row.uploaded_at_ms);
   }
-
+  const auto images = std::ranges::minmax_element(rows, {}, &ImageRow::image_id);
+  const auto products = std::ranges::minmax_element(rows, {}, &ImageRow::product_id);
+  header.row_format =
+      RowFormat::create({images.min->image_id, products.min->product_id, header.min_position,
+                         static_cast<std::uint64_t>(header.min_time_ms)},
+                        {images.max->image_id, products.max->product_id, header.max_position,
+                         static_cast<std::uint64_t>(header.max_time_ms)});
   return header;
 }
 
 Status write_header(const File& file, SegmentHeader header) {
   header.checksum = compute_page_checksum(&header, 0, 0);
   return file.write_at(0, view_object_bytes(header));
-}
-
-Vector decode_centroid(const Cell& cell) {
-  Vector centroid{};
-  add_scaled_vector(simd::dequantize_vector(cell.direction), cell.length, centroid);
-  return centroid;
 }
 
 // Writes the file of arranged rows.
@@ -56,17 +50,21 @@ class SegmentWriter {
         thread_count_(thread_count),
         file_(file),
         header_(make_header(rows)),
-        layout_(arrange_rows(rows, thread_count)) {}
+        layout_(arrange_rows(rows, header_.row_format.rows_per_page, thread_count)) {}
 
   Status write_segment() {
-    index_cells();
-    index_merchants();
-    choose_row_format();
-    sample_time_bounds();
+    header_.row_count = layout_.input_indexes.size();
+    header_.graph_row_count = resident_.graph_row_count = layout_.graph_row_count;
+    resident_.tree = std::move(layout_.tree);
+    resident_.cells = copy_to_huge_array(layout_.cells);
+    resident_.duplicate_sets = copy_to_huge_array(layout_.duplicate_sets);
     RETURN_IF_ERROR(write_row_pages());
-    encode_rows();
     layout_.vectors = {};
-    RETURN_IF_ERROR(write_lookup_tables());
+    const MemoryPlan plan = pack_tags(index_attributes(rows_, layout_, resident_),
+                                      count_products(rows_), header_, resident_);
+    RETURN_IF_ERROR(encode_cells(std::bind_front(&SegmentWriter::copy_vectors, this),
+                                 plan.fine_bytes, thread_count_, resident_));
+    RETURN_IF_ERROR(write_lookup_tables(plan.filter_bits_per_key));
     RETURN_IF_ERROR(write_resident_sections());
     RETURN_IF_ERROR(write_header(file_, header_));
     return file_.truncate(header_.page_count * kPageBytes);
@@ -79,56 +77,11 @@ class SegmentWriter {
     return input_index == kPaddingRow ? nullptr : &rows_[input_index];
   }
 
-  void index_cells() {
-    resident_.tree = std::move(layout_.tree);
-    resident_.cells = copy_to_huge_array(layout_.cells);
-    resident_.duplicate_sets = copy_to_huge_array(layout_.duplicate_sets);
-    std::vector<std::uint32_t> first_cells;
-    for (std::uint32_t index = 0; index < layout_.cells.size(); ++index) {
-      const Cell& cell = layout_.cells[index];
-      first_cells.resize(divide_rounding_up(cell.first_row + cell.row_count, kRowsPerPage), index);
+  Status copy_vectors(std::uint32_t first_row, std::span<HalfVector> vectors) const {
+    for (std::size_t index = 0; index < vectors.size(); ++index) {
+      if (const ImageRow* row = find_input_row(first_row + index)) vectors[index] = row->vector;
     }
-    resident_.first_cell_by_page = copy_to_huge_array(first_cells);
-  }
-
-  void index_merchants() {
-    absl::flat_hash_map<MerchantId, std::uint32_t> row_counts;
-    for (const ImageRow& row : rows_) ++row_counts[row.merchant_id];
-    std::vector<std::pair<MerchantId, std::uint32_t>> merchants(row_counts.begin(),
-                                                                row_counts.end());
-    std::ranges::sort(merchants);
-    resident_.merchant_ids = simd::HugeArray<MerchantId>(merchants.size());
-    resident_.merchant_row_counts = simd::HugeArray<std::uint32_t>(merchants.size());
-    for (std::uint32_t index = 0; index < merchants.size(); ++index) {
-      std::tie(resident_.merchant_ids[index], resident_.merchant_row_counts[index]) =
-          merchants[index];
-      merchant_indexes_[merchants[index].first] = index;
-    }
-  }
-
-  void choose_row_format() {
-    if (rows_.empty()) return;
-    const auto images = std::ranges::minmax_element(rows_, {}, &ImageRow::image_id);
-    const auto products = std::ranges::minmax_element(rows_, {}, &ImageRow::product_id);
-    header_.row_format = RowFormat::create(
-        {images.min->image_id, products.min->product_id, header_.min_position,
-         static_cast<std::uint64_t>(header_.min_time_ms), 0},
-        {images.max->image_id, products.max->product_id, header_.max_position,
-         static_cast<std::uint64_t>(header_.max_time_ms), merchant_indexes_.size() - 1});
-  }
-
-  void sample_time_bounds() {
-    if (rows_.empty()) return;
-    constexpr std::size_t kSamplesPerBucket = 128;
-    std::vector<TimeMs> times(kTimeBucketCount * kSamplesPerBucket);
-    for (std::size_t index = 0; index < times.size(); ++index) {
-      times[index] = rows_[mix_bits(index) % rows_.size()].uploaded_at_ms;
-    }
-    std::ranges::sort(times);
-    resident_.time_bounds = simd::HugeArray<TimeMs>(kTimeBucketCount - 1);
-    for (std::size_t bucket = 1; bucket < kTimeBucketCount; ++bucket) {
-      resident_.time_bounds[bucket - 1] = times[bucket * kSamplesPerBucket];
-    }
+    return {};
   }
 
   template <typename Page>
@@ -140,26 +93,13 @@ class SegmentWriter {
     return file_.write_at(first_page * kPageBytes, view_array_bytes(pages));
   }
 
-  // Also sets the tags and the delisted flags of the page's rows.
-  void fill_rows(std::size_t first_row, RowPage& page) {
-    for (std::size_t slot = 0; slot < kRowsPerPage; ++slot) {
-      __builtin_prefetch(find_input_row(first_row + slot));
-    }
-    for (std::size_t slot = 0; slot < kRowsPerPage; ++slot) {
-      page.vectors[slot] = layout_.vectors[first_row + slot];
+  void fill_rows(std::size_t first_row, RowPage& page) const {
+    for (std::size_t slot = 0; slot < layout_.rows_per_page; ++slot) {
       const ImageRow* const row = find_input_row(first_row + slot);
       if (row == nullptr) continue;
-      page.refinements[slot] = simd::compute_refinement(row->vector);
-      const std::uint32_t merchant_index = merchant_indexes_.at(row->merchant_id);
-      header_.row_format.write_fields(
-          {row->image_id, row->product_id, row->position,
-           static_cast<std::uint64_t>(row->uploaded_at_ms), merchant_index},
-          slot, page);
-      tags_[first_row + slot] = {.scale = 1,
-                                 .has_older_copy = layout_.has_older_copy[first_row + slot],
-                                 .time_bucket = resident_.find_time_bucket(row->uploaded_at_ms),
-                                 .merchant_class = merchant_index % kMerchantClassCount};
-      if (row->is_delisted != 0) resident_.delisted_masks[first_row / kRowsPerPage] |= 1U << slot;
+      header_.row_format.write_row({row->image_id, row->product_id, row->position,
+                                    static_cast<std::uint64_t>(row->uploaded_at_ms)},
+                                   row->vector, slot, page);
     }
   }
 
@@ -167,62 +107,25 @@ class SegmentWriter {
     const graph::NeighborLists neighbors =
         build_block_graph(layout_, header_.row_format.max_edge_count, thread_count_);
     const std::size_t block_count = layout_.graph_row_count / kRowsPerBlock;
-    const std::size_t page_count = layout_.input_indexes.size() / kRowsPerPage;
-    tags_.resize(layout_.input_indexes.size());
-    resident_.delisted_masks = simd::HugeArray<std::uint32_t>(page_count);
+    const std::size_t page_count = layout_.input_indexes.size() / layout_.rows_per_page;
+    const std::size_t blocks_per_page = header_.row_format.get_blocks_per_page();
     header_.page_count = 1 + page_count;
-    std::mutex status_mutex;
-    Status status;
-    run_in_parallel(thread_count_, page_count, kPagesPerWrite, [&](auto begin, auto end, auto) {
+    return run_tasks(thread_count_, divide_rounding_up(page_count, kPagesPerWrite), [&](auto task) {
+      const std::size_t begin = task * kPagesPerWrite;
+      const std::size_t end = std::min(begin + kPagesPerWrite, page_count);
       std::vector<RowPage> pages(end - begin);
       for (std::size_t index = begin; index < end; ++index) {
-        fill_rows(index * kRowsPerPage, pages[index - begin]);
+        fill_rows(index * layout_.rows_per_page, pages[index - begin]);
       }
-      for (auto block = begin * kBlocksPerPage; block < std::min(end * kBlocksPerPage, block_count);
-           ++block) {
+      for (auto block = begin * blocks_per_page;
+           block < std::min(end * blocks_per_page, block_count); ++block) {
         for (const graph::Neighbor& edge : neighbors.get_neighbors(block)) {
-          header_.row_format.append_edge(edge.index, block % kBlocksPerPage,
-                                         pages[block / kBlocksPerPage - begin]);
+          header_.row_format.append_edge(edge.index, block % blocks_per_page,
+                                         pages[block / blocks_per_page - begin]);
         }
       }
-      const Status write_status = write_pages(pages, 1 + begin);
-      const std::lock_guard lock(status_mutex);
-      status.Update(write_status);
+      return write_pages(pages, 1 + begin);
     });
-    return status;
-  }
-
-  ResidualQuantizer train_quantizer() const {
-    const auto sample_count = std::min<std::size_t>(kQuantizerSampleCount, layout_.graph_row_count);
-    std::vector<Vector> vectors;
-    std::vector<Vector> centroids;
-    for (std::size_t index = 0; index < sample_count; ++index) {
-      const std::uint32_t row = index * layout_.graph_row_count / sample_count;
-      vectors.push_back(simd::dequantize_vector(layout_.vectors[row]));
-      centroids.push_back(decode_centroid(layout_.cells[resident_.find_cell(row)]));
-    }
-    return ResidualQuantizer::train(vectors, centroids);
-  }
-
-  void encode_rows() {
-    resident_.quantizer = simd::HugeArray<ResidualQuantizer>(1);
-    const ResidualQuantizer& quantizer = resident_.quantizer[0] = train_quantizer();
-    resident_.code_blocks =
-        simd::HugeArray<simd::CodeBlock>(layout_.graph_row_count / kRowsPerBlock);
-    run_in_parallel(thread_count_, layout_.cells.size(), 1, [&](auto index, auto, auto) {
-      const Cell& cell = layout_.cells[index];
-      const Vector centroid = quantizer.rotate_vector(decode_centroid(cell));
-      for (std::size_t row = cell.first_row; row < cell.first_row + cell.row_count; ++row) {
-        if (layout_.input_indexes[row] == kPaddingRow) continue;
-        const Vector vector =
-            quantizer.rotate_vector(simd::dequantize_vector(layout_.vectors[row]));
-
-        quantizer.encode_vector(vector, centroid, std::bit_cast<std::uint32_t>(tags_[row]),
-                                row % kRowsPerBlock, resident_.code_blocks[row / kRowsPerBlock]);
-      }
-    });
-    tags_.erase(tags_.begin(), tags_.begin() + layout_.graph_row_count);
-    resident_.copy_tags = copy_to_huge_array(tags_);
   }
 
   // Returns the entries of the image table.
@@ -238,22 +141,24 @@ class SegmentWriter {
     return entries;
   }
 
-  Status write_lookup_tables() {
+  Status write_lookup_tables(std::size_t filter_bits_per_key) {
     const std::vector<LookupEntry> image_entries = sort_by_image_id();
     std::array<std::vector<LookupPage>, kLookupKindCount> tables;
     run_in_parallel(thread_count_, tables.size(), 1, [&](auto kind, auto, auto) {
+      if (kind == kByCategory && resident_.category_ids.size() <= 1) return;
       std::vector<LookupEntry> entries = image_entries;
       if (kind != kByImage) {
         for (LookupEntry& entry : entries) {
           const ImageRow& row = *find_input_row(entry.row_index);
           const std::uint64_t time_offset_ms = row.uploaded_at_ms - header_.min_time_ms;
-          entry.key =
-              std::array{row.image_id, row.product_id, row.merchant_id, time_offset_ms}[kind];
+          entry.key = std::array{row.image_id, row.product_id, row.merchant_id, time_offset_ms,
+                                 std::uint64_t{row.category_id}}[kind];
         }
         std::ranges::stable_sort(entries, {}, &LookupEntry::key);
       }
       const bool has_filter = kind == kByImage || kind == kByProduct;
-      tables[kind] = encode_lookup_table(entries, has_filter, resident_.lookups[kind]);
+      tables[kind] = encode_lookup_table(entries, has_filter ? filter_bits_per_key : 0,
+                                         resident_.lookups[kind]);
     });
     for (std::size_t kind = 0; kind < tables.size(); ++kind) {
       header_.first_lookup_pages[kind] = header_.page_count;
@@ -284,8 +189,6 @@ class SegmentWriter {
   SegmentHeader header_;
   RowLayout layout_;
   ResidentSections resident_;
-  absl::flat_hash_map<MerchantId, std::uint32_t> merchant_indexes_;
-  std::vector<RowTag> tags_;
 };
 
 }  // namespace
@@ -299,9 +202,9 @@ Status build_segment(std::span<const ImageRow> rows, const Path& path, std::size
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(SegmentWriter(rows, file, thread_count).write_segment());
   ASSIGN_OR_RETURN(SegmentFile written_file, SegmentFile::open(path));
-  ColdSegment segment(std::move(written_file));
+  const ColdSegment segment(std::move(written_file));
   SegmentHeader final_header = segment.get_file().header;
-  ASSIGN_OR_RETURN(final_header.scan_width, calibrate_scan_width(segment, rows));
+  ASSIGN_OR_RETURN(final_header.scan_widths, calibrate_scan_widths(segment, thread_count));
   RETURN_IF_ERROR(write_header(file, final_header));
   return file.sync();
 }

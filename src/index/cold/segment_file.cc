@@ -1,14 +1,16 @@
 #include "index/cold/segment_file.h"
 
+#include "index/cold/segment_v1.h"
+
 namespace kestrel::cold {
 namespace {
 
 Status read_header(const File& file, SegmentHeader& header) {
   const std::string path = file.get_path().string();
   RETURN_IF_ERROR(file.read_at(0, &header, sizeof(header)));
-  if (header.magic == kSegmentMagic && header.version != kSegmentVersion) {
+  if (header.magic == kSegmentMagic && header.version != kSegmentVersion && header.version != 1) {
     return make_error(StatusCode::kUnimplemented,
-                      "unsupported cold segment version: path={} expected={} actual={}", path,
+                      "unsupported cold segment version: path={} max_version={} version={}", path,
                       kSegmentVersion, header.version);
   }
   if (header.magic != kSegmentMagic || header.checksum != compute_page_checksum(&header, 0, 0)) {
@@ -22,17 +24,15 @@ Status read_header(const File& file, SegmentHeader& header) {
   return {};
 }
 
-template <typename T>
-Status read_section(const PageFile& source, const SectionExtent& extent,
-                    simd::HugeArray<T>& array) {
-  array = simd::HugeArray<T>(extent.byte_count / sizeof(T));
-  const std::string_view bytes = view_array_bytes(array);
-  RETURN_IF_ERROR(source.file.read_at(extent.first_page * kPageBytes, array.data(), bytes.size()));
-  const std::uint64_t actual = compute_checksum(bytes, source.salt + extent.first_page);
-  if (actual == extent.checksum) return {};
-  return make_error(StatusCode::kDataLoss,
-                    "section checksum mismatch: path={} first_page={} expected={:#x} actual={:#x}",
-                    source.file.get_path().string(), extent.first_page, extent.checksum, actual);
+Status read_sections(SegmentFile& segment) {
+  Status status;
+  const SectionExtent* extent = segment.header.sections.data();
+  segment.resident.visit_sections([&](auto& array) {
+    if (status.ok()) status = segment.read_section(*extent++, array);
+  });
+  segment.resident.tag_format = segment.header.tag_format;
+  segment.resident.graph_row_count = segment.header.graph_row_count;
+  return status;
 }
 
 }  // namespace
@@ -42,40 +42,52 @@ Result<SegmentFile> SegmentFile::open(const Path& path) {
   ASSIGN_OR_RETURN(segment.pages.file, File::open(path, O_RDONLY));
   RETURN_IF_ERROR(read_header(segment.pages.file, segment.header));
   segment.pages.salt = segment.header.salt;
-  Status status;
-  const SectionExtent* extent = segment.header.sections.data();
-  segment.resident.visit_sections([&](auto& array) {
-    if (status.ok()) status = read_section(segment.pages, *extent++, array);
-  });
-  RETURN_IF_ERROR(status);
-
+  RETURN_IF_ERROR(segment.header.version == 1 ? convert_version_1(segment)
+                                              : read_sections(segment));
+  segment.resident.derive_tables(segment.header);
   return segment;
 }
 
-index::Hit SegmentFile::make_hit(const RowPage& page, std::size_t row_slot, float score) const {
-  const RowFields fields = header.row_format.read_fields(page, row_slot);
+Status SegmentFile::read_section_bytes(const SectionExtent& extent, void* buffer,
+                                       std::size_t size) const {
+  RETURN_IF_ERROR(pages.file.read_at(extent.first_page * kPageBytes, buffer, size));
+  const std::uint64_t actual =
+      compute_checksum({static_cast<const char*>(buffer), size}, pages.salt + extent.first_page);
+  if (actual == extent.checksum) return {};
+  return make_error(StatusCode::kDataLoss,
+                    "section checksum mismatch: path={} first_page={} expected={:#x} actual={:#x}",
+                    pages.file.get_path().string(), extent.first_page, extent.checksum, actual);
+}
+
+index::Hit SegmentFile::make_hit(const RowPage& page, std::uint32_t row_index, float score) const {
+  const RowFormat& format = header.row_format;
+  const RowFields fields = format.read_fields(page, row_index % format.rows_per_page);
+  const RowTag tag = resident.get_tag(row_index);
   return {.image_id = fields[kImageId],
           .product_id = fields[kProductId],
-          .merchant_id = resident.merchant_ids[fields[kMerchantIndex]],
+          .merchant_id = resident.merchant_ids[resident.get_merchant_index(tag.owner_index)],
           .position = fields[kPosition],
           .uploaded_at_ms = static_cast<TimeMs>(fields[kUploadTime]),
-          .score = score};
+          .score = score,
+          .category_id = resident.category_ids[tag.category_index]};
 }
 
 Result<std::vector<StoredRow>> SegmentFile::read_rows(std::span<const LookupEntry> entries) const {
+  const RowFormat& format = header.row_format;
   std::vector<std::uint32_t> page_indexes;
   for (const LookupEntry& entry : entries) {
-    const std::uint32_t page_index = get_row_page_index(entry.row_index);
-    if (page_indexes.empty() || page_indexes.back() != page_index)
+    const std::uint32_t page_index = format.get_page_index(entry.row_index);
+    if (page_indexes.empty() || page_indexes.back() != page_index) {
       page_indexes.push_back(page_index);
+    }
   }
   std::vector<StoredRow> rows;
   auto entry = entries.begin();
   const auto collect_rows = [&](std::size_t index, const RowPage& page) {
-    for (; entry != entries.end() && get_row_page_index(entry->row_index) == page_indexes[index];
+    for (; entry != entries.end() && format.get_page_index(entry->row_index) == page_indexes[index];
          ++entry) {
-      const std::size_t slot = entry->row_index % kRowsPerPage;
-      rows.push_back({make_hit(page, slot, 0), page.vectors[slot]});
+      rows.push_back({make_hit(page, entry->row_index, 0),
+                      format.read_vector(page, entry->row_index % format.rows_per_page)});
     }
   };
   RETURN_IF_ERROR(visit_pages<RowPage>(pages, page_indexes, collect_rows));

@@ -1,89 +1,131 @@
 #include "index/cold/segment_filter.h"
 
-#include "index/common/row_filter.h"
-
 namespace kestrel::cold {
 namespace {
 
-// Above these sizes, a scan of the cells meets enough passing rows sooner than a lookup lists them.
-constexpr std::size_t kMaxListedRowCount = 16'384;
-constexpr std::size_t kMaxListedMerchantCount = 256;
-constexpr std::size_t kUncachedEvaluationCount = 1024;
+// Finding, filtering and scoring a row at a random address.
+constexpr index::WorkUnits kListedRowCost = 40;
 
 }  // namespace
 
-SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query)
-    : file_(segment.get_file()),
-      masks_(segment.get_masks()),
-      query_(query),
-      min_time_bucket_(file_.resident.find_time_bucket(query.min_uploaded_at_ms)),
-      max_time_bucket_(file_.resident.find_time_bucket(query.max_uploaded_at_ms)) {}
-
-bool SegmentFilter::evaluate_merchant_class(std::uint32_t merchant_class) {
-  const auto& merchant_ids = file_.resident.merchant_ids;
-  bool passes = false;
-  for (auto index = merchant_class; !passes && index < merchant_ids.size();
-       index += kMerchantClassCount) {
-    passes = passes_merchant_filters(query_, merchant_ids[index]);
-  }
-  last_merchant_class_ = merchant_class;
-  last_verdict_ = passes ? Verdict::kPasses : Verdict::kFails;
-  if (++evaluation_count_ == kUncachedEvaluationCount) {
-    verdicts_ = std::vector(std::min<std::size_t>(merchant_ids.size(), kMerchantClassCount),
-                            Verdict::kUnknown);
-  }
-  if (!verdicts_.empty()) verdicts_[merchant_class] = last_verdict_;
-  return passes;
+index::WorkUnits ListPlan::estimate_cost() const {
+  return row_count * kListedRowCost + page_count * index::kPageReadCost;
 }
 
-std::optional<LookupPlan> SegmentFilter::plan_merchant_lookup(
-    std::span<const MerchantId> merchant_ids) const {
-  const auto& stored_ids = file_.resident.merchant_ids;
-  LookupPlan plan{.kind = kByMerchant};
-  std::size_t row_count = 0;
-  for (const MerchantId merchant_id : merchant_ids) {
-    if (!query_.visibility->is_visible(merchant_id)) continue;
-    const MerchantId* const stored_id = std::ranges::lower_bound(stored_ids, merchant_id);
-    if (stored_id == stored_ids.end() || *stored_id != merchant_id) continue;
-    row_count += file_.resident.merchant_row_counts[stored_id - stored_ids.begin()];
-    plan.ranges.push_back({merchant_id, merchant_id});
-    if (row_count > kMaxListedRowCount || plan.ranges.size() > kMaxListedMerchantCount) return {};
+SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query)
+    : file_(segment.get_file()),
+      resident_(file_.resident),
+      masks_(segment.get_masks()),
+      query_(query),
+      owner_count_(resident_.get_owner_count()),
+      min_time_bucket_(resident_.find_time_bucket(query.min_uploaded_at_ms)),
+      max_time_bucket_(resident_.find_time_bucket(query.max_uploaded_at_ms)),
+      cuts_oldest_rows_(query.min_uploaded_at_ms > file_.header.min_time_ms),
+      cuts_newest_rows_(query.max_uploaded_at_ms < file_.header.max_time_ms) {
+  if (query.category_ids.empty()) return;
+  const auto& stored_ids = resident_.category_ids;
+  category_mask_.resize(stored_ids.size());
+  for (const CategoryId id : query.category_ids) {
+    const std::size_t index = std::ranges::lower_bound(stored_ids, id) - stored_ids.begin();
+    if (index == stored_ids.size() || stored_ids[index] != id || category_mask_[index]) continue;
+    category_mask_[index] = true;
+    category_indexes_.push_back(index);
   }
+}
+
+void SegmentFilter::add_merchant(std::uint32_t merchant_index, ListPlan& plan) const {
+  if (!query_.visibility->contains(resident_.ordinals_by_owner[merchant_index])) return;
+  plan.row_count += resident_.merchant_row_counts[merchant_index];
+  if (resident_.merchant_lists.has_list(merchant_index)) {
+    plan.merchant_indexes.push_back(merchant_index);
+  } else {
+    const MerchantId id = resident_.merchant_ids[merchant_index];
+    plan.ranges.push_back({id, id});
+  }
+}
+
+ListPlan SegmentFilter::count_pages(ListPlan plan) const {
   plan.page_count = file_.get_lookup_table(plan.kind).select_pages(plan.ranges).size();
   return plan;
 }
 
-std::optional<LookupPlan> SegmentFilter::plan_time_lookup() const {
+ListPlan SegmentFilter::plan_time_list() const {
   const SegmentHeader& header = file_.header;
   const TimeMs min_time_ms = std::max(query_.min_uploaded_at_ms, header.min_time_ms);
   const TimeMs max_time_ms = std::min(query_.max_uploaded_at_ms, header.max_time_ms);
-  if (min_time_ms == header.min_time_ms && max_time_ms == header.max_time_ms) return {};
-  LookupPlan plan{.kind = kByTime};
-  if (min_time_ms > max_time_ms) return plan;
-  plan.ranges.push_back({static_cast<std::uint64_t>(min_time_ms - header.min_time_ms),
-                         static_cast<std::uint64_t>(max_time_ms - header.min_time_ms)});
-  plan.page_count = file_.get_lookup_table(plan.kind).select_pages(plan.ranges).size();
-  // For a range under half a time bucket, most pages that a scan selects would fail the filter.
-  const auto max_row_count =
-      std::max<std::size_t>(kMaxListedRowCount, header.image_count / kTimeBucketCount / 2);
-  const std::size_t table_page_count = file_.resident.lookups[kByTime].first_keys.size();
-  if (plan.page_count * header.image_count > max_row_count * table_page_count) return {};
+  if (min_time_ms > max_time_ms || header.image_count == 0) return {.kind = kByTime};
+  const auto origin = static_cast<std::uint64_t>(header.min_time_ms);
+  ListPlan plan =
+      count_pages({.kind = kByTime, .ranges = {{min_time_ms - origin, max_time_ms - origin}}});
+  plan.row_count =
+      plan.page_count * header.image_count / resident_.lookups[kByTime].first_keys.size();
   return plan;
 }
 
-std::optional<LookupPlan> SegmentFilter::plan_query_lookup() const {
-  std::optional<LookupPlan> time_plan = plan_time_lookup();
-  if (query_.merchant_ids.empty()) return time_plan;
-  std::optional<LookupPlan> merchant_plan = plan_merchant_lookup(query_.merchant_ids);
-  if (!merchant_plan || (time_plan && time_plan->page_count <= merchant_plan->page_count)) {
-    return time_plan;
+std::optional<ListPlan> SegmentFilter::plan_query_list() const {
+  std::vector<ListPlan> plans;
+  if (cuts_oldest_rows_ || cuts_newest_rows_) plans.push_back(plan_time_list());
+  if (!query_.merchant_ids.empty()) {
+    ListPlan plan{.kind = kByMerchant};
+    for (const MerchantId id : query_.merchant_ids) {
+      if (const auto index = resident_.find_merchant_index(id)) add_merchant(*index, plan);
+    }
+    plans.push_back(count_pages(std::move(plan)));
   }
-  return merchant_plan;
+  if (category_indexes_.size() < category_mask_.size()) {
+    ListPlan plan{.kind = kByCategory};
+    for (const std::uint32_t index : category_indexes_) {
+      plan.ranges.push_back({resident_.category_ids[index], resident_.category_ids[index]});
+      plan.row_count += resident_.category_row_counts[index];
+    }
+    plans.push_back(count_pages(std::move(plan)));
+  }
+  if (plans.empty()) return std::nullopt;
+  return std::move(*std::ranges::min_element(plans, {}, &ListPlan::estimate_cost));
 }
 
-std::optional<LookupPlan> SegmentFilter::plan_visibility_lookup() const {
-  if (!query_.merchant_ids.empty()) return {};  // plan_query_lookup has considered visibility.
-  return plan_merchant_lookup(file_.resident.merchant_ids);
+std::optional<ListPlan> SegmentFilter::plan_visibility_list() const {
+  ListPlan plan{.kind = kByMerchant};
+  for (std::uint32_t index = 0; index < resident_.merchant_ids.size(); ++index) {
+    add_merchant(index, plan);
+    if (plan.row_count > 4 * get_max_listed_row_count(file_.get_row_count())) return std::nullopt;
+  }
+  return count_pages(std::move(plan));
+}
+
+void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merchant_indexes,
+                                            std::vector<std::uint32_t>& rows) const {
+  constexpr std::size_t kPrefetchDistance = 8;
+  std::vector<std::uint32_t> chunks;
+  std::vector<std::uint32_t> chunk_merchants;
+  for (const std::uint32_t merchant : merchant_indexes) {
+    resident_.merchant_lists.append_chunks(merchant, chunks);
+    chunk_merchants.resize(chunks.size(), merchant);
+  }
+  for (std::size_t index = 0; index < chunks.size(); ++index) {
+    const std::size_t later_row =
+        std::size_t{chunks[std::min(index + kPrefetchDistance, chunks.size() - 1)]} * kRowsPerChunk;
+    for (const std::size_t offset : {0U, kRowsPerChunk / 2, kRowsPerChunk}) {
+      __builtin_prefetch(resident_.tags.data() +
+                         resident_.tag_format.get_byte_offset(later_row + offset));
+    }
+    const std::uint32_t first_row = chunks[index] * kRowsPerChunk;
+    const std::uint32_t end_row = std::min(first_row + kRowsPerChunk, file_.get_row_count());
+    for (std::uint32_t row = first_row; row < end_row; ++row) {
+      if (resident_.get_merchant_index(resident_.get_tag(row).owner_index) ==
+          chunk_merchants[index]) {
+        rows.push_back(row);
+      }
+    }
+  }
+}
+
+Result<std::vector<std::uint32_t>> SegmentFilter::list_rows(const ListPlan& plan) const {
+  ASSIGN_OR_RETURN(const auto entries, file_.get_lookup_table(plan.kind).find_entries(plan.ranges));
+  std::vector<std::uint32_t> rows(entries.size());
+  std::ranges::transform(entries, rows.begin(), &LookupEntry::row_index);
+  list_resident_merchants(plan.merchant_indexes, rows);
+  return rows;
 }
 
 }  // namespace kestrel::cold

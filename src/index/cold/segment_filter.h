@@ -1,5 +1,5 @@
-// Evaluates a query's filters on one segment without reading rows, and recognizes filters so
-// selective that a lookup table finds their rows faster than a scan of the cells.
+// Evaluates a query's filters on one segment without reading rows, and lists the rows of filters
+// that are so selective that a scan of the cells would be slower.
 #pragma once
 
 #include <optional>
@@ -9,11 +9,15 @@
 
 namespace kestrel::cold {
 
-// The lookup that lists a superset of the passing rows.
-struct LookupPlan {
+// How to list a superset of the passing rows.
+struct ListPlan {
+  index::WorkUnits estimate_cost() const;
+
   LookupKind kind;
-  std::vector<KeyRange> ranges;
-  std::size_t page_count;
+  std::vector<KeyRange> ranges;                 // For the lookup table.
+  std::vector<std::uint32_t> merchant_indexes;  // For the resident merchant lists.
+  std::size_t row_count = 0;
+  std::size_t page_count = 0;
 };
 
 // Borrows `segment` and `query`. Not thread-safe.
@@ -21,50 +25,51 @@ class SegmentFilter {
  public:
   SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query);
 
-  // Never false for a row that passes. Tags are coarse, so the stored row decides.
-  bool may_pass(std::uint32_t row_index, RowTag tag) {
-    return tag.scale != 0 && tag.time_bucket >= min_time_bucket_ &&
-           tag.time_bucket <= max_time_bucket_ && may_pass_merchant(tag.merchant_class) &&
-           masks_.is_searchable(row_index, tag.merchant_class, query_.view.read_position);
+  // Exact for merchants, categories and masks. For the other filters, the stored row decides.
+  bool may_pass(std::uint32_t row_index, const RowTag& tag) const {
+    return tag.owner_index < owner_count_ &&
+           query_.visibility->contains(resident_.ordinals_by_owner[tag.owner_index]) &&
+           tag.time_bucket >= min_time_bucket_ && tag.time_bucket <= max_time_bucket_ &&
+           (category_mask_.empty() || category_mask_[tag.category_index]) &&
+           masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position);
   }
-
-  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index, RowTag tag) const {
-    if (get_verdict(tag.merchant_class) == Verdict::kFails) return;
-    __builtin_prefetch(&file_.resident.merchant_ids[tag.merchant_class]);
+  // True if the query's time range ends inside the tag's bucket.
+  bool is_time_uncertain(const RowTag& tag) const {
+    return (cuts_oldest_rows_ && tag.time_bucket == min_time_bucket_) ||
+           (cuts_newest_rows_ && tag.time_bucket == max_time_bucket_);
+  }
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
+    __builtin_prefetch(&resident_.tags[resident_.tag_format.get_byte_offset(row_index)]);
     masks_.prefetch_row(row_index);
   }
 
-  // Returns the cheapest plan for the query's merchant list or time range, if either is selective.
-  std::optional<LookupPlan> plan_query_lookup() const;
-  // Evaluates every merchant of the segment, and returns a plan if the visible ones own few rows.
-  std::optional<LookupPlan> plan_visibility_lookup() const;
+  // Returns the cheapest plan for the query's merchants, categories or time range, if it has any.
+  std::optional<ListPlan> plan_query_list() const;
+  // Evaluates every merchant of the segment. Returns no plan if most rows are visible.
+  std::optional<ListPlan> plan_visibility_list() const;
+  // Returns the listed rows, which need not pass. Blocks on the plan's reads.
+  Result<std::vector<std::uint32_t>> list_rows(const ListPlan& plan) const;
 
  private:
-  enum class Verdict : std::uint8_t { kUnknown, kFails, kPasses };
-
-  Verdict get_verdict(std::uint32_t merchant_class) const {
-    if (merchant_class == last_merchant_class_) return last_verdict_;
-    return verdicts_.empty() ? Verdict::kUnknown : verdicts_[merchant_class];
-  }
-  bool may_pass_merchant(std::uint32_t merchant_class) {
-    const Verdict verdict = get_verdict(merchant_class);
-    return verdict == Verdict::kUnknown ? evaluate_merchant_class(merchant_class)
-                                        : verdict == Verdict::kPasses;
-  }
-  bool evaluate_merchant_class(std::uint32_t merchant_class);
-  std::optional<LookupPlan> plan_merchant_lookup(std::span<const MerchantId> merchant_ids) const;
-  std::optional<LookupPlan> plan_time_lookup() const;
+  // Adds the merchant if it is visible.
+  void add_merchant(std::uint32_t merchant_index, ListPlan& plan) const;
+  ListPlan count_pages(ListPlan plan) const;
+  ListPlan plan_time_list() const;
+  void list_resident_merchants(std::span<const std::uint32_t> merchant_indexes,
+                               std::vector<std::uint32_t>& rows) const;
 
   const SegmentFile& file_;
+  const ResidentSections& resident_;
   const SegmentMasks& masks_;
   const index::SearchQuery& query_;
-  std::uint32_t min_time_bucket_;
-  std::uint32_t max_time_bucket_;
-  // By merchant class. Allocated only once a search has evaluated enough merchants to gain from it.
-  std::vector<Verdict> verdicts_;
-  std::size_t evaluation_count_ = 0;
-  std::uint32_t last_merchant_class_ = 0;
-  Verdict last_verdict_ = Verdict::kUnknown;
+  const std::uint32_t owner_count_;
+  const std::uint32_t min_time_bucket_;
+  const std::uint32_t max_time_bucket_;
+  const bool cuts_oldest_rows_;
+  const bool cuts_newest_rows_;
+  // Both are empty without a category filter.
+  std::vector<bool> category_mask_;
+  std::vector<std::uint32_t> category_indexes_;
 };
 
 }  // namespace kestrel::cold

@@ -14,22 +14,19 @@
 #include "base/bytes.h"
 #include "base/types.h"
 #include "index/cold/row_page.h"
+#include "index/cold/row_tags.h"
 #include "index/simd/residual_codes.h"
 
 namespace kestrel::cold {
 
 static_assert(std::endian::native == std::endian::little);
 
-static_assert(kRowsPerBlock == simd::kCodesPerBlock);
-
 inline constexpr std::array<char, 8> kSegmentMagic = {'K', 'S', 'T', 'R', 'C', 'O', 'L', 'D'};
-inline constexpr std::uint32_t kSegmentVersion = 1;
+inline constexpr std::uint32_t kSegmentVersion = 2;
 
 // An edge is a 24-bit block index. The limit leaves room for padding rows.
 inline constexpr std::size_t kMaxImageCount = 64'000'000;
-inline constexpr std::uint32_t kTimeBucketCount = 256;
-inline constexpr std::uint32_t kMerchantClassCount = 1U << 16;
-inline constexpr std::size_t kSectionCount = 21;
+inline constexpr std::size_t kMaxSectionCount = 64;
 
 constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -43,7 +40,14 @@ struct LookupPage {
 };
 static_assert(sizeof(LookupPage) == kPageBytes);
 
-enum LookupKind : std::uint8_t { kByImage, kByProduct, kByMerchant, kByTime, kLookupKindCount };
+enum LookupKind : std::uint8_t {
+  kByImage,
+  kByProduct,
+  kByMerchant,
+  kByTime,
+  kByCategory,
+  kLookupKindCount
+};
 
 struct SectionExtent {
   std::uint64_t first_page;
@@ -51,8 +55,15 @@ struct SectionExtent {
   std::uint64_t checksum;
 };
 
-// Page 0. Row pages start at page 1.
-struct SegmentHeader {
+// How far a search scans. The build calibrates both.
+struct ScanWidths {
+  float cell_width;  // The scan_width of simd::estimate_min_distances.
+  // For a search with few hits: how far beyond the nearest cell it scans, per unit of distance.
+  float border_width;
+};
+
+// The start of page 0 in every version.
+struct HeaderPrefix {
   std::uint64_t checksum;
   std::array<char, 8> magic;
   std::uint32_t version;
@@ -64,17 +75,21 @@ struct SegmentHeader {
   LogPosition max_position;
   TimeMs min_time_ms;
   TimeMs max_time_ms;
+};
+
+// Page 0. Row pages start at page 1.
+struct SegmentHeader : HeaderPrefix {
   RowFormat row_format;
   std::array<std::uint32_t, kLookupKindCount> first_lookup_pages;
-  std::array<SectionExtent, kSectionCount> sections;
-  float scan_width;  // See ColdSegment::get_scan_width.
-  std::array<std::uint8_t, 3452> reserved;
+  std::uint32_t row_count;        // Padding rows included.
+  std::uint32_t graph_row_count;  // Likewise.
+  TagFormat tag_format;
+  std::uint8_t has_merchant_lists;  // 1 if memory suffices for MerchantLists.
+  ScanWidths scan_widths;
+  std::array<SectionExtent, kMaxSectionCount> sections;  // Unused ones are zero.
+  std::array<std::uint8_t, 2408> reserved;
 };
 static_assert(sizeof(SegmentHeader) == kPageBytes);
-
-inline std::uint32_t get_row_page_index(std::uint32_t row_index) {
-  return 1 + row_index / kRowsPerPage;
-}
 
 inline std::uint64_t compute_page_checksum(const void* page, std::uint64_t salt,
                                            std::uint32_t page_index) {
@@ -82,21 +97,11 @@ inline std::uint64_t compute_page_checksum(const void* page, std::uint64_t salt,
   return compute_checksum(bytes.substr(sizeof(std::uint64_t)), salt + page_index);
 }
 
-// What a search knows of a row without a read: the tag of its code in a simd::CodeBlock.
-struct RowTag {
-  std::uint32_t scale : 7;            // 0 for a padding row.
-  std::uint32_t has_older_copy : 1;   // Another row has the same vector and a lower position.
-  std::uint32_t time_bucket : 8;      // The number of time bounds <= the upload time.
-  std::uint32_t merchant_class : 16;  // The merchant index modulo kMerchantClassCount.
-};
-
 // A cluster of consecutive graph rows, whose codes are residuals from its centroid.
 struct Cell {
-  simd::Int8Vector direction;
-  float length;  // The centroid is the unit vector of `direction` times `length`.
-  std::uint32_t reserved;
   std::uint32_t first_row;
   std::uint32_t row_count;  // A multiple of kRowsPerBlock.
+  simd::NormScale norm_scale;
 };
 
 // A cluster of consecutive cells. It ends where the next group starts.
@@ -104,6 +109,14 @@ struct CellGroup {
   std::uint32_t first_cell;
   std::uint32_t first_tile;
 };
+
+// At least kMinLargeProductRowCount rows with the same product, merchant and listing state.
+struct LargeProduct {
+  ProductId product_id;
+  std::uint32_t merchant_index;
+  std::uint32_t row_count;
+};
+inline constexpr std::uint32_t kMinLargeProductRowCount = 64;
 
 struct DuplicateSet {
   std::uint32_t graph_row;

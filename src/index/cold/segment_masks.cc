@@ -1,5 +1,7 @@
 #include "index/cold/segment_masks.h"
 
+#include <numeric>
+
 namespace kestrel::cold {
 namespace {
 
@@ -12,28 +14,55 @@ bool is_mask(RowChange change) {
   return change != RowChange::kDelistProduct && change != RowChange::kRelistProduct;
 }
 
+// The layout of index::RowStates::encode_flags.
+constexpr unsigned kMaskedFlag = 1;
+constexpr unsigned kDelistedFlag = 2;
+
+unsigned read_flags(std::string_view encoded_flags, std::uint32_t index) {
+  return static_cast<unsigned char>(encoded_flags[index / 4]) >> (index % 4 * 2) & 3;
+}
+
+void toggle_flags(std::uint32_t index, unsigned flags, std::string& encoded_flags) {
+  encoded_flags[index / 4] ^= flags << (index % 4 * 2);
+}
+
+std::string make_empty_flags(std::uint32_t count) {
+  std::string encoded_flags(index::RowStates::get_encoded_size(count), '\0');
+  return encoded_flags;
+}
+
 }  // namespace
 
 SegmentMasks::SegmentMasks(const SegmentFile& file)
     : file_(file),
       row_states_(file.get_row_count()),
-      owner_states_(kMerchantClassCount),
-      unmasked_row_counts_(kMerchantClassCount) {
-  const auto& row_counts = file.resident.merchant_row_counts;
-  for (std::size_t index = 0; index < row_counts.size(); ++index) {
-    unmasked_row_counts_[index % kMerchantClassCount] += row_counts[index];
+      owner_states_(file.resident.get_owner_count() + 1),
+      large_products_by_merchant_(file.resident.large_products.size()) {
+  const ResidentSections& resident = file.resident;
+  std::iota(large_products_by_merchant_.begin(), large_products_by_merchant_.end(),
+            resident.merchant_ids.size());
+  std::ranges::sort(large_products_by_merchant_, {},
+                    [&](std::uint32_t owner) { return resident.get_merchant_index(owner); });
+  unmasked_row_counts_.reserve(resident.get_owner_count() + 1);
+  unmasked_row_counts_.assign(resident.merchant_row_counts.begin(),
+                              resident.merchant_row_counts.end());
+  for (const LargeProduct& product : resident.large_products) {
+    unmasked_row_counts_[product.merchant_index] -= product.row_count;
+    unmasked_row_counts_.push_back(product.row_count);
   }
-  const auto& masks = file.resident.delisted_masks;
-  for (std::uint32_t page = 0; page < masks.size(); ++page) {
-    for (std::uint32_t mask = masks[page]; mask != 0; mask &= mask - 1) {
-      row_states_.initialize_delisted(page * kRowsPerPage + std::countr_zero(mask));
+  unmasked_row_counts_.push_back(0);
+
+  std::string encoded_flags = make_empty_flags(file.get_row_count());
+  for (std::uint32_t word = 0; word < resident.delisted_masks.size(); ++word) {
+    for (std::uint32_t mask = resident.delisted_masks[word]; mask != 0; mask &= mask - 1) {
+      toggle_flags(32 * word + std::countr_zero(mask), kDelistedFlag, encoded_flags);
     }
   }
+  restore_flags(encoded_flags);
 }
 
-bool SegmentMasks::is_owner_change(RowChange change, LogPosition position) const {
-  return change == RowChange::kMaskMerchant && follows_every_row(position) &&
-         file_.resident.merchant_ids.size() <= kMerchantClassCount;
+bool SegmentMasks::applies_to_owners(RowChange change, LogPosition position) const {
+  return change != RowChange::kMaskImage && (!is_mask(change) || follows_every_row(position));
 }
 
 Result<SegmentMasks::Matches> SegmentMasks::find_matches(
@@ -42,7 +71,8 @@ Result<SegmentMasks::Matches> SegmentMasks::find_matches(
   std::vector<KeyRange> ranges;
   bool needs_positions = false;
   for (const auto& [change, ids, first_position] : runs) {
-    if (get_lookup_kind(change) != kind || is_owner_change(change, first_position)) continue;
+    if (get_lookup_kind(change) != kind) continue;
+    if (kind == kByMerchant && applies_to_owners(change, first_position)) continue;
     needs_positions |= is_mask(change) && !follows_every_row(first_position);
     for (const std::uint64_t id : ids) {
       if (table.may_contain(id)) ranges.push_back({id, id});
@@ -54,6 +84,9 @@ Result<SegmentMasks::Matches> SegmentMasks::find_matches(
   if (needs_positions) {
     ASSIGN_OR_RETURN(const auto rows, file_.read_rows(matches.entries));
     for (const StoredRow& row : rows) matches.positions.push_back(row.hit.position);
+  } else if (kind == kByProduct) {
+    std::erase_if(matches.entries,
+                  [&](const LookupEntry& entry) { return is_in_large_product(entry.row_index); });
   }
   return matches;
 }
@@ -63,16 +96,11 @@ Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> runs) {
   for (const LookupKind kind : {kByImage, kByProduct, kByMerchant}) {
     ASSIGN_OR_RETURN(matches[kind], find_matches(kind, runs));
   }
-  const auto& merchant_ids = file_.resident.merchant_ids;
   for (const auto& [change, ids, first_position] : runs) {
     LogPosition position = first_position;
     for (const std::uint64_t id : ids) {
-      if (!is_owner_change(change, first_position)) {
-        change_rows(change, id, position, matches[get_lookup_kind(change)]);
-      } else if (const MerchantId* stored_id = std::ranges::lower_bound(merchant_ids, id);
-                 stored_id != merchant_ids.end() && *stored_id == id) {
-        mask_owner(stored_id - merchant_ids.begin(), position);
-      }
+      if (applies_to_owners(change, first_position)) change_owners(change, id, position);
+      change_rows(change, id, position, matches[get_lookup_kind(change)]);
       ++position;
     }
   }
@@ -84,6 +112,7 @@ void SegmentMasks::change_rows(RowChange change, std::uint64_t id, LogPosition p
   for (const LookupEntry& entry :
        std::ranges::equal_range(matches.entries, id, {}, &LookupEntry::key)) {
     if (!is_mask(change)) {
+      if (is_in_large_product(entry.row_index)) continue;
       row_states_.set_delisted(entry.row_index, change == RowChange::kDelistProduct, position);
     } else if (follows_every_row(position) ||
                matches.positions[&entry - matches.entries.data()] < position) {
@@ -92,16 +121,41 @@ void SegmentMasks::change_rows(RowChange change, std::uint64_t id, LogPosition p
   }
 }
 
+void SegmentMasks::change_owners(RowChange change, std::uint64_t id, LogPosition position) {
+  const ResidentSections& resident = file_.resident;
+  if (change == RowChange::kMaskMerchant) {
+    const std::optional<std::uint32_t> merchant_index = resident.find_merchant_index(id);
+    if (!merchant_index || owner_states_.is_masked(*merchant_index, position)) return;
+    mask_owner(*merchant_index, position);
+    for (const std::uint32_t owner : std::ranges::equal_range(
+             large_products_by_merchant_, *merchant_index, {},
+             [&](std::uint32_t other) { return resident.get_merchant_index(other); })) {
+      mask_owner(owner, position);
+    }
+    return;
+  }
+  for (const LargeProduct& product :
+       std::ranges::equal_range(resident.large_products, id, {}, &LargeProduct::product_id)) {
+    const std::uint32_t owner =
+        resident.merchant_ids.size() + (&product - resident.large_products.data());
+    if (is_mask(change)) {
+      mask_owner(owner, position);
+    } else {
+      owner_states_.set_delisted(owner, change == RowChange::kDelistProduct, position);
+    }
+  }
+}
+
 void SegmentMasks::mask_row(std::uint32_t row_index, LogPosition position) {
   if (get_state(row_index, position).is_masked) return;
   row_states_.mask_row(row_index, position);
-  --unmasked_row_counts_[file_.resident.get_tag(row_index).merchant_class];
+  --unmasked_row_counts_[file_.resident.get_tag(row_index).owner_index];
 }
 
 void SegmentMasks::mask_owner(std::uint32_t owner_index, LogPosition position) {
   const std::uint32_t row_count = std::exchange(unmasked_row_counts_[owner_index], 0);
-  if (row_count == 0) return;
   owner_states_.mask_row(owner_index, position);
+  if (row_count == 0) return;
   const std::lock_guard lock(mutex_);
   recent_owner_masks_.push_back({position, row_count});
   owner_masked_row_count_ += row_count;
@@ -117,10 +171,11 @@ void SegmentMasks::expire_history(LogPosition position) {
 }
 
 index::RowState SegmentMasks::get_state(std::uint32_t row_index, LogPosition read_position) const {
-  index::RowState state = row_states_.get_state(row_index, read_position);
-  const RowTag tag = file_.resident.get_tag(row_index);
-  state.is_masked |= tag.scale != 0 && owner_states_.is_masked(tag.merchant_class, read_position);
-  return state;
+  const index::RowState row = row_states_.get_state(row_index, read_position);
+  const index::RowState owner =
+      owner_states_.get_state(file_.resident.get_tag(row_index).owner_index, read_position);
+  return {.is_masked = row.is_masked || owner.is_masked,
+          .is_delisted = row.is_delisted || owner.is_delisted};
 }
 
 std::uint64_t SegmentMasks::count_masked(LogPosition read_position) const {
@@ -137,25 +192,36 @@ std::uint64_t SegmentMasks::count_masked(LogPosition read_position) const {
 std::uint64_t SegmentMasks::get_memory_bytes() const {
   return row_states_.get_memory_bytes(file_.get_row_count()) +
          owner_states_.get_memory_bytes(unmasked_row_counts_.size()) +
-         view_array_bytes(unmasked_row_counts_).size();
+         view_array_bytes(unmasked_row_counts_).size() +
+         view_array_bytes(large_products_by_merchant_).size();
 }
 
 std::string SegmentMasks::encode_flags(LogPosition read_position) const {
-  std::string encoded_flags(index::RowStates::get_encoded_size(file_.get_row_count()), '\0');
+  std::string encoded_flags = make_empty_flags(file_.get_row_count());
   for (std::uint32_t row = 0; row < file_.get_row_count(); ++row) {
     const index::RowState state = get_state(row, read_position);
-    encoded_flags[row / 4] |= (int{state.is_masked} | int{state.is_delisted} << 1) << (row % 4 * 2);
+    toggle_flags(row, (state.is_masked ? kMaskedFlag : 0) | (state.is_delisted ? kDelistedFlag : 0),
+                 encoded_flags);
   }
   return encoded_flags;
 }
 
 void SegmentMasks::restore_flags(std::string_view encoded_flags) {
-  row_states_.restore_flags(encoded_flags);
+  std::string row_flags(encoded_flags);
+  std::string owner_flags = make_empty_flags(unmasked_row_counts_.size());
   for (std::uint32_t row = 0; row < file_.get_row_count(); ++row) {
-    if (row_states_.is_masked(row, 0)) {
-      --unmasked_row_counts_[file_.resident.get_tag(row).merchant_class];
+    const unsigned flags = read_flags(row_flags, row);
+    if (flags == 0) continue;
+    const std::uint32_t owner = file_.resident.get_tag(row).owner_index;
+    if ((flags & kMaskedFlag) != 0) {
+      --unmasked_row_counts_[owner];
+    } else if (is_in_large_product(row)) {
+      toggle_flags(row, kDelistedFlag, row_flags);
+      if (read_flags(owner_flags, owner) == 0) toggle_flags(owner, kDelistedFlag, owner_flags);
     }
   }
+  row_states_.restore_flags(row_flags);
+  owner_states_.restore_flags(owner_flags);
 }
 
 }  // namespace kestrel::cold

@@ -1,8 +1,8 @@
 // The deletes and listing changes of one segment since its build.
 //
-// A change that affects every row of an owner is recorded once for the owner, so its cost does not
-// depend on the row count. Other changes are recorded for each row. Thread safety is that of
-// index::RowStates.
+// A change that affects every row of an owner (see RowTag) is recorded once for the owner, so its
+// cost does not depend on the row count. Other changes are recorded for each row. Thread safety is
+// that of index::RowStates.
 #pragma once
 
 #include <deque>
@@ -16,7 +16,7 @@ namespace kestrel::cold {
 
 class SegmentMasks {
  public:
-  // Borrows `file`.
+  // Borrows `file`. Starts with the listing state of the build.
   explicit SegmentMasks(const SegmentFile& file);
 
   // Reads each lookup table at most once, and changes nothing if a read fails.
@@ -54,16 +54,22 @@ class SegmentMasks {
   bool follows_every_row(LogPosition position) const {
     return position > file_.header.max_position;
   }
-  bool is_owner_change(RowChange change, LogPosition position) const;
+  bool is_in_large_product(std::uint32_t row_index) const {
+    return file_.resident.find_large_product(file_.resident.get_tag(row_index).owner_index) !=
+           nullptr;
+  }
+  bool applies_to_owners(RowChange change, LogPosition position) const;
   Result<Matches> find_matches(LookupKind kind, std::span<const index::RowChangeRun> runs) const;
   void change_rows(RowChange change, std::uint64_t id, LogPosition position,
                    const Matches& matches);
+  void change_owners(RowChange change, std::uint64_t id, LogPosition position);
   void mask_row(std::uint32_t row_index, LogPosition position);
   void mask_owner(std::uint32_t owner_index, LogPosition position);
 
   const SegmentFile& file_;
   index::RowStates row_states_;
-  index::RowStates owner_states_;
+  index::RowStates owner_states_;  // The listing state of a large product is only here.
+  std::vector<std::uint32_t> large_products_by_merchant_;
   std::vector<std::uint32_t> unmasked_row_counts_;  // By owner. Only the writer uses it.
 
   mutable std::mutex mutex_;  // Guards the fields below.

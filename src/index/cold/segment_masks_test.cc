@@ -59,5 +59,67 @@ TEST_F(SegmentMasksTest, RestoredFlagsIncludeMerchantMasks) {
   EXPECT_EQ(restored->count_images({}), 2000);
 }
 
+// Product 0 has 5,000 rows of merchant 1, and 10 rows of merchant 2.
+class LargeProductMasksTest : public ColdSegmentFixture {
+ protected:
+  static std::vector<ImageRow> make_large_product() {
+    std::vector<ImageRow> rows = make_rows(6000);
+    for (ImageRow& row : rows) {
+      row.product_id = row.image_id < 5010 ? 0 : row.product_id;
+      row.merchant_id = row.image_id < 5000 || row.image_id >= 5900 ? 1 : 2;
+      row.is_delisted = row.product_id == 0;
+    }
+    return rows;
+  }
+  static void expect_delisted(const ColdSegment& segment, LogPosition position, bool expected) {
+    for (const ImageId id : {17, 5005}) {
+      EXPECT_EQ(segment.find_image(id, {0, position}).value().value().is_delisted, expected);
+    }
+  }
+
+  ColdSegment& segment_ = add_segment(make_large_product());
+};
+
+TEST_F(LargeProductMasksTest, ListingChangesNeedNoMemoryPerRow) {
+  const std::uint64_t memory_bytes = segment_.get_usage().memory_bytes;
+  const Ids ids = {0};
+  std::vector<index::RowChangeRun> runs;
+  for (LogPosition position = 7001; position <= 7101; ++position) {
+    runs.push_back(
+        {position % 2 == 0 ? RowChange::kDelistProduct : RowChange::kRelistProduct, ids, position});
+  }
+  ASSERT_OK(segment_.apply_batch(runs));
+  EXPECT_LT(segment_.get_usage().memory_bytes, memory_bytes + 50'000);
+  index::SearchQuery query = make_query(synthetic::embed_image(17));
+  for (const LogPosition position : {7000, 7001, 7050, 7101}) {
+    expect_delisted(segment_, position, position % 2 == 0);
+    query.view.read_position = position;
+    EXPECT_EQ(search_index(query).at(0).product_id == 0, position % 2 == 1);
+  }
+}
+
+TEST_F(LargeProductMasksTest, ListingStateSurvivesACheckpoint) {
+  ASSERT_OK(segment_.apply_changes(RowChange::kMaskImage, Ids{0}, 7000));
+  ASSERT_OK(segment_.apply_changes(RowChange::kRelistProduct, Ids{0}, 7001));
+  for (const LogPosition position : {7000, 7001}) {
+    const auto restored = ColdSegment::open(get_segment_path(0)).value();
+    restored->get_masks().restore_flags(segment_.get_masks().encode_flags(position));
+    expect_delisted(*restored, position, position == 7000);
+    ASSERT_OK(restored->apply_changes(RowChange::kRelistProduct, Ids{0}, 7002));
+    expect_delisted(*restored, 7002, false);
+    ASSERT_OK(restored->apply_changes(RowChange::kMaskProduct, Ids{0}, 7003));
+    EXPECT_EQ(restored->count_images({}), 990);
+  }
+}
+
+TEST_F(LargeProductMasksTest, MasksCountEachRowOnce) {
+  ASSERT_OK(segment_.apply_changes(RowChange::kMaskProduct, Ids{0}, 101));
+  EXPECT_EQ(segment_.count_images({}), 5900);
+  ASSERT_OK(segment_.apply_changes(RowChange::kMaskMerchant, Ids{1}, 7000));
+  EXPECT_EQ(segment_.count_images({}), 900);
+  ASSERT_OK(segment_.apply_changes(RowChange::kMaskProduct, Ids{0}, 7001));
+  EXPECT_EQ(segment_.count_images({}), 890);
+}
+
 }  // namespace
 }  // namespace kestrel::cold

@@ -1,18 +1,13 @@
-// One search over several cold segments.
-//
-// The search scans the resident codes of the cells nearest to the query, which yields most of the
-// result's rows as candidates before any read. Each I/O round then reads the pages of the best
-// candidates, scores their rows exactly, and follows the edges of the near blocks to candidates
-// outside the scanned cells. Every limit is a multiple of the search radius, the squared distance
-// of the worst hit, so no setting depends on the scale of the data.
+#include "index/cold/segment_search.h"
 
 #include <deque>
 #include <utility>
 
+#include "index/cold/calibration.h"
 #include "index/cold/cell_frontier.h"
 #include "index/cold/code_scanner.h"
-#include "index/cold/cold_segment.h"
 #include "index/common/row_filter.h"
+#include "index/common/scorer.h"
 
 namespace kestrel::cold {
 namespace {
@@ -20,243 +15,244 @@ namespace {
 using index::SearchQuery;
 using index::SearchStatistics;
 using index::SearchTarget;
+using index::WorkUnits;
 
-// A page is read if a row's estimate is within this many standard deviations of the bound.
-constexpr float kDeviationCount = 1.5F;
-constexpr float kExhaustiveDeviationCount = 5;
-// The edges of blocks within this many search radii are followed.
+// Widens the margins of both stages to at least 5 standard deviations.
+constexpr float kExhaustiveMarginFactor = 4;
+// The edges of blocks within this multiple of the bound's squared distance are followed.
 constexpr float kEdgeSourceRadius = 1.25F;
-// A node without the query's own partition contributes only its best hits to the merged result. It
-// raises its score bound by this share of its lowest routing gap, up to a share of the distance.
-constexpr float kRemoteBoundWeight = 0.15F;
-constexpr float kMaxRemoteBoundShare = 0.25F;
-// Cells are also scanned up to a gap of this share of the scan width, which matters when even the
-// nearest centroid is farther than the hits.
-constexpr float kMinGapShare = 0.7F;
-constexpr std::size_t kCandidatesPerHit = 4;
-
-// No other hit replaces one that is missed above min_score, so that search radius is multiplied by
-// kMinScoreSlack and its scan is wider.
+// The hit count for which ScanWidths::cell_width is calibrated.
+constexpr float kUsualHitCount = 10;
+// See CandidatePool::is_bounded_by_min_score.
 constexpr float kMinScoreSlack = 1.1F;
-constexpr float kMinScoreExtraWidth = 0.6F;
-constexpr std::size_t kCellsPerStep = 8;
-// Ends a search among rows that neither their codes nor their stored vectors tell apart.
-constexpr std::size_t kMaxReadsPerHit = 16;
-constexpr std::size_t kMinReadLimit = 256;
-// Ends the scan for a query that is unlike every stored vector, to which all cells are about
-// equally near. An ordinary search scores under 5% of this. See journal/scale.md.
-constexpr std::size_t kMinCodeLimit = 2'000'000;
-constexpr std::size_t kMaxCodesPerHit = 20'000;
+constexpr std::size_t kCellsPerStep = 16;
+constexpr std::size_t kListedRowsPerStep = 1024;
+constexpr WorkUnits kSegmentCost = 3000;
+constexpr WorkUnits kCentroidCost = 4;
+// Evaluating one merchant's visibility.
+constexpr WorkUnits kMerchantCost = 2;
 
-// Returns the squared distance between unit vectors with this cosine.
-float convert_to_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
-
-// The state of one target.
+// The state of one target in one pass.
 struct SegmentSearch {
-  SegmentSearch(const SearchQuery& query, SearchTarget& target, std::uint32_t target_index,
-                CandidatePool& pool, ScanCounters& counters)
+  SegmentSearch(const SearchQuery& query, const simd::CentroidQuery& centroid_query,
+                SearchTarget& target, std::uint32_t target_index,
+                std::optional<ScanWidths> trial_widths, CandidatePool& pool)
       : target(target),
+        pool(pool),
         index(*static_cast<const ColdSegment*>(target.index)),
         file(index.get_file()),
-        is_exhaustive(index.is_scanned_exhaustively()),
+        is_exhaustive(query.is_exhaustive || is_scanned_exhaustively(file)),
+        widths(trial_widths.value_or(file.header.scan_widths)),
         filter(index, query),
-        scanner(file.resident, query.vector,
-                is_exhaustive ? kExhaustiveDeviationCount : kDeviationCount * query.effort,
-                target_index, filter, pool, counters) {}
+        scanner(file, query, is_exhaustive ? kExhaustiveMarginFactor : query.effort, target_index,
+                filter, pool),
+        frontier(file.resident.tree, centroid_query,
+                 is_exhaustive ? kExhaustiveScanWidth : query.effort * widths.cell_width),
+        list_plan(filter.plan_query_list()) {}
+
+  // Returns the squared distance up to which cells are scanned.
+  //
+  // The estimate of a cell assumes that the query is independent of its rows. That fails for a
+  // photo of a stored item, whose distance can be far lower. Its row lies in one of the nearest
+  // cells, or across their borders by a share of that distance. The fewer hits a search has,
+  // the fewer edges lead to what the scan misses, and the wider that border is.
+  float compute_scan_distance(float score_bound) const {
+    const bool is_bounded = pool.is_bounded_by_min_score();
+    const float slack = is_bounded ? kMinScoreSlack : 1;
+    const float distance = std::min(slack * convert_to_distance(score_bound), kUnboundedDistance);
+    const float hit_share =
+        is_bounded ? 0 : static_cast<float>(pool.count_likely_hits()) / kUsualHitCount;
+    const float border_width =
+        std::lerp(widths.border_width, kUsualBorderWidth, std::min(hit_share, 1.0F));
+    const float home = frontier.get_home_distance();
+    const float border = home - target.routing_gap + border_width * std::sqrt(home * distance);
+    return std::max(distance, border);
+  }
+
+  WorkUnits get_work() const {
+    return kSegmentCost + scanner.get_work() + frontier.get_scored_centroid_count() * kCentroidCost;
+  }
 
   SearchTarget& target;
+  const CandidatePool& pool;
   const ColdSegment& index;
   const SegmentFile& file;
   const bool is_exhaustive;
-  SegmentFilter filter;
+  const ScanWidths widths;
+  const SegmentFilter filter;
   CodeScanner scanner;
-  // Absent if a lookup has listed the passing rows.
-  std::optional<CellFrontier> frontier;
+  CellFrontier frontier;
+  std::optional<ListPlan> list_plan;
+  bool has_planned_by_visibility = false;
+  bool is_listed = false;  // Every passing row has been scored, so cells and edges add nothing.
 };
 
-class BeamSearch {
+class Search {
  public:
-  BeamSearch(const SearchQuery& query, std::span<SearchTarget> targets, std::size_t pool_capacity,
-             index::HitCollector& hits, SearchStatistics& statistics)
+  Search(const SearchQuery& query, std::span<SearchTarget> targets, index::HitCollector& hits,
+         std::optional<ScanWidths> trial_widths)
       : query_(query),
-        exact_query_(simd::quantize_query(query.vector)),
+        targets_(targets),
+        trial_widths_(trial_widths),
+        scorer_(query.vector),
         centroid_query_(simd::quantize_vector(encode_half_vector(query.vector))),
         hits_(hits),
-        statistics_(statistics),
-        pool_(pool_capacity) {
-    for (SearchTarget& target : targets) {
-      if (!target.status.ok()) continue;
-      segments_.emplace_back(query, target, segments_.size(), pool_, counters_);
-    }
-    if (!std::ranges::all_of(segments_, &SegmentSearch::is_exhaustive)) {
-      remote_bound_offset_ = kRemoteBoundWeight * targets[0].routing_gap;
-    }
-  }
+        pool_(query, hits) {}
 
-  // Returns false if the pool was too small, so that the search must be repeated.
-  bool run_search() {
-    update_pool_bound();
-    for (SegmentSearch& segment : segments_) start_segment(segment);
-    while (!is_read_limit_reached()) {
-      while (scan_next_cells() && charge_budget()) {
+  SearchStatistics run_passes() {
+    for (SearchTarget& target : targets_) target.status = {};
+    do {
+      run_pass();
+      for (const SegmentSearch& segment : segments_) {
+        statistics_.distance_count += segment.scanner.get_code_count();
       }
-      if (pool_.get_candidates().empty() || !charge_budget()) break;
-      // Candidates on pages already read yield no read, but may have ended the scan too early.
-      select_reads(row_page_count_ == 0 ? query_.limit : PageReader::kMaxBatchSize);
-      if (!reads_.empty() && charge_budget(reads_.size())) read_round();
-    }
-    statistics_.distance_count += counters_.code_count;
-    return is_stopped_ || is_read_limit_reached() || !pool_.has_overflowed();
+    } while (!is_stopped_ && pool_.restart_if_bound_was_missed());
+    return statistics_;
   }
 
  private:
-  float get_score_bound() const { return std::max(hits_.get_score_bound(), query_.min_score); }
+  struct PageScores {
+    std::array<float, kMaxRowsPerPage> cosines;  // kLowestScore if a row's edges must be ignored.
+  };
 
-  float anticipate_remote_hits(float score_bound) const {
-    return score_bound + std::min(remote_bound_offset_, kMaxRemoteBoundShare * (1 - score_bound));
+  void run_pass() {
+    segments_.clear();
+    charged_work_ = 0;
+    for (SearchTarget& target : targets_) {
+      if (!charge_budget()) return;
+      if (!target.status.ok()) continue;
+      start_segment(segments_.emplace_back(query_, centroid_query_, target, segments_.size(),
+                                           trial_widths_, pool_));
+    }
+    while (true) {
+      while (charge_budget() && !pool_.needs_early_read() && scan_next_cells()) {
+      }
+      if (is_stopped_) return;
+      const bool has_finished_scan = !pool_.needs_early_read();
+      const std::vector<Candidate> candidates = pool_.take_candidates(PageReader::kMaxBatchSize);
+      if (candidates.empty() && has_finished_scan) return;
+      read_round(candidates);
+    }
   }
 
-  void update_pool_bound() {
-    const float relaxed_min_score = 1 - kMinScoreSlack * (1 - query_.min_score);
-    pool_.raise_score_bound(
-        std::max(anticipate_remote_hits(hits_.get_score_bound()), relaxed_min_score));
-  }
-
-  bool is_read_limit_reached() const {
-    return hits_.is_full() &&
-           row_page_count_ >= (kMinReadLimit + kMaxReadsPerHit * query_.limit) * query_.effort;
-  }
-
-  // The limit applies only while the hits and candidates can fill the result.
-  bool is_code_limit_reached() const {
-    return counters_.code_count >=
-               (kMinCodeLimit + kMaxCodesPerHit * query_.limit) * query_.effort &&
-           hits_.get_hits().size() + pool_.get_candidates().size() >= query_.limit;
-  }
-
-  // Charges the codes scanned since the last call and `page_count` reads. Returns false, and fails
-  // every target, if the search must stop.
-  bool charge_budget(std::size_t page_count = 0) {
-    const std::size_t code_count =
-        counters_.code_count - std::exchange(charged_code_count_, counters_.code_count);
-    const Status status = charge_work(
-        query_, code_count * index::kScannedCodeCost + page_count * index::kPageReadCost);
+  // Charges the scans since the last call, and `extra_work`. Returns false, and fails every target,
+  // if the search must stop.
+  bool charge_budget(WorkUnits extra_work = 0) {
+    if (is_stopped_) return false;
+    WorkUnits work = 0;
+    for (const SegmentSearch& segment : segments_) work += segment.get_work();
+    const Status status =
+        charge_work(query_, work - std::exchange(charged_work_, work) + extra_work);
     if (status.ok()) return true;
     is_stopped_ = true;
-    for (SegmentSearch& segment : segments_) segment.target.status.Update(status);
+    for (SearchTarget& target : targets_) target.status.Update(status);
     return false;
   }
 
   void start_segment(SegmentSearch& segment) {
-    if (const auto plan = segment.filter.plan_query_lookup()) return list_rows(segment, *plan);
-
-    segment.frontier.emplace(segment.file.resident.tree, centroid_query_);
-    if (segment.target.routing_gap > 0) return;
-
-    segment.scanner.scan_cells(segment.frontier->pop_home_cells());
+    if (segment.target.routing_gap <= 0) {
+      if (should_list_rows(segment)) return list_rows(segment);
+      segment.scanner.scan_cells(segment.frontier.pop_home_cells(), /*are_home_cells=*/true);
+    }
+    segment.frontier.queue_clusters(segment.compute_scan_distance(pool_.get_admission_bound()));
   }
 
-  void list_rows(SegmentSearch& segment, const LookupPlan& plan) {
-    segment.frontier.reset();
-    if (plan.page_count == 0 || !charge_budget(plan.page_count)) return;
+  // A list is used at once if it is short. Otherwise the scan runs until it has cost half as much,
+  // because it ends early if the passing rows are near the query.
+  static bool should_list_rows(SegmentSearch& segment) {
+    const WorkUnits work = segment.scanner.get_work();
+    if (!segment.has_planned_by_visibility && segment.scanner.is_filter_selective() &&
+        work > 4 * kMerchantCost * segment.file.resident.merchant_ids.size()) {
+      segment.has_planned_by_visibility = true;
+      std::optional<ListPlan> plan = segment.filter.plan_visibility_list();
+      if (plan &&
+          (!segment.list_plan || plan->estimate_cost() < segment.list_plan->estimate_cost())) {
+        segment.list_plan = std::move(plan);
+      }
+    }
+    if (!segment.list_plan) return false;
+    return segment.list_plan->row_count <=
+               get_max_listed_row_count(segment.file.get_row_count()) / 4 ||
+           2 * work >= segment.list_plan->estimate_cost();
+  }
+
+  void list_rows(SegmentSearch& segment) {
+    const ListPlan& plan = segment.list_plan.value();
+    segment.is_listed = true;
+    if (!charge_budget(plan.page_count * index::kPageReadCost)) return;
     statistics_.page_read_count += plan.page_count;
     statistics_.round_count += divide_rounding_up(plan.page_count, PageReader::kMaxBatchSize);
-    const auto entries = segment.file.get_lookup_table(plan.kind).find_entries(plan.ranges);
-    segment.target.status.Update(entries.status());
-    if (entries.ok()) segment.scanner.scan_rows(*entries);
+    const auto rows = segment.filter.list_rows(plan);
+    segment.target.status.Update(rows.status());
+    if (!rows.ok()) return;
+    for (std::span remaining = *rows; !remaining.empty();) {
+      const auto step = remaining.first(std::min(kListedRowsPerStep, remaining.size()));
+      if (!charge_budget(step.size() * index::kScannedDistanceCost)) return;
+      segment.scanner.scan_rows(step, /*is_time_exact=*/plan.kind == kByTime);
+      remaining = remaining.subspan(step.size());
+    }
   }
 
-  // Returns the score that the worst hit will probably have once the candidates are read.
-  float predict_score_bound() {
-    scores_.clear();
-    for (const index::Hit& hit : hits_.get_hits()) scores_.push_back(hit.score);
-    for (const Candidate& candidate : pool_.get_candidates()) scores_.push_back(candidate.estimate);
-    if (scores_.size() < query_.limit) return get_score_bound();
-    std::ranges::nth_element(scores_, scores_.begin() + query_.limit - 1, std::greater());
-    return std::max(scores_[query_.limit - 1], get_score_bound());
-  }
-
-  // Scans a few cells of the segment that has the lowest gap. Returns false if no segment has a
-  // cell within its scan width, or at the code limit.
+  // Continues with the segment that has the nearest cell. Returns false if no segment has a cell
+  // within its scan distance.
   bool scan_next_cells() {
-    if (is_code_limit_reached()) return false;
-    const float score_bound = predict_score_bound();
-    const float radius = convert_to_distance(anticipate_remote_hits(score_bound));
-    const float extra_width = score_bound > query_.min_score ? 0 : kMinScoreExtraWidth;
+    const float score_bound = pool_.predict_score_bound();
     SegmentSearch* nearest = nullptr;
-    float nearest_max_gap = 0;
     for (SegmentSearch& segment : segments_) {
-      if (!segment.frontier || !segment.target.status.ok()) continue;
-      const float width = query_.effort * (segment.index.get_scan_width() + extra_width) * radius;
-      const float max_gap =
-          segment.is_exhaustive
-              ? kInfiniteDistance
-              : std::max(kMinGapShare * width, segment.frontier->compute_gap(radius + width));
-      const float gap = segment.frontier->get_next_gap();
-      if (gap < max_gap && (nearest == nullptr || gap < nearest->frontier->get_next_gap())) {
+      const float distance = segment.frontier.get_next_distance();
+      if (!segment.is_listed && segment.target.status.ok() &&
+          distance <= segment.compute_scan_distance(score_bound) &&
+          (nearest == nullptr || distance < nearest->frontier.get_next_distance())) {
         nearest = &segment;
-        nearest_max_gap = max_gap;
       }
     }
     if (nearest == nullptr) return false;
-    nearest->scanner.scan_cells(nearest->frontier->pop_cells(kCellsPerStep, nearest_max_gap));
-    plan_by_visibility(*nearest);
+    if (should_list_rows(*nearest)) {
+      list_rows(*nearest);
+    } else {
+      nearest->scanner.scan_cells(
+          nearest->frontier.pop_cells(kCellsPerStep, nearest->compute_scan_distance(score_bound),
+                                      nearest->compute_scan_distance(pool_.get_admission_bound())),
+          /*are_home_cells=*/false);
+    }
     return true;
   }
 
-  // Switches to lookups if the buyer sees very few rows. Finding that out evaluates every merchant,
-  // so it waits until the scan has spent as much on rejected rows.
-  void plan_by_visibility(const SegmentSearch& scanned) {
-    if (has_planned_by_visibility_ || scanned.is_exhaustive ||
-        counters_.rejected_block_count < scanned.file.resident.merchant_ids.size()) {
-      return;
-    }
-    has_planned_by_visibility_ = true;
-    for (SegmentSearch& segment : segments_) {
-      if (!segment.frontier) continue;
-      if (const auto plan = segment.filter.plan_visibility_lookup()) list_rows(segment, *plan);
-    }
-  }
-
-  void select_reads(std::size_t max_count) {
+  void read_round(std::span<const Candidate> candidates) {
     reads_.clear();
     read_segments_.clear();
-    // A candidate below the predicted bound waits, because this round will probably eliminate it.
-    const float predicted_bound = predict_score_bound();
-    const float min_upper_bound =
-        predicted_bound > query_.min_score ? predicted_bound : kLowestScore;
-    pool_.take_candidates([&](const Candidate& candidate) {
-      if (!reads_.empty() && candidate.upper_bound < min_upper_bound) return false;
-      if (reads_.size() == std::min(max_count, PageReader::kMaxBatchSize)) return false;
+    std::vector<std::pair<const Candidate*, std::size_t>> copies_and_reads;
+    for (const Candidate& candidate : candidates) {
       SegmentSearch& segment = segments_[candidate.target_index];
-      if (segment.target.status.ok() && segment.scanner.mark_page_requested(candidate.row_index)) {
-        reads_.push_back({&segment.file.pages, get_row_page_index(candidate.row_index)});
+      if (!segment.target.status.ok()) continue;
+      std::size_t index = 0;
+      while (index < reads_.size() && (read_segments_[index] != &segment ||
+                                       reads_[index].page_index != candidate.page_index)) {
+        ++index;
+      }
+      if (index == reads_.size()) {
+        reads_.push_back({&segment.file.pages, candidate.page_index});
         read_segments_.push_back(&segment);
       }
-      return true;
-    });
-  }
-
-  void read_round() {
+      if (candidate.next_copy_count > 0) copies_and_reads.emplace_back(&candidate, index);
+    }
+    if (!charge_budget(reads_.size() * index::kPageReadCost)) return;
     PageReader& reader = PageReader::get_thread_instance();
     reader.read_pages(reads_);
-    ++statistics_.round_count;
+    statistics_.round_count += reads_.empty() ? 0 : 1;
     statistics_.page_read_count += reads_.size();
-    statistics_.distance_count += reads_.size() * kRowsPerPage;
-    row_page_count_ += reads_.size();
     std::array<PageScores, PageReader::kMaxBatchSize> scores;
     for (std::size_t index = 0; index < reads_.size(); ++index) {
       read_segments_[index]->target.status.Update(reads_[index].status);
       if (!reads_[index].status.ok()) continue;
-      const auto& page = reader.get_page<RowPage>(index);
-      simd::compute_cosines(exact_query_, page.vectors.data(), sizeof(simd::Int8Vector),
-                            kRowsPerPage, scores[index].data());
-      collect_hits(*read_segments_[index], (reads_[index].page_index - 1) * kRowsPerPage, page,
-                   scores[index]);
+      scores[index] = collect_hits(*read_segments_[index], reads_[index].page_index,
+                                   reader.get_page<RowPage>(index));
     }
-    update_pool_bound();
-    const float min_source_score =
-        1 - kEdgeSourceRadius * (1 - anticipate_remote_hits(predict_score_bound()));
+    pool_.update_bounds();
+    for (const auto& [candidate, index] : copies_and_reads) {
+      if (reads_[index].status.ok()) continue_copies(*candidate, reader.get_page<RowPage>(index));
+    }
+    const float min_source_score = 1 - kEdgeSourceRadius * (1 - pool_.predict_score_bound());
     for (std::size_t index = 0; index < reads_.size(); ++index) {
       if (!reads_[index].status.ok()) continue;
       collect_edges(*read_segments_[index], reader.get_page<RowPage>(index), scores[index],
@@ -265,59 +261,72 @@ class BeamSearch {
     for (SegmentSearch& segment : segments_) segment.scanner.scan_queued_blocks();
   }
 
-  using PageScores = std::array<float, kRowsPerPage>;
-
-  void collect_hits(SegmentSearch& segment, std::uint32_t first_row, const RowPage& page,
-                    const PageScores& scores) {
-    const ResidentSections& resident = segment.file.resident;
-    const float min_unrefined_score = simd::get_min_unrefined_cosine(get_score_bound());
-    for (std::uint32_t slot = 0; slot < kRowsPerPage; ++slot) {
-      if (scores[slot] < min_unrefined_score) continue;
-      const float score =
-          simd::compute_refined_cosine(exact_query_, page.vectors[slot], page.refinements[slot]);
-      if (score < get_score_bound()) continue;
-      const std::uint32_t row = first_row + slot;
-      const RowTag tag = resident.get_tag(row);
-      const index::Hit hit = segment.file.make_hit(page, slot, score);
-      if (segment.filter.may_pass(row, tag) && passes_merchant_filters(query_, hit.merchant_id) &&
-          passes_row_filters(query_, hit)) {
+  PageScores collect_hits(const SegmentSearch& segment, std::uint32_t page_index,
+                          const RowPage& page) {
+    const RowFormat& format = segment.file.header.row_format;
+    PageScores scores;
+    statistics_.distance_count += format.rows_per_page;
+    for (std::uint32_t slot = 0; slot < format.rows_per_page; ++slot) {
+      const float cosine = scores.cosines[slot] =
+          compute_dot_product(query_.vector, decode_half_vector(format.read_vector(page, slot)));
+      if (cosine + index::kMaxScoreError < std::max(hits_.get_score_bound(), query_.min_score))
+        continue;
+      const std::uint32_t row = format.get_first_row(page_index) + slot;
+      const RowTag tag = segment.file.resident.get_tag(row);
+      if (!segment.filter.may_pass(row, tag)) continue;
+      const index::Hit hit = segment.file.make_hit(
+          page, row, scorer_.compute_score(format.read_fine_vector(page, slot)));
+      if (passes_row_filters(query_, hit)) {
         hits_.add_hit(hit);
-      }
-      const bool continues_elsewhere =
-          tag.has_older_copy && (resident.is_graph_row(row) || slot + 1 == kRowsPerPage);
-      if (continues_elsewhere &&
-          (score > hits_.get_score_bound() || hit.position > hits_.get_hits().back().position)) {
-        segment.scanner.add_older_copies(row, score, score);
+        pool_.record_score(segment.scanner.make_product_key(row, tag), hit.score);
       }
     }
+    for (std::uint32_t slot = 0; trial_widths_ && slot < format.rows_per_page; ++slot) {
+      if (std::ranges::binary_search(query_.excluded_product_ids,
+                                     format.read_fields(page, slot)[kProductId])) {
+        scores.cosines[slot] = kLowestScore;
+      }
+    }
+    return scores;
+  }
+
+  // Adds the next copies of the candidate's vector, unless they rank after the last hit.
+  void continue_copies(const Candidate& candidate, const RowPage& page) {
+    SegmentSearch& segment = segments_[candidate.target_index];
+    const RowFormat& format = segment.file.header.row_format;
+    const index::Hit hit =
+        segment.file.make_hit(page, candidate.row_index,
+                              scorer_.compute_score(format.read_fine_vector(
+                                  page, candidate.row_index % format.rows_per_page)));
+    if (hit.score < query_.min_score || hit.uploaded_at_ms < query_.min_uploaded_at_ms) return;
+    if (hits_.is_full() && !index::HitCollector::ranks_before(hit, hits_.get_hits().back())) return;
+    segment.scanner.add_copies(segment.file.resident.find_older_copy(candidate.row_index),
+                               candidate.next_copy_count, hit.score, 0);
   }
 
   static void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,
                             float min_source_score) {
-    if (!segment.frontier || segment.is_exhaustive) return;
-    for (std::size_t block = 0; block < kBlocksPerPage; ++block) {
-      const auto block_scores = std::span(scores).subspan(block * kRowsPerBlock, kRowsPerBlock);
-      if (std::ranges::max(block_scores) < min_source_score) continue;
-      segment.scanner.queue_blocks(segment.file.header.row_format.get_edges(page, block));
+    if (segment.is_listed || segment.is_exhaustive) return;
+    const RowFormat& format = segment.file.header.row_format;
+    for (std::size_t block = 0; block < format.get_blocks_per_page(); ++block) {
+      const auto cosines = std::span(scores.cosines).subspan(block * kRowsPerBlock, kRowsPerBlock);
+      if (std::ranges::max(cosines) <= min_source_score) continue;
+      segment.scanner.queue_blocks(format.get_edges(page, block));
     }
   }
 
   const SearchQuery& query_;
-  const simd::Int16Query exact_query_;
+  const std::span<SearchTarget> targets_;
+  const std::optional<ScanWidths> trial_widths_;
+  const index::Scorer scorer_;
   const simd::CentroidQuery centroid_query_;
   index::HitCollector& hits_;
-  SearchStatistics& statistics_;
   CandidatePool pool_;
-  ScanCounters counters_;
   std::deque<SegmentSearch> segments_;
-
-  float remote_bound_offset_ = 0;
-  std::size_t row_page_count_ = 0;
-  std::size_t charged_code_count_ = 0;
+  SearchStatistics statistics_;
+  WorkUnits charged_work_ = 0;
   bool is_stopped_ = false;
-  bool has_planned_by_visibility_ = false;
-  // Scratch space.
-  std::vector<float> scores_;
+  // Of the current round.
   std::vector<PageRead> reads_;
   std::vector<SegmentSearch*> read_segments_;
 };
@@ -326,14 +335,14 @@ class BeamSearch {
 
 SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarget> targets,
                                  index::HitCollector& hits) {
-  for (SearchTarget& target : targets) target.status = {};
-  SearchStatistics statistics;
-  // The pool overflows when most candidates yield no hit, such as the photos of one product.
-  std::size_t pool_capacity = kCandidatesPerHit * query.limit + 16;
-  while (!BeamSearch(query, targets, pool_capacity, hits, statistics).run_search()) {
-    pool_capacity *= 8;
-  }
-  return statistics;
+  return Search(query, targets, hits, std::nullopt).run_passes();
+}
+
+Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths,
+                          index::HitCollector& hits) {
+  SearchTarget target{&segment};
+  Search(query, {&target, 1}, hits, widths).run_passes();
+  return target.status;
 }
 
 }  // namespace kestrel::cold

@@ -11,19 +11,22 @@ using index::SearchQuery;
 
 // Large enough that a search scans only some of the cells.
 constexpr std::size_t kLargeRowCount = 60'000;
+constexpr double kMinRecall = 0.96;
 
 class SegmentSearchTest : public ColdSegmentFixture {
  protected:
-  // Also expects full results whose hits pass the filters.
+  // Also expects full results whose hits pass the filters. Sets mean_read_count_.
   double measure_recall(const std::function<void(SearchQuery&, std::uint64_t)>& configure_query) {
     double expected_count = 0;
     double found_count = 0;
+    mean_read_count_ = 0;
     for (std::uint64_t seed = 0; seed < 100; ++seed) {
       SearchQuery query = make_query(synthetic::embed_query(mix_bits(seed) % rows_.size(), seed));
       configure_query(query, seed);
       const auto expected_hits = search_exactly(query);
       const auto actual_hits = search_index(query);
-      EXPECT_EQ(actual_hits.size(), expected_hits.size());
+      EXPECT_EQ(actual_hits.size(), expected_hits.size()) << "seed=" << seed;
+      mean_read_count_ += statistics_.page_read_count / 100.0;
       expected_count += expected_hits.size();
       for (const index::Hit& hit : actual_hits) {
         EXPECT_TRUE(passes_merchant_filters(query, hit.merchant_id) &&
@@ -36,6 +39,8 @@ class SegmentSearchTest : public ColdSegmentFixture {
   double measure_recall() {
     return measure_recall([](SearchQuery&, std::uint64_t) {});
   }
+
+  double mean_read_count_ = 0;
 };
 
 TEST_F(SegmentSearchTest, SmallSegmentsAreExact) {
@@ -63,23 +68,84 @@ TEST_F(SegmentSearchTest, SharedBeamReachesRecallWithFewReads) {
   const std::vector<ImageRow> rows = make_rows(100'000);
   add_segment(std::span(rows).first(kLargeRowCount));
   add_segment(std::span(rows).subspan(kLargeRowCount));
-  EXPECT_GE(measure_recall(), 0.95);
+  EXPECT_GE(measure_recall(), kMinRecall);
   EXPECT_LT(statistics_.page_read_count, 30);
   EXPECT_LT(statistics_.distance_count, rows.size() / 2);
-  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.limit = 1; }), 0.95);
-  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.limit = 100; }), 0.95);
-  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.group_by_product = false; }), 0.95);
-  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.min_score = 0.8F; }), 0.95);
+  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.limit = 1; }), kMinRecall);
+  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.limit = 100; }), kMinRecall);
+  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.group_by_product = false; }),
+            kMinRecall);
+  EXPECT_GE(measure_recall([](SearchQuery& query, auto) { query.min_score = 0.8F; }), kMinRecall);
 }
 
-TEST_F(SegmentSearchTest, CodeLimitNeverShortensResult) {
+TEST_F(SegmentSearchTest, LowEffortNeverShortensResult) {
   add_segment(make_rows(kLargeRowCount));
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SearchQuery query = make_query(synthetic::embed_query(seed * 1000, seed));
     query.limit = 100;
-    query.effort = 1e-6F;  // Scales the limit to 4 codes.
+    query.effort = 1e-6F;
     EXPECT_EQ(search_index(query).size(), query.limit);
   }
+}
+
+TEST_F(SegmentSearchTest, SearchIsCompleteOrReportsItsWorkLimit) {
+  add_segment(make_rows(kLargeRowCount));
+  SearchQuery query = make_query(perturb_vector({}, 1, 1));
+  const std::vector<ImageId> expected_ids = get_image_ids(search_index(query));
+  std::set<bool> outcomes;
+  for (index::WorkUnits allowance = 10'000; allowance < 10'000'000; allowance *= 2) {
+    index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
+      return work <= allowance ? Status() : index::make_work_limit_error(work, allowance);
+    });
+    query.budget = &budget;
+    const std::vector<ImageId> actual_ids = get_image_ids(search_unchecked(query));
+    outcomes.insert(targets_[0].status.ok());
+    EXPECT_TRUE(targets_[0].status.ok() ? actual_ids == expected_ids
+                                        : index::is_work_limit_error(targets_[0].status));
+    EXPECT_LE(statistics_.page_read_count * index::kPageReadCost,
+              allowance + index::WorkBudget::kCheckpointInterval);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(SegmentSearchTest, ExhaustiveSearchIsExactAtAnyEffort) {
+  add_segment(make_rows(kLargeRowCount));
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SearchQuery query = make_query(seed % 4 == 0 ? perturb_vector({}, 1, seed)
+                                                 : synthetic::embed_query(seed * 1000, seed));
+    query.effort = 0.01F;
+    query.is_exhaustive = true;
+    expect_exact_result(query);
+    EXPECT_LT(statistics_.page_read_count, 500);
+  }
+}
+
+TEST_F(SegmentSearchTest, InitialHitsSaveReads) {
+  const std::vector<ImageRow> rows = make_rows(2 * kLargeRowCount);
+  add_segment(std::span(rows).first(kLargeRowCount));
+  std::size_t unseeded_read_count = 0;
+  std::size_t seeded_read_count = 0;
+  double found_count = 0;
+  constexpr std::size_t kQueryCount = 100;
+  std::vector<SearchQuery> queries;
+  std::vector<std::vector<index::Hit>> seeds;
+  for (std::uint64_t seed = 0; seed < kQueryCount; ++seed) {
+    seeds.push_back(
+        search_index(queries.emplace_back(make_query(synthetic::embed_query(seed * 1000, seed)))));
+  }
+  segments_.clear();
+  add_segment(std::span(rows).subspan(kLargeRowCount));
+  for (std::size_t index = 0; index < kQueryCount; ++index) {
+    search_index(queries[index]);
+    unseeded_read_count += statistics_.page_read_count;
+    const float min_score = search_exactly(queries[index]).back().score;
+    for (const index::Hit& hit : search_unchecked(queries[index], seeds[index])) {
+      found_count += hit.score >= min_score;
+    }
+    seeded_read_count += statistics_.page_read_count;
+  }
+  EXPECT_GE(found_count / (10 * kQueryCount), kMinRecall);
+  EXPECT_LT(seeded_read_count, 0.7 * unseeded_read_count);
 }
 
 TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
@@ -93,10 +159,10 @@ TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
     row.product_id = row.image_id;
     row.vector = encode_half_vector(make_uniform_vector(row.image_id));
   }
-  EXPECT_GT(add_segment(rows).get_scan_width(), 0.5);
+  EXPECT_GT(add_segment(rows).get_file().header.scan_widths.cell_width, 4);
   EXPECT_GE(measure_recall(
                 [&](SearchQuery& query, auto seed) { query.vector = make_uniform_vector(~seed); }),
-            0.95);
+            kMinRecall);
 }
 
 TEST_F(SegmentSearchTest, FiltersKeepRecall) {
@@ -106,29 +172,102 @@ TEST_F(SegmentSearchTest, FiltersKeepRecall) {
                 query.min_uploaded_at_ms = kFirstTimeMs + seed * 300'000;
                 query.max_uploaded_at_ms = query.min_uploaded_at_ms + duration_s * 1000;
               }),
-              0.95)
+              kMinRecall)
         << duration_s;
   }
   EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
               query.merchant_ids = {&rows_[4 * seed].merchant_id, 1};
             }),
-            0.95);
+            kMinRecall);
   for (const std::uint64_t divisor : {2, 10, 100, 2000}) {
     visibility_ = MerchantFilter::select_merchants(
         [&](MerchantId merchant_id) { return mix_bits(merchant_id) % divisor == 0; });
-    EXPECT_GE(measure_recall(), 0.95) << divisor;
+    EXPECT_GE(measure_recall(), kMinRecall) << divisor;
   }
 }
 
-TEST_F(SegmentSearchTest, MerchantsThatShareAClassAreToldApart) {
-  std::vector<ImageRow> rows = make_rows(kMerchantClassCount + 100);
+TEST_F(SegmentSearchTest, CategoriesKeepRecallWithFewReads) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  for (ImageRow& row : rows) row.category_id = 65'535 - mix_bits(row.product_id) % 500;
+  add_segment(rows);
+  for (const std::size_t category_count : {1, 30, 250}) {
+    std::vector<CategoryId> category_ids(category_count);
+    std::iota(category_ids.begin(), category_ids.end(), 65'536 - category_count);
+    EXPECT_GE(measure_recall([&](SearchQuery& query, auto) { query.category_ids = category_ids; }),
+              kMinRecall);
+    EXPECT_LT(mean_read_count_, 20) << category_count;
+  }
+  const CategoryId absent_id = 7;
+  SearchQuery query = make_query(synthetic::embed_image(0));
+  query.category_ids = {&absent_id, 1};
+  EXPECT_THAT(search_index(query), testing::IsEmpty());
+  EXPECT_EQ(statistics_.page_read_count, 0);
+}
+
+TEST_F(SegmentSearchTest, MerchantListNeedsNoReadsPerSegment) {
+  std::vector<ImageRow> rows = make_rows(160'000);
+  for (ImageRow& row : rows) row.merchant_id = mix_bits(row.product_id) % 2000;
+  for (std::size_t begin = 0; begin < rows.size(); begin += 40'000) {
+    add_segment(std::span(rows).subspan(begin, 40'000));
+  }
+  std::vector<MerchantId> merchant_ids;
+  for (MerchantId id = 0; id < 2000; id += 100) merchant_ids.push_back(id);
+  EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
+              query.vector = perturb_vector({}, 1, seed);
+              query.merchant_ids = merchant_ids;
+            }),
+            kMinRecall);
+  EXPECT_LT(mean_read_count_, 22);
+}
+
+TEST_F(SegmentSearchTest, ManyMerchantsAreToldApart) {
+  constexpr MerchantId kFirstVisibleId = 1 << 16;
+  std::vector<ImageRow> rows = make_rows(kFirstVisibleId + 100);
   for (ImageRow& row : rows) row.merchant_id = row.image_id;
   add_segment(rows);
   visibility_ = MerchantFilter::select_merchants(
-      [](MerchantId merchant_id) { return merchant_id >= kMerchantClassCount; });
-  EXPECT_GE(search_index(make_query(synthetic::embed_image(7))).at(0).image_id,
-            kMerchantClassCount);
-  EXPECT_GE(measure_recall(), 0.95);
+      [](MerchantId merchant_id) { return merchant_id >= kFirstVisibleId; });
+  EXPECT_GE(measure_recall(), kMinRecall);
+}
+
+TEST_F(SegmentSearchTest, ExactCopiesAmongNoisyOnesRankNewestFirst) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  const Vector center = synthetic::embed_image(0);
+  for (std::size_t index = 0; index < rows.size(); index += 16) {
+    rows[index].vector =
+        encode_half_vector(index % 512 == 0 ? center : perturb_vector(center, 0.03, index));
+  }
+  add_segment(rows);
+  SearchQuery query = make_query(center);
+  for (const std::uint32_t limit : {1, 10, 100}) {
+    query.limit = limit;
+    expect_exact_result(query);
+  }
+}
+
+TEST_F(SegmentSearchTest, CopiesRankByUploadTimeBeforePosition) {
+  std::vector<ImageRow> rows = make_rows(2000);
+  for (ImageRow& row : rows) {
+    row.vector = rows[0].vector;
+    row.uploaded_at_ms += row.image_id < 100 ? 10'000'000 : 0;
+  }
+  add_segment(rows);
+  EXPECT_EQ(search_index(make_query(synthetic::embed_image(0))).at(0).image_id, 99);
+}
+
+TEST_F(SegmentSearchTest, ResultIsFullAmongProductsOfManySizes) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  for (std::size_t index = 0, product = 0; index < rows.size(); ++product) {
+    const std::size_t end = std::min(rows.size(), index + (std::size_t{1} << product % 9));
+    for (; index < end; ++index) {
+      rows[index].product_id = product;
+      rows[index].vector =
+          encode_half_vector(perturb_vector(synthetic::embed_image(4 * product), 0.3, index));
+    }
+  }
+  add_segment(rows);
+  EXPECT_GE(measure_recall(), kMinRecall);
+  EXPECT_LT(mean_read_count_, 50);
 }
 
 TEST_F(SegmentSearchTest, IsolatedRowsAreFoundByTheirOwnVectors) {
@@ -139,7 +278,7 @@ TEST_F(SegmentSearchTest, IsolatedRowsAreFoundByTheirOwnVectors) {
   add_segment(rows);
   for (std::size_t index = 0; index < rows.size(); index += 50) {
     SearchQuery query = make_query(decode_half_vector(rows[index].vector));
-    query.min_score = 0.999F;
+    query.min_score = 1;
     EXPECT_THAT(get_image_ids(search_index(query)), testing::Contains(index));
   }
 }
@@ -148,7 +287,7 @@ TEST_F(SegmentSearchTest, IdenticalPhotosRankNewestFirstWithFewReads) {
   std::vector<ImageRow> rows = make_rows(kLargeRowCount);
   for (std::size_t index = 0; index < rows.size(); index += 12) rows[index].vector = rows[0].vector;
   add_segment(rows);
-  EXPECT_GE(measure_recall(), 0.95);
+  EXPECT_GE(measure_recall(), kMinRecall);
   SearchQuery query = make_query(synthetic::embed_image(0));
   for (const std::uint64_t divisor : {1, 10, 100}) {
     visibility_ = MerchantFilter::select_merchants(
@@ -184,11 +323,11 @@ TEST_F(SegmentSearchTest, NearlyIdenticalPhotosKeepRecall) {
     rows[index].vector = encode_half_vector(perturb_vector(center, 0.05, index));
   }
   add_segment(rows);
-  EXPECT_GE(measure_recall(), 0.95);
+  EXPECT_GE(measure_recall(), kMinRecall);
   EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
               query.vector = perturb_vector(center, 0.05, ~seed);
             }),
-            0.95);
+            kMinRecall);
 }
 
 TEST_F(SegmentSearchTest, NearTiesBeyondTheCodesPrecisionKeepRecall) {
@@ -205,7 +344,7 @@ TEST_F(SegmentSearchTest, NearTiesBeyondTheCodesPrecisionKeepRecall) {
   EXPECT_GE(measure_recall([&](SearchQuery& query, auto query_seed) {
               query.vector = perturb_vector(center, 0.01, ~query_seed);
             }),
-            0.95);
+            kMinRecall);
 }
 
 TEST_F(SegmentSearchTest, ResultIsFullNextToAProductWithThousandsOfPhotos) {
@@ -219,7 +358,18 @@ TEST_F(SegmentSearchTest, ResultIsFullNextToAProductWithThousandsOfPhotos) {
   EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
               query.vector = perturb_vector(center, 0.3, ~seed);
             }),
-            0.95);
+            kMinRecall);
+
+  segments_.clear();
+  rows_.clear();
+  vectors_.clear();
+  for (ImageRow& row : rows) row.merchant_id = rows[4 * row.product_id].merchant_id;
+  add_segment(rows);
+  EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
+              query.vector = perturb_vector(center, 0.3, ~seed);
+            }),
+            kMinRecall);
+  EXPECT_LT(mean_read_count_, 40);
 }
 
 TEST_F(SegmentSearchTest, DelistedNeighborhoodKeepsRecall) {
@@ -239,7 +389,7 @@ TEST_F(SegmentSearchTest, DelistedNeighborhoodKeepsRecall) {
   EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
               query.vector = perturb_vector(center, 0.3, seed);
             }),
-            0.95);
+            kMinRecall);
 }
 
 TEST_F(SegmentSearchTest, HonorsTheViewAndExcludedProducts) {
@@ -277,14 +427,14 @@ TEST_F(SegmentSearchTest, ExpiredDeadlineFailsBeforeAnyRead) {
 
 TEST_F(SegmentSearchTest, CorruptPageFailsOnlyItsSegment) {
   const std::vector<ImageRow> rows = make_rows(500);
-  add_segment(std::span(rows).first(kRowsPerPage));
-  add_segment(std::span(rows).subspan(kRowsPerPage));
+  add_segment(std::span(rows).first(kRowsPerBlock));
+  add_segment(std::span(rows).subspan(kRowsPerBlock));
   corrupt_byte(kPageBytes + 2000);
   const auto hits = search_unchecked(make_query(synthetic::embed_image(0)));
   EXPECT_EQ(targets_[0].status.code(), StatusCode::kDataLoss);
   EXPECT_OK(targets_[1].status);
   EXPECT_THAT(get_image_ids(hits),
-              testing::AllOf(testing::SizeIs(10), testing::Each(testing::Ge(kRowsPerPage))));
+              testing::AllOf(testing::SizeIs(10), testing::Each(testing::Ge(kRowsPerBlock))));
 }
 
 }  // namespace

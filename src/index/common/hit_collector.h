@@ -40,13 +40,13 @@ class HitCollector {
   }
   const std::vector<Hit>& get_hits() const { return hits_; }
 
- private:
   static bool ranks_before(const Hit& left, const Hit& right) {
     if (left.score != right.score) return left.score > right.score;
     return left.uploaded_at_ms != right.uploaded_at_ms ? left.uploaded_at_ms > right.uploaded_at_ms
                                                        : left.position > right.position;
   }
 
+ private:
   std::uint32_t limit_;
   bool group_by_product_;
   std::vector<Hit> hits_;

@@ -9,10 +9,10 @@
 namespace kestrel::index {
 
 // The memory of a loaded index.
-inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {276, 36};
+inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {276, 33};
 // The peak memory of a build, its input rows included.
 inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {820, 480};
-inline constexpr std::uint64_t kColdDiskBytesPerRow = 195;
+inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 
 // The share of node.memory_mb that indexes may use. The rest is for rules, buffers and the kernel.
 inline constexpr double kIndexMemoryShare = 0.92;

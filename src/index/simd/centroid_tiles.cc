@@ -70,6 +70,40 @@ std::vector<CentroidTile> pack_centroids(std::span<const Vector> centroids) {
   return tiles;
 }
 
+Vector unpack_centroid(std::span<const CentroidTile> tiles, std::size_t index) {
+  const CentroidTile& tile = tiles[index / kCentroidsPerTile];
+  const std::size_t slot = index % kCentroidsPerTile;
+  const float step = tile.scales[slot] / (2 * kKeyUnitsPerDistance);
+  Vector centroid;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    centroid[axis] =
+        step * static_cast<float>(tile.components[axis / 4][slot][axis % 4] - kCentroidBias);
+  }
+  return centroid;
+}
+
+void estimate_min_distances(const CentroidKey* __restrict keys, std::span<const ExtentTile> extents,
+                            float scan_width, float distance_error,
+                            float* __restrict min_distances) {
+  for (const ExtentTile& tile : extents) {
+#pragma GCC unroll 1
+    for (std::size_t slot = 0; slot < kCentroidsPerTile; ++slot) {
+      const auto units = static_cast<std::int32_t>(keys[slot] >> kKeyIndexBits);
+      const float distance = std::max(
+          std::sqrt(static_cast<float>(units) * (1 / kKeyUnitsPerDistance)) - distance_error, 0.0F);
+      // The squared sine of the smallest angle is exp(-exponent).
+      const float exponent = 2 * scan_width * tile.cosine_variances[slot];
+      const float cosine = std::sqrt(1 - 1 / (1 + exponent + exponent * exponent / 2));
+      const float min_norm = tile.min_norms[slot];
+      const float max_norm = tile.max_norms[slot];
+      const float norm = std::min(std::max(distance * cosine, min_norm), max_norm);
+      min_distances[slot] = distance * distance + norm * (norm - 2 * distance * cosine);
+    }
+    keys += kCentroidsPerTile;
+    min_distances += kCentroidsPerTile;
+  }
+}
+
 void compute_centroid_keys(const CentroidQuery& query, std::span<const CentroidTile> tiles,
                            std::uint32_t first_index, CentroidKey* keys) {
   select_kernel(compute_centroid_keys_portable, compute_centroid_keys_avx2,

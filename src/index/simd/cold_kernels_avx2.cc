@@ -9,44 +9,25 @@ __m256i load_bytes(const void* address) {
   return _mm256_loadu_si256(static_cast<const __m256i*>(address));
 }
 
-// Returns 16 partial sums of magnitude at most 2 * 127 * (7 + 7), so nine of them fit 16 bits.
-__m256i multiply_levels(__m256i code, __m256i low_weights, __m256i high_weights) {
-  const __m256i low_levels = _mm256_and_si256(code, _mm256_set1_epi8(7));
-  const __m256i high_levels = _mm256_and_si256(_mm256_srli_epi16(code, 3), _mm256_set1_epi8(7));
-  return _mm256_add_epi16(_mm256_maddubs_epi16(low_levels, low_weights),
-                          _mm256_maddubs_epi16(high_levels, high_weights));
+__m256i broadcast_word(const void* address) {
+  return _mm256_broadcastq_epi64(_mm_loadl_epi64(static_cast<const __m128i*>(address)));
 }
 
-// Repeats weights 0-3 in the low half of the result and weights 4-7 in the high half.
-__m256i spread_weights(const std::int8_t* weights) {
-  return _mm256_permutevar8x32_epi32(load_bytes(weights),
-                                     _mm256_setr_epi32(0, 0, 0, 0, 1, 1, 1, 1));
+// Returns two 32-bit partial sums for each of 4 rows.
+__m256i add_sign_weights(const SignCode* signs, const __m256i* weights) {
+  const __m256i low_bits = load_bytes(signs);
+  const __m256i high_bits = _mm256_srli_epi16(low_bits, 4);
+  __m256i sums = _mm256_setzero_si256();
+  for (int bit = 0; bit < 4; ++bit) {
+    const __m256i mask = _mm256_set1_epi8(static_cast<char>(1 << bit));
+    sums = _mm256_add_epi16(sums, _mm256_maddubs_epi16(low_bits & mask, weights[bit]));
+    sums = _mm256_add_epi16(sums, _mm256_maddubs_epi16(high_bits & mask, weights[bit + 4]));
+  }
+  return _mm256_madd_epi16(sums, _mm256_set1_epi16(1));
 }
 
-// Returns 16-bit partial sums. In each half of the result, 32-bit lane j belongs to code j.
-__m256i multiply_high_bits(std::uint32_t word, __m256i weights) {
-  const __m256i shifted = _mm256_srlv_epi32(_mm256_set1_epi32(static_cast<int>(word)),
-                                            _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
-  return _mm256_maddubs_epi16(shifted & _mm256_set1_epi8(1), weights);
-}
-
-// Returns the total of each of the four codes.
-__m128i reduce_sums(const __m256i* sums, __m256i high_bit_sums) {
-  const __m256i first = _mm256_add_epi16(_mm256_unpacklo_epi32(sums[0], sums[1]),
-                                         _mm256_unpackhi_epi32(sums[0], sums[1]));
-  const __m256i second = _mm256_add_epi16(_mm256_unpacklo_epi32(sums[2], sums[3]),
-                                          _mm256_unpackhi_epi32(sums[2], sums[3]));
-  const __m256i pairs =
-      _mm256_add_epi16(_mm256_unpacklo_epi64(first, second), _mm256_unpackhi_epi64(first, second));
-  const __m256i totals = _mm256_madd_epi16(
-      _mm256_add_epi16(pairs, _mm256_slli_epi16(high_bit_sums, 3)), _mm256_set1_epi16(1));
-  return _mm_add_epi32(_mm256_castsi256_si128(totals), _mm256_extracti128_si256(totals, 1));
-}
-
-__m128 decode_scales(__m128i tags) {
-  const __m128i bits = _mm_slli_epi32(_mm_and_si128(tags, _mm_set1_epi32(kScaleMask)), kScaleShift);
-  return _mm_castsi128_ps(_mm_add_epi32(bits, _mm_set1_epi32(kMinScaleBits)));
-}
+// Returns -1 in each byte of `bytes` that has the bit of `mask`, and 0 in the others.
+__m256i test_bits(__m256i bytes, __m256i mask) { return _mm256_cmpeq_epi8(bytes & mask, mask); }
 
 }  // namespace
 
@@ -88,41 +69,86 @@ std::uint32_t find_min_difference_avx2(const CentroidKey* keys, std::size_t key_
   return _mm_cvtsi128_si32(_mm_min_epu32(half, _mm_shuffle_epi32(half, _MM_SHUFFLE(2, 3, 0, 1))));
 }
 
-std::size_t scan_codes_avx2(const CodeQuery& query, const CodeBlock* blocks,
-                            std::size_t block_count, CodeThreshold threshold, CodeMatch* matches) {
-  const __m256i low_weights = load_bytes(query.weights);
-  const __m256i high_weights = load_bytes(query.weights + kAxisPairCount);
-  const __m256i fine_weights[] = {spread_weights(query.weights), spread_weights(query.weights + 8)};
-  const __m128 unit = _mm_set1_ps(query.unit);
-  const __m128 offset = _mm_set1_ps(query.offset);
+std::size_t scan_signs_avx2(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
+                            std::size_t row_count, std::uint32_t* matches) {
+  __m256i weights[8];
+  for (std::size_t bit = 0; bit < 8; ++bit) weights[bit] = broadcast_word(test.weights + 8 * bit);
+  const __m256i min_bits = _mm256_set1_epi32(static_cast<int>(test.norm_scale.min_bits));
+  const __m256i step_bits = _mm256_set1_epi32(static_cast<int>(test.norm_scale.step_bits));
+  const __m256 sum_factor = _mm256_set1_ps(test.sum_factor);
+  const __m256 offset = _mm256_set1_ps(test.offset);
+  const __m256 max_value = _mm256_set1_ps(test.max_value);
   std::size_t match_count = 0;
-  for (std::uint32_t index = 0; index < block_count; ++index) {
-    const CodeBlock& block = blocks[index];
-    __m256i sums[kCodesPerBlock];
-    __m256i last_code = _mm256_setzero_si256();
-    for (int part = 0; part < 3; ++part) {
-      const __m256i code = load_bytes(block.pairs[part]);
-      sums[part] = multiply_levels(code, low_weights, high_weights);
-      last_code |= _mm256_srli_epi16(code & _mm256_set1_epi8(~63), 6 - 2 * part);
-    }
-    sums[3] = multiply_levels(last_code, low_weights, high_weights);
-    const __m256i high_bit_sums =
-        _mm256_add_epi16(multiply_high_bits(block.high_bits[0], fine_weights[0]),
-                         multiply_high_bits(block.high_bits[1], fine_weights[1]));
-    const __m128 scales =
-        decode_scales(_mm_loadu_si128(reinterpret_cast<const __m128i*>(block.tags)));
-    const __m128 estimates =
-        threshold.centroid_score +
-        scales * (unit * _mm_cvtepi32_ps(reduce_sums(sums, high_bit_sums)) + offset);
-    unsigned lanes = _mm_movemask_ps(
-        _mm_cmpge_ps(estimates + scales * threshold.margin, _mm_set1_ps(threshold.min_score)));
-    for (; lanes != 0; lanes &= lanes - 1) {
-      const unsigned lane = __builtin_ctz(lanes);
-
-      matches[match_count++] = {4 * index + lane, block.tags[lane], estimates[lane]};
-    }
+  for (std::uint32_t row = 0; row < row_count; row += 8) {
+    const __m256i sums =
+        _mm256_permute4x64_epi64(_mm256_hadd_epi32(add_sign_weights(signs + row, weights),
+                                                   add_sign_weights(signs + row + 4, weights)),
+                                 _MM_SHUFFLE(3, 1, 2, 0));
+    const __m256i codes = _mm256_cvtepu8_epi32(_mm_loadu_si64(norms + row));
+    const __m256 norm =
+        _mm256_castsi256_ps(_mm256_add_epi32(min_bits, _mm256_mullo_epi32(codes, step_bits)));
+    const __m256 values = norm * (norm - sum_factor * _mm256_cvtepi32_ps(sums) - offset);
+    unsigned lanes = _mm256_movemask_ps(_mm256_cmp_ps(values, max_value, _CMP_LE_OQ));
+    if (row_count - row < 8) lanes &= (1U << (row_count - row)) - 1;
+    for (; lanes != 0; lanes &= lanes - 1) matches[match_count++] = row + __builtin_ctz(lanes);
   }
   return match_count;
+}
+
+void multiply_codes_avx2(const FixedPointVector& query, const CodeArrays& codes,
+                         const CodeLocation* locations, std::size_t count, CodeProducts* products) {
+  constexpr long long kOnes = 0x0101'0101'0101'0101;
+  const __m256i byte_indexes = _mm256_setr_epi64x(0, kOnes, 2 * kOnes, 3 * kOnes);
+  const __m256i fine_offsets =
+      _mm256_cmpgt_epi8(_mm256_set1_epi8(static_cast<char>(codes.fine_bytes)), byte_indexes) &
+      _mm256_set1_epi8(8);
+  const __m256i fine_masks = _mm256_set1_epi64x(static_cast<long long>(0x8040'2010'0804'0201));
+  const __m256i sign_masks = _mm256_setr_epi64x(kOnes, 2 * kOnes, 4 * kOnes, 8 * kOnes);
+  const __m256i table =
+      _mm256_broadcastsi128_si256(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&codes.levels)));
+  const __m256i ones = _mm256_set1_epi8(1);
+  for (const CodeLocation* location = locations; location != locations + count; ++location) {
+    const std::uint8_t* code =
+        codes.magnitudes + location->row_index * (kCoarseBytes + codes.fine_bytes);
+    const std::int16_t* centroid = codes.centroids[location->cell_index].components;
+    const __m256i signs = broadcast_word(codes.signs + location->row_index);
+    const __m256i coarse_bits = _mm256_srlv_epi64(
+        _mm256_broadcastsi128_si256(_mm_loadu_si128(reinterpret_cast<const __m128i*>(code))),
+        _mm256_setr_epi64x(0, 0, 2, 2));
+    const __m256i fine_bits =
+        _mm256_shuffle_epi8(broadcast_word(code + kCoarseBytes), byte_indexes);
+    const __m256i levels[] = {(_mm256_slli_epi16(coarse_bits, 1) & _mm256_set1_epi8(6)) |
+                                  fine_offsets | (test_bits(fine_bits, fine_masks) & ones),
+                              _mm256_srli_epi16(coarse_bits, 3) & _mm256_set1_epi8(6)};
+    __m256i offset_times_code = _mm256_setzero_si256();
+    __m256i squared_code = _mm256_setzero_si256();
+    __m256i squared_offset = _mm256_setzero_si256();
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      const __m256i is_positive =
+          test_bits(half == 0 ? signs : _mm256_srli_epi16(signs, 4), sign_masks);
+      const __m256i negated =
+          _mm256_sign_epi8(_mm256_shuffle_epi8(table, levels[half]), is_positive | ones);
+      const __m128i parts[] = {_mm256_castsi256_si128(negated),
+                               _mm256_extracti128_si256(negated, 1)};
+#pragma GCC unroll 2
+      for (std::size_t part = 0; part < 2; ++part) {
+        const std::size_t axis = 32 * half + 16 * part;
+        const __m256i values = _mm256_cvtepi8_epi16(parts[part]);
+        const __m256i offsets =  // Negated as well.
+            _mm256_sub_epi16(load_bytes(centroid + axis), load_bytes(query.components + axis));
+        offset_times_code = _mm256_add_epi32(offset_times_code, _mm256_madd_epi16(offsets, values));
+        squared_code = _mm256_add_epi32(squared_code, _mm256_madd_epi16(values, values));
+        squared_offset = _mm256_add_epi32(squared_offset, _mm256_madd_epi16(offsets, offsets));
+      }
+    }
+    const __m256i sums =
+        _mm256_hadd_epi32(_mm256_hadd_epi32(offset_times_code, squared_code),
+                          _mm256_hadd_epi32(squared_offset, _mm256_setzero_si256()));
+    _mm_storeu_si128(
+        reinterpret_cast<__m128i*>(products++),
+        _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1)));
+  }
 }
 
 }  // namespace kestrel::simd

@@ -1,71 +1,94 @@
-// The 30-byte code that the cold tier keeps in memory for each vector, and the scan over it. Every
-// function is thread-safe and gives bit-identical results for every instruction set.
+// The code that the cold tier keeps in memory for the direction from a cell's centroid to a row,
+// and the two stages of a scan over it: the sign of each axis first, then its magnitude.
+// Every function is thread-safe and gives bit-identical results for every instruction set.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-
 #include <span>
 
 #include "base/vector.h"
 
 namespace kestrel::simd {
 
-inline constexpr std::size_t kCodesPerBlock = 4;
-inline constexpr std::size_t kAxisPairCount = kDimension / 2;
-// The levels of the first axes have 4 bits, the others 3.
-inline constexpr std::size_t kFineAxisCount = 16;
-
-using CodeLevels = std::array<std::uint8_t, kDimension>;
-
-// Four codes. The low 3 bits of the levels of axes i and 32 + i form a 6-bit pair.
-struct CodeBlock {
-  CodeLevels get_levels(std::size_t slot) const;
-  // Requires that the slot's levels are all 0.
-  void set_levels(std::size_t slot, const CodeLevels& levels);
-
-  // The low 7 bits of a tag encode the code's scale. The others are the caller's.
-  std::uint32_t tags[kCodesPerBlock];
-  // pairs[j][i] holds pair i of code j in bits 0-5, and bits 2j and 2j + 1 of pair i of code 3.
-  std::uint8_t pairs[kCodesPerBlock - 1][kAxisPairCount];
-  // The fourth bit of axis i of code j is bit 8 * (i % 4) + (i & 4) + j of word i / 8.
-  std::uint32_t high_bits[kFineAxisCount / 8];
+// A point of the unit ball, in units of 1 / kFixedPointScale. A difference of two fits 16 bits.
+struct alignas(64) FixedPointVector {
+  std::int16_t components[kDimension];
 };
-static_assert(sizeof(CodeBlock) == 120);
+inline constexpr float kFixedPointScale = 16'000;
 
-// A scale is a float with 4 exponent bits and 3 mantissa bits, in [2^-11, 2^5).
-inline constexpr std::uint32_t kScaleMask = 0x7F;
-inline constexpr int kScaleShift = 20;
-inline constexpr std::uint32_t kMinScaleBits = (127U - 11U) << 23;
+// Bit axis / 8 of byte axis % 8 is set if the axis is positive.
+using SignCode = std::uint64_t;
 
-inline float decode_scale(std::uint32_t tag) {
-  return std::bit_cast<float>(((tag & kScaleMask) << kScaleShift) + kMinScaleBits);
-}
+// A magnitude code has 2 bits for each axis, in bits 2 * (axis / 16) of byte axis % 16. The first
+// axes are fine: they have a third, lowest bit, in bit axis % 8 of byte kCoarseBytes + axis / 8.
+inline constexpr std::size_t kCoarseBytes = kDimension / 4;
+inline constexpr std::size_t kMaxFineBytes = 4;
+// Kernels read up to this many elements beyond the last code of an array.
+inline constexpr std::size_t kCodePaddingCount = 16;
 
-// estimate = centroid_score + scale * (unit * (weights . levels) + offset).
-struct CodeQuery {
+// The magnitude, at most 127, of each level. Other axes than the fine ones use elements 0 to 7 and
+// ignore the lowest bit, so those elements come in equal pairs. Fine axes use elements 8 to 15.
+using LevelTable = std::array<std::uint8_t, 16>;
+
+// The norms of one cell's residuals, one byte each, on a nearly logarithmic scale.
+struct NormScale {
+  static NormScale create(float min_norm, float max_norm);
+  std::uint8_t encode_norm(float norm) const;
+  float decode_norm(std::uint8_t code) const {
+    return std::bit_cast<float>(min_bits + code * step_bits);
+  }
+
+  std::uint32_t min_bits;
+  std::uint32_t step_bits;
+};
+
+// A row with norm r matches if r * (r - sum_factor * sum - offset) <= max_value, where `sum` adds
+// weights[axis] << (axis / 8 % 4) over its positive axes.
+struct SignTest {
   alignas(64) std::int8_t weights[kDimension];
-  float unit;
+  float sum_factor;
   float offset;
+  float max_value;
+  NormScale norm_scale;
 };
 
-// A code matches if estimate + scale * margin >= min_score.
-struct CodeThreshold {
-  float centroid_score;
-  float margin;
-  float min_score;
+// Sets the weights, sum_factor and offset of `test`, so that sum_factor * sum + offset approximates
+// the dot product of the signs and axis_weights * (query - centroid). Returns |query - centroid|^2.
+float prepare_sign_test(const FixedPointVector& query, const FixedPointVector& centroid,
+                        const Vector& axis_weights, SignTest& test);
+
+// Writes the indexes of the matching rows in ascending order, and returns their count. `matches`
+// must hold row_count + kCodePaddingCount elements.
+std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
+                       std::size_t row_count, std::uint32_t* matches);
+
+// The codes of one segment.
+struct CodeArrays {
+  const FixedPointVector* centroids;
+  const SignCode* signs;
+  const std::uint8_t* magnitudes;
+  std::uint32_t fine_bytes;
+  LevelTable levels;
 };
 
-struct CodeMatch {
-  std::uint32_t index;
-  std::uint32_t tag;
-  float estimate;
+struct CodeLocation {
+  std::uint32_t row_index;
+  std::uint32_t cell_index;
 };
 
-// Writes the matches in ascending index and returns their count. `matches` must have room for
-// every code.
-std::size_t scan_codes(const CodeQuery& query, std::span<const CodeBlock> blocks,
-                       CodeThreshold threshold, CodeMatch* matches);
+// Dot products of a decoded code and the offset, which is the query less the centroid.
+struct CodeProducts {
+  std::int32_t offset_times_code;
+  std::int32_t squared_code;
+  std::int32_t squared_offset;
+  std::int32_t unused;
+};
+
+// Writes one result for each location. Does not prefetch.
+void multiply_codes(const FixedPointVector& query, const CodeArrays& codes,
+                    std::span<const CodeLocation> locations, CodeProducts* products);
 
 }  // namespace kestrel::simd

@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
-#include "index/cold/cold_segment.h"
+#include "index/cold/segment_search.h"
 #include "index/hot/hot_index.h"
 
 namespace kestrel::search_node {

@@ -1,0 +1,34 @@
+// Divides a segment's memory budget among its resident structures.
+#pragma once
+
+#include <cstdint>
+
+#include "index/cold/segment_format.h"
+
+namespace kestrel::cold {
+
+// What the size of the resident structures depends on.
+struct SegmentCounts {
+  std::size_t image_count;
+  std::size_t row_count;
+  std::size_t graph_row_count;
+  std::size_t duplicate_set_count;
+  std::size_t cell_count;
+  std::size_t product_count;
+  std::size_t owner_count;
+  std::size_t category_count;
+  std::size_t merchant_list_bytes;
+};
+
+struct MemoryPlan {
+  TagFormat tag_format;
+  std::uint32_t fine_bytes;  // See simd::CodeArrays.
+  std::uint32_t filter_bits_per_key;
+  bool has_merchant_lists;
+};
+
+// Returns the plan with the fewest page reads that fits index::kResidentBytesPerRow, or else the
+// smallest one. No plan affects recall.
+MemoryPlan plan_memory(const SegmentCounts& counts);
+
+}  // namespace kestrel::cold
