@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 
 #include "base/bytes.h"
 #include "cluster/archive/envelope.h"
@@ -128,9 +127,9 @@ std::optional<ChunkRange> Archive::find_next_chunk(ChunkRange previous) const {
 std::vector<ChunkRange> Archive::list_gaps(LogPosition last_position) const {
   const std::lock_guard lock(mutex_);
   std::vector<ChunkRange> gaps;
-  for (const ChunkRange range : ranges_ | std::views::reverse) {
-    if (range.last_position < last_position) gaps.push_back({last_position, range.last_position});
-    last_position = std::min(last_position, range.after_position);
+  for (auto range = ranges_.rbegin(); range != ranges_.rend(); ++range) {
+    if (range->last_position < last_position) gaps.push_back({last_position, range->last_position});
+    last_position = std::min(last_position, range->after_position);
   }
   if (last_position > 0) gaps.push_back({last_position, 0});
   std::ranges::reverse(gaps);

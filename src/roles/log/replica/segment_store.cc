@@ -1,7 +1,6 @@
 #include "roles/log/replica/segment_store.h"
 
 #include <limits>
-#include <ranges>
 #include <utility>
 
 #include "roles/log/raft/log.h"
@@ -193,7 +192,8 @@ Status SegmentStore::trim_prefix(Index last_index) {
 Status SegmentStore::prepend_segments(SegmentStore& source) {
   KESTREL_CHECK(source.end_.index == get_first_index(), "source_end={} first_index={}",
                 source.end_.index, get_first_index());
-  for (const auto& [segment, size] : source.segments_ | std::views::reverse) {
+  for (auto item = source.segments_.rbegin(); item != source.segments_.rend(); ++item) {
+    const auto [segment, size] = *item;
     if (size == 0) continue;
     RETURN_IF_ERROR(forbid_retry(files_.file_system.rename_durably(source.files_.get_path(segment),
                                                                    files_.get_path(segment))));
