@@ -1,7 +1,7 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
-#include <compare>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -28,7 +28,11 @@ class Region {
     return {characters, ::strnlen(characters, kMaxLength)};
   }
 
-  auto operator<=>(const Region&) const = default;
+  bool operator==(const Region&) const = default;
+  bool operator<(const Region& other) const {
+    return std::lexicographical_compare(words_.begin(), words_.end(), other.words_.begin(),
+                                        other.words_.end());
+  }
 
  private:
   using Words = std::array<std::uint64_t, kMaxLength / 8>;

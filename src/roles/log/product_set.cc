@@ -34,11 +34,13 @@ std::span<const ProductId> ProductSet::PackedLeaf::get_items(std::vector<Product
 }
 
 void ProductSet::edit_ids(std::span<const ProductId> product_ids, bool is_insertion) {
+  std::vector<ProductId> sorted_ids(product_ids.begin(), product_ids.end());
+  std::ranges::sort(sorted_ids);
   std::vector<IdSet::Edit> edits;
-  edits.reserve(product_ids.size());
-  for (const ProductId id : product_ids) edits.push_back({id, is_insertion});
-  std::ranges::sort(edits, {}, &IdSet::Edit::item);
-  edits.erase(std::ranges::unique(edits, {}, &IdSet::Edit::item).begin(), edits.end());
+  edits.reserve(sorted_ids.size());
+  for (const ProductId id : sorted_ids) {
+    if (edits.empty() || edits.back().item != id) edits.push_back({id, is_insertion});
+  }
   ids_.apply_edits(edits);
 }
 

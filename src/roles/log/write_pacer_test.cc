@@ -109,9 +109,9 @@ TEST_F(WritePacerTest, SequentialUploadsAreDelayedAndNotRefused) {
 TEST_F(WritePacerTest, SmallWritesPassABurstAndRemovalsAreNeverRefused) {
   nodes_ = {{"hot", 10'000}};
   clients_.resize(100, {kUpload});
-  const Client& small_upload = clients_.emplace_back(WriteCost{6, LagPolicy::kRefuse});
-  const Client& small_removal = clients_.emplace_back(WriteCost{1, LagPolicy::kAdmit});
-  const Client& large_removal = clients_.emplace_back(WriteCost{2000, LagPolicy::kDelay});
+  const Client& small_upload = clients_.emplace_back(Client{{6, LagPolicy::kRefuse}});
+  const Client& small_removal = clients_.emplace_back(Client{{1, LagPolicy::kAdmit}});
+  const Client& large_removal = clients_.emplace_back(Client{{2000, LagPolicy::kDelay}});
   run_clients(10s);
   EXPECT_GT(count_refusals(), 0);
   EXPECT_GT(small_upload.admitted_count, 50);
