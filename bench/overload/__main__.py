@@ -2,10 +2,12 @@
 
 Run `python -m bench.overload` on at least 4 cores, after building `kestrel` and `overload_client`.
 The bottleneck role gets the first core, the client the last, and the other nodes the rest. Exits
-with 1 if a run falls below 80% of capacity, or a delisting takes more than 5 s.
+with 1 if a run falls below 80% of capacity, or a delisting takes more than 5 s. For the two tiers,
+it also runs ordinary searches beside a flood of expensive ones.
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -18,7 +20,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from tests.harness.cluster import Cluster
@@ -34,7 +35,17 @@ CLIENT_BINARY = Path(__file__).parents[2] / "build/release/bin/overload_client"
 MIN_GOODPUT_SHARE = 0.8
 MAX_DELISTING_S = 5
 PROBE_MERCHANT_ID = 10**9
-FIRST_PROBE_ID = 10**12
+PROBE_IDS = itertools.count(10**12)
+SETTINGS = {
+    "gateway.threads": 1,
+    "hot:node.threads": 1,
+    "cold:node.threads": 1,
+    "builder:node.threads": len(CORES),
+    "partition.max_rows": 250_000,
+    # No build starts during a run.
+    "hot.max_replay_rows": 10**9,
+    "hot.capacity_rows": 10**9,
+}
 
 
 @dataclass(frozen=True)
@@ -105,56 +116,97 @@ def run_client(options: list[str], duration_s: float) -> dict[str, int]:
     return {name: round(count / duration_s) for name, count in counts.items() if count}
 
 
+def read_cpu_seconds(cluster: Cluster, role: str) -> float:
+    paths = [Path(f"/proc/{cluster.nodes[name].pid}/stat") for name in cluster.get_node_names(role)]
+    rows = [path.read_text().rpartition(")")[2].split() for path in paths]
+    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
+def make_client_options(cluster: Cluster, name: str, bodies: list[Json]) -> list[str]:
+    """Return the options of a client with a key of its own."""
+    key_request = {"name": name, "scopes": ["search", "write"]}
+    key = cluster.gateway.call_endpoint("POST", "/v1/admin/keys", key_request)["key"]
+    body_path = cluster.directory.with_suffix(f".{name}.jsonl")
+    body_path.write_text("\n".join(map(json.dumps, bodies)))
+    options = [f"--url={cluster.gateway.url}", f"--key={key}", f"--bodies={body_path}"]
+    if "images" in bodies[0]:
+        return [*options, "--path=/v1/images", "--max-latency-s=4"]
+    return [*options, "--path=/v1/search"]
+
+
+def measure_capacity(options: list[str]) -> int:
+    """Return the best closed-loop rate. Each run measures it again, because machines drift."""
+    return max(
+        run_client([*options, f"--connections={count}"], 3).get("complete", 0)
+        for count in (32, 256)
+    )
+
+
+def run_overload(
+    cluster: Cluster, role: str, options: list[str], factor: float, arguments: argparse.Namespace
+) -> bool:
+    gateway = cluster.gateway
+    probe = make_image(next(PROBE_IDS), merchant_id=PROBE_MERCHANT_ID)
+    position = wait_until(lambda: gateway.upload_images([probe]), "upload")
+    answer = gateway.search_until_complete(probe["vector"], min_log_position=position)
+    assert probe["image_id"] in get_hit_ids(answer)
+    capacity = measure_capacity(options)
+    options = [*options, f"--rate={factor * capacity}", *arguments.client_options]
+    start_cpu_s = read_cpu_seconds(cluster, role)
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(run_client, options, arguments.duration_s)
+        time.sleep(arguments.duration_s / 2)
+        delisting_s = time_delisting(gateway, probe["image_id"])
+    role_cores = (read_cpu_seconds(cluster, role) - start_cpu_s) / arguments.duration_s
+    share = load.result().get("complete", 0) / capacity
+    print(
+        f"{role=} {capacity=} {factor=} {share=:.2f} {delisting_s=:.2f} {role_cores=:.2f}",
+        load.result(),
+    )
+    return bool(share > MIN_GOODPUT_SHARE and delisting_s < MAX_DELISTING_S)
+
+
+def run_expensive_flood(cluster: Cluster, role: str, options: list[str], duration_s: float) -> bool:
+    """Offer half the capacity while 64 connections of either key send random vectors."""
+    fields = {"buyer": DEFAULT_BUYER, "tiers": "hot" if role == "hot" else "all", "limit": 100}
+    bodies = [{"vector": make_vector(seed), "timeout_ms": 3000, **fields} for seed in range(200)]
+    flood_options = make_client_options(cluster, "expensive", bodies)
+    flood_options += ["--connections=64", "--max-latency-s=3"]
+    rate = measure_capacity(options) // 2
+    has_passed = True
+    for has_same_key in (False, True):
+        if has_same_key:
+            flood_options[1] = options[1]
+        with ThreadPoolExecutor() as pool:
+            flood = pool.submit(run_client, flood_options, duration_s)
+            ordinary = run_client([*options, f"--rate={rate}", "--connections=1000"], duration_s)
+        print(f"{role=} {has_same_key=} {rate=} {ordinary=} expensive={flood.result()}")
+        has_passed &= ordinary.get("complete", 0) > MIN_GOODPUT_SHARE * rate
+    return has_passed
+
+
 def run_scenario(role: str, arguments: argparse.Namespace, directory: Path) -> bool:
     scenario = SCENARIOS[role]
-    settings = {"hot:node.threads": 1, "cold:node.threads": 1, "gateway.threads": 1}
-    settings |= {"partition.max_rows": 250_000, "hot.max_replay_rows": 10**9}
-    settings |= {"hot.capacity_rows": 10**9, "builder:node.threads": len(CORES)}
-    with LocalCluster(directory / role, settings, {"gateway": 1}) as cluster:
-        gateway = cluster.gateway
+    with LocalCluster(directory / role, SETTINGS, {"gateway": 1}) as cluster:
         corpus = (f"--synthetic=0:{scenario.image_count}", f"--span-days={scenario.span_days}")
         cluster.run_cli("import", *corpus, timeout_s=1800)
-        gateway.change_visibility([PROBE_MERCHANT_ID], mode="public")
-        key_request = {"name": "load", "scopes": ["search", "write"]}
-        key = gateway.call_endpoint("POST", "/v1/admin/keys", key_request)["key"]
-        body_path = directory / "bodies.jsonl"
-        body_path.write_text("\n".join(map(json.dumps, make_bodies(scenario))))
-        is_search = scenario.search_fields is not None
-        options = [f"--url={gateway.url}", f"--key={key}", f"--bodies={body_path}"]
-        options += (
-            ["--path=/v1/search"] if is_search else ["--path=/v1/images", "--max-latency-s=4"]
-        )
-        gateway.wait_for_builds()
-        has_passed = True
-        with confine_role(cluster, role, scenario.competitor_count), ThreadPoolExecutor() as pool:
-            for probe_id, factor in enumerate(arguments.factors, FIRST_PROBE_ID):
-                probe = make_image(probe_id, merchant_id=PROBE_MERCHANT_ID)
-                position = wait_until(partial(gateway.upload_images, [probe]), "upload")
-                answer = gateway.search_until_complete(probe["vector"], min_log_position=position)
-                assert probe_id in get_hit_ids(answer)
-                # The best closed-loop rate, measured before each run because machines drift.
-                capacity = max(
-                    run_client([*options, f"--connections={count}"], 3).get("complete", 0)
-                    for count in (32, 256)
-                )
-                load_options = [f"--rate={factor * capacity}", *arguments.client_options]
-                load = pool.submit(run_client, options + load_options, arguments.duration_s)
-                time.sleep(arguments.duration_s / 2)
-                delisting_s = time_delisting(gateway, probe_id)
-                rates = load.result()
-                share = rates.get("complete", 0) / capacity
-                print(
-                    f"{role=} {capacity=} {factor=} {share=:.2f} {delisting_s=:.2f} {rates}",
-                    flush=True,
-                )
-                has_passed &= share > MIN_GOODPUT_SHARE and delisting_s < MAX_DELISTING_S
-        return has_passed
+        cluster.gateway.change_visibility([PROBE_MERCHANT_ID], mode="public")
+        options = make_client_options(cluster, "ordinary", make_bodies(scenario))
+        cluster.gateway.wait_for_builds()
+        with confine_role(cluster, role, scenario.competitor_count):
+            results = [
+                run_overload(cluster, role, options, factor, arguments)
+                for factor in arguments.factors
+            ]
+            if role in ("hot", "cold"):
+                results.append(run_expensive_flood(cluster, role, options, arguments.duration_s))
+        return all(results)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--roles", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
-    parser.add_argument("--factors", nargs="+", type=float, default=[3, 10])
+    parser.add_argument("--factors", nargs="*", type=float, default=[3, 10])
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("client_options", nargs="*", help="after --: options of overload_client")
     arguments = parser.parse_args()

@@ -11,6 +11,9 @@ namespace kestrel::query {
 
 inline constexpr int kFakePartitionCount = 16;
 
+// Nodes answer searches with this limit just before their timeout.
+inline constexpr std::uint32_t kSlowLimit = 9;
+
 inline SegmentId get_fake_segment_id(Tier tier, int partition_index) {
   return 100 * (tier + 1) + partition_index;
 }
@@ -60,6 +63,7 @@ struct FakeNode {
   std::optional<LogPosition> stalled_position;  // Otherwise it applies records at once.
   std::map<SegmentId, pb::TargetOutcome> failures;
   int hits_per_segment = 10;
+  int images_per_product = 1;  // Each has its own merchant.
   float best_score = 0.99F;
   std::vector<pb::ReadRequest> requests;
 };
@@ -165,7 +169,8 @@ class FakeSearchCluster : private Transport {
       for (int index = 0; index < node.hits_per_segment && !request.has_count(); ++index) {
         pb::Image& image = *response.add_images();
         image.set_image_id(target.segment_id() * 100 + index);
-        image.set_product_id(image.image_id());
+        image.set_product_id(image.image_id() / node.images_per_product);
+        image.set_merchant_id(image.image_id());
         image.set_position(image.image_id());
         image.set_score(node.best_score - 0.001F * index);
       }
@@ -179,7 +184,10 @@ class FakeSearchCluster : private Transport {
     node.requests.push_back(request);
     const Clock::duration queue_delay = std::max(node.busy_until - now.steady, {});
     node.busy_until = now.steady + queue_delay + node.service_time;
-    schedule_event(queue_delay + node.service_time + draw_delay(node), [=, this, &node] {
+    const Clock::duration delay = request.search().limit() == kSlowLimit
+                                      ? std::chrono::microseconds(request.timeout_us())
+                                      : draw_delay(node);
+    schedule_event(queue_delay + node.service_time + delay, [=, this, &node] {
       Result<pb::ReadResponse> response = execute_read(node, request);
       if (response.ok()) response->set_queue_delay_us(queue_delay / std::chrono::microseconds(1));
       coordinator.handle_read_response(attempt_id, response, now);

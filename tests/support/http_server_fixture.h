@@ -52,7 +52,7 @@ class HttpServerTest : public testing::Test, public Handler {
     if (request.authorization != "invalid") return std::nullopt;
     return make_error_response(401, "unauthenticated", "");
   }
-  bool can_start_read() override { return allows_reads; }
+  bool can_start_read(ClientId) override { return allows_reads; }
   void handle_request(Exchange exchange) override {
     exchange.send_response({.body = exchange.get_request().body});
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <limits>
 #include <vector>
@@ -8,12 +10,21 @@
 
 namespace kestrel::index {
 
-// Keeps the best `limit` hits: highest score first, then highest position. One collector is
-// shared by all segments of a search, so each segment prunes with the others' bound.
+// Keeps the best `limit` hits: highest score first, then the newest. One collector is shared by all
+// segments of a search, so each segment prunes with the others' bound, which never falls.
+//
+// With max_per_merchant, a product that one merchant cannot supply may come from another, and hits
+// of other nodes decide that. An index must then offer each merchant's best row of a product, and
+// the collector keeps those as candidates. See journal/merchant-cap.md.
 class HitCollector {
  public:
-  HitCollector(std::uint32_t limit, bool group_by_product)
-      : limit_(limit), group_by_product_(group_by_product) {
+  // A max_per_merchant of 0 means no cap. candidates_per_merchant is raised to the cap.
+  HitCollector(std::uint32_t limit, bool group_by_product, std::uint32_t max_per_merchant = 0,
+               std::uint32_t candidates_per_merchant = 0)
+      : limit_(limit),
+        group_by_product_(group_by_product),
+        max_per_merchant_(max_per_merchant),
+        candidates_per_merchant_(std::max(max_per_merchant, candidates_per_merchant)) {
     hits_.reserve(limit + 1);
   }
 
@@ -21,16 +32,11 @@ class HitCollector {
   // an image at different positions are not deduplicated.
   void add_hit(const Hit& hit) {
     if (is_full() && !ranks_before(hit, hits_.back())) return;
-    const auto existing = std::find_if(hits_.begin(), hits_.end(), [&](const Hit& other) {
-      return group_by_product_ ? other.product_id == hit.product_id
-                               : other.position == hit.position;
-    });
-    if (existing != hits_.end()) {
-      if (!ranks_before(hit, *existing)) return;
-      hits_.erase(existing);
+    if (max_per_merchant_ == 0) {
+      insert_hit(hit, limit_, hits_);
+    } else {
+      add_capped_hit(hit);
     }
-    hits_.insert(std::upper_bound(hits_.begin(), hits_.end(), hit, ranks_before), hit);
-    if (hits_.size() > limit_) hits_.pop_back();
   }
 
   bool is_full() const { return hits_.size() == limit_; }
@@ -38,7 +44,13 @@ class HitCollector {
   float get_score_bound() const {
     return is_full() ? hits_.back().score : -std::numeric_limits<float>::infinity();
   }
+  // The same for a row of one merchant. The cap can make it higher.
+  float get_score_bound(MerchantId merchant_id) const;
+  std::uint32_t get_max_per_merchant() const { return max_per_merchant_; }
+  // Best first. Under a cap they are the best only if no product has several merchants.
   const std::vector<Hit>& get_hits() const { return hits_; }
+  // Returns the hits and every other row that a merge under the cap may select, best first.
+  std::vector<Hit> list_candidates() const;
 
   static bool ranks_before(const Hit& left, const Hit& right) {
     if (left.score != right.score) return left.score > right.score;
@@ -47,9 +59,20 @@ class HitCollector {
   }
 
  private:
+  bool is_same_group(const Hit& left, const Hit& right) const {
+    return group_by_product_ ? left.product_id == right.product_id
+                             : left.position == right.position;
+  }
+  // Keeps the best `max_count` groups in `hits`. Returns false if `hit` is not among them.
+  bool insert_hit(const Hit& hit, std::size_t max_count, std::vector<Hit>& hits) const;
+  void add_capped_hit(const Hit& hit);
+
   std::uint32_t limit_;
   bool group_by_product_;
+  std::uint32_t max_per_merchant_;
+  std::uint32_t candidates_per_merchant_;
   std::vector<Hit> hits_;
+  absl::flat_hash_map<MerchantId, std::vector<Hit>> candidates_;
 };
 
 }  // namespace kestrel::index

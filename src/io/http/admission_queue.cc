@@ -62,7 +62,7 @@ AdmissionQueue::ClassState& AdmissionQueue::get_state(RequestClass request_class
 
 bool AdmissionQueue::can_start(const Flow& flow) {
   if (flow.request_class == RequestClass::kPublic) return true;
-  if (flow.request_class == RequestClass::kRead) return handler_.can_start_read();
+  if (flow.request_class == RequestClass::kRead) return handler_.can_start_read(flow.client_id);
   const ClassState& state = get_state(flow.request_class);
   return state.in_progress_bytes < limits_.write_window_bytes ||
          state.in_progress.get_count(flow.client_id) == 0;

@@ -81,8 +81,8 @@ class Handler {
   virtual Flow classify_request(const Request& /*request*/) { return {}; }
   // Runs before a large body is read. A returned response refuses the request.
   virtual std::optional<Response> check_headers(const Request& request) = 0;
-  // While this is false, requests of class kRead wait.
-  virtual bool can_start_read() { return true; }
+  // While this is false, the client's requests of class kRead wait.
+  virtual bool can_start_read(ClientId /*client_id*/) { return true; }
   virtual void handle_request(Exchange exchange) = 0;
   // Reports a 429 that the server sent itself.
   virtual void record_shed_request(const Request& /*request*/) {}

@@ -29,8 +29,8 @@ std::optional<http::Response> ApiHandler::check_headers(const http::Request& req
   return refusal;
 }
 
-bool ApiHandler::can_start_read() {
-  return worker_.reads.get_coordinator().can_start_read(Clock::now());
+bool ApiHandler::can_start_read(ClientId client_id) {
+  return worker_.reads.get_coordinator().can_start_read(client_id, Clock::now());
 }
 
 void ApiHandler::handle_request(http::Exchange exchange) {

@@ -14,7 +14,7 @@ class ApiHandler final : public http::Handler {
 
   http::Flow classify_request(const http::Request& request) override;
   std::optional<http::Response> check_headers(const http::Request& request) override;
-  bool can_start_read() override;
+  bool can_start_read(ClientId client_id) override;
   void handle_request(http::Exchange exchange) override;
   void record_shed_request(const http::Request& request) override;
   // Whether reads are fresh and need no new connection. Call it on the handler's loop.

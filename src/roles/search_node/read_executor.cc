@@ -78,7 +78,8 @@ class ReadExecution {
       target.segment->count_search();
     }
 
-    index::HitCollector hits(query.limit, query.group_by_product);
+    index::HitCollector hits(query.limit, query.group_by_product, search.max_per_merchant(),
+                             search.candidates_per_merchant());
     const index::SearchFunction search_function =
         tier_ == Tier::kHot ? hot::search_indexes : cold::search_segments;
     const index::SearchStatistics statistics =
@@ -87,8 +88,9 @@ class ReadExecution {
     for (std::size_t index = 0; index < targets_.size(); ++index) {
       record_status(targets_[index], search_targets[index].status);
     }
-    response_.mutable_images()->Reserve(hits.get_hits().size());
-    for (const index::Hit& hit : hits.get_hits()) add_image(hit, response_).set_score(hit.score);
+    const std::vector<index::Hit> candidates = hits.list_candidates();
+    response_.mutable_images()->Reserve(candidates.size());
+    for (const index::Hit& hit : candidates) add_image(hit, response_).set_score(hit.score);
     response_.set_page_read_count(statistics.page_read_count);
     response_.set_distance_count(statistics.distance_count);
     response_.set_spent_work(budget.get_spent_work());

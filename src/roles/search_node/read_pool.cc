@@ -14,6 +14,7 @@ constexpr index::WorkUnits kBackgroundCheckWork = 200'000;
 constexpr index::WorkUnits kBackgroundQuantum = 2'000'000;
 // Threads beyond the cores let a search that is slightly over its allowance pass a long one.
 constexpr std::size_t kExtraBackgroundCount = 3;
+constexpr std::size_t kExtraForegroundCount = 3;
 constexpr std::size_t kBackgroundClientCount = 3;
 // Well below a gateway's limit of outstanding attempts, which other clients need too.
 constexpr std::size_t kMaxClientBackgroundQueueLength = 256;
@@ -27,7 +28,9 @@ ReadPool::ReadPool(Options options)
     : options_(std::move(options)),
       max_client_background_count_(options_.core_count + kExtraBackgroundCount),
       max_background_count_(kBackgroundClientCount * max_client_background_count_),
-      workers_("read", options_.foreground_thread_count + max_background_count_, SIZE_MAX) {}
+      workers_("read",
+               options_.foreground_thread_count + kExtraForegroundCount + max_background_count_,
+               SIZE_MAX) {}
 
 ReadPool::~ReadPool() {
   const std::lock_guard lock(mutex_);
@@ -88,7 +91,7 @@ void ReadPool::run_reads(std::unique_ptr<Run> run) {
     }
     std::unique_lock lock(mutex_);
     const Clock::time_point now = Clock::now();
-    release_run(*run, now);
+    release_run(*run);
     const bool is_queued = run->needs_restart && enqueue_read(run->read, now);
     std::unique_ptr<Run> next_run = take_run(now);
     dispatch_runs(now);
@@ -113,7 +116,7 @@ Status ReadPool::pass_checkpoint(Run& run, index::WorkUnits spent_work) {
     read.is_over_allowance = true;
     run.needs_restart = !has_background_thread(client_id);
     if (run.needs_restart) return index::make_work_limit_error(spent_work, read.allowance);
-    leave_foreground(run, now);
+    release_run(run);
     enter_background(run);
     run.reported_work = spent_work;
     dispatch_runs(now);
@@ -141,11 +144,10 @@ bool ReadPool::enqueue_read(std::unique_ptr<Read>& read, Clock::time_point now) 
 std::unique_ptr<ReadPool::Run> ReadPool::take_run(Clock::time_point now) {
   if (is_stopping_) return nullptr;
   expire_history(now);
-  std::optional<FairQueue<std::unique_ptr<Read>>::Entry> entry;
-  if (foreground_count_ < options_.foreground_thread_count) {
-    entry = foreground_queue_.pop_entry(now,
-                                        [this](ClientId id) { return clients_[id].foreground_ns; });
-  }
+  auto entry = foreground_queue_.pop_entry(now, [this](ClientId id) {
+    return has_foreground_thread(id) ? std::optional(foreground_counts_.get_count(id))
+                                     : std::nullopt;
+  });
   if (!entry) {
     entry = background_queue_.pop_entry(now, [this](ClientId id) {
       return has_background_thread(id) ? std::optional(clients_[id].background_work) : std::nullopt;
@@ -164,7 +166,7 @@ std::unique_ptr<ReadPool::Run> ReadPool::take_run(Clock::time_point now) {
     if (is_late && background_queue_.count_items(entry->client_id) > max_client_background_count_)
       run->rejection = pb::TARGET_OUTCOME_TIMEOUT;
   } else {
-    ++foreground_count_;
+    foreground_counts_.increment_count(entry->client_id);
     read.queue_delay = now - entry->enqueued_at;
     if (clients_[entry->client_id].shedder.should_shed(entry->enqueued_at, read.deadline, now))
       run->rejection = pb::TARGET_OUTCOME_OVERLOADED;
@@ -181,21 +183,22 @@ void ReadPool::dispatch_runs(Clock::time_point now) {
   update_background_permits();
 }
 
-void ReadPool::leave_foreground(Run& run, Clock::time_point now) {
-  --foreground_count_;
-  clients_[run.read->request.client_id()].foreground_ns += (now - run.started_at) / 1ns;
-}
-
 void ReadPool::enter_background(Run& run) {
   run.is_background = true;
   background_runs_.push_back(&run);
   background_counts_.increment_count(run.read->request.client_id());
 }
 
-void ReadPool::release_run(Run& run, Clock::time_point now) {
-  if (!run.is_background) return leave_foreground(run, now);
+void ReadPool::release_run(Run& run) {
+  if (!run.is_background) return foreground_counts_.decrement_count(run.read->request.client_id());
   std::erase(background_runs_, &run);
   background_counts_.decrement_count(run.read->request.client_id());
+}
+
+bool ReadPool::has_foreground_thread(ClientId client_id) const {
+  const std::size_t extra_count =
+      foreground_counts_.get_count(client_id) == 0 ? kExtraForegroundCount : 0;
+  return foreground_counts_.get_total() < options_.foreground_thread_count + extra_count;
 }
 
 bool ReadPool::has_background_thread(ClientId client_id) const {
@@ -212,8 +215,9 @@ void ReadPool::update_background_permits() {
     return std::tuple(usage / kBackgroundQuantum,
                       std::bit_width(run->reported_work / kBackgroundQuantum) / 2, run->started_at);
   });
-  const std::size_t idle_count =
-      std::min(options_.core_count, options_.foreground_thread_count - foreground_count_);
+  const std::size_t thread_count = options_.foreground_thread_count;
+  const std::size_t idle_count = std::min(
+      options_.core_count, thread_count - std::min(thread_count, foreground_counts_.get_total()));
   for (std::size_t rank = 0; rank < background_runs_.size(); ++rank) {
     Run& run = *background_runs_[rank];
     if (!std::exchange(run.may_proceed, rank < idle_count) && run.may_proceed)
@@ -233,11 +237,9 @@ void ReadPool::expire_history(Clock::time_point now) {
   }
   if (now < next_decay_at_) return;
   next_decay_at_ = now + kUsageHalfLife;
-  absl::erase_if(clients_, [](auto& entry) {
-    Client& client = entry.second;
-    client.foreground_ns /= 2;
-    client.background_work /= 2;
-    return client.foreground_ns == 0 && client.background_work == 0;
+  absl::erase_if(clients_, [this](auto& entry) {
+    entry.second.background_work /= 2;
+    return entry.second.background_work == 0 && foreground_queue_.count_items(entry.first) == 0;
   });
 }
 

@@ -29,8 +29,9 @@ struct Read {
 // Runs reads on threads, in the foreground up to their allowance and in the background beyond it.
 // Thread-safe. See journal/work-budget.md.
 //
-// - A foreground read runs to its end or its allowance. The client that has used the threads least
-//   in the recent past goes next.
+// - A foreground read runs to its end or its allowance. The client with the fewest threads goes
+// next,
+//   and one without any gets an extra thread instead of waiting for another client's read.
 // - A background search runs only while a foreground thread is idle, and otherwise blocks in its
 //   checkpoint. Clients get equal shares of that capacity.
 // - A search continues in the background on its own thread. If its client has too many there, it
@@ -65,9 +66,7 @@ class ReadPool {
 
  private:
   struct Client {
-    // Both halve periodically.
-    std::uint64_t foreground_ns = 0;
-    index::WorkUnits background_work = 0;
+    index::WorkUnits background_work = 0;  // Halves periodically.
     LoadShedder shedder;
   };
   // A read that has a thread.
@@ -90,9 +89,9 @@ class ReadPool {
   bool enqueue_read(std::unique_ptr<Read>& read, Clock::time_point now);
   std::unique_ptr<Run> take_run(Clock::time_point now);
   void dispatch_runs(Clock::time_point now);
-  void leave_foreground(Run& run, Clock::time_point now);
   void enter_background(Run& run);
-  void release_run(Run& run, Clock::time_point now);
+  void release_run(Run& run);
+  bool has_foreground_thread(ClientId client_id) const;
   bool has_background_thread(ClientId client_id) const;
   void update_background_permits();
   bool is_cancelled(const Read& read) const;
@@ -105,7 +104,7 @@ class ReadPool {
   mutable std::mutex mutex_;  // Guards the fields below, except workers_.
   FairQueue<std::unique_ptr<Read>> foreground_queue_;
   FairQueue<std::unique_ptr<Read>> background_queue_;
-  std::size_t foreground_count_ = 0;
+  ClientCounts foreground_counts_;
   std::vector<Run*> background_runs_;
   ClientCounts background_counts_;
   absl::flat_hash_map<ClientId, Client> clients_;

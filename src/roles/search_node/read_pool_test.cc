@@ -14,6 +14,7 @@ using index::WorkUnits;
 
 constexpr WorkUnits kAllowance = 1'000'000;
 constexpr WorkUnits kStepWork = 250'000;
+constexpr ClientId kBlockingClientId = 9;
 constexpr WorkUnits kEndless = UINT64_MAX;
 
 // What a read does, and what became of it.
@@ -71,7 +72,7 @@ class ReadPoolTest : public testing::Test {
     return wait_until([&] { return search.spent_work >= work; });
   }
   FakeSearch& occupy_foreground() {
-    FakeSearch& search = submit_search(9, kStepWork, /*is_blocked=*/true);
+    FakeSearch& search = submit_search(kBlockingClientId, kStepWork, /*is_blocked=*/true);
     EXPECT_TRUE(wait_for_work(search, kStepWork));
     return search;
   }
@@ -143,21 +144,21 @@ TEST_F(ReadPoolTest, SearchWithoutABackgroundThreadStartsAgainWhenOneIsFree) {
   EXPECT_EQ(restarted.run_count, 2);
 }
 
-TEST_F(ReadPoolTest, FloodFillsOnlyItsClientsShareOfTheQueue) {
-  FakeSearch& blocker = occupy_foreground();
-  for (int index = 0; index < 8; ++index) submit_search(1, kStepWork);
-  EXPECT_EQ(submit_search(1, kStepWork).rejection, pb::TARGET_OUTCOME_OVERLOADED);
+TEST_F(ReadPoolTest, FloodNeitherFillsTheQueueNorDelaysAnotherClient) {
+  occupy_foreground();
+  for (int index = 0; index < 8; ++index) submit_search(kBlockingClientId, kStepWork);
+  EXPECT_EQ(submit_search(kBlockingClientId, kStepWork).rejection, pb::TARGET_OUTCOME_OVERLOADED);
   const FakeSearch& other = submit_search(2, kStepWork);
-  blocker.is_blocked = false;
   ASSERT_TRUE(wait_for_end(other));
-  EXPECT_LE(other.finish_number, 4);  // After the rejected one, the blocker and one of the flood.
+  EXPECT_EQ(other.run_count, 1);
+  EXPECT_EQ(pool.get_queue_length(), 8);
 }
 
 TEST_F(ReadPoolTest, CancelledAndExpiredReadsLeaveTheQueueWithoutRunning) {
   FakeSearch& blocker = occupy_foreground();
-  const FakeSearch& cancelled = submit_search(1, kStepWork);
+  const FakeSearch& cancelled = submit_search(kBlockingClientId, kStepWork);
   pool.cancel_reads(search_count);
-  const FakeSearch& expired = submit_search(1, kStepWork, false, 0s);
+  const FakeSearch& expired = submit_search(kBlockingClientId, kStepWork, false, 0s);
   blocker.is_blocked = false;
   ASSERT_TRUE(wait_for_end(cancelled) && wait_for_end(expired));
   EXPECT_EQ(cancelled.run_count + expired.run_count, 0);

@@ -32,7 +32,7 @@ class BudgetEstimator {
   }
 
  private:
-  static constexpr double kBudgetFactor = 16;
+  static constexpr double kBudgetFactor = 8;
   static constexpr double kStep = 0.005;
   static constexpr std::chrono::seconds kSharingDuration{2};
 

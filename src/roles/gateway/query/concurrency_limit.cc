@@ -15,6 +15,10 @@ constexpr std::size_t kMinLimit = 2;
 
 }  // namespace
 
+bool ConcurrencyLimit::is_idle(Clock::time_point now) const {
+  return read_count_ == 0 && now > interval_end_ + kLimitDuration;
+}
+
 void ConcurrencyLimit::add_read() { peak_read_count_ = std::max(peak_read_count_, ++read_count_); }
 
 void ConcurrencyLimit::add_response(bool is_congested, Clock::time_point now) {
@@ -27,7 +31,7 @@ void ConcurrencyLimit::finish_interval(Clock::time_point now) {
   const bool is_limited = now < limited_until_;
   // A node that serves under a tenth of the reads sheds its own overload.
   const bool is_congested = 10 * congested_count_ > response_count_;
-  if (!is_congested || now - interval_end_ > kLimitDuration) congested_interval_count_ = 0;
+  if (!is_congested) congested_interval_count_ = 0;
   if (!is_congested) {
     limit_ += 1 + std::min(limit_, peak_read_count_) / 8;
   } else if (++congested_interval_count_ >= kMinCongestedIntervalCount || is_limited) {

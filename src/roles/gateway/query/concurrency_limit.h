@@ -4,9 +4,10 @@
 
 namespace kestrel::query {
 
-// Limits the reads that one event loop has in progress in a tier, so that the queues of its nodes
-// stay short but never empty. Without it, each node sheds different searches, and little of the
-// work that the others do ends in a complete answer. Not thread-safe. See journal/overload.md.
+// Limits the reads that one API key has in progress in a tier on one event loop, so that its queues
+// on the nodes stay short but never empty. Without it, each node sheds different searches, and
+// little of the work that the others do ends in a complete answer. Not thread-safe. See
+// journal/overload.md.
 //
 // There is no limit until responses have reported queueing for a while. A silent node reports
 // nothing, so it does not throttle the reads of other nodes.
@@ -14,10 +15,15 @@ class ConcurrencyLimit {
  public:
   // A response that waited longer than this in its node's queue reports congestion.
   static constexpr std::chrono::milliseconds kMaxQueueDelay{20};
+  // A read counts for at most this long. A longer one waits for idle capacity or a silent node, and
+  // must not keep others out.
+  static constexpr std::chrono::milliseconds kMaxSlotDuration{100};
 
   bool has_free_slot(Clock::time_point now) const {
     return now >= limited_until_ || read_count_ < limit_;
   }
+  // Whether forgetting it would change nothing.
+  bool is_idle(Clock::time_point now) const;
   void add_read();
   void remove_read() { --read_count_; }
   void add_response(bool is_congested, Clock::time_point now);

@@ -26,7 +26,7 @@ class OverloadTest : public testing::TestWithParam<int>, public FakeSearchCluste
   }
 
   void offer_search(ClientId client_id) {
-    if (!coordinator.can_start_read(now.steady)) return;
+    if (!coordinator.can_start_read(client_id, now.steady)) return;
     ReadSpec spec = make_search();
     spec.request.set_client_id(client_id);
     ++outcomes[client_id].started_count;
@@ -63,7 +63,7 @@ TEST_P(OverloadTest, OverloadedHotTierKeepsItsGoodput) {
   expect_goodput_near_capacity();
 }
 
-TEST_P(OverloadTest, OverloadedColdTierKeepsItsGoodputAndDelaysNoHotSearchOrOtherClient) {
+TEST_P(OverloadTest, OverloadedColdTierKeepsItsGoodputAndDelaysNoHotSearch) {
   limit_tier(kCold);
   expect_goodput_near_capacity();
   EXPECT_GT(outcomes[1].hot_covered_count, 0.98 * GetParam() * (4s / kCapacityInterval));
@@ -78,6 +78,24 @@ TEST_P(OverloadTest, LoadBelowCapacityIsCompleteAfterAnOverload) {
   run_load(0.7, 2s);
   advance_time(400ms);
   EXPECT_EQ(outcomes[1].complete_count, 0.7 * (2s / kCapacityInterval));
+}
+
+TEST_P(OverloadTest, LongSearchesDoNotHoldTheLimitedSlots) {
+  limit_tier(kCold);
+  run_load(GetParam(), 10s);
+  run_load(0.5, 300ms);
+  ReadSpec long_search = make_search();
+  long_search.timeout = 60s;
+  long_search.request.set_client_id(1);
+  long_search.request.mutable_search()->set_limit(kSlowLimit);
+  for (int index = 0; index < 100; ++index) {
+    start_read(long_search, [](const auto&) {});
+    run_load(0.5, 4ms);
+  }
+  advance_time(400ms);
+  run_load(0.5, 400ms);
+  advance_time(400ms);
+  EXPECT_EQ(outcomes[1].complete_count, outcomes[1].started_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadTest, testing::Values(3, 10));
@@ -96,7 +114,7 @@ std::uint64_t learn_budget(
 
 TEST(BudgetEstimatorTest, BudgetFollowsTheCostOfOrdinarySearchesWithinItsBounds) {
   EXPECT_EQ(learn_budget([](int) { return std::pair(1000, 1); }), BudgetEstimator::kMinBudget);
-  EXPECT_NEAR(learn_budget([](int) { return std::pair(kOrdinaryWork, 1); }), 16 * kOrdinaryWork,
+  EXPECT_NEAR(learn_budget([](int) { return std::pair(kOrdinaryWork, 1); }), 8 * kOrdinaryWork,
               kOrdinaryWork);
   EXPECT_EQ(learn_budget([](int) { return std::pair(1'000'000'000, 1); }),
             BudgetEstimator::kMaxBudget);
@@ -105,11 +123,11 @@ TEST(BudgetEstimatorTest, BudgetFollowsTheCostOfOrdinarySearchesWithinItsBounds)
 TEST(BudgetEstimatorTest, ExpensiveMajorityAndAnotherKeysFloodDoNotRaiseTheBudget) {
   const auto get_work = [](bool is_ordinary) { return kOrdinaryWork * (is_ordinary ? 1 : 100); };
   EXPECT_LT(learn_budget([&](int index) { return std::pair(get_work(index % 3 == 0), 1); }),
-            18 * kOrdinaryWork);
+            9 * kOrdinaryWork);
   EXPECT_LT(learn_budget([&](int index) {
               return std::pair(get_work(index % 50 == 0), 1 + (index % 50 == 0));
             }),
-            18 * kOrdinaryWork);
+            9 * kOrdinaryWork);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "roles/gateway/query/image_merge.h"
 
 namespace kestrel::query {
 namespace {
@@ -80,7 +81,8 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
   if (response.ok()) {
     freshness_.observe_log_time(response->applied_time_ms());
     attempt.node->observe_position(response->applied_position(), history_, now.steady);
-    policies_[attempt.tier].concurrency.add_response(is_congested(*response), now.steady);
+    policies_[attempt.tier].concurrency_limits[attempt.client_id].add_response(
+        is_congested(*response), now.steady);
     if (latency && std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0) {
       attempt.hedge_delay->add_latency(*latency);
     }
@@ -117,7 +119,13 @@ void ReadCoordinator::handle_probe_response(std::size_t node_id,
 }
 
 void ReadCoordinator::advance_clock(const Instant& now) {
-  if (now.steady >= next_probe_at_) send_probes(now.steady);
+  if (now.steady >= next_probe_at_) {
+    send_probes(now.steady);
+    for (TierPolicy& policy : policies_) {
+      absl::erase_if(policy.concurrency_limits,
+                     [&](const auto& entry) { return entry.second.is_idle(now.steady); });
+    }
+  }
   absl::InlinedVector<ReadId, 16> due_ids;
   for (const auto& [wakeup, read_id] : wakeups_) {
     if (wakeup > now.steady) break;
@@ -146,54 +154,70 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   }
   ReadPlan& plan = *read.plan;
   plan.advance_clock(now.steady);
-  acquire_slots(entry->first, read, plan, now.steady);
+  update_slots(entry->first, read, plan, now.steady);
   if (!plan.is_finished()) {
     send_attempts(entry->first, read, plan, now.steady);
-    return schedule_read(
-        entry, std::min(plan.get_next_wakeup(), read.cold_wait_deadline.value_or(Deadline::max())));
+    Deadline wakeup = plan.get_next_wakeup();
+    for (const auto& deadline :
+         {read.cold_wait_deadline, read.slot_deadlines[kHot], read.slot_deadlines[kCold]})
+      wakeup = std::min(wakeup, deadline.value_or(Deadline::max()));
+    return schedule_read(entry, wakeup);
   }
   for (const Tier tier : kTiers) {
     if (const TierRead* tier_read = plan.find_tier(tier)) tier_read->record_work(now.steady);
   }
   ReadResult result = plan.make_result();
-  if (should_replan(read, result.coverage, &plan.get_topology() != get_topology(), now)) {
+  const bool is_deepened = !result.coverage.is_partial() &&
+                           needs_deeper_search(read.spec.request.search(), result.images);
+  if (is_deepened) deepen_search(*read.spec.request.mutable_search());
+  if (is_deepened ||
+      should_replan(read, result.coverage, &plan.get_topology() != get_topology(), now)) {
     drop_plan(read, now.steady);
     return advance_read(entry, now);
   }
   if (!freshness_.is_fresh(result.coverage.read_position, now)) {
     return finish_read(entry, make_stale_error(), now.steady);
   }
+  select_images(read.spec.request, result.images);
   finish_read(entry, std::move(result), now.steady);
 }
 
-void ReadCoordinator::acquire_slots(ReadId read_id, Read& read, ReadPlan& plan,
-                                    Clock::time_point now) {
-  set_slot(read, kHot, !plan.find_tier(kHot)->is_finished());
-  TierRead* cold = plan.find_tier(kCold);
-  if (cold == nullptr || (read.has_slot[kCold] && !cold->is_finished())) return;
-  if (cold->is_finished()) {
-    read.cold_wait_deadline.reset();
-    set_slot(read, kCold, false);
-  } else if (read.cold_wait_deadline) {
-    if (now < *read.cold_wait_deadline) return;
-    read.cold_wait_deadline.reset();
-    cold->shed_read();
-  } else if (policies_[kCold].concurrency.has_free_slot(now)) {
-    set_slot(read, kCold, true);
-  } else {
-    read.cold_wait_deadline = now + (cold->get_next_wakeup() - now) / 2;
-    cold_queue_.push_item(read.spec.request.client_id(), read_id, now);
+void ReadCoordinator::update_slots(ReadId read_id, Read& read, ReadPlan& plan,
+                                   Clock::time_point now) {
+  for (const Tier tier : kTiers) {
+    TierRead* tier_read = plan.find_tier(tier);
+    if (tier_read == nullptr) continue;
+    if (tier_read->is_finished() || now >= read.slot_deadlines[tier].value_or(Deadline::max())) {
+      release_slot(read, tier);
+    } else if (read.is_admitted[tier]) {
+      continue;
+    } else if (tier == kCold && read.cold_wait_deadline) {
+      if (now >= *read.cold_wait_deadline) tier_read->shed_read();
+    } else if (tier == kHot || has_free_slot(tier, read.spec.request.client_id(), now)) {
+      acquire_slot(read, tier, now);
+    } else {
+      read.cold_wait_deadline = now + (tier_read->get_next_wakeup() - now) / 2;
+      cold_queue_.push_item(read.spec.request.client_id(), read_id, now);
+    }
+    if (tier == kCold && tier_read->is_finished()) read.cold_wait_deadline.reset();
   }
 }
 
-void ReadCoordinator::set_slot(Read& read, Tier tier, bool has_slot) {
-  if (std::exchange(read.has_slot[tier], has_slot) == has_slot) return;
-  ConcurrencyLimit& limit = policies_[tier].concurrency;
-  has_slot ? limit.add_read() : limit.remove_read();
-  if (tier == kHot) return;
-  const ClientId client_id = read.spec.request.client_id();
-  has_slot ? cold_read_counts_.increment_count(client_id)
-           : cold_read_counts_.decrement_count(client_id);
+bool ReadCoordinator::has_free_slot(Tier tier, ClientId client_id, Clock::time_point now) const {
+  const auto& limits = policies_[tier].concurrency_limits;
+  const auto limit = limits.find(client_id);
+  return limit == limits.end() || limit->second.has_free_slot(now);
+}
+
+void ReadCoordinator::acquire_slot(Read& read, Tier tier, Clock::time_point now) {
+  read.is_admitted[tier] = true;
+  read.slot_deadlines[tier] = now + ConcurrencyLimit::kMaxSlotDuration;
+  policies_[tier].concurrency_limits[read.spec.request.client_id()].add_read();
+}
+
+void ReadCoordinator::release_slot(Read& read, Tier tier) {
+  if (!std::exchange(read.slot_deadlines[tier], std::nullopt)) return;
+  policies_[tier].concurrency_limits[read.spec.request.client_id()].remove_read();
 }
 
 void ReadCoordinator::start_waiting_reads(const Instant& now) {
@@ -203,10 +227,10 @@ void ReadCoordinator::start_waiting_reads(const Instant& now) {
   };
   cold_queue_.take_oldest_entries(
       [&](const auto& waiting) { return find_waiting_read(waiting.item) == reads_.end(); });
-  while (policies_[kCold].concurrency.has_free_slot(now.steady)) {
-    const auto waiting = cold_queue_.pop_entry(
-        now.steady, std::bind_front(&ClientCounts::get_count, &cold_read_counts_));
-    if (!waiting) return;
+  const auto get_usage = [&](ClientId client_id) {
+    return has_free_slot(kCold, client_id, now.steady) ? std::optional(0) : std::nullopt;
+  };
+  while (const auto waiting = cold_queue_.pop_entry(now.steady, get_usage)) {
     const auto entry = find_waiting_read(waiting->item);
     if (entry == reads_.end()) continue;
     entry->second.cold_wait_deadline.reset();
@@ -245,13 +269,14 @@ void ReadCoordinator::send_attempts(ReadId read_id, Read& read, ReadPlan& plan,
                                     Clock::time_point now) {
   for (const Tier tier : kTiers) {
     TierRead* tier_read = plan.find_tier(tier);
-    while (read.has_slot[tier] && tier_read->has_unsent_attempt()) {
+    while (read.is_admitted[tier] && tier_read->has_unsent_attempt()) {
       const std::size_t attempt_index = tier_read->take_attempt(read.spec.request, now);
       const Attempt& attempt = tier_read->get_attempt(attempt_index);
       const AttemptId attempt_id = next_id_++;
       const pb::ReadRequest& request = read.spec.request;
       pending_attempts_[attempt_id] = {
           .read_id = read_id,
+          .client_id = request.client_id(),
           .plan_count = read.plan_count,
           .tier = tier,
           .attempt_index = attempt_index,
@@ -268,7 +293,8 @@ void ReadCoordinator::send_attempts(ReadId read_id, Read& read, ReadPlan& plan,
 }
 
 void ReadCoordinator::drop_plan(Read& read, Clock::time_point now) {
-  for (const Tier tier : kTiers) set_slot(read, tier, false);
+  for (const Tier tier : kTiers) release_slot(read, tier);
+  read.is_admitted = {};
   read.cold_wait_deadline.reset();
   read.plan.reset();
   for (const AttemptId attempt_id : read.attempt_ids) {

@@ -50,10 +50,10 @@ class ReadCoordinator {
   // True until the first probes, which open the connections, finish or have run for a second.
   bool is_connecting(Clock::time_point now) const;
 
-  // False while the hot tier is overloaded. The driver then delays or refuses new reads. If the
-  // cold tier is overloaded, reads wait for it here, and then answer without it.
-  bool can_start_read(Clock::time_point now) const {
-    return policies_[kHot].concurrency.has_free_slot(now);
+  // False while the client overloads the hot tier. The driver then delays or refuses new reads. If
+  // it overloads the cold tier, reads wait for it here, and then answer without it.
+  bool can_start_read(ClientId client_id, Clock::time_point now) const {
+    return has_free_slot(kHot, client_id, now);
   }
   // Runs `callback` exactly once, possibly inside this call, unless the read is cancelled. The
   // callback may start reads. Returns nothing if the read has already finished.
@@ -76,7 +76,9 @@ class ReadCoordinator {
     std::optional<ReadPlan> plan;  // Absent while the gateway has not applied min_position.
     std::uint32_t plan_count = 0;
     Deadline wakeup;
-    PerTier<bool> has_slot = {};  // Whether it counts toward the tier's concurrency limit.
+    PerTier<bool> is_admitted = {};  // Whether it may send attempts to the tier.
+    // Set while it counts toward the tier's concurrency limit.
+    PerTier<std::optional<Deadline>> slot_deadlines;
     std::optional<Deadline> cold_wait_deadline;  // Set while it waits in cold_queue_.
     absl::InlinedVector<AttemptId, 4> attempt_ids;
   };
@@ -84,6 +86,7 @@ class ReadCoordinator {
 
   struct PendingAttempt {
     ReadId read_id;
+    ClientId client_id;
     std::uint32_t plan_count;
     Tier tier;
     std::size_t attempt_index;
@@ -97,9 +100,11 @@ class ReadCoordinator {
   void advance_read(ReadMap::iterator entry, const Instant& now);
   // Leaves the plan absent if the read must wait.
   Status plan_read(Read& read, const Instant& now);
-  // Takes a slot in each tier that has attempts to send, or waits for one.
-  void acquire_slots(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
-  void set_slot(Read& read, Tier tier, bool has_slot);
+  // Takes a slot in each tier that has attempts to send, or waits for one. Releases used slots.
+  void update_slots(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
+  bool has_free_slot(Tier tier, ClientId client_id, Clock::time_point now) const;
+  void acquire_slot(Read& read, Tier tier, Clock::time_point now);
+  void release_slot(Read& read, Tier tier);
   void start_waiting_reads(const Instant& now);
   void send_attempts(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
   // Releases the plan's slots and cancels its outstanding attempts.
@@ -120,7 +125,6 @@ class ReadCoordinator {
   absl::btree_set<std::pair<Deadline, ReadId>> wakeups_;
   // Reads that wait for a slot in the cold tier. Those that no longer do are removed lazily.
   FairQueue<ReadId> cold_queue_{ConcurrencyLimit::kMaxQueueDelay};
-  ClientCounts cold_read_counts_;
   absl::flat_hash_map<AttemptId, PendingAttempt> pending_attempts_;
   const std::uint64_t seed_;
   std::uint64_t next_id_ = 1;

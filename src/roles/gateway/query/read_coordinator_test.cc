@@ -144,6 +144,19 @@ TEST_F(ReadTest, NodesAndRoundsShareOneBudget) {
               0.75 * BudgetEstimator::kMinBudget, statistics.attempt_count);
 }
 
+TEST_F(ReadTest, CappedSearchIsRepeatedOnlyIfAProductHasSeveralMerchants) {
+  ReadSpec spec = make_search();
+  spec.request.mutable_search()->set_group_by_product(true);
+  spec.request.mutable_search()->set_max_per_merchant(1);
+  EXPECT_EQ(run_read(spec)->images.size(), 10);
+  EXPECT_EQ(list_requests(kHot).size(), 1);
+  edit_tier(kHot, [](auto& node) { node.images_per_product = 2; });
+  EXPECT_EQ(run_read(spec)->images.size(), 10);
+  EXPECT_TRUE(std::ranges::any_of(list_requests(kCold), [](const pb::ReadRequest& request) {
+    return request.search().limit() == 19;
+  }));
+}
+
 TEST_F(ReadTest, CancelledReadStopsItsAttemptsAndNeverCallsBack) {
   edit_tier(kCold, [](auto& node) { node.latency = 15ms; });
   const auto read_id = start_read(make_search(), [](const auto&) { ADD_FAILURE(); });

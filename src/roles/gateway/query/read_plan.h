@@ -35,6 +35,7 @@ class ReadPlan {
   void advance_clock(Clock::time_point now);
   Deadline get_next_wakeup() const;
   bool is_finished() const;
+  // Its images are merged, but await select_images().
   ReadResult make_result() const;
 
  private:

@@ -122,12 +122,24 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
       attempt->hedge_delay = hedge_delay_;
     }
     attempt->target_indexes.push_back(indexes[choice_index]);
+    attempt->work_allowance = std::max(attempt->work_allowance, target.work_allowance);
     if (target.attempt_count++ == 0) target.first_node = choice.node;
     if (target.pending_count++ == 0) ++open_target_count_;
   }
-  if (kind == AttemptKind::kFirst && attempts_.size() > first_new_index) {
-    attempt_allowance_ =
-        (work_budget_ - std::min(work_budget_, spent_work_)) / (attempts_.size() - first_new_index);
+  if (kind == AttemptKind::kFirst) assign_allowances(first_new_index);
+}
+
+// The node of the nearest partition does most of the work, and gets half.
+void TierRead::assign_allowances(std::size_t first_index) {
+  std::uint64_t unassigned = work_budget_ - std::min(work_budget_, spent_work_);
+  for (std::size_t index = first_index; index < attempts_.size(); ++index) {
+    Attempt& attempt = attempts_[index];
+    const std::size_t remaining_count = attempts_.size() - index;
+    attempt.work_allowance =
+        unassigned / (index == 0 ? std::min<std::size_t>(remaining_count, 2) : remaining_count);
+    unassigned -= attempt.work_allowance;
+    for (const std::uint32_t target_index : attempt.target_indexes)
+      targets_[target_index].work_allowance = attempt.work_allowance;
   }
 }
 
@@ -173,7 +185,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   }
   // The node stops earlier, so that its completed targets and its reasons arrive by the cutoff.
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining * 19 / 20).count());
-  if (request.has_search()) request.set_work_allowance(attempt_allowance_);
+  if (request.has_search()) request.set_work_allowance(attempt.work_allowance);
   if (score_bound_) {
     request.mutable_search()->set_min_score(*score_bound_);
   } else if (request.has_search()) {
@@ -254,8 +266,8 @@ void TierRead::add_images(const pb::ReadResponse& response) {
 void TierRead::widen_search(Clock::time_point now) {
   can_widen_ = false;
   score_bound_ = spec_.min_score;
-  if (images_.size() >= spec_.request.search().limit()) {
-    score_bound_ = std::max(images_.back().score, spec_.min_score.value_or(-1));
+  if (const std::optional<float> bound = find_score_bound(spec_.request.search(), images_)) {
+    score_bound_ = std::max(*bound, spec_.min_score.value_or(-1));
   }
   const std::size_t partition_count =
       score_bound_ ? route_.get_widened_count(*score_bound_) : route_.partitions.size();

@@ -18,7 +18,7 @@ struct TierPolicy {
   AttemptBudget budget;
   HedgeDelay routed_delay;     // Searches of the nearest partitions.
   HedgeDelay broadcast_delay;  // Reads of every partition.
-  ConcurrencyLimit concurrency;
+  absl::flat_hash_map<ClientId, ConcurrencyLimit> concurrency_limits;
   BudgetEstimator work;
   std::minstd_rand random;
 };
@@ -29,6 +29,7 @@ struct Attempt {
   AttemptKind kind;
   HedgeDelay* hedge_delay;
   absl::InlinedVector<std::uint32_t, 8> target_indexes;
+  std::uint64_t work_allowance = 0;
   Deadline hedge_at = Deadline::max();
   Clock::time_point sent_at;
 };
@@ -73,6 +74,7 @@ class TierRead {
   struct Target {
     const Topology::Partition* partition;
     const NodeHealth* first_node = nullptr;
+    std::uint64_t work_allowance = 0;  // Of its first attempt.
     std::uint8_t attempt_count = 0;
     std::uint8_t pending_count = 0;
     bool is_complete = false;
@@ -84,6 +86,8 @@ class TierRead {
   bool can_match() const;
   void add_targets(std::size_t total_count, Clock::time_point now);
   void plan_attempts(const TargetIndexes& indexes, AttemptKind kind, Clock::time_point now);
+  // Divides the unspent budget among the attempts of a round, which start at `first_index`.
+  void assign_allowances(std::size_t first_index);
   // Returns false if a target that could have an extra attempt did not get one.
   bool plan_extra_attempts(std::size_t attempt_index, AttemptKind kind, Clock::time_point now);
   void accept_response(const Attempt& attempt, const pb::ReadResponse& response);
@@ -106,7 +110,6 @@ class TierRead {
   absl::InlinedVector<Attempt, 4> attempts_;
   std::size_t sent_count_ = 0;
   std::uint64_t spent_work_ = 0;
-  std::uint64_t attempt_allowance_ = 0;  // Each node's share of the budget in the current round.
   std::size_t open_target_count_ = 0;
   std::size_t complete_target_count_ = 0;
 

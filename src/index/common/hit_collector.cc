@@ -1,0 +1,73 @@
+#include "index/common/hit_collector.h"
+
+namespace kestrel::index {
+
+float HitCollector::get_score_bound(MerchantId merchant_id) const {
+  const auto entry = candidates_.find(merchant_id);
+  if (entry == candidates_.end() || entry->second.size() < candidates_per_merchant_)
+    return get_score_bound();
+  return std::max(get_score_bound(), entry->second.back().score);
+}
+
+std::vector<Hit> HitCollector::list_candidates() const {
+  std::vector<Hit> candidates = hits_;
+  if (max_per_merchant_ == 0 || !group_by_product_) return candidates;
+  for (const auto& [merchant_id, rows] : candidates_) {
+    std::ranges::copy_if(rows, std::back_inserter(candidates), [this](const Hit& row) {
+      return !is_full() || ranks_before(row, hits_.back());
+    });
+  }
+  std::ranges::sort(candidates, ranks_before);
+  const auto repeated = std::ranges::unique(candidates, {}, &Hit::position);
+  candidates.erase(repeated.begin(), repeated.end());
+  // If this many merchants of a product are all at their caps, the result is full.
+  const std::size_t max_merchant_count = limit_ / max_per_merchant_ + 1;
+  absl::flat_hash_map<ProductId, std::vector<MerchantId>> merchants_by_product;
+  std::vector<Hit> kept;
+  for (const Hit& row : candidates) {
+    std::vector<MerchantId>& merchant_ids = merchants_by_product[row.product_id];
+    if (merchant_ids.size() == max_merchant_count ||
+        std::ranges::count(merchant_ids, row.merchant_id) > 0)
+      continue;
+    merchant_ids.push_back(row.merchant_id);
+    kept.push_back(row);
+  }
+  return kept;
+}
+
+bool HitCollector::insert_hit(const Hit& hit, std::size_t max_count, std::vector<Hit>& hits) const {
+  if (hits.size() == max_count && !ranks_before(hit, hits.back())) return false;
+  const auto existing =
+      std::ranges::find_if(hits, [&](const Hit& other) { return is_same_group(hit, other); });
+  if (existing != hits.end()) {
+    if (!ranks_before(hit, *existing)) return false;
+    hits.erase(existing);
+  }
+  hits.insert(std::ranges::upper_bound(hits, hit, ranks_before), hit);
+  if (hits.size() > max_count) hits.pop_back();
+  return true;
+}
+
+// hits_ always obeys the grouping and the cap, and a hit replaces at most one other, so the bound
+// never falls.
+void HitCollector::add_capped_hit(const Hit& hit) {
+  if (!insert_hit(hit, candidates_per_merchant_, candidates_[hit.merchant_id])) return;
+  auto same_group = hits_.end();
+  auto last_of_merchant = hits_.end();
+  std::size_t merchant_hit_count = 0;
+  for (auto other = hits_.begin(); other != hits_.end(); ++other) {
+    if (is_same_group(hit, *other)) {
+      same_group = other;
+    } else if (other->merchant_id == hit.merchant_id) {
+      last_of_merchant = other;
+      ++merchant_hit_count;
+    }
+  }
+  if (merchant_hit_count == max_per_merchant_) {
+    if (same_group != hits_.end() || !ranks_before(hit, *last_of_merchant)) return;
+    hits_.erase(last_of_merchant);
+  }
+  insert_hit(hit, limit_, hits_);
+}
+
+}  // namespace kestrel::index

@@ -1,0 +1,48 @@
+#include "index/common/hit_collector.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::index {
+namespace {
+
+using testing::ElementsAre;
+
+// The score is also the image ID and the position.
+Hit make_hit(std::uint64_t score, ProductId product_id, MerchantId merchant_id) {
+  return {.image_id = score,
+          .product_id = product_id,
+          .merchant_id = merchant_id,
+          .position = score,
+          .score = static_cast<float>(score)};
+}
+
+std::vector<ImageId> list_ids(const std::vector<Hit>& hits) {
+  std::vector<ImageId> ids(hits.size());
+  std::ranges::transform(hits, ids.begin(), &Hit::image_id);
+  return ids;
+}
+
+TEST(HitCollectorTest, OtherMerchantsFillTheResultBeyondTheCap) {
+  HitCollector hits(3, true, 2);
+  for (const int score : {7, 9, 6, 8}) hits.add_hit(make_hit(score, score, 1));
+  EXPECT_FALSE(hits.is_full());
+  EXPECT_EQ(hits.get_score_bound(1), 8);
+  hits.add_hit(make_hit(2, 2, 2));
+  hits.add_hit(make_hit(10, 8, 1));
+  EXPECT_THAT(list_ids(hits.get_hits()), ElementsAre(10, 9, 2));
+  EXPECT_THAT(list_ids(hits.list_candidates()), ElementsAre(10, 9, 2));
+  EXPECT_EQ(hits.get_score_bound(2), 2);
+}
+
+TEST(HitCollectorTest, ProductOfSeveralMerchantsKeepsCandidatesAndTheBound) {
+  HitCollector hits(2, true, 1);
+  hits.add_hit(make_hit(5, 1, 1));
+  hits.add_hit(make_hit(4, 2, 2));
+  hits.add_hit(make_hit(9, 1, 2));
+  EXPECT_EQ(hits.get_score_bound(), 4);
+  for (const int merchant_id : {6, 7, 8}) hits.add_hit(make_hit(merchant_id, 1, merchant_id));
+  EXPECT_THAT(list_ids(hits.list_candidates()), ElementsAre(9, 8, 7, 4));
+}
+
+}  // namespace
+}  // namespace kestrel::index
