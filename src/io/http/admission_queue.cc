@@ -19,6 +19,9 @@ constexpr std::uint64_t kMinWaitedRoundCount = 16;
 constexpr auto kRefusalInterval = 250us;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
+// A client may always have this many control requests in progress, so that its delisting need not
+// wait for its large visibility write.
+constexpr std::size_t kMinControlCount = 8;
 
 std::size_t get_charged_bytes(const Connection& connection) {
   return std::max(connection.get_request().body.size(), kMinRequestBytes);
@@ -64,8 +67,9 @@ bool AdmissionQueue::can_start(const Flow& flow) {
   if (flow.request_class == RequestClass::kPublic) return true;
   if (flow.request_class == RequestClass::kRead) return handler_.can_start_read(flow.client_id);
   const ClassState& state = get_state(flow.request_class);
+  const std::size_t min_count = flow.request_class == RequestClass::kControl ? kMinControlCount : 1;
   return state.in_progress_bytes < limits_.write_window_bytes ||
-         state.in_progress.get_count(flow.client_id) == 0;
+         state.in_progress.get_count(flow.client_id) < min_count;
 }
 
 void AdmissionQueue::start_request(Connection& connection) {

@@ -35,7 +35,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
     std::uint64_t round_number;
   };
   struct ClassState {
-    FairQueue<WaitingRequest> waiting{std::chrono::milliseconds(20)};
+    FairQueue<WaitingRequest> waiting{/*max_fifo_delay=*/std::chrono::milliseconds(150)};
     ClientCounts in_progress;
     std::size_t in_progress_bytes = 0;
   };

@@ -95,6 +95,7 @@ TEST_F(OverloadTest, FullWriteWindowDelaysUploadsOfItsClientOnly) {
   options.limits.write_queue_timeout = 1h;
   const tcp::socket first = send_text(make_request("/write", "a", "hold"));
   tcp::socket second = send_text(make_request("/write", "a"));
+  const tcp::socket removal = send_text(make_request("/remove", "a", "hold"));
   expect_status("/remove", "a", 200);
   expect_status("/write", "bb", 200);
   EXPECT_EQ(second.available(), 0);

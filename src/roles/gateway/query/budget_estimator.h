@@ -11,7 +11,8 @@ namespace kestrel::query {
 // journal/work-budget.md.
 class BudgetEstimator {
  public:
-  static constexpr std::uint64_t kMinBudget = 2'000'000;
+  static constexpr std::uint64_t kMinBudget = 250'000;
+  static constexpr std::uint64_t kInitialBudget = 2'000'000;
   static constexpr std::uint64_t kMaxBudget = 50'000'000;
 
   std::uint64_t get_budget() const { return static_cast<std::uint64_t>(budget_); }
@@ -36,7 +37,7 @@ class BudgetEstimator {
   static constexpr double kStep = 0.005;
   static constexpr std::chrono::seconds kSharingDuration{2};
 
-  double budget_ = kMinBudget;
+  double budget_ = kInitialBudget;
   ClientId last_client_id_ = 0;
   Deadline shared_until_;
 };

@@ -13,8 +13,6 @@ namespace kestrel::query {
 // nothing, so it does not throttle the reads of other nodes.
 class ConcurrencyLimit {
  public:
-  // A response that waited longer than this in its node's queue reports congestion.
-  static constexpr std::chrono::milliseconds kMaxQueueDelay{20};
   // A read counts for at most this long. A longer one waits for idle capacity or a silent node, and
   // must not keep others out.
   static constexpr std::chrono::milliseconds kMaxSlotDuration{100};

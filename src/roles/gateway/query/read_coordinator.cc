@@ -12,11 +12,14 @@ using namespace std::chrono_literals;
 
 constexpr auto kProbeInterval = 100ms;
 constexpr auto kMaxConnectingDuration = 1s;
+constexpr Clock::duration kMinCongestionDelay = 20ms;
 constexpr Clock::duration kMinPollInterval = 250us;
 constexpr Clock::duration kMaxPollInterval = 20ms;
 
-bool is_congested(const pb::ReadResponse& response) {
-  return std::chrono::microseconds(response.queue_delay_us()) > ConcurrencyLimit::kMaxQueueDelay ||
+// Whether the request waited in its node's queue for more than a tenth of its timeout.
+bool is_congested(const pb::ReadResponse& response, Clock::duration timeout) {
+  return std::chrono::microseconds(response.queue_delay_us()) >
+             std::max(timeout / 10, kMinCongestionDelay) ||
          std::ranges::count(response.outcomes(), pb::TARGET_OUTCOME_OVERLOADED) > 0;
 }
 
@@ -82,7 +85,7 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
     freshness_.observe_log_time(response->applied_time_ms());
     attempt.node->observe_position(response->applied_position(), history_, now.steady);
     policies_[attempt.tier].concurrency_limits[attempt.client_id].add_response(
-        is_congested(*response), now.steady);
+        is_congested(*response, attempt.deadline - attempt.sent_at), now.steady);
     if (latency && std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0) {
       attempt.hedge_delay->add_latency(*latency);
     }

@@ -124,7 +124,7 @@ class ReadCoordinator {
   ReadMap reads_;  // The driver bounds it: a gateway has one read per client connection.
   absl::btree_set<std::pair<Deadline, ReadId>> wakeups_;
   // Reads that wait for a slot in the cold tier. Those that no longer do are removed lazily.
-  FairQueue<ReadId> cold_queue_{ConcurrencyLimit::kMaxQueueDelay};
+  FairQueue<ReadId> cold_queue_{/*max_fifo_delay=*/std::chrono::milliseconds(120)};
   absl::flat_hash_map<AttemptId, PendingAttempt> pending_attempts_;
   const std::uint64_t seed_;
   std::uint64_t next_id_ = 1;

@@ -130,7 +130,7 @@ TEST_F(ReadTest, NodesAndRoundsShareOneBudget) {
   for (int index = 0; index < 8; ++index) {
     FakeNode& node = nodes[fmt::format("hot-{}", index)];
     node.hits_per_segment = 0;
-    node.spent_work = BudgetEstimator::kMinBudget / 4;
+    node.spent_work = BudgetEstimator::kInitialBudget / 4;
   }
   const ReadStatistics statistics = run_read(make_search(TierSelection::kHotOnly))->statistics;
   std::multiset<std::uint64_t, std::greater<>> allowances;
@@ -139,9 +139,9 @@ TEST_F(ReadTest, NodesAndRoundsShareOneBudget) {
       allowances.insert(request.work_allowance());
   }
   ASSERT_GT(statistics.attempt_count, 4);
-  EXPECT_EQ(*allowances.begin(), BudgetEstimator::kMinBudget);
+  EXPECT_EQ(*allowances.begin(), BudgetEstimator::kInitialBudget);
   EXPECT_NEAR(std::accumulate(std::next(allowances.begin()), allowances.end(), 0.0),
-              0.75 * BudgetEstimator::kMinBudget, statistics.attempt_count);
+              0.75 * BudgetEstimator::kInitialBudget, statistics.attempt_count);
 }
 
 TEST_F(ReadTest, CappedSearchIsRepeatedOnlyIfAProductHasSeveralMerchants) {
