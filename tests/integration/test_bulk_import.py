@@ -86,11 +86,18 @@ def test_import_resumes_after_every_process_is_killed(start_cluster):
     assert sum(cluster.gateway.count_images()) == IMAGE_COUNT
 
 
-def test_shards_import_in_parallel(start_cluster):
+def test_shards_import_and_builders_hand_off_in_parallel(start_cluster):
     cluster = start_cluster(SETTINGS, builder=2)
     with ThreadPoolExecutor() as executor:
         list(executor.map(lambda index: cluster.run_cli(*IMPORT, f"--shard={index}/3"), range(3)))
-    assert sum(cluster.gateway.count_images()) == IMAGE_COUNT
+    assert cluster.gateway.count_images() == (IMAGE_COUNT // 4, IMAGE_COUNT * 3 // 4)
+
+    # Both builders shuffle the imported rows, and a third task the logged ones.
+    images = [make_image(10**6 + index, merchant_id=LIVE_MERCHANT_ID) for index in range(100)]
+    cluster.gateway.change_visibility([LIVE_MERCHANT_ID], mode="public")
+    cluster.gateway.run_handoff(cluster.gateway.upload_images(images) - 10)
+    assert cluster.gateway.count_images() == (10, IMAGE_COUNT + 90)
+    assert_found(cluster.gateway, images)
 
 
 def get_ranges(gateway, position):

@@ -41,9 +41,8 @@ void SimulatedBuilder::report_results() {
   for (const auto& [attempt_id, result] : results_) {
     if (absl::IsUnknown(result.status())) continue;
     if (!next) next = current;
-    const Status status =
-        result.ok() ? manifest::complete_attempt(*next, attempt_id, *result)
-                    : manifest::fail_attempt(*next, attempt_id, get_message(result.status()));
+    const Status status = result.ok() ? manifest::complete_attempt(*next, attempt_id, *result)
+                                      : manifest::fail_attempt(*next, attempt_id, result.status());
     check_property(status.ok(), "cannot report an attempt: {}", status.ToString());
   }
   if (next) cluster_.update_manifest(current, *next);
@@ -114,6 +113,7 @@ Result<Rows> SimulatedBuilder::read_rows(const pb::Task& task, const pb::Segment
              std::min(task.log_after_position(), range.through_position()),
              row_set.reflected_position());
   }
+  if (task.shuffle().skips_log()) return rows;
   add_rows(cluster_.history.list_uploaded_rows(task.log_after_position(), range.through_position()),
            range.through_position(), 0);
   return rows;

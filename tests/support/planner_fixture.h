@@ -150,8 +150,7 @@ class PlannerFixture : public testing::Test {
       output.set_id(partition.id());
       pb::Segment& segment = *output.add_segments();
       segment.set_through_position(result.watermark());
-      segment.set_row_count((result.watermark() - task.after_position()) /
-                            current.cold().partitions_size());
+      segment.set_row_count(task.estimated_row_count() / current.cold().partitions_size());
     }
     return result;
   }
@@ -178,6 +177,7 @@ class PlannerFixture : public testing::Test {
       segment.set_reflected_position(log.position);
       segment.set_uploaded_image_count(log.uploaded_image_count);
       segment.set_row_count(row_count / output_count);
+      segment.add_row_sets()->set_key_prefix(std::to_string(segment.id()));
       if (!is_split) continue;
       result.mutable_routing_node()->set_id(spec.partition_id());
       result.mutable_routing_node()->add_child_ids(output.id());

@@ -75,6 +75,18 @@ bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id) {
   return false;
 }
 
+bool is_eviction_due(const pb::Manifest& manifest, const pb::Partition& partition) {
+  // An eviction rewrites at most this many rows for each one that it frees.
+  constexpr std::uint64_t kMaxWriteAmplification = 32;
+  // A snapshot this small takes about a second.
+  constexpr std::uint64_t kMaxCheapRowCount = 100'000;
+  const pb::Segment& snapshot = partition.segments(0);
+  if (snapshot.row_count() <= kMaxCheapRowCount)
+    return snapshot.after_position() < manifest.watermark();
+  return (manifest.watermark() - snapshot.after_position()) * kMaxWriteAmplification >
+         snapshot.through_position() - snapshot.after_position();
+}
+
 std::uint64_t count_pending_builds(const pb::Manifest& manifest) {
   std::uint64_t build_count = manifest.jobs_size() + manifest.handoff_requests_size();
   // A request stays queued while its job runs.
@@ -85,8 +97,8 @@ std::uint64_t count_pending_builds(const pb::Manifest& manifest) {
     build_count += partition.needs_rebuild();
   }
   for (const auto& partition : manifest.hot().partitions()) {
-    const bool needs_eviction = partition.segments(0).after_position() < manifest.watermark() &&
-                                !find_partition_job(manifest, partition.id());
+    const bool needs_eviction =
+        is_eviction_due(manifest, partition) && !find_partition_job(manifest, partition.id());
     build_count += partition.needs_rebuild() || needs_eviction;
   }
   return build_count;

@@ -25,7 +25,11 @@ void request_rebuild(pb::Manifest& manifest);
 // Does so for the partition of one committed segment. Returns false if there is none.
 bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id);
 
-// Counts running jobs, queued requests and hot snapshots that still hold handed-off rows.
+// True if handed-off rows are a large enough share of a hot partition to be worth a new snapshot.
+// Fewer wait for the next one, or until hot memory is short.
+bool is_eviction_due(const pb::Manifest& manifest, const pb::Partition& partition);
+
+// Counts running jobs, queued requests and due evictions.
 std::uint64_t count_pending_builds(const pb::Manifest& manifest);
 
 void set_node_draining(pb::Manifest& manifest, const std::string& node_name, bool is_draining);

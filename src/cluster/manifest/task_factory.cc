@@ -54,6 +54,22 @@ pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffReques
   return task;
 }
 
+std::vector<pb::Task> divide_shuffle_task(const pb::Task& task, std::size_t task_count) {
+  task_count = std::min<std::size_t>(task_count, task.row_sets_size());
+  if (task_count < 2) return {task};
+  pb::Task part = task;
+  part.clear_row_sets();
+  part.set_estimated_row_count((task.log_after_position() - task.after_position()) / task_count);
+  std::vector<pb::Task> parts(task_count, part);
+  for (int index = 0; index < task.row_sets_size(); ++index) {
+    *parts[index % task_count].add_row_sets() = task.row_sets(index);
+    parts[index % task_count].mutable_shuffle()->set_skips_log(true);
+  }
+  part.set_estimated_row_count(task.shuffle().request().max_position() - task.log_after_position());
+  if (part.estimated_row_count() > 0) parts.push_back(part);
+  return parts;
+}
+
 pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled) {
   const bool keeps_first = !partition.segments().empty() && partition.segments(0).row_count() > 0;
   const LogPosition after_position = keeps_first ? partition.segments(0).through_position() : 0;

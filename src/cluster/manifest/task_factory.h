@@ -11,8 +11,12 @@ pb::Task make_rewrite_task(const pb::Manifest& manifest, Tier tier, const pb::Pa
 
 pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffRequest& request);
 
-// Builds the shuffled rows of one cold partition, together with the rows of its second segment,
-// so that the partition has at most two segments afterwards.
+// Divides the row sets of a shuffle among up to `task_count` tasks, and adds one for the log if it
+// needs that. The lowest of their watermarks is the shuffle's.
+std::vector<pb::Task> divide_shuffle_task(const pb::Task& task, std::size_t task_count);
+
+// Builds the shuffled rows of one cold partition, together with those of every segment but its
+// first, so that the partition has two segments afterwards unless they exceed a builder's memory.
 pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled);
 
 pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier tier,

@@ -33,15 +33,22 @@ Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
   ASSIGN_OR_RETURN(auto* task, end_attempt(manifest, attempt_id));
   *task->mutable_result() = result;
   task->clear_last_error();
+  task->clear_has_exceeded_memory();
   return {};
 }
 
-Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const std::string& error) {
+Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Status& error) {
   ASSIGN_OR_RETURN(auto* task, end_attempt(manifest, attempt_id));
   task->set_failure_count(task->failure_count() + 1);
   // A protobuf string must be valid UTF-8.
-  task->set_last_error(absl::CHexEscape(error.substr(0, kMaxErrorLength)));
+  task->set_last_error(absl::CHexEscape(get_message(error).substr(0, kMaxErrorLength)));
+  task->set_has_exceeded_memory(absl::IsResourceExhausted(error));
   return {};
+}
+
+std::uint64_t get_max_segment_count(const pb::BuildSpec& spec) {
+  constexpr std::uint64_t kMaxExtraColdSegmentCount = 256;
+  return std::max(spec.max_child_count(), 1U) + (spec.is_hot() ? 0 : kMaxExtraColdSegmentCount);
 }
 
 }  // namespace kestrel::manifest

@@ -2,8 +2,6 @@
 // attempt was reassigned or its job ended, so a stale builder changes nothing.
 #pragma once
 
-#include <string>
-
 #include "base/status.h"
 #include "cluster/proto/manifest.pb.h"
 
@@ -14,6 +12,9 @@ const pb::Task* find_attempt(const pb::Manifest& manifest, std::uint64_t attempt
 
 Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
                         const pb::TaskResult& result);
-Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const std::string& error);
+Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Status& error);
+
+// The segment IDs that an attempt of the build may use.
+std::uint64_t get_max_segment_count(const pb::BuildSpec& spec);
 
 }  // namespace kestrel::manifest

@@ -47,6 +47,33 @@ TEST_F(RowFileTest, SectionSpansFilesInOrder) {
   EXPECT_TRUE(read_rows(*store, "set", 13, 25)->empty());
 }
 
+TEST_F(RowFileTest, ReaderOfASortedSetOpensNoFileFarBeyondItsLastRow) {
+  RowSetWriter writer(*store, "set", 2);
+  for (std::uint64_t index = 0; index < 20; ++index) ASSERT_OK(writer.add_row(make_row(index), 0));
+  RowSets row_sets;
+  pb::RowSet& row_set = *row_sets.Add() = writer.finish_files().value();
+  row_set.set_file_count(1000);
+  std::size_t row_count = 0;
+  const auto read_first_rows = [&] {
+    row_count = 0;
+    const auto count_rows = [&](std::span<const ImageRow> rows) {
+      row_count += rows.size();
+      return Status();
+    };
+    return read_row_sets(*store, row_sets, count_rows, [](const Section& section) {
+      return section.min_position < make_row(4).position ? SectionChoice::kRead
+                                                         : SectionChoice::kSkipRest;
+    });
+  };
+  EXPECT_TRUE(absl::IsDataLoss(read_first_rows()));
+  row_set.set_is_sorted(true);
+  for (const std::uint32_t max_section_count : {0, 1}) {
+    row_set.set_max_section_count(max_section_count);
+    EXPECT_OK(read_first_rows());
+    EXPECT_EQ(row_count, 4);
+  }
+}
+
 TEST_F(RowFileTest, EveryFlippedByteAndTruncationIsDataLoss) {
   const std::string bytes =
       encode_row_file(std::vector{make_row(0)}, std::vector<std::uint64_t>{7});

@@ -2,9 +2,11 @@
 
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "base/bytes.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
 #include "roles/builder/change_set.h"
@@ -16,11 +18,13 @@ namespace {
 
 // Bounds the memory of a replay, however long the log is.
 constexpr std::size_t kMaxChangeSetEntries = 3'000'000;
-// Fractions of partition_max_rows. Deletes and eviction can make a planned split unnecessary.
+// Fractions of the partition limit. Deletes and eviction can make a planned split unnecessary.
 constexpr double kMinSplitFill = 0.75;
 constexpr double kMaxChildFill = 0.65;
 // A split that leaves more of the rows than this in one child would be repeated without end.
 constexpr double kMaxChildFraction = 0.9;
+// The share of the memory budget for each segment of a partition that does not fit in it.
+constexpr double kDividedSegmentFill = 0.6;
 
 using RowFilter = std::function<bool(const ImageRow&)>;
 
@@ -90,21 +94,96 @@ Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFil
   return rows;
 }
 
-// Builds the rows that pass `filter` as the next partition of `result`.
-Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
-                  pb::TaskResult& result) {
+struct RowSample {
+  std::vector<ImageRow> rows;
+  std::uint64_t estimated_row_count = 0;
+};
+
+Result<RowSample> sample_rows(const TaskContext& context, const RowFilter& filter) {
+  const std::uint64_t sample_size = std::min(
+      routing::kTrainingSampleSize, context.memory_budget_bytes / sizeof(ImageRow) / 8 + 1);
+  const std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;
+  RowSample sample;
+  ASSIGN_OR_RETURN(sample.rows, load_rows(context, [&](const ImageRow& row) {
+                     return mix_bits(row.position) % stride == 0 && filter(row);
+                   }));
+  sample.estimated_row_count = sample.rows.size() * stride;
+  return sample;
+}
+
+Result<std::vector<ImageRow>> load_segment_rows(const TaskContext& context,
+                                                const RowFilter& filter) {
   ASSIGN_OR_RETURN(std::vector<ImageRow> rows, load_rows(context, filter));
   RETURN_IF_ERROR(check_memory(context, rows.size() * get_build_bytes_per_row(context.task)));
   // A handoff then finds the oldest rows in the first row files.
   if (context.task.build().is_hot() && !std::ranges::is_sorted(rows, {}, &ImageRow::position)) {
     std::ranges::sort(rows, {}, &ImageRow::position);
   }
-  const SegmentId segment_id = context.task.build().first_segment_id() + result.partitions_size();
-  pb::Partition& partition = *result.add_partitions();
-  partition.set_id(partition_id);
-  ASSIGN_OR_RETURN(*partition.add_segments(),
-                   write_segment(context, segment_id, get_through_position(context), rows));
+  return rows;
+}
+
+// Appends a segment to the last partition of `result`.
+Status add_segment(const TaskContext& context, std::span<const ImageRow> rows,
+                   pb::TaskResult& result) {
+  const pb::BuildSpec& spec = context.task.build();
+  std::uint64_t segment_count = 0;
+  for (const pb::Partition& output : result.partitions()) segment_count += output.segments_size();
+  if (segment_count == manifest::get_max_segment_count(spec)) {
+    return make_error(
+        StatusCode::kResourceExhausted,
+        "partition_id={} needs more than {} segments at the builder's budget of {} MB",
+        spec.partition_id(), segment_count, context.memory_budget_bytes >> 20);
+  }
+  ASSIGN_OR_RETURN(*result.mutable_partitions()->rbegin()->add_segments(),
+                   write_segment(context, spec.first_segment_id() + segment_count,
+                                 get_through_position(context), rows));
   return {};
+}
+
+// Identical vectors cannot be divided by routing, so this divides cold rows by position.
+Status add_segments_by_position(const TaskContext& context, const RowFilter& filter,
+                                pb::TaskResult& result) {
+  ASSIGN_OR_RETURN(RowSample sample, sample_rows(context, filter));
+  std::ranges::sort(sample.rows, {}, &ImageRow::position);
+  const std::uint64_t segment_count = sample.estimated_row_count *
+                                          get_build_bytes_per_row(context.task) /
+                                          (context.memory_budget_bytes * kDividedSegmentFill) +
+                                      1;
+  std::set<LogPosition> end_positions = {get_through_position(context)};
+  for (std::uint64_t index = 1; index < segment_count; ++index) {
+    end_positions.insert(sample.rows[index * sample.rows.size() / segment_count].position);
+  }
+  sample = {};
+  TaskContext part = context;
+  // Each segment needs row sets of its own.
+  part.task.mutable_build()->set_keeps_row_sets(false);
+  for (const LogPosition end_position : end_positions) {
+    part.task.mutable_build()->set_through_position(end_position);
+    part.task.set_log_after_position(
+        std::max(context.task.log_after_position(), part.task.after_position()));
+    ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_segment_rows(part, filter));
+    RETURN_IF_ERROR(add_segment(part, rows, result));
+    part.task.set_after_position(end_position);
+  }
+  return {};
+}
+
+// Builds the rows that pass `filter` as the next partition of `result`.
+Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
+                  pb::TaskResult& result) {
+  result.add_partitions()->set_id(partition_id);
+  const Result<std::vector<ImageRow>> rows = load_segment_rows(context, filter);
+  if (absl::IsResourceExhausted(rows.status()) && !context.task.build().is_hot()) {
+    return add_segments_by_position(context, filter, result);
+  }
+  return rows.ok() ? add_segment(context, *rows, result) : rows.status();
+}
+
+bool accept_row(const ImageRow&) { return true; }
+
+std::uint64_t get_partition_max_rows(const TaskContext& context) {
+  return manifest::get_partition_max_rows(*context.state.manifest,
+                                          manifest::get_tier(context.task.build()));
 }
 
 struct SplitPlan {
@@ -119,7 +198,7 @@ struct SplitPlan {
 Status train_split(const TaskContext& context, std::span<const HalfVector> sample,
                    SplitPlan& plan) {
   const pb::BuildSpec& spec = context.task.build();
-  const double child_rows = context.state.manifest->partition_max_rows() * kMaxChildFill;
+  const double child_rows = get_partition_max_rows(context) * kMaxChildFill;
   std::vector<PartitionId> child_ids(std::clamp<std::size_t>(
       std::ceil(plan.estimated_row_count / child_rows), 2, spec.max_child_count()));
   std::iota(child_ids.begin(), child_ids.end(), spec.first_child_id());
@@ -145,19 +224,12 @@ Status train_split(const TaskContext& context, std::span<const HalfVector> sampl
 
 Result<SplitPlan> plan_split(const TaskContext& context) {
   if (context.task.build().max_child_count() == 0) return SplitPlan();
-  const std::uint64_t sample_size = std::min(
-      routing::kTrainingSampleSize, context.memory_budget_bytes / sizeof(ImageRow) / 8 + 1);
-  const std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;
-  ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_rows(context, [&](const ImageRow& row) {
-                     return mix_bits(row.position) % stride == 0;
-                   }));
-  SplitPlan plan{.estimated_row_count = rows.size() * stride};
-  if (plan.estimated_row_count <= context.state.manifest->partition_max_rows() * kMinSplitFill) {
-    return plan;
-  }
-  std::vector<HalfVector> sample(rows.size());
-  std::ranges::transform(rows, sample.begin(), &ImageRow::vector);
-  const Status status = train_split(context, sample, plan);
+  ASSIGN_OR_RETURN(const RowSample sample, sample_rows(context, accept_row));
+  SplitPlan plan{.estimated_row_count = sample.estimated_row_count};
+  if (plan.estimated_row_count <= get_partition_max_rows(context) * kMinSplitFill) return plan;
+  std::vector<HalfVector> vectors(sample.rows.size());
+  std::ranges::transform(sample.rows, vectors.begin(), &ImageRow::vector);
+  const Status status = train_split(context, vectors, plan);
   plan.is_unsplittable = absl::IsFailedPrecondition(status);
   if (!plan.is_unsplittable) RETURN_IF_ERROR(status);
   return plan;
@@ -169,7 +241,6 @@ Result<pb::TaskResult> run_build_task(const TaskContext& context) {
   ASSIGN_OR_RETURN(const SplitPlan plan, plan_split(context));
   pb::TaskResult result;
   if (plan.router == nullptr) {
-    const auto accept_row = [](const ImageRow&) { return true; };
     RETURN_IF_ERROR(add_output(context, context.task.build().partition_id(), accept_row, result));
     if (plan.is_unsplittable) {
       pb::Partition& partition = *result.mutable_partitions(0);

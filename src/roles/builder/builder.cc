@@ -13,6 +13,7 @@
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/tasks.h"
 #include "roles/builder/segment_writer.h"
+#include "roles/builder/shuffle_task.h"
 #include "roles/builder/task_runner.h"
 
 namespace kestrel::builder {
@@ -37,10 +38,13 @@ struct MemoryEstimate {
   std::uint64_t compute_bytes = 0;
 };
 
-MemoryEstimate estimate_memory(const pb::Task& task) {
+MemoryEstimate estimate_memory(const pb::Task& task, std::uint64_t budget_bytes) {
   const std::uint64_t row_bytes = task.estimated_row_count() * sizeof(ImageRow);
   const std::uint64_t transfer_bytes = std::min(2 * row_bytes, kMaxTransferBytes);
-  if (task.has_shuffle()) return {.input_bytes = transfer_bytes};
+  if (task.has_shuffle()) {
+    return {.input_bytes =
+                transfer_bytes + std::min(2 * row_bytes, budget_bytes / kShuffleMemoryDivisor)};
+  }
   return {.input_bytes = transfer_bytes + row_bytes,
           .compute_bytes = task.estimated_row_count() * get_build_bytes_per_row(task) - row_bytes};
 }
@@ -108,7 +112,7 @@ class Builder {
       }
     }
     if (next == nullptr || other.attempt_id == 0) return next;
-    const MemoryEstimate memory = estimate_memory(*next);
+    const MemoryEstimate memory = estimate_memory(*next, get_memory_budget_bytes());
     const std::uint64_t peak_bytes = memory.input_bytes + other.memory.input_bytes +
                                      std::max(memory.compute_bytes, other.memory.compute_bytes);
     return peak_bytes <= get_memory_budget_bytes() ? next : nullptr;
@@ -136,7 +140,7 @@ class Builder {
           .memory_budget_bytes = get_memory_budget_bytes(),
           .uses_hash_routing = context_.node.settings.partition_hash_routing};
       worker.attempt_id = context.task.attempt_id();
-      worker.memory = estimate_memory(context.task);
+      worker.memory = estimate_memory(context.task, get_memory_budget_bytes());
       worker.is_cancelled = false;
       started_attempt_ids_.insert(worker.attempt_id);
       lock.unlock();
@@ -161,9 +165,8 @@ class Builder {
                 result.status().ToString());
     const auto report = [&](pb::ManifestUpdate& update) {
       pb::Manifest& manifest = *update.mutable_manifest();
-      return result.ok()
-                 ? manifest::complete_attempt(manifest, attempt_id, *result)
-                 : manifest::fail_attempt(manifest, attempt_id, get_message(result.status()));
+      return result.ok() ? manifest::complete_attempt(manifest, attempt_id, *result)
+                         : manifest::fail_attempt(manifest, attempt_id, result.status());
     };
     while (context.check_assignment().ok()) {
       const Status status = client_.update_manifest(report, make_deadline(10s)).status();

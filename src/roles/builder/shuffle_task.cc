@@ -7,6 +7,20 @@
 #include "roles/builder/task_input.h"
 
 namespace kestrel::builder {
+namespace {
+
+// Files grow with the partition count, so that the requests of builds grow with the rows alone.
+std::size_t get_shuffle_rows_per_file(const TaskContext& context) {
+  constexpr std::uint64_t kRowsPerSection = 1 << 14;
+  constexpr std::uint64_t kBufferedFileCount = 5;
+  const std::uint64_t max_row_count =
+      context.memory_budget_bytes / kShuffleMemoryDivisor / kBufferedFileCount / sizeof(ImageRow);
+  return std::max(
+      context.get_rows_per_file(),
+      std::min(context.state.manifest->cold().partitions_size() * kRowsPerSection, max_row_count));
+}
+
+}  // namespace
 
 Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
   const pb::Task& task = context.task;
@@ -14,7 +28,7 @@ Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(cold.routing()));
   row_file::RowSetWriter writer(context.store,
                                 manifest::make_build_prefix(task.attempt_id()) + "shuffle",
-                                context.get_rows_per_file());
+                                get_shuffle_rows_per_file(context));
   absl::flat_hash_map<PartitionId, std::uint64_t> row_counts;
   const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {
     for (const ImageRow& row : rows) {

@@ -31,6 +31,51 @@ bool remove_segment_row_sets(const pb::Segment& segment, RowSets& row_sets) {
   return row_sets.size() < previous_size;
 }
 
+// Returns a context whose task reads from the log whatever the log has, and whose damaged row sets
+// of committed segments are replaced. The task's other row sets move to `uncommitted`.
+Result<TaskContext> make_fallback(TaskContext context, RowSets& uncommitted) {
+  const pb::Manifest& manifest = *context.state.manifest;
+  pb::Task& task = context.task;
+  task.set_log_after_position(std::clamp(manifest.imported_through_position(),
+                                         task.after_position(), task.log_after_position()));
+  if (task.log_after_position() == task.after_position()) task.clear_row_sets();
+  uncommitted.Swap(task.mutable_row_sets());
+  for (const Tier tier : kTiers) {
+    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
+      for (const pb::Segment& segment : partition.segments()) {
+        if (!remove_segment_row_sets(segment, uncommitted)) continue;
+        if (absl::IsDataLoss(verify_row_sets(context, segment.row_sets()))) {
+          ASSIGN_OR_RETURN(*task.add_row_sets(), recover_segment_rows(context, tier, segment));
+        } else {
+          task.mutable_row_sets()->MergeFrom(segment.row_sets());
+        }
+      }
+    }
+  }
+  return context;
+}
+
+bool has_damaged_row_files(const TaskContext& context, const Status& status) {
+  if (!absl::IsDataLoss(status) || context.task.row_sets().empty()) return false;
+  spdlog::warn("damaged row files: {}", get_message(status));
+  return true;
+}
+
+Result<pb::TaskResult> run_shuffle_with_repair(TaskContext context) {
+  Result<pb::TaskResult> result = run_shuffle_task(context);
+  // The log holds the rows of every hot partition, so it cannot replace those of one task of many.
+  if (!has_damaged_row_files(context, result.status()) || context.task.shuffle().skips_log()) {
+    return result;
+  }
+  // The snapshots that it was planned from may have been replaced.
+  *context.task.mutable_row_sets() =
+      manifest::make_shuffle_task(*context.state.manifest, context.task.shuffle().request())
+          .row_sets();
+  RowSets uncommitted;
+  ASSIGN_OR_RETURN(const TaskContext fallback, make_fallback(context, uncommitted));
+  return run_shuffle_task(fallback);
+}
+
 // Returns the rows that the running handoff moves into the task's partition.
 Result<RowSets> repeat_shuffle(const TaskContext& context) {
   pb::HandoffRequest request;
@@ -38,62 +83,36 @@ Result<RowSets> repeat_shuffle(const TaskContext& context) {
   TaskContext shuffle = context;
   shuffle.task = manifest::make_shuffle_task(*context.state.manifest, request);
   shuffle.task.set_attempt_id(context.task.attempt_id());
-  ASSIGN_OR_RETURN(const pb::TaskResult result, run_task(shuffle));
+  ASSIGN_OR_RETURN(const pb::TaskResult result, run_shuffle_with_repair(shuffle));
   return manifest::find_by_id(result.partitions(), context.task.build().partition_id())
       ->segments(0)
       .row_sets();
 }
 
-// Returns the task's row sets, with a replacement for each damaged one.
-Result<RowSets> repair_row_sets(const TaskContext& context) {
+Result<pb::TaskResult> run_build_with_repair(const TaskContext& context) {
   const pb::Manifest& manifest = *context.state.manifest;
-  RowSets remaining = context.task.row_sets();
-  RowSets repaired;
-  for (const Tier tier : kTiers) {
-    for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
-      for (const pb::Segment& segment : partition.segments()) {
-        if (!remove_segment_row_sets(segment, remaining)) continue;
-        if (absl::IsDataLoss(verify_row_sets(context, segment.row_sets()))) {
-          ASSIGN_OR_RETURN(*repaired.Add(), recover_segment_rows(context, tier, segment));
-        } else {
-          repaired.MergeFrom(segment.row_sets());
-        }
-      }
-    }
+  const pb::BuildSpec& spec = context.task.build();
+  Result<pb::TaskResult> result = run_build_task(context);
+  // The rows of an uncommitted import have no other copy.
+  if (!has_damaged_row_files(context, result.status()) ||
+      manifest::find_imported_layout(manifest, spec) != nullptr) {
+    return result;
   }
-  const bool is_handoff_build = context.task.build().through_position() > manifest.watermark();
-  if (is_handoff_build && absl::IsDataLoss(verify_row_sets(context, remaining))) {
-    ASSIGN_OR_RETURN(remaining, repeat_shuffle(context));
+  RowSets uncommitted;
+  ASSIGN_OR_RETURN(TaskContext fallback, make_fallback(context, uncommitted));
+  const bool is_handoff_build = spec.through_position() > manifest.watermark();
+  if (is_handoff_build && absl::IsDataLoss(verify_row_sets(context, uncommitted))) {
+    ASSIGN_OR_RETURN(uncommitted, repeat_shuffle(context));
   }
-  repaired.MergeFrom(remaining);
-  return repaired;
+  fallback.task.mutable_row_sets()->MergeFrom(uncommitted);
+  return run_build_task(fallback);
 }
 
 }  // namespace
 
 Result<pb::TaskResult> run_task(const TaskContext& context) {
-  const pb::Task& task = context.task;
-  const auto run = task.has_shuffle() ? run_shuffle_task : run_build_task;
-  Result<pb::TaskResult> result = run(context);
-  const pb::Manifest& manifest = *context.state.manifest;
-  // The rows of an uncommitted import have no other copy.
-  if (!absl::IsDataLoss(result.status()) ||
-      manifest::find_imported_layout(manifest, task.build())) {
-    return result;
-  }
-  spdlog::warn("replacing damaged row files: {}", get_message(result.status()));
-
-  TaskContext fallback = context;
-  if (task.has_shuffle()) {
-    // The snapshots that it was planned from may have been replaced.
-    *fallback.task.mutable_row_sets() =
-        manifest::make_shuffle_task(manifest, task.shuffle().request()).row_sets();
-  }
-  fallback.task.set_log_after_position(std::clamp(
-      manifest.imported_through_position(), task.after_position(), task.log_after_position()));
-  if (fallback.task.log_after_position() == task.after_position()) fallback.task.clear_row_sets();
-  ASSIGN_OR_RETURN(*fallback.task.mutable_row_sets(), repair_row_sets(fallback));
-  return run(fallback);
+  return context.task.has_shuffle() ? run_shuffle_with_repair(context)
+                                    : run_build_with_repair(context);
 }
 
 }  // namespace kestrel::builder

@@ -269,6 +269,57 @@ TEST_F(TaskRunnerTest, MostlyIdenticalVectorsAreReportedUnsplittable) {
   EXPECT_EQ(result.partitions(0).unsplittable_row_count(), 1520);
 }
 
+TEST_F(TaskRunnerTest, IdenticalColdVectorsBeyondTheMemoryBudgetBecomeSeveralSegments) {
+  upload_images(0, 4000, true);
+  pb::Partition& partition = *current.mutable_cold()->mutable_partitions(0);
+  *partition.add_segments() = build_cold_segment(4000);
+  memory_budget_bytes = 4000 * sizeof(ImageRow);
+  for (const bool may_split : {true, false}) {
+    const auto result =
+        run_attempt(manifest::make_rewrite_task(current, Tier::kCold, partition, may_split));
+    ASSERT_OK(result);
+    partition = result->partitions(0);
+    std::vector<ImageRow> rows;
+    for (const pb::Segment& segment : partition.segments()) {
+      EXPECT_EQ(segment.after_position(), rows.size());
+      std::ranges::copy(read_rows(segment), std::back_inserter(rows));
+      EXPECT_EQ(segment.through_position(), rows.size());
+    }
+    EXPECT_EQ(rows.size(), 4000);
+    EXPECT_GT(partition.segments_size(), 2);
+  }
+}
+
+TEST_F(TaskRunnerTest, DividedShuffleReadsEachRowOnce) {
+  upload_images(0, 1800);
+  upload_images(1800, 2000);
+  const pb::TaskResult split = rewrite_hot(true).value();
+  *current.mutable_hot()->mutable_partitions() = split.partitions();
+  upload_images(2000, 2100);
+  const auto shuffle_divided = [&](TimeMs before_time_ms) {
+    pb::HandoffRequest request;
+    request.set_max_position(position);
+    request.set_before_time_ms(before_time_ms);
+    const auto tasks =
+        manifest::divide_shuffle_task(manifest::make_shuffle_task(current, request), 2);
+    EXPECT_EQ(tasks.size(), 3);
+    LogPosition watermark = position;
+    std::multiset<ImageId> image_ids;
+    for (const pb::Task& task : tasks) {
+      const pb::TaskResult result = run_attempt(task).value();
+      watermark = std::min(watermark, result.watermark());
+      for (const ImageId id : read_image_ids(result.partitions(0).segments(0)))
+        image_ids.insert(id);
+    }
+    EXPECT_EQ(std::set(image_ids.begin(), image_ids.end()).size(), watermark);
+    EXPECT_EQ(image_ids.size(), watermark);
+    return watermark;
+  };
+  EXPECT_EQ(shuffle_divided(2000), 1800);
+  EXPECT_EQ(shuffle_divided(3000), 2000);
+  EXPECT_EQ(shuffle_divided(4000), 2100);
+}
+
 TEST_F(TaskRunnerTest, CorruptRowFileIsReplacedFromTheLog) {
   upload_images(0, 3);
   add_record(1).mutable_delete_images()->add_ids(1);
@@ -362,6 +413,18 @@ TEST_F(TaskRunnerTest, ImportOfRecentRowsKeepsBothTiersOfEarlierUploads) {
   const pb::TaskResult result = shuffle_rows(position, kImportTimeMs - 50 * kDayMs);
   EXPECT_EQ(result.watermark(), 4 + 200);
   EXPECT_EQ(result.partitions(0).segments(0).row_count(), 198);
+}
+
+TEST_F(TaskRunnerTest, ImportThatRelease010LeftPendingIsBuilt) {
+  // That release named one set of files for both tiers.
+  start_import(100);
+  pb::ImportPlan& plan = *current.mutable_jobs(0)->mutable_import_plan();
+  plan.set_key_prefix(plan.hot_files().key_prefix());
+  plan.set_file_count(plan.hot_files().file_count());
+  plan.clear_hot_files();
+  EXPECT_TRUE(manifest::list_needed_build_ids(current).contains(
+      manifest::parse_build_id(plan.key_prefix()).value()));
+  EXPECT_EQ(build_imported_segment(Tier::kHot).row_count(), 400);
 }
 
 TEST_F(TaskRunnerTest, ImportBuildFailsIfItsFilesAreLost) {

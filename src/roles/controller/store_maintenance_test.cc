@@ -63,6 +63,17 @@ TEST_F(StoreMaintenanceTest, TaskInputOutlivesItsSegment) {
   EXPECT_OK(store->get_object("builds/5-import-000000.rows"));
 }
 
+TEST_F(StoreMaintenanceTest, ImportKeepsIntermediateObjectsUntilItsFilesAreWritten) {
+  ASSERT_OK(store->put_object("builds/12-scan", "keys"));
+  current.mutable_import_preparation()->set_id(12);
+  EXPECT_EQ(collect_garbage(), 0);
+  pb::Job& job = *current.add_jobs();
+  job.set_kind(pb::JOB_KIND_IMPORT);
+  EXPECT_EQ(collect_garbage(), 0);
+  job.mutable_import_plan()->set_are_files_written(true);
+  EXPECT_EQ(collect_garbage(), 1);
+}
+
 TEST_F(StoreMaintenanceTest, PinKeepsObjectsUntilRemoved) {
   EXPECT_THAT(manifest::list_referenced_keys(current),
               testing::ElementsAre("builds/10-11.hot", "builds/5-import-000000.rows"));

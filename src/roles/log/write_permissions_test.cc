@@ -110,10 +110,11 @@ TEST_F(WritePermissionsTest, GatewaysRequestJobsButDoNotPlacePartitions) {
 TEST_F(WritePermissionsTest, BuilderEndsOnlyItsOwnAttempt) {
   EXPECT_EQ(list_permitted_roles(complete_own_attempt), "controller builder");
   for (const std::uint64_t attempt_id : {7, 8}) {
-    EXPECT_EQ(list_permitted_roles([attempt_id](pb::Manifest& next) {
-                EXPECT_TRUE(manifest::fail_attempt(next, attempt_id, "error").ok());
-              }),
-              attempt_id == 7 ? "controller builder" : "controller");
+    EXPECT_EQ(
+        list_permitted_roles([attempt_id](pb::Manifest& next) {
+          EXPECT_TRUE(manifest::fail_attempt(next, attempt_id, absl::InternalError("error")).ok());
+        }),
+        attempt_id == 7 ? "controller builder" : "controller");
   }
   EXPECT_EQ(list_permitted_roles([](pb::Manifest& next) {
               complete_own_attempt(next);

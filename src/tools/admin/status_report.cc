@@ -4,6 +4,7 @@
 #include <google/protobuf/struct.pb.h>
 #include <google/protobuf/util/json_util.h>
 
+#include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
@@ -60,9 +61,10 @@ std::string format_nodes(const summary::ClusterHealth& health, const pb::Cluster
 }
 
 std::string format_job_state(const pb::Job& job) {
-  if (job.tasks().empty()) return "waiting for `kestrel import` to write row files";
-  if (manifest::count_completed_tasks(job) == static_cast<std::size_t>(job.tasks_size()))
-    return "loading";
+  const manifest::JobPhase phase = manifest::get_job_phase(job);
+  if (phase == manifest::JobPhase::kWritingFiles)
+    return "waiting for `kestrel import` to write row files";
+  if (phase == manifest::JobPhase::kLoading) return "loading";
   std::set<std::string> builders;
   std::string error;
   for (const pb::Task& task : job.tasks()) {
@@ -125,7 +127,8 @@ std::string format_status_text(const pb::ClusterStatus& cluster, const pb::Manif
       {"Watermark:",
        fmt::format("{} ({})", manifest.watermark(), format_time(manifest.watermark_time_ms()))},
       {"Hot capacity:", fmt::format("{} rows", manifest.hot_capacity_rows())},
-      {"Partition limit:", fmt::format("{} rows", manifest.partition_max_rows())},
+      {"Partition limit:", fmt::format("{} rows hot, {} cold", manifest.partition_max_rows(),
+                                       manifest::get_partition_max_rows(manifest, Tier::kCold))},
       {"Pending builds:", to_string(manifest::count_pending_builds(manifest))}};
   std::string text =
       fmt::format("{}\n{}\n{}", format_table(summary),

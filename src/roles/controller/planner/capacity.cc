@@ -13,7 +13,7 @@ constexpr double kBuildMemoryFraction = 0.75;
 constexpr std::uint64_t kMaxHeadroomRows = 65'000'000;
 // Twice the largest upload, which could otherwise be refused without a handoff ever being due.
 constexpr std::uint64_t kMinHeadroomRows = 2000;
-constexpr std::uint64_t kMinPartitionsPerHotNode = 4;
+constexpr std::uint64_t kMinPartitionsPerNode = 4;
 
 std::vector<const pb::NodeStatus*> list_usable_nodes(const ClusterView& view,
                                                      const pb::Manifest& manifest,
@@ -32,12 +32,18 @@ bool is_any_node_unknown(const ClusterView& view, const pb::Manifest& manifest) 
   });
 }
 
-std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Manifest& manifest) {
+std::uint64_t get_memory_capacity_rows(const pb::NodeStatus& node, Tier tier) {
+  return node.memory_capacity_bytes() * index::kIndexMemoryShare /
+         index::kResidentBytesPerRow[tier];
+}
+
+// Ignores free disk space, because a disk that fills for a while must not split every partition.
+std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Manifest& manifest,
+                                         Tier tier) {
   std::uint64_t max_rows =
-      std::min(view.settings.partition_max_rows, get_build_limit_rows(view, manifest));
-  for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "hot")) {
-    max_rows =
-        std::min(max_rows, get_node_capacity_rows(*node, Tier::kHot) / kMinPartitionsPerHotNode);
+      std::min(view.settings.partition_max_rows, get_build_limit_rows(view, manifest, tier));
+  for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, get_tier_name(tier))) {
+    max_rows = std::min(max_rows, get_memory_capacity_rows(*node, tier) / kMinPartitionsPerNode);
   }
   return std::max<std::uint64_t>(max_rows, 2);
 }
@@ -83,21 +89,28 @@ std::uint64_t compute_upload_limit(const ClusterView& view, const pb::Manifest& 
 }  // namespace
 
 std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, Tier tier) {
-  const std::uint64_t memory_rows =
-      node.memory_capacity_bytes() * index::kIndexMemoryShare / index::kResidentBytesPerRow[tier];
+  const std::uint64_t memory_rows = get_memory_capacity_rows(node, tier);
   if (tier == Tier::kHot) return memory_rows;
   std::uint64_t disk_bytes = node.disk_free_bytes();
   for (const auto& segment : node.segments()) disk_bytes += segment.disk_bytes();
   return std::min(memory_rows, disk_bytes / index::kColdDiskBytesPerRow);
 }
 
-std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest) {
+std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest,
+                                   Tier tier) {
   std::uint64_t builder_bytes = 0;
   for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "builder")) {
     builder_bytes = std::max(builder_bytes, node->memory_capacity_bytes());
   }
   if (builder_bytes == 0) return UINT64_MAX;
-  return builder_bytes * kBuildMemoryFraction / index::kBuildBytesPerRow[Tier::kHot];
+  return builder_bytes * kBuildMemoryFraction / index::kBuildBytesPerRow[tier];
+}
+
+std::uint64_t get_required_builder_bytes(const pb::Task& task) {
+  // A shuffle streams its rows.
+  if (task.has_shuffle()) return 0;
+  return task.estimated_row_count() * index::kBuildBytesPerRow[manifest::get_tier(task.build())] /
+         kBuildMemoryFraction;
 }
 
 std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {
@@ -108,7 +121,8 @@ std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {
 
 void update_limits(const ClusterView& view, pb::Manifest& manifest) {
   if (!is_any_node_unknown(view, manifest)) {
-    manifest.set_partition_max_rows(compute_partition_max_rows(view, manifest));
+    manifest.set_partition_max_rows(compute_partition_max_rows(view, manifest, Tier::kHot));
+    manifest.set_cold_partition_max_rows(compute_partition_max_rows(view, manifest, Tier::kCold));
     manifest.set_hot_capacity_rows(compute_hot_capacity_rows(view, manifest));
   }
   manifest.set_upload_limit(compute_upload_limit(view, manifest));

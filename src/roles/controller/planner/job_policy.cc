@@ -1,10 +1,13 @@
 #include "roles/controller/planner/job_policy.h"
 
+#include <numeric>
 #include <optional>
 
+#include "base/bytes.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/handoff_shuffle.h"
 
 namespace kestrel::planner {
 namespace {
@@ -13,12 +16,13 @@ namespace {
 constexpr double kHandoffBatchFraction = 0.05;
 constexpr TimeMs kMinHandoffBatchMs = 1000;
 constexpr std::uint64_t kMinHandoffStepPositions = 1'000'000;
-// The log positions that a restarted node may have to read for one segment.
-constexpr std::uint64_t kMaxHotReplayPositions = 16'000'000;
-constexpr std::uint64_t kMaxColdReplayPositions = 128'000'000;
+// The log positions that a restarted node may have to read for one segment, before staggering.
+constexpr std::uint64_t kHotReplayPositions = 16'000'000;
+constexpr std::uint64_t kColdReplayPositions = 128'000'000;
 constexpr std::uint64_t kMinPurgedRows = 1000;
 constexpr double kMaxMaskedFraction = 0.2;
-// A second cold segment is merged once it has this fraction of the first one's rows.
+// A second cold segment is merged once it has this fraction of the first one's rows, before
+// staggering.
 constexpr double kMergeFraction = 0.125;
 
 pb::Job& add_job(const ClusterView& view, pb::JobKind kind, pb::Manifest& manifest) {
@@ -29,13 +33,42 @@ pb::Job& add_job(const ClusterView& view, pb::JobKind kind, pb::Manifest& manife
   return job;
 }
 
+// Scales a threshold by a factor in [0.5, 1.5) that is fixed for the partition. All partitions grow
+// and age at the same rate, so their rewrites would otherwise fall due together.
+double stagger_threshold(double threshold, const pb::Partition& partition) {
+  constexpr std::uint64_t kStepCount = 1024;
+  return threshold *
+         (0.5 + static_cast<double>(mix_bits(partition.id()) % kStepCount) / kStepCount);
+}
+
+std::uint64_t count_hot_rows(const ClusterView& view, const pb::Manifest& manifest) {
+  std::uint64_t row_count = 0;
+  for (const auto& partition : manifest.hot().partitions()) {
+    row_count += view.nodes.get_usage(partition).row_count;
+  }
+  return row_count;
+}
+
+bool has_handed_off_rows(const pb::Manifest& manifest, const pb::Partition& partition) {
+  return partition.segments(0).after_position() < manifest.watermark();
+}
+
+// The rows in hot memory, handed-off ones included, beyond the capacity less the headroom.
+std::uint64_t count_excess_hot_rows(const ClusterView& view, const pb::Manifest& manifest) {
+  const std::uint64_t threshold_rows =
+      manifest.hot_capacity_rows() - get_hot_headroom_rows(manifest);
+  return std::max(count_hot_rows(view, manifest), threshold_rows) - threshold_rows;
+}
+
 bool needs_snapshot(const ClusterView& view, const pb::Manifest& manifest,
-                    const pb::Segment& snapshot, std::uint64_t row_count) {
+                    const pb::Partition& partition, std::uint64_t row_count) {
+  const pb::Segment& snapshot = partition.segments(0);
   // upload_limit counts every upload since the oldest snapshot, even if it is counted in a newer
   // snapshot too. The last condition keeps that error below the headroom.
-  return snapshot.after_position() < manifest.watermark() ||
+  return manifest::is_eviction_due(manifest, partition) ||
          row_count > snapshot.row_count() + view.settings.hot_max_replay_rows ||
-         view.log.position > snapshot.through_position() + kMaxHotReplayPositions ||
+         view.log.position >
+             snapshot.through_position() + stagger_threshold(kHotReplayPositions, partition) ||
          view.log.uploaded_image_count >
              snapshot.uploaded_image_count() + get_hot_headroom_rows(manifest) / 2;
 }
@@ -44,8 +77,8 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
                                           Tier tier, const pb::Partition& partition) {
   if (partition.segments().empty()) return std::nullopt;
   const PartitionUsage usage = view.nodes.get_usage(partition);
-  if (usage.row_count >
-      std::max(manifest.partition_max_rows(), 2 * partition.unsplittable_row_count())) {
+  if (usage.row_count > std::max(manifest::get_partition_max_rows(manifest, tier),
+                                 2 * partition.unsplittable_row_count())) {
     return pb::JOB_KIND_SPLIT;
   }
   if (partition.needs_rebuild() || view.nodes.has_corrupt_object(partition) ||
@@ -55,19 +88,25 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
   }
   const pb::Segment& first = partition.segments(0);
   if (tier == Tier::kHot) {
-    if (needs_snapshot(view, manifest, first, usage.row_count)) return pb::JOB_KIND_SNAPSHOT;
-  } else if (usage.row_count > first.row_count() * (1 + kMergeFraction)) {
+    if (needs_snapshot(view, manifest, partition, usage.row_count)) return pb::JOB_KIND_SNAPSHOT;
+  } else if (usage.row_count >
+                 first.row_count() * (1 + stagger_threshold(kMergeFraction, partition)) &&
+             usage.row_count <= get_build_limit_rows(view, manifest, tier)) {
     return pb::JOB_KIND_MERGE;
-  } else if (view.log.position > first.reflected_position() + kMaxColdReplayPositions) {
+  } else if (view.log.position >
+             first.reflected_position() + stagger_threshold(kColdReplayPositions, partition)) {
     return pb::JOB_KIND_REBUILD;
   }
   return std::nullopt;
 }
 
 void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) {
+  const bool is_memory_short = tier == Tier::kHot && count_excess_hot_rows(view, manifest) > 0;
   for (auto& partition : *manifest::get_mutable_layout(manifest, tier).mutable_partitions()) {
     if (manifest::find_partition_job(manifest, partition.id()) != nullptr) continue;
-    const std::optional<pb::JobKind> kind = select_rewrite(view, manifest, tier, partition);
+    std::optional<pb::JobKind> kind = select_rewrite(view, manifest, tier, partition);
+    if (!kind && is_memory_short && has_handed_off_rows(manifest, partition))
+      kind = pb::JOB_KIND_SNAPSHOT;
     if (!kind) continue;
     partition.set_needs_rebuild(false);
     pb::Job& job = add_job(view, *kind, manifest);
@@ -87,21 +126,38 @@ void request_handoff_by_age(const ClusterView& view, pb::Manifest& manifest) {
 }
 
 void request_handoff_by_memory(const ClusterView& view, pb::Manifest& manifest) {
-  std::uint64_t row_count = 0;
-  for (const auto& partition : manifest.hot().partitions()) {
-    // The previous handoff has not freed its memory yet.
-    if (partition.segments(0).after_position() < manifest.watermark()) return;
-    row_count += view.nodes.get_usage(partition).row_count;
+  const std::uint64_t excess_rows = count_excess_hot_rows(view, manifest);
+  // The previous handoff may not have freed its memory yet.
+  if (excess_rows == 0 ||
+      std::ranges::any_of(manifest.hot().partitions(), [&](const auto& partition) {
+        return has_handed_off_rows(manifest, partition);
+      })) {
+    return;
   }
-  const std::uint64_t headroom_rows = get_hot_headroom_rows(manifest);
-  const std::uint64_t threshold_rows = manifest.hot_capacity_rows() - headroom_rows;
-  if (row_count <= threshold_rows) return;
   // Assumes that rows are spread evenly over positions. If they are not, another handoff follows.
-  const double fraction = (row_count - threshold_rows + headroom_rows / 2.0) / row_count;
+  const double fraction =
+      (excess_rows + get_hot_headroom_rows(manifest) / 2.0) / count_hot_rows(view, manifest);
   const std::uint64_t position_count = (view.log.position - manifest.watermark()) * fraction;
   const LogPosition position =
       std::min(manifest.watermark() + position_count + 1, view.log.position);
   manifest::request_handoff_to_position(manifest, position, view.log.position).IgnoreError();
+}
+
+// A hot partition is one snapshot. If identical vectors keep it from being split and no builder can
+// hold it, only a handoff makes it smaller.
+void request_handoff_for_oversized_partition(const ClusterView& view, pb::Manifest& manifest) {
+  const std::uint64_t limit_rows = get_build_limit_rows(view, manifest, Tier::kHot);
+  if (std::ranges::none_of(manifest.jobs(), [&](const pb::Job& job) {
+        const pb::Task& task = job.tasks(0);
+        return task.build().is_hot() && task.has_exceeded_memory() &&
+               task.after_position() == manifest.watermark() &&
+               task.estimated_row_count() > limit_rows;
+      })) {
+    return;
+  }
+  manifest::request_handoff_to_position(
+      manifest, std::midpoint(view.log.position, manifest.watermark()), view.log.position)
+      .IgnoreError();
 }
 
 void start_handoff(const ClusterView& view, pb::Manifest& manifest) {
@@ -109,34 +165,41 @@ void start_handoff(const ClusterView& view, pb::Manifest& manifest) {
       *std::ranges::min_element(manifest.handoff_requests(), {}, &pb::HandoffRequest::max_position);
   // A large request advances in steps, between which cold partitions split, so that no build
   // exceeds a builder's memory.
-  const std::uint64_t step =
-      std::max(manifest.partition_max_rows() * manifest.cold().partitions_size() / 2,
-               kMinHandoffStepPositions);
+  const std::uint64_t step = std::max(manifest::get_partition_max_rows(manifest, Tier::kCold) *
+                                          manifest.cold().partitions_size() / 2,
+                                      kMinHandoffStepPositions);
   request.set_max_position(std::min(request.max_position(), manifest.watermark() + step));
-  const pb::Task task = manifest::make_shuffle_task(manifest, request);
-  *add_job(view, pb::JOB_KIND_HANDOFF, manifest).add_tasks() = task;
+  plan_shuffle(view, manifest, request, add_job(view, pb::JOB_KIND_HANDOFF, manifest));
 }
 
-bool is_cold_rewrite(const pb::Job& job) {
-  return job.partition_id() != 0 && !job.tasks(0).build().is_hot();
-}
-
-// A rewrite that cannot succeed must not block handoffs, and with them uploads.
-void cancel_failing_cold_rewrites(pb::Manifest& manifest) {
+// Removes the cold rewrites that a requested handoff should not wait for: those that keep failing,
+// and those that have not started. Of the latter it keeps splits, repairs and the oldest rewrite,
+// so that rewrites advance between continuous handoffs. The others start again afterwards.
+void defer_cold_rewrites(const ClusterView& view, pb::Manifest& manifest) {
   constexpr std::uint32_t kMaxFailureCount = 3;
+  bool has_older_rewrite = false;
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
     if (!is_cold_rewrite(job)) return false;
     const pb::Task& task = job.tasks(0);
-    if (task.has_result() || task.attempt_id() != 0 || task.failure_count() < kMaxFailureCount) {
+    pb::Partition& partition =
+        *manifest::find_by_id(*manifest.mutable_cold()->mutable_partitions(), job.partition_id());
+    const bool is_required = !std::exchange(has_older_rewrite, true) ||
+                             job.kind() == pb::JOB_KIND_SPLIT ||
+                             view.nodes.has_corrupt_object(partition);
+    if (task.has_result() || task.attempt_id() != 0 ||
+        (is_required && task.failure_count() < kMaxFailureCount)) {
       return false;
     }
-    manifest::find_by_id(*manifest.mutable_cold()->mutable_partitions(), job.partition_id())
-        ->set_needs_rebuild(true);
+    if (job.kind() != pb::JOB_KIND_MERGE) partition.set_needs_rebuild(true);
     return true;
   });
 }
 
 }  // namespace
+
+bool is_cold_rewrite(const pb::Job& job) {
+  return job.partition_id() != 0 && !job.tasks(0).build().is_hot();
+}
 
 void refresh_rewrite_task(const ClusterView& view, const pb::Manifest& manifest, pb::Job& job) {
   if (is_cold_rewrite(job)) return;
@@ -164,14 +227,15 @@ void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest&
   });
   // Requests fail only on a full queue or an uncommitted position, and neither applies here.
   if (manifest.handoff_requests().empty()) request_handoff_by_memory(view, manifest);
+  if (manifest.handoff_requests().empty()) request_handoff_for_oversized_partition(view, manifest);
   if (manifest.handoff_requests().empty()) request_handoff_by_age(view, manifest);
 
+  if (!manifest.handoff_requests().empty()) defer_cold_rewrites(view, manifest);
   // Handoffs and cold rewrites alternate, so neither starves the other.
   if (has_watermark_moved || manifest.handoff_requests().empty()) {
     start_rewrites(view, Tier::kCold, manifest);
   }
   if (manifest.handoff_requests().empty()) return;
-  cancel_failing_cold_rewrites(manifest);
   if (std::ranges::none_of(manifest.jobs(), is_cold_rewrite)) start_handoff(view, manifest);
 }
 

@@ -2,10 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <numeric>
-
+#include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/task_factory.h"
-#include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/handoff_shuffle.h"
 #include "roles/controller/planner/job_commit.h"
 
 namespace kestrel::planner {
@@ -16,7 +15,7 @@ constexpr std::uint64_t kMaxConcurrentSwapRows = 250'000;
 constexpr TimeMs kMinLoadTimeoutMs = 15'000;
 constexpr std::uint64_t kMinLoadedRowsPerMs = 25;
 
-Tier get_tier(const pb::Task& task) { return task.build().is_hot() ? Tier::kHot : Tier::kCold; }
+Tier get_tier(const pb::Task& task) { return manifest::get_tier(task.build()); }
 
 bool is_output(const pb::Task& task, const pb::Partition& partition) {
   return task.has_build() && manifest::find_by_id(task.result().partitions(), partition.id());
@@ -31,46 +30,21 @@ bool is_staged(const pb::Job& job, const pb::Task& task) {
 
 // Omits the committed segment that a handoff keeps. If that one is corrupt, it can be rebuilt only
 // after the handoff, so the handoff must not wait for it.
-pb::Partition select_new_segment(pb::Partition staged) {
-  staged.mutable_segments()->DeleteSubrange(0, staged.segments_size() - 1);
+pb::Partition select_new_segments(const pb::Manifest& manifest, pb::Partition staged) {
+  if (const auto* committed = manifest::find_by_id(manifest.cold().partitions(), staged.id())) {
+    manifest::erase_matching(*staged.mutable_segments(), [&](const pb::Segment& segment) {
+      return manifest::find_by_id(committed->segments(), segment.id()) != nullptr;
+    });
+  }
   return staged;
 }
 
-// Skewed rows can send one partition more than a builder can build. The handoff then shuffles half
-// of its range instead, and the queued request covers the rest.
-void shorten_oversized_handoff(const ClusterView& view, const pb::Manifest& manifest,
-                               pb::Job& job) {
-  if (job.kind() != pb::JOB_KIND_HANDOFF) return;
-  pb::Task& task = *job.mutable_tasks(0);
-  const std::uint64_t limit_rows =
-      std::max(get_build_limit_rows(view, manifest), manifest.partition_max_rows());
-  if (std::ranges::none_of(task.result().partitions(), [&](const pb::Partition& shuffled) {
-        return manifest::count_built_rows(shuffled) > limit_rows;
-      })) {
-    return;
-  }
-  task.mutable_shuffle()->mutable_request()->set_max_position(
-      std::midpoint(task.result().watermark(), task.after_position()));
-  task.clear_result();
-}
-
-void add_build_tasks(const pb::Manifest& manifest, pb::Job& job) {
-  if (job.import_plan().are_files_written() && job.tasks().empty()) {
-    // Hot snapshots come last, so that they have the fewest live uploads to replay.
-    for (const Tier tier : {Tier::kCold, Tier::kHot}) {
-      for (const auto& partition : manifest::get_staged_layout(job, tier).partitions()) {
-        *job.add_tasks() = manifest::make_import_task(manifest, job, tier, partition.id());
-      }
+void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
+  // Hot snapshots come last, so that they have the fewest live uploads to replay.
+  for (const Tier tier : {Tier::kCold, Tier::kHot}) {
+    for (const auto& partition : manifest::get_staged_layout(job, tier).partitions()) {
+      *job.add_tasks() = manifest::make_import_task(manifest, job, tier, partition.id());
     }
-  }
-  if (job.kind() == pb::JOB_KIND_HANDOFF && job.tasks(0).has_result()) {
-    pb::TaskResult& shuffle = *job.mutable_tasks(0)->mutable_result();
-    for (const auto& shuffled : shuffle.partitions()) {
-      *job.add_tasks() = manifest::make_handoff_build_task(
-          *manifest::find_by_id(manifest.cold().partitions(), shuffled.id()), shuffled.segments(0));
-    }
-    shuffle.clear_partitions();
-    job.mutable_tasks(0)->clear_row_sets();
   }
 }
 
@@ -134,18 +108,19 @@ void stage_output(const ClusterView& view, const pb::Manifest& manifest, pb::Job
     manifest::erase_matching(*partition.mutable_segments(), [&](const pb::Segment& segment) {
       return segment.through_position() > task.after_position();
     });
-    *partition.add_segments() = output.segments(0);
+    partition.mutable_segments()->MergeFrom(output.segments());
   } else {
     stage_rewrite(view, manifest, task, staged);
   }
 }
 
 // Runs a task again if a node found its output corrupt.
-void discard_corrupt_output(const ClusterView& view, pb::Job& job, pb::Task& task) {
+void discard_corrupt_output(const ClusterView& view, const pb::Manifest& manifest, pb::Job& job,
+                            pb::Task& task) {
   pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, get_tier(task));
   if (std::ranges::none_of(staged.partitions(), [&](const pb::Partition& partition) {
         return is_output(task, partition) &&
-               view.nodes.has_corrupt_object(select_new_segment(partition));
+               view.nodes.has_corrupt_object(select_new_segments(manifest, partition));
       })) {
     return;
   }
@@ -178,16 +153,18 @@ bool is_blocking_eviction(const ClusterView& view, const pb::Manifest& manifest,
 
 }  // namespace
 
-bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Job& job) {
-  if (job.tasks().empty() || !std::ranges::all_of(job.tasks(), [&](const pb::Task& task) {
-        return task.has_shuffle() ? task.has_result() : is_staged(job, task);
+bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Manifest& manifest,
+                                    const pb::Job& job) {
+  if (manifest::get_job_phase(job) != manifest::JobPhase::kLoading ||
+      !std::ranges::all_of(job.tasks(), [&](const pb::Task& task) {
+        return task.has_shuffle() || is_staged(job, task);
       })) {
     return false;
   }
   bool is_any_replica_loading = false;
   std::uint64_t row_count = 0;
   for (const pb::Partition* partition : manifest::list_staged_partitions(job)) {
-    const pb::Partition output = select_new_segment(*partition);
+    const pb::Partition output = select_new_segments(manifest, *partition);
     bool is_available = false;
     for (const auto& name : output.replicas()) {
       const bool is_ready = view.nodes.is_partition_ready(name, output);
@@ -213,17 +190,20 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
   for (const std::uint64_t job_id : job_ids) {
     pb::Job* job = manifest::find_by_id(*manifest.mutable_jobs(), job_id);
     if (job == nullptr) continue;
-    shorten_oversized_handoff(view, manifest, *job);
-    add_build_tasks(manifest, *job);
+    const manifest::JobPhase phase = manifest::get_job_phase(*job);
+    if (phase == manifest::JobPhase::kShuffling) advance_shuffle(view, manifest, *job);
+    if (phase == manifest::JobPhase::kWritingFiles && job->import_plan().are_files_written()) {
+      add_import_tasks(manifest, *job);
+    }
     for (pb::Task& task : *job->mutable_tasks()) {
       if (!task.has_build() || !task.has_result()) continue;
       if (is_staged(*job, task)) {
-        discard_corrupt_output(view, *job, task);
+        discard_corrupt_output(view, manifest, *job, task);
       } else {
         stage_output(view, manifest, *job, task);
       }
     }
-    if (is_ready_to_commit(view, *job)) commit_job(job_id, manifest);
+    if (is_ready_to_commit(view, manifest, *job)) commit_job(job_id, manifest);
   }
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
     return is_blocking_eviction(view, manifest, job);

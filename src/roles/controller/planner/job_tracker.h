@@ -1,4 +1,4 @@
-// Moves jobs from built to staged to committed. Not thread-safe.
+// Moves jobs through the phases of cluster/manifest/job_phase.h. Not thread-safe.
 //
 // A job commits only when every staged partition is ready on at least one replica. It waits for the
 // other responsive replicas for a bounded time.
@@ -15,7 +15,8 @@ class JobTracker {
   void advance_jobs(const ClusterView& view, pb::Manifest& manifest);
 
  private:
-  bool is_ready_to_commit(const ClusterView& view, const pb::Job& job);
+  bool is_ready_to_commit(const ClusterView& view, const pb::Manifest& manifest,
+                          const pb::Job& job);
 
   // For each job, the observed time since which every staged partition has had a ready replica.
   std::map<std::uint64_t, TimeMs> available_times_ms_;

@@ -54,7 +54,7 @@ class LayoutPlacer {
                        : manifest::estimate_imported_partition_rows(*import_job, tier));
       weights_.push_back(weight);
       total_rows_ += weight * get_target_count(partition);
-      for (Host* host : list_holders(partition)) {
+      for (Host* host : list_replica_hosts(partition)) {
         host->load_rows += weight;
         host->pending_count += contains_name(partition.pending_replicas(), host->status->name());
       }
@@ -103,7 +103,7 @@ class LayoutPlacer {
   }
 
   // The hosts that have the partition, or are loading it, and will keep it.
-  std::vector<Host*> list_holders(const pb::Partition& partition) {
+  std::vector<Host*> list_replica_hosts(const pb::Partition& partition) {
     std::vector<Host*> holders;
     for (const auto* names : {&partition.replicas(), &partition.pending_replicas()}) {
       for (const std::string& name : *names) {
@@ -139,7 +139,7 @@ class LayoutPlacer {
         view_.is_node_stalled(node.name())) {
       return false;
     }
-    const std::vector<Host*> holders = list_holders(partitions_[index]);
+    const std::vector<Host*> holders = list_replica_hosts(partitions_[index]);
     for (const Host* holder : holders) {
       if (holder != replaced && holder->status->machine() == node.machine()) return false;
     }
@@ -194,7 +194,7 @@ class LayoutPlacer {
     for (int index = 0; index < partitions_.size(); ++index) {
       if (!is_movable(partitions_[index])) continue;
       const double margin_rows = weights_[index] * (1 + kMoveHysteresis);
-      for (Host* source : list_holders(partitions_[index])) {
+      for (Host* source : list_replica_hosts(partitions_[index])) {
         for (auto& [name, target] : hosts_) {
           if (target.pending_count >= kMaxRebalanceLoadsPerNode ||
               target.get_utilization(margin_rows) >= source->get_utilization() ||
@@ -231,7 +231,7 @@ class LayoutPlacer {
   }
 
   void remove_surplus_replicas(pb::Partition& partition) {
-    std::vector<Host*> ready_hosts = list_holders(partition);
+    std::vector<Host*> ready_hosts = list_replica_hosts(partition);
     std::erase_if(ready_hosts,
                   [&](const Host* host) { return !is_ready(partition, host->status->name()); });
     if (ready_hosts.size() < get_target_count(partition)) return;

@@ -100,7 +100,7 @@ TEST_F(PlannerTest, HandoffIsShortenedToFitTheBuilders) {
   start_with_rows(900'000);
   request_handoff(800'000);
   while (current.watermark() == 0 && now_ms < 100'000) run_for_seconds(0.5);
-  EXPECT_EQ(current.watermark(), 200'000);
+  EXPECT_EQ(current.watermark(), 400'000);
   run_for_seconds(100);
   EXPECT_EQ(current.watermark(), 800'000);
 }
@@ -201,7 +201,8 @@ TEST_F(PlannerTest, FailedTaskIsRetriedOnAnotherBuilder) {
   const pb::Task task = current.jobs(0).tasks(0);
   nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
   edit_manifest([&](auto& next) {
-    ASSERT_TRUE(manifest::fail_attempt(next, task.attempt_id(), "disk full").ok());
+    ASSERT_TRUE(
+        manifest::fail_attempt(next, task.attempt_id(), absl::InternalError("disk error")).ok());
   });
   run_for_seconds(2);
   EXPECT_NE(current.jobs(0).tasks(0).attempt_id(), 0);
@@ -246,6 +247,123 @@ TEST_F(PlannerTest, ColdRebuildThatCrashesItsBuilderBlocksNoHandoff) {
     run_for_seconds(10);
   }
   EXPECT_NE(manifest::find_job(current, pb::JOB_KIND_HANDOFF), nullptr);
+}
+
+class LargePlannerTest : public PlannerFixture {
+ protected:
+  // About 20 partitions of over 500,000 rows in each tier.
+  LargePlannerTest() {
+    settings.partition_max_rows = 1'000'000;
+    start_with_rows(30'000'000);
+    request_handoff(15'000'000);
+    run_for_seconds(300);
+    KESTREL_CHECK(manifest::count_pending_builds(current) == 0, "jobs={}", current.jobs_size());
+  }
+
+  void stall_builders(bool is_stalled) {
+    nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = is_stalled;
+  }
+};
+
+TEST_F(LargePlannerTest, ShuffleIsDividedAmongBuilders) {
+  stall_builders(true);
+  upload_rows(1000);
+  request_handoff(16'000'000);
+  run_for_seconds(1);
+  const auto& tasks = current.jobs(0).tasks();
+  ASSERT_EQ(tasks.size(), 2);
+  EXPECT_NE(tasks[0].builder(), tasks[1].builder());
+  EXPECT_EQ(tasks[0].row_sets_size() + tasks[1].row_sets_size(), current.hot().partitions_size());
+  stall_builders(false);
+  run_for_seconds(30);
+  EXPECT_EQ(current.watermark(), 16'000'000);
+}
+
+TEST_F(LargePlannerTest, FailingDividedShuffleIsRepeatedAsOneTask) {
+  stall_builders(true);
+  request_handoff(16'000'000);
+  for (int failure_count = 0; failure_count < 2; ++failure_count) {
+    run_for_seconds(1);
+    ASSERT_EQ(current.jobs(0).tasks_size(), 2);
+    edit_manifest([&](pb::Manifest& next) {
+      const std::uint64_t attempt_id = next.jobs(0).tasks(1).attempt_id();
+      ASSERT_TRUE(manifest::fail_attempt(next, attempt_id, absl::DataLossError("")).ok());
+    });
+  }
+  run_for_seconds(1);
+  ASSERT_EQ(current.jobs(0).tasks_size(), 1);
+  EXPECT_FALSE(current.jobs(0).tasks(0).shuffle().skips_log());
+}
+
+TEST_F(LargePlannerTest, SmallHandoffRewritesNoHotPartitionUntilMemoryIsShort) {
+  request_handoff(15'100'000);
+  run_for_seconds(60);
+  EXPECT_EQ(current.watermark(), 15'100'000);
+  EXPECT_EQ(manifest::count_pending_builds(current), 0);
+  std::uint64_t row_count = 0;
+  for (const auto& partition : current.hot().partitions()) {
+    EXPECT_EQ(partition.segments(0).after_position(), 15'000'000);
+    row_count += manifest::count_built_rows(partition);
+  }
+  settings.hot_capacity_rows = (row_count - 10'000) / 4 * 5;
+  planners.clear();
+  run_for_seconds(100);
+  EXPECT_EQ(current.watermark(), 15'100'000);
+  for (const auto& partition : current.hot().partitions()) {
+    EXPECT_EQ(partition.segments(0).after_position(), 15'100'000);
+  }
+}
+
+TEST_F(LargePlannerTest, HandoffDoesNotWaitForQueuedRebuilds) {
+  const std::uint64_t last_id = current.last_id();
+  const auto count_rebuilt = [&] {
+    return std::ranges::count_if(current.cold().partitions(), [&](const pb::Partition& partition) {
+      return partition.segments(0).id() > last_id;
+    });
+  };
+  edit_manifest(manifest::request_rebuild);
+  run_for_seconds(0.5);
+  request_handoff(15'001'000);
+  while (current.watermark() == 15'000'000 && now_ms < 1'000'000) run_for_seconds(0.5);
+  EXPECT_EQ(count_rebuilt(), 1);
+  run_for_seconds(300);
+  EXPECT_EQ(count_rebuilt(), current.cold().partitions_size());
+}
+
+TEST_F(LargePlannerTest, ColdRewritesFallDueAtDifferentPositions) {
+  stall_builders(true);
+  std::set<std::size_t> job_counts;
+  for (int step = 0; step < 20; ++step) {
+    log.position += 10'000'000;
+    run_for_seconds(1);
+    job_counts.insert(current.jobs_size());
+  }
+  EXPECT_GT(job_counts.size(), 10);
+  EXPECT_EQ(*job_counts.rbegin(), manifest::list_partitions(current).size());
+}
+
+TEST_F(PlannerTest, SmallHotNodesDoNotLimitColdPartitions) {
+  settings.partition_max_rows = 16'000'000;
+  nodes["hot-0"].status.set_memory_capacity_bytes(1 << 30);
+  run_for_seconds(1);
+  EXPECT_LT(manifest::get_partition_max_rows(current, Tier::kHot), 2'000'000);
+  EXPECT_EQ(manifest::get_partition_max_rows(current, Tier::kCold), 16'000'000);
+}
+
+TEST_F(PlannerTest, HotPartitionThatNoBuilderCanHoldIsHandedOff) {
+  for (const char* name : {"builder-0", "builder-1"}) {
+    nodes[name].status.set_memory_capacity_bytes(64 << 20);
+    nodes[name].is_stalled = true;
+  }
+  start_with_rows(500'000);
+  ASSERT_TRUE(current.handoff_requests().empty());
+  edit_manifest([&](pb::Manifest& next) {
+    const std::uint64_t attempt_id = next.jobs(0).tasks(0).attempt_id();
+    ASSERT_TRUE(manifest::fail_attempt(next, attempt_id, absl::ResourceExhaustedError("")).ok());
+  });
+  run_for_seconds(1);
+  ASSERT_EQ(current.handoff_requests_size(), 1);
+  EXPECT_NEAR(current.handoff_requests(0).max_position(), 250'000, 10);
 }
 
 TEST_F(PlannerTest, SmallHotTierMakesRoomForTheLargestUpload) {

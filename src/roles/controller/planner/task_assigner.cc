@@ -1,7 +1,6 @@
 #include "roles/controller/planner/task_assigner.h"
 
 #include "cluster/manifest/tasks.h"
-#include "index/common/row_costs.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/job_policy.h"
 
@@ -25,7 +24,7 @@ struct BuilderQueue {
     ++task_count;
     row_count += task.estimated_row_count();
   }
-  bool has_room_for(const pb::Task& task) const {
+  bool has_capacity_for(const pb::Task& task) const {
     return task_count < kMaxLargeTaskCount ||
            (task_count < kMaxSmallTaskCount &&
             row_count + task.estimated_row_count() <= kMaxSmallTaskRows);
@@ -49,11 +48,10 @@ BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
   for (const auto& [name, queue] : queues) {
     largest_memory_bytes = std::max(largest_memory_bytes, queue.status->memory_capacity_bytes());
   }
-  // A shuffle streams its rows. A split builds its children one at a time, so it may fit the
-  // largest builder even if the whole partition does not.
-  const std::uint64_t required_bytes = std::min(
-      task.has_build() ? task.estimated_row_count() * index::kBuildBytesPerRow[Tier::kHot] : 0,
-      largest_memory_bytes);
+  // A split builds its children one at a time, so it may fit the largest builder even if the whole
+  // partition does not.
+  const std::uint64_t required_bytes =
+      std::min(get_required_builder_bytes(task), largest_memory_bytes);
   std::vector<BuilderQueue*> candidates;
   for (auto& [name, queue] : queues) {
     if (queue.status->memory_capacity_bytes() >= required_bytes) candidates.push_back(&queue);
@@ -65,7 +63,7 @@ BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
         candidates, [&](const auto* queue) { return queue->status->name() > task.builder(); });
     candidates = {next == candidates.end() ? candidates.front() : *next};
   }
-  std::erase_if(candidates, [&](const auto* queue) { return !queue->has_room_for(task); });
+  std::erase_if(candidates, [&](const auto* queue) { return !queue->has_capacity_for(task); });
   if (candidates.empty()) return nullptr;
   return *std::ranges::min_element(candidates, {}, [](const BuilderQueue* queue) {
     return std::pair(queue->row_count, queue->task_count);
@@ -78,8 +76,22 @@ void start_attempt(const pb::NodeStatus& builder, pb::Task& task, pb::Manifest& 
   task.set_builder_incarnation(builder.incarnation());
   if (!task.has_build()) return;
   pb::BuildSpec& spec = *task.mutable_build();
-  spec.set_first_segment_id(manifest::allocate_ids(manifest, std::max(spec.max_child_count(), 1U)));
+  spec.set_first_segment_id(
+      manifest::allocate_ids(manifest, manifest::get_max_segment_count(spec)));
   spec.set_first_child_id(manifest::allocate_ids(manifest, spec.max_child_count()));
+}
+
+// A requested handoff, and the cold rewrites that it waits for, precede the queued hot snapshots,
+// which then also evict its rows. Otherwise the oldest job is first.
+std::vector<pb::Job*> list_jobs_by_priority(pb::Manifest& manifest) {
+  std::vector<pb::Job*> jobs;
+  for (pb::Job& job : *manifest.mutable_jobs()) jobs.push_back(&job);
+  if (!manifest.handoff_requests().empty() && !manifest.has_pending_import()) {
+    std::ranges::stable_partition(jobs, [](const pb::Job* job) {
+      return job->kind() == pb::JOB_KIND_HANDOFF || is_cold_rewrite(*job);
+    });
+  }
+  return jobs;
 }
 
 }  // namespace
@@ -107,7 +119,9 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
       if (task.attempt_id() == 0) continue;
       if (has_builder_restarted(view, task)) {
         // The task may be the cause, for example by exhausting the builder's memory.
-        manifest::fail_attempt(manifest, task.attempt_id(), "the builder restarted").IgnoreError();
+        manifest::fail_attempt(manifest, task.attempt_id(),
+                               absl::AbortedError("the builder restarted"))
+            .IgnoreError();
       } else if (!queues.empty() && is_builder_silent(view, task)) {
         task.clear_attempt_id();
       } else if (const auto queue = queues.find(task.builder()); queue != queues.end()) {
@@ -115,7 +129,8 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
       }
     }
   }
-  for (pb::Job& job : *manifest.mutable_jobs()) {
+  for (pb::Job* next_job : list_jobs_by_priority(manifest)) {
+    pb::Job& job = *next_job;
     for (int index = 0; index < job.tasks_size(); ++index) {
       pb::Task& task = *job.mutable_tasks(index);
       if (task.attempt_id() != 0 || task.has_result() || is_backing_off(view, job, index)) continue;

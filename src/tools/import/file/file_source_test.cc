@@ -303,6 +303,8 @@ TEST_F(FileSourceTest, JsonErrorsNameFileRowAndField) {
            {"product_id", "image_id", "row 1: image_id: appears twice"},
            {"\"uploaded_at\": 1700000001, ", "", "row 2: uploaded_at: present"},
            {"}\n{", "}{", "row 1: expected one complete JSON object"},
+           {"{", "[{", "row 1: starts with \"[{"},
+           {"}\n", "},\n", "row 1: ends with a comma"},
            {"0]}", "0", "row 1: expected one complete JSON object"},
        }) {
     EXPECT_THAT(

@@ -24,6 +24,15 @@ class ObjectParser {
 
   // The result is valid until the next call.
   Result<RawRow> parse_line(std::string_view line) {
+    if (!line.starts_with('{')) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "starts with {}; expected one JSON object on each line, without an "
+                        "enclosing array or comments",
+                        quote_text(line));
+    }
+    if (line.ends_with(',')) {
+      return absl::InvalidArgumentError("ends with a comma; expected one complete JSON object");
+    }
     padded_line_.reserve(line.size() + simdjson::SIMDJSON_PADDING);
     padded_line_ = line;
     ondemand::document document;
