@@ -139,6 +139,16 @@ def test_merchants_without_a_mode_stop_the_import_and_later_deletes_hold(cluster
     assert_found(gateway, IMAGES[::251])
 
 
+def test_delete_after_an_attempt_that_could_not_open_its_file_holds(cluster, tmp_path):
+    command = ("import", "--jsonl", tmp_path / "images.jsonl", "--merchant-mode=public")
+    with pytest.raises(RuntimeError, match="No such file"):
+        cluster.run_cli(*command)
+    cluster.gateway.delete_images([3])
+    write_json_lines(tmp_path / "images.jsonl", IMAGES[:10])
+    cluster.run_cli(*command)
+    assert cluster.gateway.count_images(cluster.gateway.delete_images([10**9])) == (5, 4)
+
+
 def test_pipe_is_read_like_a_file(tmp_path):
     path = write_json_lines(tmp_path / "images.jsonl", IMAGES)
     command = [KESTREL_BINARY, "import", "--dry-run", "--jsonl", "/dev/stdin"]

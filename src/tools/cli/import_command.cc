@@ -41,7 +41,7 @@ Result<std::unique_ptr<bulk_import::RowSource>> open_source(const ImportArgument
 }
 
 Status run_import(const ImportArguments& arguments) {
-  ASSIGN_OR_RETURN(bulk_import::ImportOptions options, parse_options(arguments));
+  ASSIGN_OR_RETURN(const bulk_import::ImportOptions options, parse_options(arguments));
   if (arguments.is_dry_run) {
     ASSIGN_OR_RETURN(const auto source, open_source(arguments));
     return source->get_fingerprint() ? Status() : bulk_import::check_rows(*source, options);
@@ -49,7 +49,7 @@ Status run_import(const ImportArguments& arguments) {
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
-  ASSIGN_OR_RETURN(options.start_position, bulk_import::get_start_position(context));
+  if (!arguments.sends_uploads) RETURN_IF_ERROR(bulk_import::record_import_start(context));
   ASSIGN_OR_RETURN(const auto source, open_source(arguments));
   return arguments.sends_uploads ? bulk_import::import_as_uploads(context, *source, options)
                                  : bulk_import::import_rows(context, *source, options);

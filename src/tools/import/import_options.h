@@ -3,8 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/types.h"
-
 namespace kestrel::bulk_import {
 
 struct ImportOptions {
@@ -15,8 +13,6 @@ struct ImportOptions {
   // 0 derives the count from the partition size limit.
   std::uint64_t hot_partition_count = 0;
   std::uint64_t cold_partition_count = 0;
-  // The commit position before the source was opened. Later deletes mask imported rows.
-  LogPosition start_position = 0;
 
   // The next two bound memory, and must be equal in all shards. A task holds up to three copies of
   // its 32-byte keys, or of one batch of 176-byte rows.

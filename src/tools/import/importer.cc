@@ -44,6 +44,24 @@ const pb::Job* find_import_job(const pb::Manifest& manifest) {
   return manifest::find_job(manifest, pb::JOB_KIND_IMPORT);
 }
 
+bool are_files_written(const pb::Manifest& manifest) {
+  const pb::Job* job = find_import_job(manifest);
+  return manifest.imported_through_position() > 0 ||
+         (job != nullptr && job->import_plan().are_files_written());
+}
+
+bool has_hot_capacity(const pb::Manifest& manifest) { return manifest.hot_capacity_rows() > 0; }
+
+Result<pb::ManifestResponse> wait_for_manifest(log_client::LogClient& client,
+                                               bool (*is_ready)(const pb::Manifest&)) {
+  for (const Deadline deadline = make_deadline(kLogTimeout); Clock::now() < deadline;
+       std::this_thread::sleep_for(kPollInterval)) {
+    ASSIGN_OR_RETURN(pb::ManifestResponse state, client.get_manifest(make_deadline(kLogTimeout)));
+    if (is_ready(state.manifest())) return state;
+  }
+  return absl::UnavailableError("the cluster needs a running controller and hot node");
+}
+
 Status make_conflict_error(const pb::Job& job) {
   return make_error(StatusCode::kFailedPrecondition,
                     "another import is in progress ({}); resume it with the same files and "
@@ -62,7 +80,8 @@ class Importer {
         read_records_(std::bind_front(&log_client::LogClient::read_records, &client_)) {}
 
   Status run_import() {
-    ASSIGN_OR_RETURN(const pb::ManifestResponse state, wait_for_first_manifest());
+    ASSIGN_OR_RETURN(const pb::ManifestResponse state,
+                     wait_for_manifest(client_, has_hot_capacity));
     RETURN_IF_ERROR(restart_unprepared_job(state.manifest()));
     ASSIGN_OR_RETURN(const pb::Manifest manifest, update_manifest([&](pb::Manifest& next) {
                        return join_preparation(state.log_time_ms(), next);
@@ -90,12 +109,6 @@ class Importer {
     return fingerprint_;
   }
 
-  static bool are_files_written(const pb::Manifest& manifest) {
-    const pb::Job* job = find_import_job(manifest);
-    return manifest.imported_through_position() > 0 ||
-           (job != nullptr && job->import_plan().are_files_written());
-  }
-
   Status check_preparation(const pb::Manifest& manifest) const {
     if (manifest.import_preparation().id() == preparation_.id()) return {};
     return absl::AbortedError(
@@ -109,15 +122,6 @@ class Importer {
     RETURN_IF_ERROR(check_preparation(state.manifest()));
     if (are_files_written(state.manifest())) return absl::CancelledError("the files are written");
     return state;
-  }
-
-  Result<pb::ManifestResponse> wait_for_first_manifest() {
-    for (const Deadline deadline = make_deadline(kLogTimeout); Clock::now() < deadline;
-         std::this_thread::sleep_for(kPollInterval)) {
-      ASSIGN_OR_RETURN(pb::ManifestResponse state, get_manifest());
-      if (state.manifest().hot_capacity_rows() > 0) return state;
-    }
-    return absl::UnavailableError("the cluster needs a running controller and hot node");
   }
 
   // A job of release 0.1.0 has no preparation. The cluster finishes it if its files are written.
@@ -142,12 +146,7 @@ class Importer {
       return is_same_input || !manifest.has_import_preparation() ? Status()
                                                                  : make_conflict_error(*job);
     }
-    if (manifest.imported_through_position() > 0) return {};
-    if (!manifest.has_import_start_position() ||
-        options_.start_position < manifest.import_start_position()) {
-      manifest.set_import_start_position(options_.start_position);
-    }
-    if (is_same_input) return {};
+    if (is_same_input || manifest.imported_through_position() > 0) return {};
     pb::ImportPreparation& preparation = *manifest.mutable_import_preparation();
     preparation.set_id(manifest::allocate_ids(manifest));
     preparation.set_input_signature(source_.get_signature());
@@ -305,10 +304,22 @@ class Importer {
 
 }  // namespace
 
-Result<LogPosition> get_start_position(const config::ClusterContext& cluster) {
+Status record_import_start(const config::ClusterContext& cluster) {
+  log_client::LogClient client(cluster);
   ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
-                   log_client::LogClient(cluster).confirm_commit(make_deadline(kLogTimeout)));
-  return confirmation.commit_position();
+                   client.confirm_commit(make_deadline(kLogTimeout)));
+  const auto exists = [](const pb::Manifest& manifest) { return manifest.version() > 0; };
+  RETURN_IF_ERROR(wait_for_manifest(client, exists).status());
+  const auto set_start = [position = confirmation.commit_position()](pb::ManifestUpdate& update) {
+    pb::Manifest& manifest = *update.mutable_manifest();
+    // Builds must agree on the position, so it is fixed once they can run.
+    if (!are_files_written(manifest) &&
+        (!manifest.has_import_start_position() || position < manifest.import_start_position())) {
+      manifest.set_import_start_position(position);
+    }
+    return Status();
+  };
+  return client.update_manifest(set_start, make_deadline(kLogTimeout)).status();
 }
 
 Status import_rows(const config::ClusterContext& cluster, const RowSource& source,

@@ -8,11 +8,13 @@
 
 namespace kestrel::bulk_import {
 
-// Returns the value for ImportOptions::start_position.
-Result<LogPosition> get_start_position(const config::ClusterContext& cluster);
+// Makes every later delete mask the rows of the cluster's bulk import, whether or not this attempt
+// succeeds. Precedes opening the source, which can fail or take long.
+Status record_import_start(const config::ClusterContext& cluster);
 
-// Starts, joins or resumes the bulk import of `source`, and returns once it is committed. Returns
-// kFailedPrecondition if the cluster has the bulk import of another source.
+// Requires record_import_start. Starts, joins or resumes the bulk import of `source`, and returns
+// once it is committed. Returns kFailedPrecondition if the cluster has the bulk import of another
+// source.
 Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options);
 
