@@ -6,6 +6,7 @@
 #include "dataset/ground_truth.h"
 #include "index/common/row_filter.h"
 #include "index/hot/hot_index.h"
+#include "index/hot/index_data.h"
 #include "index/hot/snapshot_builder.h"
 #include "index/simd/instruction_set.h"
 
@@ -19,6 +20,7 @@ struct Options {
   simd::InstructionSet instruction_set = simd::get_instruction_set();
   std::vector<float> efforts = {0.01F, 0.25F, 0.5F, 0.75F, 1, 1.25F, 1.5F, 2};
   std::uint32_t limit = 10;
+  bool is_exhaustive = false;
   std::size_t repeat_count = 3;
   double appended_share = 0;
   double visible_share = 1;
@@ -69,8 +71,14 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
     RETURN_IF_ERROR(
         append_and_link(rows.subspan(built_count), options.dataset.thread_count, *index));
   }
-  fmt::print("{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}}}\n", load_time.count(),
-             static_cast<double>(index->get_usage().memory_bytes) / rows.size());
+  const IndexData& data = index->get_data();
+
+  fmt::print(
+      "{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}, \"nodes\": {}, "
+      "\"upper_nodes\": {}, \"margin\": {:.3f}, \"scanned_layer\": {}}}\n",
+      load_time.count(), static_cast<double>(index->get_usage().memory_bytes) / rows.size(),
+      data.graph.layers[0].nodes.size(), data.graph.layers[1].nodes.size(),
+      data.calibration.load().margin, data.calibration.load().scanned_layer);
   return index;
 }
 
@@ -90,6 +98,24 @@ Result<std::vector<ProductId>> delist_neighborhoods(const dataset::Dataset& data
   fmt::print("{{\"delist_core_us_per_product\": {:.2f}}}\n",
              (get_cpu_time_us() - start_us) / product_ids.size());
   return product_ids;
+}
+
+// Returns the recall of the queries without a match, and the share of all queries below 0.5.
+std::pair<double, double> compute_worst_recalls(const dataset::Dataset& data,
+                                                const dataset::SearchResults& expected,
+                                                const dataset::SearchResults& actual) {
+  constexpr std::size_t kQueriesPerUnmatched = 10;
+  dataset::SearchResults unmatched(expected.size());
+  dataset::SearchResults single(expected.size());
+  double low_count = 0;
+  for (std::size_t query = 0; query < expected.size(); ++query) {
+    if (query % kQueriesPerUnmatched == kQueriesPerUnmatched - 1)
+      unmatched[query] = expected[query];
+    single[query] = expected[query];
+    low_count += dataset::compute_recall(data, single, actual) < 0.5 ? 1 : 0;
+    single[query].clear();
+  }
+  return {dataset::compute_recall(data, unmatched, actual), low_count / expected.size()};
 }
 
 // Searches for every query in turn on one thread, and prints the median pass.
@@ -115,10 +141,13 @@ void measure_searches(const dataset::Dataset& data, const dataset::SearchResults
     pass_times_us.push_back((get_cpu_time_us() - start_us) / query_count);
   }
   std::ranges::sort(pass_times_us);
+
+  const auto [unmatched_recall, low_share] = compute_worst_recalls(data, expected, actual);
   fmt::print(
-      "{{\"effort\": {}, \"recall\": {:.4f}, \"cpu_us\": {:.2f}, \"slowest_pass_cpu_us\": {:.2f}, "
+      "{{\"effort\": {}, \"recall\": {:.4f}, \"unmatched_recall\": {:.3f}, "
+      "\"share_below_half\": {:.3f}, \"cpu_us\": {:.2f}, \"slowest_pass_cpu_us\": {:.2f}, "
       "\"distances\": {:.0f}, \"hops\": {:.1f}}}\n",
-      query.effort, dataset::compute_recall(data, expected, actual),
+      query.effort, dataset::compute_recall(data, expected, actual), unmatched_recall, low_share,
       pass_times_us[repeat_count / 2], pass_times_us.back(), distance_count / query_count,
       hop_count / query_count);
 }
@@ -129,17 +158,20 @@ Status run_benchmark(const Options& options) {
   ASSIGN_OR_RETURN(const auto index, create_index(data.rows, options));
   ASSIGN_OR_RETURN(const auto delisted_ids, delist_neighborhoods(data, options, *index));
   const dataset::SampledMerchantFilter visibility(options.visible_share);
-  index::SearchQuery query{
-      .limit = options.limit,
-      .visibility = &visibility,
-      .merchant_ids = options.merchant_ids,
-      .min_uploaded_at_ms = static_cast<TimeMs>(data.rows.size() * (1 - options.time_share))};
+  index::SearchQuery query{.limit = options.limit,
+                           .visibility = &visibility,
+                           .merchant_ids = options.merchant_ids,
+                           .is_exhaustive = options.is_exhaustive};
+  if (options.time_share < 1)
+    query.min_uploaded_at_ms = data.rows.size() * (1 - options.time_share);
+
   const dataset::SearchResults expected = dataset::search_exactly(
       data, options.dataset.thread_count, options.limit, [&](const ImageRow& row) {
         return row.uploaded_at_ms >= query.min_uploaded_at_ms &&
                index::passes_merchant_filters(query, row.merchant_id) &&
                !std::ranges::binary_search(delisted_ids, row.product_id);
       });
+
   for (const float effort : options.efforts) {
     query.effort = effort;
     measure_searches(data, expected, *index, query, options.repeat_count);
@@ -165,6 +197,7 @@ void add_options(CLI::App& app, Options& options) {
       ->transform(CLI::CheckedTransformer(instruction_sets));
   app.add_option("--efforts", options.efforts)->delimiter(',');
   app.add_option("--limit", options.limit)->check(CLI::PositiveNumber);
+  app.add_flag("--exhaustive", options.is_exhaustive);
   app.add_option("--repeats", options.repeat_count)->check(CLI::PositiveNumber);
   app.add_option("--appended-share", options.appended_share, "Rows that are inserted online")
       ->check(share);

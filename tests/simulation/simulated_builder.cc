@@ -2,6 +2,7 @@
 
 #include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
+#include "index/common/format_version.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -136,7 +137,11 @@ void SimulatedBuilder::write_outputs(const pb::Task& task, const pb::Segment& ra
     segment.set_row_count(sections[partition_id].size());
     if (task.has_build()) segment.set_id(segment_id);
     if (segment.row_count() == 0) continue;
-    if (task.has_build()) segment.mutable_index_file()->set_key(key);
+    if (task.has_build()) {
+      segment.mutable_index_file()->set_key(key);
+      segment.set_format_version(
+          index::kFormatVersion[task.build().is_hot() ? Tier::kHot : Tier::kCold]);
+    }
     pb::RowSet& row_set = *segment.add_row_sets();
     row_set.set_key_prefix(key);
     row_set.set_file_count(1);

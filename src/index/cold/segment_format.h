@@ -15,6 +15,7 @@
 #include "base/types.h"
 #include "index/cold/row_page.h"
 #include "index/cold/row_tags.h"
+#include "index/common/format_version.h"
 #include "index/simd/residual_codes.h"
 
 namespace kestrel::cold {
@@ -22,7 +23,7 @@ namespace kestrel::cold {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::array<char, 8> kSegmentMagic = {'K', 'S', 'T', 'R', 'C', 'O', 'L', 'D'};
-inline constexpr std::uint32_t kSegmentVersion = 2;
+inline constexpr std::uint32_t kSegmentVersion = index::kFormatVersion[Tier::kCold];
 
 // An edge is a 24-bit block index. The limit leaves room for padding rows.
 inline constexpr std::size_t kMaxImageCount = 64'000'000;

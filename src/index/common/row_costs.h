@@ -8,8 +8,9 @@
 
 namespace kestrel::index {
 
-// The memory of a loaded index.
-inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {276, 33};
+// The memory of a loaded index. A hot row takes 150 with four photos per product and 213 with one.
+// Random 64-bit IDs and categories add the rest.
+inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
 // The peak memory of a build, its input rows included.
 inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {820, 480};
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;

@@ -59,7 +59,7 @@ class RowStates {
   bool is_searchable(std::uint32_t row_index, LogPosition read_position) const {
     return (get_flags(row_index, read_position) & (kMasked | kDelisted)) == 0;
   }
-  void prefetch_row(std::uint32_t row_index) const {
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
     __builtin_prefetch(&words_[row_index / kRowsPerWord]);
   }
 

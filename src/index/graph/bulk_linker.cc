@@ -4,6 +4,7 @@
 #include "index/graph/graph_walk.h"
 #include "index/graph/neighbor_lists.h"
 #include "index/graph/online_linker.h"
+#include "index/graph/promotion.h"
 #include "index/graph/pruning.h"
 
 namespace kestrel::graph {
@@ -11,9 +12,12 @@ namespace {
 
 constexpr std::uint32_t kNeighborCount = 48;
 constexpr std::uint32_t kLeavesPerVector = 16;
-constexpr std::size_t kForwardDegree = 24;
+constexpr std::size_t kForwardDegree = 18;
 constexpr std::size_t kVerificationBeamWidth = 8;
 constexpr std::size_t kChunkSize = 256;
+constexpr std::uint32_t kPromotionPassCount = 32;
+constexpr std::uint32_t kListsPerPass = 8;
+constexpr std::size_t kMaxVerificationHopCount = 200;
 
 template <typename Body>
 void for_each_node(const Layer& layer, std::size_t thread_count, const Body& body) {
@@ -22,11 +26,7 @@ void for_each_node(const Layer& layer, std::size_t thread_count, const Body& bod
   });
 }
 
-void add_forward_edges(Layer& layer, std::size_t thread_count) {
-  const NeighborLists lists =
-      build_neighbor_lists(layer.vectors.get_span(), {.neighbor_count = kNeighborCount,
-                                                      .leaves_per_vector = kLeavesPerVector,
-                                                      .thread_count = thread_count});
+void add_forward_edges(Layer& layer, const NeighborLists& lists, std::size_t thread_count) {
   for_each_node(layer, thread_count, [&](std::uint32_t index) {
     std::vector<std::uint32_t> candidates(lists.counts[index]);
     std::ranges::transform(lists.get_neighbors(index), candidates.begin(), &Neighbor::index);
@@ -57,32 +57,58 @@ void add_reverse_edges(Layer& layer, std::size_t thread_count) {
     edges.erase(std::unique(edges.begin(), edges.end()), edges.end());
     if (edges.size() > kMaxDegree) edges = prune_edges(layer, index, edges, kMaxDegree);
     layer.set_edges(index, edges);
+    layer.update_edge_length(index);
   });
+}
+
+// A node that many lists hold covers many others, so it gets the first chance.
+void promote_nodes(SearchGraph& graph, std::size_t layer_index, const NeighborLists& lists) {
+  std::vector<std::uint32_t> list_counts(lists.counts.size());
+  for (std::uint32_t index = 0; index < list_counts.size(); ++index) {
+    for (const Neighbor& neighbor : lists.get_neighbors(index)) ++list_counts[neighbor.index];
+  }
+  std::vector<ScoredNode> neighbors;
+  for (std::uint32_t pass = kPromotionPassCount; pass-- > 0;) {
+    for (std::uint32_t index = 0; index < list_counts.size(); ++index) {
+      if (std::min(list_counts[index] / kListsPerPass, kPromotionPassCount - 1) != pass) continue;
+      neighbors.clear();
+      for (const Neighbor& neighbor : lists.get_neighbors(index)) {
+        neighbors.push_back({neighbor.index, 1 - neighbor.cosine});
+      }
+      promote_if_uncovered(graph, layer_index, index, neighbors);
+    }
+  }
 }
 
 bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::uint32_t index) {
   GraphWalk& walk = GraphWalk::get_thread_instance();
   walk.start_search(graph, layer_index,
                     simd::widen_to_query(graph.layers[layer_index].vectors[index]),
-                    kVerificationBeamWidth);
-  while (!walk.begin_round(0).empty() && !walk.is_visited(index)) walk.finish_round(0);
+                    kVerificationBeamWidth, {});
+  while (!walk.is_visited(index) && walk.get_hop_count() < kMaxVerificationHopCount &&
+         !walk.select_nodes().empty()) {
+    walk.prefetch_neighbors();
+    walk.score_neighbors();
+  }
   return walk.is_visited(index);
 }
 
 }  // namespace
 
 void link_all_nodes(SearchGraph& graph, std::size_t thread_count) {
-  for (std::size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
-    const Layer& lower = graph.layers[layer_index - 1];
-    for (std::size_t index = 0; index < lower.nodes.size(); index += kLayerRatio) {
-      graph.layers[layer_index].add_node(lower.vectors[index]);
-    }
+  for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
+    Layer& layer = graph.layers[layer_index];
+    const NeighborLists lists =
+        build_neighbor_lists(layer.vectors.get_span(), {.neighbor_count = kNeighborCount,
+                                                        .leaves_per_vector = kLeavesPerVector,
+                                                        .thread_count = thread_count});
+    add_forward_edges(layer, lists, thread_count);
+    add_reverse_edges(layer, thread_count);
+    promote_nodes(graph, layer_index, lists);
   }
   OnlineLinker linker(graph);
   for (std::size_t layer_index = kLayerCount; layer_index-- > 0;) {
     Layer& layer = graph.layers[layer_index];
-    add_forward_edges(layer, thread_count);
-    add_reverse_edges(layer, thread_count);
     layer.linked_count = layer.nodes.size();
     for_each_node(layer, thread_count, [&](std::uint32_t index) {
       if (is_found_by_search(graph, layer_index, index)) return;

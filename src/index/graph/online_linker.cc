@@ -3,16 +3,20 @@
 #include <algorithm>
 
 #include "index/graph/graph_walk.h"
+#include "index/graph/promotion.h"
 #include "index/graph/pruning.h"
 
 namespace kestrel::graph {
 namespace {
 
-constexpr std::size_t kBeamWidth = 64;
+constexpr std::size_t kBeamWidth = 56;
+// The margin takes the search to the node's own cluster, and the hop count bounds its cost.
+constexpr WalkLimits kLimits = {.margin = 0.15F};
+constexpr std::size_t kMaxHopCount = 200;
 // Pruning leaves free slots, so that most reverse edges are added without pruning.
-constexpr std::size_t kPrunedDegree = 26;
+constexpr std::size_t kPrunedDegree = kMaxDegree - 3;
 // Free slots retain the pruned edges whose targets would have fewer incoming edges than this.
-constexpr std::uint16_t kMinInDegree = 3;
+constexpr int kMinInDegree = 3;
 // The preceding unlinked nodes that a search also scores. Other threads are linking them.
 constexpr std::uint32_t kMaxConcurrentNodeCount = 64;
 
@@ -26,11 +30,10 @@ std::optional<std::vector<ScoredNode>> OnlineLinker::link_next_node() {
   const std::optional<std::uint32_t> index = take_pending_node(0);
   if (!index) return std::nullopt;
   std::vector<ScoredNode> expanded = link_node(0, *index);
-  mark_linked(0, *index);
+  mark_linked(0, *index, expanded);
   for (std::size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
     while (const std::optional<std::uint32_t> upper_index = take_pending_node(layer_index)) {
-      link_node(layer_index, *upper_index);
-      mark_linked(layer_index, *upper_index);
+      mark_linked(layer_index, *upper_index, link_node(layer_index, *upper_index));
     }
   }
   return expanded;
@@ -52,17 +55,14 @@ std::optional<std::uint32_t> OnlineLinker::take_pending_node(std::size_t layer_i
 }
 
 // A node enters the layer above only once it is linked, so a descent never ends without edges.
-void OnlineLinker::mark_linked(std::size_t layer_index, std::uint32_t index) {
+void OnlineLinker::mark_linked(std::size_t layer_index, std::uint32_t index,
+                               std::span<const ScoredNode> neighbors) {
   const std::lock_guard lock(progress_mutex_);
   Layer& layer = graph_.layers[layer_index];
   std::deque<bool>& flags = completion_flags_[layer_index];
   flags[index - layer.linked_count] = true;
-  for (; !flags.empty() && flags.front(); flags.pop_front()) {
-    const std::uint32_t linked_index = layer.linked_count++;
-    if (linked_index % kLayerRatio == 0 && layer_index + 1 < kLayerCount) {
-      graph_.layers[layer_index + 1].add_node(layer.vectors[linked_index]);
-    }
-  }
+  for (; !flags.empty() && flags.front(); flags.pop_front()) ++layer.linked_count;
+  promote_if_uncovered(graph_, layer_index, index, neighbors);
 }
 
 std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::uint32_t index) {
@@ -70,18 +70,24 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
   const std::uint32_t first_concurrent_index = std::clamp(
       layer.linked_count.load(), index - std::min(index, kMaxConcurrentNodeCount), index);
   GraphWalk& walk = GraphWalk::get_thread_instance();
-  walk.start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth);
-  walk.run_beam_search();
-  walk.add_entry_points(first_concurrent_index, index, 1, 0);
-  walk.run_beam_search();
+  walk.start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth,
+                    kLimits);
+  walk.run_rounds(walk.get_hop_count() + kMaxHopCount);
+  walk.scan_nodes(first_concurrent_index, index);
+  walk.run_rounds(walk.get_hop_count() + kBeamWidth);
 
-  const std::span<const ScoredNode> expanded = walk.get_expanded_nodes();
-  std::vector<std::uint32_t> candidates(expanded.size());
-  std::ranges::transform(expanded, candidates.begin(), &ScoredNode::index);
+  std::vector<ScoredNode> neighbors;
+  std::vector<std::uint32_t> candidates;
+  for (const FrontierNode& node : walk.get_expanded_nodes()) {
+    if (node.index == index) continue;
+    neighbors.push_back({node.index, 1 - convert_to_cosine(node.distance)});
+    candidates.push_back(node.index);
+  }
+  std::sort(neighbors.begin(), neighbors.end());
   const std::vector<std::uint32_t> targets = prune_edges(layer, index, candidates, kPrunedDegree);
   add_edges(layer, index, targets);
   for (const std::uint32_t target : targets) add_edges(layer, target, {&index, 1});
-  return {expanded.begin(), expanded.end()};
+  return neighbors;
 }
 
 void OnlineLinker::add_edges(Layer& layer, std::uint32_t owner,
@@ -92,7 +98,12 @@ void OnlineLinker::add_edges(Layer& layer, std::uint32_t owner,
   for (const std::uint32_t target : targets) {
     if (!contains_index(candidates, target)) candidates.push_back(target);
   }
-  if (candidates.size() <= kMaxDegree) return layer.set_edges(owner, candidates);
+  if (candidates.size() <= kMaxDegree) {
+    layer.set_edges(owner, candidates);
+    // One more edge among many changes the mean too little to pay for the cache misses.
+    if (4 * candidates.size() > 5 * old_degree) layer.update_edge_length(owner);
+    return;
+  }
 
   std::vector<std::uint32_t> edges = prune_edges(layer, owner, candidates, kPrunedDegree);
   for (std::size_t rank = 0; rank < candidates.size() && edges.size() < kMaxDegree; ++rank) {
@@ -102,6 +113,7 @@ void OnlineLinker::add_edges(Layer& layer, std::uint32_t owner,
     if (remaining_in_degree < kMinInDegree) edges.push_back(candidates[rank]);
   }
   layer.set_edges(owner, edges);
+  layer.update_edge_length(owner);
 }
 
 }  // namespace kestrel::graph

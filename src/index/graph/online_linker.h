@@ -23,12 +23,13 @@ class OnlineLinker {
   std::size_t get_pending_count() const;
 
   // Gives a node, new or linked, edges to and from the nodes that a search for it finds. Returns
-  // the nodes that the search expanded.
+  // the other nodes that the search expanded, nearest first.
   std::vector<ScoredNode> link_node(std::size_t layer_index, std::uint32_t index);
 
  private:
   std::optional<std::uint32_t> take_pending_node(std::size_t layer_index);
-  void mark_linked(std::size_t layer_index, std::uint32_t index);
+  void mark_linked(std::size_t layer_index, std::uint32_t index,
+                   std::span<const ScoredNode> neighbors);
   // Adds edges from `owner` to `targets`, and prunes them if there are too many.
   void add_edges(Layer& layer, std::uint32_t owner, std::span<const std::uint32_t> targets);
 

@@ -1,17 +1,38 @@
 #include "index/graph/search_graph.h"
 
-#include <algorithm>
+#include <numeric>
 
 namespace kestrel::graph {
 
+LengthCode encode_length(float length) {
+  const int code = (std::bit_cast<std::int32_t>(length) >> 18) + 1 - (120 << 5);
+  return std::clamp(code, 1, 255);
+}
+
+void EdgeList::store_slots(const Slots& slots) {
+  std::array<std::uint64_t, kWordCount + 1> words{};
+  for (std::size_t slot = 0; slot < kMaxDegree; ++slot) {
+    const std::size_t word = slot * kIndexBits / 64;
+    const std::size_t shift = slot * kIndexBits % 64;
+    words[word] |= std::uint64_t{slots[slot]} << shift;
+    words[word + 1] |= std::uint64_t{slots[slot]} >> 1 >> (63 - shift);
+  }
+  for (std::size_t word = 0; word < kWordCount; ++word) {
+    words_[word].store(words[word], std::memory_order_relaxed);
+  }
+}
+
 std::uint32_t Layer::add_node(const simd::Int8Vector& vector, std::uint32_t payload,
-                              std::uint16_t payload_size) {
+                              LengthCode radius) {
   const std::uint32_t index = nodes.size();
   vectors.push_back(vector);
-  Node& node = nodes[index];
-  for (auto& edge : node.edges) edge.store(index, std::memory_order_relaxed);
-  node.payload.store(payload, std::memory_order_relaxed);
-  node.payload_size = payload_size;
+  EdgeList::Slots slots;
+  slots.fill(index);
+  edges[index].store_slots(slots);
+  edges.resize(index + 1);
+  nodes[index].payload.store(payload, std::memory_order_relaxed);
+  nodes[index].radius = radius;
+  if (radius > max_radius) max_radius = radius;
   nodes.resize(index + 1);
   return index;
 }
@@ -19,33 +40,44 @@ std::uint32_t Layer::add_node(const simd::Int8Vector& vector, std::uint32_t payl
 std::vector<std::uint32_t> Layer::get_edges(std::uint32_t index) const {
   std::vector<std::uint32_t> targets;
   targets.reserve(kMaxDegree + 1);
-  for (const auto& edge : nodes[index].edges) {
-    const std::uint32_t target = edge.load(std::memory_order_acquire);
+  for (const std::uint32_t target : edges[index].load_slots()) {
     if (target != index) targets.push_back(target);
   }
   return targets;
 }
 
 void Layer::set_edges(std::uint32_t index, std::span<const std::uint32_t> targets) {
-  auto& edges = nodes[index].edges;
+  EdgeList::Slots slots = edges[index].load_slots();
   std::array<bool, kMaxDegree> is_present{};
-  for (auto& edge : edges) {
-    const std::uint32_t target = edge.load(std::memory_order_acquire);
+  for (std::uint32_t& target : slots) {
     if (target == index) continue;
     if (const auto match = std::ranges::find(targets, target); match != targets.end()) {
       is_present[match - targets.begin()] = true;
     } else {
-      edge.store(index, std::memory_order_release);
       --nodes[target].in_degree;
+      target = index;
     }
   }
   std::size_t slot = 0;
   for (std::size_t rank = 0; rank < targets.size(); ++rank) {
     if (is_present[rank]) continue;
-    while (edges[slot].load(std::memory_order_relaxed) != index) ++slot;
-    edges[slot].store(targets[rank], std::memory_order_release);
+    while (slots[slot] != index) ++slot;
+    slots[slot] = targets[rank];
     ++nodes[targets[rank]].in_degree;
   }
+  edges[index].store_slots(slots);
+}
+
+void Layer::update_edge_length(std::uint32_t index) {
+  const std::vector<std::uint32_t> targets = get_edges(index);
+  if (targets.empty()) return;
+  for (const std::uint32_t target : targets) __builtin_prefetch(&vectors[target]);
+  std::array<float, kMaxDegree> cosines{};
+  simd::gather_cosines(simd::widen_to_query(vectors[index]), vectors.data(), targets,
+                       cosines.data());
+  const float mean_cosine = std::reduce(cosines.begin(), cosines.end()) / targets.size();
+  nodes[index].edge_length.store(encode_length(convert_to_length(mean_cosine)),
+                                 std::memory_order_relaxed);
 }
 
 }  // namespace kestrel::graph

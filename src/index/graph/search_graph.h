@@ -1,13 +1,15 @@
-// A layered proximity graph. Layer 0 holds every node, and node i of a layer is node
-// i * kLayerRatio of the layer below, so upper layers only select the entry points of a search.
+// A layered proximity graph. Layer 0 holds every node. An upper layer holds a cover of the layer
+// below (see promotion.h), so its edges connect regions that the edges below leave apart.
 //
-// One writer at a time adds nodes to layer 0. Linkers (online_linker.h) change edges, and readers
+// One writer at a time adds nodes to a layer. Linkers (online_linker.h) change edges, and readers
 // (graph_walk.h) take no lock.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
@@ -16,22 +18,68 @@
 
 namespace kestrel::graph {
 
-inline constexpr std::uint32_t kMaxNodeCount = 1U << 26;
-inline constexpr std::size_t kMaxDegree = 30;
-inline constexpr std::uint32_t kLayerRatio = 32;
-inline constexpr std::size_t kLayerCount = 5;
+inline constexpr int kIndexBits = 26;
+inline constexpr std::uint32_t kMaxNodeCount = 1U << kIndexBits;
+inline constexpr std::size_t kMaxDegree = 22;
+inline constexpr std::size_t kLayerCount = 6;
 
-// Two cache lines.
-struct Node {
-  // An unused slot holds the node's own index. Stores are releases, which match the acquire loads
-  // of a walk, so the target's vector is visible to it.
-  std::array<std::atomic<std::uint32_t>, kMaxDegree> edges;
-  std::atomic<std::uint16_t> in_degree;  // Modulo 65,536.
-  // The graph's owner defines these two for layer 0. A walk loads them with the edges.
-  std::uint16_t payload_size;
-  std::atomic<std::uint32_t> payload;
+// The Euclidean distance of two unit vectors.
+inline float convert_to_length(float cosine) { return std::sqrt(std::max(2 - 2 * cosine, 0.0F)); }
+inline float convert_to_cosine(float length) { return 1 - length * length / 2; }
+
+// A Euclidean length in one byte: 0, or a float with 3 exponent and 5 mantissa bits in (2^-7, 2).
+using LengthCode = std::uint8_t;
+// Rounds up, and never returns 0.
+LengthCode encode_length(float length);
+inline float decode_length(LengthCode code) {
+  return std::bit_cast<float>(code == 0 ? 0 : (120U << 23) + (std::uint32_t{code} << 18));
+}
+
+// kMaxDegree indexes of kIndexBits bits. An unused slot holds the node's own index. A slot may span
+// two words, so a reader that overlaps a writer may get any value for a slot that changes.
+class EdgeList {
+ public:
+  using Slots = std::array<std::uint32_t, kMaxDegree>;
+
+  [[gnu::always_inline]] Slots load_slots() const {
+    std::uint64_t words[kWordCount + 1] = {};
+#pragma GCC unroll 16
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      words[word] = words_[word].load(std::memory_order_relaxed);
+    }
+    Slots slots;
+#pragma GCC unroll 32
+    for (std::size_t slot = 0; slot < kMaxDegree; ++slot) {
+      const std::size_t word = slot * kIndexBits / 64;
+      const std::size_t shift = slot * kIndexBits % 64;
+      const std::uint64_t high = shift + kIndexBits > 64 ? words[word + 1] << (64 - shift) : 0;
+      slots[slot] = (words[word] >> shift | high) % kMaxNodeCount;
+    }
+    return slots;
+  }
+  void store_slots(const Slots& slots);
+  [[gnu::always_inline]] void prefetch_slots() const {
+    __builtin_prefetch(&words_.front());
+    __builtin_prefetch(&words_.back());
+  }
+
+ private:
+  static constexpr std::size_t kWordCount = (kMaxDegree * kIndexBits + 63) / 64;
+
+  std::array<std::atomic<std::uint64_t>, kWordCount> words_;
 };
-static_assert(sizeof(Node) == 128);
+
+// What a walk needs to decide whether to expand a node.
+struct Node {
+  // In layer 0 the graph's owner defines it. Otherwise it is the node's index in the layer below.
+  std::atomic<std::uint32_t> payload;
+  // The node stands for vectors within this distance of its own. 0 if it is a single vector.
+  LengthCode radius;
+  std::atomic<LengthCode> edge_length;  // The root mean square over the node's edges.
+  std::atomic<std::uint8_t> in_degree;  // Modulo 256.
+  std::atomic<bool> is_promoted;        // The layer above has this node too.
+};
+static_assert(sizeof(Node) == 8);
 
 struct ScoredNode {
   std::uint32_t index;
@@ -45,26 +93,30 @@ struct ScoredNode {
 };
 
 struct Layer {
-  explicit Layer(std::size_t capacity) : vectors(capacity), nodes(capacity) {}
+  explicit Layer(std::size_t capacity) : vectors(capacity), edges(capacity), nodes(capacity) {}
 
   // Publishes a node without edges and returns its index.
   std::uint32_t add_node(const simd::Int8Vector& vector, std::uint32_t payload = 0,
-                         std::uint16_t payload_size = 0);
+                         LengthCode radius = 0);
+  // Calls of the next three methods for one node must not overlap.
   std::vector<std::uint32_t> get_edges(std::uint32_t index) const;
   // Keeps a remaining edge in its slot, so a concurrent walk cannot miss it. Maintains in_degree.
-  // `targets` are at most kMaxDegree distinct other nodes. Calls for one node must not overlap.
+  // `targets` are at most kMaxDegree distinct other nodes.
   void set_edges(std::uint32_t index, std::span<const std::uint32_t> targets);
+  void update_edge_length(std::uint32_t index);
 
   simd::GrowingArray<simd::Int8Vector> vectors;
-  simd::GrowingArray<Node> nodes;
+  simd::GrowingArray<EdgeList> edges;
+  simd::GrowingArray<Node> nodes;  // Grows last, so its size publishes a node.
   // The nodes below this index are linked. Later ones may be unreachable by edges.
   std::atomic<std::uint32_t> linked_count = 0;
+  std::atomic<LengthCode> max_radius = 0;
 };
 
 struct SearchGraph {
-  std::array<Layer, kLayerCount> layers = {Layer(kMaxNodeCount), Layer(kMaxNodeCount >> 5),
-                                           Layer(kMaxNodeCount >> 10), Layer(kMaxNodeCount >> 15),
-                                           Layer(kMaxNodeCount >> 20)};
+  std::array<Layer, kLayerCount> layers = {Layer(kMaxNodeCount),       Layer(kMaxNodeCount >> 3),
+                                           Layer(kMaxNodeCount >> 6),  Layer(kMaxNodeCount >> 9),
+                                           Layer(kMaxNodeCount >> 12), Layer(kMaxNodeCount >> 15)};
 };
 
 }  // namespace kestrel::graph

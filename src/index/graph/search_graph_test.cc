@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "dataset/dataset.h"
 #include "index/graph/bulk_linker.h"
+#include "index/graph/clustering.h"
 #include "index/graph/online_linker.h"
 #include "index/graph/pruning.h"
 #include "index/graph/recent_node_set.h"
@@ -32,8 +33,9 @@ void add_clustered_nodes(std::size_t count, Layer& layer) {
 std::size_t count_reachable_nodes(const Layer& layer) {
   std::vector<bool> is_reached(layer.nodes.size());
   std::vector<std::uint32_t> stack;
-  for (std::uint32_t index = 0; index < layer.nodes.size(); index += kLayerRatio)
-    stack.push_back(index);
+  for (std::uint32_t index = 0; index < layer.nodes.size(); ++index) {
+    if (layer.nodes[index].is_promoted) stack.push_back(index);
+  }
   while (!stack.empty()) {
     const std::uint32_t index = stack.back();
     stack.pop_back();
@@ -48,8 +50,37 @@ TEST(PruningTest, KeepsTheNearestCandidateInEachDirection) {
   Layer layer(5);
   add_nodes_on_circle({0, 0.2F, 0.4F, -0.3F, -0.6F}, layer);
   const std::vector<std::uint32_t> candidates = {4, 2, 0, 3, 1, 1};
-  EXPECT_THAT(prune_edges(layer, 0, candidates, kMaxDegree), ElementsAre(1, 3));
+  EXPECT_THAT(prune_edges(layer, 0, candidates, 4), ElementsAre(1, 3));
   EXPECT_THAT(prune_edges(layer, 0, candidates, 1), ElementsAre(1));
+}
+
+TEST(PruningTest, HubDoesNotMakeAllItsCopiesRedundant) {
+  Layer layer(40);
+  for (std::size_t axis = 0; axis < 40; ++axis) {
+    Vector vector{};
+    vector[axis] = 0.1F;
+    vector[0] = 1;
+    layer.add_node(simd::quantize_vector(vector));
+  }
+  EXPECT_EQ(prune_edges(layer, 1, make_full_cluster(40), kMaxDegree).size(), kMaxDegree);
+}
+
+TEST(EdgeListTest, KeepsEveryBitOfEverySlot) {
+  EdgeList edges;
+  for (std::size_t slot = 0; slot < kMaxDegree; ++slot) {
+    EdgeList::Slots slots{};
+    slots[slot] = kMaxNodeCount - 1;
+    edges.store_slots(slots);
+    EXPECT_EQ(edges.load_slots(), slots);
+  }
+}
+
+TEST(LengthCodeTest, RoundsUpByAtMostFourPercent) {
+  for (float length = 0.01F; length < 1.9F; length *= 1.01F) {
+    ASSERT_GE(decode_length(encode_length(length)), length);
+    ASSERT_LE(decode_length(encode_length(length)), 1.04F * length);
+  }
+  EXPECT_NE(encode_length(0), 0);
 }
 
 TEST(LayerTest, RemainingEdgesKeepTheirSlots) {
@@ -87,7 +118,9 @@ TEST(LinkerTest, ConcurrentOnlineLinkingReachesEveryNodeAndFillsUpperLayers) {
   run_in_parallel(4, 3200, 1, [&](auto, auto, auto) { EXPECT_TRUE(linker.link_next_node()); });
   EXPECT_FALSE(linker.link_next_node());
   EXPECT_EQ(count_reachable_nodes(graph.layers[0]), 3200);
-  EXPECT_EQ(graph.layers[1].linked_count, 100);
+  EXPECT_EQ(graph.layers[1].linked_count, graph.layers[1].nodes.size());
+  EXPECT_THAT(graph.layers[1].nodes.size(),
+              testing::AllOf(testing::Gt(3200 / 64), testing::Le(3200 / 10 + 1)));
 }
 
 }  // namespace

@@ -1,1 +1,2 @@
-kestrel_add_library(hot DEPENDS kestrel_graph kestrel_index TEST_DEPENDS kestrel_dataset)
+kestrel_add_library(hot DEPENDS kestrel_graph kestrel_index absl::inlined_vector TEST_DEPENDS kestrel_dataset)
+target_compile_options(kestrel_hot PRIVATE -fno-math-errno)

@@ -7,43 +7,56 @@
 namespace kestrel::hot {
 namespace {
 
-// At an effort of 1, a node is expanded if it is farther than the last hit by a fraction of at most
-// kMarginScale / sqrt(expanded node count). The more nodes are expanded, the more edges lead to
-// each remaining neighbor, so filtered searches and large limits need only a small margin.
-constexpr float kMarginScale = 2.1F;
-// The margin beyond the hit at the first quartile. It matters when all hits are about equally far,
-// as they are around a delisted neighborhood. It ends after kMaxQuartileHopCount hops, because it
-// can cover the whole index if the query is far from every row.
-constexpr float kQuartileMargin = 0.23F;
-constexpr std::size_t kMaxQuartileHopCount = 8000;
+// See reduce_margin.
+constexpr float kFullMarginNodeCount = 10;
+constexpr float kMarginPerLogCount = 0.024F;
+constexpr float kMarginExponent = 0.25F;
+// A node does not count if its edges are shorter than this share of the bound. It then belongs to a
+// tight cluster, whose edges do not lead to the hits around it.
+constexpr float kMinCountedEdgeLength = 0.5F;
 // If another node searches a nearer partition, the final bound is tighter than the local one. A
-// routing gap equal to the last hit's distance counts as this many expanded nodes.
-constexpr float kHopsPerRelativeGap = 1000;
-// A walk this long has usually left the query's own cluster, and edges between distant clusters are
-// sparse. It then also scores an even sample of all nodes.
-constexpr std::size_t kMinSampledHopCount = 400;
-constexpr std::size_t kHopsPerHit = 3;
-constexpr std::size_t kSamplesPerHop = 6;
-// The beam carries a search to the query's neighborhood when the score bound is already tight.
-constexpr float kMinBeamWidth = 12;
-constexpr float kMaxBeamWidth = 256;
-constexpr std::uint32_t kPendingNodesPerRound = 1024;
+// routing gap equal to the last hit's distance counts as this many nodes within the bound.
+constexpr float kNodesPerRelativeGap = 200;
+// A group is opened unless it needs a higher gain than all but these groups had, plus an allowance.
+constexpr std::size_t kMinHighGainCount = 3;
+constexpr std::size_t kGroupsPerHighGain = 24;
+constexpr float kGainAllowance = 0.15F;
+// The beam carries a search to the query's neighborhood when the bound is already tight.
+constexpr std::size_t kBeamWidth = 12;
+constexpr std::uint32_t kUnlinkedNodesPerRound = 1024;
+
+// The more nodes lie within the bound, the more expanded nodes have an edge to each of them, so
+// filtered searches and large limits need less margin. They need more of it if all hits lie right
+// at the bound, as they do around a hidden neighborhood.
+float reduce_margin(float margin, float inner_count, const index::HitCollector& collector) {
+  if (inner_count <= kFullMarginNodeCount) return margin;
+  float spread = 0;
+  if (const std::vector<index::Hit>& hits = collector.get_hits(); !hits.empty()) {
+    const float last_distance = graph::convert_to_length(hits.back().score);
+    const float median_distance = graph::convert_to_length(hits[hits.size() / 2].score);
+    spread = last_distance > 0 ? 1 - median_distance / last_distance : 0;
+  }
+  const float log_count = std::log(inner_count / kFullMarginNodeCount);
+  return std::max({0.0F, margin - kMarginPerLogCount * log_count,
+                   margin * std::exp(-kMarginExponent * log_count) - spread / 2});
+}
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, float routing_gap)
+GraphSearch::GraphSearch(RowMatcher& matcher, Calibration calibration, float routing_gap)
     : matcher_(matcher),
-      data_(matcher.get_data()),
       walk_(graph::GraphWalk::get_thread_instance()),
       buffers_(get_thread_buffers()),
+      queue_(matcher),
+      margin_(calibration.margin),
+      scanned_layer_(calibration.scanned_layer),
       routing_gap_(routing_gap),
-
-      pending_begin_(data_.graph.layers[0].linked_count),
-      pending_end_(data_.graph.layers[0].nodes.size()) {
-  const float beam_width =
-      std::min(kMaxBeamWidth, kMinBeamWidth * std::max(1.0F, matcher.get_query().effort));
-  walk_.start_search(data_.graph, 0, matcher.get_components(),
-                     static_cast<std::size_t>(beam_width));
+      unlinked_begin_(matcher.get_data().get_bottom_layer().linked_count),
+      unlinked_end_(matcher.get_data().get_bottom_layer().nodes.size()) {
+  buffers_.opened_groups.clear();
+  buffers_.near_nodes.clear();
+  update_limits();
+  walk_.start_search(matcher.get_data().graph, 0, matcher.get_components(), kBeamWidth, limits_);
 }
 
 GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
@@ -51,89 +64,107 @@ GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
   return buffers;
 }
 
-float GraphSearch::get_max_distance() const {
-  const float effort = matcher_.get_query().effort;
-  const float distance = 1 - matcher_.get_score_bound();
-  if (distance <= 0) return 0;
-  const float hop_count =
-      1 + walk_.get_expanded_nodes().size() + kHopsPerRelativeGap * routing_gap_ / distance;
-  const float max_distance = distance * (1 + effort * kMarginScale / std::sqrt(hop_count));
-  const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
-  if (hits.empty() || get_hop_count() > kMaxQuartileHopCount) return max_distance;
-  return std::max(max_distance, (1 - hits[hits.size() / 4].score) * (1 + effort * kQuartileMargin));
+bool GraphSearch::run_until(index::WorkUnits max_work) {
+  bool has_converged = false;
+  while (!has_converged && !matcher_.is_stopped() && matcher_.get_spent_work() < max_work) {
+    if (const auto nodes = walk_.select_nodes(); !nodes.empty()) {
+      run_round(nodes);
+    } else {
+      has_converged = !add_unlinked_nodes() && !scan_upper_layer() && !open_frontier_groups();
+    }
+    const index::WorkUnits work = walk_.get_distance_count() * index::kGraphDistanceCost +
+                                  walk_.get_scanned_count() * kScannedNodeCost +
+                                  queue_.get_member_count() * kMemberCost;
+    matcher_.charge_work(work - std::exchange(charged_work_, work));
+  }
+  return has_converged;
 }
 
-bool GraphSearch::add_late_entry_points() {
-  if (pending_begin_ < pending_end_) {
-    const std::uint32_t end = std::min(pending_end_, pending_begin_ + kPendingNodesPerRound);
-    walk_.add_entry_points(std::exchange(pending_begin_, end), end, 1, get_max_distance());
-    return true;
+// The steps of the walk and of the queue alternate, so each hides the other's cache misses.
+void GraphSearch::run_round(std::span<const graph::FrontierNode> nodes) {
+  for (const graph::FrontierNode& node : nodes) queue_.prefetch_node(node.index);
+  walk_.prefetch_neighbors();
+  open_nodes(nodes);
+  queue_.prefetch_rows();
+  walk_.score_neighbors();
+  queue_.offer_rows();
+  update_limits();
+}
+
+bool GraphSearch::open_frontier_groups() {
+  buffers_.batch.clear();
+  for (const graph::FrontierNode& node : walk_.get_frontier()) {
+    const float weight =
+        node.distance <= walk_.get_nearest_groups_distance() ? 1 : limits_.retained_radius_weight;
+    if (node.radius > 0 && node.distance - weight * node.radius < limits_.bound &&
+        !buffers_.opened_groups.contains(node.index)) {
+      queue_.prefetch_node(node.index);
+      buffers_.batch.push_back(node);
+    }
   }
-  if (has_sampled_nodes_ ||
-      get_hop_count() < kMinSampledHopCount + kHopsPerHit * matcher_.get_query().limit)
-    return false;
-  has_sampled_nodes_ = true;
-  walk_.add_entry_points(0, pending_end_, 1 + pending_end_ / (kSamplesPerHop * get_hop_count()),
-                         get_max_distance());
+  if (buffers_.batch.empty()) return false;
+  open_nodes(buffers_.batch);
+  queue_.prefetch_rows();
+  queue_.offer_rows();
+  update_limits();
   return true;
 }
 
-// Each step prefetches for a later one: the rows of one round are read during the next.
-bool GraphSearch::run_until(std::size_t max_distance_count) {
-  while (get_distance_count() < max_distance_count) {
-    const std::span<const graph::ScoredNode> nodes = walk_.begin_round(get_max_distance());
-    prefetch_members(nodes);
-    offer_candidates();
-    if (!nodes.empty()) {
-      walk_.finish_round(get_max_distance());
-      score_members(nodes);
-    } else if (!add_late_entry_points()) {
-      return true;
-    }
-  }
-  offer_candidates();
-  return false;
+bool GraphSearch::add_unlinked_nodes() {
+  if (unlinked_begin_ == unlinked_end_) return false;
+  const std::uint32_t end = std::min(unlinked_end_, unlinked_begin_ + kUnlinkedNodesPerRound);
+  walk_.scan_nodes(std::exchange(unlinked_begin_, end), end);
+  return true;
 }
 
-void GraphSearch::prefetch_members(std::span<const graph::ScoredNode> nodes) {
-  buffers_.members.clear();
-  for (const graph::ScoredNode& scored : nodes) {
-    const graph::Node& node = data_.graph.layers[0].nodes[scored.index];
-    if (node.payload_size == 0) continue;
-    const std::uint32_t first_member = node.payload;
-    __builtin_prefetch(&data_.member_rows[first_member]);
-    for (std::uint32_t member = first_member; member < first_member + node.payload_size; ++member) {
-      __builtin_prefetch(&data_.member_vectors[member]);
-      buffers_.members.push_back(member);
-    }
+bool GraphSearch::scan_upper_layer() {
+  if (scanned_layer_ >= graph::kLayerCount) return false;
+  walk_.scan_upper_layer(std::exchange(scanned_layer_, graph::kLayerCount));
+  return true;
+}
+
+void GraphSearch::open_nodes(std::span<const graph::FrontierNode> nodes) {
+  for (const graph::FrontierNode& node : nodes) {
+    const bool is_group = node.radius > 0;
+    if (is_group && !buffers_.opened_groups.insert(node.index)) continue;
+    const float distance = queue_.add_node(node.index, node.distance);
+    const float gain = is_group ? std::min((node.distance - distance) / node.radius, 1.0F) : 0;
+    buffers_.near_nodes.push_back({distance, gain, node.edge_length, is_group});
+    if (!is_group) continue;
+    ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
+    ++opened_group_count_;
   }
 }
 
-void GraphSearch::score_members(std::span<const graph::ScoredNode> nodes) {
-  buffers_.member_scores.resize(buffers_.members.size());
-  simd::gather_cosines(matcher_.get_components(), data_.member_vectors.data(), buffers_.members,
-                       buffers_.member_scores.data());
-  member_distance_count_ += buffers_.members.size();
-  const float bound = matcher_.get_score_bound();
-  const auto add_candidate = [&](VectorId vector_id, float score) {
-    if (score < bound) return;
-    buffers_.candidates.push_back({data_.get_newest_row(vector_id), vector_id, score});
-    matcher_.prefetch_row(buffers_.candidates.back().newest_row);
-  };
-  std::size_t rank = 0;
-  for (const graph::ScoredNode& scored : nodes) {
-    const std::size_t member_count = data_.graph.layers[0].nodes[scored.index].payload_size;
-    if (member_count == 0) add_candidate(scored.index, 1 - scored.distance);
-    for (const std::size_t end = rank + member_count; rank < end; ++rank) {
-      add_candidate(kFirstMemberId + buffers_.members[rank], buffers_.member_scores[rank]);
-    }
-  }
+float GraphSearch::get_high_gain() const {
+  const std::size_t rank = std::max(kMinHighGainCount, opened_group_count_ / kGroupsPerHighGain);
+  if (opened_group_count_ < 2 * rank) return 1;
+  std::size_t bin = kGainBinCount;
+  for (std::size_t count = 0; count < rank;) count += gain_counts_[--bin];
+  return std::min((bin + 1.0F) / (kGainBinCount - 1) + kGainAllowance, 1.0F);
 }
 
-void GraphSearch::offer_candidates() {
-  for (const Candidate& candidate : buffers_.candidates)
-    matcher_.offer_copies(candidate.newest_row, candidate.vector_id, candidate.score);
-  buffers_.candidates.clear();
+void GraphSearch::update_limits() {
+  const float bound = matcher_.get_distance_bound();
+  limits_ = {.bound = bound, .margin = margin_, .retained_radius_weight = get_high_gain()};
+  if (std::isfinite(bound)) {
+    std::erase_if(buffers_.near_nodes,
+                  [&](const OpenedNode& node) { return node.distance > bound * (1 + margin_); });
+    float inner_count = kNodesPerRelativeGap * routing_gap_ / (1 - graph::convert_to_cosine(bound));
+    float group_count = 0;
+    float gain_sum = 0;
+    float max_gain = 0;
+    for (const OpenedNode& node : buffers_.near_nodes) {
+      inner_count += node.distance <= bound && node.edge_length > kMinCountedEdgeLength * bound;
+      group_count += node.is_group;
+      gain_sum += node.gain;
+      max_gain = std::max(max_gain, node.gain);
+    }
+    // The largest gain is often that of the query's own photo, and says nothing about the others.
+    limits_.radius_weight = std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, 1.0F);
+    limits_.margin = reduce_margin(margin_, inner_count, matcher_.get_collector());
+  }
+  walk_.set_limits(limits_);
 }
 
 }  // namespace kestrel::hot

@@ -1,62 +1,75 @@
 // Approximate search of one index through its graph.
 //
-// The walk passes through nodes whose rows fail the filters, and stops adaptively: it expands every
-// node that is within a relative margin of the last hit. The hits of other indexes count too, so a
-// partition that holds no near rows costs little more than the descent.
+// The walk passes through nodes whose rows fail the filters, and stops by graph::WalkLimits. Its
+// bound is that of the collector, so a partition that holds no near rows costs little. Its margin
+// is the index's calibrated one. The weights of a node's radius are measured during the search, on
+// the groups that it has opened: a group's gain is the distance by which its best member is nearer
+// than its centroid, as a share of its radius. It is near 0 if the query is unrelated to how the
+// photos differ, and near 1 if many sellers repost the query's photo.
 #pragma once
 
 #include "index/graph/graph_walk.h"
-#include "index/hot/row_matcher.h"
+#include "index/hot/candidate_queue.h"
 
 namespace kestrel::hot {
 
-// Borrows its arguments and the calling thread's GraphWalk.
+// Borrows its arguments, and the calling thread's GraphWalk and buffers.
 class GraphSearch {
  public:
   // `routing_gap` is that of the nearest partition whose hits the collector receives.
-  GraphSearch(RowMatcher& matcher, float routing_gap);
+  GraphSearch(RowMatcher& matcher, Calibration calibration, float routing_gap);
 
-  // Continues until the search converges, and then returns true, or until it has computed
-  // `max_distance_count` distances in total.
-  bool run_until(std::size_t max_distance_count);
+  // Continues until the search converges, and then returns true, or until the matcher has stopped
+  // or has spent `max_work` in total.
+  bool run_until(index::WorkUnits max_work);
 
   std::size_t get_distance_count() const {
-    return walk_.get_distance_count() + member_distance_count_;
+    return walk_.get_distance_count() + walk_.get_scanned_count() + queue_.get_member_count();
   }
   std::size_t get_hop_count() const { return walk_.get_hop_count(); }
 
  private:
-  struct Candidate {
-    std::uint32_t newest_row;
-    VectorId vector_id;
-    float score;
+  static constexpr std::size_t kGainBinCount = 64;
+
+  struct OpenedNode {
+    float distance;  // Of its nearest vector.
+    float gain;
+    float edge_length;
+    bool is_group;
   };
-  // Reused by the searches of one thread.
   struct Buffers {
-    std::vector<std::uint32_t> members;
-    std::vector<float> member_scores;
-    std::vector<Candidate> candidates;
+    graph::NodeBitmap opened_groups;
+    std::vector<OpenedNode> near_nodes;
+    std::vector<graph::FrontierNode> batch;
   };
 
   static Buffers& get_thread_buffers();
-  float get_max_distance() const;
-  // Adds entry points that would mislead the walk before it has converged once. Returns false if
-  // none are left.
-  bool add_late_entry_points();
-  void prefetch_members(std::span<const graph::ScoredNode> nodes);
-  void score_members(std::span<const graph::ScoredNode> nodes);
-  void offer_candidates();
+  void run_round(std::span<const graph::FrontierNode> nodes);
+  // Opens the groups that are too far to expand but may hold a hit. Returns false if there are
+  // none.
+  bool open_frontier_groups();
+  // Returns false if no unlinked node is left.
+  bool add_unlinked_nodes();
+  // Returns false if no scan is due.
+  bool scan_upper_layer();
+  void open_nodes(std::span<const graph::FrontierNode> nodes);
+  float get_high_gain() const;
+  void update_limits();
 
   RowMatcher& matcher_;
-  const IndexData& data_;
   graph::GraphWalk& walk_;
   Buffers& buffers_;
+  CandidateQueue queue_;
+  const float margin_;
+  std::size_t scanned_layer_;
   const float routing_gap_;
+  index::WorkUnits charged_work_ = 0;
+  graph::WalkLimits limits_;
+  std::array<std::uint32_t, kGainBinCount> gain_counts_{};
+  std::size_t opened_group_count_ = 0;
   // The nodes that were unlinked at the start and have not been scored yet.
-  std::uint32_t pending_begin_;
-  std::uint32_t pending_end_;
-  bool has_sampled_nodes_ = false;
-  std::size_t member_distance_count_ = 0;
+  std::uint32_t unlinked_begin_;
+  std::uint32_t unlinked_end_;
 };
 
 }  // namespace kestrel::hot

@@ -1,5 +1,5 @@
-// A hash multimap from keys to the consecutive items 0, 1, 2, ..., at 6 bytes per item. It stores
-// no keys: the caller supplies hashes and compares the keys of the candidates.
+// A hash multimap from keys to the consecutive items 0, 1, 2, ..., at under 5 bytes per item. It
+// stores no keys: the caller supplies hashes and compares the keys of the candidates.
 //
 // The table grows by linear hashing, one bucket at a time, so no insertion rehashes the table and
 // memory is proportional to the item count. One writer at a time adds items, and readers take no
@@ -41,6 +41,7 @@ class HashChains {
     } while (was_split(bucket, bucket_count));
   }
 
+  std::size_t size() const { return links_.size(); }
   void prefetch_bucket(std::uint64_t hash) const;
 
   template <typename Visit>
@@ -53,7 +54,7 @@ class HashChains {
   // A link holds 1 + an item in its low bits and the top bits of that item's hash. 0 ends a chain.
   // Links always lead to a lower item, so a traversal terminates even during a split.
   static constexpr int kItemBits = 27;
-  static constexpr std::size_t kItemsPerBucket = 2;
+  static constexpr std::size_t kItemsPerBucket = 6;
 
   static std::uint32_t get_tag(std::uint64_t hash) { return hash >> (32 + kItemBits); }
   static std::uint32_t get_item(std::uint32_t link) { return link % (1U << kItemBits) - 1; }

@@ -9,6 +9,8 @@
 
 namespace kestrel::hot {
 
+class ChangeApplier;
+class OnlineCalibrator;
 struct IndexData;
 
 // Thread safety is that of index::SegmentIndex, except that any threads may call
@@ -17,7 +19,7 @@ class HotIndex final : public index::SegmentIndex {
  public:
   static std::unique_ptr<HotIndex> create_empty();
   // Reads and verifies the whole file, which is not needed afterwards. Returns kDataLoss for a
-  // corrupt or truncated file.
+  // corrupt or truncated file, and kUnimplemented for an unknown version.
   static Result<std::unique_ptr<HotIndex>> load_snapshot(const Path& path);
   explicit HotIndex(std::unique_ptr<IndexData> data);
   ~HotIndex() override;
@@ -43,10 +45,13 @@ class HotIndex final : public index::SegmentIndex {
                                                      index::ReadView view) const override;
   index::IndexUsage get_usage() const override;
 
+  std::vector<MerchantId> list_merchants() const;
   const IndexData& get_data() const { return *data_; }
 
  private:
   std::unique_ptr<IndexData> data_;
+  std::unique_ptr<ChangeApplier> applier_;
+  std::unique_ptr<OnlineCalibrator> calibrator_;
 };
 
 // The hot tier's index::SearchFunction. Every target must be a HotIndex.

@@ -102,22 +102,67 @@ TEST_F(HotIndexTest, ListsMerchantImagesInIdOrder) {
   EXPECT_TRUE(index_->list_merchant_images(7, 0, 3, {})->empty());
 }
 
-TEST_F(HotIndexTest, RejectsBatchWithUnrepresentablePosition) {
-  generate_rows(2);
-  data_.rows[1].position = LogPosition{1} << 51;
-  EXPECT_EQ(index_->append_rows(data_.rows).code(), StatusCode::kInvalidArgument);
-  EXPECT_EQ(index_->get_usage().row_count, 0);
+TEST_F(HotIndexTest, RepeatedChangesOfALargeProductReachLaterRows) {
+  generate_rows(1000);
+  for (ImageRow& row : data_.rows) row.product_id = row.merchant_id = 7;
+  const std::span<const ImageRow> rows = data_.rows;
+  ASSERT_OK(index_->append_rows(rows.first(500)));
+  for (const RowChange change : {RowChange::kDelistProduct, RowChange::kRelistProduct,
+                                 RowChange::kDelistProduct, RowChange::kDelistProduct}) {
+    apply_change(change, 7, 501);
+    EXPECT_EQ(search_row(rows[0]).empty(), change == RowChange::kDelistProduct);
+  }
+  apply_change(RowChange::kMaskMerchant, 7, 501);
+  ASSERT_OK(index_->append_rows(rows.subspan(500)));
+  EXPECT_EQ(index_->count_images({}), 500);
+  apply_change(RowChange::kDelistProduct, 7, 1001);
+  EXPECT_TRUE(search_row(rows[500]).empty());
+  apply_change(RowChange::kMaskMerchant, 7, 1002);
+  EXPECT_EQ(index_->count_images({}), 0);
 }
 
-TEST_F(HotIndexTest, MemoryIsWithinBoundWithOnePhotoPerProduct) {
-  generate_rows(10'000, "clustered");
+TEST_F(HotIndexTest, ProductMaskReachesInterleavedRows) {
+  generate_rows(3000);
+  for (ImageRow& row : data_.rows) row.product_id = row.image_id / 3 % 100;
+  create_index(1500);
+  for (ProductId product_id = 0; product_id < 100; ++product_id) {
+    apply_change(RowChange::kMaskProduct, product_id, 3001 + product_id);
+    ASSERT_EQ(index_->count_images({}), 3000 - 30 * (product_id + 1));
+  }
+}
+
+TEST_F(HotIndexTest, RepeatedUploadsOfOneImageLeaveTheLastCopy) {
+  generate_rows(75'000);
+  for (ImageRow& row : data_.rows) {
+    row.image_id = 5;
+    row.vector = data_.rows[0].vector;
+  }
+  ASSERT_OK(index_->append_rows(std::span(data_.rows).first(1)));
+  for (const ImageRow& row : std::span(data_.rows).subspan(1)) {
+    ASSERT_OK(index_->append_rows({&row, 1}));
+    apply_change(RowChange::kMaskImage, 5, row.position);
+  }
+  EXPECT_EQ(index_->count_images({}), 1);
+  EXPECT_THAT(search_row(data_.rows[0]), ElementsAre(Field(&Hit::position, 75'000)));
+}
+
+TEST_F(HotIndexTest, MemoryIsWithinBounds) {
+  constexpr std::size_t kRowCount = 40'000;
+  const auto measure_bytes_per_row = [&] {
+    for (ImageRow& row : data_.rows) row.merchant_id %= 100;
+    create_index(kRowCount - 1000);
+    return index_->get_usage().memory_bytes / kRowCount;
+  };
+  generate_rows(kRowCount);
+  EXPECT_LE(measure_bytes_per_row(), 150);
+  for (ImageRow& row : data_.rows) row.product_id = row.image_id;
+  EXPECT_LE(measure_bytes_per_row(), 220);
+  generate_rows(kRowCount, "clustered");
   for (ImageRow& row : data_.rows) {
     row.product_id = row.image_id;
-    row.merchant_id %= 100;
+    row.category_id = row.image_id % 100;
   }
-  create_index(9000);
-  EXPECT_LE(index_->get_usage().memory_bytes,
-            data_.rows.size() * index::kResidentBytesPerRow[Tier::kHot]);
+  EXPECT_LE(measure_bytes_per_row(), index::kResidentBytesPerRow[Tier::kHot]);
 }
 
 TEST_F(HotIndexTest, ReadersFindEveryAppendedRowDuringLinking) {

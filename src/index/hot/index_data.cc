@@ -1,95 +1,176 @@
 #include "index/hot/index_data.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
 
 namespace kestrel::hot {
+namespace {
 
-Status validate_rows(std::span<const ImageRow> rows, std::size_t existing_row_count) {
-  if (existing_row_count + rows.size() > kMaxRowCount) {
-    return make_error(StatusCode::kResourceExhausted,
-                      "row_count={} exceeds the maximum of {} for a hot index",
-                      existing_row_count + rows.size(), kMaxRowCount);
+VectorId read_vector_id(const RowTable& rows, std::uint32_t row_index) {
+  return {static_cast<std::uint32_t>(rows.read_field(row_index, kNodeIndex)),
+          static_cast<std::uint32_t>(rows.read_field(row_index, kMemberIndex))};
+}
+
+simd::FineVector decode_member(const IndexData& data, VectorId id) {
+  return data.get_group(id.node_index)
+      .decode_member(data.get_bottom_layer().vectors[id.node_index], id.member_index);
+}
+
+// The release stores match the loads in get_vector_rows.
+void store_vector_rows(VectorId id, VectorRows vector_rows, IndexData& data) {
+  const auto word = std::bit_cast<std::uint32_t>(vector_rows);
+  if (data.is_group(id.node_index)) {
+    data.get_group(id.node_index)
+        .get_owner_word(id.member_index)
+        .store(word, std::memory_order_release);
+  } else {
+    data.graph.layers[0].nodes[id.node_index].payload.store(word, std::memory_order_release);
   }
-  for (const ImageRow& row : rows) {
-    const StoredRow stored{.position = row.position, .uploaded_at_ms = row.uploaded_at_ms};
-    if (stored.position != row.position || stored.uploaded_at_ms != row.uploaded_at_ms) {
-      return make_error(
-          StatusCode::kInvalidArgument,
-          "image_id={}: position={} exceeds 51 bits or uploaded_at_ms={} exceeds 50 bits",
-          row.image_id, row.position, row.uploaded_at_ms);
-    }
-  }
-  return {};
+}
+
+}  // namespace
+
+Status validate_row_count(std::size_t row_count) {
+  if (row_count <= kMaxRowCount) return {};
+  return make_error(StatusCode::kResourceExhausted,
+                    "row_count={} exceeds the maximum of {} for a hot index", row_count,
+                    kMaxRowCount);
 }
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector) {
   return compute_checksum(view_array_bytes(vector));
 }
 
-VectorId IndexData::add_node(const simd::Int8Vector& centroid,
-                             std::span<const simd::Int8Vector> vectors,
-                             std::span<const std::uint32_t> members) {
-  if (members.size() == 1) return graph.layers[0].add_node(vectors[members[0]], kNoRow);
-  const std::uint32_t first_member = member_vectors.size();
-  for (const std::uint32_t member : members) {
-    member_rows[member_vectors.size()].store(kNoRow, std::memory_order_relaxed);
-    member_vectors.push_back(vectors[member]);
+NodeContent IndexData::store_members(const simd::Int8Vector& centroid,
+                                     std::span<const simd::FineVector> members) {
+  const auto no_rows = std::bit_cast<std::uint32_t>(VectorRows());
+  if (members.size() <= 1) return {no_rows, 0};
+  const simd::Int16Query center = simd::widen_to_query(centroid);
+  float min_cosine = 1;
+  for (const simd::FineVector& member : members) {
+    min_cosine = std::min(min_cosine, simd::compute_fine_cosine(center, member));
   }
-  member_rows.resize(member_vectors.size());
-  graph.layers[0].add_node(centroid, first_member, members.size());
-  return kFirstMemberId + first_member;
+  return {groups.add_group(centroid, members, no_rows),
+          graph::encode_length(graph::convert_to_length(min_cosine))};
 }
 
-void IndexData::add_row(const ImageRow& row, const RowVector& vector) {
+std::uint32_t IndexData::add_node(const simd::Int8Vector& centroid,
+                                  std::span<const simd::FineVector> members) {
+  const NodeContent content = store_members(centroid, members);
+  return graph.layers[0].add_node(centroid, content.payload, content.radius);
+}
+
+void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector) {
   const std::uint32_t row_index = rows.size();
-  if (row_index > 0) {
-    const StoredRow& previous = rows[row_index - 1];
-    KESTREL_CHECK(row.position > previous.position, "position={} previous_position={}",
-                  row.position, LogPosition{previous.position});
-    if (row.uploaded_at_ms < previous.uploaded_at_ms) is_time_ordered = false;
+  const StoredRow previous = row_index == 0 ? StoredRow() : rows.read_row(row_index - 1);
+  KESTREL_CHECK(row_index == 0 || row.position > previous[kPosition],
+                "position={} previous_position={}", row.position, previous[kPosition]);
+  const bool is_member = is_group(vector_id.node_index);
+  const bool has_refinement = !is_member || decode_member(*this, vector_id) != vector;
+  VectorRows vector_rows = get_vector_rows(vector_id);
+  vector_rows.is_irregular |= is_member && has_refinement;
+  if (vector_rows.newest_row != kNoRow) {
+    const StoredRow older_copy = rows.read_row(vector_rows.newest_row);
+    vector_rows.has_copies = 1;
+    vector_rows.is_irregular |= decode_time(older_copy[kUploadTime]) > row.uploaded_at_ms ||
+                                get_fine_vector(older_copy) != vector;
   }
-  std::atomic<std::uint32_t>& newest_row = vector.id < kFirstMemberId
-                                               ? graph.layers[0].nodes[vector.id].payload
-                                               : member_rows[vector.id - kFirstMemberId];
-  const std::uint32_t merchant_index = merchants.add_merchant(row.merchant_id);
-  if (row.is_delisted != 0) states.initialize_delisted(row_index);
-  row_vector_ids.push_back(vector.id);
-  rows.push_back({row.image_id, row.product_id, row.position, row.uploaded_at_ms, merchant_index,
-                  newest_row != kNoRow, vector.refinement});
+  vector_rows.newest_row = row_index;
 
-  merchants.add_row(merchant_index, row_index);
-  rows_by_image.add_item(mix_bits(row.image_id),
-                         [&](std::uint32_t item) { return mix_bits(rows[item].image_id); });
-  rows_by_product.add_item(mix_bits(row.product_id),
-                           [&](std::uint32_t item) { return mix_bits(rows[item].product_id); });
-  rows_by_vector.add_item(vector.hash, [&](std::uint32_t item) {
-    return hash_vector(get_vector(row_vector_ids[item]));
+  const std::uint32_t merchant_index = merchants.add_key(row.merchant_id);
+  if (merchant_index == merchant_ordinals.size()) {
+    merchant_ordinals.push_back(assign_merchant_ordinal(row.merchant_id));
+  }
+  if (row.is_delisted != 0) states.initialize_delisted(row_index);
+  const std::size_t refinement_index = refinements.size();
+  if (has_refinement) refinements.push_back(simd::get_fine_refinement(vector));
+  rows.add_row({row.image_id, row.product_id, row.position, encode_time(row.uploaded_at_ms),
+                merchant_index, row.category_id, vector_id.node_index, vector_id.member_index,
+                refinement_index, has_refinement ? 1U : 0U});
+
+  merchants.add_row(merchant_index, row_index,
+                    row_index == 0 || previous[kMerchantIndex] != merchant_index);
+  categories.add_row(categories.add_key(row.category_id), row_index,
+                     row_index == 0 || previous[kCategoryId] != row.category_id);
+  rows_by_image.add_item(mix_bits(row.image_id), [&](std::uint32_t item) {
+    return mix_bits(rows.read_field(item, kImageId));
   });
-  newest_row.store(row_index, std::memory_order_release);  // Matches the load in get_newest_row.
+  products.add_row(row_index);
+  rows_by_vector.add_item(hash_vector(simd::get_coarse_code(vector)), [&](std::uint32_t item) {
+    return hash_vector(get_code(read_vector_id(rows, item)));
+  });
+  store_vector_rows(vector_id, vector_rows, *this);
 }
 
-std::optional<VectorId> IndexData::find_vector(const simd::Int8Vector& vector) const {
+void IndexData::reserve_rows(std::size_t row_count) {
+  rows_by_image.reserve_items(row_count);
+  rows_by_vector.reserve_items(row_count);
+  products.reserve_runs(get_bottom_layer().nodes.size());  // About one run per node.
+}
+
+void IndexData::prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash) const {
+  rows_by_image.prefetch_bucket(mix_bits(row.image_id));
+  products.prefetch_product(row.product_id);
+  rows_by_vector.prefetch_bucket(vector_hash);
+}
+
+void IndexData::finish_load() {
+  rows.finish_load();
+  for (graph::Layer& layer : graph.layers) {
+    layer.linked_count = layer.nodes.size();
+    graph::LengthCode max_radius = 0;
+    for (const graph::Node& node : layer.nodes.get_span()) {
+      max_radius = std::max(max_radius, node.radius);
+    }
+    layer.max_radius = max_radius;
+  }
+  for (std::size_t index = merchant_ordinals.size(); index < merchants.get_list_count(); ++index) {
+    merchant_ordinals.push_back(assign_merchant_ordinal(merchants.get_key(index)));
+  }
+}
+
+std::optional<VectorId> IndexData::find_vector(const simd::Int8Vector& code) const {
   std::optional<VectorId> match;
-  rows_by_vector.visit_candidates(hash_vector(vector), [&](std::uint32_t row_index) {
-    if (get_vector(row_vector_ids[row_index]) == vector) match = row_vector_ids[row_index];
+  rows_by_vector.visit_candidates(hash_vector(code), [&](std::uint32_t row_index) {
+    const VectorId id = read_vector_id(rows, row_index);
+    if (get_code(id) == code) match = id;
     return !match;
   });
   return match;
 }
 
+VectorRows IndexData::get_vector_rows(VectorId id) const {
+  return std::bit_cast<VectorRows>(
+      is_group(id.node_index) ? get_group(id.node_index).get_owner_word(id.member_index).load()
+                              : get_bottom_layer().nodes[id.node_index].payload.load());
+}
+
+simd::Int8Vector IndexData::get_code(VectorId id) const {
+  return is_group(id.node_index) ? simd::get_coarse_code(decode_member(*this, id))
+                                 : get_bottom_layer().vectors[id.node_index];
+}
+
+simd::FineVector IndexData::get_fine_vector(const StoredRow& row) const {
+  if (row[kHasRefinement] == 0) return decode_member(*this, get_vector_id(row));
+  return simd::combine_codes(get_code(get_vector_id(row)), refinements[row[kRefinementIndex]]);
+}
+
 RowRange IndexData::find_rows(index::ReadView view) const {
-  const std::span<const StoredRow> all_rows = rows.get_span();
+  const std::uint32_t row_count = rows.size();
   const auto count_rows_up_to = [&](LogPosition position) -> std::uint32_t {
-    const auto is_included = [=](const StoredRow& row) { return row.position <= position; };
-    if (all_rows.empty() || !is_included(all_rows.front())) return 0;
+    const auto is_included = [&](std::uint32_t row_index) {
+      return rows.read_field(row_index, kPosition) <= position;
+    };
+    if (row_count == 0 || !is_included(0)) return 0;
     // A read position is usually among the last rows, which are cached.
-    std::size_t suffix_size = 1;
-    while (!is_included(all_rows[all_rows.size() - suffix_size])) {
-      suffix_size = std::min(all_rows.size(), suffix_size * 16);
+    std::uint32_t suffix_size = 1;
+    while (!is_included(row_count - suffix_size)) {
+      suffix_size = std::min(row_count, suffix_size * 16);
     }
-    return std::ranges::partition_point(all_rows.last(suffix_size), is_included) - all_rows.begin();
+    const auto suffix = std::views::iota(row_count - suffix_size, row_count);
+    return suffix.front() + (std::ranges::partition_point(suffix, is_included) - suffix.begin());
   };
   const std::uint32_t begin = count_rows_up_to(view.after_position);
   return {begin, std::max(begin, count_rows_up_to(view.read_position))};

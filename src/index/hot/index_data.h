@@ -1,7 +1,9 @@
 // The arrays of a hot index, shared by its build, snapshot, update and search code.
 //
-// There are three levels. A row is one uploaded image. Rows with equal codes share one vector.
-// Similar vectors of one product share one graph node, whose own vector is their centroid.
+// There are three levels. A row is one uploaded image. Rows with equal 8-bit codes share one
+// vector. Similar vectors of one product form a group and share one graph node, whose own vector is
+// their centroid. Any other vector is a node of its own. Every row's simd::FineVector can be
+// restored exactly: it is the group's member, unless the row has a refinement of its own.
 //
 // One writer at a time calls the non-const methods, and readers take no lock.
 #pragma once
@@ -13,103 +15,134 @@
 #include "index/common/search_query.h"
 #include "index/graph/online_linker.h"
 #include "index/graph/search_graph.h"
+#include "index/hot/group_store.h"
 #include "index/hot/hash_chains.h"
-#include "index/hot/merchant_lists.h"
+#include "index/hot/product_table.h"
+#include "index/hot/row_table.h"
+#include "index/hot/run_lists.h"
 
 namespace kestrel::hot {
 
 inline constexpr std::uint32_t kMaxRowCount = graph::kMaxNodeCount;
-inline constexpr std::uint32_t kNoRow = UINT32_MAX;
+inline constexpr std::uint32_t kNoRow = kMaxRowCount;
 
-// The index of a node with a single vector, or kFirstMemberId + an index into member_vectors.
-using VectorId = std::uint32_t;
-inline constexpr VectorId kFirstMemberId = kMaxRowCount;
+struct VectorId {
+  std::uint32_t node_index : 29;
+  std::uint32_t member_index : 3;  // 0 if the node is not a group.
 
-struct StoredRow {
-  ImageId image_id;
-  ProductId product_id;
-  LogPosition position : 51;
-  [[gnu::packed]] TimeMs uploaded_at_ms : 50;
-  std::uint32_t merchant_index : 26;
-  bool has_older_copy : 1;  // An earlier row has the same vector.
-  simd::Refinement refinement;
+  bool operator==(const VectorId&) const = default;
 };
-static_assert(sizeof(StoredRow) == 48);
 
-// Returns kInvalidArgument if a position or upload time does not fit a StoredRow, and
-// kResourceExhausted if an index with `existing_row_count` rows cannot take `rows`.
-Status validate_rows(std::span<const ImageRow> rows, std::size_t existing_row_count);
+inline VectorId get_vector_id(const StoredRow& row) {
+  return {static_cast<std::uint32_t>(row[kNodeIndex]),
+          static_cast<std::uint32_t>(row[kMemberIndex])};
+}
+
+// What a vector knows of its rows. It is the payload of a single node, or a member's owner word.
+struct VectorRows {
+  std::uint32_t newest_row : 30 = kNoRow;
+  std::uint32_t has_copies : 1 = 0;
+  // The rows differ in their refinements, or an older one has a later upload time.
+  std::uint32_t is_irregular : 1 = 0;
+};
+
+// Returns kResourceExhausted if an index cannot hold `row_count` rows.
+Status validate_row_count(std::size_t row_count);
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector);
 
-// What a row stores of its vector.
-struct RowVector {
-  VectorId id;
-  std::uint64_t hash;
-  simd::Refinement refinement;
+// The settings of graph searches that depend on the data. See calibration.h.
+struct Calibration {
+  float margin = 0.1F;  // See graph::WalkLimits. The default is the minimum.
+  // The upper layer that a search scans once it has a bound, or kLayerCount for none. Edges give no
+  // direction towards a second cluster that is as near as the first.
+  std::uint32_t scanned_layer = graph::kLayerCount;
 };
 
-struct RowRange {
-  std::uint32_t begin = 0;
-  std::uint32_t end = 0;
-
-  std::uint32_t size() const { return end - begin; }
-  bool contains(std::uint32_t row_index) const { return row_index - begin < size(); }
+struct NodeContent {
+  std::uint32_t payload;
+  graph::LengthCode radius;
 };
 
 struct IndexData {
-  // Adds an unlinked node for vectors[members[0]], vectors[members[1]] and so on, which must be
-  // new. Returns the first of their consecutive IDs.
-  VectorId add_node(const simd::Int8Vector& centroid, std::span<const simd::Int8Vector> vectors,
-                    std::span<const std::uint32_t> members);
-  // Requires a validated row whose position exceeds all others. Ignores row.vector.
-  void add_row(const ImageRow& row, const RowVector& vector);
+  // Stores `members` as a group if there are several.
+  NodeContent store_members(const simd::Int8Vector& centroid,
+                            std::span<const simd::FineVector> members);
+  // Adds an unlinked node for 1 to kMaxMemberCount vectors with new codes, and returns its index.
+  // `centroid` is the code of a single member.
+  std::uint32_t add_node(const simd::Int8Vector& centroid,
+                         std::span<const simd::FineVector> members);
+  // Requires that the position exceeds all others. `vector` replaces row.vector, and has the code
+  // of `vector_id`.
+  void add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector);
+  // Speeds up add_row for the first `row_count` rows. Requires that there are no rows or readers.
+  void reserve_rows(std::size_t row_count);
+  void prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash) const;
+  // Derives the fields that a snapshot does not store.
+  void finish_load();
 
-  std::optional<VectorId> find_vector(const simd::Int8Vector& vector) const;
-  const simd::Int8Vector& get_vector(VectorId id) const {
-    return id < kFirstMemberId ? graph.layers[0].vectors[id] : member_vectors[id - kFirstMemberId];
+  const graph::Layer& get_bottom_layer() const { return graph.layers[0]; }
+  bool is_group(std::uint32_t node_index) const {
+    return get_bottom_layer().nodes[node_index].radius != 0;
   }
-  // Returns kNoRow until the vector's first row is added.
-  std::uint32_t get_newest_row(VectorId id) const {
-    return id < kFirstMemberId ? graph.layers[0].nodes[id].payload
-                               : member_rows[id - kFirstMemberId];
+  GroupView get_group(std::uint32_t node_index) const {
+    return groups.get_group(get_bottom_layer().nodes[node_index].payload);
   }
+  std::optional<VectorId> find_vector(const simd::Int8Vector& code) const;
+  VectorRows get_vector_rows(VectorId id) const;
+  simd::Int8Vector get_code(VectorId id) const;
+  simd::FineVector get_fine_vector(const StoredRow& row) const;
   RowRange find_rows(index::ReadView view) const;
+
+  // Calls visit(row_index) for the merchant's rows from `first_row` on, in no particular order.
+  template <typename Visit>
+  void visit_merchant_rows(std::uint32_t merchant_index, std::uint32_t first_row,
+                           const Visit& visit) const {
+    merchants.visit_runs(merchant_index, [&](std::uint32_t run_begin) {
+      for (std::uint32_t row_index = std::max(run_begin, first_row);
+           row_index < rows.size() && rows.read_field(row_index, kMerchantIndex) == merchant_index;
+           ++row_index) {
+        visit(row_index);
+      }
+      return run_begin > first_row;
+    });
+  }
 
   // Calls visit(simd::GrowingArray&) for each array, in the order of the snapshot format.
   template <typename Visit>
   void visit_arrays(const Visit& visit) {
     for (graph::Layer& layer : graph.layers) {
       visit(layer.vectors);
+      visit(layer.edges);
       visit(layer.nodes);
     }
-    visit(member_vectors);
-    visit(member_rows);
-    visit(rows);
-    visit(row_vector_ids);
+    groups.visit_arrays(visit);
+    visit(refinements);
+    rows.visit_arrays(visit);
     rows_by_image.visit_arrays(visit);
-    rows_by_product.visit_arrays(visit);
+    products.visit_arrays(visit);
     rows_by_vector.visit_arrays(visit);
     merchants.visit_arrays(visit);
+    categories.visit_arrays(visit);
   }
 
-  // A node with a payload_size of 0 has a single vector, and its payload is that vector's newest
-  // row. Any other node has the members [payload, payload + payload_size).
+  // The payload of a node with a radius is the offset of its group, and otherwise its VectorRows.
   graph::SearchGraph graph;
   graph::OnlineLinker linker{graph};
-  simd::GrowingArray<simd::Int8Vector> member_vectors{kMaxRowCount};
-  simd::GrowingArray<std::atomic<std::uint32_t>> member_rows{kMaxRowCount};  // The newest of each.
+  GroupStore groups{kMaxRowCount};
+  simd::GrowingArray<simd::FineRefinement> refinements{kMaxRowCount};
 
-  simd::GrowingArray<StoredRow> rows{kMaxRowCount};  // In ascending position.
-  simd::GrowingArray<VectorId> row_vector_ids{kMaxRowCount};
+  RowTable rows{kMaxRowCount};
   HashChains rows_by_image{kMaxRowCount};
-  HashChains rows_by_product{kMaxRowCount};
+  ProductTable products{rows, kMaxRowCount};
   HashChains rows_by_vector{kMaxRowCount};
-  MerchantLists merchants{kMaxRowCount};
+  RunLists merchants{kMaxRowCount, kMaxRowCount};
+  RunLists categories{std::size_t{1} << 16, kMaxRowCount};
+  simd::GrowingArray<MerchantOrdinal> merchant_ordinals{kMaxRowCount};  // By merchant index.
   index::RowStates states{kMaxRowCount};
 
-  std::atomic<bool> is_time_ordered = true;  // Upload times never decrease with the row index.
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.
+  std::atomic<Calibration> calibration;
 };
 
 }  // namespace kestrel::hot

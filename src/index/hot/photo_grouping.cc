@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "index/common/hit_collector.h"
 #include "index/graph/clustering.h"
+#include "index/hot/group_store.h"
 
 namespace kestrel::hot {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 constexpr std::uint32_t kNeighborRank = 10;
 constexpr float kQuantile = 0.25F;
 // The largest distance from a group's first photo to another, relative to the neighbor distance.
-constexpr float kMaxRelativeDistance = 0.5F;
+constexpr float kMaxRelativeDistance = 1.2F;
 
 float find_neighbor_distance(const Photos& photos, std::size_t photo_index) {
   const simd::Int16Query query = simd::widen_to_query(photos.vectors[photo_index]);
@@ -46,7 +47,7 @@ PhotoGroups group_photos(const Photos& photos, float neighbor_distance) {
     const simd::Int16Query first_photo = simd::widen_to_query(photos.vectors[members[begin]]);
     const std::size_t last_rank = std::min(members.size(), begin + kMaxComparisonCount);
     end = begin + 1;
-    for (std::size_t rank = end; rank < last_rank && end - begin < kMaxPhotosPerNode; ++rank) {
+    for (std::size_t rank = end; rank < last_rank && end - begin < kMaxMemberCount; ++rank) {
       if (get_product_id(members[rank]) != get_product_id(members[begin])) break;
       if (simd::compute_cosine(first_photo, photos.vectors[members[rank]]) > min_cosine) {
         std::swap(members[end++], members[rank]);
@@ -55,6 +56,11 @@ PhotoGroups group_photos(const Photos& photos, float neighbor_distance) {
     groups.offsets.push_back(end);
   }
   return groups;
+}
+
+simd::Int8Vector compute_node_vector(const Photos& photos, std::span<const std::uint32_t> members) {
+  return members.size() == 1 ? photos.vectors[members[0]]
+                             : graph::compute_centroid(photos.vectors, members);
 }
 
 float measure_neighbor_distance(const Photos& photos, std::size_t thread_count) {

@@ -1,8 +1,9 @@
 // Decides which photos of a product share one graph node.
 //
-// A centroid represents its photos only if they are much nearer to each other than to other
-// products. The scale is the index's neighbor distance: the lower quartile of the distance
-// (1 - cosine) from a photo to its 10th nearest other product.
+// A centroid represents its photos only if they are about as near to each other as to other
+// products, or nearer. So where most photos have near-duplicates, none are grouped. The scale is
+// the index's neighbor distance: the lower quartile of the distance (1 - cosine) from a photo to
+// its 10th nearest other product.
 #pragma once
 
 #include <span>
@@ -12,8 +13,6 @@
 #include "index/graph/search_graph.h"
 
 namespace kestrel::hot {
-
-inline constexpr std::size_t kMaxPhotosPerNode = 8;
 
 // Distinct vectors, each with the product of its first row.
 struct Photos {
@@ -33,6 +32,8 @@ struct PhotoGroups {
 };
 
 PhotoGroups group_photos(const Photos& photos, float neighbor_distance);
+// Returns the code of a single member, or the centroid of several.
+simd::Int8Vector compute_node_vector(const Photos& photos, std::span<const std::uint32_t> members);
 
 // Searches exactly for a sample of `photos`. Returns 0 if they are too few to tell.
 float measure_neighbor_distance(const Photos& photos, std::size_t thread_count);

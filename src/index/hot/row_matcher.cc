@@ -1,93 +1,104 @@
 #include "index/hot/row_matcher.h"
 
-#include "index/common/row_filter.h"
+#include <algorithm>
+#include <limits>
 
 namespace kestrel::hot {
-namespace {
-
-RowRange find_eligible_rows(const IndexData& data, const index::SearchQuery& query) {
-  const RowRange range = data.find_rows(query.view);
-  if (range.size() == 0 || !data.is_time_ordered) return range;
-  const StoredRow* first = &data.rows[range.begin];
-  const StoredRow* last = first + range.size();
-  const auto is_too_old = [&](const StoredRow& row) {
-    return row.uploaded_at_ms < query.min_uploaded_at_ms;
-  };
-  const auto is_old_enough = [&](const StoredRow& row) {
-    return row.uploaded_at_ms <= query.max_uploaded_at_ms;
-  };
-  if (is_too_old(*first)) first = std::partition_point(first, last, is_too_old);
-  if (!is_old_enough(last[-1])) last = std::partition_point(first, last, is_old_enough);
-  return {static_cast<std::uint32_t>(first - data.rows.data()),
-          static_cast<std::uint32_t>(last - data.rows.data())};
-}
-
-}  // namespace
 
 RowMatcher::RowMatcher(const IndexData& data, const index::SearchQuery& query,
-                       const simd::Int16Query& components, index::HitCollector& hits)
+                       const index::Scorer& scorer, index::HitCollector& hits)
     : data_(data),
       query_(query),
-      components_(components),
+      scorer_(scorer),
       hits_(hits),
-      range_(find_eligible_rows(data, query)) {
-  update_score_bound();
+      times_{query.min_uploaded_at_ms, query.max_uploaded_at_ms},
+      has_time_filter_(!times_.contains(
+          {std::numeric_limits<TimeMs>::min(), std::numeric_limits<TimeMs>::max()})),
+      range_(data.find_rows(query.view)),
+      eligible_row_count_(range_.size()) {
+  if (has_time_filter_) eligible_row_count_ = data.rows.narrow_range(times_, range_);
+  update_bounds();
 }
 
-void RowMatcher::update_score_bound() {
-  score_bound_ =
-      simd::get_min_unrefined_cosine(std::max(hits_.get_score_bound(), query_.min_score));
+void RowMatcher::update_bounds() {
+  score_bound_ = std::max(hits_.get_score_bound(), query_.min_score);
+  distance_bound_ = graph::convert_to_length(score_bound_ - get_max_code_error(score_bound_));
 }
 
-float RowMatcher::compute_refined_score(const StoredRow& row, VectorId vector_id) const {
-  return simd::compute_refined_cosine(components_, data_.get_vector(vector_id), row.refinement);
-}
-
-void RowMatcher::offer_row(std::uint32_t row_index, VectorId vector_id, float score) {
-  if (score < score_bound_ || !range_.contains(row_index) ||
-      !data_.states.is_searchable(row_index, query_.view.read_position)) {
-    return;
+bool RowMatcher::passes_field_filters(std::uint32_t row_index) {
+  const RowTable& rows = data_.rows;
+  if (!query_.visibility->contains(
+          data_.merchant_ordinals[rows.read_field(row_index, kMerchantIndex)])) {
+    ++hidden_count_;
+    return false;
   }
-  const StoredRow& row = data_.rows[row_index];
-  // A product's photos are offered consecutively, and a visibility lookup costs cache misses.
-  if (row.merchant_index != merchant_index_) {
-    merchant_index_ = row.merchant_index;
-    is_merchant_visible_ =
-        index::passes_merchant_filters(query_, data_.merchants.get_merchant_id(merchant_index_));
+  ++visible_count_;
+  if (has_time_filter_) {
+    const TimeMs time_ms = decode_time(rows.read_field(row_index, kUploadTime));
+    if (!times_.contains({time_ms, time_ms})) return false;
   }
-  if (!is_merchant_visible_) return;
-  const index::Hit hit{
-      row.image_id, row.product_id,     data_.merchants.get_merchant_id(merchant_index_),
-      row.position, row.uploaded_at_ms, compute_refined_score(row, vector_id)};
-  if (!index::passes_row_filters(query_, hit)) return;
-  hits_.add_hit(hit);
-  update_score_bound();
+  return (query_.category_ids.empty() ||
+          std::ranges::binary_search(query_.category_ids,
+                                     rows.read_field(row_index, kCategoryId))) &&
+         (query_.excluded_product_ids.empty() ||
+          !std::ranges::binary_search(query_.excluded_product_ids,
+                                      rows.read_field(row_index, kProductId)));
 }
 
-void RowMatcher::offer_copies(std::uint32_t newest_row, VectorId vector_id, float score) {
-  if (newest_row == kNoRow || newest_row < range_.begin || score < score_bound_) return;
-  if (!data_.rows[newest_row].has_older_copy) return offer_row(newest_row, vector_id, score);
-  const auto offer_copy = [&](std::uint32_t row_index) -> bool {
-    if (row_index < range_.begin) return false;
-    prefetch_row(row_index);
-    if (data_.row_vector_ids[row_index] != vector_id) return true;
-    offer_row(row_index, vector_id, score);
-    // Ties rank the newest row first, so older copies cannot displace the last hit. This may skip
-    // a row with an equal code and another refinement, whose score is within the 8-bit error.
-    const StoredRow& row = data_.rows[row_index];
-    if (!row.has_older_copy || !hits_.is_full()) return row.has_older_copy;
+bool RowMatcher::has_better_hit(std::uint32_t row_index, float max_score) const {
+  if (!query_.group_by_product) return false;
+  const ProductId product_id = data_.rows.read_field(row_index, kProductId);
+  for (const index::Hit& hit : hits_.get_hits()) {
+    if (hit.score <= max_score) break;
+    if (hit.product_id == product_id) {
+      return hit.merchant_id ==
+             data_.merchants.get_key(data_.rows.read_field(row_index, kMerchantIndex));
+    }
+  }
+  return false;
+}
+
+void RowMatcher::offer_row(const StoredRow& row) {
+  add_hit(row, scorer_.compute_score(data_.get_fine_vector(row)));
+}
+
+void RowMatcher::add_hit(const StoredRow& row, float score) {
+  if (score < score_bound_) return;
+  hits_.add_hit({.image_id = row[kImageId],
+                 .product_id = row[kProductId],
+                 .merchant_id = data_.merchants.get_key(row[kMerchantIndex]),
+                 .position = row[kPosition],
+                 .uploaded_at_ms = decode_time(row[kUploadTime]),
+                 .score = score,
+                 .category_id = static_cast<CategoryId>(row[kCategoryId])});
+  update_bounds();
+}
+
+void RowMatcher::offer_copies(VectorId vector_id, VectorRows vector_rows) {
+  if (vector_rows.newest_row == kNoRow) return;
+  const StoredRow newest = data_.rows.read_row(vector_rows.newest_row);
+  const simd::FineVector vector = data_.get_fine_vector(newest);
+  const float score = scorer_.compute_score(vector);
+  if (vector_rows.is_irregular == 0 && score < score_bound_) return;
+  const auto offer_copy = [&](std::uint32_t row_index) {
+    if (row_index < range_.begin || !charge_work(kRowCost)) return false;
+    // `vector_rows` does not describe a later row, which also follows the read position.
+    if (row_index > vector_rows.newest_row) return true;
+    const StoredRow row = data_.rows.read_row(row_index);
+    if (get_vector_id(row) != vector_id) return true;
+    const bool is_match = is_row_searchable(row_index) && passes_field_filters(row_index);
+    if (vector_rows.is_irregular != 0) {
+      if (is_match) offer_row(row);
+      return true;
+    }
+    if (is_match) add_hit(row, score);
+    // Ties rank the newest row first, so older copies cannot displace a hit that this one cannot.
+    if (!hits_.is_full()) return true;
     const index::Hit& last_hit = hits_.get_hits().back();
-    return std::pair(compute_refined_score(row, vector_id), LogPosition{row.position}) >
-           std::pair(last_hit.score, last_hit.position);
+    return std::tuple(score, decode_time(row[kUploadTime]), row[kPosition]) >
+           std::tuple(last_hit.score, last_hit.uploaded_at_ms, last_hit.position);
   };
-  data_.rows_by_vector.visit_candidates(hash_vector(data_.get_vector(vector_id)), offer_copy);
-}
-
-void RowMatcher::prefetch_row(std::uint32_t row_index) const {
-  if (row_index == kNoRow || row_index < range_.begin) return;
-  __builtin_prefetch(&data_.rows[row_index]);
-  __builtin_prefetch(&data_.rows[row_index].refinement);
-  data_.states.prefetch_row(row_index);
+  data_.rows_by_vector.visit_candidates(hash_vector(simd::get_coarse_code(vector)), offer_copy);
 }
 
 }  // namespace kestrel::hot

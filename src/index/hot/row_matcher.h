@@ -1,44 +1,90 @@
 #pragma once
 
 #include "index/common/hit_collector.h"
+#include "index/common/scorer.h"
 #include "index/hot/index_data.h"
 
 namespace kestrel::hot {
 
-// Applies one query's filters to the scored rows of one index, and collects those that pass.
-// A `score` is that of the 8-bit code; hits receive the refined score. Borrows its arguments.
+// The costs of the steps that index/common/work_budget.h does not list.
+inline constexpr index::WorkUnits kScannedNodeCost = 5;  // One node in storage order.
+inline constexpr index::WorkUnits kMemberCost = 15;      // The estimate of one member of a group.
+inline constexpr index::WorkUnits kRowCost = 40;         // One row at a random address.
+
+// Bounds the difference between a row's score and the cosine of its 8-bit code, at about 4 standard
+// deviations, if either is `cosine`. The error is proportional to the sine of the angle, plus a
+// second-order term.
+inline float get_max_code_error(float cosine) {
+  return 0.003F * graph::convert_to_length(std::max(cosine, 0.0F)) + 6e-5F;
+}
+
+// Applies one query's filters to the rows of one index, scores those that pass and collects them.
+// It also meters the search of that index. Borrows its arguments.
 class RowMatcher {
  public:
-  RowMatcher(const IndexData& data, const index::SearchQuery& query,
-             const simd::Int16Query& components, index::HitCollector& hits);
+  RowMatcher(const IndexData& data, const index::SearchQuery& query, const index::Scorer& scorer,
+             index::HitCollector& hits);
 
-  void offer_row(std::uint32_t row_index, VectorId vector_id, float score);
-  // Offers every row with one vector. `newest_row` may be kNoRow.
-  void offer_copies(std::uint32_t newest_row, VectorId vector_id, float score);
-  void prefetch_row(std::uint32_t row_index) const;
+  // These two evaluate every filter but min_score. Only the second reads the row.
+  bool is_row_searchable(std::uint32_t row_index) const {
+    return range_.contains(row_index) &&
+           data_.states.is_searchable(row_index, query_.view.read_position);
+  }
+  bool passes_field_filters(std::uint32_t row_index);
+  // Requires that the row passes both.
+  void offer_row(const StoredRow& row);
+  // True if the result has a hit of the row's product whose score exceeds `max_score`.
+  bool has_better_hit(std::uint32_t row_index, float max_score) const;
+  // Offers those rows of a vector that pass the filters.
+  void offer_copies(VectorId vector_id, VectorRows vector_rows);
 
   // A row with a lower score cannot enter the result.
   float get_score_bound() const { return score_bound_; }
+  // Nor can a row whose 8-bit code is farther from the query. May be infinite.
+  float get_distance_bound() const { return distance_bound_; }
   // The rows outside this range fail the position or time filter.
   RowRange get_row_range() const { return range_; }
+  // An upper bound on the rows that pass those two filters.
+  std::uint32_t get_eligible_row_count() const { return eligible_row_count_; }
+  bool may_contain_time(std::uint32_t row_index) const {
+    return data_.rows.may_contain_time(row_index, times_);
+  }
+
+  // True if the visibility filter has rejected nearly all of the rows that it has seen.
+  bool are_most_rows_hidden() const { return hidden_count_ > 24 * visible_count_; }
+
+  // Returns false once the query's budget has stopped the search.
+  bool charge_work(index::WorkUnits work) {
+    spent_work_ += work;
+    is_stopped_ = is_stopped_ || (query_.budget != nullptr && !query_.budget->charge_work(work));
+    return !is_stopped_;
+  }
+  bool is_stopped() const { return is_stopped_; }
+  index::WorkUnits get_spent_work() const { return spent_work_; }
+
   const index::HitCollector& get_collector() const { return hits_; }
   const IndexData& get_data() const { return data_; }
   const index::SearchQuery& get_query() const { return query_; }
-  const simd::Int16Query& get_components() const { return components_; }
+  const simd::Int16Query& get_components() const { return scorer_.get_query(); }
 
  private:
-  float compute_refined_score(const StoredRow& row, VectorId vector_id) const;
-  void update_score_bound();
+  void add_hit(const StoredRow& row, float score);
+  void update_bounds();
 
   const IndexData& data_;
   const index::SearchQuery& query_;
-  const simd::Int16Query& components_;
+  const index::Scorer& scorer_;
   index::HitCollector& hits_;
+  const TimeRange times_;
+  const bool has_time_filter_;
   RowRange range_;
+  std::uint32_t eligible_row_count_;
   float score_bound_ = 0;
-  // The last merchant that was looked up.
-  std::uint32_t merchant_index_ = UINT32_MAX;
-  bool is_merchant_visible_ = false;
+  float distance_bound_ = 0;
+  std::size_t hidden_count_ = 0;
+  std::size_t visible_count_ = 0;
+  index::WorkUnits spent_work_ = 0;
+  bool is_stopped_ = false;
 };
 
 }  // namespace kestrel::hot

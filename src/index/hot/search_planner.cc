@@ -1,122 +1,159 @@
-// Chooses between the graph and a scan for each index of a search.
-//
-// The share of rows that pass the filters near the query is unknown, while the cost of a scan is
-// known. So the graph search runs first, and the scan takes over once the graph search has cost as
-// much. The total is at most about twice that of the better plan.
+#include "index/hot/search_planner.h"
+
 #include <cmath>
 
 #include "index/hot/graph_search.h"
-#include "index/hot/hot_index.h"
 #include "index/hot/row_scanner.h"
 
 namespace kestrel::hot {
 namespace {
 
-// A scan of this many rows costs about as much as a graph search, and is exact.
-constexpr std::size_t kAlwaysScannedRowCount = 4096;
-// An unfiltered graph search computes at least this many distances. With filters, the number is
-// about inversely proportional to the share of rows that pass.
-constexpr double kMinGraphDistanceCount = 500;
-constexpr std::size_t kDistancesPerCharge = 1024;
+using index::WorkUnits;
+
+constexpr WorkUnits kScannedRowCost = 25;
+constexpr WorkUnits kListedMerchantCost = 2;
+// The work of an unfiltered graph search of easy data. With filters, it grows by this power of the
+// inverse share of the rows that pass.
+constexpr WorkUnits kMinGraphWork = 25'000;
+constexpr double kFilterExponent = 0.7;
+
+// The lists of one column that pass its filter.
+struct ListSelection {
+  std::vector<std::uint32_t> list_indexes;
+  std::size_t row_count = kMaxRowCount;  // Until it is known.
+
+  void add_list(const RunLists& lists, std::uint32_t list_index) {
+    list_indexes.push_back(list_index);
+    row_count += lists.get_row_count(list_index);
+  }
+};
 
 class IndexSearch {
  public:
-  IndexSearch(RowMatcher matcher, const simd::Int8Vector& query_code,
-              index::SearchStatistics& statistics)
+  IndexSearch(RowMatcher& matcher, index::SearchStatistics& statistics)
       : matcher_(matcher),
         data_(matcher.get_data()),
-        query_code_(query_code),
-        statistics_(statistics),
-        scan_row_count_(matcher.get_row_range().size()) {}
+        query_(matcher.get_query()),
+        statistics_(statistics) {}
 
-  Status run_search(float routing_gap) {
-    RETURN_IF_ERROR(charge_work(matcher_.get_query(), 0));
-    if (!matcher_.get_query().merchant_ids.empty()) list_visible_merchants();
-    const double break_even_row_count = std::sqrt(kMinGraphDistanceCount * data_.rows.size());
-    if (!matcher_.get_query().is_exhaustive && scan_row_count_ > kAlwaysScannedRowCount &&
-        scan_row_count_ > break_even_row_count) {
-      ASSIGN_OR_RETURN(const bool is_complete, search_graph(routing_gap));
-      if (is_complete) return {};
-      list_visible_merchants();
-    }
-    RowScanner scanner(matcher_, statistics_);
-    return scan_row_count_ < matcher_.get_row_range().size()
-               ? scanner.scan_merchants(merchant_indexes_)
-               : scanner.scan_all_rows();
+  void run_search(SearchParameters parameters) {
+    if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
+    if (!query_.category_ids.empty()) select_categories();
+    if (!query_.merchant_ids.empty() || query_.is_exhaustive) select_merchants();
+    if (!query_.is_exhaustive && is_graph_cheaper() && search_graph(parameters)) return;
+    if (matcher_.is_stopped()) return;
+    select_merchants();
+    statistics_.distance_count += run_cheapest_scan();
   }
 
  private:
+  std::size_t get_min_row_count() const {
+    return std::min<std::size_t>(
+        {matcher_.get_eligible_row_count(), merchants_.row_count, categories_.row_count});
+  }
+
+  WorkUnits get_node_scan_work() const {
+    const std::size_t node_count = data_.get_bottom_layer().nodes.size();
+    // The triangle inequality leaves about a tenth of the members of groups to estimate.
+    return node_count * kScannedNodeCost +
+           (data_.rows.size() - std::min<std::size_t>(node_count, data_.rows.size())) *
+               kMemberCost / 10;
+  }
+
+  WorkUnits get_scan_work() const {
+    return std::min(get_node_scan_work(), get_min_row_count() * kScannedRowCost);
+  }
+
+  bool is_graph_cheaper() const {
+    const auto get_share = [&](double row_count) {
+      return std::min(row_count / data_.rows.size(), 1.0);
+    };
+    const double share = get_share(matcher_.get_eligible_row_count()) *
+                         get_share(merchants_.row_count) * get_share(categories_.row_count);
+    return kMinGraphWork < get_scan_work() * std::pow(share, kFilterExponent);
+  }
+
+  std::size_t run_cheapest_scan() {
+    const std::size_t row_count = get_min_row_count();
+    if (get_node_scan_work() < row_count * kScannedRowCost) return scan_nodes(matcher_);
+    if (row_count == matcher_.get_eligible_row_count()) return scan_row_range(matcher_);
+    return row_count == merchants_.row_count
+               ? scan_lists(matcher_, data_.merchants, kMerchantIndex, merchants_.list_indexes)
+               : scan_lists(matcher_, data_.categories, kCategoryId, categories_.list_indexes);
+  }
+
   // Returns false if a scan must follow.
-  Result<bool> search_graph(float routing_gap) {
-    data_.rows_by_vector.prefetch_bucket(hash_vector(query_code_));
-    GraphSearch search(matcher_, routing_gap);
+  bool search_graph(SearchParameters parameters) {
+    const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query_.vector));
+    data_.rows_by_vector.prefetch_bucket(hash_vector(code));
+    GraphSearch search(matcher_, parameters.calibration, parameters.routing_gap);
+    // Counting the visible rows pays off only if they are few, and the search costs more.
+    WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;
-    while (search.get_distance_count() < scan_row_count_) {
-      const std::size_t previous_count = search.get_distance_count();
-      has_converged =
-          search.run_until(std::min(scan_row_count_, previous_count + kDistancesPerCharge));
-      RETURN_IF_ERROR(
-          charge_work(matcher_.get_query(),
-                      (search.get_distance_count() - previous_count) * index::kGraphDistanceCost));
-      if (has_converged) break;
-      if (search.get_distance_count() >= data_.merchants.get_merchant_count())
-        list_visible_merchants();
+    while (!has_converged && !matcher_.is_stopped() &&
+           matcher_.get_spent_work() < get_scan_work() && is_graph_cheaper()) {
+      has_converged = search.run_until(std::min(work_limit, get_scan_work()));
+      if (!has_converged && matcher_.are_most_rows_hidden()) select_merchants();
+      work_limit *= 2;
     }
     statistics_.distance_count += search.get_distance_count();
     statistics_.round_count += search.get_hop_count();
-    // The hash lookup guarantees that a row is found by its own vector, whatever the edges are.
-    if (const std::optional<VectorId> vector_id = data_.find_vector(query_code_)) {
-      matcher_.offer_copies(data_.get_newest_row(*vector_id), *vector_id,
-                            simd::compute_cosine(matcher_.get_components(), query_code_));
-    }
     // Without a bound the search has run out of edges, and other rows may still pass.
-    return has_converged && std::isfinite(matcher_.get_score_bound());
+    if (!has_converged || !std::isfinite(matcher_.get_score_bound())) return false;
+    // The hash lookup guarantees that a row is found by its own vector, whatever the edges are.
+    if (const std::optional<VectorId> vector_id = data_.find_vector(code)) {
+      matcher_.offer_copies(*vector_id, data_.get_vector_rows(*vector_id));
+    }
+    return true;
   }
 
-  // Lowers scan_row_count_ if the merchants that pass the filters own fewer rows. Idempotent.
-  void list_visible_merchants() {
-    if (std::exchange(has_listed_merchants_, true)) return;
-    const index::SearchQuery& query = matcher_.get_query();
-    std::size_t row_count = 0;
+  void select_categories() {
+    categories_.row_count = 0;
+    for (const CategoryId category_id : query_.category_ids) {
+      const auto list_index = data_.categories.find_list(category_id);
+      if (list_index) categories_.add_list(data_.categories, *list_index);
+    }
+    matcher_.charge_work(query_.category_ids.size() * kRowCost);
+  }
+
+  // Idempotent.
+  void select_merchants() {
+    if (std::exchange(has_selected_merchants_, true)) return;
+    merchants_.row_count = 0;
+    const std::size_t merchant_count = data_.merchant_ordinals.size();
     const auto add_if_visible = [&](std::uint32_t merchant_index) {
-      if (!query.visibility->is_visible(data_.merchants.get_merchant_id(merchant_index))) return;
-      merchant_indexes_.push_back(merchant_index);
-      row_count += data_.merchants.get_row_count(merchant_index);
+      if (merchant_index < merchant_count &&
+          query_.visibility->contains(data_.merchant_ordinals[merchant_index])) {
+        merchants_.add_list(data_.merchants, merchant_index);
+      }
     };
-    for (const MerchantId merchant_id : query.merchant_ids) {
-      if (const auto merchant_index = data_.merchants.find_merchant(merchant_id))
-        add_if_visible(*merchant_index);
+    for (const MerchantId merchant_id : query_.merchant_ids) {
+      if (const auto index = data_.merchants.find_list(merchant_id)) add_if_visible(*index);
     }
-    if (query.merchant_ids.empty()) {
-      for (std::size_t index = data_.merchants.get_merchant_count(); index-- > 0;)
-        add_if_visible(index);
-    }
-    scan_row_count_ = std::min(scan_row_count_, row_count);
+    matcher_.charge_work(query_.merchant_ids.size() * kRowCost);
+    if (!query_.merchant_ids.empty()) return;
+    for (std::uint32_t index = 0; index < merchant_count; ++index) add_if_visible(index);
+    matcher_.charge_work(merchant_count * kListedMerchantCost);
   }
 
-  RowMatcher matcher_;
+  RowMatcher& matcher_;
   const IndexData& data_;
-  const simd::Int8Vector& query_code_;  // The code that an upload of the query's vector has.
+  const index::SearchQuery& query_;
   index::SearchStatistics& statistics_;
-  std::size_t scan_row_count_;  // The cost of the cheapest known scan.
-  bool has_listed_merchants_ = false;
-  std::vector<std::uint32_t> merchant_indexes_;
+  ListSelection merchants_;
+  ListSelection categories_;
+  bool has_selected_merchants_ = false;
 };
 
 }  // namespace
 
-index::SearchStatistics search_indexes(const index::SearchQuery& query,
-                                       std::span<index::SearchTarget> targets,
-                                       index::HitCollector& hits) {
-  const simd::Int16Query components = simd::quantize_query(query.vector);
-  const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query.vector));
-  index::SearchStatistics statistics;
-  for (index::SearchTarget& target : targets) {
-    const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
-    target.status = IndexSearch(RowMatcher(data, query, components, hits), code, statistics)
-                        .run_search(targets.front().routing_gap);
-  }
-  return statistics;
+Status search_index(const IndexData& data, const index::SearchQuery& query,
+                    SearchParameters parameters, index::HitCollector& hits,
+                    index::SearchStatistics& statistics) {
+  const index::Scorer scorer(query.vector);
+  RowMatcher matcher(data, query, scorer, hits);
+  IndexSearch(matcher, statistics).run_search(parameters);
+  return matcher.is_stopped() ? query.budget->get_status() : Status();
 }
 
 }  // namespace kestrel::hot

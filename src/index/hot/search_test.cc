@@ -81,6 +81,63 @@ TEST_F(SearchTest, MerchantFilterScansOnlyThoseMerchants) {
   EXPECT_LT(mean_distance_count_, kRowCount / 20);
 }
 
+TEST_F(SearchTest, CategoryFilterHoldsForLargeAndSmallCategories) {
+  generate_rows(kRowCount);
+  for (ImageRow& row : data_.rows) {
+    row.category_id = row.product_id % 2 == 0 ? 0 : 1 + row.product_id % 200;
+  }
+  create_index(kRowCount - 1000);
+  for (const std::vector<CategoryId>& category_ids : {std::vector<CategoryId>{0}, {2, 8, 999}}) {
+    query_.category_ids = category_ids;
+    EXPECT_GE(measure_recall([&](const ImageRow& row) {
+                return std::ranges::binary_search(category_ids, row.category_id);
+              }),
+              0.96);
+  }
+  EXPECT_NEAR(mean_distance_count_, kRowCount * 0.01, 0.01);
+}
+
+TEST_F(SearchTest, ExhaustiveSearchIsExact) {
+  generate_rows(kRowCount);
+  ASSERT_OK(index_->append_rows(data_.rows));
+  query_.effort = 0;
+  query_.is_exhaustive = true;
+  EXPECT_GE(measure_unfiltered_recall(), 0.998);
+  create_index(kRowCount);
+  EXPECT_GE(measure_unfiltered_recall(), 0.998);
+}
+
+TEST_F(SearchTest, MinScoreOfOneFindsAnImageByItsVectorAndItsStoredVector) {
+  generate_rows(kRowCount, "clustered");
+  create_index(kRowCount - 1000);
+  query_.min_score = 1;
+  for (std::size_t index = 0; index < kRowCount; index += 17) {
+    const ImageRow& row = data_.rows[index];
+    for (const ImageRow& query : {row, index_->find_image(row.image_id, {})->value()}) {
+      ASSERT_THAT(search_row(query),
+                  testing::Contains(testing::Field(&index::Hit::image_id, row.image_id)));
+    }
+  }
+}
+
+TEST_F(SearchTest, BudgetStopsALongSearch) {
+  create_reference_index();
+  query_.vector = data_.queries[0];
+  query_.limit = 100;
+  for (const bool is_exhaustive : {false, true}) {
+    query_.is_exhaustive = is_exhaustive;
+    index::WorkBudget budget(Deadline::max(), [](index::WorkUnits work) {
+      return work > 0 ? index::make_work_limit_error(work, 0) : Status();
+    });
+    query_.budget = &budget;
+    index::HitCollector hits(query_.limit, true);
+    index::SearchTarget target{.index = index_.get()};
+    search_indexes(query_, {&target, 1}, hits);
+    EXPECT_TRUE(index::is_work_limit_error(target.status));
+    EXPECT_LT(budget.get_spent_work(), 3 * index::WorkBudget::kCheckpointInterval);
+  }
+}
+
 TEST_F(SearchTest, TimeFilterHoldsForOrderedAndUnorderedTimes) {
   generate_rows(kRowCount / 2);
   query_.min_uploaded_at_ms = 5000;

@@ -9,7 +9,7 @@ namespace kestrel::hot {
 // Requires that every node is linked and no row is masked. Syncs the file.
 Status write_snapshot_file(IndexData& data, const Path& path);
 // Requires an empty `data`. Returns kDataLoss for a corrupt or truncated file, and
-// kFailedPrecondition for an unknown version.
+// kUnimplemented for an unknown version.
 Status read_snapshot_file(const Path& path, IndexData& data);
 
 }  // namespace kestrel::hot

@@ -8,10 +8,12 @@ namespace {
 using SnapshotTest = HotIndexFixture;
 
 TEST_F(SnapshotTest, KeepsEveryFieldOfUnorderedRows) {
-  generate_rows(500, "clustered");
+  generate_rows(1500, "clustered");
   data_.rows[7].uploaded_at_ms = -62'135'596'800'000;  // The years 1 and 9999.
   data_.rows[8].uploaded_at_ms = 253'402'300'799'999;
   data_.rows[9].is_delisted = 1;
+  data_.rows[10].category_id = UINT16_MAX;
+  data_.rows.back().position = UINT64_MAX - 1;
   std::ranges::sort(data_.rows, {}, &ImageRow::image_id);
   create_index(data_.rows.size());
   for (const ImageRow& expected : data_.rows) {
@@ -31,7 +33,9 @@ TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
   const File file = *File::open(snapshot_path_, O_WRONLY);
   for (std::size_t offset = 0; offset < original.size(); offset += 3) {
     ASSERT_OK(file.write_at(offset, std::string(1, original[offset] ^ 1)));
-    ASSERT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kDataLoss)
+    const bool is_version = offset >= 8 && offset < 12;
+    ASSERT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(),
+              is_version ? StatusCode::kUnimplemented : StatusCode::kDataLoss)
         << "offset=" << offset;
     ASSERT_OK(file.write_at(0, original));
   }
@@ -42,12 +46,29 @@ TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
   }
 }
 
-TEST_F(SnapshotTest, OpensGoldenFile) {
-  generate_rows(120);
-  auto loaded = HotIndex::load_snapshot(Path(KESTREL_TEST_DATA) / "hot_snapshot_v1.bin");
+TEST_F(SnapshotTest, UnknownVersionIsRefusedBeforeAnyOtherCheck) {
+  const File file = *File::open(snapshot_path_, O_WRONLY | O_CREAT);
+  ASSERT_OK(file.write_at(0, std::string_view("KSTRLHOT\3\0\0\0", 12)));
+  EXPECT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kUnimplemented);
+}
+
+class GoldenSnapshotTest : public HotIndexFixture,
+                           public testing::WithParamInterface<std::pair<const char*, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(, GoldenSnapshotTest,
+                         testing::Values(std::pair("hot_snapshot_v1.bin", 120),
+                                         std::pair("hot_snapshot_v2.bin", 520)));
+
+TEST_P(GoldenSnapshotTest, ServesAndAcceptsRows) {
+  const auto [name, stored_count] = GetParam();
+  generate_rows(stored_count + 100);
+  auto loaded = HotIndex::load_snapshot(Path(KESTREL_TEST_DATA) / name);
   ASSERT_OK(loaded);
   index_ = *std::move(loaded);
-  EXPECT_EQ(index_->count_images({}), 120);
+  EXPECT_EQ(index_->count_images({}), stored_count);
+  ASSERT_OK(index_->append_rows(std::span(data_.rows).subspan(stored_count)));
+  index_->link_pending_rows(100);
+  query_.min_score = 1;
   for (const ImageRow& row : data_.rows) {
     EXPECT_EQ(search_row(row).at(0).image_id, row.image_id);
     EXPECT_EQ(index_->find_image(row.image_id, {})->value().merchant_id, row.merchant_id);

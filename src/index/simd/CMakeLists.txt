@@ -1,6 +1,6 @@
 kestrel_add_library(simd DEPENDS kestrel_base)
 # Scores must be bit-identical for every instruction set, so multiplications are never fused.
-target_compile_options(kestrel_simd PRIVATE -O3 -ffp-contract=off -fno-trapping-math)
+target_compile_options(kestrel_simd PRIVATE -O3 -ffp-contract=off -fno-trapping-math -fno-math-errno)
 
 # These files define their helpers in an unnamed namespace and instantiate no non-trivial library
 # template: the linker could select such an instantiation for callers on any CPU.

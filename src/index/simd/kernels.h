@@ -1,8 +1,9 @@
-// The kernel table that each instruction set implements. Internal to this library; quantization.h
-// and nearest_columns.h document the functions.
+// The kernel table that each instruction set implements. Internal to this library; quantization.h,
+// nearest_columns.h and member_codes.h document the functions.
 #pragma once
 
 #include "index/simd/instruction_set.h"
+#include "index/simd/member_codes.h"
 #include "index/simd/nearest_columns.h"
 #include "index/simd/quantization.h"
 
@@ -16,6 +17,9 @@ struct Kernels {
   void (*find_nearest_columns)(const Int8Vector* rows, std::size_t row_count,
                                const Int8Vector* columns, std::size_t column_count,
                                NearestColumns* results);
+  void (*estimate_members)(const Int16Query& query, const Int8Vector& base,
+                           const MemberScale* scales, std::size_t member_count,
+                           const MemberHead* heads, MemberEstimate* estimates);
 };
 
 extern const Kernels kPortableKernels;

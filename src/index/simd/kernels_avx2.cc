@@ -2,6 +2,7 @@
 
 #include "index/simd/cosine_kernel.h"
 #include "index/simd/kernels.h"
+#include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
 
 namespace kestrel::simd {
@@ -56,8 +57,8 @@ struct Avx2 {
 
 }  // namespace
 
-const Kernels kAvx2Kernels = {CosineKernel<Avx2>::compute_cosines,
-                              CosineKernel<Avx2>::gather_cosines,
-                              NearestColumnsKernel<Avx2>::find_nearest_columns};
+const Kernels kAvx2Kernels = {
+    CosineKernel<Avx2>::compute_cosines, CosineKernel<Avx2>::gather_cosines,
+    NearestColumnsKernel<Avx2>::find_nearest_columns, estimate_members_with<Avx2>};
 
 }  // namespace kestrel::simd

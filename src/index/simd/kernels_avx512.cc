@@ -2,6 +2,7 @@
 
 #include "index/simd/cosine_kernel.h"
 #include "index/simd/kernels.h"
+#include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
 
 namespace kestrel::simd {
@@ -67,8 +68,8 @@ struct Avx512 {
 
 }  // namespace
 
-const Kernels kAvx512Kernels = {CosineKernel<Avx512>::compute_cosines,
-                                CosineKernel<Avx512>::gather_cosines,
-                                NearestColumnsKernel<Avx512>::find_nearest_columns};
+const Kernels kAvx512Kernels = {
+    CosineKernel<Avx512>::compute_cosines, CosineKernel<Avx512>::gather_cosines,
+    NearestColumnsKernel<Avx512>::find_nearest_columns, estimate_members_with<Avx512>};
 
 }  // namespace kestrel::simd

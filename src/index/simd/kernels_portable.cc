@@ -2,6 +2,7 @@
 
 #include "index/simd/cosine_kernel.h"
 #include "index/simd/kernels.h"
+#include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
 
 namespace kestrel::simd {
@@ -42,8 +43,8 @@ struct Portable {
 
 }  // namespace
 
-const Kernels kPortableKernels = {CosineKernel<Portable>::compute_cosines,
-                                  CosineKernel<Portable>::gather_cosines,
-                                  NearestColumnsKernel<Portable>::find_nearest_columns};
+const Kernels kPortableKernels = {
+    CosineKernel<Portable>::compute_cosines, CosineKernel<Portable>::gather_cosines,
+    NearestColumnsKernel<Portable>::find_nearest_columns, estimate_members_with<Portable>};
 
 }  // namespace kestrel::simd

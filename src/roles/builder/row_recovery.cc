@@ -8,7 +8,6 @@
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
 #include "index/hot/hot_index.h"
-#include "index/hot/index_data.h"
 
 namespace kestrel::builder {
 namespace {
@@ -27,11 +26,7 @@ Result<OpenIndex> open_index(Tier tier, const Path& path) {
     return OpenIndex{std::move(segment), std::move(merchant_ids)};
   }
   ASSIGN_OR_RETURN(auto snapshot, hot::HotIndex::load_snapshot(path));
-  const hot::MerchantLists& merchants = snapshot->get_data().merchants;
-  merchant_ids.resize(merchants.get_merchant_count());
-  for (std::size_t index = 0; index < merchant_ids.size(); ++index) {
-    merchant_ids[index] = merchants.get_merchant_id(index);
-  }
+  merchant_ids = snapshot->list_merchants();
   return OpenIndex{std::move(snapshot), std::move(merchant_ids)};
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
 #include "index/cold/segment_builder.h"
+#include "index/common/format_version.h"
 #include "index/common/row_costs.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/snapshot_builder.h"
@@ -106,6 +107,8 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   });
   const std::string key = key_prefix + (task.build().is_hot() ? ".hot" : ".cold");
   ASSIGN_OR_RETURN(*segment.mutable_index_file(), write_index_file(context, key, rows));
+  segment.set_format_version(
+      index::kFormatVersion[task.build().is_hot() ? Tier::kHot : Tier::kCold]);
   if (task.build().keeps_row_sets()) *segment.mutable_row_sets() = task.row_sets();
   ASSIGN_OR_RETURN(*segment.add_row_sets(), row_set.get());
   return segment;

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/task_factory.h"
+#include "index/common/format_version.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/handoff_shuffle.h"
 
@@ -24,6 +25,8 @@ constexpr double kMaxMaskedFraction = 0.2;
 // A second cold segment is merged once it has this fraction of the first one's rows, before
 // staggering.
 constexpr double kMergeFraction = 0.125;
+// Files of an older format are rebuilt only while fewer jobs run.
+constexpr int kMaxJobsForMigration = 4;
 
 pb::Job& add_job(const ClusterView& view, pb::JobKind kind, pb::Manifest& manifest) {
   pb::Job& job = *manifest.add_jobs();
@@ -73,6 +76,12 @@ bool needs_snapshot(const ClusterView& view, const pb::Manifest& manifest,
              snapshot.uploaded_image_count() + get_hot_headroom_rows(manifest) / 2;
 }
 
+bool has_older_format(Tier tier, const pb::Partition& partition) {
+  return std::ranges::any_of(partition.segments(), [&](const pb::Segment& segment) {
+    return segment.has_index_file() && segment.format_version() < index::kFormatVersion[tier];
+  });
+}
+
 std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Manifest& manifest,
                                           Tier tier, const pb::Partition& partition) {
   if (partition.segments().empty()) return std::nullopt;
@@ -95,6 +104,10 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
     return pb::JOB_KIND_MERGE;
   } else if (view.log.position >
              first.reflected_position() + stagger_threshold(kColdReplayPositions, partition)) {
+    return pb::JOB_KIND_REBUILD;
+  }
+  if (manifest.jobs_size() < kMaxJobsForMigration && manifest.handoff_requests().empty() &&
+      has_older_format(tier, partition)) {
     return pb::JOB_KIND_REBUILD;
   }
   return std::nullopt;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "index/common/format_version.h"
 #include "support/planner_fixture.h"
 
 namespace kestrel::planner {
@@ -43,6 +44,26 @@ TEST_F(PlannerTest, WatermarkWaitsForAReadyColdReplica) {
   EXPECT_EQ(current.watermark(), 0) << "cold-1 is responsive and still loading";
   run_for_seconds(10);
   EXPECT_EQ(current.watermark(), 500);
+}
+
+TEST_F(PlannerTest, SegmentsOfAnOlderFormatAreRebuiltOnce) {
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(20);
+  const auto get_segment = [&](Tier tier) -> pb::Segment& {
+    return *manifest::get_mutable_layout(current, tier).mutable_partitions(0)->mutable_segments(0);
+  };
+  for (const Tier tier : {Tier::kHot, Tier::kCold}) {
+    const SegmentId old_id = get_segment(tier).id();
+    get_segment(tier).mutable_index_file()->set_key("index");
+    get_segment(tier).set_format_version(index::kFormatVersion[tier]);
+    run_for_seconds(20);
+    EXPECT_EQ(get_segment(tier).id(), old_id);
+    get_segment(tier).clear_format_version();
+    run_for_seconds(20);
+    EXPECT_NE(get_segment(tier).id(), old_id);
+    EXPECT_EQ(manifest::count_pending_builds(current), 0);
+  }
 }
 
 TEST_F(PlannerTest, HandoffEvictsHotRows) {

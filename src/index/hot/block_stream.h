@@ -1,0 +1,78 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/file.h"
+#include "index/simd/growing_array.h"
+
+namespace kestrel::hot {
+
+// A sequence of blocks, each followed by its checksum, which is seeded with the block's offset.
+class BlockStream {
+ public:
+  explicit BlockStream(const File& file) : file_(file) {}
+
+  Status write_bytes(std::string_view bytes) {
+    for (std::size_t begin = 0; begin < bytes.size(); begin += kMaxBlockBytes) {
+      const std::string_view block = bytes.substr(begin, kMaxBlockBytes);
+      const std::uint64_t checksum = compute_checksum(block, offset_);
+      RETURN_IF_ERROR(file_.write_at(offset_, block));
+      RETURN_IF_ERROR(file_.write_at(offset_ + block.size(), view_object_bytes(checksum)));
+      offset_ += block.size() + sizeof(checksum);
+    }
+    return {};
+  }
+
+  Status read_bytes(void* buffer, std::size_t size) {
+    for (std::size_t begin = 0; begin < size; begin += kMaxBlockBytes) {
+      char* block = static_cast<char*>(buffer) + begin;
+      const std::size_t block_size = std::min(size - begin, kMaxBlockBytes);
+      std::uint64_t expected = 0;
+      RETURN_IF_ERROR(file_.read_at(offset_, block, block_size));
+      RETURN_IF_ERROR(file_.read_at(offset_ + block_size, &expected, sizeof(expected)));
+      const std::uint64_t actual = compute_checksum({block, block_size}, offset_);
+      if (actual != expected) {
+        return make_corruption_error(
+            fmt::format("checksum mismatch: expected={:#x} actual={:#x}", expected, actual));
+      }
+      offset_ += block_size + sizeof(expected);
+    }
+    return {};
+  }
+
+  template <typename T>
+  Status write_array(const simd::GrowingArray<T>& array) {
+    RETURN_IF_ERROR(write_bytes(view_object_bytes<std::uint64_t>(array.size())));
+    return write_bytes(view_array_bytes(array));
+  }
+
+  template <typename T>
+  Status read_array(simd::GrowingArray<T>& array) {
+    std::uint64_t size = 0;
+    RETURN_IF_ERROR(read_bytes(&size, sizeof(size)));
+    if (size > array.capacity()) {
+      return make_corruption_error(
+          fmt::format("array size={} exceeds capacity={}", size, array.capacity()));
+    }
+    array.resize(size);
+    return read_bytes(array.data(), size * sizeof(T));
+  }
+
+  Status verify_end_of_file() const {
+    ASSIGN_OR_RETURN(const std::uint64_t size, file_.get_size());
+    return size == offset_ ? Status() : make_corruption_error("unexpected trailing bytes");
+  }
+
+  Status make_corruption_error(std::string_view reason) const {
+    return make_error(StatusCode::kDataLoss, "hot snapshot {} at offset={}: {}",
+                      file_.get_path().string(), offset_, reason);
+  }
+
+ private:
+  // A block is still in the CPU cache when its checksum is verified.
+  static constexpr std::size_t kMaxBlockBytes = 1 << 20;
+
+  const File& file_;
+  std::uint64_t offset_ = 0;
+};
+
+}  // namespace kestrel::hot

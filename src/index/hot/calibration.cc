@@ -1,0 +1,167 @@
+#include "index/hot/calibration.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/bytes.h"
+#include "base/parallel.h"
+#include "index/hot/row_matcher.h"
+#include "index/hot/search_planner.h"
+
+namespace kestrel::hot {
+namespace {
+
+using Samples = std::deque<CalibrationSample>;
+
+constexpr std::array<float, CalibrationSample::kMarginCount> kMargins = {
+    Calibration().margin, 0.12F, 0.14F, 0.16F, 0.18F, 0.205F, 0.235F, 0.27F};
+constexpr std::array<std::uint32_t, CalibrationSample::kLayerChoiceCount> kScannedLayers = {
+    graph::kLayerCount, 3, 2, 1};
+// The work of a search doubles with about this much more margin.
+constexpr float kMarginPerDoubling = 0.05F;
+constexpr std::uint32_t kLimit = 10;
+// Leaves room for the sampling error, for queries unlike the samples and for routing.
+constexpr double kMaxMissShare = 0.02;
+constexpr float kTieTolerance = 1e-5F;
+constexpr std::size_t kSamplesPerKind = 192;
+// With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
+constexpr std::size_t kMinSampleCount = 24;
+// An online sample is due after this many linked nodes, and after these shares of the nodes.
+constexpr std::uint32_t kMinNodesPerSample = 32;
+constexpr std::uint32_t kSamplesPerAddedNodes = 2 * kSamplesPerKind;
+constexpr std::uint32_t kSamplesPerAllNodes = 4096;
+
+Vector get_row_vector(const IndexData& data, const StoredRow& row) {
+  return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
+}
+
+CalibrationSample measure_query(const IndexData& data, index::SearchQuery query) {
+  index::SearchStatistics statistics;
+  const auto search_hits = [&](Calibration calibration) {
+    index::HitCollector hits(query.limit, query.group_by_product);
+    statistics = {};
+    // A search without a budget cannot fail.
+    search_index(data, query, {calibration}, hits, statistics).IgnoreError();
+    return hits.get_hits();
+  };
+  query.is_exhaustive = true;
+  const std::vector<index::Hit> expected = search_hits({});
+  query.is_exhaustive = false;
+  CalibrationSample sample{};
+  // A higher margin or a lower layer is assumed to miss no more.
+  for (std::size_t choice = 0; choice < kScannedLayers.size() && !expected.empty(); ++choice) {
+    for (std::size_t step = 0; step < kMargins.size(); ++step) {
+      if (choice > 0 && sample.miss_counts[choice - 1][step] == 0) break;
+      const std::size_t found_count = std::ranges::count_if(
+          search_hits({kMargins[step], kScannedLayers[choice]}), [&](const index::Hit& hit) {
+            return hit.score >= expected.back().score - kTieTolerance;
+          });
+      if (choice + step == 0) sample.distance_count = statistics.distance_count;
+      if (found_count >= expected.size()) break;
+      sample.miss_counts[choice][step] = expected.size() - found_count;
+    }
+  }
+  return sample;
+}
+
+// Even and odd values of `sample_index` give the two kinds.
+CalibrationSample measure_sample(const IndexData& data, RowRange rows, std::size_t sample_index) {
+  const auto draw_row = [&](std::uint64_t key) {
+    return data.rows.read_row(rows.begin + mix_bits(key) % rows.size());
+  };
+  const StoredRow row = draw_row(2 * sample_index);
+  const ProductId product_id = row[kProductId];
+  const MerchantFilter visibility = MerchantFilter::make_unrestricted();
+  index::SearchQuery query{.vector = get_row_vector(data, row),
+                           .view = {.read_position = data.rows.read_field(rows.end - 1, kPosition)},
+                           .limit = kLimit,
+                           .visibility = &visibility,
+                           .excluded_product_ids = {&product_id, 1}};
+  if (sample_index % 2 == 1) {
+    const Vector other = get_row_vector(data, draw_row(2 * sample_index + 1));
+    std::array<double, kDimension> sum{};
+    std::ranges::transform(query.vector, other, sum.begin(), std::plus());
+    query.vector = normalize_vector(sum).value_or(other);
+  }
+  return measure_query(data, query);
+}
+
+// Interpolates between the margins, so that sampling noise moves the result only a little. Returns
+// more than the last margin, by the excess share of misses, if none suffices.
+float select_margin(const Samples& samples, std::size_t choice) {
+  const double hit_count = kLimit * std::max(samples.size(), kMinSampleCount);
+  double previous_share = 0;
+  for (std::size_t step = 0; step < kMargins.size(); ++step) {
+    double miss_share = 0;
+    for (const auto& sample : samples) miss_share += sample.miss_counts[choice][step] / hit_count;
+    if (miss_share <= kMaxMissShare) {
+      if (step == 0) return kMargins[0];
+      return std::lerp(kMargins[step], kMargins[step - 1],
+                       (kMaxMissShare - miss_share) / (previous_share - miss_share));
+    }
+    previous_share = miss_share;
+  }
+  return kMargins.back() + previous_share - kMaxMissShare;
+}
+
+Calibration select_calibration(const IndexData& data, const std::array<Samples, 2>& samples) {
+  double graph_work = 0;
+  for (const CalibrationSample& sample : samples[0]) {
+    graph_work += 1.0 * index::kGraphDistanceCost * sample.distance_count / samples[0].size();
+  }
+  Calibration best;
+  double min_work = INFINITY;
+  for (std::size_t choice = 0; choice < kScannedLayers.size(); ++choice) {
+    const float margin =
+        std::max(select_margin(samples[0], choice), select_margin(samples[1], choice));
+    const std::size_t scanned_count =
+        choice == 0 ? 0 : data.graph.layers[kScannedLayers[choice]].nodes.size();
+    const double work = graph_work * std::exp2((margin - kMargins[0]) / kMarginPerDoubling) +
+                        scanned_count * kScannedNodeCost;
+    if (work >= min_work) continue;
+    min_work = work;
+    best = {std::min(margin, kMargins.back()), kScannedLayers[choice]};
+  }
+  return best;
+}
+
+}  // namespace
+
+Calibration calibrate_index(const IndexData& data, std::size_t thread_count) {
+  if (data.rows.size() == 0) return {};
+  std::array<Samples, 2> samples = {Samples(kSamplesPerKind), Samples(kSamplesPerKind)};
+  run_in_parallel(thread_count, 2 * kSamplesPerKind, 1, [&](std::size_t index, auto, auto) {
+    samples[index % 2][index / 2] = measure_sample(data, {0, data.rows.size()}, index);
+  });
+  return select_calibration(data, samples);
+}
+
+OnlineCalibrator::OnlineCalibrator(IndexData& data)
+    : data_(data),
+      initial_calibration_(data.calibration),
+      initial_row_count_(data.rows.size()),
+      initial_node_count_(data.get_bottom_layer().linked_count),
+      sampled_node_count_(initial_node_count_) {}
+
+void OnlineCalibrator::update_calibration() {
+  std::unique_lock lock(mutex_);
+  const std::uint32_t node_count = data_.get_bottom_layer().linked_count;
+  const RowRange rows{initial_row_count_, data_.rows.size()};
+  const std::uint32_t interval =
+      std::max({kMinNodesPerSample, (node_count - initial_node_count_) / kSamplesPerAddedNodes,
+                node_count / kSamplesPerAllNodes});
+  if (node_count < sampled_node_count_ + interval || rows.size() == 0) return;
+  sampled_node_count_ += interval;
+  const std::size_t sample_index = sample_count_++;
+  lock.unlock();
+  const CalibrationSample sample = measure_sample(data_, rows, sample_index);
+  lock.lock();
+  Samples& samples = recent_samples_[sample_index % 2];
+  samples.push_back(sample);
+  if (samples.size() > kSamplesPerKind) samples.pop_front();
+  const Calibration selected = select_calibration(data_, recent_samples_);
+  data_.calibration = {std::max(selected.margin, initial_calibration_.margin),
+                       std::min(selected.scanned_layer, initial_calibration_.scanned_layer)};
+}
+
+}  // namespace kestrel::hot

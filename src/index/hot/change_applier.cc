@@ -1,0 +1,56 @@
+#include "index/hot/change_applier.h"
+
+#include "base/bytes.h"
+
+namespace kestrel::hot {
+namespace {
+
+// Bounds the entries of changed_row_ends_ to a small share of the rows.
+constexpr std::size_t kMinRememberedRowCount = 128;
+
+}  // namespace
+
+void ChangeApplier::mask_image(ImageId image_id, LogPosition position) {
+  data_.rows_by_image.visit_candidates(mix_bits(image_id), [&](std::uint32_t row_index) {
+    if (data_.rows.read_field(row_index, kImageId) != image_id ||
+        data_.rows.read_field(row_index, kPosition) >= position) {
+      return true;
+    }
+    // Whatever masked this copy came after the upload that masked all older ones.
+    if (data_.states.is_masked(row_index, position)) return false;
+    data_.states.mask_row(row_index, position);
+    return true;
+  });
+}
+
+void ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition position) {
+  if (change == RowChange::kMaskImage) return mask_image(id, position);
+  const bool is_delisting = change == RowChange::kDelistProduct;
+  const bool is_listing_change = is_delisting || change == RowChange::kRelistProduct;
+  const auto previous = changed_row_ends_.find(std::pair(change, id));
+  const std::uint32_t first_row = previous == changed_row_ends_.end() ? 0 : previous->second;
+  std::uint32_t changed_row_end = data_.rows.size();
+  std::size_t row_count = 0;
+  const auto change_row = [&](std::uint32_t row_index) {
+    ++row_count;
+    if (is_listing_change) {
+      data_.states.set_delisted(row_index, is_delisting, position);
+    } else if (data_.rows.read_field(row_index, kPosition) < position) {
+      data_.states.mask_row(row_index, position);
+    } else {
+      changed_row_end = std::min(changed_row_end, row_index);
+    }
+  };
+  if (change != RowChange::kMaskMerchant) {
+    data_.products.visit_rows(id, first_row, change_row);
+  } else if (const auto merchant_index = data_.merchants.find_list(id)) {
+    data_.visit_merchant_rows(*merchant_index, first_row, change_row);
+  }
+  if (is_listing_change) {
+    const auto opposite = is_delisting ? RowChange::kRelistProduct : RowChange::kDelistProduct;
+    changed_row_ends_.erase(std::pair(opposite, id));
+  }
+  if (row_count >= kMinRememberedRowCount) changed_row_ends_[{change, id}] = changed_row_end;
+}
+
+}  // namespace kestrel::hot

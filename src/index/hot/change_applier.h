@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/row_change.h"
+#include "index/hot/index_data.h"
+
+namespace kestrel::hot {
+
+// Applies masks and listing changes to the rows of one index. Repeating a change costs only the
+// rows that were added since. Borrows `data`. Not thread-safe.
+class ChangeApplier {
+ public:
+  explicit ChangeApplier(IndexData& data) : data_(data) {}
+
+  // Positions must ascend from call to call.
+  void apply_change(RowChange change, std::uint64_t id, LogPosition position);
+
+ private:
+  void mask_image(ImageId image_id, LogPosition position);
+
+  IndexData& data_;
+  // For large products and merchants: the change has no further effect on the rows below this.
+  absl::flat_hash_map<std::pair<RowChange, std::uint64_t>, std::uint32_t> changed_row_ends_;
+};
+
+}  // namespace kestrel::hot

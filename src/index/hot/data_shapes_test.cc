@@ -1,0 +1,134 @@
+// Recall and scores on data that differs from the reference corpus.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "index/common/scorer.h"
+#include "index/hot/index_data.h"
+#include "support/hot_index_fixture.h"
+
+namespace kestrel::hot {
+namespace {
+
+class DataShapesTest : public HotIndexFixture {
+ protected:
+  Vector add_noise(const Vector& center, double noise_norm) {
+    std::array<double, kDimension> components{};
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      components[axis] = center[axis] + noise_norm / 8 * normal_(generator_);
+    }
+    return *normalize_vector(components);
+  }
+
+  std::vector<Vector> draw_vectors(std::size_t count, const Vector& center = {},
+                                   double noise_norm = 1) {
+    std::vector<Vector> vectors(count);
+    for (Vector& vector : vectors) vector = add_noise(center, noise_norm);
+    return vectors;
+  }
+
+  const Vector& pick_vector(const std::vector<Vector>& vectors) {
+    return vectors[generator_() % vectors.size()];
+  }
+
+  // Starts a new product unless `is_same_product`.
+  void add_row(const Vector& vector, bool is_same_product = false) {
+    const std::uint64_t index = data_.rows.size();
+    data_.rows.push_back({.image_id = index,
+                          .product_id = is_same_product ? data_.rows.back().product_id : index,
+                          .position = index + 1,
+                          .uploaded_at_ms = static_cast<TimeMs>(index),
+                          .vector = encode_half_vector(vector)});
+  }
+
+  // Also expects that the graph answers most queries, since a scan would hide its faults.
+  void expect_recall(std::size_t built_count) {
+    SCOPED_TRACE(testing::Message() << "built_count=" << built_count);
+    create_index(built_count);
+    dataset::SearchResults actual;
+    std::size_t scan_count = 0;
+    for (const Vector& query : data_.queries) {
+      index::SearchStatistics statistics;
+      actual.push_back(search_vector(query, &statistics));
+      scan_count += statistics.distance_count >= index_->get_data().get_bottom_layer().nodes.size();
+    }
+    EXPECT_GE(dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual),
+              0.96);
+    EXPECT_LT(scan_count, data_.queries.size() / 2);
+  }
+
+  std::mt19937 generator_;
+  std::normal_distribution<> normal_;
+};
+
+TEST_F(DataShapesTest, FindsSeparateClustersFromAfarAndBetweenThem) {
+  const std::vector<Vector> centers = draw_vectors(600);
+  while (data_.rows.size() < 60'000) add_row(add_noise(pick_vector(centers), 0.5));
+  while (data_.queries.size() < 200) {
+    data_.queries.push_back(add_noise(pick_vector(centers), 1.2));
+    Vector sum = pick_vector(centers);
+    std::ranges::transform(sum, pick_vector(centers), sum.begin(), std::plus());
+    data_.queries.push_back(add_noise(sum, 0.1));
+  }
+  expect_recall(data_.rows.size());
+  expect_recall(0);
+}
+
+TEST_F(DataShapesTest, FindsRepostsOfOnePhotoInsideGroups) {
+  for (const Vector& vector : draw_vectors(40'000)) add_row(vector);
+  for (const Vector& item : draw_vectors(4)) {
+    std::vector<Vector> photos = draw_vectors(6, item, 0.25);
+    for (int seller = 0; seller < 300; ++seller) {
+      std::ranges::shuffle(photos, generator_);
+      for (int photo = 0; photo <= seller % 6; ++photo) {
+        add_row(add_noise(photos[photo], seller % 50 == 0 ? 0 : 0.03), photo > 0);
+      }
+    }
+    for (int index = 0; index < 30; ++index) {
+      data_.queries.push_back(add_noise(pick_vector(photos), index % 2 == 0 ? 0.05 : 0.3));
+    }
+  }
+  expect_recall(data_.rows.size());
+  expect_recall(40'000);
+}
+
+TEST_F(DataShapesTest, RanksNearDuplicatesOfSeparateProducts) {
+  const std::vector<Vector> photos = draw_vectors(100);
+  while (data_.rows.size() < 30'000) add_row(add_noise(pick_vector(photos), 0.015));
+  while (data_.queries.size() < 100) data_.queries.push_back(add_noise(pick_vector(photos), 0.3));
+  expect_recall(data_.rows.size());
+}
+
+TEST_F(DataShapesTest, ScoresEqualThoseOfTheCanonicalVectors) {
+  // Copies this close often share an 8-bit code, but not a score.
+  for (const Vector& design : draw_vectors(300)) {
+    const std::vector<Vector> photos = draw_vectors(3, design, 0.1);
+    for (int index = 0; index < 9; ++index) {
+      add_row(add_noise(photos[index % 3], index < 6 ? 0 : 2e-4), index % 3 != 0);
+    }
+  }
+  create_index(2000);
+  query_.limit = 9;
+  query_.group_by_product = false;
+  for (const ImageRow& row : data_.rows) {
+    const Vector query = add_noise(decode_half_vector(row.vector), 0.2);
+    const std::vector<index::Hit> hits = search_vector(query);
+    ASSERT_THAT(hits, testing::Contains(testing::Field(&index::Hit::image_id, row.image_id)));
+    for (const index::Hit& hit : hits) {
+      ASSERT_EQ(hit.score, index::Scorer(query).compute_score(data_.rows[hit.image_id].vector));
+    }
+  }
+}
+
+TEST_F(DataShapesTest, CopiesRankByUploadTimeEvenIfPositionsDisagree) {
+  const Vector photo = add_noise({}, 1);
+  while (data_.rows.size() < 50'000) add_row(photo);
+  data_.rows[3].uploaded_at_ms = 1'000'000;
+  create_index(data_.rows.size());
+  query_.limit = 2;
+  const auto has_id = [](ImageId id) { return testing::Field(&index::Hit::image_id, id); };
+  EXPECT_THAT(search_vector(photo), testing::ElementsAre(has_id(3), has_id(49'999)));
+}
+
+}  // namespace
+}  // namespace kestrel::hot

@@ -1,0 +1,75 @@
+// The member vectors of the graph nodes that have more than one, coded against the node's vector.
+//
+// A group is, in 32-bit words: the member count and the members' scales; one word per member for
+// the owner; the members' heads; their tails. An estimate reads only the part before the tails. One
+// writer at a time adds groups, and readers take no lock.
+#pragma once
+
+#include <atomic>
+
+#include "index/simd/growing_array.h"
+#include "index/simd/member_codes.h"
+
+namespace kestrel::hot {
+
+inline constexpr std::size_t kMaxMemberCount = 8;
+
+// A member's scale takes two bytes: its gain, then its shift below the group's member count.
+inline std::size_t count_scale_words(std::size_t member_count) { return (member_count + 1) / 2; }
+
+// Borrows the words of one group.
+class GroupView {
+ public:
+  explicit GroupView(const std::uint32_t* words) {
+    const auto* bytes = reinterpret_cast<const std::uint8_t*>(words);
+    member_count_ = bytes[1] >> 4;
+    for (std::size_t member = 0; member < member_count_; ++member) {
+      scales_[member] = {bytes[2 * member], static_cast<std::uint8_t>(bytes[2 * member + 1] & 15)};
+    }
+    owner_words_ = words + count_scale_words(member_count_);
+  }
+
+  std::span<const simd::MemberScale> get_scales() const { return {scales_.data(), member_count_}; }
+  const simd::MemberHead* get_heads() const {
+    return reinterpret_cast<const simd::MemberHead*>(owner_words_ + member_count_);
+  }
+  const char* get_tail(std::size_t member) const;
+  std::atomic_ref<std::uint32_t> get_owner_word(std::size_t member) const {
+    return std::atomic_ref(const_cast<std::uint32_t&>(owner_words_[member]));
+  }
+  simd::FineVector decode_member(const simd::Int8Vector& base, std::size_t member) const {
+    return simd::decode_member(base, scales_[member], get_heads()[member], get_tail(member));
+  }
+
+ private:
+  std::size_t member_count_;
+  std::array<simd::MemberScale, kMaxMemberCount> scales_;
+  const std::uint32_t* owner_words_;
+};
+
+class GroupStore {
+ public:
+  explicit GroupStore(std::size_t max_member_count);
+
+  // Returns the group's offset. Requires 1 to kMaxMemberCount members.
+  std::uint32_t add_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members,
+                          std::uint32_t owner_word);
+  GroupView get_group(std::uint32_t offset) const { return GroupView(&words_[offset]); }
+  // Covers the heads of four members.
+  [[gnu::always_inline]] void prefetch_group(std::uint32_t offset) const {
+    __builtin_prefetch(&words_[offset]);
+    __builtin_prefetch(&words_[offset + 16]);
+    __builtin_prefetch(&words_[offset + 32]);
+    __builtin_prefetch(&words_[offset + 37]);
+  }
+
+  template <typename Visit>
+  void visit_arrays(const Visit& visit) {
+    visit(words_);
+  }
+
+ private:
+  simd::GrowingArray<std::uint32_t> words_;
+};
+
+}  // namespace kestrel::hot

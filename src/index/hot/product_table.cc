@@ -1,0 +1,33 @@
+#include "index/hot/product_table.h"
+
+namespace kestrel::hot {
+
+ProductTable::ProductTable(const RowTable& rows, std::size_t max_row_count)
+    : rows_(rows),
+      sampled_first_rows_(max_row_count / kRunsPerSample + 1),
+      runs_by_product_(max_row_count) {}
+
+void ProductTable::add_row(std::uint32_t row_index) {
+  if (!starts_run(row_index)) return;
+  if (runs_by_product_.size() % kRunsPerSample == 0) sampled_first_rows_.push_back(row_index);
+  const auto hash_row = [&](std::uint32_t row) {
+    return mix_bits(rows_.read_field(row, kProductId));
+  };
+  runs_by_product_.add_item(hash_row(row_index),
+                            [&](std::uint32_t run) { return hash_row(find_first_row(run)); });
+}
+
+bool ProductTable::starts_run(std::uint32_t row_index) const {
+  return row_index % kMaxRunLength == 0 ||
+         rows_.read_field(row_index, kProductId) != rows_.read_field(row_index - 1, kProductId);
+}
+
+std::uint32_t ProductTable::find_first_row(std::uint32_t run_index) const {
+  std::uint32_t row_index = sampled_first_rows_[run_index / kRunsPerSample];
+  for (std::uint32_t skipped_count = 0; skipped_count < run_index % kRunsPerSample;) {
+    if (starts_run(++row_index)) ++skipped_count;
+  }
+  return row_index;
+}
+
+}  // namespace kestrel::hot

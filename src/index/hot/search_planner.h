@@ -1,0 +1,23 @@
+// Chooses between the graph and the exact scans for one index.
+//
+// The cost of each scan is known, and the share of rows that pass the filters predicts that of the
+// graph search. But those rows may all be far from the query. So a graph search runs only until it
+// has cost as much as the cheapest scan, which then takes over: at most twice the better plan.
+#pragma once
+
+#include "index/common/hit_collector.h"
+#include "index/hot/index_data.h"
+
+namespace kestrel::hot {
+
+struct SearchParameters {
+  Calibration calibration;
+  float routing_gap = 0;  // See GraphSearch.
+};
+
+// Adds to `hits` and `statistics`. Fails only if the query's budget stops the search.
+Status search_index(const IndexData& data, const index::SearchQuery& query,
+                    SearchParameters parameters, index::HitCollector& hits,
+                    index::SearchStatistics& statistics);
+
+}  // namespace kestrel::hot

@@ -1,0 +1,44 @@
+// Stores a FineVector without loss as its difference from a similar Int8Vector, the base.
+//
+// The top 4 bits of each difference form the head, which is enough to estimate a cosine. The other
+// `shift` bits form the tail, 8 bytes per bit, which only the few best members need. Every function
+// is thread-safe and gives bit-identical results for every instruction set.
+#pragma once
+
+#include "index/simd/fine_vector.h"
+
+namespace kestrel::simd {
+
+inline constexpr std::size_t kMaxMemberShift = 10;
+inline constexpr std::size_t kTailBytesPerBit = kDimension / 8;
+
+// Component i is (base[i] * gain >> 3) + ((head[i] - 8) << shift) + tail[i].
+struct MemberScale {
+  std::uint8_t gain;
+  std::uint8_t shift;
+};
+
+// Byte j holds axis j in its low half, and axis j + 32.
+using MemberHead = std::array<std::uint8_t, kDimension / 2>;
+
+struct MemberCode {
+  MemberScale scale;
+  MemberHead head;
+  // One word per bit, lowest first. Axis i is bit 16 * (i % 4) + i / 4.
+  std::array<std::uint64_t, kMaxMemberShift> tail;
+};
+
+struct MemberEstimate {
+  float cosine;
+  float axis_error;  // The standard deviation of a component of the estimated unit vector.
+};
+
+MemberCode encode_member(const Int8Vector& base, const FineVector& vector);
+// `tail` needs no alignment.
+FineVector decode_member(const Int8Vector& base, MemberScale scale, const MemberHead& head,
+                         const void* tail);
+void estimate_members(const Int16Query& query, const Int8Vector& base,
+                      std::span<const MemberScale> scales, const MemberHead* heads,
+                      MemberEstimate* estimates);
+
+}  // namespace kestrel::simd
