@@ -49,9 +49,7 @@ class StorageDurabilityTest : public testing::Test {
     ASSERT_OK(disk_.rename_durably(path, snapshots.get_download_path()));
     replica::SegmentStore& segments = storage_->get_downloaded_segments();
     ASSERT_OK(segments.reset_entries(first_index));
-    for (const auto& entry : make_entries(first_index, last_index)) {
-      ASSERT_OK(segments.append_entries({entry}));
-    }
+    ASSERT_OK(segments.append_entries(make_entries(first_index, last_index)));
   }
 
   Scheduler scheduler_{1};
@@ -86,7 +84,7 @@ TEST_F(StorageDurabilityTest, InterruptedInstallationNeverLooksLikeATrimmedLog) 
     storage_.reset();
     disk_.load_image({});
     restart_process();
-    for (const auto& entry : make_entries(1, 6)) ASSERT_OK(storage_->write_batch({1, 0, {entry}}));
+    ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 6)}));
     download_snapshot(kFirstUnarchivedIndex, kSnapshotIndex);
     disk_.changes_before_crash = step_count;
     try {

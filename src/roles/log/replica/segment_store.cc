@@ -132,20 +132,23 @@ Status SegmentStore::append_entries(const raft::Entries& entries) {
   const Index first_index = entries.front()->index();
   KESTREL_CHECK(first_index <= end_.index, "first_index={} next_index={}", first_index, end_.index);
   if (first_index < end_.index) RETURN_IF_ERROR(forbid_retry(truncate_suffix(first_index)));
-  if (end_.offset >= segment_bytes_) RETURN_IF_ERROR(create_segment(first_index));
+  // Segments end at the same entries however these are batched, which bounds their size.
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    if (end_.offset >= segment_bytes_) RETURN_IF_ERROR(create_segment(end_.index));
+    std::string bytes;
+    const auto first_entry = entry;
+    do {
+      append_frame(format_, {(*entry)->index(), (*entry)->SerializeAsString()}, bytes);
+    } while (++entry != entries.end() && end_.offset + bytes.size() < segment_bytes_);
+    RETURN_IF_ERROR(active_file_->write_at(end_.offset, bytes));
+    RETURN_IF_ERROR(forbid_retry(active_file_->sync()));
 
-  std::string bytes;
-  for (const raft::EntryPointer& entry : entries) {
-    append_frame(format_, {entry->index(), entry->SerializeAsString()}, bytes);
+    const std::lock_guard lock(mutex_);
+    add_checkpoint(end_);
+    end_.index += entry - first_entry;
+    end_.offset += bytes.size();
+    segments_[end_.segment] = end_.offset;
   }
-  RETURN_IF_ERROR(active_file_->write_at(end_.offset, bytes));
-  RETURN_IF_ERROR(forbid_retry(active_file_->sync()));
-
-  const std::lock_guard lock(mutex_);
-  add_checkpoint(end_);
-  end_.index += entries.size();
-  end_.offset += bytes.size();
-  segments_[end_.segment] = end_.offset;
   return {};
 }
 

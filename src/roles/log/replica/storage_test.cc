@@ -53,11 +53,7 @@ class StorageTest : public testing::Test {
   LogGap reopen_and_get_gap() { return reopen_storage().value().gap.value_or(LogGap()); }
 
   // Writes the segments [1, 5], [6, 10] and [11, 15].
-  void write_three_segments() {
-    for (const Index first : {1, 6, 11}) {
-      ASSERT_OK(storage_->write_batch({1, 0, make_entries(first, first + 4, 1)}));
-    }
-  }
+  void write_three_segments() { ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 15, 1)})); }
 
   void write_snapshot(EntryId last_entry) {
     raft::wire::LogSummary summary;
@@ -71,9 +67,7 @@ class StorageTest : public testing::Test {
   void download_entries(Index first_index, Index last_index, raft::Term term) {
     SegmentStore& segments = storage_->get_downloaded_segments();
     ASSERT_OK(segments.reset_entries(first_index));
-    for (const auto& entry : make_entries(first_index, last_index, term)) {
-      ASSERT_OK(segments.append_entries({entry}));
-    }
+    ASSERT_OK(segments.append_entries(make_entries(first_index, last_index, term)));
   }
 
   void copy_golden_directory() const {
@@ -228,6 +222,8 @@ TEST_F(StorageTest, DetectsSegmentThatIsDeletedWhileOpen) {
 }
 
 TEST_F(StorageTest, ReadsLargeSegmentInAnyOrder) {
+  options_.segment_bytes = 64 << 20;
+  ASSERT_OK(reopen_storage());
   ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 200, 1, 20'000)}));
   for (Index step = 0; step < 200; ++step) {
     const Index index = 200 - step * 37 % 200;
