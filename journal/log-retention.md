@@ -67,7 +67,39 @@ The main check parses the durable segment files itself, about every 100 ms: each
 that no intact chunk holds must be on a majority. It reports the first missing copy, long before the
 last one goes.
 
-RUNS
+Simulated, on three cores of a 32-vCPU AMD EPYC virtual machine at load averages of 20 to 160:
+`simulate log --seeds 3000` found no violation in 84,856 crashes, 4,569 segment losses, 6,559 failed
+syncs, 1,557 snapshot installations, 761 restores, 530 forced recoveries and 5,018 demotions. A `log`
+seed takes 60 to 80 ms of CPU, against 14 ms with the modelled driver, and a `cluster` seed 285 ms,
+against 190 ms (measured).
+
+| Mutant | First failing `log` seed |
+|---|---|
+| A snapshot is installed without the unarchived entries | 18 |
+| Missing oldest segments are taken for trimmed | 2 |
+| Segments behind the snapshot are not checked | 930 |
+| Missing entries are given up without the override | 286 |
+| A chunk is not read back before trimming | 6 |
+| A partly archived block is trimmed | 1 |
+| A restart trusts the page cache | 4 |
+| An archived entry that cannot be repaired blocks archiving | 813 |
+
+What the first runs showed:
+
+- **A bug in the product** (1 of the first 200 seeds). A replica had a corrupt entry that its peers
+  had trimmed. It could neither repair it nor compare its chunk, so it never archived or trimmed
+  again. It now treats those entries as trimmed.
+- **Two errors in the simulator.** It forced a recovery while the only intact survivor's disk lagged,
+  which loses entries as documented. And its long silence began before the log existed, so that 0
+  voters were demoted; only the counter showed it.
+- **More kinds of faults made it weaker.** The mutant that ends recovery before the rejoin entry
+  commits had fallen at seed 1,337, and now survived about 2,500 seeds, also with storage faults left out
+  of 40% of them. A fault that leaves a rolled-back replica alone with a deposed leader finds it at
+  seed 15.
+
+Repeating the threaded tests under load found one more thing, in 1 of 55 runs. A lagging follower
+wrote a whole batch into one segment, which it then could not trim where its peers had. Segments now
+end at the same entries however those are batched.
 
 ## The flaky tail cache test
 

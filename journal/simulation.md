@@ -18,6 +18,9 @@ lasts milliseconds. In 30% of `log` runs a deposed leader never resigns, so safe
 timeouts. The modelled builder reads exactly the inputs that its task names, and garbage is collected
 without delay, so a wrong plan shows up as a wrong count.
 
+The modelled driver later hid a loss of data, so the log's driver, files and archiver now run as
+production code; see [log-retention.md](log-retention.md). The figures below precede that change.
+
 ## Runs
 
 Simulated, on a 32-vCPU AMD EPYC virtual machine. A `log` seed takes about 14 ms of CPU and a
