@@ -119,6 +119,8 @@ Status measure_searches(std::string_view case_name, const dataset::Dataset& data
     dataset::SearchResults actual;
     std::vector<double> latencies_ms;
     index::SearchStatistics total;
+    index::WorkBudget budget;
+    query.budget = &budget;
     const double start_us = std::clock();
     for (const Vector& vector : data.queries) {
       query.vector = vector;
@@ -135,11 +137,13 @@ Status measure_searches(std::string_view case_name, const dataset::Dataset& data
     std::ranges::sort(latencies_ms);
     fmt::print(
         "{{\"case\": \"{}\", \"effort\": {}, {}, \"reads\": {:.2f}, "
-        "\"rounds\": {:.2f}, \"distances\": {:.0f}, \"cpu_us\": {:.1f}, \"p50_ms\": {:.2f}, "
+        "\"rounds\": {:.2f}, \"distances\": {:.0f}, \"cpu_us\": {:.1f}, \"charged_us\": {:.0f}, "
+        "\"p50_ms\": {:.2f}, "
         "\"p99_ms\": {:.2f}}}\n",
         case_name, effort, format_recalls(data, expected, actual), total.page_read_count / count,
         total.round_count / count, total.distance_count / count, cpu_us / count,
-        latencies_ms[count / 2], latencies_ms[count * 0.99]);
+        budget.get_spent_work() / count / 1000, latencies_ms[count / 2],
+        latencies_ms[count * 0.99]);
     std::fflush(stdout);
   }
   return {};

@@ -72,7 +72,7 @@ class ColdSegmentFixture : public testing::Test {
     query.visibility = &visibility;
     targets_.clear();
     for (const auto& segment : segments_) targets_.push_back({segment.get()});
-    index::HitCollector hits(query.limit, query.group_by_product);
+    index::HitCollector hits(query.limit, query.group_by_product, max_per_merchant_);
     for (const index::Hit& hit : initial_hits) hits.add_hit(hit);
     statistics_ = search_segments(query, targets_, hits);
     return hits.get_hits();
@@ -90,7 +90,7 @@ class ColdSegmentFixture : public testing::Test {
     const index::Scorer scorer(query.vector);
     simd::compute_cosines(scorer.get_query(), vectors_.data(), kDimension, scores.size(),
                           scores.data());
-    index::HitCollector hits(query.limit, query.group_by_product);
+    index::HitCollector hits(query.limit, query.group_by_product, max_per_merchant_);
     for (std::size_t index = 0; index < rows_.size(); ++index) {
       if (scores[index] < hits.get_score_bound() - 0.01F) continue;
       const ImageRow& row = rows_[index];
@@ -120,6 +120,7 @@ class ColdSegmentFixture : public testing::Test {
 
   TemporaryDirectory directory_;
   MerchantFilter visibility_ = MerchantFilter::make_unrestricted();
+  std::uint32_t max_per_merchant_ = 0;
   std::vector<ImageRow> rows_;
   std::vector<simd::Int8Vector> vectors_;
   std::vector<std::unique_ptr<ColdSegment>> segments_;

@@ -22,7 +22,7 @@ constexpr int kBisectionCount = 5;
 constexpr std::size_t kLocalRowCount = 8;
 constexpr std::uint32_t kLocalRange = 4096;
 // A query is dropped if a complete scan costs more than this per row, as it does among near ties.
-constexpr index::WorkUnits kMaxWorkPerRow = 20;
+constexpr index::WorkUnits kMaxWorkPerRow = 6;
 
 // A search, and the result that it should have.
 struct Probe {
@@ -103,6 +103,10 @@ class Calibrator {
     add_scaled_vector(noise, 0.5F, sample.new_photo.vector);
     if (normalize_in_place(sample.new_photo.vector) > 0) {
       expect_one_hit(compute_dot_product(row, sample.new_photo.vector), sample.new_photo);
+      index::HitCollector hits(1, true);
+      ASSIGN_OR_RETURN(const bool is_cheap,
+                       search_within_allowance(sample.new_photo, kMinWidths, hits));
+      if (!is_cheap) sample.new_photo.expected_count = 0;
     }
     sample.new_item.vector = mean;
     add_scaled_vector(noise, 0.9F, sample.new_item.vector);
@@ -121,15 +125,24 @@ class Calibrator {
     return search_with_widths(query, segment_, widths, hits);
   }
 
-  Status find_expected_hits(Probe& probe) const {
+  // Returns false if the search was cut short.
+  Result<bool> search_within_allowance(const Probe& probe, ScanWidths widths,
+                                       index::HitCollector& hits) const {
     const index::WorkUnits allowance = 1'000'000 + kMaxWorkPerRow * row_count_;
     index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
       return work <= allowance ? Status() : index::make_work_limit_error(work, allowance);
     });
+    const Status status = search_probe(probe, widths, &budget, hits);
+    if (index::is_work_limit_error(status)) return false;
+    RETURN_IF_ERROR(status);
+    return true;
+  }
+
+  Status find_expected_hits(Probe& probe) const {
     index::HitCollector hits(probe.limit, true);
-    const Status status = search_probe(probe, {kExhaustiveScanWidth, 0}, &budget, hits);
-    if (index::is_work_limit_error(status)) return {};
-    if (!status.ok() || hits.get_hits().empty()) return status;
+    ASSIGN_OR_RETURN(const bool is_complete,
+                     search_within_allowance(probe, {kExhaustiveScanWidth, 0}, hits));
+    if (!is_complete || hits.get_hits().empty()) return {};
     probe.expected_count = hits.get_hits().size();
     probe.best_expected_score = hits.get_hits().front().score;
     probe.worst_expected_score = hits.get_hits().back().score;

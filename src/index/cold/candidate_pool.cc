@@ -13,9 +13,8 @@ constexpr float kTargetMissRate = 0.0125F;
 constexpr float kMinDeviationCount = 0.5F;
 // The best of many estimates are too high by about this many deviations.
 constexpr float kSelectionBias = 0.7F;
-// A row is read for a better score of a product or merchant that has its hits, if it is within this
-// many deviations of them.
-constexpr float kImprovementDeviationCount = 1.5F;
+// The margin against the bound of a merchant that has reached its cap.
+constexpr float kMerchantDeviationCount = 2.3F;
 constexpr std::size_t kMinPruneSize = 256;
 constexpr std::size_t kMaxUnreadCandidatesPerHit = 128;
 
@@ -50,6 +49,11 @@ float CandidatePool::predict_score_bound() const {
 bool CandidatePool::is_superseded(const Candidate& candidate) const {
   // A row that older copies follow stands for them too.
   if (candidate.next_copy_count > 0) return false;
+  if (has_merchant_cap() && get_upper_bound(candidate, kMerchantDeviationCount) <
+                                hits_.get_score_bound(candidate.merchant_id)) {
+    return true;
+  }
+  if (taken_pages_.empty()) return false;
   if (taken_pages_.contains(get_page_key(candidate))) return true;
   const auto product = scores_by_product_key_.find(candidate.product_key);
   return product != scores_by_product_key_.end() &&
@@ -98,7 +102,7 @@ void CandidatePool::record_score(std::uint64_t product_key, float score) {
 }
 
 void CandidatePool::update_bounds() {
-  provisional_hits_ = index::HitCollector(provisional_limit_, true);
+  provisional_hits_ = index::HitCollector(provisional_limit_, true, hits_.get_max_per_merchant());
   for (index::Hit hit : hits_.get_hits()) {
     if (!query_.group_by_product) hit.product_id = hit.position;
     provisional_hits_.add_hit(hit);
@@ -151,16 +155,21 @@ std::vector<Candidate> CandidatePool::take_candidates(std::size_t max_page_count
   if (round_count_ == 0 || needs_early_read_) {
     max_page_count = std::min<std::size_t>(max_page_count, query_.limit);
   }
-  // The best row of a product usually eliminates its others, so those wait for later rounds.
-  const std::size_t max_pages_per_product = std::size_t{1} << std::min(2 * round_count_, 8U);
+  // The best row of a product usually eliminates its others, so those wait for later rounds. The
+  // same holds for the rows of a merchant beyond its cap.
+  const std::size_t max_pages_per_product =
+      std::size_t{1} << (needs_early_read_ ? 0 : std::min(2 * round_count_, 8U));
   absl::flat_hash_map<std::uint64_t, std::size_t> page_counts_by_product;
+  absl::flat_hash_map<MerchantId, std::size_t> page_counts_by_merchant;
   absl::flat_hash_set<std::uint64_t> pages;
   std::vector<Candidate> taken;
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     if (get_upper_bound(candidate, deviation_count) < bound) return false;
     if (!pages.contains(get_page_key(candidate))) {
       if (pages.size() == max_page_count ||
-          ++page_counts_by_product[candidate.product_key] > max_pages_per_product) {
+          ++page_counts_by_product[candidate.product_key] > max_pages_per_product ||
+          (has_merchant_cap() && ++page_counts_by_merchant[candidate.merchant_id] >
+                                     max_pages_per_product * hits_.get_max_per_merchant())) {
         return false;
       }
       pages.insert(get_page_key(candidate));
@@ -169,7 +178,7 @@ std::vector<Candidate> CandidatePool::take_candidates(std::size_t max_page_count
     return true;
   });
   taken_pages_.insert(pages.begin(), pages.end());
-  ++round_count_;
+  if (!needs_early_read_) ++round_count_;
   return taken;
 }
 

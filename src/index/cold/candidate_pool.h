@@ -20,9 +20,9 @@ inline constexpr float kLowestScore = -std::numeric_limits<float>::infinity();
 struct Candidate {
   float estimate;
   float deviation;  // The standard deviation of `estimate`, times the search's effort.
-  // Rows with equal keys belong to one product. For a large product, this is its ID.
+  // Rows with equal keys have the same product and merchant.
   std::uint64_t product_key;
-  MerchantId merchant_id;
+  MerchantId merchant_id;  // Set only under a merchant cap.
   std::uint32_t target_index;
   std::uint32_t row_index;
   std::uint32_t page_index;
@@ -36,6 +36,8 @@ class CandidatePool {
  public:
   // A candidate is kept while its estimate is within this many deviations of the bound.
   static constexpr float kMaxDeviationCount = 3;
+  // The same for a row that can only improve the score of its product.
+  static constexpr float kImprovementDeviationCount = 1.5F;
 
   CandidatePool(const index::SearchQuery& query, const index::HitCollector& hits);
 
@@ -52,6 +54,7 @@ class CandidatePool {
     return std::min<std::size_t>(provisional_hits_.get_hits().size(), query_.limit);
   }
 
+  bool has_merchant_cap() const { return hits_.get_max_per_merchant() > 0; }
   void add_candidate(const Candidate& candidate);
   // True if the candidates yield no useful bound, so that the scan should pause for a read.
   bool needs_early_read() const { return needs_early_read_; }
@@ -86,7 +89,7 @@ class CandidatePool {
   std::vector<Candidate> candidates_;
   std::size_t next_prune_size_ = 0;
   bool needs_early_read_ = false;
-  std::uint32_t round_count_ = 0;
+  std::uint32_t round_count_ = 0;  // Early reads do not count.
   absl::flat_hash_set<std::uint64_t> taken_pages_;
   absl::flat_hash_map<std::uint64_t, float> scores_by_product_key_;
 };

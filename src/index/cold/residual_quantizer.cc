@@ -111,28 +111,46 @@ CodeAccuracy measure_accuracy(const Eigen::ArrayXf& cosines) {
       .orthogonal_deviation = std::sqrt((1 - cosines.square().mean()) / (kDimension - 1)) / mean};
 }
 
-// Rounds `count` magnitudes to the nearest of every kStride-th element of scale * table. Writes
-// the indexes of those elements to `levels`, and the unscaled elements to `values`.
+using Quad [[gnu::vector_size(16)]] = float;
+
+// Rounds magnitudes to every kStride-th of 8 ascending values.
 template <int kStride>
-void round_magnitudes(const float* magnitudes, std::size_t count, const float* table, float scale,
-                      float* levels, float* values) {
-  std::array<float, 8> thresholds{};
-  for (int level = kStride; level < 8; level += kStride) {
-    thresholds[level] = scale * (table[level - kStride] + table[level]) / 2;
+class LevelRounder {
+ public:
+  // A magnitude is compared with the values times `scale`.
+  LevelRounder(const std::uint8_t* values, float scale) : first_value_(values[0]) {
+    for (int level = kStride; level < 8; level += kStride) {
+      thresholds_[level] =
+          Quad{} + scale * static_cast<float>(values[level - kStride] + values[level]) / 2;
+      steps_[level] = Quad{} + static_cast<float>(values[level] - values[level - kStride]);
+    }
   }
-  for (std::size_t axis = 0; axis < count; ++axis) {
-    float level_sum = 0;
-    float value = table[0];
+
+  Quad find_values(Quad magnitudes) const {
+    Quad values = Quad{} + first_value_;
 #pragma GCC unroll 8
     for (int level = kStride; level < 8; level += kStride) {
-      const bool is_above = magnitudes[axis] > thresholds[level];
-      level_sum += is_above ? kStride : 0.0F;
-      value += is_above ? table[level] - table[level - kStride] : 0.0F;
+      values += magnitudes > thresholds_[level] ? steps_[level] : Quad{};
     }
-    levels[axis] = level_sum;
-    values[axis] = value;
+    return values;
   }
-}
+
+  Quad find_levels(Quad magnitudes) const {
+    Quad levels{};
+#pragma GCC unroll 8
+    for (int level = kStride; level < 8; level += kStride) {
+      levels += magnitudes > thresholds_[level] ? Quad{} + float{kStride} : Quad{};
+    }
+    return levels;
+  }
+
+ private:
+  float first_value_;
+  std::array<Quad, 8> thresholds_;
+  std::array<Quad, 8> steps_;
+};
+
+float add_lanes(Quad quad) { return quad[0] + quad[1] + quad[2] + quad[3]; }
 
 }  // namespace
 
@@ -182,26 +200,35 @@ Vector ResidualQuantizer::rotate_vector(const Vector& vector) const {
 CodeCosines ResidualQuantizer::encode_direction(const Vector& direction, simd::SignCode& signs,
                                                 std::uint8_t* magnitudes) const {
   const std::size_t fine_count = std::size_t{8} * fine_bytes;
-  const Array absolute = view_array(direction).abs();
-  std::array<float, 16> table;
-  std::ranges::copy(levels, table.begin());
-  const float unit = axis_deviations.back() * kNormalLevels[7] / table[7];
-  Array best_levels = Array::Zero();
+  Vector absolute;
+  Eigen::Map<Array>(absolute.data()) = view_array(direction).abs();
+  auto quads = std::bit_cast<std::array<Quad, kDimension / 4>>(absolute);
+  const float unit = axis_deviations.back() * kNormalLevels[7] / static_cast<float>(levels[7]);
+  float best_scale = 1;
   float best_cosine = 0;
   for (const float scale : kTrialScales) {
-    Array trial_levels;
-    Array values;
-    round_magnitudes<1>(absolute.data(), fine_count, &table[8], unit * scale, trial_levels.data(),
-                        values.data());
-    round_magnitudes<2>(absolute.data() + fine_count, kDimension - fine_count, table.data(),
-                        unit * scale, trial_levels.data() + fine_count, values.data() + fine_count);
-    if (const float cosine = (absolute * values).sum() / values.matrix().norm();
-        cosine > best_cosine) {
-      best_cosine = cosine;
-      best_levels = trial_levels;
+    const LevelRounder<1> fine(&levels[8], unit * scale);
+    const LevelRounder<2> coarse(levels.data(), unit * scale);
+    Quad products{};
+    Quad squares{};
+    for (std::size_t index = 0; index < quads.size(); ++index) {
+      const Quad values = 4 * index < fine_count ? fine.find_values(quads[index])
+                                                 : coarse.find_values(quads[index]);
+      products += values * quads[index];
+      squares += values * values;
     }
+    const float cosine = add_lanes(products) / std::sqrt(add_lanes(squares));
+    best_scale = cosine > best_cosine ? scale : best_scale;
+    best_cosine = std::max(best_cosine, cosine);
   }
-  const Eigen::Array<int, kDimension, 1> codes = best_levels.cast<int>();
+  const LevelRounder<1> fine(&levels[8], unit * best_scale);
+  const LevelRounder<2> coarse(levels.data(), unit * best_scale);
+  for (std::size_t index = 0; index < quads.size(); ++index) {
+    quads[index] =
+        4 * index < fine_count ? fine.find_levels(quads[index]) : coarse.find_levels(quads[index]);
+  }
+  const Eigen::Array<int, kDimension, 1> codes =
+      view_array(std::bit_cast<Vector>(quads)).cast<int>();
   signs = 0;
   std::fill_n(magnitudes, get_magnitude_bytes(), 0);
   for (int axis = 0; axis < codes.size(); ++axis) {
@@ -214,7 +241,7 @@ CodeCosines ResidualQuantizer::encode_direction(const Vector& direction, simd::S
   for (int axis = 0; axis < static_cast<int>(fine_count); ++axis) {
     magnitudes[simd::kCoarseBytes + axis / 8] |= (codes[axis] & 1) << (axis % 8);
   }
-  return {(absolute * view_array(axis_deviations)).sum(), best_cosine};
+  return {(view_array(absolute) * view_array(axis_deviations)).sum(), best_cosine};
 }
 
 simd::SignTest ResidualQuantizer::make_sign_test(const simd::FixedPointVector& query,

@@ -21,7 +21,9 @@ SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuer
       min_time_bucket_(resident_.find_time_bucket(query.min_uploaded_at_ms)),
       max_time_bucket_(resident_.find_time_bucket(query.max_uploaded_at_ms)),
       cuts_oldest_rows_(query.min_uploaded_at_ms > file_.header.min_time_ms),
-      cuts_newest_rows_(query.max_uploaded_at_ms < file_.header.max_time_ms) {
+      cuts_newest_rows_(query.max_uploaded_at_ms < file_.header.max_time_ms),
+      cuts_positions_(query.view.after_position >= file_.header.min_position ||
+                      query.view.read_position < file_.header.max_position) {
   if (query.category_ids.empty()) return;
   const auto& stored_ids = resident_.category_ids;
   category_mask_.resize(stored_ids.size());
@@ -96,6 +98,10 @@ std::optional<ListPlan> SegmentFilter::plan_visibility_list() const {
 void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merchant_indexes,
                                             std::vector<std::uint32_t>& rows) const {
   constexpr std::size_t kPrefetchDistance = 8;
+  // Local copies stay in registers while `rows` grows.
+  const TagFormat tag_format = resident_.tag_format;
+  const std::uint8_t* const tags = resident_.tags.data();
+  const std::size_t merchant_count = resident_.merchant_ids.size();
   std::vector<std::uint32_t> chunks;
   std::vector<std::uint32_t> chunk_merchants;
   for (const std::uint32_t merchant : merchant_indexes) {
@@ -106,14 +112,15 @@ void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merch
     const std::size_t later_row =
         std::size_t{chunks[std::min(index + kPrefetchDistance, chunks.size() - 1)]} * kRowsPerChunk;
     for (const std::size_t offset : {0U, kRowsPerChunk / 2, kRowsPerChunk}) {
-      __builtin_prefetch(resident_.tags.data() +
-                         resident_.tag_format.get_byte_offset(later_row + offset));
+      __builtin_prefetch(tags + tag_format.get_byte_offset(later_row + offset));
     }
+    const std::uint32_t merchant = chunk_merchants[index];
     const std::uint32_t first_row = chunks[index] * kRowsPerChunk;
     const std::uint32_t end_row = std::min(first_row + kRowsPerChunk, file_.get_row_count());
     for (std::uint32_t row = first_row; row < end_row; ++row) {
-      if (resident_.get_merchant_index(resident_.get_tag(row).owner_index) ==
-          chunk_merchants[index]) {
+      const std::uint32_t owner = tag_format.read_tag(tags, row).owner_index;
+      if (owner == merchant ||
+          (owner >= merchant_count && resident_.get_merchant_index(owner) == merchant)) {
         rows.push_back(row);
       }
     }

@@ -33,10 +33,12 @@ class SegmentFilter {
            (category_mask_.empty() || category_mask_[tag.category_index]) &&
            masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position);
   }
-  // True if the query's time range ends inside the tag's bucket.
-  bool is_time_uncertain(const RowTag& tag) const {
-    return (cuts_oldest_rows_ && tag.time_bucket == min_time_bucket_) ||
-           (cuts_newest_rows_ && tag.time_bucket == max_time_bucket_);
+  // True if a row that may pass lies where the query's range of times or of positions ends.
+  // `is_time_exact` is true if the row is known to lie in the time range.
+  bool may_fail(const RowTag& tag, bool is_time_exact) const {
+    return cuts_positions_ ||
+           (!is_time_exact && ((cuts_oldest_rows_ && tag.time_bucket == min_time_bucket_) ||
+                               (cuts_newest_rows_ && tag.time_bucket == max_time_bucket_)));
   }
   [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
     __builtin_prefetch(&resident_.tags[resident_.tag_format.get_byte_offset(row_index)]);
@@ -67,6 +69,7 @@ class SegmentFilter {
   const std::uint32_t max_time_bucket_;
   const bool cuts_oldest_rows_;
   const bool cuts_newest_rows_;
+  const bool cuts_positions_;
   // Both are empty without a category filter.
   std::vector<bool> category_mask_;
   std::vector<std::uint32_t> category_indexes_;

@@ -26,6 +26,7 @@ constexpr float kUsualHitCount = 10;
 // See CandidatePool::is_bounded_by_min_score.
 constexpr float kMinScoreSlack = 1.1F;
 constexpr std::size_t kCellsPerStep = 16;
+constexpr std::size_t kShortListRowCount = 4096;
 constexpr std::size_t kListedRowsPerStep = 1024;
 constexpr WorkUnits kSegmentCost = 3000;
 constexpr WorkUnits kCentroidCost = 4;
@@ -152,13 +153,14 @@ class Search {
   void start_segment(SegmentSearch& segment) {
     if (segment.target.routing_gap <= 0) {
       if (should_list_rows(segment)) return list_rows(segment);
-      segment.scanner.scan_cells(segment.frontier.pop_home_cells(), /*are_home_cells=*/true);
+      segment.scanner.queue_cells(segment.frontier.pop_home_cells(), /*are_home_cells=*/true);
+      segment.scanner.scan_queued_cells();
     }
     segment.frontier.queue_clusters(segment.compute_scan_distance(pool_.get_admission_bound()));
   }
 
-  // A list is used at once if it is short. Otherwise the scan runs until it has cost half as much,
-  // because it ends early if the passing rows are near the query.
+  // A scan ends early if the passing rows are near the query, as those of its own category are. So
+  // a long list is used only if the scan rejects nearly all rows, or has cost half as much already.
   static bool should_list_rows(SegmentSearch& segment) {
     const WorkUnits work = segment.scanner.get_work();
     if (!segment.has_planned_by_visibility && segment.scanner.is_filter_selective() &&
@@ -171,9 +173,10 @@ class Search {
       }
     }
     if (!segment.list_plan) return false;
-    return segment.list_plan->row_count <=
-               get_max_listed_row_count(segment.file.get_row_count()) / 4 ||
-           2 * work >= segment.list_plan->estimate_cost();
+    const std::size_t row_count = segment.list_plan->row_count;
+    return row_count <= kShortListRowCount || 2 * work >= segment.list_plan->estimate_cost() ||
+           (segment.scanner.is_filter_highly_selective() &&
+            row_count <= get_max_listed_row_count(segment.file.get_row_count()));
   }
 
   void list_rows(SegmentSearch& segment) {
@@ -199,6 +202,10 @@ class Search {
     const float score_bound = pool_.predict_score_bound();
     SegmentSearch* nearest = nullptr;
     for (SegmentSearch& segment : segments_) {
+      if (segment.scanner.has_queued_cells() && segment.target.status.ok()) {
+        segment.scanner.scan_queued_cells();
+        return true;
+      }
       const float distance = segment.frontier.get_next_distance();
       if (!segment.is_listed && segment.target.status.ok() &&
           distance <= segment.compute_scan_distance(score_bound) &&
@@ -210,10 +217,11 @@ class Search {
     if (should_list_rows(*nearest)) {
       list_rows(*nearest);
     } else {
-      nearest->scanner.scan_cells(
+      nearest->scanner.queue_cells(
           nearest->frontier.pop_cells(kCellsPerStep, nearest->compute_scan_distance(score_bound),
                                       nearest->compute_scan_distance(pool_.get_admission_bound())),
           /*are_home_cells=*/false);
+      nearest->scanner.scan_queued_cells();
     }
     return true;
   }

@@ -220,6 +220,45 @@ TEST_F(SegmentSearchTest, MerchantListNeedsNoReadsPerSegment) {
   EXPECT_LT(mean_read_count_, 22);
 }
 
+TEST_F(SegmentSearchTest, MerchantCapKeepsRecallWithFewReads) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  const Vector center = synthetic::embed_image(0);
+  for (ImageRow& row : rows) {
+    row.merchant_id = row.image_id < 20'000 ? 0 : row.product_id % 50;
+    if (row.merchant_id == 0)
+      row.vector = encode_half_vector(perturb_vector(center, 0.3, row.image_id));
+  }
+  add_segment(rows);
+  const std::array<MerchantId, 3> merchant_ids = {0, 1, 2};
+  for (const std::uint32_t max_per_merchant : {1, 3}) {
+    max_per_merchant_ = max_per_merchant;
+    for (const std::size_t merchant_count : {0, 3}) {
+      EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
+                  query.vector = perturb_vector(center, 0.5, ~seed);
+                  query.merchant_ids = std::span(merchant_ids).first(merchant_count);
+                }),
+                kMinRecall);
+      EXPECT_LT(mean_read_count_, 60);
+    }
+  }
+}
+
+TEST_F(SegmentSearchTest, WorkLimitInterruptsAnOversizedCell) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  const Vector center = synthetic::embed_image(0);
+  for (ImageRow& row : rows)
+    row.vector = encode_half_vector(perturb_vector(center, 2e-4, row.image_id));
+  add_segment(rows);
+  index::WorkBudget budget(Deadline::max(), [](index::WorkUnits work) {
+    return work < 100'000 ? Status() : index::make_work_limit_error(work, 100'000);
+  });
+  SearchQuery query = make_query(center);
+  query.budget = &budget;
+  search_unchecked(query);
+  EXPECT_TRUE(index::is_work_limit_error(targets_[0].status));
+  EXPECT_LT(statistics_.distance_count, kLargeRowCount / 4);
+}
+
 TEST_F(SegmentSearchTest, ManyMerchantsAreToldApart) {
   constexpr MerchantId kFirstVisibleId = 1 << 16;
   std::vector<ImageRow> rows = make_rows(kFirstVisibleId + 100);

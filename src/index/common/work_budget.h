@@ -13,7 +13,7 @@ using WorkUnits = std::uint64_t;
 inline constexpr WorkUnits kGraphDistanceCost = 25;   // One vector at a random address.
 inline constexpr WorkUnits kScannedDistanceCost = 8;  // One vector of a prefetched batch.
 inline constexpr WorkUnits kScannedCodeCost = 1;      // One resident code of a cold segment.
-inline constexpr WorkUnits kPageReadCost = 5'000;     // One disk page, verified and scored.
+inline constexpr WorkUnits kPageReadCost = 10'000;    // One disk page, verified and scored.
 
 // Meters one node's share of a search, across all its passes and segments, and tells the index
 // when to stop. Only the searching thread uses it.

@@ -1,0 +1,2 @@
+add_executable(product_codes_benchmark main.cc)
+target_link_libraries(product_codes_benchmark PRIVATE kestrel_cold kestrel_cold_measurement)
