@@ -63,6 +63,22 @@ def test_repeated_builds_stay_within_the_memory_budget_and_leave_no_files(start_
     assert sum(gateway.count_images()) == 200_000
 
 
+def test_more_identical_vectors_than_a_builder_can_hold_reach_the_cold_tier(start_cluster):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+    gateway = cluster.gateway
+    images = make_images(range(12_000))
+    images = [image | {"vector": images[0]["vector"]} for image in images]
+    cluster.pause_nodes("builder-0")
+    position = fill_tiers(cluster, [], images)
+    cluster.resume_nodes("builder-0")
+    gateway.wait_for_builds()
+    assert gateway.count_images(position)[1] > 6000
+    gateway.run_handoff(position)
+    gateway.run_rebuild()
+    assert gateway.count_images(position) == (0, 12_000)
+    assert get_hit_ids(gateway.search_until_complete(images[0]["vector"]))[0] == 11_999
+
+
 def test_hot_nodes_that_run_out_of_memory_say_so_and_keep_applying_removals(start_cluster):
     cluster = start_cluster({"hot:node.memory_mb": 6, "hot.capacity_rows": 10**7})
     gateway = cluster.gateway

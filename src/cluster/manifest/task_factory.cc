@@ -4,6 +4,10 @@ namespace kestrel::manifest {
 namespace {
 
 constexpr std::uint32_t kMaxSplitChildCount = 64;
+// Each segment costs searches a few page reads, and merging it costs a handoff its rows. At this
+// ratio, weekly handoffs leave two segments, and only much smaller ones leave a third.
+constexpr std::uint64_t kMaxMergeRatio = 16;
+constexpr std::uint64_t kMinKeptRowCount = 100'000;
 
 void add_input_segment(const pb::Segment& segment, pb::Task& task) {
   task.mutable_row_sets()->MergeFrom(segment.row_sets());
@@ -71,8 +75,16 @@ std::vector<pb::Task> divide_shuffle_task(const pb::Task& task, std::size_t task
 }
 
 pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled) {
-  const bool keeps_first = !partition.segments().empty() && partition.segments(0).row_count() > 0;
-  const LogPosition after_position = keeps_first ? partition.segments(0).through_position() : 0;
+  int kept_count = partition.segments_size();
+  for (std::uint64_t row_count = shuffled.row_count(); kept_count > 0; --kept_count) {
+    const std::uint64_t older_row_count = partition.segments(kept_count - 1).row_count();
+    const std::uint64_t max_merged_count =
+        kept_count == 1 ? 0 : std::max(kMinKeptRowCount, row_count * kMaxMergeRatio);
+    if (older_row_count > max_merged_count) break;
+    row_count += older_row_count;
+  }
+  const LogPosition after_position =
+      kept_count > 0 ? partition.segments(kept_count - 1).through_position() : 0;
   pb::Task task =
       make_build_task(Tier::kCold, partition.id(), after_position, shuffled.through_position());
   for (const auto& segment : partition.segments()) {

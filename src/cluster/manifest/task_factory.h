@@ -15,8 +15,8 @@ pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffReques
 // needs that. The lowest of their watermarks is the shuffle's.
 std::vector<pb::Task> divide_shuffle_task(const pb::Task& task, std::size_t task_count);
 
-// Builds the shuffled rows of one cold partition, together with those of every segment but its
-// first, so that the partition has two segments afterwards unless they exceed a builder's memory.
+// Builds the shuffled rows of one cold partition, together with those of its last segments, except
+// its first one and those that are far larger than the rows that follow them.
 pb::Task make_handoff_build_task(const pb::Partition& partition, const pb::Segment& shuffled);
 
 pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier tier,

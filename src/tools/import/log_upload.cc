@@ -81,7 +81,7 @@ Status ensure_merchant_modes(log_client::LogClient& client, const RowSource& sou
   for (pb::Write& write : source.make_merchant_rules(scan.merchant_ids)) {
     write.mutable_change_visibility()->set_requires_no_mode(true);
     while (remove_merchants_with_mode(*state.rules, write)) {
-      const Status status = append_write(client, write, "");
+      Status status = append_write(client, write, "");
       if (status.ok()) break;
       // The write is repeated if a client or another shard has set one of its modes.
       ASSIGN_OR_RETURN(state, get_state());

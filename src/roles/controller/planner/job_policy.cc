@@ -22,7 +22,7 @@ constexpr std::uint64_t kHotReplayPositions = 16'000'000;
 constexpr std::uint64_t kColdReplayPositions = 128'000'000;
 constexpr std::uint64_t kMinPurgedRows = 1000;
 constexpr double kMaxMaskedFraction = 0.2;
-// A second cold segment is merged once it has this fraction of the first one's rows, before
+// Later cold segments are merged once they have this fraction of the first one's rows, before
 // staggering.
 constexpr double kMergeFraction = 0.125;
 // Files of an older format are rebuilt only while fewer jobs run.

@@ -87,7 +87,7 @@ std::vector<pb::Job*> list_jobs_by_priority(pb::Manifest& manifest) {
   std::vector<pb::Job*> jobs;
   for (pb::Job& job : *manifest.mutable_jobs()) jobs.push_back(&job);
   if (!manifest.handoff_requests().empty() && !manifest.has_pending_import()) {
-    std::ranges::stable_partition(jobs, [](const pb::Job* job) {
+    std::stable_partition(jobs.begin(), jobs.end(), [](const pb::Job* job) {
       return job->kind() == pb::JOB_KIND_HANDOFF || is_cold_rewrite(*job);
     });
   }
