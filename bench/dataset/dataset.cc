@@ -1,11 +1,20 @@
 #include "dataset/dataset.h"
 
+#include <cmath>
+
 #include "dataset/clustered.h"
 #include "dataset/directory.h"
 #include "dataset/fashion_mnist.h"
 #include "dataset/reference.h"
 
 namespace kestrel::dataset {
+
+Vector decode_unit_vector(const HalfVector& encoded) {
+  Vector vector = decode_half_vector(encoded);
+  const float norm = std::sqrt(compute_dot_product(vector, vector));
+  for (float& component : vector) component /= norm;
+  return vector;
+}
 
 Result<Dataset> make_dataset(const DatasetOptions& options) {
   if (options.row_count == 0) return make_error(StatusCode::kInvalidArgument, "row_count is 0");

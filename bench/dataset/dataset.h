@@ -34,6 +34,9 @@ struct DatasetOptions {
   std::size_t thread_count = 1;
 };
 
+// The length of a HalfVector is off by about 3e-5, which would reorder near duplicates.
+Vector decode_unit_vector(const HalfVector& encoded);
+
 // Deterministic. Returns kInvalidArgument for an unknown name or a row_count of 0.
 Result<Dataset> make_dataset(const DatasetOptions& options);
 

@@ -20,7 +20,7 @@ Status save_dataset(const Dataset& dataset, const Path& directory) {
     }));
   }
   RETURN_IF_ERROR(write_matrix(directory / "base.fbin", dataset.rows,
-                               [](const ImageRow& row) { return decode_half_vector(row.vector); }));
+                               [](const ImageRow& row) { return decode_unit_vector(row.vector); }));
   return write_matrix(directory / "queries.fbin", dataset.queries,
                       [](const Vector& query) { return query; });
 }

@@ -13,14 +13,6 @@ namespace {
 
 constexpr std::size_t kBlockSize = 512;
 
-// The length of a HalfVector is off by about 3e-5, which would reorder near duplicates.
-Vector decode_unit_vector(const HalfVector& encoded) {
-  Vector vector = decode_half_vector(encoded);
-  const float norm = std::sqrt(compute_dot_product(vector, vector));
-  for (float& component : vector) component /= norm;
-  return vector;
-}
-
 // 8-bit scores select the rows to score in float32. The selection is exact, because a score's error
 // is at most the distance between the row and its decoded code.
 void search_block(const Dataset& dataset, std::span<const simd::Int16Query> queries,

@@ -16,7 +16,7 @@ TEST(GroundTruthTest, EqualsUnfilteredFloatScan) {
     for (const ImageRow& row : dataset.rows) {
       float& score = best_scores[row.product_id];
       score = std::max(score,
-                       compute_dot_product(dataset.queries[query], decode_half_vector(row.vector)));
+                       compute_dot_product(dataset.queries[query], decode_unit_vector(row.vector)));
     }
     ASSERT_EQ(results[query].size(), 10);
     for (const index::Hit& hit : results[query]) {
