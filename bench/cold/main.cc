@@ -213,7 +213,7 @@ Status measure_random_queries(dataset::Dataset& data, const Options& options,
   }
   data.queries.swap(queries);
   const dataset::SampledMerchantFilter visibility;
-  const Status status =
+  Status status =
       measure_searches("random vectors", data, options, {.visibility = &visibility}, search);
   data.queries.swap(queries);
   return status;

@@ -15,7 +15,8 @@ constexpr std::size_t kMaxSampleCount = 384;
 constexpr std::size_t kRowsPerSample = 4096;
 // The share of a complete scan's hits that each class of queries must find.
 constexpr double kTargetRecall = 0.985;
-constexpr ScanWidths kMinWidths = {.cell_width = 4, .border_width = kUsualBorderWidth};
+// The minimum protects parts of the data that are too small for the sample to represent.
+constexpr ScanWidths kMinWidths = {.cell_width = 5.5F, .border_width = 0.45F};
 constexpr ScanWidths kMaxWidths = {.cell_width = 16, .border_width = 1.5F};
 constexpr int kBisectionCount = 5;
 // A sample reads this many rows, from a range of the file that spans a few cells.

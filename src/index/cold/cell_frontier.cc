@@ -7,8 +7,9 @@ constexpr std::uint32_t kGroupFlag = 1U << 31;
 constexpr float kRemovedDistance = 2 * kUnboundedDistance;
 // A group has far more rows than a cell, so its most extreme one lies at a smaller angle.
 constexpr float kGroupWidthFactor = 1.8F;
-// A query that was rounded differently from the stored vector may rank its cell slightly lower.
-constexpr std::size_t kScannedHomeCellCount = kHomeCellCount + 2;
+// A query that was rounded differently from the stored vector may rank its cell lower. The
+// further cells are also a cheap minimum for data that the extents describe poorly.
+constexpr std::size_t kScannedHomeCellCount = 2 * kHomeCellCount;
 // The error of a centroid's distance, from the 8-bit query: 4 standard deviations, and a bound.
 constexpr float kLikelyDistanceError = 0.003F;
 constexpr float kMaxDistanceError = 0.032F;

@@ -85,7 +85,7 @@ std::size_t count_products(std::span<const ImageRow> rows) {
   std::vector<ProductId> ids(rows.size());
   std::ranges::transform(rows, ids.begin(), &ImageRow::product_id);
   std::ranges::sort(ids);
-  return std::ranges::unique(ids).begin() - ids.begin();
+  return std::unique(ids.begin(), ids.end()) - ids.begin();
 }
 
 std::vector<RowTag> index_attributes(std::span<const ImageRow> rows, const RowLayout& layout,

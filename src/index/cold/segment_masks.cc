@@ -14,6 +14,13 @@ bool is_mask(RowChange change) {
   return change != RowChange::kDelistProduct && change != RowChange::kRelistProduct;
 }
 
+// Clang 14 cannot compile std::ranges::equal_range.
+template <typename Array, typename Key, typename Projection>
+auto find_equal_range(const Array& array, Key key, Projection projection) {
+  return std::span(std::ranges::lower_bound(array, key, {}, projection),
+                   std::ranges::upper_bound(array, key, {}, projection));
+}
+
 // The layout of index::RowStates::encode_flags.
 constexpr unsigned kMaskedFlag = 1;
 constexpr unsigned kDelistedFlag = 2;
@@ -109,8 +116,7 @@ Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> runs) {
 
 void SegmentMasks::change_rows(RowChange change, std::uint64_t id, LogPosition position,
                                const Matches& matches) {
-  for (const LookupEntry& entry :
-       std::ranges::equal_range(matches.entries, id, {}, &LookupEntry::key)) {
+  for (const LookupEntry& entry : find_equal_range(matches.entries, id, &LookupEntry::key)) {
     if (!is_mask(change)) {
       if (is_in_large_product(entry.row_index)) continue;
       row_states_.set_delisted(entry.row_index, change == RowChange::kDelistProduct, position);
@@ -127,15 +133,15 @@ void SegmentMasks::change_owners(RowChange change, std::uint64_t id, LogPosition
     const std::optional<std::uint32_t> merchant_index = resident.find_merchant_index(id);
     if (!merchant_index || owner_states_.is_masked(*merchant_index, position)) return;
     mask_owner(*merchant_index, position);
-    for (const std::uint32_t owner : std::ranges::equal_range(
-             large_products_by_merchant_, *merchant_index, {},
+    for (const std::uint32_t owner : find_equal_range(
+             large_products_by_merchant_, *merchant_index,
              [&](std::uint32_t other) { return resident.get_merchant_index(other); })) {
       mask_owner(owner, position);
     }
     return;
   }
   for (const LargeProduct& product :
-       std::ranges::equal_range(resident.large_products, id, {}, &LargeProduct::product_id)) {
+       find_equal_range(resident.large_products, id, &LargeProduct::product_id)) {
     const std::uint32_t owner =
         resident.merchant_ids.size() + (&product - resident.large_products.data());
     if (is_mask(change)) {

@@ -159,7 +159,7 @@ TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
     row.product_id = row.image_id;
     row.vector = encode_half_vector(make_uniform_vector(row.image_id));
   }
-  EXPECT_GT(add_segment(rows).get_file().header.scan_widths.cell_width, 4);
+  EXPECT_GT(add_segment(rows).get_file().header.scan_widths.cell_width, 5.5);
   EXPECT_GE(measure_recall(
                 [&](SearchQuery& query, auto seed) { query.vector = make_uniform_vector(~seed); }),
             kMinRecall);

@@ -76,8 +76,8 @@ Vector unpack_centroid(std::span<const CentroidTile> tiles, std::size_t index) {
   const float step = tile.scales[slot] / (2 * kKeyUnitsPerDistance);
   Vector centroid;
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    centroid[axis] =
-        step * static_cast<float>(tile.components[axis / 4][slot][axis % 4] - kCentroidBias);
+    const int level = tile.components[axis / 4][slot][axis % 4] - kCentroidBias;
+    centroid[axis] = step * static_cast<float>(level);
   }
   return centroid;
 }
