@@ -160,6 +160,49 @@ TEST(LogScenarioTest, ForcedRecoverySkipsTermsThatSilentMemberMayHaveUsed) {
   EXPECT_GT(test.log.get_consensus(test.c).get_term(), 100'000);
 }
 
+TEST(LogScenarioTest, AppliedEntryIsNotReadFromADiskThatStillHoldsAnUncommittedOne) {
+  LogOptions options;
+  options.replica.cached_entry_bytes = 0;
+  Scenario test(3, 1, options);
+  test.isolate_replica(test.a);
+  for (int count = 0; count < 5; ++count) test.log.propose_command(test.a, "lost", [](auto) {});
+  ASSERT_TRUE(test.commit_command());
+  ReplicaMachine& machine = test.log.get_machine(test.a);
+  machine.min_write_latency_ms = machine.max_write_latency_ms = 60'000;
+  test.log.network = {};
+  test.scheduler.run_for(1000);
+  replica::Driver& driver = test.get_driver(test.a);
+  ASSERT_EQ(driver.get_status().applied_index, test.log.get_commit_index());
+  for (replica::EntryIndex index = 1; index <= test.log.get_commit_index();) {
+    const auto entries = driver.read_entries(index, 1 << 20).value();
+    for (const replica::CommittedEntry& entry : entries) EXPECT_NE(entry.command, "lost");
+    index += entries.size();
+  }
+}
+
+// The snapshot held the only record that the configuration has two voters.
+TEST(LogScenarioTest, OneOfTwoVotersRecoversFromLosingTheSnapshotOfATrimmedLog) {
+  LogOptions options;
+  options.replica.segment_bytes = 1;
+  options.replica.snapshot_interval_entries = 5;
+  Scenario test(3, 1, options);
+  test.get_driver(test.a).remove_member(SimulatedLog::get_name(test.c), [](const Status&) {});
+  test.scheduler.run_for(100);
+  test.log.crash_replica(test.c);
+  // These commands produce no records, so they need no archive.
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(test.commit_command());
+  for (const int index : {test.a, test.b}) test.get_driver(index).trim_prefix(10);
+  test.scheduler.run_for(2000);
+  ASSERT_GT(test.log.get_consensus(test.b).get_log().get_first_index(), 5);
+
+  DiskImage image = test.log.get_machine(test.b).disk.copy_image();
+  std::erase_if(image, [](const auto& file) { return file.first.ends_with(".snapshot"); });
+  test.log.crash_replica(test.a);
+  test.log.start_replica(test.a);
+  test.restart_with_disk(test.b, image);
+  EXPECT_TRUE(test.commit_command(10'000));
+}
+
 TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {
   Scenario test(5);
   test.log.crash_replica(test.a);

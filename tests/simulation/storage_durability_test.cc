@@ -75,6 +75,26 @@ TEST_F(StorageDurabilityTest, TermThatARestartFindsAfterAFailedSyncIsDurable) {
   EXPECT_EQ(restart_machine().state.term, 7);
 }
 
+TEST_F(StorageDurabilityTest, RepairOfAnOldSegmentThatARestartFindsIsDurable) {
+  restart_process();
+  download_snapshot(1, 20);
+  ASSERT_OK(storage_->write_batch({1, 20}));
+  DiskImage image = disk_.copy_image();
+  image.begin()->second[0] ^= 1;
+  storage_.reset();
+  disk_.load_image(image);
+  ASSERT_TRUE(restart_process().is_complete());
+  ASSERT_FALSE(storage_->get_segments().read_entries(1, 1, 0).ok());
+
+  disk_.changes_before_crash = 1;
+  EXPECT_THROW(storage_->get_segments().overwrite_entries(make_entries(1, 1)).IgnoreError(),
+               ProcessCrash);
+  restart_process();
+  ASSERT_OK(storage_->get_segments().read_entries(1, 1, 0));
+  restart_machine();
+  ASSERT_OK(storage_->get_segments().read_entries(1, 1, 0));
+}
+
 TEST_F(StorageDurabilityTest, InterruptedInstallationNeverLooksLikeATrimmedLog) {
   constexpr raft::Index kFirstUnarchivedIndex = 10;
   constexpr raft::Index kSnapshotIndex = 20;

@@ -102,11 +102,13 @@ Result<std::vector<CommittedEntry>> Applier::read_entries(raft::Index first_inde
       if (total_bytes >= max_bytes) break;
     }
   }
+  // The disk may still hold uncommitted entries in place of the recent ones.
+  const raft::Index last_stored_index = applied_index - recent_entries_.size();
   lock.unlock();
 
   if (entries.empty()) {
-    ASSIGN_OR_RETURN(entries,
-                     storage_.get_segments().read_entries(first_index, applied_index, max_bytes));
+    ASSIGN_OR_RETURN(
+        entries, storage_.get_segments().read_entries(first_index, last_stored_index, max_bytes));
   }
   std::vector<CommittedEntry> committed_entries;
   committed_entries.reserve(entries.size());

@@ -120,7 +120,7 @@ ReplicaStatus Driver::get_status() const {
 void Driver::handle_delivery(wire::DeliverRequest request) {
   run_task([&] {
     context_.peers.observe_request(request);
-    if (!consensus_) return repair_.observe_message(request.message());
+    if (!consensus_) return repair_.observe_request(request);
     consensus_->handle_message(std::move(*request.mutable_message()));
   });
 }
@@ -198,7 +198,7 @@ Status Driver::adopt_state(LoadedState loaded) {
   const raft::Log log(loaded.state.summary, 1, options.initial_configuration);
   context_.peers.observe_configurations(log);
   if (!loaded.is_complete()) {
-    repair_.begin_repair(std::move(loaded), log.get_configuration().members_size());
+    repair_.begin_repair(std::move(loaded), raft::count_voters(log.get_configuration()));
     return {};
   }
 
@@ -246,6 +246,7 @@ void Driver::send_message(raft::wire::Message message) {
   request.set_sender_address(context_.options.address);
   request.set_is_disk_low(is_own_disk_low());
   request.set_first_stored_index(consensus_->get_log().get_first_index());
+  request.set_voter_count(raft::count_voters(consensus_->get_log().get_configuration()));
   *request.mutable_message() = std::move(message);
   environment_->send_request(address, std::move(request));
 }

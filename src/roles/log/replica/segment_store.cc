@@ -59,6 +59,12 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
     end_.index = std::numeric_limits<Index>::max();
   }
 
+  // The previous process may have ended between repairing entries and syncing them.
+  for (const Index segment : segments) {
+    ASSIGN_OR_RETURN(const FilePointer file, files_.open_file(segment, O_WRONLY));
+    RETURN_IF_ERROR(file->sync());
+  }
+
   // The snapshot makes earlier segments unnecessary for the state, but not for readers.
   auto segment = segments.begin();
   for (auto next = std::next(segment); next != segments.end() && *next <= snapshot_entry.index;
@@ -95,9 +101,6 @@ Result<bool> SegmentStore::ends_with_entry(Index segment, Index index) const {
 }
 
 Status SegmentStore::scan_segment(Index segment, Scan& scan) {
-  // The previous process may have ended between repairing entries and syncing them.
-  ASSIGN_OR_RETURN(const FilePointer file, files_.open_file(segment, O_WRONLY));
-  RETURN_IF_ERROR(file->sync());
   ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
   while (!reader.is_at_end()) {
     const std::uint64_t offset = reader.get_offset();

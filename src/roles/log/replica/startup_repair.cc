@@ -11,19 +11,18 @@ constexpr int kForcedAttemptCount = 4;
 
 }  // namespace
 
-void StartupRepair::begin_repair(LoadedState loaded, int member_count) {
+void StartupRepair::begin_repair(LoadedState loaded, int voter_count) {
   loaded_ = std::make_shared<const LoadedState>(std::move(loaded));
-  // A majority, or the other one of two members.
-  sufficient_peer_count_ = member_count == 2 ? 1 : member_count / 2 + 1;
+  voter_count_ = std::min<std::size_t>(voter_count_, voter_count);
 }
 
 void StartupRepair::run_job(bool is_forced, std::function<void(LoadedState)> done) {
   if (!context_.jobs.is_due(job_)) return;
   const bool may_give_up = forced_failure_count_ >= kForcedAttemptCount;
   // Discarding the entries after a gap is a rollback of this disk. Recovery tolerates that only if
-  // the peers hold every committed entry.
+  // the peers hold every committed entry. Half of the voters include one of every majority.
   const bool may_discard =
-      may_give_up || !leader_name_.empty() || intact_peers_.size() >= sufficient_peer_count_;
+      may_give_up || !leader_name_.empty() || 2 * intact_peers_.size() >= voter_count_;
   const raft::Index first_index =
       std::max(loaded_->first_required_index, context_.peers.get_max_first_index());
   context_.jobs.run_job(
@@ -43,7 +42,10 @@ void StartupRepair::run_job(bool is_forced, std::function<void(LoadedState)> don
       });
 }
 
-void StartupRepair::observe_message(const raft::wire::Message& message) {
+void StartupRepair::observe_request(const wire::DeliverRequest& request) {
+  if (request.voter_count() > 0)
+    voter_count_ = std::min<std::size_t>(voter_count_, request.voter_count());
+  const raft::wire::Message& message = request.message();
   intact_peers_.insert(message.sender());
   if (message.has_append_request()) leader_name_ = message.sender();
 }

@@ -13,12 +13,12 @@ class StartupRepair {
   // `context` must outlive the repair.
   explicit StartupRepair(Context& context) : context_(context) {}
 
-  // Begins to repair `loaded`, which is not complete, in a cluster of `member_count` members.
-  void begin_repair(LoadedState loaded, int member_count);
+  // Begins to repair `loaded`, which is not complete, in a cluster of `voter_count` voters.
+  void begin_repair(LoadedState loaded, int voter_count);
   // Starts the next attempt if one is due. `done` gets the state after a successful one, which may
   // need another repair.
   void run_job(bool is_forced, std::function<void(LoadedState)> done);
-  void observe_message(const raft::wire::Message& message);
+  void observe_request(const wire::DeliverRequest& request);
 
  private:
   Status fill_gap(const LoadedState& loaded, const std::vector<std::string>& addresses,
@@ -28,9 +28,10 @@ class StartupRepair {
 
   Context& context_;
   std::shared_ptr<const LoadedState> loaded_;
-  // The peers whose logs are complete, and how many of them hold every committed entry.
+  // The peers whose logs are complete.
   std::set<std::string> intact_peers_;
-  std::size_t sufficient_peer_count_ = 0;
+  // The lowest count here or on a peer: the local configuration may be lost with the entries.
+  std::size_t voter_count_ = SIZE_MAX;
   std::string leader_name_;
   int forced_failure_count_ = 0;
   Job job_;
