@@ -45,8 +45,8 @@ class LogSimulation {
 
     faults_.stop_faults();
     wait_for_recovery(-1);
-    if (scheduler_.draw_percent(20)) force_recovery();
     count_membership_changes();
+    if (scheduler_.draw_percent(20)) force_recovery();
     return scheduler_.counters;
   }
 
