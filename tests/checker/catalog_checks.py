@@ -31,6 +31,7 @@ def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> Non
         return
     report.counts["catalog_reads"] += 1
     min_position = int(parse_qs(url.query).get("min_log_position", ["0"])[0])
+    min_position = max(min_position, log.get_gateway_position(exchange))
     states = log.get_allowed_states(timeline, exchange, FRESHNESS_BOUND_S, min_position)
     if suffix == ["visibility"]:
         rules = parse_rules(exchange.parse_response()) if exchange.status == 200 else Rules()

@@ -2,16 +2,15 @@
 
 import math
 
-from tests.checker.catalog_checks import (
-    check_catalog_read,
-    check_query_image_not_found,
-    get_image_records,
-)
+from tests.checker.backup_checks import check_backup_positions, select_restored_history
+from tests.checker.catalog_checks import check_catalog_read, check_query_image_not_found
 from tests.checker.count_checks import check_counts
-from tests.checker.coverage import Coverage, UploadTimes
-from tests.checker.history import NO_RESPONSE, Exchange
+from tests.checker.coverage import Coverage
+from tests.checker.history import COMMAND, NO_RESPONSE, Exchange
+from tests.checker.key_checks import check_keys, is_key_exchange
 from tests.checker.report import SEARCH_TIMEOUT_S, Bounds, Report, Violation
 from tests.checker.search_checks import SearchCheck
+from tests.checker.upload_times import UploadTimes
 from tests.checker.write_log import FRESHNESS_BOUND_S, WriteLog
 from tests.harness.images import get_hit_ids
 
@@ -19,31 +18,28 @@ UNAVAILABLE_STATUSES = (NO_RESPONSE, 429, 503, 507)
 
 
 class HistoryCheck:
-    def __init__(self, history: list[Exchange]) -> None:
+    """`max_position` is the backup's position, if the reads of `history` are of its restore."""
+
+    def __init__(self, history: list[Exchange], max_position: float = math.inf) -> None:
         self.history = sorted(history, key=lambda exchange: exchange.sent_at)
         self.report = Report(started_at=self.history[0].sent_at)
-        self.log = WriteLog(self.history, self.report)
-        self.upload_times = UploadTimes(
-            {
-                int(record["log_position"]): record["uploaded_at"]
-                for exchange in self.history
-                for record in get_image_records(exchange)
-            }
-        )
+        self.log = WriteLog(self.history, self.report, max_position)
+        self.upload_times = UploadTimes(self.history, self.log.bulk_import, self.report)
         self.image_id_by_vector = {
             tuple(image["vector"]): image["image_id"]
             for exchange in self.history
-            if exchange.path == "/v1/images"
+            if exchange.path in ("/v1/images", "import")
             for image in exchange.parse_request()["images"]
         }
 
     def check_exchanges(self, is_only_writer: bool) -> None:
         for exchange in self.history:
-            self._check_exchange(exchange)
+            if exchange.method != COMMAND and not is_key_exchange(exchange):
+                self._check_exchange(exchange)
+        check_keys(self.history, self.report)
+        check_backup_positions(self.history, self.log, self.report)
         counts = [row for row in self.history if row.path == "/v1/count" and row.status == 200]
         check_counts(counts, self.log, self.report, is_only_writer)
-        if self.upload_times.times != sorted(self.upload_times.times):
-            self.report.add_violation(Violation.WRONG_ANSWER, None, "upload times decrease")
 
     def check_audit_completed(self) -> None:
         """A run proves nothing unless it wrote, searched, and read every write back at its end."""
@@ -94,7 +90,7 @@ class HistoryCheck:
             self._check_coverage(exchange, Coverage(answer))
             if is_search:
                 vector = tuple(exchange.parse_request().get("vector", ()))
-                check = SearchCheck(exchange, answer, self.log, self.report)
+                check = SearchCheck(exchange, answer, self.log, self.upload_times, self.report)
                 check.check_answer(self.image_id_by_vector.get(vector))
 
     def _check_coverage(self, exchange: Exchange, coverage: Coverage) -> None:
@@ -105,6 +101,9 @@ class HistoryCheck:
             *self.upload_times.find_false_time_ranges(coverage),
         ):
             message = f"{message}; {coverage}"
+            self.report.add_violation(Violation.OVERSTATED_COVERAGE, exchange, message)
+        if coverage.is_partial and not request.get("allow_partial", True):
+            message = f"a partial answer with allow_partial=false; {coverage}"
             self.report.add_violation(Violation.OVERSTATED_COVERAGE, exchange, message)
         required_position = max(
             request.get("min_log_position", 0),
@@ -134,4 +133,13 @@ def check_history(history: list[Exchange], bounds: Bounds, is_only_writer: bool)
     check.measure_searchable_delays()
     check.check_audit_completed()
     check.report.check_bounds(bounds)
+    return check.report
+
+
+def check_restore(history: list[Exchange], backup: Exchange, reads: list[Exchange]) -> Report:
+    """Compare `reads` of a cluster restored from `backup` with `history` at that position."""
+    position = backup.parse_response()["position"]
+    check = HistoryCheck([*select_restored_history(history, backup), *reads], position)
+    check.check_exchanges(is_only_writer=False)
+    check.check_audit_completed()
     return check.report

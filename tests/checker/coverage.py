@@ -1,7 +1,6 @@
 """Checks that the coverage block of an answer is consistent and claims no more than it has."""
 
-import bisect
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from tests.harness.transport import Json
 
@@ -49,26 +48,3 @@ class Coverage:
             yield f"full={self.is_full} contradicts the ranges"
         if self.is_partial == (statuses <= {"covered", "not_requested"}):
             yield f"partial={self.is_partial} contradicts the ranges"
-
-
-class UploadTimes:
-    """Upload times by position. The API's fixed-width UTC strings sort like the times."""
-
-    def __init__(self, time_by_position: Mapping[int, str]) -> None:
-        self.positions = sorted(time_by_position)
-        self.times = [time_by_position[position] for position in self.positions]
-
-    def find_false_time_ranges(self, coverage: Coverage) -> Iterator[str]:
-        """Yield a message for each range whose times and positions select different uploads."""
-        for entry in coverage.ranges:
-            begin = bisect.bisect_left(self.positions, int(entry["from_position"]))
-            end = bisect.bisect_right(self.positions, int(entry["to_position"]))
-            from_time, to_time = entry["from_time"], entry["to_time"]
-            for index in {begin - 1, begin, end - 1, end} - {-1, len(self.times)}:
-                time = self.times[index]
-                if begin <= index < end:
-                    is_consistent = from_time <= time <= to_time
-                else:
-                    is_consistent = not from_time < time < to_time
-                if not is_consistent:
-                    yield f"position {self.positions[index]} has time {time}, but range is {entry}"

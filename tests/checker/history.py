@@ -8,6 +8,8 @@ from pathlib import Path
 from tests.harness.transport import HttpClient, Json
 
 NO_RESPONSE = 0
+# The method of an exchange that stands for an operator command. Its path is the command's name.
+COMMAND = "COMMAND"
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,6 +24,7 @@ class Exchange:
     gateway_url: str = ""
     idempotency_key: str = ""  # Set on every write; equal on all attempts of one write.
     label: str = ""  # "probe" and "audit" mark the exchanges of those parts of the workload.
+    key_name: str = ""  # The API key that the request used, unless it is the admin key.
 
     def parse_request(self) -> Json:
         request: Json = json.loads(self.request_text or "{}")
@@ -47,6 +50,7 @@ class Recorder:
         idempotency_key: str = "",
         label: str = "",
         timeout_s: float = 3,
+        key_name: str = "",
     ) -> Exchange:
         text = "" if body is None else json.dumps(body, separators=(",", ":"))
         headers = {"Idempotency-Key": idempotency_key} if idempotency_key else {}
@@ -58,8 +62,15 @@ class Recorder:
             outcome = (NO_RESPONSE, str(error))
         times = (sent_at, time.monotonic())
         exchange = Exchange(
-            method, path, text, *times, *outcome, gateway.url, idempotency_key, label
+            method, path, text, *times, *outcome, gateway.url, idempotency_key, label, key_name
         )
+        self.history.append(exchange)
+        return exchange
+
+    def add_command(self, name: str, started_at: float, arguments: Json, result: Json) -> Exchange:
+        """Record an operator command that has just succeeded."""
+        times = (started_at, time.monotonic())
+        exchange = Exchange(COMMAND, name, json.dumps(arguments), *times, 200, json.dumps(result))
         self.history.append(exchange)
         return exchange
 

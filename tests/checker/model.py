@@ -117,6 +117,7 @@ class Write:
     acknowledged_at: float = math.inf
     last_position: int = 0  # 0 unless acknowledged.
     has_indeterminate_attempt: bool = False
+    is_imported: bool = False
 
     @property
     def first_position(self) -> int:

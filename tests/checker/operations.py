@@ -6,9 +6,11 @@ another partition, and none is near another client's data.
 """
 
 import random
+import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from tests.checker.upload_times import format_time
 from tests.harness.images import make_image, make_vector
 from tests.harness.transport import Json
 
@@ -17,6 +19,7 @@ PRODUCTS_PER_MERCHANT = 8
 BUYER_IDS = ("1", "2", "3")
 REGIONS = ("DE", "de", "FR", "US")
 MODES = ("public",) * 5 + ("approved_only", "approved_only", "suspended")
+TIME_FILTER_AGES_S = (10, 300, 600 * 86_400)
 
 
 class Request(NamedTuple):
@@ -89,9 +92,8 @@ class RequestGenerator:
             )
         )
 
-    def make_audit_reads(self, merchant: Merchant) -> list[Request]:
-        """Return requests that together read the merchant's whole final state."""
-        position = merchant.last_position
+    def make_audit_reads(self, merchant: Merchant, position: int) -> list[Request]:
+        """Return requests that together read the merchant's whole state at `position`."""
         search = self._make_exhaustive_search(merchant) | {"min_log_position": position}
         return [
             Request("POST", "/v1/search", search | {"group_by": "none", "allow_partial": False}),
@@ -129,6 +131,10 @@ class RequestGenerator:
         draw = self.random.random()
         if draw < 0.55:
             search = self._make_exhaustive_search(merchant)
+            if draw < 0.1:
+                age_s = self.random.uniform(0, self.random.choice(TIME_FILTER_AGES_S))
+                name = self.random.choice(("uploaded_after", "uploaded_before"))
+                search[name] = format_time(time.time() - age_s)
         elif draw < 0.9:
             vector = self.random.choice(merchant.vectors[-2 * IMAGES_PER_MERCHANT :])
             search = {"vector": vector, "buyer": self.make_buyer()}

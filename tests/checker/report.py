@@ -18,6 +18,7 @@ class Violation(StrEnum):
     BOTH_TIERS_OR_NEITHER = auto()
     OVERSTATED_COVERAGE = auto()
     STALE_ANSWER = auto()
+    REVOKED_KEY_ACCEPTED = auto()
     WRONG_ANSWER = auto()
     BOUND_EXCEEDED = auto()
 

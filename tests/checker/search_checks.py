@@ -8,6 +8,7 @@ from tests.checker.coverage import Coverage
 from tests.checker.history import Exchange
 from tests.checker.model import Image, MerchantState, MerchantTimeline, get_owner_id
 from tests.checker.report import Report, Violation
+from tests.checker.upload_times import UploadTimes
 from tests.checker.write_log import REMOVAL_BOUND_S, WriteLog
 from tests.harness.images import compute_cosine, get_hit_ids
 from tests.harness.transport import Json
@@ -17,7 +18,14 @@ SCORE_TOLERANCE = 0.02
 
 
 class SearchCheck:
-    def __init__(self, exchange: Exchange, answer: Json, log: WriteLog, report: Report) -> None:
+    def __init__(
+        self,
+        exchange: Exchange,
+        answer: Json,
+        log: WriteLog,
+        upload_times: UploadTimes,
+        report: Report,
+    ) -> None:
         self.exchange = exchange
         self.request = exchange.parse_request()
         self.buyer: Json = self.request["buyer"]
@@ -27,6 +35,7 @@ class SearchCheck:
         self.hit_product_ids = {int(hit["product_id"]) for hit in self.hits}
         self.coverage = Coverage(answer)
         self.log = log
+        self.upload_times = upload_times
         self.report = report
 
     def check_answer(self, query_image_id: int | None) -> None:
@@ -89,10 +98,24 @@ class SearchCheck:
         expected_ids = (image.product_id, get_owner_id(image.product_id))
         if (int(hit["product_id"]), int(hit["merchant_id"])) != expected_ids:
             self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {expected_ids}")
+        expected_time = self.upload_times.find_time(image.position) or hit["uploaded_at"]
+        if hit["uploaded_at"] != expected_time or not self._is_time_requested(expected_time):
+            message = f"{description}: {expected_time=}, requested {self._get_time_bounds()}"
+            self._add_violation(Violation.WRONG_ANSWER, message)
         if "vector" in self.request:
             score = compute_cosine(self.request["vector"], image.vector)
             if abs(score - hit["score"]) > SCORE_TOLERANCE:
                 self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {score=}")
+
+    def _get_time_bounds(self) -> tuple[str, str]:
+        return self.request.get("uploaded_after", "0"), self.request.get("uploaded_before", "Z")
+
+    def _is_time_requested(self, time: str | None) -> bool:
+        """An unknown `time` is requested only by a search without a time filter."""
+        if time is None:
+            return not self.request.keys() & {"uploaded_after", "uploaded_before"}
+        after, before = self._get_time_bounds()
+        return after < time < before
 
     def _get_expected_images(self, merchant_id: int) -> dict[int, Image]:
         """Return the merchant's visible images in the ranges that the answer calls covered."""
@@ -105,6 +128,7 @@ class SearchCheck:
             for image_id, image in state.images.items()
             if state.is_visible(image_id, self.buyer)
             and self.coverage.get_status(image.position) == "covered"
+            and self._is_time_requested(self.upload_times.find_time(image.position))
         }
 
     def _check_completeness(self, merchant_id: int) -> None:

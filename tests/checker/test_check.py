@@ -1,6 +1,7 @@
 """The checker accepts correct histories and names each kind of anomaly."""
 
 import json
+from dataclasses import replace
 
 import pytest
 
@@ -47,11 +48,11 @@ def make_coverage(as_of_position, watermark=0, cold_status="covered"):
     return {"partial": not is_full, "coverage": block | {"ranges": ranges}}
 
 
-def make_search(time, coverage, hit_tiers, score=1.0):
+def make_search(time, coverage, hit_tiers, score=1.0, **fields):
     request = {"vector": IMAGE["vector"], "buyer": {"id": "1"}, "merchant_ids": [MERCHANT_ID]}
     hit = {"image_id": IMAGE_ID, "product_id": IMAGE_ID, "merchant_id": MERCHANT_ID, "score": score}
-    hits = [hit | {"tier": tier} for tier in hit_tiers]
-    return make_exchange(time, "/v1/search", request, {"hits": hits, **coverage})
+    hits = [hit | {"tier": tier, "uploaded_at": "T2"} for tier in hit_tiers]
+    return make_exchange(time, "/v1/search", request | fields, {"hits": hits, **coverage})
 
 
 def make_count(time, coverage, hot, cold):
@@ -83,7 +84,7 @@ def test_correct_history_passes():
         make_count(5, make_coverage(3, watermark=2), hot=0, cold=1),
         make_write(10, 4, *DELETE),
         make_search(13, make_coverage(3), ["hot"]),
-        make_lookup(13, 200),
+        replace(make_lookup(13, 200), gateway_url="another"),
         make_search(20, make_coverage(4), []),
         make_lookup(20, 404),
     )
@@ -152,11 +153,37 @@ def test_count_of_other_clients_may_change_by_one_per_position():
     [
         [make_search(2, make_coverage(3, watermark=2), [])],
         [make_search(2, make_coverage(3, 2, "missing") | {"partial": False}, [])],
-        [make_search(2, make_coverage(3), ["hot"]), make_lookup(2, 200, uploaded_at="T9")],
+        [make_count(2, make_coverage(3), hot=1, cold=0), make_lookup(2, 200, uploaded_at="T9")],
+        [make_search(2, make_coverage(3, 2, "missing"), [], allow_partial=False)],
+        [make_search(2, make_coverage(3), [], uploaded_after="T1"), make_lookup(2, 200)],
     ],
 )
 def test_overstated_coverage_is_reported(exchanges):
     assert find_violations(*exchanges) == {Violation.OVERSTATED_COVERAGE}
+
+
+def test_range_that_claims_the_time_of_an_uncovered_upload_is_reported():
+    coverage = make_coverage(4, watermark=2, cold_status="missing")
+    coverage["coverage"]["ranges"][1]["from_time"] = "T1"
+    exchanges = (make_search(2, coverage, []), make_lookup(2, 200))
+    assert find_violations(*exchanges) == {Violation.OVERSTATED_COVERAGE}
+
+
+@pytest.mark.parametrize(
+    "exchanges",
+    [
+        [make_search(2, make_coverage(3), ["hot"]), make_lookup(2, 200, uploaded_at="T1")],
+        [make_search(2, make_coverage(3), ["hot"], uploaded_before="T2")],
+        [make_lookup(2, 200), make_lookup(3, 200, uploaded_at="T3")],
+    ],
+)
+def test_wrong_upload_time_is_reported(exchanges):
+    assert find_violations(*exchanges) == {Violation.WRONG_ANSWER}
+
+
+def test_catalog_read_must_reflect_the_writes_of_its_own_gateway():
+    exchanges = (make_write(10, 3, *DELETE), make_lookup(11, 200))
+    assert find_violations(*exchanges) == {Violation.REMOVED_ITEM_SHOWN}
 
 
 def test_replaced_vector_is_reported():

@@ -47,19 +47,19 @@ class Workload:
         self._seed = seed
         self._write_interval_s = WRITER_COUNT / writes_per_second
         self._read_interval_s = READERS_PER_GATEWAY * len(gateways) / reads_per_second
-        self._recorder = Recorder()
+        self.recorder = Recorder()
         first_id = FIRST_ID + (random.SystemRandom().getrandbits(29) << 32)
         self._merchant_ids = itertools.count(first_id, IDS_PER_MERCHANT)
-        self._merchants: list[Merchant] = []
+        self.merchants: list[Merchant] = []
         self._recent_merchants: deque[Merchant] = deque(maxlen=8)
         self._stop_event = threading.Event()
-        self._audit_deadline = float("inf")
+        self._retry_deadline = float("inf")
         self._executor = ThreadPoolExecutor(max_workers=128 + READERS_PER_GATEWAY * len(gateways))
         self._tasks: queue.SimpleQueue[Future[None]] = queue.SimpleQueue()
 
     @property
     def history(self) -> list[Exchange]:
-        return self._recorder.history
+        return self.recorder.history
 
     def __enter__(self) -> Self:
         generators = (RequestGenerator(f"{self._seed}/{index}") for index in itertools.count())
@@ -71,13 +71,47 @@ class Workload:
         return self
 
     def __exit__(self, exception_type: object, *exception: object) -> None:
-        self._audit_deadline = time.monotonic() + (0 if exception_type else AUDIT_TIMEOUT_S)
+        self.stop_clients(0 if exception_type else AUDIT_TIMEOUT_S)
+        if not exception_type:
+            self.audit_merchants(self._gateways, self.recorder)
+
+    def stop_clients(self, timeout_s: float = AUDIT_TIMEOUT_S) -> None:
+        """Return once every write is resolved, or has been retried for `timeout_s`."""
+        self._retry_deadline = time.monotonic() + timeout_s
         self._stop_event.set()
         with self._executor:
             while not self._tasks.empty():
                 self._tasks.get().result()
+
+    def audit_merchants(
+        self, gateways: Sequence[Gateway], recorder: Recorder, position: int | None = None
+    ) -> None:
+        """Read every merchant back at `position`, by default that of its last write."""
+        deadline = time.monotonic() + AUDIT_TIMEOUT_S
+
+        def audit_merchant(merchant: Merchant) -> None:
+            generator = RequestGenerator(f"{self._seed}/{merchant.id}")
+            requests = generator.make_audit_reads(merchant, position or merchant.last_position)
+            while requests and time.monotonic() < deadline:
+                gateway = random.choice(gateways)
+                if recorder.send_request(gateway, *requests[0], label="audit").status in (200, 404):
+                    requests.pop(0)
+                else:
+                    time.sleep(0.1)
+
         with ThreadPoolExecutor(max_workers=4) as auditors:
-            list(auditors.map(self._audit_merchant, self._merchants))
+            list(auditors.map(audit_merchant, self.merchants))
+
+    def create_merchants(self, merchant_count: int) -> list[Merchant]:
+        """Register merchants without images, which the clients then write to and read."""
+        generator = RequestGenerator(str(self._seed))
+        with ThreadPoolExecutor(max_workers=8) as executor:
+            results = executor.map(self._create_merchant, [generator] * merchant_count)
+            return [merchant for merchant in results if merchant]
+
+    def allocate_merchant_id(self) -> int:
+        """Return the ID of a merchant that the clients do not use."""
+        return next(self._merchant_ids)
 
     def _start_task(self, function: Callable[..., None], *arguments: object) -> None:
         self._tasks.put(self._executor.submit(function, *arguments))
@@ -93,13 +127,13 @@ class Workload:
         """Retry until the outcome is known. Return whether the write was acknowledged."""
         is_indeterminate = False
         for gateway in itertools.cycle(random.sample(self._gateways, len(self._gateways))):
-            exchange = self._recorder.send_request(gateway, *request, key, label)
+            exchange = self.recorder.send_request(gateway, *request, key, label)
             if exchange.status == 200:
                 position = int(exchange.parse_response()["log_position"])
                 merchant.last_position = max(merchant.last_position, position)
                 return True
             is_indeterminate |= exchange.status in (NO_RESPONSE, 503)
-            if not is_indeterminate or time.monotonic() > self._audit_deadline:
+            if not is_indeterminate or time.monotonic() > self._retry_deadline:
                 break
             time.sleep(0.05)
         return False
@@ -107,11 +141,11 @@ class Workload:
     def _create_merchant(
         self, generator: RequestGenerator, is_probe: bool = False
     ) -> Merchant | None:
-        merchant = Merchant(next(self._merchant_ids), is_probe)
+        merchant = Merchant(self.allocate_merchant_id(), is_probe)
         if not self._send_write(merchant, generator.make_registration(merchant), uuid.uuid4().hex):
             return None
         self._recent_merchants.append(merchant)
-        self._merchants.append(merchant)
+        self.merchants.append(merchant)
         return merchant
 
     def _run_writer(self, generator: RequestGenerator) -> None:
@@ -119,7 +153,7 @@ class Workload:
         acknowledged: list[tuple[Merchant, Request, str]] = []
         for _ in self._iterate_schedule(generator, self._write_interval_s):
             draw = generator.random.random()
-            candidates = [merchant for merchant in self._merchants if not merchant.is_probe]
+            candidates = [merchant for merchant in self.merchants if not merchant.is_probe]
             if draw < 0.02 or len(candidates) < MIN_MERCHANT_COUNT:
                 if merchant := self._create_merchant(generator):
                     self._send_write(merchant, generator.make_upload(merchant), uuid.uuid4().hex)
@@ -135,11 +169,11 @@ class Workload:
 
     def _run_reader(self, generator: RequestGenerator, gateway: Gateway) -> None:
         for _ in self._iterate_schedule(generator, self._read_interval_s):
-            if self._merchants:
+            if self.merchants:
                 use_recent = generator.random.random() < 0.3
-                candidates = self._recent_merchants if use_recent else self._merchants
+                candidates = self._recent_merchants if use_recent else self.merchants
                 request = generator.make_read(generator.random.choice(candidates))
-                self._recorder.send_request(gateway, *request, timeout_s=READ_TIMEOUT_S)
+                self.recorder.send_request(gateway, *request, timeout_s=READ_TIMEOUT_S)
 
     def _run_probe_uploader(self, generator: RequestGenerator) -> None:
         """Upload images that never change, and search for each until it is found."""
@@ -158,17 +192,7 @@ class Workload:
         started_at = time.monotonic()
         while (elapsed_s := time.monotonic() - started_at) < PROBE_TIMEOUT_S:
             gateway = random.choice(self._gateways)
-            exchange = self._recorder.send_request(gateway, *search, label="probe", timeout_s=1)
+            exchange = self.recorder.send_request(gateway, *search, label="probe", timeout_s=1)
             if exchange.status == 200 and image_id in get_hit_ids(exchange.parse_response()):
                 return
             time.sleep(0.005 + elapsed_s / 10)
-
-    def _audit_merchant(self, merchant: Merchant) -> None:
-        requests = RequestGenerator(f"{self._seed}/{merchant.id}").make_audit_reads(merchant)
-        while requests and time.monotonic() < self._audit_deadline:
-            gateway = random.choice(self._gateways)
-            exchange = self._recorder.send_request(gateway, *requests[0], label="audit")
-            if exchange.status in (200, 404):
-                requests.pop(0)
-            else:
-                time.sleep(0.1)

@@ -2,8 +2,10 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 
+from tests.checker.bulk_import import find_import
 from tests.checker.history import NO_RESPONSE, Exchange
 from tests.checker.model import MerchantState, MerchantTimeline, Write
 from tests.checker.report import Report, Violation
@@ -38,28 +40,51 @@ def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
 
 
 class WriteLog:
-    """`history` must be sorted by `sent_at`."""
+    """`history` must be sorted by `sent_at`. Writes after `max_position` are left out."""
 
-    def __init__(self, history: list[Exchange], report: Report) -> None:
+    def __init__(
+        self, history: list[Exchange], report: Report, max_position: float = math.inf
+    ) -> None:
+        writes = collect_writes(history, report)
+        self.bulk_import = find_import(history)
+        if self.bulk_import:
+            self.bulk_import.check_start_position(writes, report)
+            writes += self.bulk_import.list_effective_rows(writes, report)
         timelines: dict[int, MerchantTimeline] = defaultdict(MerchantTimeline)
         acknowledged = []
-        for write in sorted(collect_writes(history, report), key=lambda w: w.last_position):
+        for write in sorted(writes, key=lambda write: write.last_position):
             timeline = timelines[write.merchant_id]
+            if write.last_position > max_position:
+                continue
             if write.last_position:
                 timeline.append_write(write)
                 acknowledged.append(write)
-                report.write_latencies_s.append(write.acknowledged_at - write.invoked_at)
             elif write.has_indeterminate_attempt:
                 timeline.indeterminate_from = min(timeline.indeterminate_from, write.invoked_at)
                 report.counts["indeterminate_writes"] += 1
             else:
                 report.counts["rejected_writes"] += 1
-        report.counts["acknowledged_writes"] = len(acknowledged)
+        live_writes = [write for write in acknowledged if not write.is_imported]
+        report.write_latencies_s += [w.acknowledged_at - w.invoked_at for w in live_writes]
+        report.counts["acknowledged_writes"] = len(live_writes)
         self.timelines = dict(timelines)
         by_time = sorted(acknowledged, key=lambda write: write.acknowledged_at)
         self._times = [write.acknowledged_at for write in by_time]
         self._max_positions = [0, *itertools.accumulate((w.last_position for w in by_time), max)]
         self._check_order(acknowledged, report)
+        # Gateway URL -> (time, highest position that it had acknowledged), ordered by time.
+        self._gateway_positions: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0, 0)])
+        for exchange in sorted(history, key=lambda exchange: exchange.received_at):
+            if exchange.idempotency_key and exchange.status == 200:
+                entries = self._gateway_positions[exchange.gateway_url]
+                position = max(entries[-1][1], int(exchange.parse_response()["log_position"]))
+                if position <= max_position:
+                    entries.append((exchange.received_at, position))
+
+    def get_gateway_position(self, read: Exchange) -> int:
+        """Return the highest position that the gateway of `read` acknowledged before it."""
+        entries = self._gateway_positions[read.gateway_url]
+        return entries[bisect.bisect_right(entries, (read.sent_at, 0)) - 1][1]
 
     def get_acknowledged_position(self, time: float) -> int:
         """Return the highest position acknowledged before `time`."""

@@ -159,10 +159,23 @@ class Cluster:
         started_names = {node.name for node in self.nodes.values() if node.pid}
         named_gateways = zip(self.get_node_names("gateway"), self.gateways, strict=True)
         gateways = [gateway for name, gateway in named_gateways if name in started_names]
+        self.wait_for_nodes(started_names, timeout_s, restartable_nodes, gateways[0])
+        for gateway in gateways:
+            gateway.count_images()
+
+    def wait_for_nodes(
+        self,
+        names: Set[str],
+        timeout_s: float = 90,
+        restartable_nodes: Set[str] = frozenset(),
+        gateway: Gateway | None = None,
+    ) -> None:
+        """Wait until `gateway` (default: the first) reports each node of `names` as ready."""
+        status_gateway = gateway or self.gateway
         called_at = time.monotonic()
 
         def is_node_ready(name: str) -> bool:
-            for exited_name in self.get_exited_nodes():
+            for exited_name in names & set(self.get_exited_nodes()):
                 log_path = self.get_log_path(exited_name)
                 assert exited_name in restartable_nodes, f"{exited_name} exited, see {log_path}"
                 self.restart_nodes(exited_name)
@@ -170,14 +183,12 @@ class Cluster:
             max_age_ms = 1000 * (time.monotonic() - called_at)
             return any(
                 node["name"] == name and node["ready"] and node["heartbeat_age_ms"] < max_age_ms
-                for node in gateways[0].call_endpoint("GET", "/v1/status")["nodes"]
+                for node in status_gateway.call_endpoint("GET", "/v1/status")["nodes"]
             )
 
-        for name in sorted(started_names):
+        for name in sorted(names):
             description = f"{name} is ready, see {self.get_log_path(name)}"
             wait_until(partial(is_node_ready, name), description, timeout_s)
-        for gateway in gateways:
-            gateway.count_images()
 
     def _spawn_node(self, node: Node) -> int:
         return self._spawn_process(node.command, self.get_log_path(node.name)).pid

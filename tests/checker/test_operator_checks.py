@@ -1,0 +1,136 @@
+"""The checker names the anomalies of imports, backups and key revocations."""
+
+import json
+from dataclasses import replace
+
+import pytest
+
+from tests.checker.check import check_restore
+from tests.checker.history import COMMAND, Exchange
+from tests.checker.key_checks import KEYS_PATH
+from tests.checker.report import Violation
+from tests.checker.test_check import (
+    DELETE,
+    IMAGE,
+    IMAGE_ID,
+    MERCHANT_ID,
+    PREFIX,
+    find_violations,
+    make_count,
+    make_coverage,
+    make_exchange,
+    make_search,
+    make_write,
+)
+
+ROW = IMAGE | {"image_id": IMAGE_ID + 1, "product_id": IMAGE_ID + 1, "uploaded_at": "T0"}
+ROW_POSITION = 10
+ROW_DELETES = [
+    ("/v1/images/delete", {"image_ids": [ROW["image_id"]]}),
+    ("/v1/products/delete", {"product_ids": [ROW["product_id"]]}),
+    ("/v1/merchants/delete", {"merchant_ids": [MERCHANT_ID]}),
+]
+
+
+def make_command(time, name, arguments, result):
+    return Exchange(COMMAND, name, json.dumps(arguments), time, time + 5, 200, json.dumps(result))
+
+
+def make_import(row=ROW, start_position=3):
+    """The first attempt starts at time 10, and the import commits at time 15."""
+    result = {"start_position": start_position, "running_at": 11, "last_position": ROW_POSITION}
+    return make_command(10, "import", {"images": [row]}, result)
+
+
+def make_row_lookup(status, row=ROW):
+    record = row | {"log_position": ROW_POSITION, "listed": True}
+    return make_exchange(30, f"/v1/images/{row['image_id']}", None, record, status)
+
+
+def test_imported_row_must_exist_with_its_time():
+    assert not find_violations(make_import(), make_row_lookup(200))
+    assert find_violations(make_import(), make_row_lookup(404)) == {Violation.LOST_WRITE}
+    lookup = make_row_lookup(200, ROW | {"uploaded_at": "T9"})
+    assert find_violations(make_import(), lookup) == {Violation.WRONG_ANSWER}
+
+
+@pytest.mark.parametrize("delete", ROW_DELETES)
+@pytest.mark.parametrize("position", [4, ROW_POSITION + 1])
+def test_import_must_not_undo_a_delete_after_its_start(delete, position):
+    exchanges = (make_import(), make_write(12, position, *delete))
+    assert not find_violations(*exchanges, make_row_lookup(404))
+    assert find_violations(*exchanges, make_row_lookup(200)) == {Violation.REMOVED_ITEM_SHOWN}
+
+
+@pytest.mark.parametrize("delete", ROW_DELETES)
+def test_delete_before_the_import_must_not_affect_it(delete):
+    exchanges = (make_write(5, 3, *delete), make_import())
+    assert not find_violations(*exchanges, make_row_lookup(200))
+    assert find_violations(*exchanges, make_row_lookup(404)) == {Violation.LOST_WRITE}
+
+
+@pytest.mark.parametrize(("write_time", "start_position"), [(5, 2), (12, 3)])
+def test_start_position_that_contradicts_the_clock_is_reported(write_time, start_position):
+    exchanges = (make_write(write_time, 3, *DELETE), make_import(start_position=start_position))
+    assert find_violations(*exchanges) == {Violation.LOST_WRITE}
+
+
+def test_import_must_not_replace_an_earlier_upload():
+    row = ROW | {"image_id": IMAGE_ID}
+    assert find_violations(make_import(row), make_row_lookup(200, row)) == {Violation.LOST_WRITE}
+
+
+KEY_CREATION = make_exchange(2, KEYS_PATH, {"name": "shop"}, {}, 201)
+KEY_REVOCATION = replace(make_exchange(10, f"{KEYS_PATH}/shop", None, {}), method="DELETE")
+
+
+@pytest.mark.parametrize(
+    ("time", "status", "expected"),
+    [
+        (3, 401, set()),
+        (7, 401, {Violation.LOST_WRITE}),
+        (13.9, 200, set()),
+        (14.1, 401, set()),
+        (14.1, 503, set()),
+        (14.1, 200, {Violation.REVOKED_KEY_ACCEPTED}),
+        (14.1, 404, {Violation.REVOKED_KEY_ACCEPTED}),
+    ],
+)
+def test_key_changes_take_effect_within_four_seconds(time, status, expected):
+    request = make_exchange(time, "/v1/status", None, {}, status, key_name="shop")
+    assert find_violations(KEY_CREATION, KEY_REVOCATION, request) == expected
+
+
+def make_backup(time, position):
+    return make_command(time, "backup", {}, {"position": position})
+
+
+def test_backup_must_hold_every_write_acknowledged_before_its_start():
+    assert not find_violations(make_backup(5, 2))
+    assert find_violations(make_backup(5, 1)) == {Violation.LOST_WRITE}
+
+
+@pytest.mark.parametrize(
+    ("position", "has_image", "expected"),
+    [
+        (2, True, set()),
+        (2, False, {Violation.LOST_WRITE}),
+        (3, False, set()),
+        (3, True, {Violation.REMOVED_ITEM_SHOWN}),
+    ],
+)
+def test_restored_cluster_must_equal_the_history_at_the_backup(position, has_image, expected):
+    records = [IMAGE | {"log_position": 2, "listed": True, "uploaded_at": "T2"}] * has_image
+    path = f"/v1/merchants/{MERCHANT_ID}/images"
+    listing = make_exchange(100, path, None, {"images": records}, label="audit")
+    history = [*PREFIX, make_write(6, 3, *DELETE)]
+    report = check_restore(history, make_backup(5, position), [listing])
+    assert report.violations.pop(Violation.BOUND_EXCEEDED) == ["checked_hits=0"]
+    assert set(report.violations) == expected
+
+
+def test_restored_cluster_must_hold_the_images_of_other_clients():
+    history = [*PREFIX, make_count(3, make_coverage(2), hot=500, cold=0)]
+    reads = [make_search(100, make_coverage(3), ["hot"]), make_count(100, make_coverage(3), 400, 0)]
+    report = check_restore(history, make_backup(5, 2), reads)
+    assert Violation.BOTH_TIERS_OR_NEITHER in report.violations

@@ -1,0 +1,188 @@
+"""Operator procedures during faults and peak load: python3 -m tests.faults.operations_campaign."""
+
+import argparse
+import json
+import random
+import sys
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+
+from tests.checker.assertions import DEFAULT_BOUNDS
+from tests.checker.check import check_history
+from tests.checker.handoffs import request_handoffs
+from tests.checker.history import save_history
+from tests.checker.report import Bounds, Report
+from tests.checker.workload import Workload
+from tests.faults import membership_procedures as membership
+from tests.faults.backup_procedures import (
+    back_up_during_faults,
+    check_restored_backup,
+    create_backup,
+)
+from tests.faults.campaign import Round, run_round
+from tests.faults.import_procedures import check_uploaded_rows, import_files
+from tests.faults.key_procedures import create_key, revoke_keys
+from tests.faults.operator_session import STORE, TIMEOUT_S, OperatorSession, print_event
+from tests.faults.peak_load import run_peak_load
+from tests.faults.store_faults import STORE_FAULTS, SwitchedStore
+from tests.harness.isolated_cluster import IsolatedCluster
+from tests.harness.polling import wait_until
+
+SETTINGS = {
+    "partition.max_rows": 100_000,
+    "controller.gc_delay_s": 10,
+    "controller.node_timeout_s": 5,
+    "log.chunk_kb": 256,
+    "log.scrub_interval_s": 1,
+    "log.voter_timeout_s": membership.VOTER_TIMEOUT_S,
+}
+HANDOFF_INTERVAL_S = 5
+
+
+def interrupt_store(session: OperatorSession) -> None:
+    kind = session.random.choice(list(STORE_FAULTS))
+    session.count_fault(kind)
+
+    def has_store_error() -> bool:
+        return any(
+            node.get("store_error") for node in session.cluster.gateway.get_status()["nodes"]
+        )
+
+    with session.overlap_faults({STORE}), session.store.inject_fault(kind):
+        time.sleep(8)
+        wait_until(has_store_error, "a store error in the status", TIMEOUT_S)
+
+
+def step_clock(session: OperatorSession) -> None:
+    name = session.random.choice(list(session.cluster.nodes))
+    session.count_fault("clock_step", name)
+    run_round(session.cluster, Round([("clock_step", name)], 2), session.random)
+
+
+PROCEDURES: dict[str, Callable[[OperatorSession], None]] = {
+    "import": import_files,
+    "backup": back_up_during_faults,
+    "revoke_keys": revoke_keys,
+    "store_outage": interrupt_store,
+    "clock_step": step_clock,
+    "replace_log_replicas": membership.replace_log_replicas,
+    "replace_other_nodes": membership.replace_other_nodes,
+    "remove_and_add_nodes": membership.remove_and_add_nodes,
+    "failed_addition": membership.fail_log_addition,
+    "erase_log_replicas": membership.erase_log_replicas,
+    "delete_log_files": membership.delete_log_files,
+    "silence_log_replica": membership.silence_log_replica,
+}
+
+
+def draw_procedures(names: Sequence[str], seed: int, duration_s: float) -> Iterator[str]:
+    """Yield each of `names` once, then further permutations until `duration_s` has passed."""
+    generator = random.Random(seed)
+    deadline = time.monotonic() + duration_s
+    yield from generator.sample(names, len(names))
+    while True:
+        for name in generator.sample(names, len(names)):
+            if time.monotonic() > deadline:
+                return
+            yield name
+
+
+def run_procedures(session: OperatorSession, names: Iterable[str], seed: int) -> None:
+    cluster = session.cluster
+    with run_peak_load(cluster, image_count=0) as load_report:
+        with request_handoffs(cluster.gateways, HANDOFF_INTERVAL_S, rebuild_probability=0.1):
+            create_key(session)  # Never revoked, so every restored cluster must accept it.
+            cluster.gateway.wait_for_watermark(1)
+            for index, name in enumerate(names):
+                print_event(name)
+                session.random.seed(f"{seed}/{index}")
+                PROCEDURES[name](session)
+                cluster.wait_until_ready(TIMEOUT_S)
+        print_event("last handoff")
+        position = int(cluster.gateway.get_status()["commit_position"])
+        cluster.gateway.request_handoff(position)
+        cluster.gateway.wait_for_watermark(position, TIMEOUT_S)
+    print("kestrel bench:", json.dumps({key: load_report[key] for key in ("searches", "writes")}))
+
+
+def erase_derived_state(session: OperatorSession) -> None:
+    """Leave only the log's disks and the store, from which every image must return."""
+    cluster = session.cluster
+    print_event("restart of every node, with empty disks except for the log")
+    position = cluster.gateway.delete_images([2**64 - 1])
+    image_count = sum(cluster.gateway.count_images(position))
+    log_names = cluster.get_node_names("log")
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.start_nodes(*log_names)
+    cluster.restart_nodes(*(cluster.nodes.keys() - log_names), erase_disk=True)
+    cluster.wait_until_ready(TIMEOUT_S)
+    new_count = sum(cluster.gateway.count_images(position))
+    assert new_count == image_count, f"{new_count=}, but {image_count=} before the restart"
+    check_uploaded_rows(cluster.gateway, session.uploaded_rows)
+    create_backup(session)  # Reads every record of the log and its archive.
+    wait_until(lambda: cluster.gateway.get_status().get("healthy"), "a healthy status", TIMEOUT_S)
+
+
+def run_operations_campaign(
+    directory: Path,
+    procedure_names: Iterable[str],
+    seed: int = 0,
+    log_replica_count: int = 3,
+    should_trim: bool = True,
+    bounds: Bounds = DEFAULT_BOUNDS,
+) -> list[Report]:
+    """Return the reports of the history and of each restored backup.
+
+    Raises AssertionError if a node or command crashes, or does not recover.
+    """
+    store = SwitchedStore(directory / "store")
+    settings = SETTINGS | {"store.url": store.path, "log.trim": should_trim}
+    node_counts = {"log": log_replica_count, "hot": 3, "cold": 3, "builder": 2}
+    with IsolatedCluster(directory / "cluster", settings, node_counts) as cluster:
+        workload = Workload(cluster.gateways, seed)
+        session = OperatorSession(cluster, store, workload, seed)
+        try:
+            with workload:
+                run_procedures(session, procedure_names, seed)
+                workload.stop_clients()
+                erase_derived_state(session)
+        finally:
+            save_history(workload.history, directory / "history.jsonl")
+            print(f"faults={session.fault_counts.total()}", dict(session.fault_counts))
+    reports = [check_history(workload.history, bounds, is_only_writer=False)]
+    print(reports[0].format_verdict())
+    for backup in session.backups:
+        print_event(f"restore of {backup.request_text} at {backup.response_text}")
+        reports.append(check_restored_backup(session, backup))
+        print(reports[-1].format_verdict())
+    return reports
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("directory", type=Path, help="new directory for the cluster and its logs")
+    parser.add_argument("--seed", type=int, default=0, help="selects procedures, faults, requests")
+    parser.add_argument(
+        "--duration", type=float, default=480, help="seconds; each procedure runs at least once"
+    )
+    parser.add_argument("--log-replicas", type=int, default=3, choices=(3, 5))
+    parser.add_argument(
+        "--trim", action=argparse.BooleanOptionalAction, default=True, help="log.trim"
+    )
+    parser.add_argument("--procedures", nargs="+", choices=PROCEDURES, default=list(PROCEDURES))
+    arguments = parser.parse_args()
+    reports = run_operations_campaign(
+        arguments.directory.resolve(),
+        draw_procedures(arguments.procedures, arguments.seed, arguments.duration),
+        arguments.seed,
+        arguments.log_replicas,
+        arguments.trim,
+    )
+    has_violations = any(report.violations for report in reports)
+    print_event("campaign: FAIL" if has_violations else "campaign: PASS")
+    return int(has_violations)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,15 @@
+"""A short operations campaign."""
+
+from tests.faults.operations_campaign import run_operations_campaign
+from tests.faults.test_faults_under_load import OUTAGE_BOUNDS
+
+
+def test_promises_hold_through_operator_procedures(tmp_path):
+    procedures = ["import", "erase_log_replicas", "backup", "revoke_keys", "remove_and_add_nodes"]
+    history_report, *restore_reports = run_operations_campaign(
+        tmp_path, procedures, seed=1, bounds=OUTAGE_BOUNDS
+    )
+    assert not history_report.violations
+    assert [report.violations for report in restore_reports] == [{}, {}]
+    for name in ("imported_rows_deleted_earlier", "revoked_key_requests"):
+        assert history_report.counts[name] > 0
