@@ -33,7 +33,7 @@ RESTART_FAULTS = DISK_LOSS_FAULTS | FATAL_FAULTS | {"kill", "power_loss", "clock
 
 
 def print_event(message: str) -> None:
-    print(f"{time.strftime('%T')} load={os.getloadavg()[0]:.0f} {message}", flush=True)
+    print(f"{time.strftime('%T')} load={os.getloadavg()[0]:.0f} {message}\n", end="", flush=True)
 
 
 class Command:
