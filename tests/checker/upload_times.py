@@ -46,7 +46,8 @@ class TimeSequence:
             if from_time < self.times[index] < to_time
         ]
         for index in false_indexes:
-            yield f"position {self.positions[index]} has time {self.times[index]}, but range is {entry}"
+            position, time = self.positions[index], self.times[index]
+            yield f"position {position} has time {time}, but range is {entry}"
 
     def _find_indexes(self, first_entry: Json, last_entry: Json) -> range:
         return range(

@@ -58,23 +58,25 @@ def open_pipe(command: Command, path: Path) -> int:
             assert error.errno == errno.ENXIO, error
             return None
 
-    descriptor = wait_until(try_open, f"a reader of {path}", TIMEOUT_S)
-    os.set_blocking(descriptor, True)
-    return descriptor
+    return wait_until(try_open, f"a reader of {path}", TIMEOUT_S)
 
 
-def run_aborted_attempt(session: OperatorSession, paths: list[Path]) -> Json:
-    """Start the first import, and abort it after its reservation. Return when it started.
-
-    It reads a pipe, which shows from outside that the command is running.
-    """
+def run_killed_attempt(session: OperatorSession) -> float:
+    """Kill the first import while it reads a pipe. Return the time at which it opened the pipe."""
     pipe_path = session.directory / "rows.pipe"
     os.mkfifo(pipe_path)
-    with session.start_command("import", "--jsonl", pipe_path, *PARTITION_OPTIONS) as command:
-        with os.fdopen(open_pipe(command, pipe_path), "wb") as pipe:
-            running_at = time.monotonic()
-            time.sleep(2)
-            pipe.writelines(path.read_bytes() for path in paths)
+    with session.start_command("import", "--jsonl", pipe_path) as command:
+        descriptor = open_pipe(command, pipe_path)
+        running_at = time.monotonic()
+        time.sleep(2)
+        session.count_fault("killed_command")
+    os.close(descriptor)
+    return running_at
+
+
+def run_aborted_attempt(session: OperatorSession, *arguments: object) -> int:
+    """Abort an import after its reservation. Return the manifest's `import_start_position`."""
+    with session.start_command(*arguments) as command:
         wait_until(
             lambda: (
                 "pending_import" in session.get_status()["manifest"]
@@ -91,7 +93,7 @@ def run_aborted_attempt(session: OperatorSession, paths: list[Path]) -> Json:
         session.count_fault("aborted_import")
         session.run_command("import", "--abort", is_finished=lambda text: "no import" in text)
         assert command.wait_for_exit() not in (0, None), command.read_output()
-    return {"running_at": running_at, "start_position": start_position}
+    return start_position
 
 
 def run_first_import(session: OperatorSession) -> None:
@@ -103,13 +105,14 @@ def run_first_import(session: OperatorSession) -> None:
     for row in rows:
         merchants[row["merchant_id"]].vectors.append(row["vector"])
     paths = write_files(session, [*rows, *older_duplicates])
+    arguments = ("import", "--jsonl", *paths, *PARTITION_OPTIONS)
     builder_names = cluster.get_node_names("builder")
     with session.overlap_faults(set(builder_names)):
         cluster.pause_nodes(*builder_names)
         started_at = time.monotonic()
-        result = run_aborted_attempt(session, paths)
+        result = {"running_at": run_killed_attempt(session)}
+        result["start_position"] = run_aborted_attempt(session, *arguments)
         cluster.resume_nodes(*builder_names)
-    arguments = ("import", "--jsonl", *paths, *PARTITION_OPTIONS)
     with session.overlap_faults(), ThreadPoolExecutor() as executor:
         shards = [
             executor.submit(

@@ -12,7 +12,7 @@ from tests.checker.assertions import DEFAULT_BOUNDS
 from tests.checker.check import check_history
 from tests.checker.handoffs import request_handoffs
 from tests.checker.history import save_history
-from tests.checker.report import Bounds, Report
+from tests.checker.report import Bounds, Report, Violation
 from tests.checker.workload import Workload
 from tests.faults import membership_procedures as membership
 from tests.faults.backup_procedures import (
@@ -24,7 +24,7 @@ from tests.faults.campaign import Round, run_round
 from tests.faults.import_procedures import check_uploaded_rows, import_files
 from tests.faults.key_procedures import create_key, revoke_keys
 from tests.faults.operator_session import STORE, TIMEOUT_S, OperatorSession, print_event
-from tests.faults.peak_load import run_peak_load
+from tests.faults.peak_load import WrongAnswerError, run_peak_load
 from tests.faults.store_faults import STORE_FAULTS, SwitchedStore
 from tests.harness.isolated_cluster import IsolatedCluster
 from tests.harness.polling import wait_until
@@ -139,18 +139,24 @@ def run_operations_campaign(
     store = SwitchedStore(directory / "store")
     settings = SETTINGS | {"store.url": store.path, "log.trim": should_trim}
     node_counts = {"log": log_replica_count, "hot": 3, "cold": 3, "builder": 2}
+    load_errors = []
     with IsolatedCluster(directory / "cluster", settings, node_counts) as cluster:
         workload = Workload(cluster.gateways, seed)
         session = OperatorSession(cluster, store, workload, seed)
         try:
             with workload:
-                run_procedures(session, procedure_names, seed)
+                try:
+                    run_procedures(session, procedure_names, seed)
+                except WrongAnswerError as error:
+                    load_errors.append(f"kestrel bench: {error}")
                 workload.stop_clients()
                 erase_derived_state(session)
         finally:
             save_history(workload.history, directory / "history.jsonl")
             print(f"faults={session.fault_counts.total()}", dict(session.fault_counts))
     reports = [check_history(workload.history, bounds, is_only_writer=False)]
+    for message in load_errors:
+        reports[0].add_violation(Violation.WRONG_ANSWER, None, message)
     print(reports[0].format_verdict())
     for backup in session.backups:
         print_event(f"restore of {backup.request_text} at {backup.response_text}")

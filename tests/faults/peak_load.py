@@ -15,6 +15,10 @@ from tests.harness.transport import Json
 LOAD_SCALE = 1 if CORE_COUNT >= 4 else 0.1
 
 
+class WrongAnswerError(AssertionError):
+    """`kestrel bench` has reported violations."""
+
+
 def import_images(cluster: Cluster, image_count: int) -> None:
     cluster.run_cli("import", f"--synthetic=0:{image_count}", timeout_s=3600)
     cluster.wait_until_ready()
@@ -63,4 +67,5 @@ def run_peak_load(cluster: Cluster, image_count: int, **options: float) -> Itera
             report.update(json.loads(output))
         finally:
             process.kill()
-    assert report["violations"]["total"] == 0, (report["violations"], report["violation_examples"])
+    if report["violations"]["total"]:
+        raise WrongAnswerError(report["violations"], report["violation_examples"])
