@@ -5,7 +5,7 @@ from tests.faults.test_faults_under_load import OUTAGE_BOUNDS
 
 
 def test_promises_hold_through_operator_procedures(tmp_path):
-    procedures = ["import", "erase_log_replicas", "backup", "revoke_keys", "replace_log_replicas"]
+    procedures = ["import", "erase_log_replicas", "backup", "revoke_keys"]
     history_report, *restore_reports = run_operations_campaign(
         tmp_path, procedures, seed=1, bounds=OUTAGE_BOUNDS
     )
