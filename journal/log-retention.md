@@ -97,6 +97,20 @@ What the first runs showed:
   of 40% of them. A fault that leaves a rolled-back replica alone with a deposed leader finds it at
   seed 15.
 
+Three thousand seeds were too few. The first large runs, of commit 71285fe, failed in 13 seeds that
+were examined:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| `log` 32936, 36467, 67168 | **A wrong record, possible in 0.1.0 too.** A replica applies committed entries before its own disk has them. A read that began on the disk ran on to the applied index, into a former leader's uncommitted entries | Disk reads end where the entries in memory begin |
+| `log` 10460, 41694, 57464, 65704, 89934, 97963; `cluster` 26732 | A repair waited for ever to hear a majority of peers: with two or four voters, or by a configuration that it had lost with its snapshot | Half of the voters suffice, since they meet every majority, and peers report their voter count |
+| `log` 35665, 41608 | A crash between repairing an old segment and syncing it left the repair in the page cache. I had synced only the segments that a start scans | A start syncs every segment |
+| `log` 49706 | The simulator itself crashed, counting statistics without a leader | It counts earlier |
+
+The seeds of the first, second and last rows pass when replayed at that commit with the fixes. The
+third fix changes the schedule, so those replays only confirmed the unsynced bytes. Each of the three
+bugs has a scripted test and a mutant, because chance finds them once in tens of thousands of seeds.
+
 Repeating the threaded tests under load found one more thing, in 1 of 55 runs. A lagging follower
 wrote a whole batch into one segment, which it then could not trim where its peers had. Segments now
 end at the same entries however those are batched.
