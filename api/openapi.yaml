@@ -540,6 +540,9 @@ components:
         to_time: {$ref: "#/components/schemas/Time"}
         rows: {type: integer}
         capacity_rows: {type: integer}
+        recall: {type: number, description: Recall@10 as measured in the background. Absent without samples.}
+        recall_sample_count: {type: integer}
+        recall_query_sample_count: {type: integer, description: The other samples are stored images.}
         missing_replicas: {type: integer}
     Build:
       type: object

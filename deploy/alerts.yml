@@ -109,6 +109,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hedges and retries are near their budget."
+      - alert: KestrelRecallLow
+        expr: >-
+          max by (tier) (kestrel_search_recall + 2 * kestrel_search_recall_standard_error) < 0.95
+          and max by (tier) (kestrel_search_recall_samples) >= 30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Recall@10 of the {{ $labels.tier }} tier is below 0.95. Raise search.effort."
       - alert: KestrelHotHeadroomLow
         expr: max(kestrel_hot_headroom_images) / max(kestrel_hot_capacity_images) < 0.05
         for: 5m

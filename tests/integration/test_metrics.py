@@ -21,7 +21,9 @@ def wait_for_metric(gateway, series, expected):
 
 
 def test_alert_rules_and_dashboard_use_only_exported_metrics(cluster):
-    wait_for_metric(cluster.gateway, 'missing_replicas{tier="hot"}', 0)
+    cluster.gateway.change_visibility([1], mode="public")
+    cluster.gateway.upload_images(make_images(range(5)))
+    wait_for_metric(cluster.gateway, 'search_recall{tier="hot"}', 1)
     exported_names = {series.partition("{")[0] for series in scrape_metrics(cluster.gateway)}
     text = "".join((DEPLOY_DIRECTORY / name).read_text() for name in ("alerts.yml", "grafana.json"))
     used_names = set(re.findall(r"kestrel_(\w+)", text))

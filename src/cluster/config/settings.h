@@ -48,6 +48,7 @@ struct Settings {
 
   // Gateways.
   double search_effort = 1;
+  double recall_cpu_percent = 0.5;
   std::uint64_t gateway_threads = 0;
   std::uint64_t gateway_max_connections = 4096;
   double gateway_idle_timeout_s = 650;
@@ -88,6 +89,7 @@ struct Settings {
     visit("search.queue_limit", search_queue_limit);
 
     visit("search.effort", search_effort);
+    visit("recall.cpu_percent", recall_cpu_percent);
     visit("gateway.threads", gateway_threads);
     visit("gateway.max_connections", gateway_max_connections);
     visit("gateway.idle_timeout_s", gateway_idle_timeout_s);

@@ -56,6 +56,7 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_address(context_.node.address);
   status.set_machine(context_.node.machine);
   status.set_incarnation(incarnation_);
+  status.set_thread_count(context_.node.settings.node_threads);
   status.set_memory_capacity_bytes(context_.node.settings.node_memory_mb << 20);
   status.set_resident_bytes(get_resident_bytes());
   std::error_code error;

@@ -171,8 +171,8 @@ Route Router::route_query(const HalfVector& vector) const {
     const float calibrated =
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
     const float bounded = separation.boundary_distance + kBoundDiscount * centroid_distance;
-    route.partitions.push_back(
-        {node.id, separation.gap * kDistanceScale, std::min(calibrated, bounded)});
+    route.partitions.push_back({node.id, separation.gap * kDistanceScale,
+                                std::min(calibrated, bounded), separation.boundary_distance});
   }
   std::ranges::sort(route.partitions, {}, [](const RankedPartition& partition) {
     return std::pair(partition.min_hit_distance, partition.gap);

@@ -17,6 +17,8 @@ struct RankedPartition {
   float gap;
   // A search needs the partition if its last hit is at least this far from the query.
   float min_hit_distance = 0;
+  // No vector of the partition is nearer to the query than this.
+  float boundary_distance = 0;
 };
 
 struct Route {

@@ -7,6 +7,7 @@
 #include "io/http/message.h"
 #include "roles/gateway/log_monitor.h"
 #include "roles/gateway/read_driver.h"
+#include "roles/gateway/recall/recent_queries.h"
 #include "roles/gateway/request_metrics.h"
 #include "roles/gateway/routes.h"
 
@@ -20,6 +21,7 @@ struct Services {
   rpc::EventLoop& admin_loop;  // Runs blocking manifest updates.
   const std::deque<RequestMetrics>& loop_metrics;
   const LogMonitor& log_monitor;
+  recall::RecentQueries& recent_queries;
 };
 
 // The state of one event loop. Used only on its thread.

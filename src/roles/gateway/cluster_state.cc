@@ -67,6 +67,11 @@ LogPosition ClusterState::get_applied_position() const {
   return history_.is_empty() ? 0 : history_.get_newest().position;
 }
 
+std::shared_ptr<const query::Topology> ClusterState::get_topology() const {
+  const std::lock_guard lock(mutex_);
+  return topology_;
+}
+
 Result<bool> ClusterState::check_visibility(LogPosition position, MerchantId merchant_id,
                                             BuyerId buyer_id, const std::string& region) const {
   if (const auto is_visible = rules_.find_visibility(position, merchant_id, buyer_id, region)) {

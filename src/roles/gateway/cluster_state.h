@@ -41,6 +41,8 @@ class ClusterState {
   // the freshness bound of a state that holds the key, however long this process pauses.
   Result<TimeMs> authorize_write(ClientId client_id) const;
   LogPosition get_applied_position() const;
+  // Null before the first manifest.
+  std::shared_ptr<const query::Topology> get_topology() const;
   // Null before the first log state.
   std::shared_ptr<const visibility::RuleSet> get_newest_rules() const {
     return rules_.get_newest_rules();

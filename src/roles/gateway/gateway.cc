@@ -10,6 +10,7 @@
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "io/http/server.h"
 #include "roles/gateway/api_handler.h"
+#include "roles/gateway/recall_monitor.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -82,7 +83,9 @@ Status run_gateway(const config::NodeContext& context) {
   std::deque<rpc::EventLoop> loops(choose_loop_count(context.node.settings));
   std::deque<RequestMetrics> loop_metrics;
   const LogMonitor log_monitor(log, context.cluster, cluster);
-  const Services services{context, log, cluster, admin_loop, loop_metrics, log_monitor};
+  recall::RecentQueries recent_queries;
+  const Services services{context,      log,         cluster,       admin_loop,
+                          loop_metrics, log_monitor, recent_queries};
   std::deque<ApiHandler> handlers;
   const absl::Cleanup stop_loops = [&] { std::ranges::for_each(loops, &rpc::EventLoop::stop); };
   std::vector<http::LoopHandler> loop_handlers;
@@ -112,9 +115,11 @@ Status run_gateway(const config::NodeContext& context) {
   spdlog::info("serving {}://{} on {} threads", server->uses_tls() ? "https" : "http",
                options.address, loops.size());
 
+  const RecallMonitor recall_monitor(context, log, cluster, recent_queries);
   const log_client::HeartbeatReporter reporter(log, context, [&](pb::NodeStatus& status) {
     status.set_is_ready(cluster.is_ready());
     status.set_applied_position(cluster.get_applied_position());
+    *status.mutable_recall() = recall_monitor.make_report();
   });
   confirm_commit_positions(log, cluster);
 }

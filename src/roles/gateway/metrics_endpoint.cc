@@ -4,6 +4,7 @@
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
 #include "cluster/summary/health.h"
+#include "cluster/summary/recall_summary.h"
 #include "roles/gateway/endpoints.h"
 
 namespace kestrel::gateway {
@@ -110,6 +111,19 @@ void add_log_survey_samples(const summary::LogSurvey& survey, Exposition& output
   }
 }
 
+void add_recall_samples(const summary::RecallSummary& summary, const Labels& labels,
+                        Exposition& output) {
+  output.add_sample("search_recall_samples", summary.sample_count,
+                    "Samples behind kestrel_search_recall.", labels);
+  output.add_sample("search_recall_dropped_samples_total", summary.dropped_count,
+                    "Samples of recall that failed.", labels);
+  if (summary.sample_count == 0) return;
+  output.add_sample("search_recall", summary.recall,
+                    "Recall@10 of sampled searches, against an exhaustive scan.", labels);
+  output.add_sample("search_recall_standard_error", summary.standard_error,
+                    "Standard error of kestrel_search_recall.", labels);
+}
+
 // Returns true if the cluster is healthy.
 bool add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinator& coordinator,
                          const config::ClusterConfig& config, Exposition& output) {
@@ -129,6 +143,7 @@ bool add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinato
                       "Configured replicas that are not ready.", labels);
     output.add_sample("unavailable_partitions", summary.unavailable_partition_count,
                       "Partitions without a ready replica.", labels);
+    add_recall_samples(summary::summarize_background_recall(cluster, tier), labels, output);
   }
   for (const pb::NodeStatus& node : health.nodes) {
     add_node_samples(node, output);

@@ -5,6 +5,7 @@ namespace kestrel::gateway {
 namespace {
 
 void search_by_vector(const Call& call, SearchRequest& request) {
+  call.worker->services.recent_queries.offer_search(request.spec);
   call.start_read(std::move(request.spec), [call, allows_partial = request.allows_partial](
                                                const query::ReadResult& result) {
     const Clock::duration elapsed = Clock::now() - call.get_request().received_at;

@@ -5,6 +5,7 @@
 #include "cluster/manifest/time_bounds.h"
 #include "cluster/summary/cluster_summary.h"
 #include "cluster/summary/health.h"
+#include "cluster/summary/recall_summary.h"
 #include "roles/gateway/api_values.h"
 #include "roles/gateway/endpoints.h"
 
@@ -71,6 +72,13 @@ void send_log_error(const Call& call, const Status& error) {
                                           : "the log has no leader: " + survey.format_summary());
 }
 
+void write_recall(const summary::RecallSummary& summary, http::JsonWriter& writer) {
+  if (summary.sample_count == 0) return;
+  writer.add_key("recall").add_number(summary.recall);
+  writer.add_key("recall_sample_count").add_number(summary.sample_count);
+  writer.add_key("recall_query_sample_count").add_number(summary.query_sample_count);
+}
+
 void write_tiers(const query::Topology& topology, const pb::ClusterStatus& cluster,
                  std::uint64_t replica_count, http::JsonWriter& writer) {
   const pb::Manifest& manifest = topology.manifest;
@@ -87,6 +95,7 @@ void write_tiers(const query::Topology& topology, const pb::ClusterStatus& clust
     writer.add_key("rows").add_number(summary.row_count);
     if (range.tier == Tier::kHot)
       writer.add_key("capacity_rows").add_number(manifest.hot_capacity_rows());
+    write_recall(summary::summarize_background_recall(cluster, range.tier), writer);
     writer.add_key("missing_replicas").add_number(summary.missing_replica_count).end_object();
   }
   writer.end_object().add_key("partitions").begin_object();

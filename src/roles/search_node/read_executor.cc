@@ -3,10 +3,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstring>
+#include <ctime>
 
 #include "base/bytes.h"
+#include "cluster/proto/search_methods.h"
 #include "index/cold/segment_search.h"
 #include "index/hot/hot_index.h"
+#include "roles/search_node/image_sampler.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -43,7 +46,14 @@ index::SearchQuery make_query(const pb::SearchOperation& search) {
   if (search.has_max_uploaded_at_ms()) query.max_uploaded_at_ms = search.max_uploaded_at_ms();
   if (search.has_min_score()) query.min_score = search.min_score();
   if (search.effort() > 0) query.effort = search.effort();
+  query.is_exhaustive = search.is_exhaustive();
   return query;
+}
+
+std::uint64_t read_thread_cpu_ns() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
 class ReadExecution {
@@ -66,7 +76,9 @@ class ReadExecution {
     const pb::SearchOperation& search = request.search();
     index::SearchQuery query = make_query(search);
     MerchantFilter visibility =
-        table.resolve_filter(view_.read_position, search.buyer_id(), search.buyer_region());
+        search.ignores_visibility()
+            ? MerchantFilter::make_unrestricted()
+            : table.resolve_filter(view_.read_position, search.buyer_id(), search.buyer_region());
     if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
     query.view = view_;
     query.visibility = &visibility;
@@ -75,7 +87,7 @@ class ReadExecution {
     for (const ReadableTarget& target : targets_) {
       search_targets.push_back({.index = target.segment->get_index(),
                                 .routing_gap = request.targets(target.target_index).routing_gap()});
-      target.segment->count_search();
+      if (request.client_id() != kRecallClientId) target.segment->count_search();
     }
 
     index::HitCollector hits(query.limit, query.group_by_product, search.max_per_merchant(),
@@ -105,13 +117,14 @@ class ReadExecution {
 
   void find_image(const pb::LookupOperation& lookup) {
     for (const ReadableTarget& target : targets_) {
-      const auto result = target.segment->get_index()->find_image(lookup.image_id(), view_);
-      record_status(target, result.status());
-      const std::optional<ImageRow> row = result.value_or(std::nullopt);
-      if (!row) continue;
-      pb::Image& image = add_image(*row, response_);
-      image.set_is_delisted(row->is_delisted != 0);
-      image.set_vector(std::string(view_array_bytes(row->vector)));
+      add_found_image(target, target.segment->get_index()->find_image(lookup.image_id(), view_));
+    }
+  }
+
+  void sample_images(const pb::SampleOperation& sample) {
+    for (const ReadableTarget& target : targets_) {
+      add_found_image(target,
+                      sample_image(tier_, *target.segment->get_index(), view_, sample.seed()));
     }
   }
 
@@ -149,6 +162,16 @@ class ReadExecution {
     if (segment.get_index() != nullptr) targets_.push_back(target);
     return view_.read_position <= segment.get_index_limit() ? pb::TARGET_OUTCOME_COMPLETE
                                                             : pb::TARGET_OUTCOME_LAGGING;
+  }
+
+  void add_found_image(const ReadableTarget& target,
+                       const Result<std::optional<ImageRow>>& result) {
+    record_status(target, result.status());
+    const std::optional<ImageRow> row = result.value_or(std::nullopt);
+    if (!row) return;
+    pb::Image& image = add_image(*row, response_);
+    image.set_is_delisted(row->is_delisted != 0);
+    image.set_vector(std::string(view_array_bytes(row->vector)));
   }
 
   void record_status(const ReadableTarget& target, const Status& status) {
@@ -210,13 +233,20 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
     return request.read_position() < table.get_oldest_readable_position();
   };
   if (!is_expired()) {
+    const bool is_exhaustive = request.search().is_exhaustive();
+    const std::uint64_t start_cpu_ns = is_exhaustive ? read_thread_cpu_ns() : 0;
     ReadExecution execution(tier, state, request);
     if (request.has_search()) execution.search_targets(request, table, budget);
     if (request.has_count()) execution.count_images();
     if (request.has_lookup()) execution.find_image(request.lookup());
     if (request.has_list()) execution.list_images(request.list(), budget);
+    if (request.has_sample()) execution.sample_images(request.sample());
     // History that expired during the read may have exposed later changes to it.
-    if (!is_expired()) return execution.take_response();
+    pb::ReadResponse response =
+        is_expired() ? reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED)
+                     : execution.take_response();
+    if (is_exhaustive) response.set_exhaustive_cpu_ns(read_thread_cpu_ns() - start_cpu_ns);
+    return response;
   }
   return reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED);
 }

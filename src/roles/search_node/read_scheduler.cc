@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/proto/search_methods.h"
 #include "roles/search_node/read_executor.h"
 
 namespace kestrel::search_node {
@@ -163,7 +164,8 @@ void ReadScheduler::run_inline(std::unique_ptr<Read> read) {
 void ReadScheduler::run_read(Read& read, index::WorkBudget& budget) {
   pb::ReadResponse response =
       execute_read(options_.tier, table_, table_.get_state(), read.request, budget);
-  page_read_count_.fetch_add(response.page_read_count(), std::memory_order_relaxed);
+  if (read.request.client_id() != kRecallClientId)
+    page_read_count_.fetch_add(response.page_read_count(), std::memory_order_relaxed);
   const bool is_behind_earlier_run = read.response && !budget.get_status().ok() &&
                                      response.spent_work() < read.response->spent_work();
   if (!is_behind_earlier_run) read.response = std::move(response);
@@ -174,6 +176,7 @@ void ReadScheduler::send_response(Read& read, pb::TargetOutcome outcome) {
                                   ? *std::move(read.response)
                                   : reject_read(table_.get_state(), read.request, outcome);
   response.set_queue_delay_us(read.queue_delay / std::chrono::microseconds(1));
+  if (read.request.client_id() == kRecallClientId) return read.respond(std::move(response));
   const bool is_work_limited = read.is_over_allowance && read.request.has_work_allowance();
   for (int& target_outcome : *response.mutable_outcomes()) {
     if (is_stopped(target_outcome))

@@ -27,6 +27,7 @@ void add_import_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_key_command(CLI::App& app);
 void add_local_command(CLI::App& app);
+void add_recall_command(CLI::App& app);
 void add_recover_log_command(CLI::App& app);
 void add_restore_command(CLI::App& app);  // In backup_command.cc.
 void add_node_command(CLI::App& app);

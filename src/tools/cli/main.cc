@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   add_recover_log_command(app);
   add_import_command(app);
   add_status_command(app);
+  add_recall_command(app);
   add_node_command(app);
   add_key_command(app);
   add_embed_command(app);

@@ -1,5 +1,6 @@
 // Renders /v1/status: health, the tier timeline, builds and nodes.
 
+import { renderRecall } from "./recall.js";
 import {
   createBadge, createElement, createMeter, createNote, createTable,
   formatBytes, formatCount, formatInteger, formatNumber, formatTime, setContent,
@@ -107,6 +108,7 @@ export function renderCluster(status) {
   renderProblems(status.problems.map((problem) => problem.message));
   setContent("summary", `Connected to ${status.gateway.name}`);
   renderTimeline(status);
+  renderRecall(status);
   setContent("pending-builds", `${status.pending_builds} pending`);
   setContent("builds", ...(builds.length ? builds : [createNote("No build is running.")]));
   setContent("node-count", `${readyCount} of ${status.nodes.length} ready · ${listVersions(status).join(", ")}`);

@@ -34,7 +34,7 @@ export function createTable(rows, columns) {
 }
 
 export const formatInteger = (value) => BigInt(value).toLocaleString("en");
-export const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+export const formatCount = (count, noun, suffix = "s") => `${count} ${noun}${count === 1 ? "" : suffix}`;
 export const formatTime = (time) => `${time.slice(0, 10)} ${time.slice(11, 16)}`;
 
 export function formatNumber(value) {

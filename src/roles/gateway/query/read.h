@@ -27,6 +27,8 @@ struct ReadSpec {
   LogPosition preferred_position = 0;
   Clock::time_point received_at;  // The start of `timeout`.
   Clock::duration timeout = std::chrono::milliseconds(400);
+  // Set for a sample of recall, which searches only this tier, and only on idle capacity.
+  std::optional<Tier> measured_tier = std::nullopt;
 };
 
 struct Image {
@@ -47,6 +49,7 @@ struct ReadStatistics {
   std::uint32_t extra_attempt_count = 0;  // Hedges and retries, included in attempt_count.
   std::uint64_t page_read_count = 0;
   std::uint64_t distance_count = 0;
+  std::uint64_t spent_work = 0;  // In index::WorkUnits.
 };
 
 struct ReadResult {

@@ -69,7 +69,7 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
 }
 
 bool TierRead::can_match() const {
-  if (spec_.matches_nothing) return false;
+  if (spec_.matches_nothing || spec_.measured_tier.value_or(tier_) != tier_) return false;
   if (topology_.manifest.watermark() == 0) return tier_ == kHot;
   const pb::SearchOperation& search = spec_.request.search();
   const TimeMs boundary_ms = tier_ == kHot ? manifest::get_min_hot_time_ms(topology_.manifest)
@@ -327,6 +327,7 @@ void TierRead::add_to_result(ReadResult& result) const {
   statistics.partition_count += complete_target_count_;
   statistics.page_read_count += page_read_count_;
   statistics.distance_count += distance_count_;
+  statistics.spent_work += spent_work_;
   statistics.attempt_count += sent_count_;
   for (const Attempt& attempt : std::span(attempts_.data(), sent_count_)) {
     if (attempt.kind != AttemptKind::kFirst) ++statistics.extra_attempt_count;

@@ -100,7 +100,7 @@ class TierRead {
   const std::span<NodeHealth* const> nodes_;
   TierPolicy& policy_;
   const Deadline cutoff_;
-  const std::uint64_t work_budget_ = policy_.work.get_budget();
+  const std::uint64_t work_budget_ = spec_.measured_tier ? 0 : policy_.work.get_budget();
 
   routing::Route route_;
   HedgeDelay* hedge_delay_;

@@ -1,0 +1,30 @@
+// Combines the samples of recall that gateways report in their heartbeats.
+#pragma once
+
+#include <cmath>
+#include <string>
+#include <vector>
+
+#include "base/tier.h"
+#include "cluster/proto/log.pb.h"
+
+namespace kestrel::summary {
+
+// With fewer samples of buyers' queries, those of stored images count too.
+inline constexpr std::uint64_t kMinQuerySampleCount = 20;
+
+struct RecallSummary {
+  double recall = NAN;          // NaN without samples.
+  double standard_error = NAN;  // NaN with fewer than 2.
+  std::uint64_t sample_count = 0;
+  std::uint64_t query_sample_count = 0;  // Included in sample_count.
+  std::uint64_t dropped_count = 0;
+  std::string last_error;
+};
+
+RecallSummary summarize_recall(const std::vector<pb::TierRecall>& reports);
+
+// Ignores silent gateways.
+RecallSummary summarize_background_recall(const pb::ClusterStatus& cluster, Tier tier);
+
+}  // namespace kestrel::summary

@@ -1,0 +1,23 @@
+// Renders the recall that the cluster measures in the background.
+
+import { createElement, createMeter, createNote, formatCount, setContent } from "./view.js";
+
+const TARGET_RECALL = 0.95;
+
+function describeSamples(tier) {
+  const imageCount = tier.recall_sample_count - tier.recall_query_sample_count;
+  const counts = [[tier.recall_query_sample_count, "sampled search", "es"], [imageCount, "stored image"]];
+  return counts.filter(([count]) => count).map((entry) => formatCount(...entry)).join(" and ");
+}
+
+function createRecallRow(name, tier) {
+  const label = createElement("b", "", name);
+  if (!tier.recall_sample_count) return createElement("div", "build", label, createNote("no samples"));
+  const color = tier.recall < TARGET_RECALL ? "bad" : name;
+  label.append(` ${tier.recall.toFixed(3)}`);
+  return createElement("div", "build", label, createNote(describeSamples(tier)), createMeter(tier.recall, color));
+}
+
+export function renderRecall(status) {
+  setContent("recall", ...["hot", "cold"].map((name) => createRecallRow(name, status.tiers[name])));
+}

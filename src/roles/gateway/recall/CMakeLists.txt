@@ -1,0 +1,1 @@
+kestrel_add_library(recall DEPENDS kestrel_query kestrel_summary)
