@@ -15,6 +15,7 @@ constexpr double kScoreTolerance = 0.02;
 constexpr std::int64_t kSufficientProductsPerHit = 20;
 constexpr std::int64_t kSufficientProductsPerRestrictedHit = 200;
 constexpr std::size_t kMaxDeferredAnswerCount = 100'000;
+constexpr std::size_t kRecheckInterval = 10'000;
 constexpr std::uint32_t kExamplesPerKind = 3;
 constexpr std::array kViolationNames = {"removed",        "hidden",    "stale",    "wrong_tier",
                                         "false_coverage", "wrong_hit", "malformed"};
@@ -150,6 +151,11 @@ std::optional<AnsweredSearch> AnswerChecker::check_reply(const Search& search,
   AnsweredSearch answered{search, *std::move(answer)};
   if (const auto violation = find_violation(model_, answered)) {
     const std::lock_guard lock(mutex_);
+    if (++deferred_answer_total_ % kRecheckInterval == 0) {
+      std::erase_if(deferred_answers_, [&](const AnsweredSearch& earlier) {
+        return !find_violation(model_, earlier);
+      });
+    }
     if (deferred_answers_.size() < kMaxDeferredAnswerCount) {
       deferred_answers_.push_back(answered);
     } else {

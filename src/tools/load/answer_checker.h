@@ -33,7 +33,7 @@ std::optional<Violation> find_violation(const CatalogModel& model, const Answere
                                         std::span<const CatalogWrite> unresolved_writes = {});
 
 // An answer can reflect a write whose acknowledgement has not arrived, so an answer that fails the
-// check is kept, and judged when every write has ended. Thread-safe.
+// check is kept, until it passes or every write has ended. Thread-safe.
 class AnswerChecker {
  public:
   // Borrows `model`.
@@ -51,6 +51,7 @@ class AnswerChecker {
   const CatalogModel& model_;
   std::mutex mutex_;  // Guards the fields below.
   std::vector<AnsweredSearch> deferred_answers_;
+  std::size_t deferred_answer_total_ = 0;
   std::array<std::uint32_t, static_cast<std::size_t>(ViolationKind::kMalformed) + 1> counts_{};
   std::vector<std::string> examples_;
 };

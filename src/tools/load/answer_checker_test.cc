@@ -157,6 +157,18 @@ TEST_F(AnswerCheckerTest, JudgesReplyAfterLateAcknowledgement) {
   EXPECT_EQ(report.violations().at("removed"), 1);
   EXPECT_EQ(report.violations().at("malformed"), 1);
   EXPECT_EQ(report.violations().at("total"), 2);
+
+  // More answers than the checker can keep, each of which precedes its write's acknowledgement.
+  AnswerChecker busy_checker(model);
+  for (ImageId image_id = kCorpus.image_count; image_id < kCorpus.image_count + 120; ++image_id) {
+    const Search search{synthetic::embed_image(image_id), kBuyerId, false, now};
+    if (model.is_approved_only(synthetic::get_merchant_id(image_id))) continue;
+    const std::string body = make_body(image_id);
+    for (int copy = 0; copy < 1500; ++copy) busy_checker.check_reply(search, body);
+    model.add_write({WriteKind::kUpload, image_id, 1}, 8700 + image_id - kCorpus.image_count, now);
+  }
+  busy_checker.report_violations({}, report);
+  EXPECT_EQ(report.violations().at("wrong_hit"), 0);
 }
 
 TEST_F(AnswerCheckerTest, RecallCountsMissedProductsWithEveryInstructionSet) {
