@@ -51,7 +51,11 @@ A majority that steps forward and returns is not simulated. `test_clock_steps.py
 process 400 days forward and back. Writes, deletes, searches and handoffs work, and the test passed
 without a product change. Log time then stands still; `docs/replicated-log.md` lists the effects.
 
-## Open, from reading only
+## Left open in 0.1.0, from reading only
+
+All four were fixed later: see [import-after-uploads.md](import-after-uploads.md) and
+[handoff-cost.md](handoff-cost.md). An import's snapshots now displace the live ones, and the
+manifest's times change only when the import commits.
 
 - One live upload before an import's reservation turns it into ordinary uploads, which override
   earlier deletes. The command prints a notice and continues.

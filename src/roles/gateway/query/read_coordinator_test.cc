@@ -227,6 +227,23 @@ TEST_F(ReadTest, ReleasedSegmentCausesANewPlanWithTheNewManifest) {
   EXPECT_EQ(describe_ranges(run_read()), "1-950 covered, 951-1000 covered");
 }
 
+TEST(CoverageTest, UploadsDuringAPendingImportStartAtItsStartTime) {
+  pb::Manifest manifest;
+  manifest.set_first_time_ms(5000);
+  pb::PendingImport& pending = *manifest.mutable_pending_import();
+  pending.set_first_position(1);
+  pending.set_last_position(800);
+  pending.set_first_time_ms(10);
+  pending.set_last_time_ms(20);
+  pb::Job& job = *manifest.add_jobs();
+  job.set_kind(pb::JOB_KIND_IMPORT);
+  job.set_started_at_ms(7000);
+  const Coverage coverage = compute_coverage(manifest, {.position = 900, .time_ms = 9000}, {});
+  ASSERT_EQ(coverage.ranges.size(), 2);
+  EXPECT_EQ(coverage.ranges[0].from_time_ms, 10);
+  EXPECT_EQ(coverage.ranges[1].from_time_ms, 7000);
+}
+
 TEST_F(ReadTest, PendingImportIsMissing) {
   pb::Manifest manifest = make_fake_manifest();
   manifest.set_watermark(0);
