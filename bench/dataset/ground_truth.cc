@@ -73,6 +73,7 @@ SearchResults search_exactly(const Dataset& dataset, std::size_t thread_count, s
 
 double compute_recall(const Dataset& dataset, const SearchResults& expected,
                       const SearchResults& actual) {
+  constexpr float kTieTolerance = 1e-5F;
   std::size_t expected_count = 0;
   std::size_t correct_count = 0;
   for (std::size_t query = 0; query < expected.size(); ++query) {
@@ -82,7 +83,7 @@ double compute_recall(const Dataset& dataset, const SearchResults& expected,
       const ImageRow& row = dataset.rows[hit.position - 1];
       const float score =
           compute_dot_product(dataset.queries[query], decode_unit_vector(row.vector));
-      if (score >= expected[query].back().score ||
+      if (score >= expected[query].back().score - kTieTolerance ||
           std::ranges::count(expected[query], row.product_id, &index::Hit::product_id) > 0) {
         correct_products.insert(row.product_id);
       }

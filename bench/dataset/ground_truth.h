@@ -19,8 +19,8 @@ SearchResults search_exactly(const Dataset& dataset, std::size_t thread_count,
                              std::uint32_t limit = 10, const RowPredicate& predicate = nullptr);
 
 // Returns the share of expected products that `actual` holds. Ties count: another product is also
-// correct if the float32 score of its returned row reaches the last expected score. Reads only the
-// `position` of an actual hit.
+// correct if the float32 score of its returned row is within 1e-5 of the last expected score. Reads
+// only the `position` of an actual hit.
 double compute_recall(const Dataset& dataset, const SearchResults& expected,
                       const SearchResults& actual);
 

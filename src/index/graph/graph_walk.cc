@@ -11,7 +11,7 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // A layer of up to this many nodes is scanned, and the layers above it are not used.
 constexpr std::size_t kMaxScannedLayerSize = 256;
 constexpr std::size_t kUpperBeamWidth = 2;
-constexpr std::size_t kMinNodesPerRound = 4;
+constexpr std::size_t kMinNodesPerRound = 6;
 // A long search expands this fraction of its expanded nodes per round, which keeps the total cost
 // of filtering the frontier near linear.
 constexpr std::size_t kRoundGrowthDivisor = 2;
@@ -33,26 +33,21 @@ void reserve_buffer(std::vector<T>& buffer, std::size_t size) {
     buffer.resize(2 * size);
 }
 
-// Distances are never negative, so their bits order as their values do.
-std::uint64_t get_sort_key(const FrontierNode& node) {
-  return std::uint64_t{std::bit_cast<std::uint32_t>(node.distance)} << 32 | node.index;
-}
-
 // Moves the `count` nearest nodes to the end. A quickselect without data-dependent branches in its
-// partition loop. Keys are distinct, so it needs no handling of equal ones.
-void move_nearest_to_end(std::span<FrontierNode> nodes, std::size_t count) {
+// partition loop. Nodes are distinct, so it needs no handling of equal ones.
+void move_nearest_to_end(std::span<ScoredNode> nodes, std::size_t count) {
   while (count > 0 && count < nodes.size()) {
     // The nearest of this many nodes has an expected rank of about 2 * count.
     const std::size_t sample_count = 1 + nodes.size() / (2 * count + 2);
     const auto sample = nodes.subspan((nodes.size() - sample_count) / 2, sample_count);
-    std::swap(*std::ranges::min_element(sample, {}, get_sort_key), nodes.front());
-    const std::uint64_t pivot = get_sort_key(nodes.front());
+    std::swap(*std::min_element(sample.begin(), sample.end()), nodes.front());
+    const ScoredNode pivot = nodes.front();
     std::size_t boundary = nodes.size() - 1;
     for (std::size_t index = boundary; index > 0; --index) {
-      const FrontierNode node = nodes[index];
+      const ScoredNode node = nodes[index];
       nodes[index] = nodes[boundary];
       nodes[boundary] = node;
-      boundary -= get_sort_key(node) < pivot;
+      boundary -= node < pivot;
     }
     std::swap(nodes.front(), nodes[boundary]);
     if (const std::size_t near_count = nodes.size() - boundary; near_count <= count) {
@@ -63,6 +58,29 @@ void move_nearest_to_end(std::span<FrontierNode> nodes, std::size_t count) {
     }
   }
 }
+
+using Floats [[gnu::vector_size(16)]] = float;
+constexpr std::size_t kLaneCount = 4;
+
+struct FrontierLanes {
+  Floats distances;
+  Floats radii;
+  Floats edge_lengths;
+};
+
+FrontierLanes transpose_nodes(const FrontierNode* nodes) {
+  const auto load_node = [&](std::size_t lane) { return std::bit_cast<Floats>(nodes[lane]); };
+  const Floats first_low = __builtin_shufflevector(load_node(0), load_node(1), 0, 4, 1, 5);
+  const Floats first_high = __builtin_shufflevector(load_node(0), load_node(1), 2, 6, 3, 7);
+  const Floats last_low = __builtin_shufflevector(load_node(2), load_node(3), 0, 4, 1, 5);
+  const Floats last_high = __builtin_shufflevector(load_node(2), load_node(3), 2, 6, 3, 7);
+  return {__builtin_shufflevector(first_low, last_low, 2, 3, 6, 7),
+          __builtin_shufflevector(first_high, last_high, 0, 1, 4, 5),
+          __builtin_shufflevector(first_high, last_high, 2, 3, 6, 7)};
+}
+
+// Fails every comparison, so the next pass over the frontier removes it.
+constexpr FrontierNode kRemovedNode = {.distance = kInfinity};
 
 void add_to_beam(std::span<float> beam, float distance) {
   if (distance >= beam.back()) return;
@@ -84,7 +102,7 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
                              const WalkLimits& limits) {
   query_ = query;
   limits_ = limits;
-  distance_count_ = scanned_count_ = hop_count_ = unscored_count_ = 0;
+  distance_count_ = scanned_count_ = hop_count_ = visited_count_ = 0;
   nearest_distance_ = kInfinity;
   max_radius_ = decode_length(graph.layers[0].max_radius);
   group_beam_.fill(kInfinity);
@@ -106,7 +124,9 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
     }
   }
   scan_range(*top_, 0, linked_count);
-  for (LayerState* state = top_; state != bottom_; --state) expand_upper_layer(*state, true);
+  for (LayerState* state = top_; state != bottom_; --state) {
+    expand_upper_layer(*state, true, kMaxNodesPerRound);
+  }
 }
 
 void GraphWalk::scan_upper_layer(std::size_t layer_index) {
@@ -130,7 +150,16 @@ void GraphWalk::scan_range(LayerState& state, std::uint32_t begin, std::uint32_t
   }
 }
 
-bool GraphWalk::expand_upper_layer(LayerState& state, bool is_beam_only) {
+bool GraphWalk::expand_upper_layers(std::size_t max_hop_count) {
+  bool has_expanded_nodes = false;
+  for (LayerState* state = top_; state != bottom_; --state) {
+    has_expanded_nodes |= expand_upper_layer(*state, false, max_hop_count);
+  }
+  return has_expanded_nodes;
+}
+
+bool GraphWalk::expand_upper_layer(LayerState& state, bool is_beam_only,
+                                   std::size_t max_hop_count) {
   LayerState& lower = *(&state - 1);
   const std::size_t previous_count = state.expanded.size();
   for (std::span<const FrontierNode> nodes;
@@ -140,8 +169,8 @@ bool GraphWalk::expand_upper_layer(LayerState& state, bool is_beam_only) {
     }
     visit_neighbors(state, nodes);
     score_visited_nodes(state);
-    // A long walk returns to its caller, who may end it.
-    if (!is_beam_only && state.expanded.size() - previous_count >= kMaxNodesPerRound) break;
+    admit_visited_nodes(state);
+    if (state.expanded.size() - previous_count >= max_hop_count) break;
   }
   for (const FrontierNode& node : std::span(state.expanded).subspan(previous_count)) {
     const std::uint32_t index = state.layer->nodes[node.index].payload;
@@ -164,49 +193,65 @@ float GraphWalk::get_max_distance(const LayerState& state) const {
                    std::min(bound + max_radius_, group_beam_.back())});
 }
 
-std::span<const FrontierNode> GraphWalk::take_nearest_nodes(LayerState& state, bool is_beam_only) {
+std::span<ScoredNode> GraphWalk::filter_frontier(LayerState& state, bool is_beam_only) {
   const WalkLimits limits = limits_;
   const float bound = get_bound();
   const float expansion_bound = is_beam_only ? -kInfinity : bound;
-  const float max_edge_length = get_max_edge_length(state);
+  const Floats max_edge_lengths = Floats{} + get_max_edge_length(state);
   const float beam_distance = state.beam.back();
   const float group_distance = group_beam_.back();
-  reserve_buffer(eligible_, state.frontier_size + 1);
+  const std::size_t size = state.frontier_size;
+  reserve_buffer(eligible_, size + kLaneCount);
+  reserve_buffer(state.frontier, size + kLaneCount);
   FrontierNode* const frontier = state.frontier.data();
-  FrontierNode* const eligible = eligible_.data();
-  std::size_t retained_count = 0;
-  std::size_t eligible_count = 0;
-  for (const FrontierNode node : std::span(frontier, state.frontier_size)) {
-    const float edge_margin =
-        limits.margin *
-        std::min(std::max(node.edge_length, kDiameterFactor * node.radius), max_edge_length);
-    const float reach = node.distance - limits.radius_weight * node.radius - edge_margin;
-    const bool is_eligible = (reach < expansion_bound) | (node.distance < beam_distance);
-    const bool is_retained = (reach < bound) |
-                             ((node.distance <= group_distance) & (node.radius > 0)) |
-                             (node.distance - limits.retained_radius_weight * node.radius < bound);
-    eligible[eligible_count] = node;
-    eligible_count += is_eligible;
-    frontier[retained_count] = node;
-    retained_count += is_retained & !is_eligible;
+  ScoredNode* const eligible = eligible_.data();
+  std::fill_n(frontier + size, kLaneCount, kRemovedNode);
+  std::uint32_t retained_count = 0;
+  std::uint32_t eligible_count = 0;
+  for (std::size_t begin = 0; begin < size; begin += kLaneCount) {
+    const auto [distances, radii, edge_lengths] = transpose_nodes(frontier + begin);
+    Floats lengths =
+        edge_lengths > kDiameterFactor * radii ? edge_lengths : kDiameterFactor * radii;
+    lengths = lengths < max_edge_lengths ? lengths : max_edge_lengths;
+    const Floats reaches = distances - limits.radius_weight * radii - limits.margin * lengths;
+    // A lane is -1 for true.
+    const auto is_eligible = (reaches < expansion_bound) | (distances < beam_distance);
+    const auto is_retained = is_eligible | (reaches < bound) |
+                             ((distances <= group_distance) & (radii > 0)) |
+                             (distances - limits.retained_radius_weight * radii < bound);
+#pragma GCC unroll 4
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      eligible[eligible_count] = std::bit_cast<ScoredNode>(
+          std::uint64_t{std::bit_cast<std::uint32_t>(frontier[begin + lane].distance)} << 32 |
+          retained_count);
+      eligible_count -= is_eligible[lane];
+      frontier[retained_count] = frontier[begin + lane];
+      retained_count -= is_retained[lane];
+    }
   }
-  const std::size_t count = std::min({eligible_count, kMaxNodesPerRound,
+  state.frontier_size = retained_count;
+  return {eligible, eligible_count};
+}
+
+std::span<const FrontierNode> GraphWalk::take_nearest_nodes(LayerState& state, bool is_beam_only) {
+  const std::span<ScoredNode> eligible = filter_frontier(state, is_beam_only);
+  const std::size_t count = std::min({eligible.size(), kMaxNodesPerRound,
                                       std::max(std::min(kMinNodesPerRound, state.beam.size()),
                                                state.expanded.size() / kRoundGrowthDivisor)});
-  move_nearest_to_end({eligible, eligible_count}, count);
-  const std::span<const FrontierNode> selected(eligible + eligible_count - count, count);
-  for (const FrontierNode& node : selected) state.layer->edges[node.index].prefetch_slots();
-  std::copy_n(eligible, eligible_count - count, frontier + retained_count);
-  state.frontier_size = retained_count + eligible_count - count;
-  for (const FrontierNode& node : selected) add_to_beam(state.beam, node.distance);
-  state.expanded.insert(state.expanded.end(), selected.begin(), selected.end());
+  move_nearest_to_end(eligible, count);
+  for (const ScoredNode slot : eligible.last(count)) {
+    FrontierNode& node = state.frontier[slot.index];
+    state.layer->edges[node.index].prefetch_slots();
+    add_to_beam(state.beam, node.distance);
+    state.expanded.push_back(std::exchange(node, kRemovedNode));
+  }
   hop_count_ += count;
   return std::span(state.expanded).last(count);
 }
 
 void GraphWalk::visit_neighbors(LayerState& state, std::span<const FrontierNode> nodes) {
-  reserve_buffer(unscored_, nodes.size() * kMaxDegree + 1);
-  std::uint32_t* last = unscored_.data();
+  reserve_buffer(visited_indexes_, nodes.size() * kMaxDegree + 1);
+  std::uint32_t* last = visited_indexes_.data();
   const auto visit_all = [&, node_count = state.node_count](auto& visited) {
     const simd::Int8Vector* vectors = state.layer->vectors.data();
     const EdgeList* edges = state.layer->edges.data();
@@ -227,17 +272,26 @@ void GraphWalk::visit_neighbors(LayerState& state, std::span<const FrontierNode>
   };
   is_long_round_ = distance_count_ >= kMinLongDistanceCount;
   is_long_round_ ? visit_all(state.known) : visit_all(state.visited);
-  unscored_count_ = last - unscored_.data();
+  visited_count_ = last - visited_indexes_.data();
 }
 
 void GraphWalk::score_visited_nodes(LayerState& state) {
-  const std::size_t count = std::exchange(unscored_count_, 0);
-  reserve_buffer(cosines_, count);
-  std::uint32_t* const indexes = unscored_.data();
-  float* const cosines = cosines_.data();
-  simd::gather_cosines(query_, state.layer->vectors.data(), {indexes, count}, cosines);
-  distance_count_ += count;
+  reserve_buffer(cosines_, visited_count_);
+  simd::gather_cosines(query_, state.layer->vectors.data(),
+                       {visited_indexes_.data(), visited_count_}, cosines_.data());
+  distance_count_ += visited_count_;
+  drop_far_nodes(state);
+  for (const std::uint32_t index : std::span(visited_indexes_.data(), visited_count_)) {
+    __builtin_prefetch(&state.layer->nodes[index]);
+    state.known.prefetch_index(index);
+  }
+}
+
+void GraphWalk::drop_far_nodes(const LayerState& state) {
   const float min_cosine = convert_to_cosine(get_max_distance(state));
+  std::uint32_t* const indexes = visited_indexes_.data();
+  float* const cosines = cosines_.data();
+  const std::size_t count = visited_count_;
   std::size_t near_count = 0;
   for (std::size_t rank = 0; rank < count; ++rank) {
     const float cosine = cosines[rank];
@@ -245,14 +299,15 @@ void GraphWalk::score_visited_nodes(LayerState& state) {
     cosines[near_count] = cosine;
     near_count += cosine >= min_cosine;
   }
-  for (const std::uint32_t index : std::span(indexes, near_count)) {
-    __builtin_prefetch(&state.layer->nodes[index]);
-    state.known.prefetch_index(index);
-  }
-  for (std::size_t rank = 0; rank < near_count; ++rank) {
-    if (!is_long_round_ && !state.known.insert(indexes[rank])) [[unlikely]]
+  visited_count_ = near_count;
+}
+
+void GraphWalk::admit_visited_nodes(LayerState& state) {
+  const std::size_t count = std::exchange(visited_count_, 0);
+  for (std::size_t rank = 0; rank < count; ++rank) {
+    if (!is_long_round_ && !state.known.insert(visited_indexes_[rank])) [[unlikely]]
       continue;
-    add_to_frontier(state, indexes[rank], convert_to_length(cosines[rank]), 1);
+    add_to_frontier(state, visited_indexes_[rank], convert_to_length(cosines_[rank]), 1);
   }
 }
 
@@ -268,12 +323,11 @@ inline void GraphWalk::add_to_frontier(LayerState& state, std::uint32_t index, f
 }
 
 std::span<const FrontierNode> GraphWalk::select_nodes() {
+  // The caller may have tightened the limits since the nodes were scored.
+  drop_far_nodes(*bottom_);
+  admit_visited_nodes(*bottom_);
   while ((selected_ = take_nearest_nodes(*bottom_, false)).empty()) {
-    bool has_expanded_nodes = false;
-    for (LayerState* state = top_; state != bottom_; --state) {
-      has_expanded_nodes |= expand_upper_layer(*state, false);
-    }
-    if (!has_expanded_nodes) break;
+    if (!expand_upper_layers(kMaxNodesPerRound)) break;
   }
   return selected_;
 }

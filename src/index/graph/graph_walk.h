@@ -55,6 +55,10 @@ class GraphWalk {
   // Likewise for a whole upper layer. Has no effect unless start_search descended through it.
   void scan_upper_layer(std::size_t layer_index);
 
+  // Continues the upper layers under the limits, for about `max_hop_count` nodes each. select_nodes
+  // does so whenever the bottom layer has converged. Returns false if no node was expanded.
+  bool expand_upper_layers(std::size_t max_hop_count);
+
   // A round is the next three calls. The first selects the nearest nodes of the bottom layer to
   // expand, and prefetches their edges. It returns none if the search has converged.
   std::span<const FrontierNode> select_nodes();
@@ -96,11 +100,15 @@ class GraphWalk {
   GraphWalk() = default;
 
   // Runs rounds in an upper layer until it has converged. Returns false if it expanded no node.
-  bool expand_upper_layer(LayerState& state, bool is_beam_only);
+  bool expand_upper_layer(LayerState& state, bool is_beam_only, std::size_t max_hop_count);
+  // Removes the nodes that are no longer retained. Returns the slots of those that may be expanded.
+  std::span<ScoredNode> filter_frontier(LayerState& state, bool is_beam_only);
   std::span<const FrontierNode> take_nearest_nodes(LayerState& state, bool is_beam_only);
   void visit_neighbors(LayerState& state, std::span<const FrontierNode> nodes);
   void scan_range(LayerState& state, std::uint32_t begin, std::uint32_t end);
   void score_visited_nodes(LayerState& state);
+  void drop_far_nodes(const LayerState& state);
+  void admit_visited_nodes(LayerState& state);
   void add_to_frontier(LayerState& state, std::uint32_t index, float distance, float length_factor);
   float get_bound() const { return std::max(limits_.bound, nearest_distance_); }
   float get_max_edge_length(const LayerState& state) const;
@@ -118,10 +126,10 @@ class GraphWalk {
   std::span<const FrontierNode> selected_;
   bool is_long_round_ = false;
   // The sizes of the next three buffers are capacities.
-  std::vector<std::uint32_t> unscored_;
+  std::vector<std::uint32_t> visited_indexes_;
   std::vector<float> cosines_;
-  std::vector<FrontierNode> eligible_;
-  std::size_t unscored_count_ = 0;
+  std::vector<ScoredNode> eligible_;
+  std::size_t visited_count_ = 0;
   std::size_t distance_count_ = 0;
   std::size_t scanned_count_ = 0;
   std::size_t hop_count_ = 0;

@@ -22,6 +22,7 @@ class NodeBitmap {
     return word != old_word;
   }
 
+  bool empty() const { return used_word_count_ == 0; }
   bool contains(std::uint32_t index) const { return (words_[index / 64] >> index % 64 & 1) != 0; }
   [[gnu::always_inline]] void prefetch_index(std::uint32_t index) const {
     __builtin_prefetch(&words_[index / 64]);

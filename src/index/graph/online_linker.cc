@@ -12,7 +12,8 @@ namespace {
 constexpr std::size_t kBeamWidth = 56;
 // The margin takes the search to the node's own cluster, and the hop count bounds its cost.
 constexpr WalkLimits kLimits = {.margin = 0.15F};
-constexpr std::size_t kMaxHopCount = 200;
+constexpr std::size_t kMaxHopCount = 128;
+constexpr std::size_t kMaxUpperHopCount = 32;
 // Pruning leaves free slots, so that most reverse edges are added without pruning.
 constexpr std::size_t kPrunedDegree = kMaxDegree - 3;
 // Free slots retain the pruned edges whose targets would have fewer incoming edges than this.
@@ -72,6 +73,8 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
   GraphWalk& walk = GraphWalk::get_thread_instance();
   walk.start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth,
                     kLimits);
+  // In a large cluster next to the node's own, the bottom layer would not converge in time.
+  walk.expand_upper_layers(kMaxUpperHopCount);
   walk.run_rounds(walk.get_hop_count() + kMaxHopCount);
   walk.scan_nodes(first_concurrent_index, index);
   walk.run_rounds(walk.get_hop_count() + kBeamWidth);

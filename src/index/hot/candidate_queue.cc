@@ -83,28 +83,34 @@ void CandidateQueue::prefetch_rows() const {
   for (const Candidate& candidate : candidates_) data_.rows.prefetch_row(candidate.rows.newest_row);
 }
 
+void CandidateQueue::prefetch_fields(const Candidate& candidate) const {
+  const std::uint32_t row_index = candidate.rows.newest_row;
+  const std::uint32_t merchant_index = data_.rows.read_field(row_index, kMerchantIndex);
+  __builtin_prefetch(&data_.merchant_ordinals[merchant_index]);
+  data_.merchants.prefetch_key(merchant_index);
+  if (!data_.is_group(candidate.vector_id.node_index)) {
+    __builtin_prefetch(&data_.refinements[data_.rows.read_field(row_index, kRefinementIndex)]);
+  }
+}
+
 void CandidateQueue::offer_rows() {
+  constexpr std::size_t kPrefetchDistance = 8;
   matcher_.charge_work(candidates_.size() * kRowCost);
-  std::erase_if(candidates_, [&](const Candidate& candidate) {
-    const std::uint32_t row_index = candidate.rows.newest_row;
-    if (candidate.rows.has_copies == 0 &&
-        (!matcher_.is_row_searchable(row_index) || !matcher_.passes_field_filters(row_index) ||
-         matcher_.has_better_hit(row_index, candidate.max_score))) {
-      return true;
-    }
-    if (!data_.is_group(candidate.vector_id.node_index)) {
-      __builtin_prefetch(&data_.refinements[data_.rows.read_field(row_index, kRefinementIndex)]);
-    }
-    return false;
-  });
-  // The best candidates tighten the bound, which spares decoding the others.
+  // The best candidates tighten the bound, which spares reading the others.
   std::ranges::sort(candidates_, std::greater(), &Candidate::max_score);
-  for (const Candidate& candidate : candidates_) {
+  std::size_t prefetched_count = 0;
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    const Candidate& candidate = candidates_[rank];
     if (candidate.max_score < matcher_.get_score_bound()) break;
+    while (prefetched_count < std::min(rank + kPrefetchDistance, candidates_.size())) {
+      prefetch_fields(candidates_[prefetched_count++]);
+    }
+    const std::uint32_t row_index = candidate.rows.newest_row;
     if (candidate.rows.has_copies != 0) {
       matcher_.offer_copies(candidate.vector_id, candidate.rows);
-    } else if (!matcher_.has_better_hit(candidate.rows.newest_row, candidate.max_score)) {
-      matcher_.offer_row(data_.rows.read_row(candidate.rows.newest_row));
+    } else if (!matcher_.has_better_hit(row_index, candidate.max_score) &&
+               matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index)) {
+      matcher_.offer_row(data_.rows.read_row(row_index));
     }
   }
   candidates_.clear();

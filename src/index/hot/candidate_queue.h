@@ -32,6 +32,7 @@ class CandidateQueue {
 
   static std::vector<Candidate>& get_thread_buffer();
   float add_members(std::uint32_t node_index);
+  void prefetch_fields(const Candidate& candidate) const;
   // Returns false if the vector has no row in the matcher's range.
   bool add_candidate(const Candidate& candidate);
 

@@ -10,7 +10,8 @@ namespace {
 // See reduce_margin.
 constexpr float kFullMarginNodeCount = 10;
 constexpr float kMarginPerLogCount = 0.024F;
-constexpr float kMarginExponent = 0.25F;
+constexpr float kMinMarginExponent = 0.4F;
+constexpr float kShellMarginExponent = 0.08F;
 // A node does not count if its edges are shorter than this share of the bound. It then belongs to a
 // tight cluster, whose edges do not lead to the hits around it.
 constexpr float kMinCountedEdgeLength = 0.5F;
@@ -26,19 +27,16 @@ constexpr std::size_t kBeamWidth = 12;
 constexpr std::uint32_t kUnlinkedNodesPerRound = 1024;
 
 // The more nodes lie within the bound, the more expanded nodes have an edge to each of them, so
-// filtered searches and large limits need less margin. They need more of it if all hits lie right
-// at the bound, as they do around a hidden neighborhood.
-float reduce_margin(float margin, float inner_count, const index::HitCollector& collector) {
+// filtered searches and large limits need less margin. About half of those nodes are then nearer
+// than the median hit. If nearly all are, the hits form a shell right at the bound, as they do
+// around a hidden neighborhood, and need most of the margin.
+float reduce_margin(float margin, float inner_count, float nearer_count) {
   if (inner_count <= kFullMarginNodeCount) return margin;
-  float spread = 0;
-  if (const std::vector<index::Hit>& hits = collector.get_hits(); !hits.empty()) {
-    const float last_distance = graph::convert_to_length(hits.back().score);
-    const float median_distance = graph::convert_to_length(hits[hits.size() / 2].score);
-    spread = last_distance > 0 ? 1 - median_distance / last_distance : 0;
-  }
   const float log_count = std::log(inner_count / kFullMarginNodeCount);
-  return std::max({0.0F, margin - kMarginPerLogCount * log_count,
-                   margin * std::exp(-kMarginExponent * log_count) - spread / 2});
+  const float shell_share = std::clamp((nearer_count / inner_count - 0.6F) / 0.3F, 0.0F, 1.0F);
+  return std::lerp(std::max(margin - kMarginPerLogCount * log_count,
+                            margin * std::exp(-kMinMarginExponent * log_count)),
+                   margin * std::exp(-kShellMarginExponent * log_count), shell_share);
 }
 
 }  // namespace
@@ -84,7 +82,10 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
 void GraphSearch::run_round(std::span<const graph::FrontierNode> nodes) {
   for (const graph::FrontierNode& node : nodes) queue_.prefetch_node(node.index);
   walk_.prefetch_neighbors();
-  open_nodes(nodes);
+  for (const graph::FrontierNode& node : nodes) {
+    if (buffers_.opened_groups.empty() || !buffers_.opened_groups.contains(node.index))
+      open_node(node);
+  }
   queue_.prefetch_rows();
   walk_.score_neighbors();
   queue_.offer_rows();
@@ -97,13 +98,13 @@ bool GraphSearch::open_frontier_groups() {
     const float weight =
         node.distance <= walk_.get_nearest_groups_distance() ? 1 : limits_.retained_radius_weight;
     if (node.radius > 0 && node.distance - weight * node.radius < limits_.bound &&
-        !buffers_.opened_groups.contains(node.index)) {
+        buffers_.opened_groups.insert(node.index)) {
       queue_.prefetch_node(node.index);
       buffers_.batch.push_back(node);
     }
   }
   if (buffers_.batch.empty()) return false;
-  open_nodes(buffers_.batch);
+  for (const graph::FrontierNode& node : buffers_.batch) open_node(node);
   queue_.prefetch_rows();
   queue_.offer_rows();
   update_limits();
@@ -123,16 +124,18 @@ bool GraphSearch::scan_upper_layer() {
   return true;
 }
 
-void GraphSearch::open_nodes(std::span<const graph::FrontierNode> nodes) {
-  for (const graph::FrontierNode& node : nodes) {
-    const bool is_group = node.radius > 0;
-    if (is_group && !buffers_.opened_groups.insert(node.index)) continue;
-    const float distance = queue_.add_node(node.index, node.distance);
-    const float gain = is_group ? std::min((node.distance - distance) / node.radius, 1.0F) : 0;
-    buffers_.near_nodes.push_back({distance, gain, node.edge_length, is_group});
-    if (!is_group) continue;
-    ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
-    ++opened_group_count_;
+void GraphSearch::open_node(const graph::FrontierNode& node) {
+  const float distance = queue_.add_node(node.index, node.distance);
+  if (node.radius == 0) {
+    if (distance <= limits_.bound)
+      buffers_.near_nodes.push_back({distance, 0, node.edge_length, false});
+    return;
+  }
+  const float gain = std::min((node.distance - distance) / node.radius, 1.0F);
+  ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
+  ++opened_group_count_;
+  if (distance <= limits_.bound * (1 + margin_)) {
+    buffers_.near_nodes.push_back({distance, gain, node.edge_length, true});
   }
 }
 
@@ -151,18 +154,23 @@ void GraphSearch::update_limits() {
     std::erase_if(buffers_.near_nodes,
                   [&](const OpenedNode& node) { return node.distance > bound * (1 + margin_); });
     float inner_count = kNodesPerRelativeGap * routing_gap_ / (1 - graph::convert_to_cosine(bound));
+    const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
+    const float median_distance = hits.empty() ? 0 : get_max_distance(hits[hits.size() / 2].score);
+    float nearer_count = 0;
     float group_count = 0;
     float gain_sum = 0;
     float max_gain = 0;
     for (const OpenedNode& node : buffers_.near_nodes) {
-      inner_count += node.distance <= bound && node.edge_length > kMinCountedEdgeLength * bound;
-      group_count += node.is_group;
+      const bool is_counted = node.edge_length > kMinCountedEdgeLength * bound;
+      inner_count += is_counted && node.distance <= bound ? 1 : 0;
+      nearer_count += is_counted && node.distance <= median_distance ? 1 : 0;
+      group_count += node.is_group ? 1 : 0;
       gain_sum += node.gain;
       max_gain = std::max(max_gain, node.gain);
     }
     // The largest gain is often that of the query's own photo, and says nothing about the others.
     limits_.radius_weight = std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, 1.0F);
-    limits_.margin = reduce_margin(margin_, inner_count, matcher_.get_collector());
+    limits_.margin = reduce_margin(margin_, inner_count, nearer_count);
   }
   walk_.set_limits(limits_);
 }

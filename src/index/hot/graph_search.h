@@ -38,7 +38,7 @@ class GraphSearch {
     bool is_group;
   };
   struct Buffers {
-    graph::NodeBitmap opened_groups;
+    graph::NodeBitmap opened_groups;  // Those that were opened without being expanded.
     std::vector<OpenedNode> near_nodes;
     std::vector<graph::FrontierNode> batch;
   };
@@ -52,7 +52,7 @@ class GraphSearch {
   bool add_unlinked_nodes();
   // Returns false if no scan is due.
   bool scan_upper_layer();
-  void open_nodes(std::span<const graph::FrontierNode> nodes);
+  void open_node(const graph::FrontierNode& node);
   float get_high_gain() const;
   void update_limits();
 

@@ -22,7 +22,7 @@ RowMatcher::RowMatcher(const IndexData& data, const index::SearchQuery& query,
 
 void RowMatcher::update_bounds() {
   score_bound_ = std::max(hits_.get_score_bound(), query_.min_score);
-  distance_bound_ = graph::convert_to_length(score_bound_ - get_max_code_error(score_bound_));
+  distance_bound_ = get_max_distance(score_bound_);
 }
 
 bool RowMatcher::passes_field_filters(std::uint32_t row_index) {

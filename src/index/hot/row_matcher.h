@@ -18,6 +18,11 @@ inline float get_max_code_error(float cosine) {
   return 0.003F * graph::convert_to_length(std::max(cosine, 0.0F)) + 6e-5F;
 }
 
+// Returns the largest distance of the 8-bit code of a row with this score, which may be infinite.
+inline float get_max_distance(float score) {
+  return graph::convert_to_length(score - get_max_code_error(score));
+}
+
 // Applies one query's filters to the rows of one index, scores those that pass and collects them.
 // It also meters the search of that index. Borrows its arguments.
 class RowMatcher {

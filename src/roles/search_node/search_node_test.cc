@@ -236,9 +236,9 @@ TEST_P(BothTiersTest, StoreObjectOfUnknownFormatIsReported) {
   expect_corrupt_object_report();
 }
 
-TEST_F(ColdNodeTest, FileOfALaterVersionIsKeptAndNotReportedCorrupt) {
+TEST_P(BothTiersTest, FileOfALaterVersionIsKeptAndNotReportedCorrupt) {
   std::string bytes = options.store->get_object("index").value();
-  bytes[16] = 99;
+  bytes[get_version_offset()] = 99;
   ASSERT_OK(options.store->put_object("index", bytes));
   get_layout().mutable_partitions(0)->mutable_segments(0)->mutable_index_file()->set_checksum(
       compute_checksum(bytes));
