@@ -26,6 +26,10 @@ constexpr float kTieTolerance = 1e-5F;
 constexpr std::size_t kSamplesPerKind = 192;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
 constexpr std::size_t kMinSampleCount = 24;
+// An exhaustive search beyond this work is reading copies of one photo, and tells nothing of the
+// graph.
+constexpr index::WorkUnits kMaxWork = 1'000'000;
+constexpr index::WorkUnits kMaxWorkPerNode = 400;
 // An online sample is due after this many linked nodes, and after these shares of the nodes.
 constexpr std::uint32_t kMinNodesPerSample = 32;
 constexpr std::uint32_t kSamplesPerAddedNodes = 2 * kSamplesPerKind;
@@ -40,13 +44,21 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query)
   const auto search_hits = [&](Calibration calibration) {
     index::HitCollector hits(query.limit, query.group_by_product);
     statistics = {};
-    // A search without a budget cannot fail.
+    // Only a budget can make a search fail.
     search_index(data, query, {calibration}, hits, statistics).IgnoreError();
     return hits.get_hits();
   };
+  const index::WorkUnits max_work =
+      kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
+  index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
+    return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
+  });
   query.is_exhaustive = true;
+  query.budget = &budget;
   const std::vector<index::Hit> expected = search_hits({});
+  if (!budget.get_status().ok()) return {};
   query.is_exhaustive = false;
+  query.budget = nullptr;
   CalibrationSample sample{};
   // A higher margin or a lower layer is assumed to miss no more.
   for (std::size_t choice = 0; choice < kScannedLayers.size() && !expected.empty(); ++choice) {

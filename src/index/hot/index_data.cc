@@ -1,7 +1,6 @@
 #include "index/hot/index_data.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/bytes.h"
 
@@ -169,8 +168,12 @@ RowRange IndexData::find_rows(index::ReadView view) const {
     while (!is_included(row_count - suffix_size)) {
       suffix_size = std::min(row_count, suffix_size * 16);
     }
-    const auto suffix = std::views::iota(row_count - suffix_size, row_count);
-    return suffix.front() + (std::ranges::partition_point(suffix, is_included) - suffix.begin());
+    std::uint32_t last_included = row_count - suffix_size;
+    for (std::uint32_t step = std::bit_floor(suffix_size); step > 0; step /= 2) {
+      if (last_included + step < row_count && is_included(last_included + step))
+        last_included += step;
+    }
+    return last_included + 1;
   };
   const std::uint32_t begin = count_rows_up_to(view.after_position);
   return {begin, std::max(begin, count_rows_up_to(view.read_position))};

@@ -26,8 +26,9 @@ struct EncodedRow {
 };
 
 // Adds the nodes in an order that keeps graph neighbors near in memory. Returns each photo's ID.
-std::vector<VectorId> add_nodes(const Photos& photos, std::span<const ImageRow* const> first_rows,
-                                std::size_t thread_count, IndexData& data) {
+std::vector<VectorId> add_nodes(const Photos& photos, std::span<const ImageRow> rows,
+                                std::span<const std::uint32_t> first_rows, std::size_t thread_count,
+                                IndexData& data) {
   data.neighbor_distance = measure_neighbor_distance(photos, thread_count);
   const PhotoGroups groups = group_photos(photos, data.neighbor_distance);
   simd::HugeArray<simd::Int8Vector> centroids(groups.size());
@@ -43,7 +44,7 @@ std::vector<VectorId> add_nodes(const Photos& photos, std::span<const ImageRow* 
     members.clear();
     for (const std::uint32_t photo : groups.get_members(group)) {
       vector_ids[photo] = {node_index, static_cast<std::uint32_t>(members.size())};
-      members.push_back(simd::quantize_finely(first_rows[photo]->vector));
+      members.push_back(simd::quantize_finely(rows[first_rows[photo]].vector));
     }
     data.add_node(centroids[group], members);
   }
@@ -54,13 +55,13 @@ simd::HugeArray<EncodedRow> add_vectors(std::span<const ImageRow> rows, std::siz
                                         IndexData& data) {
   const graph::DuplicateGroups duplicates = graph::group_duplicates(rows, thread_count);
   simd::HugeArray<ProductId> product_ids(duplicates.vectors.size());
-  simd::HugeArray<const ImageRow*> first_rows(duplicates.vectors.size());
+  simd::HugeArray<std::uint32_t> first_rows(duplicates.vectors.size());
   for (std::size_t index = rows.size(); index-- > 0;) {
     product_ids[duplicates.group_indexes[index]] = rows[index].product_id;
-    first_rows[duplicates.group_indexes[index]] = &rows[index];
+    first_rows[duplicates.group_indexes[index]] = index;
   }
   const std::vector<VectorId> vector_ids =
-      add_nodes({duplicates.vectors, product_ids}, first_rows, thread_count, data);
+      add_nodes({duplicates.vectors, product_ids}, rows, first_rows, thread_count, data);
   simd::HugeArray<EncodedRow> encoded_rows(rows.size());
   run_in_parallel(thread_count, rows.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t index = begin; index < end; ++index) {
