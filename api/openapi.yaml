@@ -77,6 +77,7 @@ paths:
       <<: *write
       operationId: change_visibility
       summary: Change visibility rules
+      description: A request names at most 250,000 regions in total.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/VisibilityChanges"}}}

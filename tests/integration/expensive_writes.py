@@ -43,15 +43,19 @@ def make_uploads(count: int, make_ids: Callable[[int], tuple[int, int]]) -> Iter
 
 
 def make_rule_edits(
-    count: int, field_name: str, has_one_merchant: bool, make_item: Callable[[int], object]
+    count: int,
+    field_name: str,
+    has_one_merchant: bool,
+    make_item: Callable[[int], object],
+    list_length: int = 800,
 ) -> Iterator[Request]:
-    """Each request fills the body limit with 1,000 changes."""
+    """Each request has 1,000 changes. The default `list_length` fills the body limit."""
     generator = random.Random(1)
     for _ in range(count):
         changes: list[Json] = [
             {
                 "merchant_id": 1 if has_one_merchant else merchant_id,
-                field_name: [make_item(generator.getrandbits(26)) for _ in range(800)],
+                field_name: [make_item(generator.getrandbits(26)) for _ in range(list_length)],
             }
             for merchant_id in MERCHANT_IDS
         ]
@@ -72,8 +76,13 @@ def make_delistings(scale: int) -> Iterator[Request]:
 
 def make_large_product_writes(scale: int) -> Iterator[Request]:
     yield from make_uploads(10 * scale, lambda number: (2**32 + number, LARGE_PRODUCT_ID))
-    for action in ["delist", "relist"] * 20 * scale + ["delete"]:
+    for action in ["delist", "relist"] * 20 + ["delete"]:
         yield encode_request(f"/v1/products/{action}", product_ids=[LARGE_PRODUCT_ID] * 1000)
+
+
+def make_toggles(product_id: int, count: int) -> list[Request]:
+    actions = ["delist", "relist"] * count
+    return [encode_request(f"/v1/products/{name}", product_ids=[product_id]) for name in actions]
 
 
 def make_merchant_deletes(scale: int) -> Iterator[Request]:
@@ -89,7 +98,7 @@ BURSTS: dict[str, Callable[[int], Iterable[Request]]] = {
         2 * scale, "approve_buyers", False, int
     ),
     "regions_of_one_merchant": lambda scale: make_rule_edits(
-        scale, "exclude_regions", True, "{:X}".format
+        3 * scale, "exclude_regions", True, "{:X}".format, list_length=250
     ),
     "single_blocks_on_a_long_list": make_single_blocks,
     "delistings": make_delistings,
@@ -118,12 +127,20 @@ class Observer:
         cluster.gateway.change_visibility(MERCHANT_IDS, mode="public")
         fill_tiers(cluster, [], images)
 
-    def run_burst(self, requests: Iterable[Request], client_count: int) -> BurstReport:
-        """Send `requests` through the first gateway, and repeat those that get 429."""
+    def run_burst(
+        self, requests: Iterable[Request], client_count: int, max_duration_s: float = 200
+    ) -> BurstReport:
+        """Send `requests` through the first gateway, and repeat those that get 429.
+
+        Requests that have not been sent after `max_duration_s` are dropped.
+        """
         prepared_requests = list(requests)
         report, start_s = BurstReport(), time.monotonic()
         with ThreadPoolExecutor(client_count) as pool:
-            futures = [pool.submit(self._send_write, request) for request in prepared_requests]
+            deadline_s = start_s + max_duration_s
+            futures = [
+                pool.submit(self._send_write, each, deadline_s) for each in prepared_requests
+            ]
             while not futures[-1].done() or not all(future.done() for future in futures):
                 self._remove_image(report)
         report.duration_s = time.monotonic() - start_s
@@ -131,14 +148,15 @@ class Observer:
         self._remove_image(report)
         return report
 
-    def _send_write(self, request: Request) -> list[int]:
+    def _send_write(self, request: Request, deadline_s: float) -> list[int]:
         statuses = []
-        while True:
+        while time.monotonic() < deadline_s:
             response = self._cluster.gateway.send_request("POST", *request)
             statuses.append(response.status)
             if response.status != 429:
-                return statuses
+                break
             time.sleep(int(response.headers["Retry-After"]))
+        return statuses
 
     def _remove_image(self, report: BurstReport) -> None:
         gateway, image = self._cluster.gateways[-1], make_image(next(self._image_ids))

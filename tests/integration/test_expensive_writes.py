@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.integration.expensive_writes import BURSTS, Observer
+from tests.harness.polling import wait_until
+from tests.integration.expensive_writes import BURSTS, Observer, make_toggles, make_uploads
 
 
 @pytest.mark.parametrize("name", BURSTS)
@@ -20,3 +21,39 @@ def test_paused_tier_does_not_block_uploads(cluster, role):
     cluster.pause_nodes(*cluster.get_node_names(role))
     for path, body in BURSTS["one_image_id"](2):
         assert cluster.gateway.send_request("POST", path, body).status == 200
+
+
+@pytest.mark.parametrize("tier", ["hot", "cold"])
+def test_toggles_of_a_large_product_retain_bounded_history(cluster, tier):
+    """Each merchant has 60 of the product's images, so both tiers change them row by row."""
+    gateway, row_count = cluster.gateway, 60_000
+    observer = Observer(cluster)
+    observer.run_burst(make_uploads(row_count // 1000, lambda number: (number, 9)), client_count=2)
+    if tier == "cold":
+        gateway.run_handoff(int(gateway.get_status()["commit_position"]))
+    toggles = make_toggles(9, 200)
+    report = observer.run_burst(toggles, client_count=1, max_duration_s=4)
+    assert report.max_removal_s < 5, report
+    assert report.write_statuses[200] >= 2, report
+
+    position = gateway.delist_products([9])
+
+    def get_retained_counts():
+        nodes = [node for node in gateway.get_status()["nodes"] if node["role"] == tier]
+        is_applied = all(int(node["applied_position"]) >= position for node in nodes)
+        return is_applied and [node["metrics"]["retained_row_changes"] for node in nodes]
+
+    # The limit, and then 4 unreported toggles with a delisting before and after them.
+    assert 0 < max(wait_until(get_retained_counts, "reports")) <= 2_000_000 + 10 * row_count
+
+
+def test_write_names_at_most_250000_regions(cluster):
+    regions = [f"R{number}" for number in range(250)]
+    changes = [{"merchant_id": index, "exclude_regions": regions} for index in range(1000)]
+    path = "/v1/merchants/visibility"
+    assert cluster.gateway.send_request("POST", path, {"changes": changes}).status == 200
+    changes[0]["include_regions"] = ["DE"]
+    response = cluster.gateway.send_request("POST", path, {"changes": changes})
+    assert response.error == (400, "invalid_argument")
+    assert "changes[999]" in response.body["error"]["message"]
+    assert "250001 regions" in response.body["error"]["message"]

@@ -1,5 +1,7 @@
 #include "index/cold/segment_masks.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <numeric>
 
 namespace kestrel::cold {
@@ -103,12 +105,22 @@ Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> runs) {
   for (const LookupKind kind : {kByImage, kByProduct, kByMerchant}) {
     ASSIGN_OR_RETURN(matches[kind], find_matches(kind, runs));
   }
+  // A product can have many rows outside large products, so a repeat of its last change is skipped.
+  absl::flat_hash_map<std::pair<ProductId, bool>, RowChange> last_changes;  // By ID and is_mask.
+  const LookupTable products = file_.get_lookup_table(kByProduct);
   for (const auto& [change, ids, first_position] : runs) {
-    LogPosition position = first_position;
-    for (const std::uint64_t id : ids) {
+    const bool is_idempotent =
+        get_lookup_kind(change) == kByProduct && applies_to_owners(change, first_position);
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      const std::uint64_t id = ids[index];
+      const LogPosition position = first_position + index;
+      if (is_idempotent) {
+        if (!products.may_contain(id)) continue;
+        const auto [last, is_first] = last_changes.try_emplace({id, is_mask(change)}, change);
+        if (!is_first && std::exchange(last->second, change) == change) continue;
+      }
       if (applies_to_owners(change, first_position)) change_owners(change, id, position);
       change_rows(change, id, position, matches[get_lookup_kind(change)]);
-      ++position;
     }
   }
   return {};

@@ -47,6 +47,24 @@ TEST_F(SegmentMasksTest, BatchCountsEachRowOnceAtEveryPosition) {
   EXPECT_EQ(segment.count_images({0, 7005}), 3996);
 }
 
+TEST_F(SegmentMasksTest, BatchSkipsOnlyTheRepeatsOfAProductsLastChange) {
+  using enum RowChange;
+  ColdSegment& segment = add_three_merchants();
+  const Ids product_ids = {1};
+  std::vector<index::RowChangeRun> runs;
+  for (const RowChange change : {kDelistProduct, kDelistProduct, kRelistProduct, kRelistProduct,
+                                 kDelistProduct, kMaskProduct, kMaskProduct}) {
+    runs.push_back({change, product_ids, 7000 + runs.size()});
+  }
+  ASSERT_OK(segment.apply_batch(runs));
+  LogPosition position = 7000;
+  for (const bool is_delisted : {true, true, false, false, true}) {
+    EXPECT_THAT(segment.find_image(5, {0, position++}).value(),
+                testing::Optional(testing::Field(&ImageRow::is_delisted, is_delisted)));
+  }
+  EXPECT_FALSE(segment.find_image(5, {0, position}).value());
+}
+
 TEST_F(SegmentMasksTest, RestoredFlagsIncludeMerchantMasks) {
   ColdSegment& segment = add_three_merchants();
   ASSERT_OK(segment.apply_changes(RowChange::kMaskImage, Ids{0}, 7000));

@@ -6,8 +6,18 @@
 #include <bit>
 
 #include "base/status.h"
+#include "index/common/row_history.h"
 
 namespace kestrel::index {
+namespace {
+
+// Writers of different indexes rarely touch the shared counter.
+constexpr std::size_t kChangesPerBlock = 256;
+std::atomic<std::uint64_t> retained_block_count = 0;
+
+}  // namespace
+
+std::uint64_t count_retained_row_changes() { return retained_block_count * kChangesPerBlock; }
 
 RowStates::RowStates(std::uint32_t max_row_count)
     : max_row_count_(max_row_count),
@@ -18,7 +28,10 @@ RowStates::RowStates(std::uint32_t max_row_count)
   words_ = static_cast<std::atomic<std::uint64_t>*>(mapping);
 }
 
-RowStates::~RowStates() { ::munmap(words_, mapping_bytes_); }
+RowStates::~RowStates() {
+  retained_block_count -= changes_.size() / kChangesPerBlock;
+  ::munmap(words_, mapping_bytes_);
+}
 
 void RowStates::initialize_delisted(std::uint32_t row_index) { store_flags(row_index, kDelisted); }
 
@@ -68,6 +81,7 @@ void RowStates::change_flags(std::uint32_t row_index, unsigned flags, LogPositio
   const std::lock_guard lock(mutex_);
   std::uint64_t& last_sequence = last_sequence_by_row_[row_index];
   changes_.push_back({position, last_sequence, row_index, previous_flags});
+  if (changes_.size() % kChangesPerBlock == 0) ++retained_block_count;
   last_sequence = first_sequence_ + changes_.size() - 1;
   masked_count_ += flags & kMasked;
   last_change_position_ = std::max(last_change_position_.load(), position);
@@ -85,6 +99,7 @@ void RowStates::expire_history(LogPosition position) {
       last_sequence_by_row_.erase(entry);
       store_flags(row_index, load_flags(row_index) & ~kHasHistory);
     }
+    if (changes_.size() % kChangesPerBlock == 0) --retained_block_count;
     changes_.pop_front();
     ++first_sequence_;
   }

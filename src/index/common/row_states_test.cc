@@ -6,6 +6,8 @@
 #include <random>
 #include <thread>
 
+#include "index/common/row_history.h"
+
 namespace kestrel::index {
 namespace {
 
@@ -94,6 +96,18 @@ TEST(RowStatesTest, ConcurrentReaderNeverSeesLaterChange) {
     position = applied_position;
     ASSERT_EQ(states.is_searchable(0, position), position % 2 == 0) << position;
   }
+}
+
+TEST(RowStatesTest, ProcessCountsRetainedChanges) {
+  {
+    RowStates states(1024);
+    for (std::uint32_t row = 0; row < 1024; ++row) states.set_delisted(row, true, 1);
+    for (std::uint32_t row = 0; row < 600; ++row) states.set_delisted(row, false, 2);
+    EXPECT_EQ(count_retained_row_changes(), 1024 + 512);
+    states.expire_history(1);
+    EXPECT_EQ(count_retained_row_changes(), 512);
+  }
+  EXPECT_EQ(count_retained_row_changes(), 0);
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ using http::kOptional;
 using http::kRequired;
 
 constexpr std::size_t kMaxBuyerCount = 1'000'000;
+// Lets each of 1,000 merchants exclude every country. A region costs several times a buyer.
+constexpr std::size_t kMaxRegionCountPerWrite = 250'000;
 
 auto make_buyer_reader(IdField* buyer_ids) {
   return [=](const JsonValue& value) { read_ids(value, 0, kMaxBuyerCount, *buyer_ids); };
@@ -89,7 +91,15 @@ void read_id_list(const JsonValue& body, std::string_view field_name, pb::IdList
 }
 
 void read_visibility_changes(const JsonValue& body, pb::VisibilityChanges& changes) {
-  read_items(body, "changes", [&](auto& item) { read_change(item, *changes.add_changes()); });
+  std::size_t region_count = 0;
+  read_items(body, "changes", [&](const JsonValue& item) {
+    pb::VisibilityChange& change = *changes.add_changes();
+    read_change(item, change);
+    region_count += change.exclude_regions_size() + change.include_regions_size();
+    if (region_count <= kMaxRegionCountPerWrite) return;
+    item.report_error(fmt::format("brings the request to {} regions, expected at most {}",
+                                  region_count, kMaxRegionCountPerWrite));
+  });
 }
 
 void read_visibility_replacement(const JsonValue& body, MerchantId merchant_id,

@@ -129,7 +129,7 @@ void LeaderService::append_write(pb::AppendRequest request,
           check_admission(summary, request.write(), replica_.get_status().is_disk_low)) {
     return refuse_write(request.identity(), *rejection, respond);
   }
-  const WriteCost cost = estimate_cost(request.write());
+  const WriteCost cost = pacer_.estimate_cost(request.write(), Clock::now());
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();
   *command.mutable_write() = std::move(*request.mutable_write());
@@ -138,7 +138,7 @@ void LeaderService::append_write(pb::AppendRequest request,
     if (is_admitted) return propose_write(std::move(bytes), identity, cost, std::move(respond));
     refuse_write(identity,
                  make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
-                                "the search nodes are still indexing earlier writes"),
+                                "the nodes are still applying earlier writes"),
                  respond);
   };
   pacer_.submit_write(cost, std::move(decide), Clock::now());

@@ -46,6 +46,13 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfMillionsOfRegionsMustBeSplit) {
   state.rules = {visibility::RuleSet().apply_changes(large_write.change_visibility()), 1};
   EXPECT_EQ(get_rejection_message(state, make_write(150'000)), "");
   EXPECT_THAT(get_rejection_message(state, make_write(200'000)), HasSubstr("at most 150000"));
+
+  pb::Write hiding_write;
+  pb::VisibilityChange& change = *hiding_write.mutable_change_visibility()->add_changes();
+  change.set_merchant_id(large_write.change_visibility().changes(0).merchant_id());
+  change.set_mode(pb::MERCHANT_MODE_SUSPENDED);
+  change.mutable_block_buyers()->Resize(1'000'000, 1);
+  EXPECT_EQ(get_rejection_message(state, hiding_write), "");
 }
 
 }  // namespace

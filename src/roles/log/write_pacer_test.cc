@@ -10,7 +10,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kStep = 10ms;
-constexpr WriteCost kUpload{1000, LagPolicy::kRefuse, /*is_upload=*/true};
+constexpr WriteCost kUpload{1000, Priority::kLow, /*is_upload=*/true};
+constexpr WriteCost kBulkEdit{.work = 4000,
+                              .priority = Priority::kMedium,
+                              .rule_work = 20'000,
+                              .rule_priority = Priority::kLow};
 
 // A log that commits at once, with one position per unit of work, and nodes of a fixed speed.
 class WritePacerTest : public testing::Test {
@@ -21,6 +25,7 @@ class WritePacerTest : public testing::Test {
     bool is_serving = true;
     bool is_paused = false;
     std::uint64_t unlinked_row_count = 0;
+    std::uint64_t retained_row_change_count = 0;
     LogPosition position = 0;
   };
 
@@ -48,6 +53,8 @@ class WritePacerTest : public testing::Test {
     status.set_role(node.role);
     status.set_applied_position(node.position);
     (*status.mutable_metrics())["unlinked_rows"] = node.unlinked_row_count;
+    (*status.mutable_metrics())["retained_row_changes"] = node.retained_row_change_count;
+    if (node.role == "gateway") return pacer_.record_heartbeat(status, now_);
     pb::SegmentStatus& segment = *status.add_segments();
     segment.set_segment_id(node.role == "hot" ? 1 : 2);
     segment.set_is_ready(node.is_serving);
@@ -106,12 +113,12 @@ TEST_F(WritePacerTest, SequentialUploadsAreDelayedAndNotRefused) {
   EXPECT_EQ(count_refusals(), 0);
 }
 
-TEST_F(WritePacerTest, SmallWritesPassABurstAndRemovalsAreNeverRefused) {
+TEST_F(WritePacerTest, SmallWritesAndRemovalsPassABurstOfUploads) {
   nodes_ = {{"hot", 10'000}};
   clients_.resize(100, {kUpload});
-  const Client& small_upload = clients_.emplace_back(Client{{6, LagPolicy::kRefuse}});
-  const Client& small_removal = clients_.emplace_back(Client{{1, LagPolicy::kAdmit}});
-  const Client& large_removal = clients_.emplace_back(Client{{2000, LagPolicy::kDelay}});
+  const Client& small_upload = clients_.emplace_back(Client{{6, Priority::kLow}});
+  const Client& small_removal = clients_.emplace_back(Client{{1, Priority::kHigh}});
+  const Client& large_removal = clients_.emplace_back(Client{{2000, Priority::kMedium}});
   run_clients(10s);
   EXPECT_GT(count_refusals(), 0);
   EXPECT_GT(small_upload.admitted_count, 50);
@@ -123,14 +130,14 @@ TEST_F(WritePacerTest, SmallWritesPassABurstAndRemovalsAreNeverRefused) {
 TEST_F(WritePacerTest, OneSlowReplicaOrALoadingNodeDelaysNothing) {
   nodes_ = {
       {"hot", 1'000'000}, {"hot", 100}, {.role = "cold", .work_per_s = 0, .is_serving = false}};
-  clients_ = {{{100, LagPolicy::kRefuse}}};
+  clients_ = {{{100, Priority::kLow}}};
   run_clients(10s);
   EXPECT_EQ(clients_[0].admitted_count, 10s / kStep);
 }
 
 TEST_F(WritePacerTest, PausedTierCausesNoRefusalAlsoWhileItCatchesUp) {
   nodes_ = {{"hot", 50'000}, {"hot", 50'000}};
-  clients_ = {{{300, LagPolicy::kRefuse}}};
+  clients_ = {{{300, Priority::kLow}}};
   run_clients(1s);
   nodes_[0].is_paused = nodes_[1].is_paused = true;
   run_clients(4s);
@@ -161,30 +168,118 @@ TEST_F(WritePacerTest, SlowColdTierLimitsBurstsButNotTheEveningPeak) {
 
 TEST_F(WritePacerTest, UnlinkedRowsStopOnlyUploads) {
   nodes_ = {{.role = "hot", .work_per_s = 1'000'000, .unlinked_row_count = 100'000}};
-  clients_ = {{kUpload}, {{1000, LagPolicy::kDelay}}};
+  clients_ = {{kUpload}, {{1000, Priority::kMedium}}};
   run_clients(2s);
   EXPECT_GT(clients_[1].admitted_count, 50);
   EXPECT_EQ(clients_[0].admitted_count, 0);
   EXPECT_EQ(clients_[0].refused_count, 1);
 }
 
-TEST(WriteCostTest, OnlyUploadsRelistingsAndBulkEditsAreRefusable) {
-  EXPECT_EQ(estimate_cost(make_upload_write(1, 1)).lag_policy, LagPolicy::kRefuse);
-  EXPECT_EQ(estimate_cost(make_delete_write(1)).lag_policy, LagPolicy::kAdmit);
+TEST_F(WritePacerTest, FloodOfLargeRemovalsHasBoundedLagAndRefusesNoSmallerOne) {
+  nodes_ = {{"hot", 20'000}};
+  clients_.resize(1500, {{1000, Priority::kMedium}});
+  const Client& small_removal = clients_.emplace_back(Client{{1, Priority::kHigh}});
+  const Client& medium_removal = clients_.emplace_back(Client{{100, Priority::kMedium}});
+  run_clients(20s);
+  EXPECT_LE(max_backlog_, 1.5 * 20'000);
+  EXPECT_GT(position_, 0.9 * 20 * 20'000);
+  EXPECT_EQ(small_removal.admitted_count, 20s / kStep);
+  EXPECT_EQ(medium_removal.refused_count, 0);
+}
+
+TEST_F(WritePacerTest, FloodOfSmallRemovalsHasBoundedLagAndDelaysNoManifestUpdate) {
+  nodes_ = {{"hot", 20'000}};
+  clients_.resize(500, {{10, Priority::kHigh}});
+  const Client& manifest_update = clients_.emplace_back();
+  run_clients(20s);
+  EXPECT_LE(max_backlog_, 1.5 * 20'000);
+  EXPECT_EQ(count_refusals(), 0);
+  EXPECT_EQ(manifest_update.admitted_count, 20s / kStep);
+}
+
+TEST_F(WritePacerTest, FloodOfUploadsRefusesNoBulkEdit) {
+  nodes_ = {{"hot", 10'000}};
+  clients_.resize(1000, {kUpload});
+  const Client& bulk_edit = clients_.emplace_back(Client{kBulkEdit});
+  run_clients(20s);
+  EXPECT_GE(bulk_edit.admitted_count, 10);
+  EXPECT_EQ(bulk_edit.refused_count, 0);
+}
+
+TEST_F(WritePacerTest, SlowestGatewayPacesBulkEditsAndNoSuspensionWaits) {
+  nodes_ = {{"gateway", 4'000}, {"gateway", 1'000'000}, {"hot", 1'000'000}};
+  clients_.resize(30, {kBulkEdit});
+  const Client& suspension = clients_.emplace_back(Client{{.work = 1, .rule_work = 1}});
+  run_clients(20s);
+  EXPECT_LE(max_backlog_, 2 * kBulkEdit.work + 100);
+  EXPECT_GT(position_, 0.9 * 20 * 4'000);
+  EXPECT_EQ(suspension.admitted_count, 20s / kStep);
+}
+
+TEST_F(WritePacerTest, CheapWritesDoNotWidenTheWindowOfBulkEdits) {
+  nodes_ = {{"hot", 100'000'000}};
+  clients_.resize(100, {{1000, Priority::kMedium}});
+  run_clients(5s);
+  for (int index = 0; index < 30; ++index) submit_write(clients_.emplace_back(Client{kBulkEdit}));
+  EXPECT_EQ(std::count_if(clients_.begin() + 100, clients_.end(),
+                          [](const Client& client) { return client.admitted_count > 0; }),
+            1);
+}
+
+TEST_F(WritePacerTest, TogglesWaitForEarlierOnesAndForHistoryToExpire) {
+  nodes_ = {{"hot", 1'000'000}, {"cold", 0}};
+  clients_ = {{{.work = 1, .is_toggle = true}}, {{.work = 1}}};
+  run_clients(6s);
+  EXPECT_EQ(clients_[0].admitted_count, WritePacer::kMaxUnappliedToggleCount);
+  nodes_[1].work_per_s = 1'000'000;
+  nodes_[1].retained_row_change_count = ApplyBacklog::kMaxRetainedRowChangeCount;
+  run_clients(6s);
+  EXPECT_EQ(clients_[0].admitted_count, WritePacer::kMaxUnappliedToggleCount);
+  EXPECT_GT(clients_[0].refused_count, 0);
+  nodes_[1].retained_row_change_count = 0;
+  run_clients(2s);
+  EXPECT_GT(clients_[0].admitted_count, 60);
+  EXPECT_EQ(clients_[1].admitted_count, 14s / kStep);
+}
+
+TEST_F(WritePacerTest, OnlyARecentlyRelistedProductMakesAToggle) {
+  const auto is_toggle = [&](std::initializer_list<ProductId> product_ids, Clock::duration time) {
+    pb::Write write;
+    write.mutable_relist_products()->mutable_ids()->Assign(product_ids.begin(), product_ids.end());
+    return pacer_.estimate_cost(write, now_ + time).is_toggle;
+  };
+  EXPECT_FALSE(is_toggle({1, 1}, 0s));
+  EXPECT_FALSE(is_toggle({2}, 9s));
+  EXPECT_TRUE(is_toggle({3, 2}, 19s));
+  EXPECT_FALSE(is_toggle({1}, 29s));
+  EXPECT_FALSE(is_toggle({1}, 49s));
+}
+
+TEST_F(WritePacerTest, RemovalsAndRuleChangesOutrankUploadsAndRelistings) {
+  const auto estimate_cost = [&](const pb::Write& write) {
+    return pacer_.estimate_cost(write, now_);
+  };
+  EXPECT_EQ(estimate_cost(make_upload_write(1, 1)).priority, Priority::kLow);
+  EXPECT_EQ(estimate_cost(make_delete_write(1)).priority, Priority::kHigh);
   pb::Write write;
   for (const auto get_list :
        {&pb::Write::mutable_delete_images, &pb::Write::mutable_delete_products,
         &pb::Write::mutable_delete_merchants, &pb::Write::mutable_delist_products,
         &pb::Write::mutable_relist_products}) {
     (write.*get_list)()->mutable_ids()->Resize(1000, 1);
-    EXPECT_EQ(estimate_cost(write).lag_policy,
-              write.has_relist_products() ? LagPolicy::kRefuse : LagPolicy::kDelay);
+    EXPECT_EQ(estimate_cost(write).priority,
+              write.has_relist_products() ? Priority::kLow : Priority::kMedium);
   }
   auto& blocked_ids = *write.mutable_change_visibility()->add_changes()->mutable_block_buyers();
+  blocked_ids.Resize(499, 1);
+  EXPECT_EQ(estimate_cost(write).rule_priority, Priority::kHigh);
   blocked_ids.Resize(10'000, 1);
-  EXPECT_EQ(estimate_cost(write).lag_policy, LagPolicy::kDelay);
+  EXPECT_EQ(estimate_cost(write).rule_priority, Priority::kMedium);
   blocked_ids.Add(1);
-  EXPECT_EQ(estimate_cost(write).lag_policy, LagPolicy::kRefuse);
+  EXPECT_EQ(estimate_cost(write).rule_priority, Priority::kLow);
+  EXPECT_EQ(estimate_cost(write).priority, Priority::kMedium);
+  write.mutable_update_manifest();
+  EXPECT_EQ(estimate_cost(write).work, 0);
 }
 
 }  // namespace

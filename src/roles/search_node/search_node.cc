@@ -1,10 +1,14 @@
 #include "roles/search_node/search_node.h"
 
+#include "index/common/row_history.h"
+
 namespace kestrel::search_node {
 namespace {
 
 constexpr auto kMaxReadyLag = std::chrono::seconds(5);
 constexpr LogPosition kPositionsPerReport = 1000;
+// The log leader admits only this many repeated relistings ahead of a report.
+constexpr std::size_t kRelistingsPerReport = 4;
 constexpr auto kMinReportInterval = std::chrono::milliseconds(50);
 // Searches scan unlinked rows, and scanning this many costs less than waking a thread for each.
 constexpr std::size_t kRowsPerLinkTask = 32;
@@ -30,6 +34,7 @@ void SearchNode::bootstrap(const log_client::LogState& state) {
 }
 
 void SearchNode::apply_record(const pb::Record& record, const log_client::LogState& state) {
+  if (record.write().has_relist_products()) ++unreported_relisting_count_;
   const bool is_batch_full = table_.add_record(record, state);
   if (is_batch_full || state.manifest != manifest_) apply_pending_batch();
   if (state.manifest == manifest_) return;
@@ -48,9 +53,11 @@ void SearchNode::apply_pending_batch() {
   table_.apply_pending_batch();
   const ServingState state = table_.get_state();
   scheduler_.resume_reads(state.applied_position);
-  if (state.applied_position >= reported_position_ + kPositionsPerReport &&
+  if ((state.applied_position >= reported_position_ + kPositionsPerReport ||
+       unreported_relisting_count_ >= kRelistingsPerReport) &&
       Clock::now() >= reported_at_ + kMinReportInterval) {
     reported_position_ = state.applied_position;
+    unreported_relisting_count_ = 0;
     reported_at_ = Clock::now();
     options_.request_heartbeat();
   }
@@ -81,6 +88,7 @@ void SearchNode::fill_status(pb::NodeStatus& status) const {
   status.set_is_ready(status.is_ready() && Clock::now() < readiness_deadline_.load());
   const ServingState state = table_.get_state();
   status.set_applied_position(state.applied_position);
+  (*status.mutable_metrics())["retained_row_changes"] = index::count_retained_row_changes();
   double& unlinked_row_count = (*status.mutable_metrics())["unlinked_rows"];
   for (const auto& [segment_id, segment] : *state.segments) {
     unlinked_row_count += segment->get_unlinked_row_count();

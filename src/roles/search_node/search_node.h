@@ -35,6 +35,7 @@ class SearchNode {
   std::atomic<Deadline> readiness_deadline_ = Deadline::min();
   // When the node last requested a heartbeat for applied records.
   LogPosition reported_position_ = 0;
+  std::size_t unreported_relisting_count_ = 0;
   Clock::time_point reported_at_;
   SegmentTable table_;
   WorkerPool link_pool_;
