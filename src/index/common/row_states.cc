@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "base/status.h"
 #include "index/common/row_history.h"
@@ -11,6 +12,8 @@
 namespace kestrel::index {
 namespace {
 
+// A read of an earlier position searches every later bulk mask, so they must be few.
+constexpr std::size_t kMinBulkMaskRowCount = 1024;
 // Writers of different indexes rarely touch the shared counter.
 constexpr std::size_t kChangesPerBlock = 256;
 std::atomic<std::uint64_t> retained_block_count = 0;
@@ -60,6 +63,22 @@ void RowStates::mask_row(std::uint32_t row_index, LogPosition position) {
   change_flags(row_index, (load_flags(row_index) & kDelisted) | kMasked, position);
 }
 
+void RowStates::mask_rows(std::vector<std::uint32_t> row_indexes, LogPosition position) {
+  std::erase_if(row_indexes, [&](std::uint32_t row) { return (load_flags(row) & kMasked) != 0; });
+  if (row_indexes.size() < kMinBulkMaskRowCount) {
+    for (const std::uint32_t row_index : row_indexes) mask_row(row_index, position);
+    return;
+  }
+  boost::sort::pdqsort_branchless(row_indexes.begin(), row_indexes.end());
+  const std::lock_guard lock(mutex_);
+  masked_count_ += row_indexes.size();
+  last_change_position_ = std::max(last_change_position_.load(), position);
+  for (const std::uint32_t row_index : row_indexes) {
+    store_flags(row_index, load_flags(row_index) | kMasked | kInBulkMask);
+  }
+  bulk_masks_.push_back({position, std::move(row_indexes)});
+}
+
 void RowStates::set_delisted(std::uint32_t row_index, bool is_delisted, LogPosition position) {
   change_flags(row_index, is_delisted ? kDelisted : 0, position);
 }
@@ -103,6 +122,13 @@ void RowStates::expire_history(LogPosition position) {
     changes_.pop_front();
     ++first_sequence_;
   }
+  while (!bulk_masks_.empty() && bulk_masks_.front().position <= position) {
+    for (const std::uint32_t row_index : bulk_masks_.front().row_indexes) {
+      store_flags(row_index, load_flags(row_index) & ~kInBulkMask);
+    }
+    const std::lock_guard lock(mutex_);
+    bulk_masks_.pop_front();
+  }
   if (last_sequence_by_row_.capacity() > 8 * last_sequence_by_row_.size() + 1024) {
     const std::lock_guard lock(mutex_);
     last_sequence_by_row_.rehash(0);
@@ -113,6 +139,11 @@ unsigned RowStates::find_historical_flags(std::uint32_t row_index,
                                           LogPosition read_position) const {
   const std::lock_guard lock(mutex_);
   unsigned flags = load_flags(row_index);
+  for (auto mask = bulk_masks_.rbegin();
+       (flags & kInBulkMask) != 0 && mask != bulk_masks_.rend() && mask->position > read_position;
+       ++mask) {
+    if (std::ranges::binary_search(mask->row_indexes, row_index)) flags &= ~(kMasked | kInBulkMask);
+  }
   const auto entry = last_sequence_by_row_.find(row_index);
   if (entry == last_sequence_by_row_.end()) return flags;
   for (std::uint64_t sequence = entry->second; sequence >= first_sequence_;) {
@@ -131,9 +162,14 @@ std::uint64_t RowStates::count_later_masks(std::uint32_t begin, std::uint32_t en
     const Change& change = changes_[index];
     if (change.position <= read_position) break;
     // A mask is always the last change of its row.
-    const bool is_mask = (load_flags(change.row_index) & kMasked) != 0 &&
+    const bool is_mask = (load_flags(change.row_index) & (kMasked | kInBulkMask)) == kMasked &&
                          last_sequence_by_row_.at(change.row_index) == first_sequence_ + index;
     if (is_mask && change.row_index >= begin && change.row_index < end) ++count;
+  }
+  for (auto mask = bulk_masks_.rbegin();
+       mask != bulk_masks_.rend() && mask->position > read_position; ++mask) {
+    count += std::ranges::lower_bound(mask->row_indexes, end) -
+             std::ranges::lower_bound(mask->row_indexes, begin);
   }
   return count;
 }
@@ -161,7 +197,11 @@ std::uint64_t RowStates::count_masked(std::uint32_t begin, std::uint32_t end,
 
 std::uint64_t RowStates::get_memory_bytes(std::uint32_t row_count) const {
   const std::lock_guard lock(mutex_);
-  return std::uint64_t{row_count} * kBitsPerRow / 8 + changes_.size() * sizeof(Change) +
+  std::uint64_t bulk_mask_bytes = 0;
+  for (const BulkMask& mask : bulk_masks_)
+    bulk_mask_bytes += mask.row_indexes.size() * sizeof(std::uint32_t);
+  return std::uint64_t{row_count} * kBitsPerRow / 8 + bulk_mask_bytes +
+         changes_.size() * sizeof(Change) +
          last_sequence_by_row_.capacity() * sizeof(decltype(last_sequence_by_row_)::value_type);
 }
 

@@ -1,7 +1,8 @@
 // The masked and delisted flags of one index's rows, readable at any recent log position.
 //
-// A row takes 4 bits: its current flags, and whether the history holds a change to it. A reader
-// locks the history only for such a row, and only if some change follows its read position.
+// A row takes 4 bits: its current flags, and whether the history holds a single change or a bulk
+// mask of it. A reader locks the history only for such a row, and only if some change follows its
+// read position.
 //
 // One writer at a time calls the non-const methods, in record order; positions may be unordered
 // within a record. Any number of threads call the const methods meanwhile, with a read_position
@@ -16,6 +17,7 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/types.h"
 
@@ -45,6 +47,9 @@ class RowStates {
   // The next two methods have no effect if the row is masked or already has the flag value.
   void mask_row(std::uint32_t row_index, LogPosition position);
   void set_delisted(std::uint32_t row_index, bool is_delisted, LogPosition position);
+  // Equals mask_row for each of the distinct `row_indexes`. For many rows it takes a tenth of the
+  // time and memory. Requires that `position` follows every earlier change.
+  void mask_rows(std::vector<std::uint32_t> row_indexes, LogPosition position);
   // Frees the history that only reads before `position` need.
   void expire_history(LogPosition position);
 
@@ -80,6 +85,7 @@ class RowStates {
   static constexpr unsigned kMasked = 1;
   static constexpr unsigned kDelisted = 2;
   static constexpr unsigned kHasHistory = 4;
+  static constexpr unsigned kInBulkMask = 8;
   static constexpr unsigned kRowMask = 15;
   static constexpr unsigned kBitsPerRow = 4;
   static constexpr unsigned kRowsPerWord = 16;
@@ -92,6 +98,11 @@ class RowStates {
     unsigned previous_flags;
   };
 
+  struct BulkMask {
+    LogPosition position;
+    std::vector<std::uint32_t> row_indexes;  // Ascending.
+  };
+
   static unsigned get_shift(std::uint32_t row_index) {
     return row_index % kRowsPerWord * kBitsPerRow;
   }
@@ -102,7 +113,7 @@ class RowStates {
   }
   unsigned get_flags(std::uint32_t row_index, LogPosition read_position) const {
     const unsigned flags = load_flags(row_index);
-    if ((flags & kHasHistory) == 0 ||
+    if ((flags & (kHasHistory | kInBulkMask)) == 0 ||
         last_change_position_.load(std::memory_order_relaxed) <= read_position) [[likely]] {
       return flags;
     }
@@ -125,6 +136,7 @@ class RowStates {
   std::deque<Change> changes_;
   std::uint64_t first_sequence_ = 1;  // The sequence number of changes_.front().
   absl::flat_hash_map<std::uint32_t, std::uint64_t> last_sequence_by_row_;
+  std::deque<BulkMask> bulk_masks_;
   std::uint64_t masked_count_ = 0;
 };
 

@@ -82,6 +82,42 @@ TEST(RowStatesTest, MatchesSnapshotsUnderRandomChangesAndExpiry) {
   }
 }
 
+TEST(RowStatesTest, BulkMaskEqualsSingleMasksInLessMemory) {
+  constexpr std::uint32_t kRowCount = 30'000;
+  constexpr LogPosition kHistoryLength = 7;
+  std::mt19937 random(1);
+  RowStates actual(kRowCount), expected(kRowCount);
+  for (LogPosition position = 1; position < 30; ++position) {
+    std::vector<std::uint32_t> row_indexes;
+    for (std::uint32_t row = kRowCount; row-- > 0;) {
+      if (random() % (position % 4 == 0 ? 100 : 5) == 0) row_indexes.push_back(row);
+    }
+    const bool is_mask = position % 2 == 0;
+    const std::uint64_t memory_bytes = actual.get_memory_bytes(kRowCount);
+    if (is_mask) actual.mask_rows(row_indexes, position);
+    if (position % 4 == 2) {
+      EXPECT_LE(actual.get_memory_bytes(kRowCount) - memory_bytes, 4 * row_indexes.size());
+    }
+    for (const std::uint32_t row : row_indexes) {
+      if (is_mask) expected.mask_row(row, position);
+      for (RowStates* states : {&actual, &expected}) {
+        if (!is_mask) states->set_delisted(row, position % 4 == 1, position);
+      }
+    }
+    const LogPosition oldest_position = position - std::min(position, kHistoryLength);
+    actual.expire_history(oldest_position);
+    for (auto read_position = oldest_position; read_position <= position; ++read_position) {
+      ASSERT_EQ(actual.encode_flags(kRowCount, read_position),
+                expected.encode_flags(kRowCount, read_position));
+      ASSERT_EQ(actual.count_masked(read_position), expected.count_masked(read_position));
+      ASSERT_EQ(actual.count_masked(77, 9000, read_position),
+                expected.count_masked(77, 9000, read_position));
+    }
+  }
+  actual.expire_history(30);
+  EXPECT_LT(actual.get_memory_bytes(kRowCount), kRowCount);
+}
+
 TEST(RowStatesTest, ConcurrentReaderNeverSeesLaterChange) {
   constexpr LogPosition kLastPosition = 200'000;
   RowStates states(1);

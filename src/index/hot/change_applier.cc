@@ -31,12 +31,13 @@ void ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
   const std::uint32_t first_row = previous == changed_row_ends_.end() ? 0 : previous->second;
   std::uint32_t changed_row_end = data_.rows.size();
   std::size_t row_count = 0;
+  std::vector<std::uint32_t> masked_rows;
   const auto change_row = [&](std::uint32_t row_index) {
     ++row_count;
     if (is_listing_change) {
       data_.states.set_delisted(row_index, is_delisting, position);
     } else if (data_.rows.read_field(row_index, kPosition) < position) {
-      data_.states.mask_row(row_index, position);
+      masked_rows.push_back(row_index);
     } else {
       changed_row_end = std::min(changed_row_end, row_index);
     }
@@ -46,6 +47,7 @@ void ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
   } else if (const auto merchant_index = data_.merchants.find_list(id)) {
     data_.visit_merchant_rows(*merchant_index, first_row, change_row);
   }
+  data_.states.mask_rows(std::move(masked_rows), position);
   if (is_listing_change) {
     const auto opposite = is_delisting ? RowChange::kRelistProduct : RowChange::kDelistProduct;
     changed_row_ends_.erase(std::pair(opposite, id));
