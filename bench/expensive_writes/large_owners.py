@@ -21,7 +21,9 @@ UPLOAD_TIMES = {"cold": "2020-01-01T00:00:00Z", "hot": time.strftime("%FT00:00:0
 PHOTO_COUNT = 5000
 
 
-def import_rows(cluster: Cluster, directory: Path, row_count: int, product_row_count: int) -> None:
+def import_rows(
+    cluster: Cluster, directory: Path, row_count: int, product_row_count: int, *options: str
+) -> None:
     """Rows repeat PHOTO_COUNT vectors, which shortens the builds."""
     photos = np.random.default_rng(1).standard_normal((PHOTO_COUNT, 64), dtype=np.float32)
     np.save(directory / "rows.npy", photos[np.arange(2 * row_count) % PHOTO_COUNT])
@@ -32,7 +34,7 @@ def import_rows(cluster: Cluster, directory: Path, row_count: int, product_row_c
             product_id = owner_id if index < product_row_count else image_id // 6
             output.write(f"{image_id},{product_id},{owner_id},{UPLOAD_TIMES[tier]}\n")
     files = [f"--vectors={directory}/rows.npy", f"--csv={directory}/rows.csv"]
-    cluster.run_cli("import", *files, "--merchant-mode=public", timeout_s=1200)
+    cluster.run_cli("import", *files, *options, "--merchant-mode=public", timeout_s=1200)
 
 
 def list_bursts(tier: str) -> Iterable[tuple[str, list[Request]]]:

@@ -74,6 +74,11 @@ def make_delistings(scale: int) -> Iterator[Request]:
         yield encode_request("/v1/products/delist", product_ids=list(range(first, first + 1000)))
 
 
+def make_image_deletes(scale: int) -> Iterator[Request]:
+    for first in range(0, 200_000 * scale, 1000):
+        yield encode_request("/v1/images/delete", image_ids=list(range(first, first + 1000)))
+
+
 def make_large_product_writes(scale: int) -> Iterator[Request]:
     yield from make_uploads(10 * scale, lambda number: (2**32 + number, LARGE_PRODUCT_ID))
     for action in ["delist", "relist"] * 20 + ["delete"]:
@@ -102,6 +107,7 @@ BURSTS: dict[str, Callable[[int], Iterable[Request]]] = {
     ),
     "single_blocks_on_a_long_list": make_single_blocks,
     "delistings": make_delistings,
+    "image_deletes": make_image_deletes,
     "large_product": make_large_product_writes,
     "merchant_deletes": make_merchant_deletes,
 }
@@ -142,10 +148,10 @@ class Observer:
                 pool.submit(self._send_write, each, deadline_s) for each in prepared_requests
             ]
             while not futures[-1].done() or not all(future.done() for future in futures):
-                self._remove_image(report)
+                self.remove_image(report)
         report.duration_s = time.monotonic() - start_s
         report.write_statuses.update(itertools.chain(*(future.result() for future in futures)))
-        self._remove_image(report)
+        self.remove_image(report)
         return report
 
     def _send_write(self, request: Request, deadline_s: float) -> list[int]:
@@ -158,7 +164,7 @@ class Observer:
             time.sleep(int(response.headers["Retry-After"]))
         return statuses
 
-    def _remove_image(self, report: BurstReport) -> None:
+    def remove_image(self, report: BurstReport) -> None:
         gateway, image = self._cluster.gateways[-1], make_image(next(self._image_ids))
         query = {"vector": image["vector"], "buyer": {"id": 7, "region": "DE"}}
 
