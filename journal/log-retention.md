@@ -111,6 +111,18 @@ The seeds of the first, second and last rows pass when replayed at that commit w
 third fix changes the schedule, so those replays only confirmed the unsynced bytes. Each of the three
 bugs has a scripted test and a mutant, because chance finds them once in tens of thousands of seeds.
 
+Nine more `cluster` seeds of that commit had the second cause. At commit 87a237d, 100,000 `log` seeds
+left one failure, 38697: during a promotion, only two of five voters knew the damaged replica, and
+both waited for it. It now also discards its log for one peer that is as up to date, which loses
+nothing.
+
+**Not fixed: `cluster` seed 90444 applies a retried upload twice.** One of three clocks is 347 days
+behind when the log is created, and the leader has not heard the third. The first entries get that
+time. Log time then jumps, and their idempotency keys expire within a second. A standstill of over
+24 hours ends the same way. Expiry is part of the state machine, whose outcomes cannot change in a
+rolling upgrade. The leader could refuse keyed writes until a majority's clocks agree, but then one
+dead replica and one wrong clock would stop uploads. The check was left as it is.
+
 Repeating the threaded tests under load found one more thing, in 1 of 55 runs. A lagging follower
 wrote a whole batch into one segment, which it then could not trim where its peers had. Segments now
 end at the same entries however those are batched.

@@ -43,6 +43,12 @@ struct Scenario {
     log.start_replica(index);
   }
 
+  void restart_without_snapshot(int index) {
+    DiskImage image = log.get_machine(index).disk.copy_image();
+    std::erase_if(image, [](const auto& file) { return file.first.ends_with(".snapshot"); });
+    restart_with_disk(index, image);
+  }
+
   Scheduler scheduler;
   SimulatedLog log;
   int a = 0, b = 0, c = 0, d = 0, e = 0;
@@ -195,12 +201,35 @@ TEST(LogScenarioTest, OneOfTwoVotersRecoversFromLosingTheSnapshotOfATrimmedLog) 
   test.scheduler.run_for(2000);
   ASSERT_GT(test.log.get_consensus(test.b).get_log().get_first_index(), 5);
 
-  DiskImage image = test.log.get_machine(test.b).disk.copy_image();
-  std::erase_if(image, [](const auto& file) { return file.first.ends_with(".snapshot"); });
-  test.log.crash_replica(test.a);
-  test.log.start_replica(test.a);
-  test.restart_with_disk(test.b, image);
+  // An uncommitted entry makes the damaged log the more up-to-date one.
+  test.log.crash_replica(test.b);
+  test.log.propose_command(test.a, "uncommitted", [](const auto&) {});
+  test.scheduler.run_for(100);
+  test.restart_without_snapshot(test.a);
+  test.log.start_replica(test.b);
   EXPECT_TRUE(test.commit_command(10'000));
+}
+
+// In a membership change, the peers that wait for a replica may be the only ones that it hears.
+TEST(LogScenarioTest, UnrepairableLogIsDiscardedOnlyForAPeerThatIsAsUpToDate) {
+  for (const bool is_peer_lagging : {false, true}) {
+    LogOptions options;
+    options.replica.segment_bytes = 1;
+    options.replica.snapshot_interval_entries = 5;
+    Scenario test(3, 1, options);
+    for (int count = 0; count < 100; ++count) ASSERT_TRUE(test.commit_command());
+    for (const int index : {test.a, test.b, test.c}) test.get_driver(index).trim_prefix(10);
+    test.scheduler.run_for(2000);
+    test.log.crash_replica(test.c);
+    ASSERT_TRUE(!is_peer_lagging || test.commit_command());
+    test.log.crash_replica(test.a);
+    // The leader's last messages arrive before the restart.
+    test.scheduler.run_for(100);
+    test.restart_without_snapshot(test.b);
+    test.log.start_replica(test.c);
+    test.scheduler.run_for(5000);
+    EXPECT_EQ(test.log.find_consensus(test.b) == nullptr, is_peer_lagging);
+  }
 }
 
 TEST(LogScenarioTest, FiveReplicasReadmitEmptyOneWhileAnotherIsDead) {

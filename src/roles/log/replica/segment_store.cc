@@ -79,8 +79,8 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
     RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
     return std::nullopt;
   }
-  if (scan.gap) return scan.gap;
-  if (precedes_snapshot) return LogGap{scan.end.index, snapshot_entry};
+  if (scan.gap) return LogGap{scan.gap->first_index, scan.gap->next_known_entry, scan.last_entry};
+  if (precedes_snapshot) return LogGap{scan.end.index, snapshot_entry, scan.last_entry};
   RETURN_IF_ERROR(rewrite_segment(scan.end));
   RETURN_IF_ERROR(set_end(scan.end));
   return std::nullopt;
@@ -122,6 +122,7 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     if (id.index > scan.snapshot_entry.index && !scan.gap && !scan.contradicts_snapshot) {
       raft::extend_summary(scan.summary, entry);
     }
+    scan.last_entry = std::max(scan.last_entry, id);
     scan.end = {id.index + 1, segment, reader.get_offset()};
     if (scan.gap && scan.gap->first_index == id.index) continue;
     const std::lock_guard lock(mutex_);

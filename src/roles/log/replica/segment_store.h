@@ -20,6 +20,8 @@ struct LogGap {
   raft::Index first_index = 0;
   // A log that holds this entry also holds the missing ones.
   raft::EntryId next_known_entry;
+  // The most up-to-date one of the snapshot's entry and the readable entries.
+  raft::EntryId last_known_entry;
 };
 
 class SegmentStore {
@@ -80,6 +82,7 @@ class SegmentStore {
     std::optional<LogGap> gap;
     // True after a crash between installing a snapshot and removing the log that it replaces.
     bool contradicts_snapshot = false;
+    raft::EntryId last_entry = snapshot_entry;
   };
 
   Result<bool> ends_with_entry(raft::Index segment, raft::Index index) const;

@@ -21,8 +21,10 @@ void StartupRepair::run_job(bool is_forced, std::function<void(LoadedState)> don
   const bool may_give_up = forced_failure_count_ >= kForcedAttemptCount;
   // Discarding the entries after a gap is a rollback of this disk. Recovery tolerates that only if
   // the peers hold every committed entry. Half of the voters include one of every majority.
-  const bool may_discard =
-      may_give_up || !leader_name_.empty() || 2 * intact_peers_.size() >= voter_count_;
+  // A peer whose log is as up to date also holds each entry that this replica helped to commit.
+  const bool is_superseded = loaded_->gap && peer_entry_ >= loaded_->gap->last_known_entry;
+  const bool may_discard = is_superseded || may_give_up || !leader_name_.empty() ||
+                           2 * intact_peers_.size() >= voter_count_;
   const raft::Index first_index =
       std::max(loaded_->first_required_index, context_.peers.get_max_first_index());
   context_.jobs.run_job(
@@ -47,6 +49,7 @@ void StartupRepair::observe_request(const wire::DeliverRequest& request) {
     voter_count_ = std::min<std::size_t>(voter_count_, request.voter_count());
   const raft::wire::Message& message = request.message();
   intact_peers_.insert(message.sender());
+  peer_entry_ = std::max(peer_entry_, raft::get_entry_id(message.poll_request().last_entry()));
   if (message.has_append_request()) leader_name_ = message.sender();
 }
 

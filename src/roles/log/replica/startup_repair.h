@@ -32,6 +32,8 @@ class StartupRepair {
   std::set<std::string> intact_peers_;
   // The lowest count here or on a peer: the local configuration may be lost with the entries.
   std::size_t voter_count_ = SIZE_MAX;
+  // The last entry of the most up-to-date one of those logs.
+  raft::EntryId peer_entry_;
   std::string leader_name_;
   int forced_failure_count_ = 0;
   Job job_;
