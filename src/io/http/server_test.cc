@@ -126,9 +126,10 @@ TEST_F(HttpServerTest, LargeBodiesShareABudgetThatSmallOnesAndOtherClassesDoNotN
 TEST_F(HttpServerTest, ConnectionOverTheLimitGets429) {
   options.limits.max_connections = 1;
   tcp::socket first = open_connection();
+  EXPECT_THAT(request_continue(first, 1), StartsWith("HTTP/1.1 100"));  // It holds the slot.
   EXPECT_THAT(exchange_text(open_connection(), make_headers(0)),
               AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("Retry-After: 1")));
-  EXPECT_THAT(exchange_text(first, make_headers(0)), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(exchange_text(first, "a"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, SlowClientsAreDisconnected) {
