@@ -58,6 +58,10 @@ def test_replacement_gateway_serves_the_catalog(start_cluster):
     cluster = start_cluster(cluster_type=ServedCluster)
     fill_tiers(cluster, IMAGES[:100], IMAGES[100:200])
     join_node(cluster, "new-gateway", "gateway", "replace", "gateway-1", "new-gateway")
+    removed_gateway = cluster.gateways[1]
+    wait_until(lambda: not removed_gateway.is_ready(), "revocation of the old gateway")
+    for path, body in (("/v1/images/delete", {"image_ids": [0]}), ("/v1/admin/rebuild", {})):
+        assert removed_gateway.send_request("POST", path, body).error == (503, "log_unavailable")
     remove_process(cluster, "gateway-1")
     assert_found(cluster.gateways[-1], IMAGES[:200:10])
 

@@ -17,11 +17,11 @@ constexpr std::size_t kKeyByteCount = 32;
 using ManifestEditor = std::function<Status(pb::Manifest& manifest, LogPosition commit_position)>;
 
 void send_admin_error(const Call& call, const Status& error) {
+  if (is_revoked_key_error(error))
+    return call.send_response(make_unauthenticated_response(get_message(error)));
   switch (error.code()) {
     case StatusCode::kInvalidArgument:
       return call.send_error(400, "invalid_argument", get_message(error));
-    case StatusCode::kUnauthenticated:
-      return call.send_response(make_unauthenticated_response(get_message(error)));
     case StatusCode::kNotFound:
       return call.send_error(404, "not_found", get_message(error));
     case StatusCode::kAlreadyExists:

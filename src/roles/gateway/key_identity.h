@@ -10,12 +10,21 @@ namespace kestrel::gateway {
 
 inline ClientId get_client_id(const pb::ApiKey& key) { return compute_checksum(key.sha256()); }
 
-// Returns kUnauthenticated unless `manifest` holds the key.
+inline Status make_revoked_key_error() {
+  return absl::UnauthenticatedError("the key was revoked while the request was in progress");
+}
+
+// The code alone does not tell: the log uses it too, for a gateway whose certificate is revoked.
+inline bool is_revoked_key_error(const Status& status) {
+  return status == make_revoked_key_error();
+}
+
+// Returns make_revoked_key_error() unless `manifest` holds the key.
 inline Status check_key_exists(const pb::Manifest& manifest, ClientId client_id) {
   for (const pb::ApiKey& key : manifest.api_keys()) {
     if (get_client_id(key) == client_id) return {};
   }
-  return absl::UnauthenticatedError("the key was revoked while the request was in progress");
+  return make_revoked_key_error();
 }
 
 }  // namespace kestrel::gateway

@@ -30,7 +30,7 @@ void send_rejection(const Call& call, const pb::AppendResponse& response) {
 
 void send_append_result(const Call& call, std::size_t image_count,
                         const Result<pb::AppendResponse>& response) {
-  if (absl::IsUnauthenticated(response.status()))
+  if (is_revoked_key_error(response.status()))
     return call.send_response(make_unauthenticated_response(get_message(response.status())));
   if (!response.ok()) {
     return call.send_error(
