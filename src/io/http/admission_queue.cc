@@ -17,6 +17,8 @@ constexpr auto kTickInterval = 1ms;
 // sheds nothing.
 constexpr std::uint64_t kMinWaitedRoundCount = 16;
 constexpr auto kRefusalInterval = 250us;
+// Applies while requests wait only for this loop's CPU time.
+constexpr auto kSaturatedRefusalInterval = 600us;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
 // A client may always have this many control requests in progress, so that its delisting need not
@@ -95,7 +97,7 @@ void AdmissionQueue::run_round() {
     expire_requests(request_class, Clock::now());
     has_startable_request |= start_requests(request_class);
   }
-  send_refusals(Clock::now());
+  send_refusals(has_startable_request ? kSaturatedRefusalInterval : kRefusalInterval, Clock::now());
   is_round_scheduled_ = false;
   if (has_startable_request) return schedule_round();
   if (!has_waiting_request() || std::exchange(is_tick_scheduled_, true)) return;
@@ -131,12 +133,12 @@ void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_poi
   });
 }
 
-void AdmissionQueue::send_refusals(Clock::time_point now) {
+void AdmissionQueue::send_refusals(Clock::duration interval, Clock::time_point now) {
   next_refusal_at_ = std::max(next_refusal_at_, now - kMaxRefusalBurst);
   for (; !refusals_.empty() && next_refusal_at_ <= now; refusals_.pop_front()) {
     if (!refusals_.front()->is_waiting()) continue;
     refusals_.front()->shed_request();
-    next_refusal_at_ += kRefusalInterval;
+    next_refusal_at_ += interval;
   }
 }
 

@@ -48,7 +48,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // Returns true if the time slice ended before the class ran out of startable requests.
   bool start_requests(RequestClass request_class);
   void expire_requests(RequestClass request_class, Clock::time_point now);
-  void send_refusals(Clock::time_point now);
+  void send_refusals(Clock::duration interval, Clock::time_point now);
   bool has_waiting_request() const;
 
   rpc::EventLoop& loop_;
