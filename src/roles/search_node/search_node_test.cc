@@ -165,6 +165,18 @@ TEST_P(BothTiersTest, OutcomeIsPerTarget) {
               ElementsAre(pb::TARGET_OUTCOME_COMPLETE, pb::TARGET_OUTCOME_NOT_HELD));
 }
 
+TEST_P(BothTiersTest, SearchBeyondItsAllowanceCompletesOnAnIdleNode) {
+  start_node();
+  pb::ReadRequest request = make_search(1, state.position);
+  request.mutable_search()->set_limit(1000);
+  const auto expected = submit_read(request).get();
+  request.set_work_allowance(0);
+  const auto response = submit_read(request).get();
+  EXPECT_THAT(response->outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
+  EXPECT_EQ(response->images_size(), expected->images_size());
+  EXPECT_EQ(get_status().metrics().at("reads_over_allowance_total"), 1);
+}
+
 TEST_P(BothTiersTest, MalformedSearchIsRejected) {
   start_node();
   const auto response = submit_read(make_request("search { vector: 'x' limit: 1 }", 0)).get();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/fair_queue.h"
 
@@ -22,8 +23,8 @@ class BudgetEstimator {
     // While several keys search, none contributes two samples in a row, so that a key cannot raise
     // the budget with a flood of expensive searches.
     if (client_id != last_client_id_) {
+      if (last_client_id_) shared_until_ = now + kSharingDuration;
       last_client_id_ = client_id;
-      shared_until_ = now + kSharingDuration;
     } else if (now < shared_until_) {
       return;
     }
@@ -38,7 +39,7 @@ class BudgetEstimator {
   static constexpr std::chrono::seconds kSharingDuration{2};
 
   double budget_ = kInitialBudget;
-  ClientId last_client_id_ = 0;
+  std::optional<ClientId> last_client_id_;
   Deadline shared_until_;
 };
 

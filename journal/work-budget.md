@@ -1,0 +1,51 @@
+# The work budget of a search
+
+Measurements are single runs on 4 cores of a 32-vCPU virtual machine at load average 80 to 160, with
+the version 1 indexes. They show large effects only.
+
+## Problem
+
+A random vector costs 10 to 1,000 times an ordinary search. Release 0.1.0 guessed from the request's
+fields whether a search was expensive, and capped the cold scan at a constant while still claiming
+full coverage. One key with 64 connections could make the cold tier missing for everyone.
+
+## Design
+
+An index charges work to `index::WorkBudget`, and the node decides in the checkpoint. The budget only
+sets a priority: work beyond it goes on while a thread is idle. A budget that is too low therefore
+costs nothing on a cluster with spare capacity, which is what lets it be approximate.
+
+| Question | Options | Choice |
+|---|---|---|
+| How large? | A constant fits one data set. A median rises once expensive searches are the majority. Calibrating on stored vectors needs a protocol of its own | 8 times the 20th percentile of recent searches, with keys sampled alternately. It holds until 80% of the samples are expensive, and then they are the ordinary case |
+| How does a search yield? | Restarting wastes the allowance. Fibers break the indexes' thread-local buffers. `SCHED_IDLE` cannot be undone without a privilege | It blocks on its own thread, and another takes its foreground slot. It restarts only if it ran inline, or its key has too many threads |
+| In what order? | Least attained service needs no budget, but under a uniform overload every search is half done at its deadline | Least-served key first; within a key, by powers of 4 of the work done, then by age |
+| Split among nodes? | Evenly gives the nearest partition's node too little | That node gets half; a later round gets what is left |
+
+## What failed
+
+`expensive_searches_starve_cold_tier.py` reports the share of ordinary searches that are partial. It
+passes at 0.1 or less.
+
+| Version | Share |
+|---|---|
+| Budget, with one concurrency limit per tier at the gateway | 0.17 |
+| Also an expiry of its slots after 100 ms, checked only when the read had another event | 0.21 |
+| Limits per key, slots that expire on time, an extra node thread for a key that has none, factor 8 instead of 16 | 0.00 |
+
+The first version's own overload control was the leak: the expensive key caused the queueing, the
+shared limit shrank, and that key's searches held the few slots for seconds. The last row's four
+changes were not measured separately. In simulation (`LongSearchesDoNotHoldTheLimitedSlots`), 0 of 100
+ordinary searches complete without the expiry.
+
+The budget's floor was first 2M units, meant as 2 ms. Under contention the indexes took 5 to 8 times
+their charged units, so a 10 ms search stayed under the floor and counted as ordinary. With one key for
+both, 324 of 1,471 ordinary hot searches per second completed. The floor is now 250,000 units, so the
+ratio to ordinary searches decides and the calibration matters little.
+
+## Limits
+
+- Idle means idle threads of this node. Two nodes that share a core do not see each other's load.
+- Each expensive search still uses its allowance in the foreground, so a key's own flood slows that
+  key's ordinary searches.
+- A hedge duplicates an expensive search until one replica answers and the other is cancelled.

@@ -1,0 +1,50 @@
+"""A search beyond its work budget completes on idle capacity, or returns the hits found so far."""
+
+import itertools
+import json
+
+import pytest
+
+from tests.harness.images import make_vector
+from tests.harness.polling import wait_until
+from tests.harness.processes import KESTREL_BINARY, run_command
+from tests.integration.scenarios import get_range_statuses
+
+IMAGE_COUNT = 200_000
+
+
+@pytest.fixture(scope="module")
+def stored_vectors():
+    lines = run_command(KESTREL_BINARY, "embed", *range(0, IMAGE_COUNT, 500)).splitlines()
+    return [json.loads(line)["vector"] for line in lines]
+
+
+@pytest.fixture(scope="module")
+def gateway(module_cluster, stored_vectors):
+    """Half of the images are in each tier, and the budgets have adapted to cheap searches."""
+    module_cluster.run_cli("import", f"--synthetic=0:{IMAGE_COUNT}", "--span-days=300")
+    for vector in stored_vectors:
+        module_cluster.gateway.search_until_complete(vector, limit=1)
+    return module_cluster.gateway
+
+
+def test_expensive_search_completes_on_an_idle_cluster(gateway):
+    for seed in range(10):
+        answer = gateway.search_vector(make_vector(seed), limit=100, timeout_ms=10_000)
+        assert answer["coverage"]["full"]
+        assert len(answer["hits"]) == 100
+
+
+def test_search_that_is_cut_short_is_partial_and_keeps_its_hits(gateway, stored_vectors):
+    timeouts_ms = itertools.cycle(range(1, 20))
+
+    def find_cut_short_answer():
+        gateway.search_until_complete(stored_vectors[0], limit=1)  # Keeps the budget low.
+        answer = gateway.search_vector(make_vector(1), limit=100, timeout_ms=next(timeouts_ms))
+        is_cut_short = answer["coverage"]["ranges"][0].get("reason") == "work_limit"
+        has_cold_hit = any(hit["tier"] == "cold" for hit in answer["hits"])
+        return answer if is_cut_short and has_cold_hit else None
+
+    answer = wait_until(find_cut_short_answer, "cold hits with work_limit", interval_s=0.005)
+    assert answer["partial"]
+    assert get_range_statuses(answer)[0] == ("cold", "partial")
