@@ -262,6 +262,7 @@ components:
         - {$ref: "#/components/schemas/Decimal"}
         - {type: integer, minimum: 0, maximum: 18446744073709551615}
     WriteIds: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
+    CategoryId: {type: integer, minimum: 0, maximum: 65535}
     FilterIds: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
     BuyerIds: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Region: {type: string, minLength: 1, maxLength: 32, pattern: "^[!-~]([ -~]*[!-~])?$"}
@@ -304,6 +305,8 @@ components:
           $ref: "#/components/schemas/Score"
           description: Required if `tiers` is `auto`.
         merchant_ids: {$ref: "#/components/schemas/FilterIds"}
+        category_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/CategoryId"}}
+        max_per_merchant: {type: integer, minimum: 1, maximum: 100}
         exclude_product_ids: {$ref: "#/components/schemas/FilterIds"}
         uploaded_after: {$ref: "#/components/schemas/Time"}
         uploaded_before: {$ref: "#/components/schemas/Time"}
@@ -323,11 +326,12 @@ components:
     Hit:
       type: object
       additionalProperties: false
-      required: [image_id, product_id, merchant_id, tier, uploaded_at, score]
+      required: [image_id, product_id, merchant_id, category_id, tier, uploaded_at, score]
       properties:
         image_id: {$ref: "#/components/schemas/Decimal"}
         product_id: {$ref: "#/components/schemas/Decimal"}
         merchant_id: {$ref: "#/components/schemas/Decimal"}
+        category_id: {$ref: "#/components/schemas/CategoryId"}
         tier: {$ref: "#/components/schemas/Tier"}
         uploaded_at: {$ref: "#/components/schemas/Time"}
         score: {$ref: "#/components/schemas/Score"}
@@ -382,6 +386,7 @@ components:
         image_id: {$ref: "#/components/schemas/Id"}
         product_id: {$ref: "#/components/schemas/Id"}
         merchant_id: {$ref: "#/components/schemas/Id"}
+        category_id: {$ref: "#/components/schemas/CategoryId", default: 0}
         vector: {$ref: "#/components/schemas/Vector"}
     ImageIds:
       type: object
@@ -439,11 +444,13 @@ components:
     Image:
       type: object
       additionalProperties: false
-      required: [image_id, product_id, merchant_id, tier, uploaded_at, listed, log_position]
+      required: [image_id, product_id, merchant_id, category_id, tier, uploaded_at, listed,
+        log_position]
       properties:
         image_id: {$ref: "#/components/schemas/Decimal"}
         product_id: {$ref: "#/components/schemas/Decimal"}
         merchant_id: {$ref: "#/components/schemas/Decimal"}
+        category_id: {$ref: "#/components/schemas/CategoryId"}
         tier: {$ref: "#/components/schemas/Tier"}
         uploaded_at: {$ref: "#/components/schemas/Time"}
         listed: {type: boolean}

@@ -152,6 +152,7 @@ void add_request_targets(Targets& targets) {
       decode_json_request,
       {R"({"images":[)" + image + "}]}", R"({"buyer":{"id":7,"region":"de"},)" + vector + "}",
        R"({"image_id":1,"buyer":{"id":"7"},"limit":5,"tiers":"auto","match_score":0.9,
+           "category_ids":[0,65535],"max_per_merchant":2,
            "merchant_ids":[1,2],
            "uploaded_after":"2020-01-02T03:04:05.6+01:00","min_score":0.5,"timeout_ms":100})",
        R"({"image_ids":[1,"2"]})", R"({"changes":[{"merchant_id":1,)" + rule + "}]}",

@@ -93,6 +93,14 @@ def test_auto_tiers_send_the_match_score(console):
     console.wait_for_text("#search-statistics", "complete")
 
 
+def test_category_filter_and_merchant_cap(console):
+    console.submit_form("#search", query=MAX_ID, category_ids="0, 7", max_per_merchant=3)
+    console.wait_for_text("#search-statistics", "complete")
+    assert len(console.find_elements(By.CSS_SELECTOR, "#hits tbody tr")) == 3
+    console.submit_form("#search", category_ids="7")
+    console.wait_for_text("#hits", "No visible image matches.")
+
+
 def test_invalid_search_shows_the_error(console):
     console.submit_form("#search", query="1, 2, 3")
     console.wait_for_text("#search-error", "vector: expected 64 numbers, got 3")

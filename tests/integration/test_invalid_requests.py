@@ -39,6 +39,8 @@ def assert_invalid(response, field=""):
         ("match_score", ["high"]),
         ("merchant_ids", [1, "1", [None], [1.5], {}, list(range(1001))]),
         ("merchant_id", [1]),
+        ("category_ids", [1, [-1], [65_536], ["1"], [1.5], [0] * 1001]),
+        ("max_per_merchant", [0, 101, "1"]),
         ("exclude_product_ids", [["x"], list(range(1001))]),
         ("uploaded_after", ["yesterday", "2027-01-08", "2027-02-30T00:00:00Z", 0, "infinite-past"]),
         ("uploaded_before", ["2027-01-08T00:00:00", ""]),
@@ -63,6 +65,12 @@ def test_missing_search_field_is_named(gateway, field):
 def test_non_finite_vector_is_rejected(gateway, literal):
     body = json.dumps({"images": [make_image(1, vector=["LITERAL"] + [1] * 63)]})
     assert_invalid(gateway.send_request("POST", "/v1/images", body.replace('"LITERAL"', literal)))
+
+
+def test_invalid_category_names_the_item_and_field(gateway):
+    for value in (None, -1, 65_536, 1.5, True, "1"):
+        body = {"images": [make_image(1, category_id=1), make_image(2, category_id=value)]}
+        assert_invalid(gateway.send_request("POST", "/v1/images", body), "images[1].category_id")
 
 
 @pytest.mark.parametrize("field", ["image_id", "product_id", "merchant_id"])

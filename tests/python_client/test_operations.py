@@ -42,7 +42,7 @@ def test_search_with_large_ids_and_every_option(module_cluster):
     client = create_client(module_cluster)
     ids = np.array([2**53, 2**53 + 1, 2**63, 2**64 - 1], dtype=np.uint64)
     client.change_visibility([VisibilityChange(ids[3], "approved_only", approve_buyers=ids[1:2])])
-    position = client.upload_images(ids, ids, ids[3], VECTORS[:4])
+    position = client.upload_images(ids, ids, ids[3], VECTORS[:4], category_ids=np.arange(4))
     assert client.get_rules(ids[3]) == Rules("approved_only", approved_buyers={2**53 + 1})
     uploaded_at = client.get_image(ids[1]).uploaded_at
     result = client.search(
@@ -53,6 +53,8 @@ def test_search_with_large_ids_and_every_option(module_cluster):
         tiers="auto",
         match_score=np.float32(0.5),
         merchant_ids=ids[3:],
+        category_ids=np.arange(4),
+        max_per_merchant=np.int64(3),
         exclude_product_ids=ids[:1],
         uploaded_after=uploaded_at - timedelta(seconds=1),
         uploaded_before=uploaded_at + timedelta(seconds=1),
@@ -62,8 +64,16 @@ def test_search_with_large_ids_and_every_option(module_cluster):
         allow_partial=False,
     )
     assert result.hits[0].image_id == 2**53 + 1
+    assert result.hits[0].category_id == client.get_image(ids[1]).category_id == 1
     assert {hit.product_id for hit in result.hits} == {2**53 + 1, 2**63, 2**64 - 1}
     assert result.coverage.ranges[-1].to_position >= position
+
+
+@pytest.mark.parametrize("category_id", [-1, 65_536, 1.0])
+def test_invalid_category_is_rejected_before_any_request(module_cluster, category_id):
+    client = create_client(module_cluster)
+    with pytest.raises(ValueError, match=r"category_ids\[1\]"):
+        client.upload_images([1, 2], 1, 1, VECTORS[:2], category_ids=[0, category_id])
 
 
 def test_wrong_key_raises_api_error(module_cluster):

@@ -5,17 +5,19 @@ import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
 from itertools import islice
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, SupportsIndex
 from urllib.parse import urlencode
 
 from numpy.typing import ArrayLike
 
 from kestrel_search.encoding import (
     DIMENSION,
+    encode_categories,
     encode_fields,
     encode_id,
     encode_id_column,
     encode_ids,
+    encode_image_fields,
     validate_vectors,
 )
 from kestrel_search.errors import ApiError, KestrelError
@@ -77,6 +79,8 @@ class Client:
         tiers: Literal["hot", "all", "auto"] = "all",
         match_score: float | None = None,
         merchant_ids: Iterable[Id] | None = None,
+        category_ids: Iterable[SupportsIndex] | None = None,
+        max_per_merchant: int | None = None,
         exclude_product_ids: Iterable[Id] | None = None,
         uploaded_after: datetime | None = None,
         uploaded_before: datetime | None = None,
@@ -98,6 +102,8 @@ class Client:
             tiers=tiers,
             match_score=match_score,
             merchant_ids=merchant_ids,
+            category_ids=category_ids,
+            max_per_merchant=max_per_merchant,
             exclude_product_ids=exclude_product_ids,
             uploaded_after=uploaded_after,
             uploaded_before=uploaded_before,
@@ -117,6 +123,7 @@ class Client:
         merchant_ids: Id | Iterable[Id],
         vectors: ArrayLike,
         *,
+        category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
         idempotency_key: str | None = None,
     ) -> int:
         """Add or replace one image for each row of `vectors`. All rows are validated first."""
@@ -125,13 +132,14 @@ class Client:
             ids,
             encode_id_column(product_ids, "product_ids", len(ids)),
             encode_id_column(merchant_ids, "merchant_ids", len(ids)),
+            encode_categories(encode_id_column(category_ids, "category_ids", len(ids))),
             validate_vectors(vectors, "vectors", (len(ids), DIMENSION)),
             strict=True,
         )
         images = (
             {"image_id": image, "product_id": product, "merchant_id": merchant}
-            | {"vector": vector.tolist()}
-            for image, product, merchant, vector in rows
+            | encode_image_fields(vector, category)
+            for image, product, merchant, category, vector in rows
         )
         return self._write_batches("/v1/images", "images", images, idempotency_key)
 

@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from kestrel_search.models import Id, Json
 
 DIMENSION = 64
+MAX_CATEGORY_ID = 65_535
 
 
 def encode_id(value: Id, name: str) -> str:
@@ -39,6 +40,21 @@ def encode_id_column(values: Id | Iterable[Id], name: str, row_count: int) -> li
     return ids
 
 
+def encode_categories(values: Iterable[Id]) -> list[int]:
+    categories = [int(value) for value in encode_ids(values, "category_ids")]
+    for index, category in enumerate(categories):
+        if category > MAX_CATEGORY_ID:
+            raise ValueError(
+                f"category_ids[{index}] must be at most {MAX_CATEGORY_ID}, got {category}"
+            )
+    return categories
+
+
+def encode_image_fields(vector: NDArray[np.float32], category_id: int) -> Json:
+    """Omit the default category, which makes most uploads smaller."""
+    return {"vector": vector.tolist()} | ({"category_id": category_id} if category_id else {})
+
+
 def validate_vectors(vectors: ArrayLike, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
     with np.errstate(over="ignore"):
         array = np.asarray(vectors, dtype=np.float32)
@@ -58,6 +74,8 @@ def encode_fields(**fields: Any) -> Json:
 
 
 def _encode_field(name: str, value: Any) -> Any:
+    if name == "category_ids":
+        return encode_categories(value)
     match name.rpartition("_")[2]:
         case "id" | "position":
             return encode_id(value, name)

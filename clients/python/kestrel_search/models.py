@@ -1,7 +1,7 @@
 """Typed requests and replies. Field names and meanings are those of the HTTP API."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Literal, Self, SupportsIndex
 
@@ -55,11 +55,15 @@ class _ImageSummary:
     merchant_id: int
     tier: Tier
     uploaded_at: datetime
+    category_id: int = field(default=0, kw_only=True)
 
 
-def _parse_summary(body: Json) -> tuple[int, int, int, Tier, datetime]:
-    ids = (int(body["image_id"]), int(body["product_id"]), int(body["merchant_id"]))
-    return (*ids, body["tier"], datetime.fromisoformat(body["uploaded_at"]))
+def _parse_summary(body: Json) -> Json:
+    return {name: int(body[name]) for name in ("image_id", "product_id", "merchant_id")} | {
+        "category_id": body.get("category_id", 0),  # Absent during an upgrade from 0.1.0.
+        "tier": body["tier"],
+        "uploaded_at": datetime.fromisoformat(body["uploaded_at"]),
+    }
 
 
 @dataclass(frozen=True)
@@ -75,8 +79,12 @@ class Image(_ImageSummary):
 
     @classmethod
     def from_json(cls, body: Json) -> Self:
-        position = int(body["log_position"])
-        return cls(*_parse_summary(body), body["listed"], position, body.get("vector"))
+        return cls(
+            **_parse_summary(body),
+            listed=body["listed"],
+            log_position=int(body["log_position"]),
+            vector=body.get("vector"),
+        )
 
 
 @dataclass(frozen=True)
@@ -124,7 +132,7 @@ class SearchResult:
 
     @classmethod
     def from_json(cls, body: Json) -> Self:
-        hits = [Hit(*_parse_summary(hit), hit["score"]) for hit in body["hits"]]
+        hits = [Hit(**_parse_summary(hit), score=hit["score"]) for hit in body["hits"]]
         return cls(hits, body["partial"], Coverage.from_json(body["coverage"]), body["stats"])
 
 

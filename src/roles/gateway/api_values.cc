@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "cluster/visibility/region.h"
 
@@ -17,6 +18,10 @@ constexpr std::uint32_t kMaxTimeoutMs = 60'000;
 void read_ids(const http::JsonValue& value, std::size_t min_count, std::size_t max_count,
               IdField& ids) {
   value.read_array(min_count, max_count, [&](const auto& item) { ids.Add(item.read_id()); });
+}
+
+CategoryId read_category_id(const http::JsonValue& value) {
+  return value.read_integer(0, std::numeric_limits<CategoryId>::max());
 }
 
 Vector read_vector(const http::JsonValue& value) {
@@ -51,6 +56,7 @@ void write_image_fields(const query::Image& image, http::JsonWriter& writer) {
   writer.add_key("image_id").add_id(image.image_id);
   writer.add_key("product_id").add_id(image.product_id);
   writer.add_key("merchant_id").add_id(image.merchant_id);
+  writer.add_key("category_id").add_number(image.category_id);
   writer.add_key("tier").add_string(get_tier_name(image.tier));
   writer.add_key("uploaded_at").add_time(image.uploaded_at_ms);
 }

@@ -16,6 +16,7 @@ inline constexpr std::string_view kModeNames[] = {"public", "approved_only", "su
 
 void read_ids(const http::JsonValue& value, std::size_t min_count, std::size_t max_count,
               IdField& ids);
+CategoryId read_category_id(const http::JsonValue& value);
 // Returns a unit vector.
 Vector read_vector(const http::JsonValue& value);
 // Returns the region in upper case.

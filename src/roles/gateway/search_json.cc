@@ -23,10 +23,30 @@ void read_buyer(const JsonValue& buyer, pb::SearchOperation& search) {
   });
 }
 
-void read_id_set(const JsonValue& value, IdField& ids) {
-  read_ids(value, 0, kMaxItemCount, ids);
+template <typename Field>
+void sort_unique(Field& ids) {
   std::sort(ids.begin(), ids.end());
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+void read_id_set(const JsonValue& value, IdField& ids) {
+  read_ids(value, 0, kMaxItemCount, ids);
+  sort_unique(ids);
+}
+
+void read_categories(const JsonValue& value, pb::SearchOperation& search) {
+  value.read_array(0, kMaxItemCount,
+                   [&](const auto& item) { search.add_category_ids(read_category_id(item)); });
+  sort_unique(*search.mutable_category_ids());
+}
+
+// A limit that the listed merchants cannot fill would make every partition scan all their images.
+void simplify_merchant_cap(pb::SearchOperation& search) {
+  if (search.max_per_merchant() > 0 && !search.merchant_ids().empty()) {
+    search.set_limit(
+        std::min(search.limit(), search.max_per_merchant() * search.merchant_ids_size()));
+  }
+  if (search.max_per_merchant() >= search.limit()) search.clear_max_per_merchant();
 }
 
 // Upload times are whole milliseconds, so these convert exclusive bounds to inclusive ones.
@@ -64,8 +84,15 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
       {"merchant_ids", kOptional,
        [&](auto& value) {
          read_id_set(value, *search.mutable_merchant_ids());
-         spec.matches_nothing = search.merchant_ids().empty();
+         spec.matches_nothing |= search.merchant_ids().empty();
        }},
+      {"category_ids", kOptional,
+       [&](auto& value) {
+         read_categories(value, search);
+         spec.matches_nothing |= search.category_ids().empty();
+       }},
+      {"max_per_merchant", kOptional,
+       [&](auto& value) { search.set_max_per_merchant(value.read_integer(1, kMaxLimit)); }},
       {"exclude_product_ids", kOptional,
        [&](auto& value) { read_id_set(value, *search.mutable_excluded_product_ids()); }},
       {"uploaded_after", kOptional,
@@ -80,6 +107,7 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   if (request.image_id.has_value() != search.vector().empty()) {
     body.report_error("expected exactly one of vector and image_id");
   }
+  simplify_merchant_cap(search);
   if (match_score) {
     spec.match_score = *match_score;
   } else if (spec.tiers == query::TierSelection::kAuto) {
@@ -89,7 +117,7 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
 }
 
 std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed) {
-  http::JsonWriter writer(1024 + 200 * result.images.size());
+  http::JsonWriter writer(1024 + 220 * result.images.size());
   writer.begin_object().add_key("hits").begin_array();
   for (const query::Image& hit : result.images) {
     write_image_fields(hit, writer.begin_object());

@@ -62,7 +62,15 @@ void read_change(const JsonValue& item, pb::VisibilityChange& change) {
                  "exclude_regions and include_regions");
 }
 
+// pb::ImageUpload lists no categories while all are 0.
+void append_category(CategoryId category_id, pb::ImageUpload& upload) {
+  if (category_id == 0 && upload.category_ids().empty()) return;
+  upload.mutable_category_ids()->Resize(upload.image_ids_size(), 0);
+  upload.set_category_ids(upload.image_ids_size() - 1, category_id);
+}
+
 void read_image(const JsonValue& item, pb::ImageUpload& upload) {
+  CategoryId category_id = 0;
   item.read_object({
       {"image_id", kRequired, [&](auto& value) { upload.add_image_ids(value.read_id()); }},
       {"product_id", kRequired, [&](auto& value) { upload.add_product_ids(value.read_id()); }},
@@ -71,7 +79,9 @@ void read_image(const JsonValue& item, pb::ImageUpload& upload) {
        [&](auto& value) {
          *upload.mutable_vectors() += view_array_bytes(encode_half_vector(read_vector(value)));
        }},
+      {"category_id", kOptional, [&](auto& value) { category_id = read_category_id(value); }},
   });
+  if (!item.has_error()) append_category(category_id, upload);
 }
 
 void read_items(const JsonValue& body, std::string_view field_name, http::JsonVisitor read_item) {

@@ -29,6 +29,7 @@ pb::Image& add_image(const Row& row, pb::ReadResponse& response) {
   image.set_image_id(row.image_id);
   image.set_product_id(row.product_id);
   image.set_merchant_id(row.merchant_id);
+  image.set_category_id(row.category_id);
   image.set_position(row.position);
   image.set_uploaded_at_ms(row.uploaded_at_ms);
   return image;
@@ -80,6 +81,9 @@ class ReadExecution {
             ? MerchantFilter::make_unrestricted()
             : table.resolve_filter(view_.read_position, search.buyer_id(), search.buyer_region());
     if (!query.merchant_ids.empty()) visibility.restrict_to(query.merchant_ids);
+    const std::vector<CategoryId> category_ids(search.category_ids().begin(),
+                                               search.category_ids().end());
+    query.category_ids = category_ids;
     query.view = view_;
     query.visibility = &visibility;
     query.budget = &budget;

@@ -12,15 +12,21 @@ function parseOptionalNumber(text) {
   return text === "" ? undefined : Number(text);
 }
 
+function splitTokens(text) {
+  return text.match(/[^\s,[\]]+/g);
+}
+
 function buildRequest(form) {
   const fields = Object.fromEntries(new FormData(form));
   const { query, buyer, region, tiers, limit } = fields;
-  const tokens = query.match(/[^\s,[\]]+/g) ?? [];
+  const tokens = splitTokens(query) ?? [];
   return {
     ...(tokens.length === 1 ? { image_id: tokens[0] } : { vector: tokens.map(Number) }),
     buyer: { id: buyer.trim(), region: region.trim() || undefined },
     tiers,
     match_score: parseOptionalNumber(fields.match_score),
+    category_ids: splitTokens(fields.category_ids)?.map(Number),
+    max_per_merchant: parseOptionalNumber(fields.max_per_merchant),
     limit: Number(limit),
   };
 }
@@ -49,6 +55,7 @@ function renderAnswer({ hits, partial, coverage, stats }) {
     Image: (hit) => hit.image_id,
     Product: (hit) => hit.product_id,
     Merchant: (hit) => hit.merchant_id,
+    Category: (hit) => String(hit.category_id),
     Tier: (hit) => createBadge(hit.tier, hit.tier),
     Uploaded: (hit) => formatTime(hit.uploaded_at),
   });

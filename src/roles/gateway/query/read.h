@@ -40,6 +40,7 @@ struct Image {
   float score;
   bool is_delisted;
   Tier tier;
+  CategoryId category_id;
 };
 
 struct ReadStatistics {

@@ -14,6 +14,8 @@ namespace {
 // A wider search takes about as long as a read of every partition.
 constexpr std::size_t kMaxRoutedPartitionCount = 32;
 
+constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
+
 Failure convert_outcome(pb::TargetOutcome outcome) {
   switch (outcome) {
     case pb::TARGET_OUTCOME_COMPLETE:
@@ -184,7 +186,8 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
     }
   }
   // The node stops earlier, so that its completed targets and its reasons arrive by the cutoff.
-  request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining * 19 / 20).count());
+  const Clock::duration margin = std::max(remaining / 20, std::min(remaining / 4, kMinReplyTime));
+  request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining - margin).count());
   if (request.has_search()) request.set_work_allowance(attempt.work_allowance);
   if (score_bound_) {
     request.mutable_search()->set_min_score(*score_bound_);
@@ -254,7 +257,8 @@ void TierRead::add_images(const pb::ReadResponse& response) {
   images_.reserve(images_.size() + response.images_size());
   for (const pb::Image& image : response.images()) {
     images_.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
-                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_});
+                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_,
+                       static_cast<CategoryId>(image.category_id())});
     if (image.vector().size() == sizeof(HalfVector)) {
       std::memcpy(vector_.emplace().data(), image.vector().data(), sizeof(HalfVector));
     }
