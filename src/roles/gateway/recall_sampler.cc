@@ -16,7 +16,7 @@ constexpr auto kReadTimeout = 3s;
 constexpr auto kResponseDelay = 200ms;
 constexpr auto kFailureLifetime = 30s;
 // What a node spends on a request outside the search: TLS, thread switches and cache misses.
-constexpr auto kRequestCpuTime = 200us;
+constexpr auto kRequestCpuTime = 400us;
 // A work unit is a nanosecond only with warm caches.
 constexpr auto kCpuTimePerWorkUnit = 2ns;
 // Of the distance from a stored image to its tenth nearest product.

@@ -1,0 +1,90 @@
+# Recall that operators can see
+
+## Problem
+
+Every recall figure so far came from generated data or one public encoder. A real encoder can differ,
+and a search with low recall still reports full coverage. The cluster has to measure itself, without
+exposing buyers' vectors, delaying searches or taking over 2% of a tier's CPU.
+
+## Where the measurement runs
+
+| Option | Verdict |
+|---|---|
+| The command searches the nodes itself | It would need the recent queries, so vectors would leave the gateway, and operators would need `search.*`. It would not measure the gateway's `search.effort` |
+| An HTTP endpoint on gateways | The command has no API key, and a gateway's HTTPS certificate may be a public one for another name |
+| An RPC service on gateways | A gateway has one port, so every deployment would need a second |
+| **A request in the manifest, sums in heartbeats** | Chosen. Both channels exist and are authenticated. It costs one log position per command. Every gateway answers, so the sample covers all traffic |
+
+These were reasoned, not built.
+
+## One sample
+
+The ordinary search goes through a `ReadCoordinator` of its own, with a work allowance of 0. The scan
+then reads the same position and watermark, so writes and handoffs cannot cause a false miss. Nodes
+keep a position for 10 s. Spreading one scan over minutes would be smoother, but would compare two
+states, so a scan runs on all nodes at once, one partition per node at a time, and the pause comes
+afterwards. A tier whose nodes need over 10 s for their partitions would drop its samples under
+writes. A sample of a stored image in one partition of 1.5M reference rows cost 3.5 ms in the hot tier
+and 14 ms in the cold tier (measured). At that rate a full cold machine scans its half of 780M rows in
+3.5 s of CPU, and a sample of 2.25B cold rows costs 20 s, so 56 cores give 300 samples in 6 hours
+(extrapolated; disk waits are not included). That is why samples are kept for 6 hours.
+
+Reusing the answer that the buyer got would save one search, but its position expires before a
+paced scan is due.
+
+## Agreement with float32 exact search
+
+Measured through `kestrel local` with 200,000 rows in 4 partitions and 600 queries, on 2 cores of a
+32-core machine at a load average of 100 to 200. `exact` is numpy on the answers that a client got;
+`command` is `kestrel recall` on the same queries. The last three columns use stored images (100 to
+700 samples each), without their own product, displaced by 0, 0.5 and 1 times the distance to their
+tenth product. The hot rows are of the 0.1.0 index, which stores 10 bits per component.
+
+| Data | Tier | Effort | Exact | Command | Stored, 0 | 0.5 | 1 |
+|---|---|---|---|---|---|---|---|
+| long-tail | hot | 1 | 0.987 | 0.989 | 0.989 | 0.990 | 0.990 |
+| long-tail | hot | 0.2 | 0.956 | 0.957 | 0.952 | 0.954 | 0.928 |
+| long-tail | cold | 1 | 0.993 | 0.994 | 0.990 | 0.992 | 0.998 |
+| long-tail | cold | 0.2 | 0.927 | 0.927 | 0.920 | 0.913 | 0.901 |
+| one-photo | hot | 1 | 0.993 | 0.996 | 0.995 | 0.994 | 0.995 |
+| one-photo | hot | 0.2 | 0.977 | 0.980 | 0.981 | 0.974 | 0.951 |
+| one-photo | cold | 1 | 0.987 | 0.988 | 0.983 | 0.990 | 0.996 |
+| one-photo | cold | 0.2 | 0.923 | 0.924 | 0.927 | 0.911 | 0.906 |
+| reposts | hot | 1 | 0.972 | 0.985 | 0.990 | 0.993 | 0.986 |
+| reposts | hot | 0.2 | 0.948 | 0.960 | 0.985 | 0.980 | 0.958 |
+| reposts | cold | 1 | 0.997 | 1.000 | 1.000 | 0.999 | 1.000 |
+| reposts | cold | 0.2 | 0.976 | 0.978 | 0.993 | 0.992 | 0.986 |
+| clusters | hot | 1 | 0.956 | 0.959 | 0.997 | 0.998 | 0.990 |
+| clusters | hot | 0.2 | 0.919 | 0.923 | 0.997 | 0.995 | 0.991 |
+| clusters | cold | 1 | 0.997 | 0.998 | 1.000 | 1.000 | 0.999 |
+| clusters | cold | 0.2 | 0.943 | 0.944 | 0.985 | 0.981 | 0.982 |
+| photos | hot | 1 | 0.993 | 0.995 | 0.996 | 0.995 | 0.997 |
+| photos | hot | 0.2 | 0.976 | 0.977 | 0.981 | 0.981 | 0.980 |
+| photos | cold | 1 | 0.982 | 0.983 | 0.988 | 0.983 | 0.992 |
+| photos | cold | 0.2 | 0.959 | 0.960 | 0.955 | 0.948 | 0.942 |
+
+The command is always a little high, because both of its searches see rounded vectors. With the 0.1.0
+hot index that came to 0.013 on reposts, which misses the target of 0.01. With the new hot index,
+reposts give 0.996 exact and 0.998 by the command, and brands 0.996 and 0.997 (cold: 0.994 and 0.995).
+
+I expected an undisplaced stored image to flatter the figure badly, since its graph node links to its
+neighbors. Once its product is excluded, it mostly does not. A displacement of 0.5 removes a little
+more, and 1 is too low by up to 0.03 at a low effort. No displacement helps where queries are unlike
+the catalog: on `clusters`, whose queries lie between the clusters, stored images show 0.995 where
+the truth is 0.920. So 20 samples of real queries replace all stored images, and every output says
+which kind it used.
+
+## Cost
+
+Nodes report the thread CPU time of each scan. The gateway adds a constant per request, and sleeps
+for that time divided by its share: `cpu_percent` of the tier's threads over the live gateways.
+Measured from the nodes' scheduler statistics on reference data, as a percentage of each tier's 4
+threads, less that of the idle cluster, one run each:
+
+| Constant | Rows, partitions, gateways | Background (0.5), hot / cold | Command (1.5), hot / cold |
+|---|---|---|---|
+| 200 us | 400,000, 4, 2 | 0.75 / 0.62 | 1.40 / 1.54 |
+| **400 us** | 1,500,000, 16, 5 | 0.41 / 0.53 | 1.15 / 1.42 |
+
+200 us was a guess, and too low for a request that wakes an idle node. The effect on buyers' latency
+was not measured: the machine was too loaded to resolve it.
