@@ -116,12 +116,18 @@ left one failure, 38697: during a promotion, only two of five voters knew the da
 both waited for it. It now also discards its log for one peer that is as up to date, which loses
 nothing.
 
-**Not fixed: `cluster` seed 90444 applies a retried upload twice.** One of three clocks is 347 days
+**`cluster` seed 90444 applied a retried upload twice.** One of three clocks is 347 days
 behind when the log is created, and the leader has not heard the third. The first entries get that
 time. Log time then jumps, and their idempotency keys expire within a second. A standstill of over
 24 hours ends the same way. Expiry is part of the state machine, whose outcomes cannot change in a
 rolling upgrade. The leader could refuse keyed writes until a majority's clocks agree, but then one
 dead replica and one wrong clock would stop uploads. The check was left as it is.
+
+The fix changes expiry after all, gated on the manifest's member list, which only an upgraded
+controller writes. A step of log time of 30 minutes or more moves every key's time along with it. An
+idle day would look the same, so the leader commits an empty command every 10 minutes. Two other
+designs were dropped on paper: a field with the leader's monotonic idle time needs a format change
+and resets at each election, and a leader-side copy of expired keys is lost on restart.
 
 Repeating the threaded tests under load found one more thing, in 1 of 55 runs. A lagging follower
 wrote a whole batch into one segment, which it then could not trim where its peers had. Segments now

@@ -37,10 +37,13 @@ class SimulatedController final : public SimulatedNode {
     const int leader = cluster_.log.find_leader();
     const TimeMs log_time_ms =
         leader < 0 ? state.time_ms : cluster_.log.get_consensus(leader).get_entry_time_ms();
-    const auto next = planner_.plan_next_manifest(
+    auto next = planner_.plan_next_manifest(
         *state.manifest, {state.position, state.uploaded_image_count, log_time_ms}, statuses,
         get_time_ms());
-    if (next) cluster_.update_manifest(*state.manifest, *next);
+    if (!next) return;
+    // The production controller records every node, beginning with its first manifest.
+    if (next->members().empty()) next->add_members()->set_name(next->controller());
+    cluster_.update_manifest(*state.manifest, *next);
   }
 
   planner::PlannerOptions options_;

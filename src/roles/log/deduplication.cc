@@ -7,6 +7,9 @@ namespace {
 
 constexpr TimeMs kHourMs = 3'600'000;
 constexpr TimeMs kKeyRetentionMs = 24 * kHourMs;
+constexpr TimeMs kMaxIdleMs = std::chrono::milliseconds(KeyTable::kMaxIdleDuration).count();
+// The newest generation is never much older than kMaxIdleMs at the previous command.
+constexpr TimeMs kMinTimeJumpMs = 3 * kMaxIdleMs;
 // Just fills a hash table of 2^18 slots.
 constexpr std::size_t kMaxGenerationSize = 229'000;
 
@@ -49,46 +52,63 @@ SnapshotPart RequestTable::capture_snapshot() const {
 std::optional<AcceptedWrite> KeyTable::find_write(const std::string& key_hash) const {
   const Hash128 key = load_hash(key_hash);
   for (const auto& generation : generations_) {
-    if (const auto write = generation->find_write(key)) return write;
+    if (const auto write = generation.keys->find_write(key)) return write;
   }
   return std::nullopt;
 }
 
 void KeyTable::add_key(const std::string& key_hash, AcceptedWrite write, TimeMs time_ms) {
-  if (generations_.empty() || generations_.back()->get_size() >= kMaxGenerationSize ||
-      time_ms - generations_.back()->get_first_time_ms() >= kHourMs) {
-    add_generation(KeyGeneration(time_ms));
+  if (generations_.empty() || generations_.back().keys->get_size() >= kMaxGenerationSize ||
+      time_ms - generations_.back().first_time_ms >= kHourMs) {
+    add_generation({}, time_ms, time_ms);
   }
-  generations_.back()->add_key(load_hash(key_hash), write, time_ms);
+  generations_.back().keys->add_key(load_hash(key_hash), write);
+  generations_.back().last_time_ms = time_ms;
   ++size_;
 }
 
 void KeyTable::expire_keys(TimeMs time_ms) {
-  while (!generations_.empty() &&
-         time_ms - generations_.front()->get_last_time_ms() > kKeyRetentionMs) {
-    size_ -= generations_.front()->get_size();
+  while (!generations_.empty() && time_ms - generations_.front().last_time_ms > kKeyRetentionMs) {
+    size_ -= generations_.front().keys->get_size();
     generations_.pop_front();
   }
 }
 
+void KeyTable::skip_time_jump(TimeMs time_ms) {
+  if (size_ == 0) return;
+  const TimeMs step_ms = time_ms - generations_.back().last_time_ms;
+  if (step_ms >= kMinTimeJumpMs) {
+    for (Generation& generation : generations_) {
+      generation.first_time_ms += step_ms;
+      generation.last_time_ms += step_ms;
+    }
+  } else if (step_ms >= kMaxIdleMs) {
+    add_generation({}, time_ms, time_ms);  // Records that this much time has passed in steps.
+  }
+}
+
 SnapshotPart KeyTable::capture_snapshot() const {
-  auto generations = generations_;
+  std::vector<std::optional<Generation>> generations(generations_.begin(), generations_.end());
   if (!generations.empty()) {
-    generations.back() = std::make_shared<KeyGeneration>(*generations.back());
+    generations.back()->keys = std::make_shared<KeyGeneration>(*generations.back()->keys);
   }
   return make_snapshot_part(std::move(generations), 1, [](const auto& generation, auto& block) {
-    generation.export_keys(*block.mutable_key_generation());
+    pb::KeyGeneration& stored = *block.mutable_key_generation();
+    stored.set_first_time_ms(generation.first_time_ms);
+    stored.set_last_time_ms(generation.last_time_ms);
+    generation.keys->export_keys(stored);
   });
 }
 
 void KeyTable::restore_generation(const pb::KeyGeneration& stored) {
-  add_generation(KeyGeneration(stored));
+  add_generation(KeyGeneration(stored), stored.first_time_ms(), stored.last_time_ms());
 }
 
-void KeyTable::add_generation(KeyGeneration generation) {
-  if (!generations_.empty()) generations_.back()->pack_keys();
-  size_ += generation.get_size();
-  generations_.push_back(std::make_shared<KeyGeneration>(std::move(generation)));
+void KeyTable::add_generation(KeyGeneration keys, TimeMs first_time_ms, TimeMs last_time_ms) {
+  if (!generations_.empty()) generations_.back().keys->pack_keys();
+  size_ += keys.get_size();
+  generations_.push_back(
+      {std::make_shared<KeyGeneration>(std::move(keys)), first_time_ms, last_time_ms});
 }
 
 }  // namespace kestrel::log

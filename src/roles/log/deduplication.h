@@ -37,16 +37,28 @@ class KeyTable {
   std::optional<AcceptedWrite> find_write(const std::string& key_hash) const;
   void add_key(const std::string& key_hash, AcceptedWrite write, TimeMs time_ms);
   void expire_keys(TimeMs time_ms);
+  // Call it for each command, before expire_keys. A step of log time that no idle period explains
+  // is a corrected clock or an outage, and does not age the keys.
+  void skip_time_jump(TimeMs time_ms);
+
+  // A leader commits a command at least this often.
+  static constexpr std::chrono::minutes kMaxIdleDuration{10};
 
   std::size_t get_size() const { return size_; }
   SnapshotPart capture_snapshot() const;
   void restore_generation(const pb::KeyGeneration& stored);
 
  private:
-  void add_generation(KeyGeneration generation);
+  struct Generation {
+    std::shared_ptr<KeyGeneration> keys;
+    TimeMs first_time_ms;
+    TimeMs last_time_ms;
+  };
+
+  void add_generation(KeyGeneration keys, TimeMs first_time_ms, TimeMs last_time_ms);
 
   // Keys expire a generation at a time. Only the newest generation changes.
-  std::deque<std::shared_ptr<KeyGeneration>> generations_;
+  std::deque<Generation> generations_;
   std::size_t size_ = 0;
 };
 

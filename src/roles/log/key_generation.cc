@@ -11,18 +11,12 @@ constexpr std::size_t kKeysPerBucket = 4;
 
 }  // namespace
 
-KeyGeneration::KeyGeneration(const pb::KeyGeneration& stored)
-    : first_time_ms_(stored.first_time_ms()), last_time_ms_(stored.last_time_ms()) {
+KeyGeneration::KeyGeneration(const pb::KeyGeneration& stored) {
   const auto& values = stored.values();
   writes_.reserve(values.size() / 4);
   for (int index = 0; index + 4 <= values.size(); index += 4) {
     writes_[{values[index], values[index + 1]}] = {values[index + 2], values[index + 3]};
   }
-}
-
-void KeyGeneration::add_key(const Hash128& key, AcceptedWrite write, TimeMs time_ms) {
-  last_time_ms_ = time_ms;
-  writes_[key] = write;
 }
 
 void KeyGeneration::pack_keys() {
@@ -66,8 +60,6 @@ std::optional<AcceptedWrite> KeyGeneration::find_write(const Hash128& key) const
 }
 
 void KeyGeneration::export_keys(pb::KeyGeneration& stored) const {
-  stored.set_first_time_ms(first_time_ms_);
-  stored.set_last_time_ms(last_time_ms_);
   const auto add_values = [&](const std::array<std::uint64_t, 4>& values) {
     stored.mutable_values()->Add(values.begin(), values.end());
   };

@@ -21,11 +21,11 @@ struct AcceptedWrite {
 // Idempotency keys that expire together. Const methods are thread-safe.
 class KeyGeneration {
  public:
-  explicit KeyGeneration(TimeMs time_ms) : first_time_ms_(time_ms), last_time_ms_(time_ms) {}
+  KeyGeneration() = default;
   explicit KeyGeneration(const pb::KeyGeneration& stored);
 
   // Requires a new key.
-  void add_key(const Hash128& key, AcceptedWrite write, TimeMs time_ms);
+  void add_key(const Hash128& key, AcceptedWrite write) { writes_[key] = write; }
   // Moves the keys from a hash table, at 38 to 76 bytes each, into an array at 29. Call it once,
   // after the last add_key.
   void pack_keys();
@@ -33,8 +33,6 @@ class KeyGeneration {
   std::optional<AcceptedWrite> find_write(const Hash128& key) const;
   void export_keys(pb::KeyGeneration& stored) const;
   std::size_t get_size() const { return writes_.size() + packed_keys_.size(); }
-  TimeMs get_first_time_ms() const { return first_time_ms_; }
-  TimeMs get_last_time_ms() const { return last_time_ms_; }
 
  private:
   struct [[gnu::packed]] PackedKey {
@@ -48,8 +46,6 @@ class KeyGeneration {
     return key[0] % (bucket_starts_.size() - 1);
   }
 
-  TimeMs first_time_ms_;
-  TimeMs last_time_ms_;
   absl::flat_hash_map<Hash128, AcceptedWrite> writes_;
   LogPosition min_position_ = 0;
   std::vector<PackedKey> packed_keys_;        // Grouped by bucket.

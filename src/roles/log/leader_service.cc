@@ -45,6 +45,19 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
   });
   add_confirmed_handlers(server);
   add_membership_handlers(server);
+  schedule_idle_command();
+}
+
+// Lets idempotency keys age while nothing is written. Opening an open log changes nothing.
+void LeaderService::schedule_idle_command() {
+  replica_loop_.post_after(KeyTable::kMaxIdleDuration, [this] {
+    if (replica_.get_status().is_leader && state_machine_.get_summary().is_open) {
+      pb::LogCommand command;
+      command.mutable_open_log();
+      batcher_.add_proposal(command.SerializeAsString(), [](const Result<std::string>&) {});
+    }
+    schedule_idle_command();
+  });
 }
 
 template <typename M, typename Handler>

@@ -24,6 +24,7 @@ class LeaderService {
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
   void schedule_pacing();
+  void schedule_idle_command();
   void propose_write(std::string command, const pb::AppendIdentity& identity, WriteCost cost,
                      rpc::Callback<pb::AppendResponse> respond);
   void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,

@@ -130,6 +130,33 @@ TEST_F(LogStateMachineTest, KeyConflictsWithAnotherBodyUntilItExpires) {
   EXPECT_EQ(machine->get_summary().key_count, 1);
 }
 
+TEST_F(LogStateMachineTest, KeysAgeWithSmallStepsOfLogTimeButNotWithAJump) {
+  const auto current = machine->get_summary().state.manifest;
+  pb::Manifest next = *current;
+  next.add_members()->set_name("controller-0");
+  pb::Write update;
+  *update.mutable_update_manifest() = manifest::make_update(*current, next);
+  ASSERT_EQ(apply_write(update).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  const auto stay_idle = [&](int minute_count) {
+    pb::LogCommand idle_command;
+    idle_command.mutable_open_log();
+    for (int minute = 0; minute < minute_count; minute += 10) {
+      time_ms += kHourMs / 6;
+      apply_command(idle_command);
+    }
+  };
+  const LogPosition position = apply_write(make_mode_write(), "key").last_position();
+
+  stay_idle(12 * 60);
+  time_ms += 347 * 24 * kHourMs;
+  EXPECT_EQ(apply_write(make_mode_write(), "key").last_position(), position);
+  restore_from(machine->capture_snapshot());
+  stay_idle(12 * 60);
+  EXPECT_EQ(apply_write(make_mode_write(), "key").last_position(), position);
+  stay_idle(10);
+  EXPECT_GT(apply_write(make_mode_write(), "key").last_position(), position);
+}
+
 TEST_F(LogStateMachineTest, DelayedAttemptOfARejectedAppendIsRejected) {
   pb::LogCommand command = make_command(make_upload_write(1, 1));
   command.mutable_write()->mutable_upload_images()->set_merchant_ids(0, 99);
