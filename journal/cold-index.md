@@ -1,5 +1,8 @@
 # The cold index
 
+This entry describes format 1. [cold-codes.md](cold-codes.md) and
+[cold-stop-rules.md](cold-stop-rules.md) continue it for format 2.
+
 Figures are measured unless marked otherwise, on one thread of a 32-vCPU AMD EPYC (Zen 5) virtual
 machine with a load average between 20 and 200. Counts and recall are exact; CPU times vary by about
 20% between runs, so smaller differences mean nothing. Tuning used 1,000 to 1,500 queries other than

@@ -1,5 +1,8 @@
 # Filtered search in the cold tier
 
+This entry describes format 1. [cold-codes.md](cold-codes.md) and
+[cold-stop-rules.md](cold-stop-rules.md) continue it for format 2.
+
 Figures are measured on the machine of [cold-index.md](cold-index.md), with 16M reference images
 unless stated.
 

@@ -52,3 +52,31 @@ records, and a checkpoint from the lost suffix would make a node skip real delet
 stores its last record's time, and the node compares that with the log before using it.
 
 Hot segments have no checkpoint. They must replay uploads anyway, and builders snapshot them often.
+
+## Merchants and large products
+
+Masking a merchant row by row took 0.28 s and 48 MB per 900,000 rows (measured in the design review),
+and delisting and relisting a product of 100,000 images cost its row count each time.
+
+| Option | Verdict |
+|---|---|
+| Set the row flags in bulk, with one history entry | Still reads the merchant's lookup pages, and a reader needs a way from a row to that entry |
+| A map from the rows of recently changed large products | 4 to 8 B per such row, beyond the memory budget |
+| Give each row an owner, and keep a second `RowStates` by owner | Built |
+
+An owner is a merchant, or a product with at least 64 rows of one merchant. Its index replaces the
+merchant class in the tag, so it costs at most 3 more bits. A change to an owner is constant work and
+needs no read. Counts stay exact through the number of unmasked rows of each owner. A checkpoint folds
+the owners' flags into the rows, so its format is unchanged and both releases read it.
+
+A batch reads each lookup table once. A product whose rows belong to many merchants is still changed
+row by row.
+
+## Read errors
+
+After a failed `io_uring_enter`, reads may still be in flight, and unsubmitted entries stay in the
+ring. Destroying the ring would leave the kernel writing to freed buffers, and abandoning the buffers
+would leak on every error. So the reader turns unsubmitted entries into no-ops, uses `pread` with a
+second buffer set, and collects the pending completions before the ring's next use. Only device
+errors, short reads and checksums mean corruption. A change retries any other failure, because it
+cannot be skipped.

@@ -14,12 +14,16 @@ struct Option {
   bool has_merchant_lists;
 };
 
-// Best first.
+// Best first. Merchant lists save a search for 20 merchants 20 reads in each segment, and a fine
+// byte saves every search about 2.
 constexpr auto kOptions = std::to_array<Option>({{4, 8, 10, true},
                                                  {3, 8, 10, true},
                                                  {2, 8, 10, true},
                                                  {2, 7, 9, true},
                                                  {1, 7, 9, true},
+                                                 {1, 6, 8, true},
+                                                 {0, 7, 9, true},
+                                                 {0, 6, 8, true},
                                                  {2, 6, 8, false},
                                                  {1, 7, 9, false},
                                                  {1, 6, 8, false},
