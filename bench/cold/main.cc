@@ -86,10 +86,10 @@ Result<index::SearchStatistics> search_tier(const OpenTier& tier, const SearchQu
   index::SearchStatistics statistics;
   const auto search_partitions = [&](std::size_t begin, std::size_t end) {
     std::vector<std::vector<index::SearchTarget>> targets_by_node(tier.node_count);
-    for (const auto& [id, gap, min_hit_distance] :
-         std::span(route.partitions).subspan(begin, end - begin)) {
+    for (const auto& partition : std::span(route.partitions).subspan(begin, end - begin)) {
+      const PartitionId id = partition.partition_id;
       targets_by_node[id * tier.node_count / tier.segments.size()].push_back(
-          {tier.segments[id].get(), gap});
+          {tier.segments[id].get(), partition.gap});
     }
     for (auto& targets : targets_by_node) {
       if (targets.empty()) continue;
