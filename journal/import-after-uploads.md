@@ -45,6 +45,9 @@ keep their outcome. For the same reason, routing trees are checked at the leader
 - The start position was first read before the source was opened, but stored only afterwards. An
   independent check killed the command while it copied a pipe, and the next attempt restored a
   deleted image. It is now stored first.
+- With the watermark inside the earlier uploads, both tiers' ranges stated all of their times, so a
+  hot answer claimed times that only the cold tier held. My test checked only that each image lies
+  in its range; an independent campaign found it. The manifest now keeps the watermark's real time.
 - Merchant modes were checked and then written, so the import could overwrite a mode set in between.
   The log now rejects that write if a merchant has a mode.
 - Hot import tasks no longer keep their input files. The builder had used that flag to know that the

@@ -175,6 +175,33 @@ def test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write(start_clust
     check_images()
 
 
+def test_watermark_inside_the_earlier_uploads_divides_their_times(cluster):
+    gateway = cluster.gateway
+    gateway.change_visibility([LIVE_MERCHANT_ID], mode="public")
+    image_ids = range(10**6, 10**6 + 4)
+    positions, times = [], []
+    for image_id in image_ids:
+        image = make_image(image_id, merchant_id=LIVE_MERCHANT_ID)
+
+        def upload_at_later_time(image=image):
+            position = gateway.upload_images([image])
+            gateway.count_images(position)
+            time = gateway.call_endpoint("GET", f"/v1/images/{image['image_id']}")["uploaded_at"]
+            return time not in times and (position, time)
+
+        position, time = wait_until(upload_at_later_time, "a distinct upload time")
+        positions.append(position)
+        times.append(time)
+    gateway.run_handoff(positions[1])
+    cluster.run_cli("import", "--synthetic=0:2000", "--span-days=100")
+    for index in (1, 2):
+        gateway.run_handoff(positions[index])
+        cold, hot = get_ranges(gateway, gateway.delete_images([10**7]))[:2]
+        assert (cold["tier"], hot["tier"]) == ("cold", "hot")
+        assert cold["to_time"] == hot["from_time"] == times[index]
+        assert hot["to_time"] == times[-1]
+
+
 def test_later_import_needs_as_uploads(cluster):
     cluster.run_cli("import", "--synthetic=0:2000")
     cluster.gateway.delete_images([5])

@@ -47,6 +47,7 @@ Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
   pb::TaskResult result;
   result.set_watermark(end.position);
   result.set_watermark_time_ms(end.time_ms);
+  result.set_earlier_uploads_time_ms(end.earlier_uploads_time_ms);
   if (end.position == task.after_position()) return result;
   row_set.set_max_section_count(cold.partitions_size());
   row_set.set_after_position(task.after_position());

@@ -19,10 +19,15 @@ class InputSelector {
   // Returns whether an item at this position and time is within the limit. Thread-safe.
   bool observe_item(LogPosition position, TimeMs time_ms) {
     if (position > limit_.max_position) return false;
-    time_ms = manifest::get_handoff_time_ms(manifest_, position, time_ms);
+    const TimeMs handoff_time_ms = manifest::get_handoff_time_ms(manifest_, position, time_ms);
     const std::lock_guard lock(mutex_);
-    end_.time_ms = std::max(end_.time_ms, std::min(time_ms, limit_.before_time_ms));
-    if (time_ms < limit_.before_time_ms) return true;
+    end_.time_ms = std::max(end_.time_ms, std::min(handoff_time_ms, limit_.before_time_ms));
+    if (handoff_time_ms < limit_.before_time_ms) {
+      if (position <= manifest_.earlier_uploads().last_position()) {
+        end_.earlier_uploads_time_ms = std::max(end_.earlier_uploads_time_ms, time_ms);
+      }
+      return true;
+    }
     end_.position = std::clamp(position - 1, after_position_, end_.position);
     return false;
   }

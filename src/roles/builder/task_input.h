@@ -19,6 +19,8 @@ struct InputEnd {
   LogPosition position = 0;
   // Not before any selected row's time, and not after any later row's time.
   TimeMs time_ms = 0;
+  // The latest time of the selected items that are pb::EarlierUploads, or 0.
+  TimeMs earlier_uploads_time_ms = 0;
 };
 
 // Rows from the log belong to any partition; rows from row sets only to those of the task. Deletes,

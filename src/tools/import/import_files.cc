@@ -169,6 +169,8 @@ class ImportFileWriter {
                                                  : result.first_time_ms());
     earlier.set_last_time_ms(result.row_count() > 0 ? result.last_time_ms()
                                                     : manifest_.watermark_time_ms());
+    earlier.set_watermark_time_ms(after_position > 0 ? manifest_.watermark_time_ms()
+                                                     : result.first_time_ms());
     earlier.set_import_first_time_ms(manifest_.pending_import().first_time_ms());
     return {};
   }

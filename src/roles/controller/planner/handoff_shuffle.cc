@@ -22,6 +22,8 @@ pb::TaskResult merge_results(const pb::Job& job) {
     merged.set_watermark(std::min(merged.watermark(), task.result().watermark()));
     merged.set_watermark_time_ms(
         std::max(merged.watermark_time_ms(), task.result().watermark_time_ms()));
+    merged.set_earlier_uploads_time_ms(
+        std::max(merged.earlier_uploads_time_ms(), task.result().earlier_uploads_time_ms()));
   }
   if (merged.watermark() == job.tasks(0).after_position()) return merged;
   std::map<PartitionId, pb::Segment*> segments;

@@ -36,6 +36,9 @@ void commit_handoff(const pb::Job& job, pb::Manifest& manifest) {
   manifest.set_watermark(shuffle.watermark());
   manifest.set_watermark_time_ms(
       std::max(manifest.watermark_time_ms(), shuffle.watermark_time_ms()));
+  if (shuffle.earlier_uploads_time_ms() > manifest.earlier_uploads().watermark_time_ms()) {
+    manifest.mutable_earlier_uploads()->set_watermark_time_ms(shuffle.earlier_uploads_time_ms());
+  }
 }
 
 void commit_rewrite(const pb::Job& job, pb::Manifest& manifest) {

@@ -49,12 +49,14 @@ Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& rea
   const pb::EarlierUploads& earlier = manifest.earlier_uploads();
   const LogPosition earlier_position =
       earlier.last_time_ms() >= hot_time_ms ? earlier.last_position() : 0;
+  const TimeMs earlier_cold_time_ms = manifest.watermark() < earlier.last_position()
+                                          ? earlier.watermark_time_ms()
+                                          : earlier.last_time_ms();
   add_range(kCold, std::min(earlier_position, manifest.watermark()), earlier.first_time_ms(),
-            earlier.last_time_ms(), outcomes[kCold]);
+            earlier_cold_time_ms, outcomes[kCold]);
   add_range(kCold, manifest.watermark(), manifest.first_time_ms(), manifest.watermark_time_ms(),
             outcomes[kCold]);
-  add_range(kHot, earlier_position, earlier.first_time_ms(), earlier.last_time_ms(),
-            outcomes[kHot]);
+  add_range(kHot, earlier_position, earlier_cold_time_ms, earlier.last_time_ms(), outcomes[kHot]);
   if (manifest.has_pending_import()) {
     const pb::PendingImport& pending = manifest.pending_import();
     add_range(kHot, pending.first_position() - 1, hot_time_ms, read_record.time_ms, outcomes[kHot]);
