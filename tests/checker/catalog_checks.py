@@ -9,8 +9,8 @@ from tests.checker.report import Report, Violation
 from tests.checker.write_log import FRESHNESS_BOUND_S, WriteLog
 from tests.harness.transport import Json
 
-# Image ID -> (log position, product ID, listed).
-Listing = Mapping[int, tuple[int, int, bool]]
+# Image ID -> (log position, product ID, category ID, listed).
+Listing = Mapping[int, tuple[int, int, int, bool]]
 
 
 def get_image_records(exchange: Exchange) -> list[Json]:
@@ -42,7 +42,12 @@ def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> Non
     only_image_id = int(item_id) if collection == "images" else None
     expected = [_get_listing(state, only_image_id) for state in states]
     actual = {
-        int(row["image_id"]): (int(row["log_position"]), int(row["product_id"]), row["listed"])
+        int(row["image_id"]): (
+            int(row["log_position"]),
+            int(row["product_id"]),
+            row.get("category_id", 0),
+            row["listed"],
+        )
         for row in get_image_records(exchange)
     }
     if len(actual) < len(get_image_records(exchange)):
@@ -68,7 +73,7 @@ def check_query_image_not_found(exchange: Exchange, log: WriteLog, report: Repor
 
 def _get_listing(state: MerchantState, only_image_id: int | None) -> Listing:
     return {
-        image_id: (image.position, image.product_id, state.is_listed(image_id))
+        image_id: (image.position, image.product_id, image.category_id, state.is_listed(image_id))
         for image_id, image in state.images.items()
         if only_image_id in (None, image_id)
     }

@@ -26,6 +26,7 @@ class Image:
     product_id: int
     vector: list[float]
     position: int
+    category_id: int
 
 
 @dataclass(frozen=True)
@@ -87,7 +88,9 @@ class MerchantState:
         images = dict(self.images)
         match path.split("/")[2:]:
             case ["images"]:
-                images[item["image_id"]] = Image(item["product_id"], item["vector"], position)
+                images[item["image_id"]] = Image(
+                    item["product_id"], item["vector"], position, item.get("category_id", 0)
+                )
             case ["images", "delete"]:
                 images.pop(item, None)
             case ["products", "delete"]:

@@ -19,6 +19,7 @@ PRODUCTS_PER_MERCHANT = 8
 BUYER_IDS = ("1", "2", "3")
 REGIONS = ("DE", "de", "FR", "US")
 MODES = ("public",) * 5 + ("approved_only", "approved_only", "suspended")
+CATEGORY_IDS = (0, 1, 256, 65_535)
 TIME_FILTER_AGES_S = (10, 300, 600 * 86_400)
 
 
@@ -38,9 +39,13 @@ class Merchant:
 
 
 class RequestGenerator:
-    """Not thread-safe: each client has its own."""
+    """Not thread-safe: each client has its own.
 
-    def __init__(self, seed: str) -> None:
+    `uses_new_fields` adds the request fields that the previous release refuses.
+    """
+
+    def __init__(self, seed: str, uses_new_fields: bool = False) -> None:
+        self._uses_new_fields = uses_new_fields
         self.random = random.Random(seed)
 
     def make_registration(self, merchant: Merchant) -> Request:
@@ -56,6 +61,8 @@ class RequestGenerator:
             )
             for image_id in image_ids or self._sample_ids(merchant, IMAGES_PER_MERCHANT, 6)
         ]
+        if self._uses_new_fields:
+            images = [image | {"category_id": self.random.choice(CATEGORY_IDS)} for image in images]
         merchant.vectors += [image["vector"] for image in images]
         return Request("POST", "/v1/images", {"images": images})
 
@@ -144,6 +151,10 @@ class RequestGenerator:
         if search["tiers"] == "auto":
             search["match_score"] = 0.9
         search["group_by"] = self.random.choice(("none", "none", "product"))
+        if self._uses_new_fields and self.random.random() < 0.2:
+            search["category_ids"] = self.random.sample(CATEGORY_IDS, self.random.randint(0, 3))
+        if self._uses_new_fields and self.random.random() < 0.1:
+            search["max_per_merchant"] = self.random.randint(1, 10)
         if self.random.random() < 0.1:
             search["min_log_position"] = merchant.last_position
         return search

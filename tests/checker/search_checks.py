@@ -4,6 +4,8 @@ Removal and visibility are judged by the client's clock, without trusting the an
 must also equal the model at the position that it states, in every range that it calls covered.
 """
 
+from collections import Counter
+
 from tests.checker.coverage import Coverage
 from tests.checker.history import Exchange
 from tests.checker.model import Image, MerchantState, MerchantTimeline, get_owner_id
@@ -33,6 +35,9 @@ class SearchCheck:
         self.hits: list[Json] = answer["hits"]
         self.hit_ids = get_hit_ids(answer)
         self.hit_product_ids = {int(hit["product_id"]) for hit in self.hits}
+        self.limit: int = self.request.get("limit", 10)
+        self.merchant_cap: int = self.request.get("max_per_merchant") or self.limit
+        self.merchant_hit_counts = Counter(int(hit["merchant_id"]) for hit in self.hits)
         self.coverage = Coverage(answer)
         self.log = log
         self.upload_times = upload_times
@@ -46,9 +51,10 @@ class SearchCheck:
                 self._check_hit(hit, timeline.get_state(self.coverage.as_of_position))
         if "image_id" in self.request:  # A separate read resolves it, at its own position.
             self._check_visibility(self.request["image_id"])
-        if "merchant_ids" in self.request and len(self.hits) < self.request.get("limit", 10):
+        if "merchant_ids" in self.request and len(self.hits) < self.limit:
             for merchant_id in self.request["merchant_ids"]:
-                self._check_completeness(merchant_id)
+                if self.merchant_hit_counts[merchant_id] < self.merchant_cap:
+                    self._check_completeness(merchant_id)
         elif query_image_id is not None:
             image = self._get_expected_images(get_owner_id(query_image_id)).get(query_image_id)
             if image and image.vector == self.request["vector"]:
@@ -64,8 +70,12 @@ class SearchCheck:
         elif self.is_grouped and len(self.hit_product_ids) < len(self.hits):
             self._add_violation(Violation.WRONG_ANSWER, f"duplicate product in {self.hit_ids}")
         scores = [hit["score"] for hit in self.hits]
-        if scores != sorted(scores, reverse=True) or len(scores) > self.request.get("limit", 10):
+        if scores != sorted(scores, reverse=True) or len(scores) > self.limit:
             self._add_violation(Violation.WRONG_ANSWER, f"unsorted or too many scores: {scores}")
+        if max(self.merchant_hit_counts.values(), default=0) > self.merchant_cap:
+            self._add_violation(
+                Violation.WRONG_ANSWER, f"over {self.merchant_cap} hits of a merchant"
+            )
         allowed_ids = self.request.get("merchant_ids")
         if allowed_ids and any(int(hit["merchant_id"]) not in allowed_ids for hit in self.hits):
             self._add_violation(Violation.WRONG_ANSWER, f"hit outside merchant_ids={allowed_ids}")
@@ -98,6 +108,8 @@ class SearchCheck:
         expected_ids = (image.product_id, get_owner_id(image.product_id))
         if (int(hit["product_id"]), int(hit["merchant_id"])) != expected_ids:
             self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {expected_ids}")
+        if hit.get("category_id", 0) != image.category_id or not self._is_category_requested(image):
+            self._add_violation(Violation.WRONG_ANSWER, f"{description}: {image.category_id=}")
         expected_time = self.upload_times.find_time(image.position) or hit["uploaded_at"]
         if hit["uploaded_at"] != expected_time or not self._is_time_requested(expected_time):
             message = f"{description}: {expected_time=}, requested {self._get_time_bounds()}"
@@ -106,6 +118,9 @@ class SearchCheck:
             score = compute_cosine(self.request["vector"], image.vector)
             if abs(score - hit["score"]) > SCORE_TOLERANCE:
                 self._add_violation(Violation.WRONG_ANSWER, f"{description}: expected {score=}")
+
+    def _is_category_requested(self, image: Image) -> bool:
+        return image.category_id in self.request.get("category_ids", [image.category_id])
 
     def _get_time_bounds(self) -> tuple[str, str]:
         return self.request.get("uploaded_after", "0"), self.request.get("uploaded_before", "Z")
@@ -128,6 +143,7 @@ class SearchCheck:
             for image_id, image in state.images.items()
             if state.is_visible(image_id, self.buyer)
             and self.coverage.get_status(image.position) == "covered"
+            and self._is_category_requested(image)
             and self._is_time_requested(self.upload_times.find_time(image.position))
         }
 

@@ -181,6 +181,20 @@ def test_wrong_upload_time_is_reported(exchanges):
     assert find_violations(*exchanges) == {Violation.WRONG_ANSWER}
 
 
+def test_hit_of_a_wrong_category_is_reported():
+    assert not find_violations(make_search(2, make_coverage(2), [], category_ids=[1]))
+    search = make_search(2, make_coverage(2), ["hot"], category_ids=[1])
+    assert find_violations(search) == {Violation.WRONG_ANSWER}
+    replacement = make_write(2, 3, "/v1/images", {"images": [IMAGE | {"category_id": 1}]})
+    search = make_search(3, make_coverage(3), ["hot"])
+    assert find_violations(replacement, search) == {Violation.WRONG_ANSWER}
+
+
+def test_hits_beyond_the_merchant_cap_are_reported():
+    search = make_search(2, make_coverage(2), ["hot", "hot"], max_per_merchant=1)
+    assert Violation.WRONG_ANSWER in find_violations(search)
+
+
 def test_catalog_read_must_reflect_the_writes_of_its_own_gateway():
     exchanges = (make_write(10, 3, *DELETE), make_lookup(11, 200))
     assert find_violations(*exchanges) == {Violation.REMOVED_ITEM_SHOWN}

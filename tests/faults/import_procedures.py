@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.checker.operations import IMAGES_PER_MERCHANT, PRODUCTS_PER_MERCHANT
+from tests.checker.operations import CATEGORY_IDS, IMAGES_PER_MERCHANT, PRODUCTS_PER_MERCHANT
 from tests.checker.upload_times import format_time
 from tests.faults.operator_session import TIMEOUT_S, Command, OperatorSession
 from tests.harness.gateway import Gateway
@@ -32,6 +32,7 @@ def make_rows(
             merchant_id + index,
             product_id=merchant_id + generator.randrange(PRODUCTS_PER_MERCHANT),
             merchant_id=merchant_id,
+            category_id=generator.choice(CATEGORY_IDS),
             vector=make_vector(generator.getrandbits(64)),
             uploaded_at=format_time(now - 86_400 * generator.uniform(*ages_days)),
         )

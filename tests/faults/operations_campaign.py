@@ -141,7 +141,7 @@ def run_operations_campaign(
     node_counts = {"log": log_replica_count, "hot": 3, "cold": 3, "builder": 2}
     load_errors = []
     with IsolatedCluster(directory / "cluster", settings, node_counts) as cluster:
-        workload = Workload(cluster.gateways, seed)
+        workload = Workload(cluster.gateways, seed, uses_new_fields=True)
         session = OperatorSession(cluster, store, workload, seed)
         try:
             with workload:

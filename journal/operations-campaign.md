@@ -1,0 +1,61 @@
+# An independent check of the promises during operator procedures
+
+Written by a helper that wrote none of the server and did not edit `src/`.
+
+## Problem
+
+Release 0.1.0 passed 703 random faults and still lost uploads, restored deleted images and accepted
+revoked keys. Its campaign only broke nodes. It never ran an operator command, trimmed the log or
+touched the store, and its last read-back came from running search nodes, whose memory hid gaps.
+
+## Promises and their checks
+
+"Before" is the checker and campaign at `05ac4ef`.
+
+| Promise | Source | Before | Now |
+|---|---|---|---|
+| An acknowledged write is never lost | Brief, I1 | Read back from running nodes | Also after erasing every disk but the log's, and from a restored backup, which reads each record |
+| ... through trimming, replacement, wipes and lost files | I3, replicated-log.md | Without load or other faults | Procedures, half of the wipes during a store outage |
+| Searchable in 5 s at p95; absent in 5 s; visibility; 4 s freshness | Brief, I6, I7 | Checked | Also during procedures |
+| Exactly one tier; coverage claims no more than it has | I5, I8 | Checked | Also for imported rows, and `allow_partial=false` |
+| Upload times are kept and never decrease | I1, import.md | Order only | Constant over time, equal in hits, equal to the file's; time filters |
+| A catalog read reflects its gateway's own writes | api.md | No | Checked |
+| An import undoes no write after its first attempt began; a live upload wins; an earlier delete affects nothing | I6, import.md | No | Modelled per row |
+| A repeated import changes nothing; a later one is refused, or sent as uploads | import.md | No | Checked |
+| A backup is the state at one position, after every earlier write, keys included | backup.md | No | Each backup is restored and compared |
+| A key change takes effect in 4 s on every gateway | I7 | No | Checked on paused and cut-off gateways |
+| A failed `node add` blocks no restart; 5 voters may become 4, 3 stay 3; readmission with any disk | I2, replicated-log.md | Without load | Procedures |
+| Node commands can be killed and repeated | operations.md | No | Half of the first attempts are killed |
+| A store outage or failed mount only costs time, and shows in the status | object-store.md | No | Fault in a fifth of the rounds, and a procedure |
+| `category_id`, `category_ids`, `max_per_merchant` | API.md | No | Checked |
+
+Not checked by this campaign, and left to the named tests: the 400 ms bound (late answers are only
+counted; `test_coverage.py`), S3 (the store is a directory; `test_s3_access.py`), certificate roles
+and revocation (`test_certificates.py`), overload (`test_overload.py`), upgrades (`tests/upgrade`),
+`recover-log`, store ownership between two clusters, and recall. Segments stay below 100,000 rows.
+The benchmark's own images are compared only by their count.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| How procedures and faults overlap | Two independent threads with node locks; faults as a context around each step | The context. Each step names the nodes that it needs and the log faults that would exceed the documented tolerance, such as a restart while one of three replicas is dead |
+| Positions of imported rows | Read each back; compute them | Computed from the documented order and the last reserved position. The rows then enter the model as uploads, so every existing check covers them |
+| When an import "has started" | Trust the manifest; observe it | Both. The first attempt reads a named pipe, so the test knows when it opened its input, and the manifest's position is held to that time. This found finding 1 |
+| Comparing a restore | A separate comparison; the same checker | The same checker, with the writes cut off at the backup's position |
+| Store outages | Rename the directory; swap a symbolic link | The link, which is atomic |
+
+A wrong guess: the first run reported 30 `overstated_coverage` for time ranges. During an import, the
+hot tier has two covered ranges with overlapping times, which `docs/api.md` allows. The check now
+permits overlap between ranges of one tier and status. Without an import, it is the same as before.
+
+## Evidence that the checks can fail
+
+`tests/checker/test_check.py` and `test_operator_checks.py` hold a doctored history for each check.
+With the binary of 0.1.0 (seed 1, `log.voter_timeout_s` left out):
+
+| Procedures | Result |
+|---|---|
+| `revoke_keys` | 3 `revoked_key_accepted` on the cut-off gateway, and the merchant that this key deleted was missed by 200 searches. The paused gateway did not show the fault in this run |
+| `erase_log_replicas delete_log_files` | The last handoff never finished: "the archive has no chunk with position=63349" |
+
