@@ -53,6 +53,7 @@ class Workload:
         first_id = FIRST_ID + (random.SystemRandom().getrandbits(29) << 32)
         self._merchant_ids = itertools.count(first_id, IDS_PER_MERCHANT)
         self.merchants: list[Merchant] = []
+        self._rejected_merchants: list[Merchant] = []  # Read back too, and must not exist.
         self._recent_merchants: deque[Merchant] = deque(maxlen=8)
         self._stop_event = threading.Event()
         self._retry_deadline = float("inf")
@@ -105,7 +106,7 @@ class Workload:
                     time.sleep(0.1)
 
         with ThreadPoolExecutor(max_workers=4) as auditors:
-            list(auditors.map(audit_merchant, self.merchants))
+            list(auditors.map(audit_merchant, self.merchants + self._rejected_merchants))
 
     def create_merchants(self, merchant_count: int) -> list[Merchant]:
         """Register merchants without images, which the clients then write to and read."""
@@ -148,6 +149,7 @@ class Workload:
     ) -> Merchant | None:
         merchant = Merchant(self.allocate_merchant_id(), is_probe)
         if not self._send_write(merchant, generator.make_registration(merchant), uuid.uuid4().hex):
+            self._rejected_merchants.append(merchant)
             return None
         self._recent_merchants.append(merchant)
         self.merchants.append(merchant)
