@@ -59,3 +59,40 @@ With the binary of 0.1.0 (seed 1, `log.voter_timeout_s` left out):
 | `revoke_keys` | 3 `revoked_key_accepted` on the cut-off gateway, and the merchant that this key deleted was missed by 200 searches. The paused gateway did not show the fault in this run |
 | `erase_log_replicas delete_log_files` | The last handoff never finished: "the archive has no chunk with position=63349" |
 
+## Findings
+
+| # | Finding | Cause | State |
+|---|---|---|---|
+| 1 | An image deleted after the first import began came back, if that attempt was killed while it copied a pipe, or named a missing file | The start position was stored only after the input was opened | Fixed in `85966c5`, verified |
+| 2 | A removed gateway answered writes with a valid key with 401, which clients take as final | A revoked certificate and a revoked key had one status code | Fixed in `dfbf3a8`, verified |
+| 3 | `kestrel bench` reported up to 75,485 false violations | It counted every deferred answer after the first 100,000 | Fixed in `ab543b6`, verified |
+| 4 | After an import without cold rows, `tiers=hot` claimed the times of earlier uploads that were cold, and the cold range claimed hot ones | With the watermark inside the earlier uploads, both ranges got their whole time span | Fixed in `7132b77`, verified on 405 such answers |
+| 5 | The checker failed a run in which a merchant's registration was refused | It expected a read-back that the workload did not make | The workload now reads those merchants too |
+
+Not investigated: `kestrel import` used 11 s of CPU and 75 s to copy 278,000 earlier uploads from a
+trimmed log, at a load average of 200.
+
+## Runs
+
+Measured with `python3 -m tests.faults.operations_campaign` on 6 shared cores of a 32-vCPU AMD EPYC
+virtual machine. Faults include those of the procedures and killed commands. No run had a crash, a
+failure to recover, a lost write, a removed or hidden hit, or an accepted revoked key, and upload to
+searchable was at most 0.75 s at p95.
+
+| Server | Options | Load average | Faults | Result |
+|---|---|---|---|---|
+| `05ac4ef` | `--seed 1 --duration 0` | 140 to 230 | 106 | Findings 2 and 3; ended before the read-back |
+| `05ac4ef` | `--seed 2 --duration 0 --log-replicas 5` | 140 to 230 | 112 | The same |
+| `852f39d` | `--seed 3 --duration 0 --no-trim` | 100 to 140 | 105 | Findings 1 and 2, and one more `wrong_answer`, probably finding 3 |
+| `a753961` | `--seed 4 --duration 0 --log-replicas 5` | 60 to 110 | 105 | Findings 2 and 4 |
+| `a753961` | `--seed 5 --duration 0`, 5 procedures | 80 to 105 | 53 | Pass |
+| `ab543b6` | `--seed 1 --duration 480`, 9.7 minutes in all | 50 to 110 | 210 | Findings 2 and 5 |
+| `db870f6` | `--seed 6 --duration 0`, 4 procedures | 70 to 110 | 47 | Finding 4 |
+| `7132b77` | The same | 55 to 85 | 42 | Pass |
+
+Most runs shared their cores with a second one, and the load generator then fell behind: in the run
+with seed 4, 36% of its searches failed, with a send delay of 2 s at p95. The long run had its cores
+to itself for 370 s, in which 84% of 740,134 searches were complete, 9% partial, 1% refused and 6%
+unanswered. These are no availability figures, since a fault is active most of the time.
+
+No run of all 12 procedures was made after the last fix.
