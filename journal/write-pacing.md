@@ -20,7 +20,7 @@ index's batched lookups, which were not measured separately.
 | 500 and 500, of which the client sent about three quarters | 25,207, 72% | 914, 0% |
 
 The first row does not reproduce the fault on this disk. A run with 400 segments timed out with both
-releases. The lag after a large handoff was not measured again.
+releases; [write floods](write-floods.md) explains why, and has the lag after a large handoff.
 
 ## Pacing
 
@@ -54,11 +54,8 @@ The upload burst takes longer because it now runs at the speed of linking. With 
 pacing, a burst of 300,000 uploads had 1 incomplete search of 42 and a removal of 1.4 s; with the
 first pacing rule it had none and 0.18 s. [Rule lists](visibility-rules.md) have their own table.
 
-## Open
+## What this left open
 
-- The leader prices a write by its items, not by the rows that it affects. Single-ID writes that
-  delist and relist a huge product are never delayed, and each costs a hot node that product's rows.
-  The fifth burst above took 590 MB of a hot node for that history.
-- Large removals are admitted after 2.5 s whatever the backlog, so enough concurrent clients can
-  still outrun the nodes.
-- Gateways apply rule changes too, but their lag does not pace the log.
+Single-ID toggles of a huge product were never delayed (590 MB of a hot node in the fifth burst),
+large removals were admitted after 2.5 s whatever the backlog, and gateways did not pace the log.
+[Write floods](write-floods.md) closes these.

@@ -62,6 +62,13 @@ def make_rule_edits(
         yield encode_request("/v1/merchants/visibility", changes=changes)
 
 
+def make_region_edits(scale: int) -> Iterator[Request]:
+    """Fill and empty the longest list on which a request may name the most regions."""
+    for index in range(scale):
+        field_name = "include_regions" if index % 2 else "exclude_regions"
+        yield from make_rule_edits(4, field_name, True, "{:X}".format, list_length=250)
+
+
 def make_single_blocks(scale: int) -> Iterator[Request]:
     yield from make_rule_edits(3, "block_buyers", True, int)
     for buyer_id in range(1000 * scale):
@@ -102,9 +109,7 @@ BURSTS: dict[str, Callable[[int], Iterable[Request]]] = {
     "approvals_of_many_merchants": lambda scale: make_rule_edits(
         2 * scale, "approve_buyers", False, int
     ),
-    "regions_of_one_merchant": lambda scale: make_rule_edits(
-        3 * scale, "exclude_regions", True, "{:X}".format, list_length=250
-    ),
+    "regions_of_one_merchant": make_region_edits,
     "single_blocks_on_a_long_list": make_single_blocks,
     "delistings": make_delistings,
     "image_deletes": make_image_deletes,

@@ -110,7 +110,8 @@ std::shared_ptr<const RuleSet> RuleSet::apply_changes(const pb::VisibilityChange
 }
 
 std::uint64_t RuleSet::estimate_copy_cost(const pb::VisibilityChanges& changes) const {
-  constexpr std::uint64_t kCostPerRegion = 5;
+  // Five times the measured ratio to a buyer, because only lists of buyers are long in practice.
+  constexpr std::uint64_t kCostPerRegion = 25;
   std::uint64_t cost = 0;
   for (const auto& [merchant_id, merchant_changes] : group_by_merchant(changes)) {
     const MerchantRule* rule = find_rule(merchant_id);

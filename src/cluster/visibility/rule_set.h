@@ -37,7 +37,7 @@ class RuleSet {
   [[nodiscard]] std::shared_ptr<const RuleSet> apply_changes(
       const pb::VisibilityChanges& changes) const;
 
-  // Bounds the stored buyers that apply_changes would copy. A region counts as 5 buyers.
+  // Bounds the stored buyers that apply_changes would copy. A region counts as 25 buyers.
   std::uint64_t estimate_copy_cost(const pb::VisibilityChanges& changes) const;
 
   // Returns nullptr for an unknown merchant. The rule lives as long as this set.

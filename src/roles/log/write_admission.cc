@@ -40,7 +40,7 @@ Rejection check_rule_changes(const visibility::RuleSet& rules,
   return make_rejection(
       pb::APPEND_OUTCOME_INVALID,
       fmt::format("changes: too many items for lists of this length (cost={} limit={}); send at "
-                  "most 150000 buyers and regions per request",
+                  "most 150000 buyers, or 30000 items if some are regions",
                   cost, kMaxRuleCopyCost));
 }
 

@@ -31,7 +31,7 @@ TEST(WriteAdmissionTest, CategoriesAreAbsentOrOnePerImageAndFitSixteenBits) {
   EXPECT_THAT(get_rejection_message(state, write), HasSubstr("images[1].category_id=65536"));
 }
 
-TEST(WriteAdmissionTest, OnlyALargeEditOfMillionsOfRegionsMustBeSplit) {
+TEST(WriteAdmissionTest, OnlyALargeEditOfAMillionRegionsMustBeSplit) {
   const auto make_write = [](std::size_t region_count) {
     pb::Write write;
     *write.mutable_change_visibility() =
@@ -41,11 +41,11 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfMillionsOfRegionsMustBeSplit) {
     return write;
   };
   StateSummary state;
-  const pb::Write large_write = make_write(5'500'000);
+  const pb::Write large_write = make_write(1'100'000);
   EXPECT_EQ(get_rejection_message(state, large_write), "");
   state.rules = {visibility::RuleSet().apply_changes(large_write.change_visibility()), 1};
-  EXPECT_EQ(get_rejection_message(state, make_write(150'000)), "");
-  EXPECT_THAT(get_rejection_message(state, make_write(200'000)), HasSubstr("at most 150000"));
+  EXPECT_EQ(get_rejection_message(state, make_write(30'000)), "");
+  EXPECT_THAT(get_rejection_message(state, make_write(40'000)), HasSubstr("30000 items"));
 
   pb::Write hiding_write;
   pb::VisibilityChange& change = *hiding_write.mutable_change_visibility()->add_changes();

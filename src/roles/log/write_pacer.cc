@@ -50,9 +50,15 @@ std::uint64_t count_list_items(const pb::VisibilityChanges& changes) {
   return item_count;
 }
 
+// A bulk edit takes long to commit, so it has the shorter timeout and no promotion delay.
+bool has_short_timeout(const WriteCost& cost) {
+  return cost.priority == Priority::kLow || cost.rule_priority == Priority::kLow;
+}
+
 // Returns the cost with the priority that applies after waiting for `wait_duration`.
 WriteCost apply_promotion_delay(WriteCost cost, Clock::duration wait_duration) {
-  if (cost.priority == Priority::kMedium && wait_duration < kPromotionDelay) {
+  if (cost.priority == Priority::kMedium && !has_short_timeout(cost) &&
+      wait_duration < kPromotionDelay) {
     cost.priority = Priority::kLow;
   }
   return cost;
@@ -162,8 +168,8 @@ void WritePacer::decide_waiting_writes(Clock::time_point now) {
     const WriteCost cost = apply_promotion_delay(write.cost, wait_duration);
     const bool is_admitted = !full_keys.contains(get_capacity_key(cost)) && has_capacity(cost, now);
     if (!is_admitted) full_keys.insert(get_capacity_key(cost));
-    const bool is_low_priority = write.cost.priority == Priority::kLow;
-    if (!is_admitted && wait_duration < (is_low_priority ? kLowPriorityTimeout : kRemovalTimeout)) {
+    const auto timeout = has_short_timeout(write.cost) ? kLowPriorityTimeout : kRemovalTimeout;
+    if (!is_admitted && wait_duration < timeout) {
       ++entry;
       continue;
     }
