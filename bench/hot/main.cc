@@ -75,10 +75,11 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
 
   fmt::print(
       "{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}, \"nodes\": {}, "
-      "\"upper_nodes\": {}, \"margin\": {:.3f}, \"scanned_layer\": {}}}\n",
+      "\"upper_nodes\": {}, \"margin\": {:.3f}, \"far_margin\": {:.3f}, \"scanned_layer\": {}}}\n",
       load_time.count(), static_cast<double>(index->get_usage().memory_bytes) / rows.size(),
       data.graph.layers[0].nodes.size(), data.graph.layers[1].nodes.size(),
-      data.calibration.load().margin, data.calibration.load().scanned_layer);
+      data.calibration.load().margin, data.calibration.load().far_margin,
+      data.calibration.load().scanned_layer);
   return index;
 }
 

@@ -40,7 +40,7 @@ std::unique_ptr<hot::IndexData> build_ungrouped_index(std::span<const ImageRow> 
                   vector);
   }
   graph::link_all_nodes(data->graph, thread_count);
-  data->calibration = hot::calibrate_index(*data, thread_count);
+  hot::calibrate_index(*data, thread_count);
   return data;
 }
 

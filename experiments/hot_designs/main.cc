@@ -43,7 +43,7 @@ void measure_design(const std::string& name, const Workload& workload, const hot
 }
 
 std::size_t search_with_calibration(RowMatcher& matcher) {
-  hot::GraphSearch search(matcher, matcher.get_data().calibration, 0);
+  hot::GraphSearch search(matcher, matcher.get_data().calibration.load());
   search.run_until(UINT64_MAX);
   return search.get_distance_count();
 }

@@ -11,19 +11,32 @@
 namespace kestrel::hot {
 namespace {
 
+enum SampleKind : std::size_t { kStoredPhoto, kMeanOfPhotos, kRandomVector, kKindCount };
 using Samples = std::deque<CalibrationSample>;
+using SamplesByKind = std::array<Samples, kKindCount>;
 
-constexpr std::array<float, CalibrationSample::kMarginCount> kMargins = {
-    Calibration().margin, 0.12F, 0.14F, 0.16F, 0.18F, 0.205F, 0.235F, 0.27F};
+constexpr std::array<float, CalibrationSample::kMarginCount> kMargins = {Calibration::kMinMargin,
+                                                                         0.12F,
+                                                                         0.14F,
+                                                                         0.16F,
+                                                                         0.18F,
+                                                                         0.205F,
+                                                                         0.235F,
+                                                                         0.27F,
+                                                                         0.31F,
+                                                                         0.36F,
+                                                                         0.42F};
 constexpr std::array<std::uint32_t, CalibrationSample::kLayerChoiceCount> kScannedLayers = {
     graph::kLayerCount, 3, 2, 1};
+// A higher margin costs too much to serve the few near queries that need it.
+constexpr float kMaxNearMargin = 0.27F;
 // The work of a search doubles with about this much more margin.
 constexpr float kMarginPerDoubling = 0.05F;
 constexpr std::uint32_t kLimit = 10;
 // Leaves room for the sampling error, for queries unlike the samples and for routing.
 constexpr double kMaxMissShare = 0.02;
 constexpr float kTieTolerance = 1e-5F;
-constexpr std::size_t kSamplesPerKind = 192;
+constexpr std::size_t kSamplesPerKind = 160;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
 constexpr std::size_t kMinSampleCount = 24;
 // An exhaustive search beyond this work is reading copies of one photo, and tells nothing of the
@@ -32,20 +45,21 @@ constexpr index::WorkUnits kMaxWork = 1'000'000;
 constexpr index::WorkUnits kMaxWorkPerNode = 400;
 // An online sample is due after this many linked nodes, and after these shares of the nodes.
 constexpr std::uint32_t kMinNodesPerSample = 32;
-constexpr std::uint32_t kSamplesPerAddedNodes = 2 * kSamplesPerKind;
+constexpr std::uint32_t kSamplesPerAddedNodes = kKindCount * kSamplesPerKind;
 constexpr std::uint32_t kSamplesPerAllNodes = 4096;
 
 Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
 }
 
-CalibrationSample measure_query(const IndexData& data, index::SearchQuery query) {
+CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
+                                std::span<const std::uint32_t> scanned_layers) {
   index::SearchStatistics statistics;
-  const auto search_hits = [&](Calibration calibration) {
+  const auto search_hits = [&](const Calibration& calibration) {
     index::HitCollector hits(query.limit, query.group_by_product);
     statistics = {};
     // Only a budget can make a search fail.
-    search_index(data, query, {calibration}, hits, statistics).IgnoreError();
+    search_index(data, query, calibration, hits, statistics).IgnoreError();
     return hits.get_hits();
   };
   const index::WorkUnits max_work =
@@ -59,15 +73,19 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query)
   if (!budget.get_status().ok()) return {};
   query.is_exhaustive = false;
   query.budget = nullptr;
-  CalibrationSample sample{};
+  if (expected.empty()) return {};
+  CalibrationSample sample{.last_hit_distance = graph::convert_to_length(expected.back().score)};
   // A higher margin or a lower layer is assumed to miss no more.
-  for (std::size_t choice = 0; choice < kScannedLayers.size() && !expected.empty(); ++choice) {
+  for (std::size_t choice = 0; choice < scanned_layers.size(); ++choice) {
     for (std::size_t step = 0; step < kMargins.size(); ++step) {
       if (choice > 0 && sample.miss_counts[choice - 1][step] == 0) break;
-      const std::size_t found_count = std::ranges::count_if(
-          search_hits({kMargins[step], kScannedLayers[choice]}), [&](const index::Hit& hit) {
-            return hit.score >= expected.back().score - kTieTolerance;
-          });
+      const std::size_t found_count =
+          std::ranges::count_if(search_hits({.margin = kMargins[step],
+                                             .far_margin = kMargins[step],
+                                             .scanned_layer = scanned_layers[choice]}),
+                                [&](const index::Hit& hit) {
+                                  return hit.score >= expected.back().score - kTieTolerance;
+                                });
       if (choice + step == 0) sample.distance_count = statistics.distance_count;
       if (found_count >= expected.size()) break;
       sample.miss_counts[choice][step] = expected.size() - found_count;
@@ -76,7 +94,7 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query)
   return sample;
 }
 
-// Even and odd values of `sample_index` give the two kinds.
+// The kind is sample_index % kKindCount. A random vector has one choice: the current scanned layer.
 CalibrationSample measure_sample(const IndexData& data, RowRange rows, std::size_t sample_index) {
   const auto draw_row = [&](std::uint64_t key) {
     return data.rows.read_row(rows.begin + mix_bits(key) % rows.size());
@@ -89,13 +107,21 @@ CalibrationSample measure_sample(const IndexData& data, RowRange rows, std::size
                            .limit = kLimit,
                            .visibility = &visibility,
                            .excluded_product_ids = {&product_id, 1}};
-  if (sample_index % 2 == 1) {
+  if (sample_index % kKindCount == kRandomVector) {
+    std::array<double, kDimension> components{};
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      components[axis] = std::popcount(mix_bits(sample_index * kDimension + axis)) - 32;
+    }
+    query.vector = normalize_vector(components).value_or(query.vector);
+    return measure_query(data, query, std::array{data.calibration.load().scanned_layer});
+  }
+  if (sample_index % kKindCount == kMeanOfPhotos) {
     const Vector other = get_row_vector(data, draw_row(2 * sample_index + 1));
     std::array<double, kDimension> sum{};
     std::ranges::transform(query.vector, other, sum.begin(), std::plus());
     query.vector = normalize_vector(sum).value_or(other);
   }
-  return measure_query(data, query);
+  return measure_query(data, query, kScannedLayers);
 }
 
 // Interpolates between the margins, so that sampling noise moves the result only a little. Returns
@@ -116,41 +142,58 @@ float select_margin(const Samples& samples, std::size_t choice) {
   return kMargins.back() + previous_share - kMaxMissShare;
 }
 
-Calibration select_calibration(const IndexData& data, const std::array<Samples, 2>& samples) {
+float find_distance_quantile(const Samples& samples, double quantile) {
+  if (samples.empty()) return 0;
+  std::vector<float> distances;
+  for (const CalibrationSample& sample : samples) distances.push_back(sample.last_hit_distance);
+  std::ranges::sort(distances);
+  return distances[static_cast<std::size_t>(quantile * distances.size())];
+}
+
+Calibration select_calibration(const IndexData& data, const SamplesByKind& samples) {
   double graph_work = 0;
-  for (const CalibrationSample& sample : samples[0]) {
-    graph_work += 1.0 * index::kGraphDistanceCost * sample.distance_count / samples[0].size();
+  for (const CalibrationSample& sample : samples[kStoredPhoto]) {
+    graph_work +=
+        1.0 * index::kGraphDistanceCost * sample.distance_count / samples[kStoredPhoto].size();
   }
   Calibration best;
   double min_work = INFINITY;
   for (std::size_t choice = 0; choice < kScannedLayers.size(); ++choice) {
-    const float margin =
-        std::max(select_margin(samples[0], choice), select_margin(samples[1], choice));
+    const float margin = std::max(select_margin(samples[kStoredPhoto], choice),
+                                  select_margin(samples[kMeanOfPhotos], choice));
     const std::size_t scanned_count =
         choice == 0 ? 0 : data.graph.layers[kScannedLayers[choice]].nodes.size();
     const double work = graph_work * std::exp2((margin - kMargins[0]) / kMarginPerDoubling) +
                         scanned_count * kScannedNodeCost;
     if (work >= min_work) continue;
     min_work = work;
-    best = {std::min(margin, kMargins.back()), kScannedLayers[choice]};
+    best = {.margin = std::min(margin, kMaxNearMargin), .scanned_layer = kScannedLayers[choice]};
   }
+  best.far_margin =
+      std::clamp(select_margin(samples[kRandomVector], 0), best.margin, kMargins.back());
+  best.near_distance = find_distance_quantile(samples[kStoredPhoto], 0.9);
+  best.far_distance =
+      std::max(best.near_distance, find_distance_quantile(samples[kRandomVector], 0.25));
   return best;
 }
 
 }  // namespace
 
-Calibration calibrate_index(const IndexData& data, std::size_t thread_count) {
-  if (data.rows.size() == 0) return {};
-  std::array<Samples, 2> samples = {Samples(kSamplesPerKind), Samples(kSamplesPerKind)};
-  run_in_parallel(thread_count, 2 * kSamplesPerKind, 1, [&](std::size_t index, auto, auto) {
-    samples[index % 2][index / 2] = measure_sample(data, {0, data.rows.size()}, index);
-  });
-  return select_calibration(data, samples);
+void calibrate_index(IndexData& data, std::size_t thread_count) {
+  if (data.rows.size() == 0) return;
+  SamplesByKind samples;
+  for (const SampleKind kind : {kStoredPhoto, kMeanOfPhotos, kRandomVector}) {
+    samples[kind].resize(kSamplesPerKind);
+    run_in_parallel(thread_count, kSamplesPerKind, 1, [&](std::size_t index, auto, auto) {
+      samples[kind][index] = measure_sample(data, {0, data.rows.size()}, index * kKindCount + kind);
+    });
+    data.calibration.store(select_calibration(data, samples));
+  }
 }
 
 OnlineCalibrator::OnlineCalibrator(IndexData& data)
     : data_(data),
-      initial_calibration_(data.calibration),
+      initial_calibration_(data.calibration.load()),
       initial_row_count_(data.rows.size()),
       initial_node_count_(data.get_bottom_layer().linked_count),
       sampled_node_count_(initial_node_count_) {}
@@ -168,12 +211,18 @@ void OnlineCalibrator::update_calibration() {
   lock.unlock();
   const CalibrationSample sample = measure_sample(data_, rows, sample_index);
   lock.lock();
-  Samples& samples = recent_samples_[sample_index % 2];
+  Samples& samples = recent_samples_[sample_index % kKindCount];
   samples.push_back(sample);
   if (samples.size() > kSamplesPerKind) samples.pop_front();
-  const Calibration selected = select_calibration(data_, recent_samples_);
-  data_.calibration = {std::max(selected.margin, initial_calibration_.margin),
-                       std::min(selected.scanned_layer, initial_calibration_.scanned_layer)};
+  Calibration selected = select_calibration(data_, recent_samples_);
+  selected.margin = std::max(selected.margin, initial_calibration_.margin);
+  selected.far_margin = std::max(selected.far_margin, initial_calibration_.far_margin);
+  selected.scanned_layer = std::min(selected.scanned_layer, initial_calibration_.scanned_layer);
+  if (initial_row_count_ > rows.size()) {
+    selected.near_distance = initial_calibration_.near_distance;
+    selected.far_distance = initial_calibration_.far_distance;
+  }
+  data_.calibration.store(selected);
 }
 
 }  // namespace kestrel::hot

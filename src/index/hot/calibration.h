@@ -1,9 +1,10 @@
 // Derives the Calibration of an index from its own rows.
 //
-// A sample is a query that the index has not seen: a stored photo with its product excluded, or the
-// mean of two unrelated photos, which stands for a query without a match. It is searched
-// exhaustively, and then with ascending margins for each choice of the scanned layer. The index
-// uses the cheapest choice at which both kinds of sample reach the target recall.
+// A sample is a query that the index has not seen. It is searched exhaustively, and then with
+// ascending margins. There are two kinds of near sample: a stored photo with its product excluded,
+// and the mean of two unrelated photos, which stands for a query without a match. The index uses
+// the cheapest scanned layer and margin at which both kinds reach the target recall. Random
+// vectors, the third kind, then set the margin for far queries.
 #pragma once
 
 #include <deque>
@@ -15,14 +16,15 @@ namespace kestrel::hot {
 
 struct CalibrationSample {
   static constexpr std::size_t kLayerChoiceCount = 4;
-  static constexpr std::size_t kMarginCount = 8;
+  static constexpr std::size_t kMarginCount = 11;
 
   std::array<std::array<std::uint8_t, kMarginCount>, kLayerChoiceCount> miss_counts;
+  float last_hit_distance;
   std::uint32_t distance_count;  // With the first choice and margin.
 };
 
-// Calibrates for all rows of `data`, whose nodes must be linked.
-Calibration calibrate_index(const IndexData& data, std::size_t thread_count);
+// Sets data.calibration for all rows of `data`, whose nodes must be linked.
+void calibrate_index(IndexData& data, std::size_t thread_count);
 
 // Keeps data.calibration sufficient for the rows that are added after its construction, which may
 // differ from the earlier ones. Borrows `data`. Thread-safe.
@@ -42,7 +44,7 @@ class OnlineCalibrator {
   std::mutex mutex_;  // Guards the fields below.
   std::uint32_t sampled_node_count_;
   std::size_t sample_count_ = 0;
-  std::array<std::deque<CalibrationSample>, 2> recent_samples_;  // By kind.
+  std::array<std::deque<CalibrationSample>, 3> recent_samples_;  // By kind.
 };
 
 }  // namespace kestrel::hot

@@ -99,6 +99,12 @@ TEST_F(DataShapesTest, RanksNearDuplicatesOfSeparateProducts) {
   expect_recall(data_.rows.size());
 }
 
+TEST_F(DataShapesTest, FindsTheNearestRowsOfRandomVectors) {
+  generate_rows(400'000);
+  data_.queries = draw_vectors(200);
+  expect_recall(data_.rows.size());
+}
+
 TEST_F(DataShapesTest, ScoresEqualThoseOfTheCanonicalVectors) {
   // Copies this close often share an 8-bit code, but not a score.
   for (const Vector& design : draw_vectors(300)) {

@@ -15,9 +15,6 @@ constexpr float kShellMarginExponent = 0.08F;
 // A node does not count if its edges are shorter than this share of the bound. It then belongs to a
 // tight cluster, whose edges do not lead to the hits around it.
 constexpr float kMinCountedEdgeLength = 0.5F;
-// If another node searches a nearer partition, the final bound is tighter than the local one. A
-// routing gap equal to the last hit's distance counts as this many nodes within the bound.
-constexpr float kNodesPerRelativeGap = 200;
 // A group is opened unless it needs a higher gain than all but these groups had, plus an allowance.
 constexpr std::size_t kMinHighGainCount = 3;
 constexpr std::size_t kGroupsPerHighGain = 24;
@@ -39,16 +36,23 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
                    margin * std::exp(-kShellMarginExponent * log_count), shell_share);
 }
 
+// Conversely, a partition that holds only a few of the hits needs more margin than its calibration
+// did. One that holds none does not, because the walk raises the bound to its nearest node.
+float raise_margin(float margin, float inner_count) {
+  constexpr float kMinInnerCount = 3;
+  if (inner_count == 0) return margin;
+  return margin + kMarginPerLogCount *
+                      std::log(kFullMarginNodeCount / std::max(inner_count, kMinInnerCount));
+}
+
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, Calibration calibration, float routing_gap)
+GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration)
     : matcher_(matcher),
       walk_(graph::GraphWalk::get_thread_instance()),
       buffers_(get_thread_buffers()),
       queue_(matcher),
-      margin_(calibration.margin),
-      scanned_layer_(calibration.scanned_layer),
-      routing_gap_(routing_gap),
+      calibration_(calibration),
       unlinked_begin_(matcher.get_data().get_bottom_layer().linked_count),
       unlinked_end_(matcher.get_data().get_bottom_layer().nodes.size()) {
   buffers_.opened_groups.clear();
@@ -119,8 +123,8 @@ bool GraphSearch::add_unlinked_nodes() {
 }
 
 bool GraphSearch::scan_upper_layer() {
-  if (scanned_layer_ >= graph::kLayerCount) return false;
-  walk_.scan_upper_layer(std::exchange(scanned_layer_, graph::kLayerCount));
+  if (calibration_.scanned_layer >= graph::kLayerCount) return false;
+  walk_.scan_upper_layer(std::exchange(calibration_.scanned_layer, graph::kLayerCount));
   return true;
 }
 
@@ -149,11 +153,13 @@ float GraphSearch::get_high_gain() const {
 
 void GraphSearch::update_limits() {
   const float bound = matcher_.get_distance_bound();
+  margin_ = calibration_.get_margin(bound);
   limits_ = {.bound = bound, .margin = margin_, .retained_radius_weight = get_high_gain()};
   if (std::isfinite(bound)) {
     std::erase_if(buffers_.near_nodes,
                   [&](const OpenedNode& node) { return node.distance > bound * (1 + margin_); });
-    float inner_count = kNodesPerRelativeGap * routing_gap_ / (1 - graph::convert_to_cosine(bound));
+    float inner_count = 0;
+    float total_inner_count = 0;
     const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
     const float median_distance = hits.empty() ? 0 : get_max_distance(hits[hits.size() / 2].score);
     float nearer_count = 0;
@@ -163,6 +169,7 @@ void GraphSearch::update_limits() {
     for (const OpenedNode& node : buffers_.near_nodes) {
       const bool is_counted = node.edge_length > kMinCountedEdgeLength * bound;
       inner_count += is_counted && node.distance <= bound ? 1 : 0;
+      total_inner_count += node.distance <= bound ? 1 : 0;
       nearer_count += is_counted && node.distance <= median_distance ? 1 : 0;
       group_count += node.is_group ? 1 : 0;
       gain_sum += node.gain;
@@ -170,7 +177,9 @@ void GraphSearch::update_limits() {
     }
     // The largest gain is often that of the query's own photo, and says nothing about the others.
     limits_.radius_weight = std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, 1.0F);
-    limits_.margin = reduce_margin(margin_, inner_count, nearer_count);
+    limits_.margin = total_inner_count < kFullMarginNodeCount
+                         ? raise_margin(margin_, total_inner_count)
+                         : reduce_margin(margin_, inner_count, nearer_count);
   }
   walk_.set_limits(limits_);
 }

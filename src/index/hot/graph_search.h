@@ -16,8 +16,7 @@ namespace kestrel::hot {
 // Borrows its arguments, and the calling thread's GraphWalk and buffers.
 class GraphSearch {
  public:
-  // `routing_gap` is that of the nearest partition whose hits the collector receives.
-  GraphSearch(RowMatcher& matcher, Calibration calibration, float routing_gap);
+  GraphSearch(RowMatcher& matcher, const Calibration& calibration);
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
   // or has spent `max_work` in total.
@@ -60,9 +59,8 @@ class GraphSearch {
   graph::GraphWalk& walk_;
   Buffers& buffers_;
   CandidateQueue queue_;
-  const float margin_;
-  std::size_t scanned_layer_;
-  const float routing_gap_;
+  Calibration calibration_;  // scanned_layer is reset by the scan.
+  float margin_ = 0;         // The calibrated margin for the current bound.
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
   std::array<std::uint32_t, kGainBinCount> gain_counts_{};

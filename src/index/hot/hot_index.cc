@@ -194,10 +194,10 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
   index::SearchStatistics statistics;
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
-    Calibration calibration = data.calibration;
+    Calibration calibration = data.calibration.load();
     calibration.margin *= query.effort;
-    target.status =
-        search_index(data, query, {calibration, targets.front().routing_gap}, hits, statistics);
+    calibration.far_margin *= query.effort;
+    target.status = search_index(data, query, calibration, hits, statistics);
   }
   return statistics;
 }

@@ -53,10 +53,43 @@ std::uint64_t hash_vector(const simd::Int8Vector& vector);
 
 // The settings of graph searches that depend on the data. See calibration.h.
 struct Calibration {
-  float margin = 0.1F;  // See graph::WalkLimits. The default is the minimum.
+  static constexpr float kMinMargin = 0.1F;
+
+  // See graph::WalkLimits. A search uses `margin` if its bound is at most near_distance, far_margin
+  // from far_distance on, and a linear interpolation between them.
+  float margin = kMinMargin;
+  float far_margin = kMinMargin;
+  float near_distance = 0;
+  float far_distance = 0;
   // The upper layer that a search scans once it has a bound, or kLayerCount for none. Edges give no
   // direction towards a second cluster that is as near as the first.
   std::uint32_t scanned_layer = graph::kLayerCount;
+
+  float get_margin(float bound) const {
+    if (bound <= near_distance) return margin;
+    if (bound >= far_distance) return far_margin;
+    return std::lerp(margin, far_margin, (bound - near_distance) / (far_distance - near_distance));
+  }
+};
+
+// A reader that overlaps a writer may get fields of both values.
+class SharedCalibration {
+ public:
+  SharedCalibration() { store({}); }
+
+  Calibration load() const {
+    Words words;
+    std::ranges::copy(words_, words.begin());
+    return std::bit_cast<Calibration>(words);
+  }
+  void store(const Calibration& calibration) {
+    std::ranges::copy(std::bit_cast<Words>(calibration), words_.begin());
+  }
+
+ private:
+  using Words = std::array<std::uint32_t, sizeof(Calibration) / sizeof(std::uint32_t)>;
+
+  std::array<std::atomic<std::uint32_t>, std::tuple_size_v<Words>> words_;
 };
 
 struct NodeContent {
@@ -142,7 +175,7 @@ struct IndexData {
   index::RowStates states{kMaxRowCount};
 
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.
-  std::atomic<Calibration> calibration;
+  SharedCalibration calibration;
 };
 
 }  // namespace kestrel::hot

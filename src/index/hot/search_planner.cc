@@ -36,11 +36,11 @@ class IndexSearch {
         query_(matcher.get_query()),
         statistics_(statistics) {}
 
-  void run_search(SearchParameters parameters) {
+  void run_search(const Calibration& calibration) {
     if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
     if (!query_.category_ids.empty()) select_categories();
     if (!query_.merchant_ids.empty() || query_.is_exhaustive) select_merchants();
-    if (!query_.is_exhaustive && is_graph_cheaper() && search_graph(parameters)) return;
+    if (!query_.is_exhaustive && is_graph_cheaper() && search_graph(calibration)) return;
     if (matcher_.is_stopped()) return;
     select_merchants();
     statistics_.distance_count += run_cheapest_scan();
@@ -83,10 +83,10 @@ class IndexSearch {
   }
 
   // Returns false if a scan must follow.
-  bool search_graph(SearchParameters parameters) {
+  bool search_graph(const Calibration& calibration) {
     const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query_.vector));
     data_.rows_by_vector.prefetch_bucket(hash_vector(code));
-    GraphSearch search(matcher_, parameters.calibration, parameters.routing_gap);
+    GraphSearch search(matcher_, calibration);
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;
@@ -148,11 +148,11 @@ class IndexSearch {
 }  // namespace
 
 Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    SearchParameters parameters, index::HitCollector& hits,
+                    const Calibration& calibration, index::HitCollector& hits,
                     index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
   RowMatcher matcher(data, query, scorer, hits);
-  IndexSearch(matcher, statistics).run_search(parameters);
+  IndexSearch(matcher, statistics).run_search(calibration);
   return matcher.is_stopped() ? query.budget->get_status() : Status();
 }
 

@@ -10,14 +10,9 @@
 
 namespace kestrel::hot {
 
-struct SearchParameters {
-  Calibration calibration;
-  float routing_gap = 0;  // See GraphSearch.
-};
-
 // Adds to `hits` and `statistics`. Fails only if the query's budget stops the search.
 Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    SearchParameters parameters, index::HitCollector& hits,
+                    const Calibration& calibration, index::HitCollector& hits,
                     index::SearchStatistics& statistics);
 
 }  // namespace kestrel::hot

@@ -96,7 +96,7 @@ Status build_snapshot(std::span<const ImageRow> rows, const Path& path, std::siz
   // Linking sets the peak memory, so the rows are added after it.
   graph::link_all_nodes(data->graph, thread_count);
   add_rows(std::move(encoded_rows), *data);
-  data->calibration = calibrate_index(*data, thread_count);
+  calibrate_index(*data, thread_count);
   return write_snapshot_file(*data, path);
 }
 

@@ -30,7 +30,7 @@ Status check_version(const File& file, const BlockStream& stream) {
 Status read_arrays(BlockStream& stream, IndexData& data) {
   Calibration calibration;
   Status status = stream.read_bytes(&calibration, sizeof(calibration));
-  data.calibration = calibration;
+  data.calibration.store(calibration);
   data.visit_arrays([&](auto& array) {
     if (status.ok()) status = stream.read_array(array);
   });

@@ -13,7 +13,11 @@ constexpr std::uint32_t kV1LayerRatio = 32;
 constexpr std::uint32_t kFirstMemberId = kMaxRowCount;
 constexpr std::size_t kPrefetchDistance = 8;
 // High enough for all but the hardest data, until the partition is rebuilt.
-constexpr Calibration kV1Calibration = {.margin = 0.18F, .scanned_layer = 2};
+constexpr Calibration kV1Calibration = {.margin = 0.18F,
+                                        .far_margin = 0.28F,
+                                        .near_distance = 0.6F,
+                                        .far_distance = 1,
+                                        .scanned_layer = 2};
 
 struct V1Node {
   std::array<std::uint32_t, 30> edges;
@@ -173,7 +177,7 @@ void convert_rows(const V1Arrays& arrays, std::span<const VectorId> member_ids, 
 }  // namespace
 
 Status convert_v1_arrays(BlockStream& stream, IndexData& data) {
-  data.calibration = kV1Calibration;
+  data.calibration.store(kV1Calibration);
   V1Arrays arrays;
   RETURN_IF_ERROR(read_arrays(stream, data.graph, arrays));
   convert_rows(arrays, convert_nodes(arrays, data), data);
