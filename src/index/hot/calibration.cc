@@ -5,8 +5,8 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "index/hot/row_matcher.h"
-#include "index/hot/search_planner.h"
+#include "index/hot/graph_search.h"
+#include "index/hot/row_scanner.h"
 
 namespace kestrel::hot {
 namespace {
@@ -38,7 +38,7 @@ constexpr double kMaxMissShare = 0.02;
 constexpr float kTieTolerance = 1e-5F;
 constexpr std::size_t kSamplesPerKind = 160;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
-constexpr std::size_t kMinSampleCount = 24;
+constexpr std::size_t kMinSampleCount = 16;
 // An exhaustive search beyond this work is reading copies of one photo, and tells nothing of the
 // graph.
 constexpr index::WorkUnits kMaxWork = 1'000'000;
@@ -54,26 +54,30 @@ Vector get_row_vector(const IndexData& data, const StoredRow& row) {
 
 CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
                                 std::span<const std::uint32_t> scanned_layers) {
-  index::SearchStatistics statistics;
-  const auto search_hits = [&](const Calibration& calibration) {
-    index::HitCollector hits(query.limit, query.group_by_product);
-    statistics = {};
-    // Only a budget can make a search fail.
-    search_index(data, query, calibration, hits, statistics).IgnoreError();
-    return hits.get_hits();
-  };
+  const index::Scorer scorer(query.vector);
   const index::WorkUnits max_work =
       kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
   index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
     return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
   });
-  query.is_exhaustive = true;
+  index::HitCollector exact_hits(query.limit, query.group_by_product);
   query.budget = &budget;
-  const std::vector<index::Hit> expected = search_hits({});
-  if (!budget.get_status().ok()) return {};
-  query.is_exhaustive = false;
+  RowMatcher exact_matcher(data, query, scorer, exact_hits);
+  scan_nodes(exact_matcher);
+  if (exact_matcher.is_stopped() || !exact_hits.is_full()) return {};
   query.budget = nullptr;
-  if (expected.empty()) return {};
+  const std::vector<index::Hit>& expected = exact_hits.get_hits();
+
+  // Without the planner, whose scan would hide the misses of a small index.
+  std::size_t distance_count = 0;
+  const auto search_hits = [&](const Calibration& calibration) {
+    index::HitCollector hits(query.limit, query.group_by_product);
+    RowMatcher matcher(data, query, scorer, hits);
+    GraphSearch search(matcher, calibration);
+    search.run_until(max_work);
+    distance_count = search.get_distance_count();
+    return hits.is_full() ? hits.get_hits() : expected;  // The planner scans after a short result.
+  };
   CalibrationSample sample{.last_hit_distance = graph::convert_to_length(expected.back().score)};
   // A higher margin or a lower layer is assumed to miss no more.
   for (std::size_t choice = 0; choice < scanned_layers.size(); ++choice) {
@@ -86,7 +90,8 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
                                 [&](const index::Hit& hit) {
                                   return hit.score >= expected.back().score - kTieTolerance;
                                 });
-      if (choice + step == 0) sample.distance_count = statistics.distance_count;
+      if (choice + step == 0) sample.min_distance_count = distance_count;
+      if (choice == 0) sample.sufficient_distance_count = distance_count;
       if (found_count >= expected.size()) break;
       sample.miss_counts[choice][step] = expected.size() - found_count;
     }
@@ -154,7 +159,7 @@ Calibration select_calibration(const IndexData& data, const SamplesByKind& sampl
   double graph_work = 0;
   for (const CalibrationSample& sample : samples[kStoredPhoto]) {
     graph_work +=
-        1.0 * index::kGraphDistanceCost * sample.distance_count / samples[kStoredPhoto].size();
+        1.0 * index::kGraphDistanceCost * sample.min_distance_count / samples[kStoredPhoto].size();
   }
   Calibration best;
   double min_work = INFINITY;
@@ -168,6 +173,9 @@ Calibration select_calibration(const IndexData& data, const SamplesByKind& sampl
     if (work >= min_work) continue;
     min_work = work;
     best = {.margin = std::min(margin, kMaxNearMargin), .scanned_layer = kScannedLayers[choice]};
+  }
+  for (const CalibrationSample& sample : samples[kStoredPhoto]) {
+    best.distance_count += sample.sufficient_distance_count / samples[kStoredPhoto].size();
   }
   best.far_margin =
       std::clamp(select_margin(samples[kRandomVector], 0), best.margin, kMargins.back());
@@ -209,16 +217,21 @@ void OnlineCalibrator::update_calibration() {
   sampled_node_count_ += interval;
   const std::size_t sample_index = sample_count_++;
   lock.unlock();
-  const CalibrationSample sample = measure_sample(data_, rows, sample_index);
+  CalibrationSample sample = measure_sample(data_, rows, sample_index);
+  sample.node_count = node_count;
   lock.lock();
   Samples& samples = recent_samples_[sample_index % kKindCount];
   samples.push_back(sample);
-  if (samples.size() > kSamplesPerKind) samples.pop_front();
+  // A much smaller index needed less margin.
+  while (samples.size() > kSamplesPerKind || samples.front().node_count < node_count / 2) {
+    samples.pop_front();
+  }
   Calibration selected = select_calibration(data_, recent_samples_);
   selected.margin = std::max(selected.margin, initial_calibration_.margin);
   selected.far_margin = std::max(selected.far_margin, initial_calibration_.far_margin);
   selected.scanned_layer = std::min(selected.scanned_layer, initial_calibration_.scanned_layer);
   if (initial_row_count_ > rows.size()) {
+    selected.distance_count = initial_calibration_.distance_count;
     selected.near_distance = initial_calibration_.near_distance;
     selected.far_distance = initial_calibration_.far_distance;
   }

@@ -20,7 +20,10 @@ struct CalibrationSample {
 
   std::array<std::array<std::uint8_t, kMarginCount>, kLayerChoiceCount> miss_counts;
   float last_hit_distance;
-  std::uint32_t distance_count;  // With the first choice and margin.
+  std::uint32_t node_count;  // Of the index at the time.
+  // With the first choice: at the lowest margin, and at the first that found every hit.
+  std::uint32_t min_distance_count;
+  std::uint32_t sufficient_distance_count;
 };
 
 // Sets data.calibration for all rows of `data`, whose nodes must be linked.

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "index/common/scorer.h"
-#include "index/hot/index_data.h"
+#include "index/hot/graph_search.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -41,20 +41,22 @@ class DataShapesTest : public HotIndexFixture {
                           .vector = encode_half_vector(vector)});
   }
 
-  // Also expects that the graph answers most queries, since a scan would hide its faults.
+  // Bypasses the planner, whose scan of so small an index would hide the faults of the graph.
   void expect_recall(std::size_t built_count) {
     SCOPED_TRACE(testing::Message() << "built_count=" << built_count);
     create_index(built_count);
     dataset::SearchResults actual;
-    std::size_t scan_count = 0;
-    for (const Vector& query : data_.queries) {
-      index::SearchStatistics statistics;
-      actual.push_back(search_vector(query, &statistics));
-      scan_count += statistics.distance_count >= index_->get_data().get_bottom_layer().nodes.size();
+    const IndexData& index_data = index_->get_data();
+    for (const Vector& vector : data_.queries) {
+      query_.vector = vector;
+      const index::Scorer scorer(vector);
+      index::HitCollector hits(query_.limit, query_.group_by_product);
+      RowMatcher matcher(index_data, query_, scorer, hits);
+      ASSERT_TRUE(GraphSearch(matcher, index_data.calibration.load()).run_until(UINT64_MAX));
+      actual.push_back(hits.get_hits());
     }
     EXPECT_GE(dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual),
               0.96);
-    EXPECT_LT(scan_count, data_.queries.size() / 2);
   }
 
   std::mt19937 generator_;

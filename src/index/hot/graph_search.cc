@@ -36,15 +36,6 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
                    margin * std::exp(-kShellMarginExponent * log_count), shell_share);
 }
 
-// Conversely, a partition that holds only a few of the hits needs more margin than its calibration
-// did. One that holds none does not, because the walk raises the bound to its nearest node.
-float raise_margin(float margin, float inner_count) {
-  constexpr float kMinInnerCount = 3;
-  if (inner_count == 0) return margin;
-  return margin + kMarginPerLogCount *
-                      std::log(kFullMarginNodeCount / std::max(inner_count, kMinInnerCount));
-}
-
 }  // namespace
 
 GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration)
@@ -130,16 +121,15 @@ bool GraphSearch::scan_upper_layer() {
 
 void GraphSearch::open_node(const graph::FrontierNode& node) {
   const float distance = queue_.add_node(node.index, node.distance);
-  if (node.radius == 0) {
-    if (distance <= limits_.bound)
-      buffers_.near_nodes.push_back({distance, 0, node.edge_length, false});
-    return;
+  const bool is_group = node.radius > 0;
+  float gain = 0;
+  if (is_group) {
+    gain = std::min((node.distance - distance) / node.radius, 1.0F);
+    ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
+    ++opened_group_count_;
   }
-  const float gain = std::min((node.distance - distance) / node.radius, 1.0F);
-  ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
-  ++opened_group_count_;
   if (distance <= limits_.bound * (1 + margin_)) {
-    buffers_.near_nodes.push_back({distance, gain, node.edge_length, true});
+    buffers_.near_nodes.push_back({distance, gain, node.edge_length, is_group});
   }
 }
 
@@ -149,6 +139,18 @@ float GraphSearch::get_high_gain() const {
   std::size_t bin = kGainBinCount;
   for (std::size_t count = 0; count < rank;) count += gain_counts_[--bin];
   return std::min((bin + 1.0F) / (kGainBinCount - 1) + kGainAllowance, 1.0F);
+}
+
+// Other partitions or a small limit can make the bound tighter than it was in the calibration,
+// which would shorten the walk. This restores the difference if the index's own nodes are nearly as
+// good, and fades out as they get too far to be likely hits.
+float GraphSearch::compute_shared_bound_margin() const {
+  std::vector<OpenedNode>& nodes = buffers_.near_nodes;
+  const auto rank = static_cast<std::size_t>(kFullMarginNodeCount) - 1;
+  if (nodes.size() <= rank) return 0;
+  std::ranges::nth_element(nodes, nodes.begin() + rank, {}, &OpenedNode::distance);
+  const float excess = nodes[rank].distance / limits_.bound - 1;
+  return std::max(std::min(excess, 2 * (margin_ - excess)), 0.0F);
 }
 
 void GraphSearch::update_limits() {
@@ -177,9 +179,8 @@ void GraphSearch::update_limits() {
     }
     // The largest gain is often that of the query's own photo, and says nothing about the others.
     limits_.radius_weight = std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, 1.0F);
-    limits_.margin = total_inner_count < kFullMarginNodeCount
-                         ? raise_margin(margin_, total_inner_count)
-                         : reduce_margin(margin_, inner_count, nearer_count);
+    limits_.margin = reduce_margin(margin_, inner_count, nearer_count);
+    if (total_inner_count < kFullMarginNodeCount) limits_.margin += compute_shared_bound_margin();
   }
   walk_.set_limits(limits_);
 }

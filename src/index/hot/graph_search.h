@@ -53,6 +53,7 @@ class GraphSearch {
   bool scan_upper_layer();
   void open_node(const graph::FrontierNode& node);
   float get_high_gain() const;
+  float compute_shared_bound_margin() const;
   void update_limits();
 
   RowMatcher& matcher_;

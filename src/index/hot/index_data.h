@@ -64,6 +64,8 @@ struct Calibration {
   // The upper layer that a search scans once it has a bound, or kLayerCount for none. Edges give no
   // direction towards a second cluster that is as near as the first.
   std::uint32_t scanned_layer = graph::kLayerCount;
+  // The mean distance count at which an unfiltered search finds every hit. 0 if it is unknown.
+  std::uint32_t distance_count = 0;
 
   float get_margin(float bound) const {
     if (bound <= near_distance) return margin;

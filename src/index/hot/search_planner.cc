@@ -15,7 +15,7 @@ constexpr WorkUnits kListedMerchantCost = 2;
 // The work of an unfiltered graph search of easy data. With filters, it grows by this power of the
 // inverse share of the rows that pass.
 constexpr WorkUnits kMinGraphWork = 25'000;
-constexpr double kFilterExponent = 0.7;
+constexpr double kFilterExponent = 0.55;
 
 // The lists of one column that pass its filter.
 struct ListSelection {
@@ -30,17 +30,19 @@ struct ListSelection {
 
 class IndexSearch {
  public:
-  IndexSearch(RowMatcher& matcher, index::SearchStatistics& statistics)
+  IndexSearch(RowMatcher& matcher, const Calibration& calibration,
+              index::SearchStatistics& statistics)
       : matcher_(matcher),
         data_(matcher.get_data()),
         query_(matcher.get_query()),
+        calibration_(calibration),
         statistics_(statistics) {}
 
-  void run_search(const Calibration& calibration) {
+  void run_search() {
     if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
     if (!query_.category_ids.empty()) select_categories();
     if (!query_.merchant_ids.empty() || query_.is_exhaustive) select_merchants();
-    if (!query_.is_exhaustive && is_graph_cheaper() && search_graph(calibration)) return;
+    if (!query_.is_exhaustive && is_graph_cheaper() && search_graph()) return;
     if (matcher_.is_stopped()) return;
     select_merchants();
     statistics_.distance_count += run_cheapest_scan();
@@ -70,7 +72,10 @@ class IndexSearch {
     };
     const double share = get_share(matcher_.get_eligible_row_count()) *
                          get_share(merchants_.row_count) * get_share(categories_.row_count);
-    return kMinGraphWork < get_scan_work() * std::pow(share, kFilterExponent);
+    // The margin must suffice for nearly all queries, so a search costs about twice the mean need.
+    const WorkUnits graph_work =
+        std::max(kMinGraphWork, 2 * index::kGraphDistanceCost * calibration_.distance_count);
+    return graph_work < get_scan_work() * std::pow(share, kFilterExponent);
   }
 
   std::size_t run_cheapest_scan() {
@@ -83,10 +88,10 @@ class IndexSearch {
   }
 
   // Returns false if a scan must follow.
-  bool search_graph(const Calibration& calibration) {
+  bool search_graph() {
     const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query_.vector));
     data_.rows_by_vector.prefetch_bucket(hash_vector(code));
-    GraphSearch search(matcher_, calibration);
+    GraphSearch search(matcher_, calibration_);
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;
@@ -139,6 +144,7 @@ class IndexSearch {
   RowMatcher& matcher_;
   const IndexData& data_;
   const index::SearchQuery& query_;
+  const Calibration& calibration_;
   index::SearchStatistics& statistics_;
   ListSelection merchants_;
   ListSelection categories_;
@@ -152,7 +158,7 @@ Status search_index(const IndexData& data, const index::SearchQuery& query,
                     index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
   RowMatcher matcher(data, query, scorer, hits);
-  IndexSearch(matcher, statistics).run_search(calibration);
+  IndexSearch(matcher, calibration, statistics).run_search();
   return matcher.is_stopped() ? query.budget->get_status() : Status();
 }
 
