@@ -78,8 +78,18 @@ A selective merchant list, category or time range is listed if it is short, or i
 nearly every row, or once the scan has cost half as much. Categories correlate with vectors, so their
 size alone does not decide.
 
+## Through real nodes
+
+`python -m bench.recall SHAPE --rows 200000 --queries 150` gave cold recalls of at least 0.987 for one
+photo per product and for clusters, and 0.968 for reposts. There, one of 50 delisted and one of 75
+hidden neighborhoods fell below 0.5, which misses the target of 1%. Those segments are small enough to
+be searched exhaustively, so routing is the likely cause, but `cold_benchmark` did not reproduce it.
+The long-tail run was still in its hot stages after 4 minutes, and was stopped.
+
 ## Open
 
+- Segments of up to 32,768 rows use the exhaustive margins. A tier made only of them reads about 60
+  pages per ordinary search.
 - A random vector scans 5.9M dense codes, for 15 ms. Its offset lies mostly outside the residuals'
   subspace, so the real angles are far narrower than a cell's dimension predicts. Scaling the width by
   the query's variance under the residual covariance should remove most of that.
