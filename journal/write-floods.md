@@ -19,6 +19,11 @@ keep a node of 20,000 items per second within 1.5 s. Two of my first choices fai
 - A full queue refused the newcomer, so a flood of 1,000-ID writes shut out a 100-ID one. It now
   refuses its largest write, and uploads have a separate allowance.
 
+Measured with `python -m bench.expensive_writes delistings image_deletes --scale 100 --clients 400
+--seconds 12`: 13.5M delistings gave 0 of 49 incomplete searches and a removal of 1.1 s, and 15.7M
+image deletes 1 of 77 and 1.3 s. Nearly all IDs were unknown and no write was refused, so only the
+simulation reaches the refusal of removals.
+
 ## Toggles of a huge product
 
 Each delisting or relisting costs 24 bytes of history per row for 10 s.
@@ -93,3 +98,11 @@ builds took seconds, so new segments had far less to replay than after a product
 The review's `cold_apply_lag.py --cold-partitions 400` does not hang. Its import builds about six
 partitions per second on 3 cores, so the run takes 99 s, of which 20 are the measurement. That setup is
 the likely cause of the earlier timeouts. The result is a lag of 588 positions and no partial answer.
+
+## The integration tests
+
+`test_expensive_writes.py` passed 4 of 4 runs in its final form, with 2 workers on 3 busy cores. It was
+not run with 8 workers on a quiet machine. A burst now ends after 200 s, before the observer's 1,000
+images run out. The smallest margin is in the paused-tier test: a node stops counting after 1.25 s of
+silence and an upload waits 1.5 s. The leader tests capacity before the timeout, so a late timer does
+no harm; only a heartbeat that arrives 250 ms after the pause would.
