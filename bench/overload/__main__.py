@@ -59,7 +59,7 @@ class Scenario:
 
 
 SCENARIOS = {
-    "gateway": Scenario(2000, 100, {"tiers": "hot"}),
+    "gateway": Scenario(200, 100, {"tiers": "hot"}),
     "hot": Scenario(1_000_000, 100, {"tiers": "hot", "limit": 30}),
     "cold": Scenario(1_000_000, 10_000, {"tiers": "all", "limit": 30}),
     "log": Scenario(2000, 100, None, competitor_count=12),

@@ -20,6 +20,7 @@ class ConcurrencyLimit {
   bool has_free_slot(Clock::time_point now) const {
     return now >= limited_until_ || read_count_ < limit_;
   }
+  std::size_t get_read_count() const { return read_count_; }
   // Whether forgetting it would change nothing.
   bool is_idle(Clock::time_point now) const;
   void add_read();

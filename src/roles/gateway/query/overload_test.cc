@@ -98,6 +98,14 @@ TEST_P(OverloadTest, LongSearchesDoNotHoldTheLimitedSlots) {
   EXPECT_EQ(outcomes[1].complete_count, outcomes[1].started_count);
 }
 
+TEST_P(OverloadTest, BurstWaitsBeforeTheNodesLimitsWouldFailIt) {
+  for (std::size_t index = 0; index < GetParam() * NodeHealth::kMaxOutstanding; ++index)
+    offer_search(1);
+  advance_time(400ms);
+  EXPECT_EQ(outcomes[1].complete_count, outcomes[1].started_count);
+  EXPECT_TRUE(coordinator.can_start_read(1, now.steady));
+}
+
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadTest, testing::Values(3, 10));
 
 constexpr std::uint64_t kOrdinaryWork = 1'000'000;

@@ -53,6 +53,16 @@ bool ReadCoordinator::is_connecting(Clock::time_point now) const {
   return now < connecting_until_ && !std::ranges::all_of(nodes_, &NodeHealth::has_finished_call);
 }
 
+// A backlog in a node's socket is not reported as queueing, so there is also a fixed limit. It
+// makes reads wait before the node's limit of outstanding attempts would fail them.
+bool ReadCoordinator::can_start_read(ClientId client_id, Clock::time_point now) const {
+  const auto& limits = policies_[kHot].concurrency_limits;
+  const auto limit = limits.find(client_id);
+  return limit == limits.end() ||
+         (limit->second.has_free_slot(now) &&
+          limit->second.get_read_count() < NodeHealth::kMaxOutstanding / 2);
+}
+
 std::optional<ReadId> ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback,
                                                   const Instant& now) {
   const ReadId read_id = next_id_++;

@@ -52,9 +52,7 @@ class ReadCoordinator {
 
   // False while the client overloads the hot tier. The driver then delays or refuses new reads. If
   // it overloads the cold tier, reads wait for it here, and then answer without it.
-  bool can_start_read(ClientId client_id, Clock::time_point now) const {
-    return has_free_slot(kHot, client_id, now);
-  }
+  bool can_start_read(ClientId client_id, Clock::time_point now) const;
   // Runs `callback` exactly once, possibly inside this call, unless the read is cancelled. The
   // callback may start reads. Returns nothing if the read has already finished.
   std::optional<ReadId> start_read(ReadSpec spec, ReadCallback callback, const Instant& now);
