@@ -90,7 +90,7 @@ def make_bodies(scenario: Scenario, **overrides: object) -> list[Json]:
         fields = {"merchant_id": PROBE_MERCHANT_ID, "vector": make_vector(0)}
         starts = range(10**9, 10**9 + 100_000, 20)
         return [{"images": make_images(range(start, start + 20), **fields)} for start in starts]
-    image_ids = random.sample(range(scenario.image_count), 2000)
+    image_ids = random.choices(range(scenario.image_count), k=2000)
     lines = run_command(KESTREL_BINARY, "embed", "--query-id", 1, *image_ids).splitlines()
     fields = {"buyer": DEFAULT_BUYER, **scenario.search_fields, **overrides}
     return [{"vector": json.loads(line)["vector"], **fields} for line in lines]
