@@ -65,4 +65,5 @@ calls. That confounds every row but the first.
 ## Known limit
 
 `timeout_ms` starts when the gateway reads a request. A gateway that is short of CPU queues requests
-in its sockets, up to one per connection, and does not shed them by age.
+in its sockets, up to one per connection, and does not shed them by age. `overload.md` describes the admission
+control that came later.

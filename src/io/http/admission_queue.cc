@@ -19,6 +19,10 @@ constexpr std::uint64_t kMinWaitedRoundCount = 16;
 constexpr auto kRefusalInterval = 250us;
 // Applies while requests wait only for this loop's CPU time.
 constexpr auto kSaturatedRefusalInterval = 600us;
+// Applies for kFastRefusalDuration after a client disconnected while it awaited a refusal, because
+// a new connection costs more than a refusal.
+constexpr auto kFastRefusalInterval = 170us;
+constexpr auto kFastRefusalDuration = 10s;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
 // A client may always have this many control requests in progress, so that its delisting need not
@@ -136,9 +140,12 @@ void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_poi
 void AdmissionQueue::send_refusals(Clock::duration interval, Clock::time_point now) {
   next_refusal_at_ = std::max(next_refusal_at_, now - kMaxRefusalBurst);
   for (; !refusals_.empty() && next_refusal_at_ <= now; refusals_.pop_front()) {
-    if (!refusals_.front()->is_waiting()) continue;
+    if (!refusals_.front()->is_waiting()) {
+      fast_refusals_until_ = now + kFastRefusalDuration;
+      continue;
+    }
     refusals_.front()->shed_request();
-    next_refusal_at_ += interval;
+    next_refusal_at_ += now < fast_refusals_until_ ? kFastRefusalInterval : interval;
   }
 }
 

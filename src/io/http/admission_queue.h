@@ -57,6 +57,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   std::array<ClassState, kRequestClasses.size()> classes_;
   std::deque<std::shared_ptr<Connection>> refusals_;
   Clock::time_point next_refusal_at_;
+  Deadline fast_refusals_until_;
   std::uint64_t round_number_ = 0;
   bool is_round_scheduled_ = false;
   bool is_tick_scheduled_ = false;

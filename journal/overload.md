@@ -1,0 +1,53 @@
+# Overload
+
+All figures are measured with `python -m bench.overload` on 4 cores of a 32-vCPU AMD EPYC virtual
+machine that eight other builds shared, at load average 55 to 220. Capacity drifted by a factor of up
+to 2 within a minute, and the indexes were replaced between runs. A share is complete answers per second
+over closed-loop capacity.
+
+## Problem
+
+Release 0.1.0, one run each:
+
+| Bottleneck | Share at 3 times | At 10 times | Delisting visible |
+|---|---|---|---|
+| Gateway | 0.04 | 0.01 | Only after the load ended |
+| Hot | 0.80 | 0.01 | At 10 times, only after the load ended |
+| Cold | 1.08 | 0.81 | 0.06 s |
+| Log | 0.11 | 0.19 | 6.1 s, after the load ended |
+
+By the code, an event loop reads one TLS record of node replies per pass over its ready handlers, and up
+to 128 client requests. It answered 30,000 searches per second, nearly all as `overloaded`.
+
+## Decisions
+
+- **Shedding early is not enough.** A refusal still needs a receive and a send. At a third of a search
+  each, refusing 9 of 10 requests takes three times the CPU that there is (calculated). HTTP/1.1 allows
+  one request per connection, so delaying the refusal is backpressure. The price is a late 429.
+- **Admit when the loop is idle**, rather than up to a fixed count. A count cannot tell CPU-bound
+  searches from those that wait for a paused cold node or a log position.
+- **The gateway limits reads per key and tier**, from the queue delay that nodes report. Round-trip time
+  would include the gateway's own delay and work beyond the budget. See also `work-budget.md`.
+- **Disconnects are found by one `poll` every 100 ms**, for reads that old only. A pending receive per
+  request would add system calls to every search.
+- **Compressed bodies get 415.** Inflating would be work before admission that the sender chooses.
+- **Keys are checked where a request acts.** A check on arrival cannot cover a pause after it. A write
+  carries a log-time deadline of 4 s after the key's last confirmation, an admin edit checks the key in
+  the manifest that it replaces, and a read checks it at delivery.
+
+## Steps and wrong guesses
+
+| Step | Observation |
+|---|---|
+| Newest first after 20 ms | A closed loop of 32 connections, which the cold tier could serve, got 14% partial answers. With 120 ms there and 150 ms in admission: none |
+| 4,000 refusals per second on a saturated loop | Gateway shares 0.72 and 0.76 at 3 times, 0.93 and 0.82 at 10 times. The 0.72 and 0.76 runs also had up to 3% partial answers |
+| 1,700 per second there, and a fixed limit of 512 hot reads per key | 1.03, 0.96; 0.87, 0.93, without partial answers. The corpus also shrank, so that the hot node was no second bottleneck |
+| Clients with a 1 s timeout | I predicted a share of 0.55 from their reconnects, and measured 0.95. Refusing faster once clients leave gave 1.03, which is within the noise, and cut timeouts from 1,366 to 295 per second |
+| 6,000 such clients against a limit of 4,096 | 0.50 before that change and 0.59 after. **This misses the goal of 0.8.** Each connection over the limit is refused, closed and opened again. Pacing `accept` would fix it, and would put removals behind the flood in the kernel's backlog |
+
+Other runs below 0.8: cold 0.65 at 3 times with two nodes on one core, cold 0.64 at 10 times, and log
+0.62 at 3 times. Their neighbors were between 0.85 and 1.24. In separate cold runs, page reads per complete
+answer rose only from 53 to between 53 and 57 under overload, so I attribute the cold ones to the machine,
+without proof. One early hot run showed its delisting only after 4.4 s, about when the load ended. It did
+not recur in four runs with the version 2 index, and I did not find its cause. The benchmark now keeps the
+load on until a delisting is due. HTTPS and a quiet machine were not measured.
