@@ -18,8 +18,6 @@ std::vector<Hit> HitCollector::list_candidates() const {
     });
   }
   std::ranges::sort(candidates, ranks_before);
-  const auto repeated = std::ranges::unique(candidates, {}, &Hit::position);
-  candidates.erase(repeated.begin(), repeated.end());
   // If this many merchants of a product are all at their caps, the result is full.
   const std::size_t max_merchant_count = limit_ / max_per_merchant_ + 1;
   absl::flat_hash_map<ProductId, std::vector<MerchantId>> merchants_by_product;
