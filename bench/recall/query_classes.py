@@ -114,4 +114,4 @@ def make_query_classes(corpus: Corpus, query_count: int) -> Iterator[QueryClass]
     yield make_merchant_class(corpus, mixed)
     yield make_hidden_class(corpus, mixed)
     # At most about a fifth of the rows are delisted.
-    yield make_delisted_class(corpus, mixed[: max(len(corpus.vectors) // 4000, 20)])
+    yield make_delisted_class(corpus, mixed[: max(len(corpus.vectors) // 1000, 20)])

@@ -8,12 +8,14 @@ import numpy as np
 from tests.harness.processes import KESTREL_BINARY, run_command
 
 from .corpus import QUERY_COUNT, Corpus, load_corpus
+from .held_out_shapes import HELD_OUT_SHAPES
 from .shapes import SHAPES
 
 # export_dataset generates these. A dense partition has the size of a production partition.
 EXPORTED_NAMES = ("reference", "dense-750m", "dense-2250m")
 DENSE_ROW_COUNT = 10_500_000
-CORPUS_NAMES = (*EXPORTED_NAMES, *SHAPES, "photos")
+GENERATED_SHAPES = SHAPES | HELD_OUT_SHAPES
+CORPUS_NAMES = (*EXPORTED_NAMES, *GENERATED_SHAPES, "photos")
 
 
 def create_corpus(name: str, row_count: int, directory: Path) -> Corpus:
@@ -36,5 +38,5 @@ def create_corpus(name: str, row_count: int, directory: Path) -> Corpus:
 
             make_photos(random, row_count).save_files(directory)
         else:
-            SHAPES[name](random, row_count).save_files(directory)
+            GENERATED_SHAPES[name](random, row_count).save_files(directory)
     return load_corpus(directory)

@@ -1,6 +1,6 @@
 """Takes a corpus through a cluster's life cycle, and measures every query class at each stage."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -47,10 +47,15 @@ def read_search_cpu_us(cluster: Cluster) -> float:
     return sum(int(path.read_text().split()[0]) for path in paths) / 1000
 
 
+def write_in_batches(write_batch: Callable[[list[int]], int], ids: list[int]) -> None:
+    """Repeat a batch that gets 429."""
+    for start in range(0, len(ids), MAX_WRITE_ITEMS):
+        wait_until(partial(write_batch, ids[start : start + MAX_WRITE_ITEMS]), "an accepted write")
+
+
 def measure_class(cluster: Cluster, stage: str, query_class: QueryClass) -> Measurement:
     gateway = cluster.gateway
-    if query_class.delisted_product_ids:
-        gateway.delist_products(query_class.delisted_product_ids)
+    write_in_batches(gateway.delist_products, query_class.delisted_product_ids)
     position = int(gateway.get_status()["commit_position"])
     gateway.count_images(position)
     start_cpu_us = read_search_cpu_us(cluster)
@@ -59,8 +64,7 @@ def measure_class(cluster: Cluster, stage: str, query_class: QueryClass) -> Meas
         for request in query_class.requests
     ]
     cpu_us = (read_search_cpu_us(cluster) - start_cpu_us) / len(answers)
-    if query_class.delisted_product_ids:
-        gateway.relist_products(query_class.delisted_product_ids)
+    write_in_batches(gateway.relist_products, query_class.delisted_product_ids)
     recalls = np.array(
         [
             truth.compute_recall(

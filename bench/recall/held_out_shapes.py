@@ -1,0 +1,150 @@
+"""Generated data sets that were written without knowledge of the indexes or the routing."""
+
+import numpy as np
+from numpy.random import Generator
+
+from .corpus import DIMENSION, QUERY_COUNT, Corpus, Vectors, normalize_vectors
+from .shapes import (
+    MERCHANT_COUNT,
+    Indexes,
+    Shape,
+    add_noise,
+    assemble_corpus,
+    repeat_products,
+    sample_directions,
+)
+
+
+def sample_popular(random: Generator, value_count: int, sample_count: int) -> Indexes:
+    """Sample from [0, value_count) with a probability of about 1 / (value + 1)."""
+    return np.asarray((value_count + 1) ** random.random(sample_count)).astype(np.int64) - 1
+
+
+def make_activations(random: Generator, row_count: int) -> Corpus:
+    """An encoder that ends in a rectifier and is neither centered nor whitened.
+
+    Components are non-negative, sparse and heavy-tailed, and axis-aligned. Three outlier axes
+    hold most of the norm, so unrelated photos have a cosine near 0.9. Their magnitude depends on
+    the exposure, which makes the photos with the weakest features hubs.
+    """
+    outlier_axes = random.choice(DIMENSION, 3, replace=False)
+    thresholds = random.uniform(0.2, 2.2, DIMENSION).astype(np.float32)
+    gains = random.lognormal(0, 0.6, DIMENSION).astype(np.float32)
+    categories = sample_directions(random, 60)
+
+    def sample_designs(count: int) -> Vectors:
+        return add_noise(random, categories[sample_popular(random, len(categories), count)], 1.1)
+
+    def encode_photos(designs: Vectors, noise_norm: float) -> Vectors:
+        inputs = add_noise(random, designs, noise_norm) * np.float32(DIMENSION**0.5)
+        features = gains * np.maximum(inputs - thresholds, 0) ** 1.5
+        exposure = random.lognormal(0, 0.15, (len(designs), 1))
+        features[:, outlier_axes] += exposure * np.array([9.0, 5.0, 3.0])
+        return normalize_vectors(features)
+
+    products = repeat_products(random.integers(1, 9, size=row_count), row_count)
+    designs = sample_designs(products.max() + 1)
+    vectors = encode_photos(designs[products], 0.25)
+    stored = encode_photos(designs[random.choice(products, QUERY_COUNT)], 0.4)
+    absent = encode_photos(sample_designs(QUERY_COUNT), 0.4)
+    return assemble_corpus(random, vectors, products, (stored, absent))
+
+
+def make_listings(random: Generator, row_count: int) -> Corpus:
+    """The photos of one product show different things, and each resembles other products' photos.
+
+    A listing mixes its garment in several colors, close-ups of a fabric that other garments use,
+    outfits that another product dominates, and its merchant's size chart or banner. The mean of a
+    product is near none of its photos. Rows arrive out of product order, as listings are edited.
+    """
+    products = repeat_products(3 + random.geometric(0.12, row_count), row_count)
+    product_count = products.max() + 1
+    merchants = sample_popular(random, MERCHANT_COUNT, product_count)
+    garments = sample_directions(random, product_count, 0.6)
+    colors = sample_directions(random, 24)
+    fabrics = add_noise(random, random.choice(sample_directions(random, 12), row_count // 200), 0.6)
+    fabric_by_product = sample_popular(random, len(fabrics), product_count)
+    studios = sample_directions(random, MERCHANT_COUNT, 1)
+    charts = add_noise(random, random.choice(sample_directions(random, 3), MERCHANT_COUNT), 0.2)
+
+    def dye_garments(designs: Vectors) -> Vectors:
+        dyes = colors[sample_popular(random, len(colors), len(designs))]
+        return normalize_vectors(designs + 0.8 * dyes)
+
+    def photograph_products(subjects: Indexes, kind_shares: list[float]) -> Vectors:
+        """`kind_shares` are the probabilities of a garment, a fabric, an outfit and a chart."""
+        kinds = random.choice(4, len(subjects), p=kind_shares)
+        photos = dye_garments(garments[subjects])
+        is_fabric, is_outfit, is_chart = kinds == 1, kinds == 2, kinds == 3
+        photos[is_fabric] *= 0.2
+        photos[is_fabric] += fabrics[fabric_by_product[subjects[is_fabric]]]
+        photos[is_outfit] *= 0.5
+        photos[is_outfit] += garments[sample_popular(random, product_count, int(is_outfit.sum()))]
+        photos[is_chart] *= 0.03
+        photos[is_chart] += charts[merchants[subjects[is_chart]]]
+        return add_noise(random, normalize_vectors(photos), np.where(is_chart, 0.04, 0.15))
+
+    products = products[np.argsort(np.arange(row_count) + random.exponential(2000, row_count))]
+    photos = photograph_products(products, [0.5, 0.2, 0.15, 0.15])
+    vectors = normalize_vectors(photos + 0.25 * studios[merchants[products]])
+    subjects = random.choice(products, QUERY_COUNT)
+    stored = add_noise(random, photograph_products(subjects, [0.5, 0.25, 0.2, 0.05]), 0.2)
+    absent = add_noise(random, dye_garments(sample_directions(random, QUERY_COUNT, 0.6)), 0.25)
+    return assemble_corpus(random, vectors, products, (stored, absent), merchants[products])
+
+
+def make_seasons(random: Generator, row_count: int) -> Corpus:
+    """Thin curved manifolds that drift with upload time, and queries from another distribution.
+
+    A style is a closed surface over hue and cut, so neighbors form long chains. Styles are in
+    fashion for a short time, and every season occupies a new subspace: centroids and codebooks
+    that were trained on early rows do not fit late ones. Buyers' street photos lie far from every
+    studio photo, along axes on which the catalog barely varies, and a third show two garments.
+    """
+    style_count, season_count, rank = 240, 8, 6
+    scene_rank = 8
+    basis = np.linalg.qr(random.normal(size=(DIMENSION, DIMENSION)))[0].astype(np.float32)
+    scene_axes, garment_axes = basis[:scene_rank], basis[scene_rank:]
+    seasons = np.arange(style_count) * season_count // style_count
+    axis_offsets = np.arange(len(garment_axes)) - 6.0 * seasons[:, None] - 7
+    spectra = 0.1 + np.exp(-((axis_offsets / 7) ** 2))
+    frames = normalize_vectors(
+        random.normal(size=(rank + 1, style_count, len(garment_axes))) * spectra @ garment_axes
+    )
+
+    def sample_designs(times: Vectors) -> Vectors:
+        """`times` are upload times in [0, 1]."""
+        count = len(times)
+        styles = (times * style_count + random.laplace(0, 6, count)).astype(np.int64) % style_count
+        hue, cut = random.vonmises(0, 0.7, count), random.uniform(-np.pi, np.pi, count)
+        weights = [
+            amplitude * function(angle)
+            for amplitude, angle in ((0.7, hue), (0.3, 3 * hue), (0.2, cut))
+            for function in (np.cos, np.sin)
+        ]
+        designs = frames[rank, styles]
+        for frame, weight in zip(frames[:rank], weights, strict=True):
+            designs += weight.astype(np.float32)[:, None] * frame[styles]
+        return add_noise(random, normalize_vectors(designs), 0.08)
+
+    def photograph_in_street(designs: Vectors) -> Vectors:
+        second_weight = random.choice([0, 0, 0.95], (QUERY_COUNT, 1))
+        garments = normalize_vectors(designs + second_weight * random.permutation(designs))
+        scenes = normalize_vectors(random.normal(0.7, 1, (QUERY_COUNT, scene_rank)) @ scene_axes)
+        scenes *= random.uniform(0.3, 1, (QUERY_COUNT, 1))
+        return add_noise(random, garments + scenes, 0.1)
+
+    products = repeat_products(random.integers(1, 5, size=row_count), row_count)
+    designs = sample_designs(np.linspace(0, 1, products.max() + 1, dtype=np.float32))
+    vectors = add_noise(random, designs[products], 0.06)
+    recent_products = ((len(designs) - 1) * random.random(QUERY_COUNT) ** 0.4).astype(np.int64)
+    stored = photograph_in_street(designs[recent_products])
+    absent = photograph_in_street(sample_designs(random.random(QUERY_COUNT, np.float32)))
+    return assemble_corpus(random, vectors, products, (stored, absent))
+
+
+HELD_OUT_SHAPES: dict[str, Shape] = {
+    "activations": make_activations,
+    "listings": make_listings,
+    "seasons": make_seasons,
+}
