@@ -35,6 +35,12 @@ bool visit_frames(const SimulatedFileSystem& disk, const Visitor& visit) {
   return is_valid;
 }
 
+bool has_valid_checksum(const FrameHeader& header, std::string_view frame,
+                        std::string_view cluster_id) {
+  return header.checksum ==
+         compute_checksum(frame.substr(sizeof(header.checksum)), compute_checksum(cluster_id));
+}
+
 bool holds_entries(const SimulatedFileSystem& disk, raft::Index first_index,
                    raft::EntryId last_entry) {
   raft::Index next_index = first_index;
@@ -52,10 +58,18 @@ bool has_corrupt_entry(const SimulatedFileSystem& disk, std::string_view cluster
   bool is_corrupt = false;
   const bool has_only_frames =
       visit_frames(disk, [&](const FrameHeader& header, std::string_view frame) {
-        is_corrupt |= header.checksum != compute_checksum(frame.substr(sizeof(header.checksum)),
-                                                          compute_checksum(cluster_id));
+        is_corrupt |= !has_valid_checksum(header, frame, cluster_id);
       });
   return is_corrupt || !has_only_frames;
+}
+
+bool has_intact_entries(const SimulatedFileSystem& disk, std::string_view cluster_id,
+                        raft::Index first_index, raft::Index last_index) {
+  raft::Index next_index = first_index;
+  visit_frames(disk, [&](const FrameHeader& header, std::string_view frame) {
+    next_index += header.index == next_index && has_valid_checksum(header, frame, cluster_id);
+  });
+  return next_index > last_index;
 }
 
 void LogChecker::check_replica(const raft::Consensus& consensus, std::uint64_t process_id) {

@@ -12,6 +12,9 @@ namespace kestrel::simulation {
 
 // Reads the durable segments without the production code.
 bool has_corrupt_entry(const SimulatedFileSystem& disk, std::string_view cluster_id);
+// Whether the durable segments hold each entry of [first_index, last_index] with a valid checksum.
+bool has_intact_entries(const SimulatedFileSystem& disk, std::string_view cluster_id,
+                        raft::Index first_index, raft::Index last_index);
 
 class LogChecker {
  public:

@@ -165,6 +165,18 @@ class LogSimulation {
                process.get_applied_position();
   }
 
+  // A corrupt entry that a peer has trimmed stays on the disk until it is trimmed here too.
+  bool has_repaired_untrimmed_entries(int index) {
+    raft::Index first_index = 1;
+    for (int peer = 0; peer < log_.get_machine_count(); ++peer) {
+      if (const raft::Consensus* consensus = log_.find_consensus(peer))
+        first_index = std::max(first_index, consensus->get_log().get_first_index());
+    }
+    return first_index > 1 &&
+           has_intact_entries(log_.get_machine(index).disk, kClusterId, first_index,
+                              log_.get_commit_index());
+  }
+
   // True if every member but `dead_index` is a recovered voter with the leader's state.
   bool has_converged(int dead_index) {
     const int leader = log_.find_leader();
@@ -174,10 +186,8 @@ class LogSimulation {
       const int index = SimulatedLog::get_index(replica->name());
       const ReplicaMachine& machine = log_.get_machine(index);
       if (index == dead_index) return true;
-      // A corrupt entry that the peers have trimmed stays on the disk until it is trimmed too.
       return replica->is_voter() && log_.has_recovered(index) && has_archived(*machine.process) &&
-             (!machine.has_lost_state ||
-              log_.get_consensus(index).get_log().get_first_index() > 1) &&
+             (!machine.has_lost_state || has_repaired_untrimmed_entries(index)) &&
              machine.process->get_applied_position() == log_.get_checker().get_last_position();
     });
   }
@@ -218,18 +228,21 @@ class LogSimulation {
     scheduler_.run_for(1000);
     if (!has_converged(-1)) return;
     std::vector<int> members = list_members(log_.find_leader());
-    // Forced recovery loses nothing only if an intact survivor holds every committed entry.
-    const auto is_intact = [this](int index) {
-      return !log_.get_machine(index).has_lost_state &&
-             log_.get_consensus(index).get_log().get_durable_index() >= log_.get_commit_index();
-    };
-    if (members.size() < 3 || !std::ranges::all_of(members, is_intact)) return;
+    const auto has_lost_state = [this](int index) { return log_.get_machine(index).has_lost_state; };
+    if (members.size() < 3 || std::ranges::any_of(members, has_lost_state)) return;
     const int dead_index = scheduler_.draw_element(members);
     std::erase(members, dead_index);
+    const int damaged_index = scheduler_.draw_element(members);
+    // Forced recovery loses nothing only if an intact survivor holds every committed entry.
+    const auto is_current = [&](int index) {
+      return index != damaged_index &&
+             log_.get_consensus(index).get_log().get_durable_index() >= log_.get_commit_index();
+    };
+    if (std::ranges::none_of(members, is_current)) return;
     log_.network.silent_index = dead_index;
     log_.crash_replica(dead_index);
     for (const int index : members) log_.crash_replica(index);
-    faults_.delete_segments(scheduler_.draw_element(members));
+    faults_.delete_segments(damaged_index);
     for (const int index : members) {
       log_.start_replica(index);
       log_.get_machine(index).process->get_driver().force_recovery();
