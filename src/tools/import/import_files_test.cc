@@ -170,6 +170,16 @@ TEST_F(ImportFilesTest, RecentRowsBeyondHotCapacityAreCold) {
             read_imported_rows().at(3749).uploaded_at_ms);
 }
 
+TEST_F(ImportFilesTest, NoUploadTimeIsLaterThanTheStartOfTheImport) {
+  memory.files = {{synthetic::make_image_row(1, 0, kStartTimeMs + kDayMs),
+                   synthetic::make_image_row(2, 0, kStartTimeMs - 1)}};
+  ASSERT_OK(import_source(memory));
+  EXPECT_THAT(read_imported_rows(),
+              testing::ElementsAre(testing::Field(&ImageRow::uploaded_at_ms, kStartTimeMs - 1),
+                                   testing::Field(&ImageRow::uploaded_at_ms, kStartTimeMs)));
+  EXPECT_EQ(current.pending_import().last_time_ms(), kStartTimeMs);
+}
+
 TEST_F(ImportFilesTest, RejectsMalformedIdRanges) {
   for (const char* id_range : {"", "5", "5:5", "9:3", "-1:4", "1:2:3", "a:b", "0:999999999999"}) {
     EXPECT_EQ(import_synthetic(id_range).code(), StatusCode::kInvalidArgument) << id_range;
