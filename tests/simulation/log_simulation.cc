@@ -172,9 +172,8 @@ class LogSimulation {
       if (const raft::Consensus* consensus = log_.find_consensus(peer))
         first_index = std::max(first_index, consensus->get_log().get_first_index());
     }
-    return first_index > 1 &&
-           has_intact_entries(log_.get_machine(index).disk, kClusterId, first_index,
-                              log_.get_commit_index());
+    return first_index > 1 && has_intact_entries(log_.get_machine(index).disk, kClusterId,
+                                                 first_index, log_.get_commit_index());
   }
 
   // True if every member but `dead_index` is a recovered voter with the leader's state.
@@ -228,7 +227,9 @@ class LogSimulation {
     scheduler_.run_for(1000);
     if (!has_converged(-1)) return;
     std::vector<int> members = list_members(log_.find_leader());
-    const auto has_lost_state = [this](int index) { return log_.get_machine(index).has_lost_state; };
+    const auto has_lost_state = [this](int index) {
+      return log_.get_machine(index).has_lost_state;
+    };
     if (members.size() < 3 || std::ranges::any_of(members, has_lost_state)) return;
     const int dead_index = scheduler_.draw_element(members);
     std::erase(members, dead_index);
