@@ -1,5 +1,7 @@
 # The hot index
 
+This entry describes release 0.1.0. [hot-recall.md](hot-recall.md) replaces its stop rule, precision and layout.
+
 The hot tier must answer by product from memory, accept rows at once and stay near 260 B per image.
 The research prototype, a flat Vamana graph with one node per image, took 69 us at 3.9M rows and
 recall 0.95 against 8-bit truth, and 43 to 73 core-us per insert.

@@ -10,12 +10,14 @@ namespace {
 
 using index::WorkUnits;
 
-constexpr WorkUnits kScannedRowCost = 25;
+constexpr WorkUnits kScannedRowCost = 40;
 constexpr WorkUnits kListedMerchantCost = 2;
 // The work of an unfiltered graph search of easy data. With filters, it grows by this power of the
 // inverse share of the rows that pass.
 constexpr WorkUnits kMinGraphWork = 25'000;
 constexpr double kFilterExponent = 0.55;
+// If the typical graph search costs more than the scan, an easy query still gets this fraction.
+constexpr WorkUnits kScanWorkPerTrialWork = 6;
 
 // The lists of one column that pass its filter.
 struct ListSelection {
@@ -42,7 +44,7 @@ class IndexSearch {
     if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
     if (!query_.category_ids.empty()) select_categories();
     if (!query_.merchant_ids.empty() || query_.is_exhaustive) select_merchants();
-    if (!query_.is_exhaustive && is_graph_cheaper() && search_graph()) return;
+    if (!query_.is_exhaustive && get_max_graph_work() > 0 && search_graph()) return;
     if (matcher_.is_stopped()) return;
     select_merchants();
     statistics_.distance_count += run_cheapest_scan();
@@ -66,7 +68,8 @@ class IndexSearch {
     return std::min(get_node_scan_work(), get_min_row_count() * kScannedRowCost);
   }
 
-  bool is_graph_cheaper() const {
+  // Returns 0 if the scan is cheaper for any query.
+  WorkUnits get_max_graph_work() const {
     const auto get_share = [&](double row_count) {
       return std::min(row_count / data_.rows.size(), 1.0);
     };
@@ -75,7 +78,11 @@ class IndexSearch {
     // The margin must suffice for nearly all queries, so a search costs about twice the mean need.
     const WorkUnits graph_work =
         std::max(kMinGraphWork, 2 * index::kGraphDistanceCost * calibration_.distance_count);
-    return graph_work < get_scan_work() * std::pow(share, kFilterExponent);
+    const double break_even_work = get_scan_work() * std::pow(share, kFilterExponent);
+    if (graph_work < break_even_work) return get_scan_work();
+    return kMinGraphWork < break_even_work / kScanWorkPerTrialWork
+               ? get_scan_work() / kScanWorkPerTrialWork
+               : 0;
   }
 
   std::size_t run_cheapest_scan() {
@@ -96,8 +103,8 @@ class IndexSearch {
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;
     while (!has_converged && !matcher_.is_stopped() &&
-           matcher_.get_spent_work() < get_scan_work() && is_graph_cheaper()) {
-      has_converged = search.run_until(std::min(work_limit, get_scan_work()));
+           matcher_.get_spent_work() < get_max_graph_work()) {
+      has_converged = search.run_until(std::min(work_limit, get_max_graph_work()));
       if (!has_converged && matcher_.are_most_rows_hidden()) select_merchants();
       work_limit *= 2;
     }
