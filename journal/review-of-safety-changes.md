@@ -42,7 +42,7 @@ failed, keys would last longer, not shorter.
 | `RouteCoversNearestNeighborsWithFewPartitions`: at most 4.5 partitions, was 4 | **Loosened**, with coverage raised from 0.97 to 0.985. A cost limit that follows a design change |
 | `RejectsFutureUploadTimes` removed | The parser refuses times more than 5 minutes ahead of the importing machine, and the import clamps the rest to log time. The clamp had no test: added `NoUploadTimeIsLaterThanTheStartOfTheImport` |
 | A merchant filter searches every partition only if the result is short; a reservation may follow uploads; a silent handshake takes no slot; `auto` needs `match_score`; a handoff step is 400,000 rows; a changed version byte is `kUnimplemented` | New behavior, asserted exactly. `DamagedVersionOfACachedFileIsRepaired` covers the last one's risk |
-| The checker lets ranges with the same tier and status overlap in time | **Unchanged without an import, which is all that the old check saw.** With one, it also never compares a range with uploads on the other side of the import's first or last position, whatever their tier or status. `docs/api.md` allows those times to overlap. Time-filtered searches are still checked row by row |
+| The checker lets ranges with the same tier and status overlap in time | **Unchanged without an import, which is all that the old check saw.** With one, it also never compares a range with uploads on the other side of the import's first or last position, whatever their tier or status. Those times do overlap by design, also between tiers, as `docs/import.md` describes. Time-filtered searches are still checked row by row |
 | The workload reads back merchants whose registration was refused | **Stricter.** The checker is unchanged, and a refused registration that took effect is now found |
 | The upper graph layer has 51 to 321 nodes, was exactly 100; pruning is tested at degree 4 | Looser, because promotion now depends on the data. `DataShapesTest` checks recall |
 | `BootstrapPagesLargeRuleSets` compares list sizes, not one buyer's visibility | Different, not weaker |
