@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "index/common/row_costs.h"
+#include "support/cpu_time.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -131,17 +132,23 @@ TEST_F(HotIndexTest, ProductMaskReachesInterleavedRows) {
   }
 }
 
-TEST_F(HotIndexTest, RepeatedUploadsOfOneImageLeaveTheLastCopy) {
+TEST_F(HotIndexTest, RepeatedUploadsOfOneImageTakeLinearTimeAndLeaveTheLastCopy) {
   generate_rows(75'000);
   for (ImageRow& row : data_.rows) {
     row.image_id = 5;
     row.vector = data_.rows[0].vector;
   }
   ASSERT_OK(index_->append_rows(std::span(data_.rows).first(1)));
-  for (const ImageRow& row : std::span(data_.rows).subspan(1)) {
-    ASSERT_OK(index_->append_rows({&row, 1}));
-    apply_change(RowChange::kMaskImage, 5, row.position);
-  }
+  const auto upload_rows = [&](std::size_t begin, std::size_t end) {
+    for (const ImageRow& row : std::span(data_.rows).subspan(begin, end - begin)) {
+      ASSERT_OK(index_->append_rows({&row, 1}));
+      apply_change(RowChange::kMaskImage, 5, row.position);
+    }
+  };
+  const double first_seconds = measure_cpu_seconds([&] { upload_rows(1, 5000); });
+  upload_rows(5000, 70'000);
+  // Visiting every older copy would take 29 times as long. The constant covers a growing array.
+  EXPECT_LT(measure_cpu_seconds([&] { upload_rows(70'000, 75'000); }), 5 * first_seconds + 0.1);
   EXPECT_EQ(index_->count_images({}), 1);
   EXPECT_THAT(search_row(data_.rows[0]), ElementsAre(Field(&Hit::position, 75'000)));
 }
