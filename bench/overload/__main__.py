@@ -36,6 +36,9 @@ MIN_GOODPUT_SHARE = 0.8
 MAX_DELISTING_S = 5
 PROBE_DELAY_S = 2
 PROBE_MERCHANT_ID = 10**9
+# A probe's vector is unlike the corpus. Without the filter its search exceeds the work budget, and
+# so gets no complete answer from a saturated tier.
+PROBE_FIELDS: Json = {"tiers": "hot", "merchant_ids": [PROBE_MERCHANT_ID]}
 PROBE_IDS = itertools.count(10**12)
 SETTINGS = {
     "gateway.threads": 1,
@@ -104,7 +107,7 @@ def time_delisting(gateway: Gateway, image_id: int) -> tuple[float, float]:
     reply_s = time.monotonic() - start_time
 
     def is_absent() -> bool:
-        answer = client.search_vector(make_vector(image_id), tiers="hot", allow_partial=False)
+        answer = client.search_vector(make_vector(image_id), allow_partial=False, **PROBE_FIELDS)
         return image_id not in get_hit_ids(answer)
 
     wait_until(is_absent, "answer without the delisted product")
@@ -150,7 +153,9 @@ def run_overload(
     gateway = cluster.gateway
     probe = make_image(next(PROBE_IDS), merchant_id=PROBE_MERCHANT_ID)
     position = wait_until(lambda: gateway.upload_images([probe]), "upload")
-    answer = gateway.search_until_complete(probe["vector"], min_log_position=position)
+    answer = gateway.search_until_complete(
+        probe["vector"], min_log_position=position, **PROBE_FIELDS
+    )
     assert probe["image_id"] in get_hit_ids(answer)
     capacity = measure_capacity(options)
     load_options = [*options, f"--rate={factor * capacity}", *arguments.client_options]
