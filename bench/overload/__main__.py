@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -70,12 +71,14 @@ SCENARIOS = {
 
 
 @contextmanager
-def confine_role(cluster: Cluster, role: str, competitor_count: int) -> Iterator[None]:
+def confine_role(
+    cluster: Cluster, role: str, competitor_count: int, client_count: int
+) -> Iterator[None]:
     for node in cluster.nodes.values():
         for task in Path(f"/proc/{node.pid}/task").iterdir():
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(
-                    int(task.name), CORES[:1] if node.role == role else CORES[1:-1]
+                    int(task.name), CORES[:1] if node.role == role else CORES[1:-client_count]
                 )
     command = ["taskset", "--cpu-list", str(CORES[0]), sys.executable, "-c", "while True: pass"]
     competitors = [subprocess.Popen(command) for _ in range(competitor_count)]
@@ -114,9 +117,9 @@ def time_delisting(gateway: Gateway, image_id: int) -> tuple[float, float]:
     return reply_s, time.monotonic() - start_time
 
 
-def run_client(options: list[str], duration_s: float) -> dict[str, int]:
+def run_client(options: list[str], duration_s: float, core: int = CORES[-1]) -> dict[str, int]:
     """Return the rate of each outcome."""
-    command = ["taskset", "--cpu-list", CORES[-1], CLIENT_BINARY, f"--duration-s={duration_s}"]
+    command = ["taskset", "--cpu-list", core, CLIENT_BINARY, f"--duration-s={duration_s}"]
     counts = json.loads(run_command(*command, *options))
     return {name: round(count / duration_s) for name, count in counts.items() if count}
 
@@ -158,19 +161,27 @@ def run_overload(
     )
     assert probe["image_id"] in get_hit_ids(answer)
     capacity = measure_capacity(options)
-    load_options = [*options, f"--rate={factor * capacity}", *arguments.client_options]
+    load_options = [
+        *options,
+        f"--rate={factor * capacity / arguments.clients}",
+        *arguments.client_options,
+    ]
     start_cpu_s = read_cpu_seconds(cluster, role)
     with ThreadPoolExecutor() as pool:
-        load = pool.submit(run_client, load_options, arguments.duration_s)
+        loads = [
+            pool.submit(run_client, load_options, arguments.duration_s, core)
+            for core in CORES[-arguments.clients :]
+        ]
         time.sleep(PROBE_DELAY_S)
         reply_s, delisting_s = time_delisting(gateway, probe["image_id"])
     role_cores = (read_cpu_seconds(cluster, role) - start_cpu_s) / arguments.duration_s
     capacity = (capacity + measure_capacity(options)) // 2  # Machines drift.
-    share = load.result().get("complete", 0) / capacity
+    rates = sum((Counter(load.result()) for load in loads), Counter[str]())
+    share = rates["complete"] / capacity
     print(
         f"{role=} {capacity=} {factor=} {share=:.2f} {reply_s=:.2f} {delisting_s=:.2f}",
         f"{role_cores=:.2f}",
-        load.result(),
+        dict(rates),
     )
     return bool(share > MIN_GOODPUT_SHARE and delisting_s < MAX_DELISTING_S)
 
@@ -206,7 +217,7 @@ def run_scenario(role: str, arguments: argparse.Namespace, directory: Path) -> b
         cluster.gateway.change_visibility([PROBE_MERCHANT_ID], mode="public")
         options = make_client_options(cluster, "ordinary", make_bodies(scenario))
         cluster.gateway.wait_for_builds()
-        with confine_role(cluster, role, scenario.competitor_count):
+        with confine_role(cluster, role, scenario.competitor_count, arguments.clients):
             results = [
                 run_overload(cluster, role, options, factor, arguments)
                 for factor in arguments.factors
@@ -221,6 +232,7 @@ def main() -> int:
     parser.add_argument("--roles", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--factors", nargs="*", type=float, default=[3, 10])
     parser.add_argument("--replicas", type=int, default=1, help="nodes in each tier")
+    parser.add_argument("--clients", type=int, default=1, help="load generators, a core each")
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("client_options", nargs="*", help="after --: options of overload_client")
     arguments = parser.parse_args()

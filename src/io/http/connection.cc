@@ -82,7 +82,7 @@ void Connection::parse_input() {
         reserved_body_bytes_ == 0 && request_.body.size() > limits_.small_body_bytes;
     if (is_large_chunked_body && !reserve_large_body(limits_.max_body_bytes)) return;
   }
-  keeps_alive_ = has_slot_ && parser.keep_alive();
+  keeps_alive_ = parser.keep_alive();
   submit_request();
 }
 

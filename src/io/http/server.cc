@@ -18,19 +18,22 @@ using boost::asio::ip::tcp;
 constexpr auto kAcceptRetryDelay = 50ms;
 constexpr auto kAcceptPauseDuration = 1ms;
 constexpr auto kSweepInterval = 100ms;
+// A waiting read holds no work, and under overload there are thousands to poll.
+constexpr std::uint64_t kSweepsPerWaitingReadCheck = 5;
 constexpr auto kCertificateCheckInterval = 1s;
 // Accepting pauses while about this many connections are on their way to a loop.
 constexpr std::size_t kMaxUnstartedCount = 512;
 
 // Enforces timeouts and drops the reads of clients that have disconnected. Reads that end within
 // kSweepInterval therefore need no system call to watch their socket.
-void sweep_connections(const ConnectionTable& table) {
+void sweep_connections(const ConnectionTable& table, bool checks_waiting_reads) {
   const Clock::time_point now = Clock::now();
   std::vector<std::shared_ptr<Connection>> watched;
   std::vector<pollfd> requests;
   for (std::shared_ptr<Connection>& connection : table.list_connections()) {
     connection->check_timeout(now);
     if (!connection->has_cancellable_read() ||
+        (connection->is_waiting() && !checks_waiting_reads) ||
         now - connection->get_request().received_at < kSweepInterval) {
       continue;
     }
@@ -119,11 +122,11 @@ class Server::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  void schedule_sweep(Shard& shard) {
-    shard.loop->post_after(kSweepInterval, [self = shared_from_this(), &shard] {
+  void schedule_sweep(Shard& shard, std::uint64_t sweep_count = 0) {
+    shard.loop->post_after(kSweepInterval, [self = shared_from_this(), &shard, sweep_count] {
       if (self->is_closed_) return;
-      sweep_connections(shard.connections);
-      self->schedule_sweep(shard);
+      sweep_connections(shard.connections, sweep_count % kSweepsPerWaitingReadCheck == 0);
+      self->schedule_sweep(shard, sweep_count + 1);
     });
   }
 

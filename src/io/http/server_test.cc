@@ -129,6 +129,9 @@ TEST_F(HttpServerTest, ConnectionOverTheLimitGets429) {
   EXPECT_THAT(request_continue(first, 1), StartsWith("HTTP/1.1 100"));  // It holds the slot.
   EXPECT_THAT(exchange_text(open_connection(), make_headers(0)),
               AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("Retry-After: 1")));
+  // A refused connection stays open for its next request.
+  EXPECT_THAT(exchange_text(open_connection(), make_headers(0, "") + make_headers(0)),
+              AllOf(StartsWith("HTTP/1.1 429"), HasSubstr("}HTTP/1.1 429")));
   EXPECT_THAT(exchange_text(first, "a"), StartsWith("HTTP/1.1 200"));
 }
 
