@@ -92,6 +92,7 @@ void Connection::submit_request() {
   request_.received_at = Clock::now();
   if (has_slot_ || flow_.request_class == RequestClass::kPublic ||
       flow_.request_class == RequestClass::kControl) {
+    keeps_alive_ &= has_slot_;  // Without a slot, the idle timeout is shorter than clients expect.
     return shard_.admission->add_request(shared_from_this());
   }
   shard_.admission->add_refusal(shared_from_this());
