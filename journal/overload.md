@@ -51,3 +51,39 @@ answer rose only from 53 to between 53 and 57 under overload, so I attribute the
 without proof. One early hot run showed its delisting only after 4.4 s, about when the load ended. It did
 not recur in four runs with the version 2 index, and I did not find its cause. The benchmark now keeps the
 load on until a delisting is due. HTTPS and a quiet machine were not measured.
+
+## On idle machines
+
+Measured on 8-vCPU virtual machines. Gateway, hot and cold stayed above 0.8 in all 18 final runs.
+
+**The probe was wrong.** With the hot tier saturated, a delisting took 8.6 to 9.1 s in 11 of 12 runs.
+The probe searched for a random vector, which the recalibrated hot index makes expensive, and required
+a complete answer. Its partial answers lacked the product from 0.33 s on, with the reason `work_limit`.
+It now names its merchant, and sees the delisting in 0.01 to 0.06 s. A model that did not write the
+change read it and found it as strict. This probably also explains the 4.4 s above.
+
+**6,000 connections still miss the goal.** One load generator was itself the bottleneck (shares of
+0.12 to 0.30, with the gateway's core 70% busy), so these runs use four. Ranges are over 4 to 8 runs.
+
+| Attempt, each on top of the last | 1 s client timeout | 10 s |
+|---|---|---|
+| Faster refusals once clients leave | 0.39 to 0.42 | 0.53 to 0.83 |
+| A refused connection stays open | 0.48 to 0.70 | 0.63 to 0.87 |
+| Waiting reads are polled every 500 ms, not 100 | 0.52 to 0.85 | 0.71 to 1.04 |
+
+The profile before the last attempt was flat: `poll` took about 4%, and `malloc` and `free` about 4
+points more than at capacity. With the 1 s timeout the loop also sends 4,300 refusals and accepts 1,100
+connections per second. Not tried: another allocator, and pacing `accept`.
+
+**The log misses it in some runs, and no attempt has been aimed at that.**
+
+| Run length | Shares at 3 times | At 10 times |
+|---|---|---|
+| 10 s | 0.70, 0.63, 0.86, 1.02, 0.94, 0.99 | 0.95, 0.79, 0.92, 1.00, 1.05, 0.92 |
+| 40 s | 0.87, 0.93, 0.97, 0.82, 1.08, 1.16 | 1.16, 1.04, 0.90, 1.08, 1.19, 0.88 |
+| 30 s, final code | 1.12, 1.03, 1.12 | 0.84, 0.70, 0.71 |
+
+The mean is 0.94, and the log's capacity itself ranged from 940 to 2,100, because it is measured for 3 s
+beside 12 busy processes. In the last row the rate under overload was 1,310 to 1,460 at 10 times, and
+1,360 to 1,930 at 3 times. So this may be the denominator's noise, but that is not shown. Next: give the
+log a steady CPU quota and measure capacity for as long as the overload.
