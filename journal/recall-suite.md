@@ -33,6 +33,10 @@ indexes were final, and all 96 measurements met the target, the lowest at 0.969.
 off by 3e-5, more than the tie tolerance, so an exact index scored 0.89 on reposts. They are now
 normalized.
 
+**A hang in the suite's test.** It waits until `unlinked_rows` is 0, and in one run 11 rows stayed.
+Hot nodes woke a linking thread only for 32 rows of a partition, and scanned the rest for as long as no
+upload followed. They now also link the remainder once a second.
+
 ## Open
 
 - `brands`, hot, after the split, queries without a match: 0.948 in 1.0 partitions per search. These

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.harness.images import make_image, make_images, make_vector
+from tests.harness.polling import wait_until
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers, find_ids
 
 UNUSED_IDS = itertools.count(10_000, 10_000)
@@ -178,3 +179,18 @@ def test_extreme_ids_round_trip_without_touching_a_neighbor(module_cluster, valu
     position = gateway.delete_images([encode_id(value)])
     assert_absent(gateway, [image], position)
     assert_found(gateway, [neighbor], position)
+
+
+def test_idle_hot_nodes_link_their_last_few_rows(cluster):
+    gateway = cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    position = gateway.upload_images(make_images(range(5)))
+
+    def are_rows_linked():
+        nodes = [node for node in gateway.get_status()["nodes"] if node["role"] == "hot"]
+        return all(
+            int(node["applied_position"]) >= position and node["metrics"]["unlinked_rows"] == 0
+            for node in nodes
+        )
+
+    wait_until(are_rows_linked, "no unlinked row", 20)

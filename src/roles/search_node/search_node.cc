@@ -12,6 +12,7 @@ constexpr std::size_t kRelistingsPerReport = 4;
 constexpr auto kMinReportInterval = std::chrono::milliseconds(50);
 // Searches scan unlinked rows, and scanning this many costs less than waking a thread for each.
 constexpr std::size_t kRowsPerLinkTask = 32;
+constexpr auto kRemainderLinkInterval = std::chrono::seconds(1);
 constexpr std::size_t kLinkQueueLimit = 256;
 
 std::size_t get_link_thread_count(const NodeOptions& options) {
@@ -61,9 +62,19 @@ void SearchNode::apply_pending_batch() {
     reported_at_ = Clock::now();
     options_.request_heartbeat();
   }
+  schedule_linking(state);
+}
+
+void SearchNode::schedule_linking(const ServingState& state) {
+  std::size_t rounding_row_count = 0;
+  if (Clock::now() >= next_remainder_link_at_) {
+    next_remainder_link_at_ = make_deadline(kRemainderLinkInterval);
+    rounding_row_count = kRowsPerLinkTask - 1;
+  }
   for (const auto& entry : *state.segments) {
-    const std::size_t task_count = std::min(
-        entry.second->get_unlinked_row_count() / kRowsPerLinkTask, get_link_thread_count(options_));
+    const std::size_t task_count =
+        std::min((entry.second->get_unlinked_row_count() + rounding_row_count) / kRowsPerLinkTask,
+                 get_link_thread_count(options_));
     for (std::size_t index = 0; index < task_count; ++index) {
       // The rows of a refused task are submitted again after the next batch.
       link_pool_.try_submit([segment = entry.second] { segment->link_rows(); });

@@ -28,6 +28,7 @@ class SearchNode {
 
  private:
   void apply_pending_batch();
+  void schedule_linking(const ServingState& state);
 
   const NodeOptions options_;
   std::shared_ptr<const pb::Manifest> manifest_;
@@ -39,6 +40,7 @@ class SearchNode {
   Clock::time_point reported_at_;
   SegmentTable table_;
   WorkerPool link_pool_;
+  Deadline next_remainder_link_at_;
   ReadScheduler scheduler_;
   SegmentManager manager_;
 };
