@@ -84,3 +84,12 @@ Only a possible match reads the rule itself. Alternating runs, with 40,000 merch
 
 The flat tables and the Bloom filters were measured only together. A burst of large rule writes
 still costs 1.5 MB each for as long as nodes keep their history.
+
+## Leaving a removed replica
+
+`test_every_node_of_a_role_is_replaced[log]` failed in 3 of 18 runs, with one to five partial or refused
+searches just after the leader was removed. A removed replica gets no more entries and is not told,
+so its followers' long polls come back empty. They noticed after up to 400 ms: one interval until the
+next sample of the commit position, one until they read it, and a poll. They now sample after every
+empty poll, which bounds it by two polls, 200 ms. The unchanged test then passed 48 of 48 runs. An idle
+node sends 10 confirmations per second instead of 5.

@@ -45,7 +45,13 @@ class CommitMonitor {
     return {};
   }
 
-  // About kConfirmationInterval old, so a healthy replica has applied it.
+  // Call it after a long poll without records, which is how a removed or cut-off replica answers.
+  Status sample_without_delay(LogPosition applied_position) {
+    next_sample_at_ = {};
+    return sample_commit_position(applied_position);
+  }
+
+  // At least one long poll old, so a healthy replica has applied it.
   LogPosition get_commit_position() const { return commit_position_; }
 
  private:
@@ -107,6 +113,7 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
         fetcher.fetch_records({.after_position = state.position - (must_verify ? 1 : 0),
                                .with_vectors = options_.with_vectors});
     if (!batch.ok()) continue;
+    if (batch->records.empty()) RETURN_IF_ERROR(monitor.sample_without_delay(state.position));
     const bool is_replica_lagging = batch->applied_position < monitor.get_commit_position();
     if (is_replica_lagging) fetcher.switch_replica();
     if (batch->applied_position < state.position) continue;
