@@ -9,9 +9,11 @@ Measured on 8-vCPU virtual machines unless stated. Commit `4aa25af` precedes two
 | Each of 753 unit tests 200 times, 32 at a time on 8 cores | `fe78654` | 0 failures |
 | Operations campaign, seeds 1, 5 (five replicas) and 6 (no trimming) | `4aa25af` | 760 faults, 0 violations |
 | The same, seeds 2, 4 and 3 | `fe78654` | 868 faults, 0 violations |
+| The same, seed 7 for 200 s, beside the Python tests on 32 cores | `7d7ec83` | 121 faults, 0 violations |
 | Rolling upgrade from 0.1.0 under load, 3 and 5 log replicas | `4aa25af` | 0 violations |
 | The review's scripts for data loss, outages, recall and cost | `4aa25af` | All exit with 0; the lowest recall printed is 0.981 |
 | `.ci/run` in a fresh clone, 32 cores | `559fb21` | Passed in 17 min 26 s |
+| All unit tests once, and all 505 Python tests twice | `7d7ec83` | Passed |
 
 ## What the large runs found
 
