@@ -8,15 +8,10 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
+from recall.corpus import read_matrix
 
 RESULT_LIMIT = 10
-
-
-def read_matrix(path: Path, dtype: DTypeLike) -> NDArray[Any]:
-    """Map a row-major matrix that follows its uint32 row count and column count."""
-    row_count, column_count = np.fromfile(path, dtype=np.uint32, count=2).tolist()
-    return np.memmap(path, dtype=dtype, mode="c", offset=8, shape=(row_count, column_count))
 
 
 @dataclass
