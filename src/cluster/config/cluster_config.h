@@ -33,6 +33,8 @@ struct NodeConfig {
   Path data_directory;
   // The cluster's settings with this node's overrides.
   Settings settings;
+  // True if settings.node_memory_mb is the memory of the whole host, because it was not set.
+  bool shares_memory = false;
 
   // node.listen_address, which defaults to `address` and may omit the port.
   std::string get_listen_address() const;
