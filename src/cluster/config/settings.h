@@ -37,6 +37,7 @@ struct Settings {
   bool partition_hash_routing = false;
   std::uint64_t hot_capacity_rows = 0;  // 0 derives it from the hot nodes' memory.
   std::uint64_t hot_max_replay_rows = 500'000;
+  std::uint64_t hot_delta_positions = 250'000;
   double handoff_age_days = 150;
   double controller_node_timeout_s = 90;
   double controller_gc_delay_s = 60;
@@ -80,6 +81,7 @@ struct Settings {
     visit("partition.hash_routing", partition_hash_routing);
     visit("hot.capacity_rows", hot_capacity_rows);
     visit("hot.max_replay_rows", hot_max_replay_rows);
+    visit("hot.delta_positions", hot_delta_positions);
     visit("handoff.age_days", handoff_age_days);
     visit("controller.node_timeout_s", controller_node_timeout_s);
     visit("controller.gc_delay_s", controller_gc_delay_s);
