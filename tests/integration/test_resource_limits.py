@@ -71,6 +71,8 @@ def test_more_identical_vectors_than_a_builder_can_hold_reach_the_cold_tier(star
     cluster.pause_nodes("builder-0")
     position = fill_tiers(cluster, [], images)
     cluster.resume_nodes("builder-0")
+    # pending_builds is 0 until the controller has seen the rows and planned their first build.
+    wait_until(lambda: gateway.count_images(position)[1] > 6000, "unrequested handoffs", 120)
     gateway.wait_for_builds()
     assert gateway.count_images(position)[1] > 6000
     gateway.run_handoff(position)
