@@ -15,6 +15,17 @@ x-write-operation: &write
     <<: *errors
     "200": {$ref: "#/components/responses/Saved"}
     "507": {$ref: "#/components/responses/Error"}
+x-list-operation: &list
+  tags: [write]
+  parameters:
+    - {$ref: "#/components/parameters/MinLogPosition"}
+    - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    - {name: cursor, in: query, schema: {type: string, pattern: "^[0-9]*$"}}
+  responses:
+    <<: *errors
+    "200":
+      description: One page. The last has no `next_cursor`.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ImagePage"}}}
 
 paths:
   /v1/search:
@@ -64,6 +75,20 @@ paths:
       operationId: delete_products
       summary: Delete every image of these products
       requestBody: {$ref: "#/components/requestBodies/ProductIds"}
+  /v1/products/{id}/images:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      <<: *write
+      operationId: replace_product_images
+      summary: Atomically replace all of a product's images
+      description: The image IDs must be distinct. An empty list deletes the product's images.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProductImages"}}}
+    get:
+      operationId: list_product_images
+      summary: List a product's images by ascending ID
+      <<: *list
   /v1/merchants/delete:
     post:
       <<: *write
@@ -103,20 +128,11 @@ paths:
           description: The rules. `mode` is absent until one is set.
           content: {application/json: {schema: {$ref: "#/components/schemas/Visibility"}}}
   /v1/merchants/{id}/images:
+    parameters: [{$ref: "#/components/parameters/Id"}]
     get:
       operationId: list_images
       summary: List a merchant's images by ascending ID
-      tags: [write]
-      parameters:
-        - {$ref: "#/components/parameters/Id"}
-        - {$ref: "#/components/parameters/MinLogPosition"}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: cursor, in: query, schema: {type: string, pattern: "^[0-9]*$"}}
-      responses:
-        <<: *errors
-        "200":
-          description: One page. The last has no `next_cursor`.
-          content: {application/json: {schema: {$ref: "#/components/schemas/ImagePage"}}}
+      <<: *list
   /v1/images/{id}:
     get:
       operationId: get_image
@@ -386,6 +402,22 @@ components:
         image_id: {$ref: "#/components/schemas/Id"}
         product_id: {$ref: "#/components/schemas/Id"}
         merchant_id: {$ref: "#/components/schemas/Id"}
+        category_id: {$ref: "#/components/schemas/CategoryId", default: 0}
+        vector: {$ref: "#/components/schemas/Vector"}
+    ProductImages:
+      type: object
+      examples: [{merchant_id: "1", images: [{image_id: "42", vector: *vector}]}]
+      additionalProperties: false
+      required: [merchant_id, images]
+      properties:
+        merchant_id: {$ref: "#/components/schemas/Id"}
+        images: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ProductImage"}}
+    ProductImage:
+      type: object
+      additionalProperties: false
+      required: [image_id, vector]
+      properties:
+        image_id: {$ref: "#/components/schemas/Id"}
         category_id: {$ref: "#/components/schemas/CategoryId", default: 0}
         vector: {$ref: "#/components/schemas/Vector"}
     ImageIds:

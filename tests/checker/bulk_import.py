@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from tests.checker.history import COMMAND, Exchange
-from tests.checker.model import Write
+from tests.checker.model import DELETE_PRODUCTS_PATH, Write
 from tests.checker.report import Report, Violation
 
 
@@ -50,6 +50,8 @@ class BulkImport:
                 continue
             if write.path == "/v1/images":
                 uploaded_ids |= {item["image_id"] for item in write.items}
+                if write.replaced_product_id is not None:
+                    deleted_ids[DELETE_PRODUCTS_PATH].add(write.replaced_product_id)
             elif write.path.endswith("/delete") and write.last_position > self._start_position:
                 deleted_ids[write.path].update(write.items)
         times = (self._exchange.sent_at, self._exchange.received_at)

@@ -39,8 +39,7 @@ def check_catalog_read(exchange: Exchange, log: WriteLog, report: Report) -> Non
             message = f"got {rules}, expected {states[-1].rules}"
             report.add_violation(Violation.LOST_WRITE, exchange, message)
         return
-    only_image_id = int(item_id) if collection == "images" else None
-    expected = [_get_listing(state, only_image_id) for state in states]
+    expected = [_get_listing(state, collection, int(item_id)) for state in states]
     actual = {
         int(row["image_id"]): (
             int(row["log_position"]),
@@ -71,9 +70,9 @@ def check_query_image_not_found(exchange: Exchange, log: WriteLog, report: Repor
             report.add_violation(Violation.LOST_WRITE, exchange, f"404 for image {image_id}")
 
 
-def _get_listing(state: MerchantState, only_image_id: int | None) -> Listing:
+def _get_listing(state: MerchantState, collection: str, item_id: int) -> Listing:
     return {
         image_id: (image.position, image.product_id, image.category_id, state.is_listed(image_id))
         for image_id, image in state.images.items()
-        if only_image_id in (None, image_id)
+        if {"images": image_id, "products": image.product_id}.get(collection, item_id) == item_id
     }

@@ -28,8 +28,8 @@ class HistoryCheck:
         self.image_id_by_vector = {
             tuple(image["vector"]): image["image_id"]
             for exchange in self.history
-            if exchange.path in ("/v1/images", "import")
-            for image in exchange.parse_request()["images"]
+            if exchange.path.endswith(("/images", "import"))
+            for image in exchange.parse_request().get("images", ())
         }
 
     def check_exchanges(self, is_only_writer: bool) -> None:
@@ -105,6 +105,9 @@ class HistoryCheck:
         if coverage.is_partial and not request.get("allow_partial", True):
             message = f"a partial answer with allow_partial=false; {coverage}"
             self.report.add_violation(Violation.OVERSTATED_COVERAGE, exchange, message)
+        if {coverage.watermark, coverage.as_of_position} & self.log.inner_positions:
+            message = f"a position divides the replacement of a product; {coverage}"
+            self.report.add_violation(Violation.WRONG_ANSWER, exchange, message)
         required_position = max(
             request.get("min_log_position", 0),
             self.log.get_acknowledged_position(exchange.sent_at - FRESHNESS_BOUND_S),

@@ -19,7 +19,8 @@ def request_handoffs(
 ) -> Iterator[None]:
     """Every `interval_s`, unless the last handoff is pending, hand off part of the hot tier.
 
-    The watermark advances by at most `max_step` positions, and may fall inside a write.
+    The watermark advances by at most `max_step` positions, or to the end of a product
+    replacement, and may fall inside any other write.
     """
     stop_event = threading.Event()
 

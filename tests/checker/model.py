@@ -14,6 +14,7 @@ from tests.harness.transport import Json
 
 # A merchant's ID is a multiple of this. The IDs of its products and images follow it.
 IDS_PER_MERCHANT = 256
+DELETE_PRODUCTS_PATH = "/v1/products/delete"
 
 
 def get_owner_id(item_id: int) -> int:
@@ -121,6 +122,8 @@ class Write:
     last_position: int = 0  # 0 unless acknowledged.
     has_indeterminate_attempt: bool = False
     is_imported: bool = False
+    # For an upload: the product whose other images it deletes in the same step.
+    replaced_product_id: int | None = None
 
     @property
     def first_position(self) -> int:
@@ -145,10 +148,16 @@ class MerchantTimeline:
         self.indeterminate_from = math.inf
 
     def append_write(self, write: Write) -> None:
+        """A replacement adds one state, so that no read may see a part of it."""
+        state = self.states[-1]
+        if write.replaced_product_id is not None:
+            state = state.apply_item(DELETE_PRODUCTS_PATH, write.replaced_product_id, 0)
         for position, item in enumerate(write.items, write.first_position):
-            self.positions.append(position)
-            self.states.append(self.states[-1].apply_item(write.path, item, position))
-            self.invocation_times.append(write.invoked_at)
+            state = state.apply_item(write.path, item, position)
+            if write.replaced_product_id is None or position == write.last_position:
+                self.positions.append(position)
+                self.states.append(state)
+                self.invocation_times.append(write.invoked_at)
 
     def get_state(self, position: int) -> MerchantState:
         return self.states[bisect.bisect_right(self.positions, position) - 1]

@@ -41,7 +41,7 @@ class Merchant:
 class RequestGenerator:
     """Not thread-safe: each client has its own.
 
-    `uses_new_fields` adds the request fields that the previous release refuses.
+    `uses_new_fields` adds the request fields and endpoints that the previous release refuses.
     """
 
     def __init__(self, seed: str, uses_new_fields: bool = False) -> None:
@@ -66,7 +66,20 @@ class RequestGenerator:
         merchant.vectors += [image["vector"] for image in images]
         return Request("POST", "/v1/images", {"images": images})
 
+    def make_replacement(self, merchant: Merchant) -> Request:
+        """The new set may be empty, and may take image IDs from the merchant's other products."""
+        upload = self.make_upload(merchant).body
+        assert upload is not None
+        images = [
+            {name: image[name] for name in ("image_id", "vector", "category_id")}
+            for image in upload["images"]
+        ]
+        body = {"merchant_id": merchant.id, "images": images if self.random.random() < 0.9 else []}
+        return Request("PUT", self._choose_product_path(merchant), body)
+
     def make_write(self, merchant: Merchant) -> Request:
+        if self._uses_new_fields and self.random.random() < 0.2:
+            return self.make_replacement(merchant)
         if self.random.random() < 0.45:
             return self.make_upload(merchant)
         images = {"image_ids": self._sample_ids(merchant, IMAGES_PER_MERCHANT, 4)}
@@ -87,6 +100,8 @@ class RequestGenerator:
         return request
 
     def make_read(self, merchant: Merchant) -> Request:
+        if self._uses_new_fields and self.random.random() < 0.1:
+            return Request("GET", self._choose_product_path(merchant))
         image_id = merchant.id + self.random.randrange(IMAGES_PER_MERCHANT)
         if self.random.random() < 0.8:
             return Request("POST", "/v1/search", self._make_search(merchant, image_id))
@@ -111,6 +126,9 @@ class RequestGenerator:
     def make_buyer(self) -> Json:
         region = {"region": self.random.choice(REGIONS)} if self.random.random() < 0.85 else {}
         return {"id": self.random.choice(BUYER_IDS), **region}
+
+    def _choose_product_path(self, merchant: Merchant) -> str:
+        return f"/v1/products/{merchant.id + self.random.randrange(PRODUCTS_PER_MERCHANT)}/images"
 
     def _sample_ids(self, merchant: Merchant, id_count: int, max_size: int) -> list[int]:
         candidates = range(merchant.id, merchant.id + id_count)

@@ -14,11 +14,12 @@ MERCHANT_ID = 2**62
 IMAGE_ID = MERCHANT_ID + 1
 IMAGE = make_image(IMAGE_ID, merchant_id=MERCHANT_ID)
 RULES_PATH = f"/v1/merchants/{MERCHANT_ID}/visibility"
+PRODUCT_PATH = f"/v1/products/{IMAGE_ID}/images"
 DELETE = ("/v1/images/delete", {"image_ids": [IMAGE_ID]})
 
 
 def make_exchange(time, path, request, response, status=200, **fields):
-    method = "GET" if request is None else "PUT" if path == RULES_PATH else "POST"
+    method = "GET" if request is None else "PUT" if path in (RULES_PATH, PRODUCT_PATH) else "POST"
     request_text = "" if request is None else json.dumps(request)
     return Exchange(
         method, path, request_text, time, time + 0.01, status, json.dumps(response), **fields
@@ -191,8 +192,21 @@ def test_hit_of_a_wrong_category_is_reported():
 
 
 def test_hits_beyond_the_merchant_cap_are_reported():
-    search = make_search(2, make_coverage(2), ["hot", "hot"], max_per_merchant=1)
-    assert Violation.WRONG_ANSWER in find_violations(search)
+    other_id = IMAGE_ID + 1
+    other_image = IMAGE | {"image_id": other_id, "product_id": other_id}
+    upload = make_write(2, 3, "/v1/images", {"images": [other_image]})
+
+    def check_search(max_per_merchant, image_ids):
+        search = make_search(3, make_coverage(3), ["hot"], max_per_merchant=max_per_merchant)
+        answer = search.parse_response()
+        hits = [answer["hits"][0] | {"image_id": each, "product_id": each} for each in image_ids]
+        response_text = json.dumps(answer | {"hits": hits})
+        return find_violations(upload, replace(search, response_text=response_text))
+
+    assert not check_search(1, [IMAGE_ID])
+    assert not check_search(2, [IMAGE_ID, other_id])
+    assert check_search(1, [IMAGE_ID, other_id]) == {Violation.WRONG_ANSWER}
+    assert check_search(2, [IMAGE_ID]) == {Violation.OVERSTATED_COVERAGE}
 
 
 def test_catalog_read_must_reflect_the_writes_of_its_own_gateway():
@@ -204,6 +218,50 @@ def test_replaced_vector_is_reported():
     replacement = make_write(2, 3, "/v1/images", {"images": [IMAGE | {"vector": make_vector(1)}]})
     search = make_search(3, make_coverage(3), ["hot"], score=1.0)
     assert find_violations(replacement, search) == {Violation.WRONG_ANSWER}
+
+
+def make_replacement(time, last_position, image_ids):
+    images = [{"image_id": image_id, "vector": make_vector(image_id)} for image_id in image_ids]
+    body = {"merchant_id": MERCHANT_ID, "images": images}
+    return make_write(time, last_position, PRODUCT_PATH, body)
+
+
+def make_product_list(time, positions):
+    """The image at position p has the ID IMAGE_ID + p - 2."""
+    fields = {"product_id": IMAGE_ID, "listed": True, "uploaded_at": "T2"}
+    images = [
+        fields | {"image_id": IMAGE_ID + position - 2, "log_position": position}
+        for position in positions
+    ]
+    return replace(make_exchange(time, PRODUCT_PATH, None, {"images": images}), gateway_url="other")
+
+
+@pytest.mark.parametrize(
+    ("positions", "is_valid"),
+    [([2], True), ([3, 4], True), ([], False), ([3], False), ([2, 3, 4], False)],
+)
+def test_list_during_a_replacement_must_be_the_old_or_the_new_set(positions, is_valid):
+    replacement = make_replacement(10, 4, [IMAGE_ID + 1, IMAGE_ID + 2])
+    violations = find_violations(replacement, make_product_list(11, positions))
+    assert violations == (set() if is_valid else {Violation.LOST_WRITE})
+
+
+def test_empty_replacement_deletes_the_product():
+    replacement = make_replacement(10, 3, [])
+    assert not find_violations(replacement, make_product_list(20, []))
+    assert find_violations(replacement, make_product_list(20, [2])) == {
+        Violation.REMOVED_ITEM_SHOWN
+    }
+
+
+def test_position_inside_a_replacement_is_reported():
+    replacement = make_replacement(10, 4, [IMAGE_ID + 1, IMAGE_ID + 2])
+    assert not find_violations(replacement, make_count(11, make_coverage(4, 4), hot=0, cold=2))
+    for count in (
+        make_count(11, make_coverage(4, watermark=3), hot=1, cold=1),
+        make_count(11, make_coverage(3), hot=1, cold=0),
+    ):
+        assert find_violations(replacement, count) == {Violation.WRONG_ANSWER}
 
 
 def test_only_an_indeterminate_write_may_take_effect_without_acknowledgement():

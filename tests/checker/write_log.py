@@ -7,11 +7,25 @@ from collections import defaultdict
 
 from tests.checker.bulk_import import find_import
 from tests.checker.history import NO_RESPONSE, Exchange
-from tests.checker.model import MerchantState, MerchantTimeline, Write
+from tests.checker.model import DELETE_PRODUCTS_PATH, MerchantState, MerchantTimeline, Write
 from tests.checker.report import Report, Violation
 
 FRESHNESS_BOUND_S = 4
 REMOVAL_BOUND_S = 5
+
+
+def parse_write(exchange: Exchange) -> Write:
+    body = exchange.parse_request()
+    if exchange.method != "PUT":
+        return Write(exchange.path, next(iter(body.values())), exchange.sent_at)
+    if "images" not in body:
+        return Write(exchange.path, [body], exchange.sent_at)
+    product_id = int(exchange.path.split("/")[3])
+    if not body["images"]:
+        return Write(DELETE_PRODUCTS_PATH, [product_id], exchange.sent_at)
+    owner = {"product_id": product_id, "merchant_id": body["merchant_id"]}
+    images = [image | owner for image in body["images"]]
+    return Write("/v1/images", images, exchange.sent_at, replaced_product_id=product_id)
 
 
 def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
@@ -20,9 +34,7 @@ def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
         if not (key := exchange.idempotency_key):
             continue
         if key not in writes:
-            body = exchange.parse_request()
-            items = [body] if exchange.method == "PUT" else next(iter(body.values()))
-            writes[key] = Write(exchange.path, items, exchange.sent_at)
+            writes[key] = parse_write(exchange)
         write = writes[key]
         if exchange.status in (NO_RESPONSE, 503):
             write.has_indeterminate_attempt = True
@@ -68,6 +80,14 @@ class WriteLog:
         report.write_latencies_s += [w.acknowledged_at - w.invoked_at for w in live_writes]
         report.counts["acknowledged_writes"] = len(live_writes)
         self.timelines = dict(timelines)
+        replacements = [write for write in acknowledged if write.replaced_product_id is not None]
+        report.counts["replacements"] = len(replacements)
+        # The positions that neither a read nor the watermark may have.
+        self.inner_positions = {
+            position
+            for write in replacements
+            for position in range(write.first_position, write.last_position)
+        }
         by_time = sorted(acknowledged, key=lambda write: write.acknowledged_at)
         self._times = [write.acknowledged_at for write in by_time]
         self._max_positions = [0, *itertools.accumulate((w.last_position for w in by_time), max)]

@@ -23,6 +23,14 @@ class Gateway(HttpClient):
     def upload_images(self, images: Iterable[Json]) -> int:
         return self.write_items("/v1/images", "images", images)
 
+    def replace_product(self, product_id: int, images: Iterable[Json], merchant_id: int = 1) -> int:
+        """Take each image's ID, vector and category from an upload item."""
+        names = ("image_id", "vector", "category_id")
+        items = [{name: image[name] for name in names if name in image} for image in images]
+        body = {"merchant_id": merchant_id, "images": items}
+        reply = self.call_endpoint("PUT", f"/v1/products/{product_id}/images", body)
+        return int(reply["log_position"])
+
     def delete_images(self, image_ids: Iterable[int]) -> int:
         return self.write_items("/v1/images/delete", "image_ids", image_ids)
 

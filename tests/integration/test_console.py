@@ -1,5 +1,6 @@
 """The web console in headless Chromium."""
 
+import json
 import shutil
 
 import pytest
@@ -99,6 +100,23 @@ def test_category_filter_and_merchant_cap(console):
     assert len(console.find_elements(By.CSS_SELECTOR, "#hits tbody tr")) == 3
     console.submit_form("#search", category_ids="7")
     console.wait_for_text("#hits", "No visible image matches.")
+
+
+def test_product_images_are_listed_and_replaced(console):
+    def replace_images(image_id):
+        images = [{"image_id": image_id, "vector": make_vector(5)}]
+        console.submit_form("#product", body=json.dumps({"merchant_id": 1, "images": images}))
+        console.wait_for_text("#product-summary", "1 image")
+        console.find_element(By.ID, "replace-images").click()
+        console.switch_to.alert.accept()
+
+    console.submit_form("#product", product_id=5)
+    console.wait_for_text("#product-images tbody", "cold")
+    replace_images(MAX_ID - 1)
+    console.wait_for_text("#product-error", "image_id: write an ID of this size as a string")
+    replace_images(str(MAX_ID - 1))
+    console.wait_for_text("#product-images tbody", str(MAX_ID - 1))
+    assert console.get_text("#product-summary") == "1 image"
 
 
 def test_invalid_search_shows_the_error(console):

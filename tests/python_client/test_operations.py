@@ -38,6 +38,18 @@ def test_catalog_round_trip(module_cluster):
     assert client.count_images(min_log_position=position).hot == count_before - len(images)
 
 
+def test_product_images_are_replaced_and_listed(module_cluster):
+    client = create_client(module_cluster)
+    ids = np.arange(5000, 5004)
+    client.replace_rules(2, Rules("public"))
+    client.upload_images(ids[:2], 5000, 2, VECTORS[:2])
+    position = client.replace_product_images(5000, 2, ids[1:], VECTORS[1:4], category_ids=[0, 7, 8])
+    images = client.list_product_images(5000, min_log_position=position)
+    assert {image.image_id: image.category_id for image in images} == {5001: 0, 5002: 7, 5003: 8}
+    position = client.replace_product_images(5000, 2, [], [])
+    assert list(client.list_product_images(5000, min_log_position=position)) == []
+
+
 def test_search_with_large_ids_and_every_option(module_cluster):
     client = create_client(module_cluster)
     ids = np.array([2**53, 2**53 + 1, 2**63, 2**64 - 1], dtype=np.uint64)

@@ -143,6 +143,32 @@ class Client:
         )
         return self._write_batches("/v1/images", "images", images, idempotency_key)
 
+    def replace_product_images(
+        self,
+        product_id: Id,
+        merchant_id: Id,
+        image_ids: Iterable[Id],
+        vectors: ArrayLike,
+        *,
+        category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Atomically make these images, at most 1,000, the product's only ones."""
+        ids = encode_ids(image_ids, "image_ids")
+        rows = zip(
+            ids,
+            encode_categories(encode_id_column(category_ids, "category_ids", len(ids))),
+            validate_vectors(vectors, "vectors", (len(ids), DIMENSION)),
+            strict=True,
+        )
+        images = [
+            {"image_id": image} | encode_image_fields(vector, category)
+            for image, category, vector in rows
+        ]
+        body = encode_fields(merchant_id=merchant_id, images=images)
+        key = idempotency_key or uuid.uuid4().hex
+        return self._send_write("PUT", _get_product_images_path(product_id), body, key, 0)
+
     def delete_images(self, image_ids: Iterable[Id], *, idempotency_key: str | None = None) -> int:
         return self._write_ids("/v1/images/delete", "image_ids", image_ids, idempotency_key)
 
@@ -192,7 +218,20 @@ class Client:
         self, merchant_id: Id, *, min_log_position: int | None = None
     ) -> Iterator[Image]:
         """Yield the merchant's images by ascending ID, delisted ones included."""
-        path = f"{_get_merchant_path(merchant_id)}/images"
+        return self._list_pages(f"{_get_merchant_path(merchant_id)}/images", min_log_position)
+
+    def list_product_images(
+        self, product_id: Id, *, min_log_position: int | None = None
+    ) -> Iterator[Image]:
+        """Yield the product's images by ascending ID. Up to 1,000 come from one log position."""
+        return self._list_pages(_get_product_images_path(product_id), min_log_position)
+
+    def count_images(self, *, min_log_position: int | None = None) -> Counts:
+        body = encode_fields(min_log_position=min_log_position)
+        reply = self._transport.send_request("POST", "/v1/count", body, self._attempt_timeout_s)
+        return Counts.from_json(reply)
+
+    def _list_pages(self, path: str, min_log_position: int | None) -> Iterator[Image]:
         query: Json = {"limit": BATCH_SIZE, "min_log_position": min_log_position}
         while True:
             page = self._send_get(path, **query)
@@ -200,11 +239,6 @@ class Client:
             if "next_cursor" not in page:
                 return
             query["cursor"] = page["next_cursor"]
-
-    def count_images(self, *, min_log_position: int | None = None) -> Counts:
-        body = encode_fields(min_log_position=min_log_position)
-        reply = self._transport.send_request("POST", "/v1/count", body, self._attempt_timeout_s)
-        return Counts.from_json(reply)
 
     def _send_get(self, path: str, **query: Any) -> Json:
         target = f"{path}?{urlencode(encode_fields(**query))}".removesuffix("?")
@@ -243,3 +277,7 @@ class Client:
 
 def _get_merchant_path(merchant_id: Id) -> str:
     return f"/v1/merchants/{encode_id(merchant_id, 'merchant_id')}"
+
+
+def _get_product_images_path(product_id: Id) -> str:
+    return f"/v1/products/{encode_id(product_id, 'product_id')}/images"

@@ -58,6 +58,8 @@ def encode_image_fields(vector: NDArray[np.float32], category_id: int) -> Json:
 def validate_vectors(vectors: ArrayLike, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
     with np.errstate(over="ignore"):
         array = np.asarray(vectors, dtype=np.float32)
+        if array.shape == shape[:1] == (0,):  # An empty list has no second dimension.
+            array = array.reshape(shape)
         if array.shape != shape:
             raise ValueError(f"{name} has shape {array.shape}, expected {shape}")
         squared_norms = np.einsum("...i,...i->...", array, array)

@@ -4,13 +4,20 @@
 
 namespace kestrel::record {
 
-std::optional<RowChanges> get_row_changes(const pb::Write& write) {
+RowChangeList list_row_changes(const pb::Write& write) {
   const auto make_changes = [](RowChange change, const auto& ids) {
-    return RowChanges{change, {ids.data(), static_cast<std::size_t>(ids.size())}};
+    return RowChangeList{{change, {ids.data(), static_cast<std::size_t>(ids.size())}}};
   };
   switch (write.kind_case()) {
-    case pb::Write::kUploadImages:
-      return make_changes(RowChange::kMaskImage, write.upload_images().image_ids());
+    case pb::Write::kUploadImages: {
+      const pb::ImageUpload& upload = write.upload_images();
+      RowChangeList changes = make_changes(RowChange::kMaskImage, upload.image_ids());
+      if (upload.replaces_product()) {
+        changes.insert(changes.begin(),
+                       {RowChange::kMaskProduct, {upload.product_ids().data(), 1}});
+      }
+      return changes;
+    }
     case pb::Write::kDeleteImages:
       return make_changes(RowChange::kMaskImage, write.delete_images().ids());
     case pb::Write::kDeleteProducts:
@@ -26,7 +33,11 @@ std::optional<RowChanges> get_row_changes(const pb::Write& write) {
     case pb::Write::KIND_NOT_SET:
       break;
   }
-  return std::nullopt;
+  return {};
+}
+
+LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position) {
+  return record.write().upload_images().replaces_product() ? record.last_position() : position;
 }
 
 Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {

@@ -2,7 +2,8 @@
 // a rebuilt segment equals one that followed the log.
 #pragma once
 
-#include <optional>
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <vector>
 
@@ -18,8 +19,15 @@ struct RowChanges {
   std::span<const std::uint64_t> ids;  // Borrows from the write.
 };
 
-// Returns nullopt for a write that changes no row. An upload masks the older copies of its images.
-std::optional<RowChanges> get_row_changes(const pb::Write& write);
+using RowChangeList = absl::InlinedVector<RowChanges, 2>;
+
+// Returns the changes in the order in which they apply, or none for a write that changes no row.
+// An upload masks the older copies of its images. A replacement first masks its product.
+RowChangeList list_row_changes(const pb::Write& write);
+
+// Returns the first position at or after `position`, which lies in `record`, that does not divide a
+// product's replacement.
+LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position);
 
 // Returns the rows that `record` adds, by ascending position. Returns kInternal for an upload that
 // was read without its vectors.

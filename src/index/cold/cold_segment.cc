@@ -110,8 +110,21 @@ Result<std::vector<ImageRow>> ColdSegment::list_merchant_images(MerchantId merch
                                                                 ImageId min_image_id,
                                                                 std::size_t limit,
                                                                 index::ReadView view) const {
-  ASSIGN_OR_RETURN(const auto entries,
-                   find_unmasked_entries(kByMerchant, merchant_id, view.read_position));
+  return list_images(kByMerchant, merchant_id, min_image_id, limit, view);
+}
+
+Result<std::vector<ImageRow>> ColdSegment::list_product_images(ProductId product_id,
+                                                               ImageId min_image_id,
+                                                               std::size_t limit,
+                                                               index::ReadView view) const {
+  if (!file_.get_lookup_table(kByProduct).may_contain(product_id)) return std::vector<ImageRow>();
+  return list_images(kByProduct, product_id, min_image_id, limit, view);
+}
+
+Result<std::vector<ImageRow>> ColdSegment::list_images(LookupKind kind, std::uint64_t key,
+                                                       ImageId min_image_id, std::size_t limit,
+                                                       index::ReadView view) const {
+  ASSIGN_OR_RETURN(const auto entries, find_unmasked_entries(kind, key, view.read_position));
   // The entries ascend by image ID, but only the row pages hold it.
   Status status;
   const auto precedes_min_image = [&](const LookupEntry& entry) {

@@ -28,6 +28,9 @@ class ColdSegment final : public index::SegmentIndex {
   Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
                                                      std::size_t limit,
                                                      index::ReadView view) const override;
+  Result<std::vector<ImageRow>> list_product_images(ProductId product_id, ImageId min_image_id,
+                                                    std::size_t limit,
+                                                    index::ReadView view) const override;
   index::IndexUsage get_usage() const override;
 
   const SegmentFile& get_file() const { return file_; }
@@ -38,6 +41,9 @@ class ColdSegment final : public index::SegmentIndex {
   // Returns the entries of `key` whose rows are not masked at `read_position`.
   Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
                                                          LogPosition read_position) const;
+  Result<std::vector<ImageRow>> list_images(LookupKind kind, std::uint64_t key,
+                                            ImageId min_image_id, std::size_t limit,
+                                            index::ReadView view) const;
   // Returns the image without its vector.
   ImageRow make_image_row(const StoredRow& row, std::uint32_t row_index,
                           LogPosition read_position) const;

@@ -49,14 +49,17 @@ class SegmentIndex {
   // may see later changes, so its caller must discard the result.
   virtual void expire_history(LogPosition position) = 0;
 
-  // The next three methods skip masked rows and include delisted ones.
+  // The next four methods skip masked rows and include delisted ones.
   virtual Result<std::optional<ImageRow>> find_image(ImageId image_id, ReadView view) const = 0;
   virtual std::uint64_t count_images(ReadView view) const = 0;
-  // Returns the `limit` lowest image IDs >= min_image_id in ascending order, without vectors.
+  // Both return the `limit` lowest image IDs >= min_image_id in ascending order, without vectors.
   virtual Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id,
                                                              ImageId min_image_id,
                                                              std::size_t limit,
                                                              ReadView view) const = 0;
+  virtual Result<std::vector<ImageRow>> list_product_images(ProductId product_id,
+                                                            ImageId min_image_id, std::size_t limit,
+                                                            ReadView view) const = 0;
   virtual IndexUsage get_usage() const = 0;
 };
 

@@ -70,6 +70,26 @@ ImageRow make_image_row(const IndexData& data, std::uint32_t row_index, index::R
           .category_id = static_cast<CategoryId>(row[kCategoryId])};
 }
 
+// Selects the `limit` lowest image IDs >= min_image_id among the rows that `view` contains.
+std::vector<ImageRow> list_lowest_images(const IndexData& data,
+                                         std::span<const std::uint32_t> row_indexes,
+                                         ImageId min_image_id, std::size_t limit,
+                                         index::ReadView view) {
+  std::vector<std::pair<ImageId, std::uint32_t>> matches;
+  for (const std::uint32_t row_index : row_indexes) {
+    const ImageId image_id = data.rows.read_field(row_index, kImageId);
+    if (image_id >= min_image_id && is_row_present(data, row_index, view))
+      matches.emplace_back(image_id, row_index);
+  }
+  std::vector<ImageRow> rows(std::min(limit, matches.size()));
+  // The matches are newest first and IDs tend to ascend, which is partial_sort's worst case.
+  std::ranges::nth_element(matches, matches.begin() + rows.size());
+  std::sort(matches.begin(), matches.begin() + rows.size());
+  for (std::size_t rank = 0; rank < rows.size(); ++rank)
+    rows[rank] = make_image_row(data, matches[rank].second, view);
+  return rows;
+}
+
 }  // namespace
 
 std::unique_ptr<HotIndex> HotIndex::create_empty() {
@@ -151,21 +171,24 @@ Result<std::vector<ImageRow>> HotIndex::list_merchant_images(MerchantId merchant
                                                              ImageId min_image_id,
                                                              std::size_t limit,
                                                              index::ReadView view) const {
-  std::vector<std::pair<ImageId, std::uint32_t>> matches;
+  std::vector<std::uint32_t> row_indexes;
   if (const auto merchant_index = data_->merchants.find_list(merchant_id)) {
-    data_->visit_merchant_rows(*merchant_index, 0, [&](std::uint32_t row_index) {
-      const ImageId image_id = data_->rows.read_field(row_index, kImageId);
-      if (image_id >= min_image_id && is_row_present(*data_, row_index, view))
-        matches.emplace_back(image_id, row_index);
-    });
+    data_->visit_merchant_rows(*merchant_index, 0,
+                               [&](std::uint32_t row_index) { row_indexes.push_back(row_index); });
   }
-  std::vector<ImageRow> rows(std::min(limit, matches.size()));
-  // The matches are newest first and IDs tend to ascend, which is partial_sort's worst case.
-  std::ranges::nth_element(matches, matches.begin() + rows.size());
-  std::sort(matches.begin(), matches.begin() + rows.size());
-  for (std::size_t rank = 0; rank < rows.size(); ++rank)
-    rows[rank] = make_image_row(*data_, matches[rank].second, view);
-  return rows;
+  return list_lowest_images(*data_, row_indexes, min_image_id, limit, view);
+}
+
+Result<std::vector<ImageRow>> HotIndex::list_product_images(ProductId product_id,
+                                                            ImageId min_image_id, std::size_t limit,
+                                                            index::ReadView view) const {
+  std::vector<std::uint32_t> row_indexes;
+  data_->products.visit_rows(product_id, 0,
+                             [&](std::uint32_t row_index) { row_indexes.push_back(row_index); });
+  // A concurrent insert can repeat rows.
+  std::ranges::sort(row_indexes);
+  row_indexes.erase(std::unique(row_indexes.begin(), row_indexes.end()), row_indexes.end());
+  return list_lowest_images(*data_, row_indexes, min_image_id, limit, view);
 }
 
 index::IndexUsage HotIndex::get_usage() const {

@@ -43,6 +43,9 @@ class HotIndex final : public index::SegmentIndex {
   Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
                                                      std::size_t limit,
                                                      index::ReadView view) const override;
+  Result<std::vector<ImageRow>> list_product_images(ProductId product_id, ImageId min_image_id,
+                                                    std::size_t limit,
+                                                    index::ReadView view) const override;
   index::IndexUsage get_usage() const override;
 
   std::vector<MerchantId> list_merchants() const;

@@ -1,5 +1,6 @@
 // Finds the rows of a product. The photos of a product are usually consecutive, so the hash table
-// holds runs of such rows. One writer at a time calls its methods.
+// holds runs of such rows. One writer at a time adds rows. A concurrent visit_rows takes no lock,
+// and may visit a row twice.
 #pragma once
 
 #include "base/bytes.h"

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/record/decoding.h"
-
 namespace kestrel::builder {
 
 ChangeSet::ChangeSet(const pb::Manifest& manifest)
@@ -16,18 +14,22 @@ ChangeSet::ChangeSet(const pb::Manifest& manifest)
                                                                   : import_through_position_) {}
 
 void ChangeSet::add_record(const pb::Record& record) {
-  const std::optional<record::RowChanges> changes = record::get_row_changes(record.write());
-  if (!changes) return;
+  for (const record::RowChanges& changes : record::list_row_changes(record.write())) {
+    add_changes(record, changes);
+  }
+}
+
+void ChangeSet::add_changes(const pb::Record& record, const record::RowChanges& changes) {
   const bool masks_imported_rows =
       record.write().has_upload_images() || record.first_position() > import_start_position_;
   const auto add_masks = [&](Masks& masks) {
     LogPosition position = record.first_position();
-    for (const std::uint64_t id : changes->ids) {
+    for (const std::uint64_t id : changes.ids) {
       Mask& mask = masks[id];
       mask = {position++, masks_imported_rows || mask.masks_imported_rows};
     }
   };
-  switch (changes->change) {
+  switch (changes.change) {
     case RowChange::kMaskImage:
       return add_masks(image_masks_);
     case RowChange::kMaskProduct:
@@ -36,8 +38,8 @@ void ChangeSet::add_record(const pb::Record& record) {
       return add_masks(merchant_masks_);
     case RowChange::kDelistProduct:
     case RowChange::kRelistProduct:
-      for (const ProductId id : changes->ids) {
-        delisted_states_[id] = changes->change == RowChange::kDelistProduct;
+      for (const ProductId id : changes.ids) {
+        delisted_states_[id] = changes.change == RowChange::kDelistProduct;
       }
   }
 }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "cluster/proto/record.pb.h"
+#include "cluster/record/decoding.h"
 
 namespace kestrel::builder {
 
@@ -30,6 +30,8 @@ class ChangeSet {
     bool masks_imported_rows : 1;  // Whatever their position.
   };
   using Masks = absl::flat_hash_map<std::uint64_t, Mask>;
+
+  void add_changes(const pb::Record& record, const record::RowChanges& changes);
 
   // The imported positions are (import_after_position_, import_through_position_].
   LogPosition import_after_position_;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/manifest/retention.h"
+#include "cluster/record/decoding.h"
 #include "cluster/routing/router.h"
 #include "roles/builder/task_input.h"
 
@@ -20,9 +21,28 @@ std::size_t get_shuffle_rows_per_file(const TaskContext& context) {
       std::min(context.state.manifest->cold().partitions_size() * kRowsPerSection, max_row_count));
 }
 
+// Extends the task to the end of the product replacement that contains its last position. Reads are
+// correct without that, so a lost part of the log's archive does not stop handoffs.
+Status extend_to_boundary(TaskContext& context) {
+  constexpr std::uint32_t kMaxFailureCount = 2;
+  pb::Task& task = context.task;
+  pb::HandoffRequest& request = *task.mutable_shuffle()->mutable_request();
+  const LogPosition position = request.max_position();
+  const Status status = context.read_records(
+      {.after_position = position - 1, .through_position = position, .with_vectors = false},
+      [&](const pb::Record& record) {
+        request.set_max_position(record::round_up_to_boundary(record, position));
+        return Status();
+      });
+  // A snapshot holds whole records, and a divided shuffle then has no task that reads the log.
+  if (task.log_after_position() == position) task.set_log_after_position(request.max_position());
+  return task.failure_count() < kMaxFailureCount ? status : Status();
+}
+
 }  // namespace
 
-Result<pb::TaskResult> run_shuffle_task(const TaskContext& context) {
+Result<pb::TaskResult> run_shuffle_task(TaskContext context) {
+  RETURN_IF_ERROR(extend_to_boundary(context));
   const pb::Task& task = context.task;
   const pb::TierLayout& cold = context.state.manifest->cold();
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(cold.routing()));

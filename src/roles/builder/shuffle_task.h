@@ -9,6 +9,6 @@ inline constexpr std::uint64_t kShuffleMemoryDivisor = 4;
 
 // Executes a pb::ShuffleSpec in one pass and bounded memory. If the request selects no position,
 // the result has no partitions and the watermark stays at task.after_position.
-Result<pb::TaskResult> run_shuffle_task(const TaskContext& context);
+Result<pb::TaskResult> run_shuffle_task(TaskContext context);
 
 }  // namespace kestrel::builder

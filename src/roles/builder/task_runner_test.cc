@@ -52,6 +52,13 @@ class TaskRunnerTest : public testing::Test {
     }
   }
 
+  void replace_product(ProductId product_id, ImageId first_id, ImageId end_id) {
+    upload_images(first_id, end_id);
+    pb::ImageUpload& upload = *records.back().mutable_write()->mutable_upload_images();
+    std::ranges::fill(*upload.mutable_product_ids(), product_id);
+    upload.set_replaces_product(true);
+  }
+
   Status read_records(const log_client::RecordRange& range,
                       const log_client::LogClient::RecordVisitor& visit) const {
     for (const pb::Record& record : records) {
@@ -231,6 +238,40 @@ TEST_F(TaskRunnerTest, ShuffleResolvesTimeInRowFilesAndInTheLog) {
   }
 }
 
+TEST_F(TaskRunnerTest, ReplacementMasksTheOlderImagesOfItsProduct) {
+  upload_images(0, 3);
+  commit_snapshot();
+  replace_product(101, 10, 13);
+  EXPECT_THAT(read_image_ids(commit_snapshot()), ElementsAre(0, 2, 10, 11, 12));
+  replace_product(101, 12, 14);
+  EXPECT_THAT(read_image_ids(build_cold_segment(position)), ElementsAre(0, 2, 12, 13));
+}
+
+TEST_F(TaskRunnerTest, WatermarkDividesAnUploadButNoReplacement) {
+  upload_images(0, 3);
+  replace_product(7, 3, 6);
+  commit_snapshot();
+  replace_product(8, 6, 9);
+  for (const auto& [max_position, expected_watermark] :
+       std::map<LogPosition, LogPosition>{{2, 2}, {3, 3}, {4, 6}, {5, 6}, {6, 6}, {7, 9}}) {
+    const pb::TaskResult result = shuffle_rows(max_position);
+    EXPECT_EQ(result.watermark(), expected_watermark);
+    EXPECT_EQ(result.partitions(0).segments(0).row_count(), expected_watermark);
+  }
+}
+
+TEST_F(TaskRunnerTest, ShuffleThatSkipsTheLogMovesAWholeReplacement) {
+  replace_product(7, 0, 3);
+  commit_snapshot();
+  pb::HandoffRequest request;
+  request.set_max_position(1);
+  pb::Task task = manifest::make_shuffle_task(current, request);
+  task.mutable_shuffle()->set_skips_log(true);
+  const pb::TaskResult result = run_attempt(task).value();
+  EXPECT_EQ(result.watermark(), 3);
+  EXPECT_THAT(read_image_ids(result.partitions(0).segments(0)), ElementsAre(0, 1, 2));
+}
+
 TEST_F(TaskRunnerTest, SplitPutsEachRowWhereTheRouterSendsIt) {
   upload_images(0, 1800);
   const pb::TaskResult result = rewrite_hot(true).value();
@@ -363,6 +404,26 @@ TEST_F(TaskRunnerTest, DeleteDuringAnAbortedImportWinsOverTheNextImport) {
   EXPECT_EQ(build_cold_segment(position).row_count(), 99);
   upload_images(399, 400);
   EXPECT_EQ(commit_snapshot().row_count(), 100);
+}
+
+TEST_F(TaskRunnerTest, ReplacementBeforeOrDuringAnImportMasksTheImportedImages) {
+  first_time_ms = kImportTimeMs;
+  const ProductId earlier_product_id = synthetic::get_product_id(20);
+  const ProductId later_product_id = synthetic::get_product_id(320);
+  replace_product(earlier_product_id, 1000, 1002);
+  start_import();
+  replace_product(later_product_id, 1002, 1004);
+  ASSERT_OK(bulk_import::remove_import(current));
+  commit_import();
+
+  std::vector<ImageId> image_ids;
+  for (const Tier tier : kTiers) {
+    for (const auto& [image_id, row] : rebuild_rows(tier)) {
+      if (row.product_id == earlier_product_id || row.product_id == later_product_id)
+        image_ids.push_back(image_id);
+    }
+  }
+  EXPECT_THAT(image_ids, testing::UnorderedElementsAre(1000, 1001, 1002, 1003));
 }
 
 TEST_F(TaskRunnerTest, ImportAfterUploadsUndoesNoWrite) {

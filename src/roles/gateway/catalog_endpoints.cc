@@ -55,6 +55,18 @@ void send_image_page(const Call& call, const query::ReadResult& result) {
   call.send_json(writer.end_object());
 }
 
+void start_list(const Call& call, pb::ListOperation list) {
+  if (call.parameters.limit < 1 || call.parameters.limit > kMaxItemCount) {
+    return call.send_error(400, "invalid_argument",
+                           fmt::format("limit: expected an integer from 1 to {}", kMaxItemCount));
+  }
+  query::ReadSpec spec = make_catalog_spec(call);
+  list.set_min_image_id(call.parameters.cursor);
+  list.set_limit(call.parameters.limit + 1);
+  *spec.request.mutable_list() = std::move(list);
+  start_catalog_read(call, std::move(spec), send_image_page);
+}
+
 void write_buyers(const visibility::BuyerSet& buyers, http::JsonWriter& writer) {
   writer.begin_array();
   for (const BuyerId buyer_id : buyers.list_items()) writer.add_id(buyer_id);
@@ -100,16 +112,15 @@ void handle_get_image(const Call& call) {
 }
 
 void handle_list_images(const Call& call) {
-  if (call.parameters.limit < 1 || call.parameters.limit > kMaxItemCount) {
-    return call.send_error(400, "invalid_argument",
-                           fmt::format("limit: expected an integer from 1 to {}", kMaxItemCount));
-  }
-  query::ReadSpec spec = make_catalog_spec(call);
-  pb::ListOperation& list = *spec.request.mutable_list();
+  pb::ListOperation list;
   list.set_merchant_id(call.parameters.id);
-  list.set_min_image_id(call.parameters.cursor);
-  list.set_limit(call.parameters.limit + 1);
-  start_catalog_read(call, std::move(spec), send_image_page);
+  start_list(call, std::move(list));
+}
+
+void handle_list_product_images(const Call& call) {
+  pb::ListOperation list;
+  list.set_product_id(call.parameters.id);
+  start_list(call, std::move(list));
 }
 
 // The gateway holds the rules, so the read only establishes a fresh position.

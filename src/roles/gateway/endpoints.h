@@ -10,6 +10,7 @@ void handle_search(const Call& call);
 
 // write_endpoints.cc
 void handle_upload_images(const Call& call);
+void handle_replace_product_images(const Call& call);
 void handle_delete_images(const Call& call);
 void handle_delete_products(const Call& call);
 void handle_delete_merchants(const Call& call);
@@ -21,6 +22,7 @@ void handle_replace_visibility(const Call& call);
 // catalog_endpoints.cc
 void handle_get_image(const Call& call);
 void handle_list_images(const Call& call);
+void handle_list_product_images(const Call& call);
 void handle_get_visibility(const Call& call);
 void handle_count_images(const Call& call);
 

@@ -7,16 +7,19 @@ namespace {
 constexpr auto kWriteTimeout = std::chrono::seconds(4);
 constexpr std::size_t kMaxIdempotencyKeyBytes = 255;
 
-void send_rejection(const Call& call, const pb::AppendResponse& response) {
+void send_rejection(const Call& call, bool is_replacement, const pb::AppendResponse& response) {
   switch (response.outcome()) {
     case pb::APPEND_OUTCOME_KEY_CONFLICT:
       return call.send_error(409, "conflict",
                              "Idempotency-Key was already used with another request");
-    case pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE:
+    case pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE: {
+      const std::string item_path =
+          is_replacement ? "" : fmt::format("images[{}].", response.item_index());
       return call.send_error(
           409, "conflict",
-          fmt::format("images[{}].merchant_id: {}; set one with POST /v1/merchants/visibility",
-                      response.item_index(), response.message()));
+          fmt::format("{}merchant_id: {}; set one with POST /v1/merchants/visibility", item_path,
+                      response.message()));
+    }
     case pb::APPEND_OUTCOME_UPLOAD_LIMIT:
       return call.send_error(429, "overloaded", response.message());
     case pb::APPEND_OUTCOME_NO_SPACE:
@@ -28,7 +31,7 @@ void send_rejection(const Call& call, const pb::AppendResponse& response) {
   }
 }
 
-void send_append_result(const Call& call, std::size_t image_count,
+void send_append_result(const Call& call, std::size_t image_count, bool is_replacement,
                         const Result<pb::AppendResponse>& response) {
   if (is_revoked_key_error(response.status()))
     return call.send_response(make_unauthenticated_response(get_message(response.status())));
@@ -38,7 +41,8 @@ void send_append_result(const Call& call, std::size_t image_count,
         "the write may or may not be saved; retry it with the same Idempotency-Key: " +
             get_message(response.status()));
   }
-  if (response->outcome() != pb::APPEND_OUTCOME_ACCEPTED) return send_rejection(call, *response);
+  if (response->outcome() != pb::APPEND_OUTCOME_ACCEPTED)
+    return send_rejection(call, is_replacement, *response);
   call.worker->services.cluster.acknowledged_writes.observe_position(response->last_position());
   call.worker->metrics.record_upload(image_count);
   http::JsonWriter writer;
@@ -57,15 +61,17 @@ void append_write(const Call& call,
   pb::Write write;
   if (!call.read_body([&](const auto& body) { read_write(body, write); })) return;
   const std::size_t image_count = write.upload_images().image_ids_size();
+  const bool is_replacement = write.upload_images().replaces_product();
   call.worker->services.log.append(
       std::move(write),
       {.idempotency_key = key.value_or(""),
        .deadline = make_deadline(kWriteTimeout),
        .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
                                     call.client_id)},
-      call.bind_to_loop([call, image_count](const Result<pb::AppendResponse>& response) {
-        send_append_result(call, image_count, response);
-      }));
+      call.bind_to_loop(
+          [call, image_count, is_replacement](const Result<pb::AppendResponse>& response) {
+            send_append_result(call, image_count, is_replacement, response);
+          }));
 }
 
 void append_id_list(const Call& call, std::string_view field_name,
@@ -80,6 +86,12 @@ void append_id_list(const Call& call, std::string_view field_name,
 void handle_upload_images(const Call& call) {
   append_write(call, [](auto& body, pb::Write& write) {
     read_image_upload(body, *write.mutable_upload_images());
+  });
+}
+
+void handle_replace_product_images(const Call& call) {
+  append_write(call, [&](auto& body, pb::Write& write) {
+    read_product_replacement(body, call.parameters.id, write);
   });
 }
 

@@ -69,19 +69,41 @@ void append_category(CategoryId category_id, pb::ImageUpload& upload) {
   upload.set_category_ids(upload.image_ids_size() - 1, category_id);
 }
 
+auto make_vector_reader(pb::ImageUpload& upload) {
+  return [&](const JsonValue& value) {
+    *upload.mutable_vectors() += view_array_bytes(encode_half_vector(read_vector(value)));
+  };
+}
+
 void read_image(const JsonValue& item, pb::ImageUpload& upload) {
   CategoryId category_id = 0;
   item.read_object({
       {"image_id", kRequired, [&](auto& value) { upload.add_image_ids(value.read_id()); }},
       {"product_id", kRequired, [&](auto& value) { upload.add_product_ids(value.read_id()); }},
       {"merchant_id", kRequired, [&](auto& value) { upload.add_merchant_ids(value.read_id()); }},
-      {"vector", kRequired,
-       [&](auto& value) {
-         *upload.mutable_vectors() += view_array_bytes(encode_half_vector(read_vector(value)));
-       }},
+      {"vector", kRequired, make_vector_reader(upload)},
       {"category_id", kOptional, [&](auto& value) { category_id = read_category_id(value); }},
   });
   if (!item.has_error()) append_category(category_id, upload);
+}
+
+void read_product_images(const JsonValue& items, pb::ImageUpload& upload) {
+  absl::flat_hash_set<ImageId> image_ids;
+  const auto read_image_id = [&](const JsonValue& value) {
+    const ImageId image_id = value.read_id();
+    upload.add_image_ids(image_id);
+    if (!image_ids.insert(image_id).second)
+      value.report_error(fmt::format("{} is also the ID of an earlier image", image_id));
+  };
+  items.read_array(0, kMaxItemCount, [&](const JsonValue& item) {
+    CategoryId category_id = 0;
+    item.read_object({
+        {"image_id", kRequired, read_image_id},
+        {"vector", kRequired, make_vector_reader(upload)},
+        {"category_id", kOptional, [&](auto& value) { category_id = read_category_id(value); }},
+    });
+    if (!item.has_error()) append_category(category_id, upload);
+  });
 }
 
 void read_items(const JsonValue& body, std::string_view field_name, http::JsonVisitor read_item) {
@@ -94,6 +116,19 @@ void read_items(const JsonValue& body, std::string_view field_name, http::JsonVi
 
 void read_image_upload(const JsonValue& body, pb::ImageUpload& upload) {
   read_items(body, "images", [&](auto& item) { read_image(item, upload); });
+}
+
+void read_product_replacement(const JsonValue& body, ProductId product_id, pb::Write& write) {
+  pb::ImageUpload& upload = *write.mutable_upload_images();
+  MerchantId merchant_id = 0;
+  body.read_object({
+      {"merchant_id", kRequired, [&](auto& value) { merchant_id = value.read_id(); }},
+      {"images", kRequired, [&](auto& items) { read_product_images(items, upload); }},
+  });
+  if (upload.image_ids().empty()) return write.mutable_delete_products()->add_ids(product_id);
+  upload.mutable_product_ids()->Resize(upload.image_ids_size(), product_id);
+  upload.mutable_merchant_ids()->Resize(upload.image_ids_size(), merchant_id);
+  upload.set_replaces_product(true);
 }
 
 void read_id_list(const JsonValue& body, std::string_view field_name, pb::IdList& list) {

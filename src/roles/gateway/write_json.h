@@ -8,6 +8,8 @@
 namespace kestrel::gateway {
 
 void read_image_upload(const http::JsonValue& body, pb::ImageUpload& upload);
+// A replacement without images becomes a delete of the product.
+void read_product_replacement(const http::JsonValue& body, ProductId product_id, pb::Write& write);
 void read_id_list(const http::JsonValue& body, std::string_view field_name, pb::IdList& list);
 void read_visibility_changes(const http::JsonValue& body, pb::VisibilityChanges& changes);
 void read_visibility_replacement(const http::JsonValue& body, MerchantId merchant_id,

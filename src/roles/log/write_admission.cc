@@ -26,8 +26,18 @@ Rejection check_categories(const pb::ImageUpload& upload) {
   return std::nullopt;
 }
 
+Rejection check_replacement(const pb::ImageUpload& upload) {
+  const auto& product_ids = upload.product_ids();
+  if (!upload.replaces_product()) return std::nullopt;
+  if (!product_ids.empty() && std::ranges::count(product_ids, product_ids[0]) == product_ids.size())
+    return std::nullopt;
+  return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                        "replaces_product requires images that all have the same product_id");
+}
+
 Rejection check_upload(const LogState& state, const pb::ImageUpload& upload, bool is_disk_low) {
   if (Rejection rejection = check_categories(upload)) return rejection;
+  if (Rejection rejection = check_replacement(upload)) return rejection;
   if (!is_disk_low) return check_upload_limit(state, upload);
   return make_rejection(pb::APPEND_OUTCOME_NO_SPACE,
                         "the log's disks have too little free space for uploads");

@@ -31,6 +31,21 @@ TEST(WriteAdmissionTest, CategoriesAreAbsentOrOnePerImageAndFitSixteenBits) {
   EXPECT_THAT(get_rejection_message(state, write), HasSubstr("images[1].category_id=65536"));
 }
 
+TEST(WriteAdmissionTest, ReplacementNamesExactlyOneProduct) {
+  pb::Manifest manifest;
+  manifest.set_upload_limit(2);
+  const StateSummary state{.state = {.manifest = std::make_shared<pb::Manifest>(manifest)}};
+  pb::Write write = make_upload_write(1, 2);
+  pb::ImageUpload& upload = *write.mutable_upload_images();
+  upload.set_replaces_product(true);
+  upload.set_product_ids(1, upload.product_ids(0));
+  EXPECT_EQ(get_rejection_message(state, write), "");
+  upload.set_product_ids(1, upload.product_ids(0) + 1);
+  EXPECT_THAT(get_rejection_message(state, write), HasSubstr("the same product_id"));
+  upload.clear_product_ids();
+  EXPECT_THAT(get_rejection_message(state, write), HasSubstr("the same product_id"));
+}
+
 TEST(WriteAdmissionTest, OnlyALargeEditOfAMillionRegionsMustBeSplit) {
   const auto make_write = [](std::size_t region_count) {
     pb::Write write;

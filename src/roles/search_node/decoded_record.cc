@@ -15,17 +15,18 @@ constexpr std::size_t kWorkPerMerchant = 100'000;
 DecodedRecord::DecodedRecord(const pb::Record& record) {
   record_.set_first_position(record.first_position());
   record_.set_last_position(record.last_position());
-  if (!record::get_row_changes(record.write())) return;
+  if (record::list_row_changes(record.write()).empty()) return;
   record_ = record;
-  const auto [change, ids] = record::get_row_changes(record_.write()).value();
-  absl::flat_hash_set<std::uint64_t> seen_ids;
-  std::size_t begin = 0;
-  for (std::size_t end = 0; end <= ids.size(); ++end) {
-    if (end < ids.size() && (is_upload() || seen_ids.insert(ids[end]).second)) continue;
-    if (end > begin) {
-      runs_.push_back({change, ids.subspan(begin, end - begin), get_first_position() + begin});
+  for (const auto& [change, ids] : record::list_row_changes(record_.write())) {
+    absl::flat_hash_set<std::uint64_t> seen_ids;
+    std::size_t begin = 0;
+    for (std::size_t end = 0; end <= ids.size(); ++end) {
+      if (end < ids.size() && (is_upload() || seen_ids.insert(ids[end]).second)) continue;
+      if (end > begin) {
+        runs_.push_back({change, ids.subspan(begin, end - begin), get_first_position() + begin});
+      }
+      begin = end + 1;
     }
-    begin = end + 1;
   }
 }
 

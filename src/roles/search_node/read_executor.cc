@@ -139,8 +139,12 @@ class ReadExecution {
         record_status(target, budget.get_status());
         continue;
       }
-      const auto page = target.segment->get_index()->list_merchant_images(
-          list.merchant_id(), list.min_image_id(), list.limit(), view_);
+      const index::SegmentIndex& index = *target.segment->get_index();
+      const auto page = list.has_product_id()
+                            ? index.list_product_images(list.product_id(), list.min_image_id(),
+                                                        list.limit(), view_)
+                            : index.list_merchant_images(list.merchant_id(), list.min_image_id(),
+                                                         list.limit(), view_);
       record_status(target, page.status());
       if (page.ok()) rows.insert(rows.end(), page->begin(), page->end());
     }

@@ -76,6 +76,31 @@ TEST_P(BothTiersTest, UploadMasksOlderCopies) {
   EXPECT_EQ(count_images(position), GetParam() == Tier::kHot ? kRowCount : kRowCount - 2);
 }
 
+TEST_P(BothTiersTest, ProductHasItsOldImagesBeforeAReplacementAndTheNewOnesAtIt) {
+  start_node();
+  const auto list_image_ids = [&](const std::string& fields, LogPosition position) {
+    const pb::ReadResponse response =
+        submit_read(make_request("list { product_id: 5 " + fields + " }", position)).get().value();
+    std::vector<ImageId> image_ids;
+    for (const pb::Image& image : response.images()) image_ids.push_back(image.image_id());
+    return image_ids;
+  };
+  auto write = parse_text<pb::Write>(
+      "upload_images { image_ids: [9000, 21, 30] product_ids: [5, 5, 5] merchant_ids: [1, 1, 1] "
+      "replaces_product: true }");
+  for (const ImageId image_id : {20, 21, 30})
+    *write.mutable_upload_images()->mutable_vectors() +=
+        view_array_bytes(make_row(image_id).vector);
+  const LogPosition position = append_record(write, 3);
+
+  EXPECT_THAT(list_image_ids("limit: 9", position - 3), ElementsAre(20, 21, 22, 23));
+  EXPECT_THAT(list_image_ids("limit: 2 min_image_id: 21", position - 3), ElementsAre(21, 22));
+  const auto expected_ids =
+      GetParam() == Tier::kHot ? std::vector<ImageId>{21, 30, 9000} : std::vector<ImageId>();
+  EXPECT_EQ(list_image_ids("limit: 9", position), expected_ids);
+  EXPECT_EQ(count_images(position), kRowCount - 5 + expected_ids.size());
+}
+
 TEST_P(BothTiersTest, RestartReusesCacheAndReplaysMasks) {
   start_node();
   append_write("delete_images { ids: 1 }");

@@ -5,10 +5,10 @@ const TIMEOUT_MS = 5000;
 export const getKey = () => sessionStorage.getItem("key");
 export const setKey = (key) => sessionStorage.setItem("key", key);
 
-// Sends a POST if there is a body. A thrown Error has `status` if the gateway answered.
-export async function callApi(path, body) {
+// A thrown Error has `status` if the gateway answered.
+export async function callApi(path, body, method = body ? "POST" : "GET") {
   const response = await fetch(path, {
-    method: body ? "POST" : "GET",
+    method,
     headers: { Authorization: `Bearer ${getKey()}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(TIMEOUT_MS),

@@ -2,6 +2,7 @@
 
 import { callApi, fetchMetrics, getKey, setKey } from "./api.js";
 import { renderCluster, renderLogOutage } from "./cluster.js";
+import { submitProduct } from "./product.js";
 import { submitSearch } from "./search.js";
 import { renderTraffic } from "./traffic.js";
 import { createBadge, setContent } from "./view.js";
@@ -45,5 +46,6 @@ document.querySelector("#sign-in").addEventListener("submit", (event) => {
 });
 document.querySelector("#sign-out").addEventListener("click", () => changeKey(""));
 document.querySelector("#search").addEventListener("submit", submitSearch);
+document.querySelector("#product").addEventListener("submit", submitProduct);
 changeKey(getKey() ?? "");
 refreshPeriodically();
