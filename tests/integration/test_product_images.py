@@ -114,18 +114,19 @@ def test_reads_see_whole_sets_during_replacements_handoffs_splits_and_restarts(s
         return make_images(range(first_id, first_id + set_size), product_id=product_id)
 
     def assert_whole_set(image_ids):
-        index = (min(image_ids, default=0) - product_id) // set_size
+        index = (min(image_ids, default=product_id) - product_id) // set_size
         assert sorted(image_ids) == [image["image_id"] for image in make_set(index)]
 
+    start = fill_tiers(cluster, [], make_set(0) + make_images(range(other_count), merchant_id=2))
+
     def check_reads():
-        assert_whole_set(list_ids(other_gateway, product_id))
+        assert_whole_set(list_ids(other_gateway, product_id, start))
         answer = other_gateway.search_until_complete(
-            make_vector(0), merchant_ids=[1], group_by="none", limit=100
+            make_vector(0), merchant_ids=[1], group_by="none", limit=100, min_log_position=start
         )
         assert_whole_set(get_hit_ids(answer))
-        assert sum(other_gateway.count_images()) == other_count + set_size
+        assert sum(other_gateway.count_images(start)) == other_count + set_size
 
-    fill_tiers(cluster, [], make_set(0) + make_images(range(other_count), merchant_id=2))
     indexes = itertools.count(1)
 
     def replace_and_hand_off():
