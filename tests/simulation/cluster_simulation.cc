@@ -1,6 +1,7 @@
 #include "simulation/cluster_simulation.h"
 
 #include "base/bytes.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/retention.h"
@@ -41,8 +42,7 @@ class SimulatedController final : public SimulatedNode {
         *state.manifest, {state.position, state.uploaded_image_count, log_time_ms}, statuses,
         get_time_ms());
     if (!next) return;
-    // The production controller records every node, beginning with its first manifest.
-    if (next->members().empty()) next->add_members()->set_name(next->controller());
+    next->set_feature_level(manifest::kFeatureLevel);
     cluster_.update_manifest(*state.manifest, *next);
   }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/manifest/feature_level.h"
+
 namespace kestrel::simulation {
 namespace {
 
@@ -103,6 +105,7 @@ void SimulatedLog::start_replica(int index) {
   if (machine.process) return;
   replica::ReplicaOptions options = options_.replica;
   options.name = options.address = get_name(index);
+  options.feature_level = manifest::kFeatureLevel;
   options.file_system = &machine.disk;
   machine.had_disk_error = machine.disk.should_fail_next_sync || machine.disk.is_full;
   machine.process =

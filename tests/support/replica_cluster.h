@@ -48,6 +48,10 @@ class CommandList : public StateMachine {
     }
   }
 
+  std::uint32_t get_required_feature_level() const override { return required_feature_level; }
+
+  std::atomic<std::uint32_t> required_feature_level = 0;
+
   std::vector<std::string> get_commands() {
     const std::lock_guard lock(mutex_);
     return commands_;

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/secrets.h"
+#include "cluster/manifest/feature_level.h"
 
 namespace kestrel::log_client {
 namespace {
@@ -37,6 +38,7 @@ struct Appender::Operation {
   std::function<Result<TimeMs>()> authorize;
   rpc::Callback<pb::AppendResponse> done;
   std::size_t attempt_count = 0;
+  bool has_confirmation = false;  // One that was requested for this append.
 };
 
 void Appender::append(pb::Write write, const AppendOptions& options,
@@ -51,19 +53,29 @@ void Appender::append(pb::Write write, const AppendOptions& options,
 }
 
 void Appender::confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done) {
-  replicas_.call_leader(log_methods::kConfirm, std::make_shared<pb::EmptyMessage>(), deadline,
+  replicas_.call_leader(log_methods::kConfirm, std::make_shared<pb::ConfirmRequest>(), deadline,
                         [this, done = std::move(done)](Result<pb::CommitConfirmation> response) {
-                          if (response.ok())
+                          if (response.ok()) {
                             clock_sample_ = {response->log_time_ms(), response->entry_index()};
+                            feature_level_ = response->feature_level();
+                          }
                           done(std::move(response));
                         });
 }
 
 void Appender::send_append(const std::shared_ptr<Operation>& operation) {
-  if (!clock_sample_) {
+  const Status support = manifest::check_write_features(operation->request.write(), feature_level_);
+  if (!clock_sample_ || (!support.ok() && !operation->has_confirmation)) {
+    operation->has_confirmation = true;
     return confirm_commit(operation->deadline, [this, operation](const auto& confirmation) {
       confirmation.ok() ? send_append(operation) : operation->done(confirmation.status());
     });
+  }
+  if (!support.ok()) {
+    pb::AppendResponse rejection;
+    rejection.set_outcome(pb::APPEND_OUTCOME_UPGRADE_PENDING);
+    rejection.set_message(get_message(support));
+    return operation->done(std::move(rejection));
   }
   const Result<TimeMs> max_deadline_ms = operation->authorize ? operation->authorize() : INT64_MAX;
   if (absl::IsUnavailable(max_deadline_ms.status()) && Clock::now() < operation->deadline) {

@@ -31,7 +31,9 @@ class Appender {
   void handle_response(const std::shared_ptr<Operation>& operation, pb::AppendResponse response);
 
   ReplicaSet& replicas_;
-  std::optional<ClockSample> clock_sample_;  // Used only on the loop's thread.
+  // Used only on the loop's thread.
+  std::optional<ClockSample> clock_sample_;
+  std::uint32_t feature_level_ = 0;  // From the latest confirmation.
 };
 
 }  // namespace kestrel::log_client

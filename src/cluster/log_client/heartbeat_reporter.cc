@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/version.h"
+#include "cluster/manifest/feature_level.h"
 
 namespace kestrel::log_client {
 namespace {
@@ -64,6 +65,7 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_disk_free_bytes(error ? 0 : space.available);
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   status.set_version(std::string(get_version()));
+  status.set_feature_level(manifest::kFeatureLevel);
   status.set_store_error(context_.store->get_current_error());
   fill_status_(status);
   *context_.is_ready = status.is_ready();

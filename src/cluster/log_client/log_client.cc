@@ -6,6 +6,7 @@
 
 #include "cluster/log_client/appender.h"
 #include "cluster/log_client/record_fetcher.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/update.h"
 
 namespace kestrel::log_client {
@@ -18,6 +19,7 @@ Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
   LogState state;
   pb::StatePageRequest request;
   request.set_min_position(min_position);
+  request.set_feature_level(manifest::kFeatureLevel);
   do {
     ASSIGN_OR_RETURN(const pb::StatePage page,
                      replicas.call_replica(address, log_methods::kGetStatePage, request,
@@ -116,6 +118,9 @@ Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Dead
     }
     if (response.outcome() == pb::APPEND_OUTCOME_INVALID) {
       return absl::InvalidArgumentError(response.message());
+    }
+    if (response.outcome() == pb::APPEND_OUTCOME_UPGRADE_PENDING) {
+      return absl::FailedPreconditionError(response.message());
     }
     if (response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
       std::this_thread::sleep_for(kRetryDelay);

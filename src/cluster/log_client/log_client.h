@@ -80,7 +80,8 @@ class LogClient {
 
   // Reads the manifest, calls `edit` and appends the result, again after each version conflict.
   // Returns the committed manifest, or the current one if `edit` changed nothing. Returns the
-  // error of `edit` unchanged, and kInvalidArgument if the log rejects the manifest.
+  // error of `edit` unchanged, kInvalidArgument if the log rejects the manifest, and
+  // kFailedPrecondition if the change needs a higher feature level.
   Result<pb::Manifest> update_manifest(const ManifestEditor& edit, Deadline deadline);
 
   // Calls `visit` for each record in order, on the calling thread, and stops at its first error.

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "cluster/manifest/feature_level.h"
+
 namespace kestrel::log_client {
 namespace {
 
@@ -15,6 +17,7 @@ Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range) {
   request.set_after_position(range.after_position);
   request.set_through_position(range.through_position);
   request.set_with_vectors(range.with_vectors);
+  request.set_feature_level(manifest::kFeatureLevel);
   request.set_wait_ms(kLongPollDuration.count());
   address_ = replicas_.get_read_address();
   const auto response = replicas_.call_replica(address_, log_methods::kReadRecords, request,

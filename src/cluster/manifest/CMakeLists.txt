@@ -1,1 +1,1 @@
-kestrel_add_library(manifest DEPENDS kestrel_base kestrel_proto_manifest kestrel_routing)
+kestrel_add_library(manifest DEPENDS kestrel_base kestrel_proto_record kestrel_routing)

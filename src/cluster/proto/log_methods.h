@@ -10,7 +10,7 @@ using rpc::Method;
 
 // Served by the leader. Other replicas return kFailedPrecondition.
 inline constexpr Method<pb::AppendRequest, pb::AppendResponse> kAppend{"log.Append"};
-inline constexpr Method<pb::EmptyMessage, pb::CommitConfirmation> kConfirm{"log.Confirm"};
+inline constexpr Method<pb::ConfirmRequest, pb::CommitConfirmation> kConfirm{"log.Confirm"};
 inline constexpr Method<pb::EmptyMessage, pb::ManifestResponse> kGetManifest{"log.GetManifest"};
 inline constexpr Method<pb::FindPositionRequest, pb::FindPositionResponse> kFindPosition{
     "log.FindPosition"};

@@ -33,6 +33,9 @@ Clock::duration convert_seconds(double seconds) {
 void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
   if (previous.controller() != next.controller()) spdlog::info("became the active controller");
   if (previous.watermark() != next.watermark()) spdlog::info("watermark={}", next.watermark());
+  if (previous.feature_level() != next.feature_level()) {
+    spdlog::info("every node supports feature_level={}", next.feature_level());
+  }
   const auto log_jobs = [](const char* event, const pb::Manifest& with,
                            const pb::Manifest& without) {
     for (const pb::Job& job : with.jobs()) {
@@ -123,11 +126,14 @@ class Controller {
     std::optional<pb::Manifest> next = planner_.plan_next_manifest(
         *state.manifest, {state.position, state.uploaded_image_count, cluster.log_time_ms()},
         statuses, Clock::now().time_since_epoch() / 1ms);
-    if (auto members = summary::list_updated_members(cluster, *state.manifest)) {
-      if (!next && state.manifest->controller() == context_.node.name) next = *state.manifest;
-      if (next) *next->mutable_members() = *std::move(members);
+    auto members = summary::list_updated_members(cluster, *state.manifest);
+    const bool raises_level = cluster.supported_feature_level() > state.manifest->feature_level();
+    if (!next && (members || raises_level) && state.manifest->controller() == context_.node.name) {
+      next = *state.manifest;
     }
     if (!next) return {};
+    if (members) *next->mutable_members() = *std::move(members);
+    if (raises_level) next->set_feature_level(cluster.supported_feature_level());
     pb::Write write;
     *write.mutable_update_manifest() = manifest::make_update(*state.manifest, *next);
     ASSIGN_OR_RETURN(const pb::AppendResponse response,

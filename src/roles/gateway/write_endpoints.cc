@@ -20,6 +20,8 @@ void send_rejection(const Call& call, bool is_replacement, const pb::AppendRespo
           fmt::format("{}merchant_id: {}; set one with POST /v1/merchants/visibility", item_path,
                       response.message()));
     }
+    case pb::APPEND_OUTCOME_UPGRADE_PENDING:
+      return call.send_error(409, "conflict", response.message());
     case pb::APPEND_OUTCOME_UPLOAD_LIMIT:
       return call.send_error(429, "overloaded", response.message());
     case pb::APPEND_OUTCOME_NO_SPACE:

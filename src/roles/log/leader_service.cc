@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/proto/log_methods.h"
+#include "roles/log/feature_support.h"
 #include "roles/log/write_admission.h"
 
 namespace kestrel::log {
@@ -81,6 +82,7 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
         response.set_log_time_ms(confirmation.time_ms);
         response.set_entry_index(confirmation.index);
         response.set_leader_name(name_);
+        response.set_feature_level(state.manifest->feature_level());
         respond(std::move(response));
       });
   add_confirmed_handler(
@@ -96,13 +98,8 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
   add_confirmed_handler(
       server, log_methods::kGetStatus,
       [this](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
-        const pb::ReplicaDescription description = describe_replica();
-        pb::ClusterStatus response;
-        response.set_leader_name(name_);
-        response.set_commit_position(state.position);
+        pb::ClusterStatus response = collect_cluster_status(state);
         response.set_log_time_ms(confirmation.time_ms);
-        *response.mutable_members() = description.members();
-        nodes_.fill_status(description.term(), Clock::now(), response);
         respond(std::move(response));
       });
   add_confirmed_handler(
@@ -138,8 +135,11 @@ void LeaderService::append_write(pb::AppendRequest request,
                                  rpc::Callback<pb::AppendResponse> respond) {
   const StateSummary summary = state_machine_.get_summary();
   if (!summary.is_open) return respond(make_initializing_error());
-  if (const auto rejection =
-          check_admission(summary, request.write(), replica_.get_status().is_disk_low)) {
+  const auto get_supported_level = [&] {
+    return collect_cluster_status(summary.state).supported_feature_level();
+  };
+  if (const auto rejection = check_admission(
+          summary, request.write(), replica_.get_status().is_disk_low, get_supported_level)) {
     return refuse_write(request.identity(), *rejection, respond);
   }
   const WriteCost cost = pacer_.estimate_cost(request.write(), Clock::now());
@@ -200,6 +200,17 @@ void LeaderService::refuse_write(const pb::AppendIdentity& identity,
   });
 }
 
+pb::ClusterStatus LeaderService::collect_cluster_status(const LogState& state) {
+  const pb::ReplicaDescription description = describe_replica();
+  pb::ClusterStatus status;
+  status.set_leader_name(name_);
+  status.set_commit_position(state.position);
+  *status.mutable_members() = description.members();
+  nodes_.fill_status(description.term(), Clock::now(), status);
+  status.set_supported_feature_level(find_supported_feature_level(status, *state.manifest));
+  return status;
+}
+
 pb::ReplicaDescription LeaderService::describe_replica() const {
   const replica::ReplicaStatus status = replica_.get_status();
   pb::ReplicaDescription description;
@@ -214,6 +225,7 @@ pb::ReplicaDescription LeaderService::describe_replica() const {
     described.set_address(member.address);
     described.set_is_voter(member.is_voter);
     described.set_is_demoted(member.is_demoted);
+    described.set_feature_level(member.feature_level);
   }
   for (const std::string& name : status.awaited_members) description.add_awaited_members(name);
   return description;

@@ -29,6 +29,7 @@ class LeaderService {
                      rpc::Callback<pb::AppendResponse> respond);
   void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,
                     const rpc::Callback<pb::AppendResponse>& respond);
+  pb::ClusterStatus collect_cluster_status(const LogState& state);
   pb::ReplicaDescription describe_replica() const;
 
   const std::string name_;

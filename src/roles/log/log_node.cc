@@ -6,6 +6,7 @@
 
 #include "base/sleep.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/manifest/feature_level.h"
 #include "io/rpc/wait_for_result.h"
 #include "roles/log/access_guard.h"
 #include "roles/log/archiver.h"
@@ -24,6 +25,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   replica::ReplicaOptions options;
   options.cluster_id = context.cluster.cluster_id;
   options.name = context.node.name;
+  options.feature_level = manifest::kFeatureLevel;
   options.address = context.node.address;
   for (const config::NodeConfig& node : context.cluster.nodes) {
     if (node.role == config::Role::kLog) options.configured_addresses[node.name] = node.address;

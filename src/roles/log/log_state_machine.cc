@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/vector.h"
+#include "cluster/manifest/feature_level.h"
 
 namespace kestrel::log {
 namespace {
@@ -40,8 +41,7 @@ pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message
 std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
   if (entry.command.empty()) return {};
   requests_.expire_requests(entry.time_ms, entry.index);
-  // Replicas of 0.1.0 count every step. Members are recorded only once none of those is left.
-  if (state_.manifest->members_size() > 0) keys_.skip_time_jump(entry.time_ms);
+  if (get_required_feature_level() >= manifest::kTimeJumpLevel) keys_.skip_time_jump(entry.time_ms);
   keys_.expire_keys(entry.time_ms);
   const RecordCursor previous{state_.position, state_.time_ms, state_.uploaded_image_count};
   pb::LogCommand command;

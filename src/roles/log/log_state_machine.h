@@ -48,6 +48,9 @@ class LogStateMachine final : public replica::StateMachine {
   std::string apply_entry(const replica::CommittedEntry& entry) override;
   replica::SnapshotWriter capture_snapshot() override;
   Status restore_snapshot(replica::EntryIndex index, const replica::BlockSource& source) override;
+  std::uint32_t get_required_feature_level() const override {
+    return state_.manifest->feature_level();
+  }
 
   // Returns the response that a repeated request ID or idempotency key determines, if any.
   std::optional<pb::AppendResponse> find_earlier_response(const pb::AppendIdentity& identity) const;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/update.h"
 #include "support/log_writes.h"
 #include "support/status_assertions.h"
@@ -130,10 +131,23 @@ TEST_F(LogStateMachineTest, KeyConflictsWithAnotherBodyUntilItExpires) {
   EXPECT_EQ(machine->get_summary().key_count, 1);
 }
 
-TEST_F(LogStateMachineTest, KeysAgeWithSmallStepsOfLogTimeButNotWithAJump) {
+// Release 0.1.0 counts every step, and a new controller records members while it still runs.
+TEST_F(LogStateMachineTest, KeysAgeWithAJumpOfLogTimeBelowItsFeatureLevel) {
   const auto current = machine->get_summary().state.manifest;
   pb::Manifest next = *current;
   next.add_members()->set_name("controller-0");
+  pb::Write update;
+  *update.mutable_update_manifest() = manifest::make_update(*current, next);
+  ASSERT_EQ(apply_write(update).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  const LogPosition position = apply_write(make_mode_write(), "key").last_position();
+  time_ms += 25 * kHourMs;
+  EXPECT_GT(apply_write(make_mode_write(), "key").last_position(), position);
+}
+
+TEST_F(LogStateMachineTest, KeysAgeWithSmallStepsOfLogTimeButNotWithAJump) {
+  const auto current = machine->get_summary().state.manifest;
+  pb::Manifest next = *current;
+  next.set_feature_level(manifest::kTimeJumpLevel);
   pb::Write update;
   *update.mutable_update_manifest() = manifest::make_update(*current, next);
   ASSERT_EQ(apply_write(update).outcome(), pb::APPEND_OUTCOME_ACCEPTED);

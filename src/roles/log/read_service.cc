@@ -1,6 +1,8 @@
 #include "roles/log/read_service.h"
 
+#include "cluster/manifest/feature_level.h"
 #include "cluster/proto/log_methods.h"
+#include "roles/log/feature_support.h"
 
 namespace kestrel::log {
 
@@ -9,11 +11,17 @@ ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
                          RecordReader reader)
     : replica_(replica), state_machine_(state_machine), tail_cache_(tail_cache), reader_(reader) {
   server.add_handler(log_methods::kReadRecords, [this](const auto& request, const auto& respond) {
-    read_records(request, respond);
+    if (request.feature_level() >= manifest::kFeatureLevel) return read_records(request, respond);
+    // The level is checked last, because it may rise while the request waits.
+    read_records(request, [this, level = request.feature_level(), respond](auto response) {
+      const Status status = check_reader_level(*state_machine_.get_summary().state.manifest, level);
+      status.ok() ? respond(std::move(response)) : respond(status);
+    });
   });
   server.add_handler(log_methods::kGetStatePage, [this](const auto& request, const auto& respond) {
     state_workers_.submit_request(respond, [this, request]() -> Result<pb::StatePage> {
       ASSIGN_OR_RETURN(const LogState state, select_state(request));
+      RETURN_IF_ERROR(check_reader_level(*state.manifest, request.feature_level()));
       return state.export_page(request.cursor());
     });
   });

@@ -1,6 +1,7 @@
 #include "roles/log/write_admission.h"
 
 #include "cluster/manifest/admission.h"
+#include "cluster/manifest/feature_level.h"
 
 namespace kestrel::log {
 namespace {
@@ -54,9 +55,26 @@ Rejection check_rule_changes(const visibility::RuleSet& rules,
                   cost, kMaxRuleCopyCost));
 }
 
-Rejection check_manifest_update(const LogState& state, const pb::ManifestUpdate& update) {
+Rejection check_level_change(std::uint32_t current_level, std::uint32_t next_level,
+                             absl::FunctionRef<std::uint32_t()> get_supported_level) {
+  if (next_level < current_level) {
+    return make_rejection(
+        pb::APPEND_OUTCOME_INVALID,
+        fmt::format("feature_level={} is below the current one, {}", next_level, current_level));
+  }
+  if (next_level == current_level || next_level <= get_supported_level()) return std::nullopt;
+  return make_rejection(
+      pb::APPEND_OUTCOME_UPGRADE_PENDING,
+      fmt::format("not every node is known to support feature_level={}", next_level));
+}
+
+Rejection check_manifest_update(const LogState& state, const pb::ManifestUpdate& update,
+                                absl::FunctionRef<std::uint32_t()> get_supported_level) {
   const Status status = manifest::check_update_admission(*state.manifest, update);
-  if (status.ok()) return std::nullopt;
+  if (status.ok()) {
+    return check_level_change(state.manifest->feature_level(), update.manifest().feature_level(),
+                              get_supported_level);
+  }
   return make_rejection(
       absl::IsAborted(status) ? pb::APPEND_OUTCOME_MANIFEST_CONFLICT : pb::APPEND_OUTCOME_INVALID,
       get_message(status));
@@ -64,13 +82,20 @@ Rejection check_manifest_update(const LogState& state, const pb::ManifestUpdate&
 
 }  // namespace
 
-Rejection check_admission(const StateSummary& summary, const pb::Write& write, bool is_disk_low) {
+Rejection check_admission(const StateSummary& summary, const pb::Write& write, bool is_disk_low,
+                          absl::FunctionRef<std::uint32_t()> get_supported_level) {
   const LogState& state = summary.state;
+  if (const Status status = manifest::check_write_features(write, state.manifest->feature_level());
+      !status.ok()) {
+    return make_rejection(pb::APPEND_OUTCOME_UPGRADE_PENDING, get_message(status));
+  }
   if (write.has_upload_images()) return check_upload(state, write.upload_images(), is_disk_low);
   if (write.has_change_visibility()) {
     return check_rule_changes(summary.rules.get_applied_rules(), write.change_visibility());
   }
-  if (write.has_update_manifest()) return check_manifest_update(state, write.update_manifest());
+  if (write.has_update_manifest()) {
+    return check_manifest_update(state, write.update_manifest(), get_supported_level);
+  }
   return std::nullopt;
 }
 

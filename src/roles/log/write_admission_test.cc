@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 // Empty if the write is admitted.
 std::string get_rejection_message(const StateSummary& state, const pb::Write& write) {
-  const auto rejection = check_admission(state, write, /*is_disk_low=*/false);
+  const auto rejection = check_admission(state, write, /*is_disk_low=*/false, [] { return 0; });
   EXPECT_TRUE(!rejection || rejection->outcome() == pb::APPEND_OUTCOME_INVALID);
   return rejection ? rejection->message() : "";
 }
@@ -20,6 +20,7 @@ std::string get_rejection_message(const StateSummary& state, const pb::Write& wr
 TEST(WriteAdmissionTest, CategoriesAreAbsentOrOnePerImageAndFitSixteenBits) {
   pb::Manifest manifest;
   manifest.set_upload_limit(2);
+  manifest.set_feature_level(1);
   const StateSummary state{.state = {.manifest = std::make_shared<pb::Manifest>(manifest)}};
   pb::Write write = make_upload_write(1, 2);
   EXPECT_EQ(get_rejection_message(state, write), "");
@@ -33,6 +34,7 @@ TEST(WriteAdmissionTest, CategoriesAreAbsentOrOnePerImageAndFitSixteenBits) {
 
 TEST(WriteAdmissionTest, ReplacementNamesExactlyOneProduct) {
   pb::Manifest manifest;
+  manifest.set_feature_level(1);
   manifest.set_upload_limit(2);
   const StateSummary state{.state = {.manifest = std::make_shared<pb::Manifest>(manifest)}};
   pb::Write write = make_upload_write(1, 2);
@@ -68,6 +70,19 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfAMillionRegionsMustBeSplit) {
   change.set_mode(pb::MERCHANT_MODE_SUSPENDED);
   change.mutable_block_buyers()->Resize(1'000'000, 1);
   EXPECT_EQ(get_rejection_message(state, hiding_write), "");
+}
+
+TEST(WriteAdmissionTest, FieldsThatTheLastReleaseIgnoresNeedTheFeatureLevel) {
+  std::vector<pb::Write> writes(4);
+  writes[0].mutable_upload_images()->add_category_ids(1);
+  writes[1].mutable_change_visibility()->set_requires_no_mode(true);
+  writes[2].mutable_update_manifest()->set_may_follow_uploads(true);
+  writes[3].mutable_upload_images()->set_replaces_product(true);
+  for (const pb::Write& write : writes) {
+    const auto rejection = check_admission({}, write, /*is_disk_low=*/false, [] { return 1; });
+    EXPECT_EQ(rejection.value_or(pb::AppendResponse()).outcome(),
+              pb::APPEND_OUTCOME_UPGRADE_PENDING);
+  }
 }
 
 }  // namespace

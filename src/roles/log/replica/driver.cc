@@ -35,6 +35,7 @@ Driver::Driver(ReplicaOptions options, std::unique_ptr<Environment> environment,
                StateMachine& state_machine)
     : environment_(std::move(environment)),
       incarnation_(environment_->generate_random_bits() | 1),
+      state_machine_(state_machine),
       context_(std::move(options), *environment_, *this),
       applier_(state_machine, context_.storage, *environment_, context_.options.cached_entry_bytes),
       repair_(context_) {}
@@ -121,6 +122,7 @@ void Driver::handle_delivery(wire::DeliverRequest request) {
   run_task([&] {
     context_.peers.observe_request(request);
     if (!consensus_) return repair_.observe_request(request);
+    if (is_peer_outdated(request.message().sender())) return;
     consensus_->handle_message(std::move(*request.mutable_message()));
   });
 }
@@ -238,10 +240,18 @@ void Driver::process_output() {
   if (applier_.get_read_count() > 0) applier_.complete_reads(consensus_->get_entry_time_ms());
 }
 
+bool Driver::is_peer_outdated(const std::string& name) const {
+  return context_.peers.get_feature_level(name) < state_machine_.get_required_feature_level();
+}
+
 void Driver::send_message(raft::wire::Message message) {
   const std::string& address = context_.peers.get_address(message.recipient());
   if (address.empty()) return;
+  // Heartbeats still go out, because their responses report the peer's level.
+  const bool has_entries = !message.append_request().slice().entries().empty();
+  if (has_entries && is_peer_outdated(message.recipient())) return;
   wire::DeliverRequest request;
+  request.set_feature_level(context_.options.feature_level);
   request.set_cluster_id(context_.options.cluster_id);
   request.set_sender_address(context_.options.address);
   request.set_is_disk_low(is_own_disk_low());

@@ -51,6 +51,7 @@ class Driver final : public Replica, private JobRunner::Owner {
   raft::ClockReading read_clocks() const;
   Status adopt_state(LoadedState loaded);
   void process_output();
+  bool is_peer_outdated(const std::string& name) const;
   void send_message(raft::wire::Message message);
   void write_batch(raft::WriteBatch batch, TimeMs delay_ms);
   void load_entries(const raft::LoadRequest& request);
@@ -68,6 +69,7 @@ class Driver final : public Replica, private JobRunner::Owner {
 
   const std::unique_ptr<Environment> environment_;
   const raft::Incarnation incarnation_;
+  const StateMachine& state_machine_;
   Context context_;
   Applier applier_;
   std::atomic<bool> is_stopped_ = false;

@@ -85,7 +85,8 @@ void Driver::publish_status() {
   status.leader_address = peers.get_address(status.leader_name);
   for (const raft::wire::Member* member : raft::list_replicas(log.get_configuration())) {
     status.members.push_back({member->name(), peers.get_address(member->name()), member->is_voter(),
-                              member->is_demoted() && !member->is_voter()});
+                              member->is_demoted() && !member->is_voter(),
+                              peers.get_feature_level(member->name())});
   }
   status.awaited_members = consensus_->get_awaited_peers();
   status.first_index = log.get_first_index();

@@ -7,13 +7,14 @@ PeerTable::PeerTable(const ReplicaOptions& options) : options_(options) {
     peers_[member.name] = {member.address, !member.address.empty()};
   }
   for (const auto& [name, address] : options.configured_addresses) peers_[name] = {address, true};
-  peers_[options.name] = {options.address, true};
+  peers_[options.name] = {options.address, true, false, options.feature_level};
 }
 
 void PeerTable::observe_request(const wire::DeliverRequest& request) {
   const raft::wire::Message& message = request.message();
   if (message.sender() == options_.name) return;
-  peers_[message.sender()] = {request.sender_address(), true, request.is_disk_low()};
+  peers_[message.sender()] = {request.sender_address(), true, request.is_disk_low(),
+                              request.feature_level()};
   // Release 0.1.0 reports its first index only in log slices.
   max_first_index_ = std::max({max_first_index_, request.first_stored_index(),
                                message.append_request().slice().first_stored_index(),

@@ -23,6 +23,9 @@ class PeerTable {
   // Begins with that of `preferred_peer`, if there is one.
   std::vector<std::string> list_addresses(const std::string& preferred_peer = "") const;
   bool is_disk_low(const std::string& name) const;
+  std::uint32_t get_feature_level(const std::string& name) const {
+    return get_peer(name).feature_level;
+  }
   // The highest first index that any peer has reported. The entries before it are archived.
   raft::Index get_max_first_index() const { return max_first_index_; }
 
@@ -31,6 +34,7 @@ class PeerTable {
     std::string address;
     bool has_address_override = false;
     bool is_disk_low = false;
+    std::uint32_t feature_level = 0;
   };
 
   const Peer& get_peer(const std::string& name) const;

@@ -27,6 +27,7 @@ struct Member {
   std::string address;
   bool is_voter = true;
   bool is_demoted = false;
+  std::uint32_t feature_level = 0;  // From its last message. 0 if it has sent none.
 };
 
 struct ReplicaOptions {
@@ -34,6 +35,8 @@ struct ReplicaOptions {
   std::string cluster_id;
   std::string name;
   std::string address;
+  // Reported to the peers. See StateMachine::get_required_feature_level.
+  std::uint32_t feature_level = 0;
   // Used while the local log is empty. A replica that is not listed waits for add_member.
   std::vector<Member> initial_members;
   // Addresses by member name. These, and those in `initial_members`, override the ones in the log.

@@ -299,5 +299,21 @@ TEST(SingleReplicaTest, FailedSyncStopsReplicaWithoutAcknowledgement) {
   EXPECT_FALSE(cluster.get_replica(0).get_status().is_leader);
 }
 
+TEST_F(ReplicaTest, ReplicaBelowTheRequiredLevelGetsNoEntriesUntilItIsUpgraded) {
+  options.feature_level = 1;
+  start_with_commands(1);
+  stop_replicas({2});
+  for (const int index : {0, 1}) get_process(index).state.required_feature_level = 1;
+  append_commands(1);
+  options.feature_level = 0;
+  start_replicas({2});
+  EXPECT_TRUE(stays_recovering(2));
+  EXPECT_LT(get_process(2).state.get_commands().size(), expected_commands_.size());
+  stop_replicas({2});
+  options.feature_level = 1;
+  start_replicas({2});
+  expect_recovered({2});
+}
+
 }  // namespace
 }  // namespace kestrel::replica

@@ -48,6 +48,10 @@ class StateMachine {
   // Replaces the whole state with the one captured after entry `index`: at start, or when the
   // leader has trimmed entries that this replica lacks. An error is fatal.
   virtual Status restore_snapshot(EntryIndex index, const BlockSource& source) = 0;
+
+  // A peer with a lower ReplicaOptions::feature_level would apply later entries differently. It is
+  // sent none and its messages are ignored, so it cannot finish recovery.
+  virtual std::uint32_t get_required_feature_level() const { return 0; }
 };
 
 }  // namespace kestrel::replica

@@ -1,0 +1,26 @@
+// Keeps the nodes of two releases in agreement about the log. Pure functions.
+//
+// Manifest.feature_level selects what the log may contain and how it is applied. A controller
+// raises it, which the log leader admits only once every log replica and every running node has
+// reported that level. From then on the log serves no replica or reader with a lower one. Whatever
+// an earlier release would apply differently must depend on the level.
+#pragma once
+
+#include <cstdint>
+
+#include "base/status.h"
+#include "cluster/proto/record.pb.h"
+
+namespace kestrel::manifest {
+
+// The level of this release. Release 0.1.0 has level 0.
+inline constexpr std::uint32_t kFeatureLevel = 1;
+
+// The level that each change needs.
+inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
+
+// Returns kFailedPrecondition, which names the field, if `write` needs more than `feature_level`.
+// The client checks this as well as the leader, which may be of an earlier release.
+Status check_write_features(const pb::Write& write, std::uint32_t feature_level);
+
+}  // namespace kestrel::manifest
