@@ -43,8 +43,8 @@ MUTATIONS = {
     ),
     "mask_dropped_in_rebuild": Mutation(
         "src/roles/builder/change_set.cc",
-        "if (!changes) return;",
-        "if (!changes || record.write().has_delete_images()) return;",
+        "    add_changes(record, changes);",
+        "    if (!record.write().has_delete_images()) add_changes(record, changes);",
         Violation.REMOVED_ITEM_SHOWN,
     ),
     "hot_tier_includes_watermark": Mutation(
