@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
-#include <boost/asio/io_context.hpp>
 
 #include <deque>
 #include <future>
@@ -74,7 +73,6 @@ class LoadRun {
     const Clock::time_point now = Clock::now();
     if (!started_at_ && idle_clients_.size() == clients_.size()) started_at_ = now;
     if (started_at_ && now - *started_at_ >= Seconds(options_.duration_s)) {
-      loop_.get_io_context().stop();
       return outcome_promise_.set_value(outcomes_);
     }
     if (started_at_) send_due_requests(*started_at_, now);

@@ -89,6 +89,9 @@ Status resolve_settings(const Path& directory, Settings& settings) {
     }
   });
   if (settings.partition_max_rows < 2) return make_field_error("partition.max_rows", "must be > 1");
+  if (!(settings.gateway_max_batch_interval_ms >= 0 &&
+        settings.gateway_max_batch_interval_ms <= 10))
+    return make_field_error("gateway.max_batch_interval_ms", "must be >= 0 and <= 10");
   if (!(settings.gateway_idle_timeout_s > 0 && settings.gateway_idle_timeout_s <= 1e6))
     return make_field_error("gateway.idle_timeout_s", "must be > 0 and <= 1000000");
   Status status;

@@ -51,6 +51,7 @@ struct Settings {
   double search_effort = 1;
   double recall_cpu_percent = 0.5;
   std::uint64_t gateway_threads = 0;
+  double gateway_max_batch_interval_ms = 2;
   std::uint64_t gateway_max_connections = 4096;
   double gateway_idle_timeout_s = 650;
   std::string gateway_certificate_file;
@@ -93,6 +94,7 @@ struct Settings {
     visit("search.effort", search_effort);
     visit("recall.cpu_percent", recall_cpu_percent);
     visit("gateway.threads", gateway_threads);
+    visit("gateway.max_batch_interval_ms", gateway_max_batch_interval_ms);
     visit("gateway.max_connections", gateway_max_connections);
     visit("gateway.idle_timeout_s", gateway_idle_timeout_s);
     visit("gateway.certificate_file", gateway_certificate_file);

@@ -9,8 +9,6 @@ using namespace std::chrono_literals;
 
 // Below this many requests of a class in progress, a new one skips the empty queue.
 constexpr std::size_t kMaxDirectStartCount = 32;
-// Bounds the time for other events before a round, so that they cannot starve admission.
-constexpr auto kMaxDrainTime = 5ms;
 constexpr auto kClassTimeSlice = 500us;
 constexpr auto kTickInterval = 1ms;
 // A request expires only after this many rounds have passed it over, so a pause of the process
@@ -59,6 +57,11 @@ void AdmissionQueue::finish_request(const Connection& connection) {
   if (!state.waiting.is_empty()) schedule_round();
 }
 
+bool AdmissionQueue::has_request_in_progress() const {
+  return std::ranges::any_of(classes_,
+                             [](const auto& state) { return state.in_progress.get_total() > 0; });
+}
+
 void AdmissionQueue::close() {
   is_closed_ = true;
   classes_ = {};
@@ -91,9 +94,6 @@ void AdmissionQueue::schedule_round() {
 }
 
 void AdmissionQueue::run_round() {
-  const Deadline drain_deadline = make_deadline(kMaxDrainTime);
-  while (loop_.get_io_context().poll_one() > 0 && Clock::now() < drain_deadline) {
-  }
   if (is_closed_) return;
   ++round_number_;
   bool has_startable_request = false;

@@ -11,7 +11,7 @@ namespace kestrel::http {
 // Decides when the requests that one loop has received reach their handler, and refuses the rest
 // before their bodies are parsed. Used only on that loop. See journal/overload.md.
 //
-// - Work in progress goes first: a round of admissions starts once the loop has no other event.
+// - Work in progress goes first: a round of admissions follows the loop's other events.
 // - Classes take turns. Within a class, the client with the fewest requests in progress is next.
 // - Refusals are paced. Each costs a third of a search, and a connection that awaits one sends
 //   nothing, so pacing bounds their share of the CPU at any offered load.
@@ -26,6 +26,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   void add_refusal(std::shared_ptr<Connection> connection);
   // Call it once for each start_handler(), while the connection still holds the request.
   void finish_request(const Connection& connection);
+  bool has_request_in_progress() const;
   // The handler is not used after this.
   void close();
 

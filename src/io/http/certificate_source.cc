@@ -31,9 +31,9 @@ Result<bool> CertificateSource::load_files() {
 }
 
 // A session holds a reference to its context, so open connections survive a reload.
-TlsSession CertificateSource::create_session() {
+rpc::TlsSession CertificateSource::create_session() {
   const std::lock_guard lock(mutex_);
-  return TlsSession(SSL_new(context_.value().native_handle()));
+  return rpc::create_tls_session(context_.value().native_handle());
 }
 
 }  // namespace kestrel::http

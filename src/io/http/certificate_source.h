@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/file.h"
-#include "io/http/socket.h"
+#include "io/rpc/stream.h"
 
 namespace kestrel::http {
 
@@ -20,8 +20,8 @@ class CertificateSource {
   // Returns true if the files have changed and are now in use. After an error, such as a key that
   // does not match yet, the previous certificate stays in use. Call it from one thread at a time.
   Result<bool> load_files();
-  // Requires a successful load_files(). Returns null without memory. Thread-safe.
-  TlsSession create_session();
+  // Requires a successful load_files(). Thread-safe.
+  rpc::TlsSession create_session();
 
  private:
   const Path chain_path_;

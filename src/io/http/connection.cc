@@ -3,18 +3,19 @@
 #include <absl/time/time.h>
 #include <fmt/compile.h>
 #include <simdjson.h>
-#include <boost/asio/write.hpp>
 #include <boost/beast/http/status.hpp>
 
 namespace kestrel::http {
 namespace {
 
-namespace asio = boost::asio;
 namespace beast_http = boost::beast::http;
 using boost::system::error_code;
+using namespace std::string_view_literals;
 
 constexpr std::size_t kHeaderReadBytes = 4 << 10;
 constexpr std::size_t kBodyReadBytes = 64 << 10;
+// A client that shuts down its sending side still gets an answer that takes less than this.
+constexpr auto kMinCancelledReadAge = std::chrono::milliseconds(100);
 
 const std::string& get_date_header() {
   thread_local std::time_t formatted_time = 0;
@@ -44,13 +45,17 @@ void Exchange::set_cancel_handler(std::function<void()> cancel) const {
   connection_->set_cancel_handler(std::move(cancel));
 }
 
-Connection::Connection(Socket socket, TlsSession session, Shard& shard, SharedResources& resources)
-    : socket_(std::move(socket)), shard_(shard), resources_(resources), limits_(resources.limits) {
-  if (session) tls_stream_.emplace(socket_, session.release());
-}
+Connection::Connection(DetachedConnection detached, Shard& shard, SharedResources& resources)
+    : stream_(std::move(detached.stream)),
+      number_(detached.number),
+      shard_(shard),
+      resources_(resources),
+      limits_(resources.limits),
+      has_slot_(detached.has_slot) {}
 
 void Connection::start() {
-  has_slot_ = shard_.connections.add_connection(shared_from_this());
+  has_slot_ = shard_.connections.add_connection(shared_from_this(), has_slot_);
+  stream_->attach_listener(*shard_.loop, weak_from_this());
   begin_request();
 }
 
@@ -62,18 +67,27 @@ void Connection::begin_request() {
   parse_input();
 }
 
+void Connection::leave_loop() {
+  is_closed_ = true;
+  stream_->detach_listener();
+  shard_.connections.remove_connection(*this, /*keeps_slot=*/true);
+  shard_.loop->defer([self = shared_from_this(), start = resources_.start_connection] {
+    start({std::move(self->stream_), self->number_, /*has_slot=*/true});
+  });
+}
+
 void Connection::parse_input() {
   if (!parser_) return;
   RequestParser& parser = *parser_;
   while (!parser.is_done()) {
     if (phase_ == Phase::kIdle) skip_empty_lines(input_);
-    if (input_.size() == 0) return read_input();
+    if (input_.size() == 0) return wait_for_input();
     if (phase_ == Phase::kIdle) enter_phase(Phase::kHeaders, limits_.header_timeout);
     error_code error;
     input_.consume(parser.put(input_.cdata(), error));
     if (error == beast_http::error::need_more) {
       // Beast does not limit chunk extensions and trailers.
-      if (input_.size() <= limits_.max_header_bytes) return read_input();
+      if (input_.size() <= limits_.max_header_bytes) return wait_for_input();
       error = beast_http::error::header_limit;
     }
     if (error) return refuse_malformed_request(error);
@@ -89,7 +103,11 @@ void Connection::parse_input() {
 void Connection::submit_request() {
   phase_ = Phase::kWaiting;
   deadline_ = Deadline::max();
-  request_.received_at = Clock::now();
+  const Clock::time_point previous_time = std::exchange(request_.received_at, Clock::now());
+  if (previous_time != Clock::time_point()) {
+    shard_.pacer.record_request(request_.received_at - previous_time,
+                                shard_.admission->has_request_in_progress());
+  }
   if (has_slot_ || flow_.request_class == RequestClass::kPublic ||
       flow_.request_class == RequestClass::kControl) {
     keeps_alive_ &= has_slot_;  // Without a slot, the idle timeout is shorter than clients expect.
@@ -118,10 +136,6 @@ void Connection::evict() {
   shed_request();
 }
 
-bool Connection::has_cancellable_read() const {
-  return flow_.request_class == RequestClass::kRead && (is_waiting() || cancel_);
-}
-
 void Connection::cancel_handler() {
   if (cancel_) std::exchange(cancel_, nullptr)();
 }
@@ -141,10 +155,9 @@ bool Connection::begin_body(const RequestParser& parser) {
   if (body_bytes > limits_.small_body_bytes && !reserve_large_body(body_bytes)) return false;
   // With this padding, simdjson parses the body without copying it.
   request_.body.reserve(body_bytes + simdjson::SIMDJSON_PADDING);
-  if (!parser.expects_continue() || parser.is_done()) return true;
-  output_ = "HTTP/1.1 100 Continue\r\n\r\n";
-  write_output(&Connection::parse_input);
-  return false;
+  if (parser.expects_continue() && !parser.is_done())
+    stream_->write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
+  return true;
 }
 
 bool Connection::reserve_large_body(std::size_t byte_count) {
@@ -193,52 +206,44 @@ void Connection::send_response(const Response& response) {
   if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
   const std::string_view reason = obsolete_reason(static_cast<beast_http::status>(response.status));
-  fmt::format_to(std::back_inserter(output_),
-                 FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n{}"),
+  fmt::memory_buffer head;
+  fmt::format_to(fmt::appender(head),
+                 FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n{}{}"),
                  response.status, reason, response.content_type, response.body.size(),
-                 response.headers);
-  output_ += get_date_header();
+                 response.headers, get_date_header());
   if (!keeps_alive_) {
-    output_ += "Connection: close\r\n";
+    head.append("Connection: close\r\n"sv);
   } else if (parser_ && parser_->is_version_1_0()) {
-    output_ += "Connection: keep-alive\r\n";
+    head.append("Connection: keep-alive\r\n"sv);
   }
-  output_ += "\r\n";
-  if (!parser_ || !parser_->is_head()) output_ += response.body;
+  head.append("\r\n"sv);
+  stream_->write_bytes({head.data(), head.size()});
+  if (!parser_ || !parser_->is_head()) stream_->write_bytes(response.body);
   enter_phase(Phase::kWriting, limits_.body_timeout);
-  write_output(&Connection::finish_response);
 }
 
-void Connection::finish_response() {
-  if (output_.capacity() > limits_.small_body_bytes) output_.shrink_to_fit();
-  if (keeps_alive_) return begin_request();
+void Connection::handle_output_sent() {
+  if (phase_ != Phase::kWriting) return;
+  if (keeps_alive_) {
+    const bool can_move = has_slot_ && input_.size() == 0 && !has_input_ended_;
+    return can_move && resources_.select_loop(number_) != shard_.index ? leave_loop()
+                                                                       : begin_request();
+  }
+  // Closing a socket with unread input resets the connection, and the client may lose the response.
   enter_phase(Phase::kDraining, limits_.header_timeout);
-  const auto on_shutdown = [this, self = shared_from_this()](error_code ignored) {
-    socket_.shutdown(Socket::shutdown_send, ignored);
-    drain_input();
-  };
-  if (!tls_stream_) return on_shutdown({});
-  // Sends close_notify without waiting for the client's.
-  SSL_set_shutdown(tls_stream_->native_handle(), SSL_RECEIVED_SHUTDOWN);
-  tls_stream_->async_shutdown(on_shutdown);
-}
-
-// Closing a socket with unread input resets the connection, and the client may lose the response.
-void Connection::drain_input() {
-  socket_.async_read_some(input_.prepare(kBodyReadBytes),
-                          [self = shared_from_this()](error_code error, std::size_t) {
-                            error ? self->close() : self->drain_input();
-                          });
+  stream_->end_output();
+  wait_for_input();
 }
 
 void Connection::check_timeout(Clock::time_point now) {
+  if (is_closed_) return;
+  if (flow_.request_class == RequestClass::kRead && (is_waiting() || cancel_) &&
+      stream_->has_peer_closed() && now - request_.received_at >= kMinCancelledReadAge) {
+    return close();
+  }
   if (now < deadline_) return;
-  const bool is_reading = (phase_ == Phase::kHeaders || phase_ == Phase::kBody) && output_.empty();
-  if (!is_reading) return close();
-  // Ends the pending read, whose handler responds.
-  enter_phase(Phase::kWriting, limits_.header_timeout);
-  error_code ignored;
-  socket_.cancel(ignored);
+  if (phase_ != Phase::kHeaders && phase_ != Phase::kBody) return close();
+  refuse_request(make_error_response(408, "request_timeout", "the request was sent too slowly"));
 }
 
 void Connection::close() {
@@ -247,10 +252,9 @@ void Connection::close() {
   cancel_handler();
   if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
-  error_code ignored;
-  socket_.close(ignored);
-  --shard_.connection_count;
-  shard_.connections.remove_connection(*this);
+  stream_->send_output();
+  stream_->close();
+  shard_.connections.remove_connection(*this, /*keeps_slot=*/false);
 }
 
 void Connection::enter_phase(Phase phase, Clock::duration timeout) {
@@ -258,28 +262,23 @@ void Connection::enter_phase(Phase phase, Clock::duration timeout) {
   deadline_ = make_deadline(timeout);
 }
 
-void Connection::read_input() {
-  auto on_read = [this, self = shared_from_this()](error_code error, std::size_t byte_count) {
-    if (phase_ == Phase::kWriting) {
-      return refuse_request(
-          make_error_response(408, "request_timeout", "the request was sent too slowly"));
-    }
-    if (error || is_closed_) return close();
-    input_.commit(byte_count);
-    parse_input();
-  };
-  const auto buffer = input_.prepare(phase_ == Phase::kBody ? kBodyReadBytes : kHeaderReadBytes);
-  tls_stream_ ? tls_stream_->async_read_some(buffer, std::move(on_read))
-              : socket_.async_read_some(buffer, std::move(on_read));
+void Connection::wait_for_input() { has_input_ended_ ? close() : stream_->set_input_paused(false); }
+
+std::span<char> Connection::get_input_space() {
+  const auto space = input_.prepare(phase_ == Phase::kBody ? kBodyReadBytes : kHeaderReadBytes);
+  return {static_cast<char*>(space.data()), space.size()};
 }
 
-void Connection::write_output(void (Connection::*continuation)()) {
-  auto on_written = [this, self = shared_from_this(), continuation](error_code error, std::size_t) {
-    output_.clear();
-    error || is_closed_ ? close() : (this->*continuation)();
-  };
-  tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(output_), std::move(on_written))
-              : asio::async_write(socket_, asio::buffer(output_), std::move(on_written));
+// Input is paused only once a pipelined request arrives, which saves two system calls per request.
+void Connection::handle_input(std::size_t byte_count) {
+  if (phase_ == Phase::kDraining) return;
+  input_.commit(byte_count);
+  is_reading() ? parse_input() : stream_->set_input_paused(true);
+}
+
+void Connection::handle_input_end() {
+  has_input_ended_ = true;
+  if (is_reading() || phase_ == Phase::kDraining) close();
 }
 
 }  // namespace kestrel::http

@@ -4,8 +4,9 @@
 
 namespace kestrel::http {
 
-bool ConnectionTable::add_connection(const std::shared_ptr<Connection>& connection) {
-  const bool has_slot = take_free_slot();
+bool ConnectionTable::add_connection(const std::shared_ptr<Connection>& connection,
+                                     bool brings_slot) {
+  const bool has_slot = brings_slot || take_free_slot();
   if (!has_slot && overflow_connections_.size() >= max_overflow_count_) {
     const auto oldest = std::ranges::find_if(
         overflow_connections_, [](const auto& entry) { return entry.second->is_evictable(); });
@@ -15,10 +16,10 @@ bool ConnectionTable::add_connection(const std::shared_ptr<Connection>& connecti
   return has_slot;
 }
 
-void ConnectionTable::remove_connection(Connection& connection) {
+void ConnectionTable::remove_connection(Connection& connection, bool keeps_slot) {
   const auto handle = entries_.extract(&connection);
   unindex_entry(handle.mapped());
-  if (handle.mapped().has_slot) ++free_slot_count_;
+  if (handle.mapped().has_slot && !keeps_slot) ++free_slot_count_;
 }
 
 bool ConnectionTable::assign_flow(Connection& connection, const Flow& flow) {

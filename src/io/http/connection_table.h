@@ -23,9 +23,10 @@ class ConnectionTable {
   ConnectionTable(std::atomic<std::size_t>& free_slot_count, std::size_t max_overflow_count)
       : free_slot_count_(free_slot_count), max_overflow_count_(max_overflow_count) {}
 
-  // Returns whether it holds a slot. May close the oldest overflow connection.
-  bool add_connection(const std::shared_ptr<Connection>& connection);
-  void remove_connection(Connection& connection);
+  // Returns whether it holds a slot. May close the oldest overflow connection. A connection from
+  // another loop brings its slot, which remove_connection() has left it.
+  bool add_connection(const std::shared_ptr<Connection>& connection, bool brings_slot);
+  void remove_connection(Connection& connection, bool keeps_slot);
   // Call it for each request. Returns whether the connection holds a slot. May evict another.
   bool assign_flow(Connection& connection, const Flow& flow);
   // Returns a copy, because closing a connection removes it.

@@ -1,29 +1,44 @@
 #include "io/http/handshake_thread.h"
 
-#include <openssl/err.h>
 #include <poll.h>
-#include <boost/asio/steady_timer.hpp>
-
-#include <csignal>
+#include <sys/epoll.h>
 
 namespace kestrel::http {
 namespace {
 
-using boost::system::error_code;
-
-bool has_peer_closed(Socket& socket) {
-  pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
+bool has_peer_closed(const rpc::Descriptor& socket) {
+  pollfd request{.fd = socket.get_value(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
 
-struct HandshakeThread::Handshake {
-  Socket socket;
-  boost::asio::steady_timer timer{socket.get_executor()};
-  TlsSession session;
+class HandshakeThread::Handshake final : public rpc::Stream::Listener {
+ public:
+  Handshake(HandshakeThread& owner, rpc::Descriptor socket)
+      : socket(std::move(socket)), timer(owner.loop_), owner_(owner) {}
+
+  rpc::Descriptor socket;  // Until the handshake starts.
+  std::optional<rpc::Watch> hello_watch;
+  std::unique_ptr<rpc::Stream> stream;
+  rpc::Timer timer;
   std::uint64_t arrival_index = 0;
   std::uint64_t hello_index = 0;
+
+ private:
+  void handle_established() override {
+    stream->detach_listener();
+    owner_.loop_.defer([self = owner_.pending_handshakes_.at(arrival_index)] {
+      self->owner_.callback_(std::move(self->stream));
+    });
+    owner_.remove_handshake(*this);
+  }
+  void handle_failure(const std::string&) override { owner_.remove_handshake(*this); }
+  // The stream is detached before any input.
+  std::span<char> get_input_space() override { return {}; }
+  void handle_input(std::size_t) override {}
+
+  HandshakeThread& owner_;
 };
 
 HandshakeThread::HandshakeThread(CertificateSource& certificate, Clock::duration timeout,
@@ -31,37 +46,26 @@ HandshakeThread::HandshakeThread(CertificateSource& certificate, Clock::duration
     : certificate_(certificate),
       timeout_(timeout),
       max_pending_count_(max_pending_count),
-      callback_(std::move(callback)) {
-  // OpenSSL writes to the socket without MSG_NOSIGNAL.
-  loop_.post([] {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGPIPE);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  });
-}
+      callback_(std::move(callback)) {}
 
 HandshakeThread::~HandshakeThread() { loop_.stop(); }
 
-void HandshakeThread::add_handshake(boost::asio::ip::tcp::socket socket) {
-  auto handshake = std::make_shared<Handshake>(Handshake{move_socket(std::move(socket), loop_)});
+void HandshakeThread::add_handshake(rpc::Descriptor socket) {
+  auto handshake = std::make_shared<Handshake>(*this, std::move(socket));
   loop_.post([this, handshake = std::move(handshake)] { wait_for_hello(handshake); });
 }
 
 void HandshakeThread::wait_for_hello(const HandshakePointer& handshake) {
-  if (pending_handshakes_.size() >= max_pending_count_) {
-    finish_handshake(*HandshakePointer(pending_handshakes_.begin()->second), false);
-  }
+  if (pending_handshakes_.size() >= max_pending_count_)
+    remove_handshake(*pending_handshakes_.begin()->second);
   handshake->arrival_index = ++event_count_;
   pending_handshakes_.emplace(handshake->arrival_index, handshake);
-  handshake->timer.expires_after(timeout_);
-  handshake->timer.async_wait(
-      [this, handshake](error_code) { finish_handshake(*handshake, false); });
-  handshake->socket.async_wait(Socket::wait_read, [this, handshake](error_code error) {
-    if (!error) handshake->socket.native_non_blocking(true, error);
-    if (error) return finish_handshake(*handshake, false);
-    handshake->hello_index = ++event_count_;
-    startable_handshakes_.emplace(handshake->hello_index, handshake);
+  Handshake& state = *handshake;
+  state.timer.schedule(make_deadline(timeout_), [this, &state] { remove_handshake(state); });
+  state.hello_watch.emplace(loop_, state.socket.get_value(), EPOLLIN, [this, &state](auto) {
+    state.hello_watch.reset();
+    state.hello_index = ++event_count_;
+    startable_handshakes_.emplace(state.hello_index, pending_handshakes_.at(state.arrival_index));
     if (!std::exchange(is_start_scheduled_, true)) loop_.post([this] { start_newest_handshake(); });
   });
 }
@@ -73,36 +77,16 @@ void HandshakeThread::start_newest_handshake() {
   loop_.post([this] { start_newest_handshake(); });
   const HandshakePointer handshake = startable_handshakes_.rbegin()->second;
   startable_handshakes_.erase(handshake->hello_index);
-  if (has_peer_closed(handshake->socket)) return finish_handshake(*handshake, false);
-  handshake->session = certificate_.create_session();
-  if (!handshake->session ||
-      SSL_set_fd(handshake->session.get(), handshake->socket.native_handle()) != 1) {
-    return finish_handshake(*handshake, false);
-  }
-  advance_handshake(handshake);
+  if (has_peer_closed(handshake->socket)) return remove_handshake(*handshake);
+  handshake->stream =
+      std::make_unique<rpc::Stream>(std::move(handshake->socket), certificate_.create_session());
+  handshake->stream->attach_listener(loop_, handshake);
 }
 
-// OpenSSL reads exactly the handshake's records, so the first request stays in the socket.
-void HandshakeThread::advance_handshake(const HandshakePointer& handshake) {
-  if (!pending_handshakes_.contains(handshake->arrival_index)) return;
-  SSL* session = handshake->session.get();
-  ERR_clear_error();
-  const int state = SSL_get_error(session, SSL_accept(session));
-  if (state != SSL_ERROR_WANT_READ && state != SSL_ERROR_WANT_WRITE) {
-    return finish_handshake(*handshake, state == SSL_ERROR_NONE);
-  }
-  handshake->socket.async_wait(
-      state == SSL_ERROR_WANT_READ ? Socket::wait_read : Socket::wait_write,
-      [this, handshake](error_code) { advance_handshake(handshake); });
-}
-
-void HandshakeThread::finish_handshake(Handshake& handshake, bool is_established) {
-  if (pending_handshakes_.erase(handshake.arrival_index) == 0) return;
+// Destroys `handshake`, unless a caller holds a reference.
+void HandshakeThread::remove_handshake(const Handshake& handshake) {
+  const auto entry = pending_handshakes_.extract(handshake.arrival_index);
   startable_handshakes_.erase(handshake.hello_index);
-  handshake.timer.cancel();
-  if (is_established) return callback_(std::move(handshake.socket), std::move(handshake.session));
-  error_code ignored;
-  handshake.socket.close(ignored);
 }
 
 }  // namespace kestrel::http

@@ -14,7 +14,7 @@ namespace kestrel::http {
 class HandshakeThread {
  public:
   // Runs on this thread, for a handshake that succeeded.
-  using Callback = std::function<void(Socket socket, TlsSession session)>;
+  using Callback = std::function<void(std::unique_ptr<rpc::Stream> stream)>;
 
   // Borrows `certificate`. Beyond `max_pending_count`, the oldest pending handshake is dropped.
   HandshakeThread(CertificateSource& certificate, Clock::duration timeout,
@@ -23,16 +23,15 @@ class HandshakeThread {
   ~HandshakeThread();
 
   // Thread-safe.
-  void add_handshake(boost::asio::ip::tcp::socket socket);
+  void add_handshake(rpc::Descriptor socket);
 
  private:
-  struct Handshake;
+  class Handshake;
   using HandshakePointer = std::shared_ptr<Handshake>;
 
   void wait_for_hello(const HandshakePointer& handshake);
   void start_newest_handshake();
-  void advance_handshake(const HandshakePointer& handshake);
-  void finish_handshake(Handshake& handshake, bool is_established);
+  void remove_handshake(const Handshake& handshake);
 
   rpc::EventLoop loop_;
   CertificateSource& certificate_;

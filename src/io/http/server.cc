@@ -1,50 +1,24 @@
 #include "io/http/server.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
 
 #include "io/http/connection.h"
 #include "io/http/handshake_thread.h"
-#include "io/rpc/host_lookup.h"
+#include "io/http/loop_scaler.h"
+#include "io/rpc/acceptor.h"
 
 namespace kestrel::http {
 namespace {
 
 using namespace std::chrono_literals;
-using boost::asio::ip::tcp;
 
-constexpr auto kAcceptRetryDelay = 50ms;
 constexpr auto kAcceptPauseDuration = 1ms;
 constexpr auto kSweepInterval = 100ms;
-// A waiting read holds no work, and under overload there are thousands to poll.
-constexpr std::uint64_t kSweepsPerWaitingReadCheck = 5;
 constexpr auto kCertificateCheckInterval = 1s;
 // Accepting pauses while about this many connections are on their way to a loop.
 constexpr std::size_t kMaxUnstartedCount = 512;
-
-// Enforces timeouts and drops the reads of clients that have disconnected. Reads that end within
-// kSweepInterval therefore need no system call to watch their socket.
-void sweep_connections(const ConnectionTable& table, bool checks_waiting_reads) {
-  const Clock::time_point now = Clock::now();
-  std::vector<std::shared_ptr<Connection>> watched;
-  std::vector<pollfd> requests;
-  for (std::shared_ptr<Connection>& connection : table.list_connections()) {
-    connection->check_timeout(now);
-    if (!connection->has_cancellable_read() ||
-        (connection->is_waiting() && !checks_waiting_reads) ||
-        now - connection->get_request().received_at < kSweepInterval) {
-      continue;
-    }
-    requests.push_back({.fd = connection->get_descriptor(), .events = POLLRDHUP});
-    watched.push_back(std::move(connection));
-  }
-  if (requests.empty() || ::poll(requests.data(), requests.size(), 0) <= 0) return;
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    if (requests[index].revents != 0) watched[index]->close();
-  }
-}
 
 }  // namespace
 
@@ -53,34 +27,33 @@ class Server::State : public std::enable_shared_from_this<State> {
   State(rpc::EventLoop& accept_loop, const Limits& limits, const std::vector<LoopHandler>& handlers)
       : accept_loop_(accept_loop),
         resources_{limits},
-        max_overflow_count_(std::max(limits.max_connections, limits.min_overflow_count)) {
+        max_overflow_count_(std::max(limits.max_connections, limits.min_overflow_count)),
+        busy_times_(handlers.size()) {
     for (const LoopHandler& handler : handlers) {
-      shards_.emplace_back(handler, resources_, 1 + max_overflow_count_ / handlers.size());
+      shards_.emplace_back(handler, shards_.size(), resources_,
+                           1 + max_overflow_count_ / handlers.size());
     }
   }
 
   Status listen(const ServerOptions& options) {
-    ASSIGN_OR_RETURN(endpoint, rpc::resolve_listen_address(options.address));
-    try {
-      const auto executor = accept_loop_.get_io_context().get_executor();
-      acceptor_ = std::make_unique<tcp::acceptor>(executor, endpoint);
-    } catch (const boost::system::system_error& error) {
-      return make_error(StatusCode::kUnavailable, "cannot serve HTTP on address={}: {}",
-                        options.address, error.code().message());
-    }
-    endpoint = acceptor_->local_endpoint();
+    ASSIGN_OR_RETURN(endpoint, acceptor_.listen(options.address));
     if (options.always_use_tls || !endpoint.address().is_loopback()) {
       RETURN_IF_ERROR(start_tls(options));
     }
+    resources_.start_connection = [weak_self = weak_from_this()](DetachedConnection detached) {
+      if (const auto self = weak_self.lock()) self->start_connection(std::move(detached));
+    };
     for (Shard& shard : shards_) schedule_sweep(shard);
-    accept_loop_.post([self = shared_from_this()] { self->accept_connection(); });
+    accept_loop_.post([self = shared_from_this()] {
+      self->acceptor_.start_accepting(std::bind_front(&State::handle_socket, self.get()));
+    });
     return {};
   }
 
   void close() {
     is_closed_ = true;
     accept_loop_.run_and_wait([this] {
-      acceptor_.reset();
+      acceptor_.close();
       handshake_threads_.clear();
     });
     for (Shard& shard : shards_) {
@@ -91,7 +64,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     }
   }
 
-  tcp::endpoint endpoint;
+  rpc::Endpoint endpoint;
   std::optional<CertificateSource> certificate;
 
  private:
@@ -104,7 +77,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     while (handshake_threads_.size() < thread_count) {
       handshake_threads_.emplace_back(source, options.limits.header_timeout,
                                       1 + max_overflow_count_ / thread_count,
-                                      std::bind_front(&State::start_connection<Socket>, this));
+                                      std::bind_front(&State::add_stream, this));
     }
     schedule_certificate_check(source, {});
     return {};
@@ -122,41 +95,58 @@ class Server::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  void schedule_sweep(Shard& shard, std::uint64_t sweep_count = 0) {
-    shard.loop->post_after(kSweepInterval, [self = shared_from_this(), &shard, sweep_count] {
-      if (self->is_closed_) return;
-      sweep_connections(shard.connections, sweep_count % kSweepsPerWaitingReadCheck == 0);
-      self->schedule_sweep(shard, sweep_count + 1);
-    });
+  void schedule_sweep(Shard& shard) {
+    shard.loop->post_after(
+        kSweepInterval, [self = shared_from_this(), &shard, start_time = Clock::now()] {
+          if (self->is_closed_) return;
+          const Clock::time_point now = Clock::now();
+          for (const auto& connection : shard.connections.list_connections())
+            connection->check_timeout(now);
+          shard.loop->set_batch_interval(shard.pacer.finish_window(now - start_time));
+          if (shard.index == 0) self->scale_loops(now - start_time);
+          self->schedule_sweep(shard);
+        });
   }
 
-  void accept_connection() {
-    if (is_closed_) return;
-    const auto retry = [self = shared_from_this()] { self->accept_connection(); };
-    if (unstarted_count_ >= kMaxUnstartedCount)
-      return accept_loop_.post_after(kAcceptPauseDuration, retry);
-    acceptor_->async_accept([this, retry](boost::system::error_code error, tcp::socket socket) {
-      if (error || is_closed_) return accept_loop_.post_after(kAcceptRetryDelay, retry);
-      socket.set_option(tcp::no_delay(true), error);
-      if (handshake_threads_.empty()) {
-        start_connection(std::move(socket), nullptr);
-      } else {
-        handshake_threads_[handshake_count_++ % handshake_threads_.size()].add_handshake(
-            std::move(socket));
-      }
-      accept_connection();
-    });
+  void scale_loops(std::chrono::duration<double> elapsed) {
+    std::vector<double> busy_shares;
+    for (const Shard& shard : shards_) {
+      const Clock::duration busy_time = shard.loop->get_busy_time();
+      busy_shares.push_back((busy_time - std::exchange(busy_times_[shard.index], busy_time)) /
+                            elapsed);
+    }
+    const std::size_t needed_count = scaler_.finish_window(busy_shares);
+    resources_.active_loop_count = are_slots_scarce() ? shards_.size() : needed_count;
+  }
+
+  // A connection can take a slot only from another on its loop. So before the slots run out, every
+  // loop must get some.
+  bool are_slots_scarce() const {
+    return resources_.free_slot_count <= resources_.limits.max_connections / 4;
+  }
+
+  void handle_socket(rpc::Descriptor socket) {
+    if (handshake_threads_.empty()) {
+      add_stream(std::make_unique<rpc::Stream>(std::move(socket), nullptr));
+    } else {
+      handshake_threads_[handshake_count_++ % handshake_threads_.size()].add_handshake(
+          std::move(socket));
+    }
+    if (unstarted_count_ >= kMaxUnstartedCount) acceptor_.pause_accepting(kAcceptPauseDuration);
   }
 
   // Thread-safe.
-  template <typename SourceSocket>
-  void start_connection(SourceSocket socket, TlsSession session) {
-    Shard& shard = *std::ranges::min_element(
-        shards_, {}, [](const Shard& candidate) { return candidate.connection_count.load(); });
-    ++shard.connection_count;
+  void add_stream(std::unique_ptr<rpc::Stream> stream) {
+    if (are_slots_scarce()) resources_.active_loop_count = shards_.size();
+    start_connection({std::move(stream), connection_count_++});
+  }
+
+  // Thread-safe.
+  void start_connection(DetachedConnection detached) {
+    if (is_closed_) return;
+    Shard& shard = shards_[resources_.select_loop(detached.number)];
     ++unstarted_count_;
-    auto connection = std::make_shared<Connection>(move_socket(std::move(socket), *shard.loop),
-                                                   std::move(session), shard, resources_);
+    auto connection = std::make_shared<Connection>(std::move(detached), shard, resources_);
     shard.loop->post([self = shared_from_this(), connection = std::move(connection)] {
       --self->unstarted_count_;
       if (!self->is_closed_) connection->start();
@@ -167,9 +157,14 @@ class Server::State : public std::enable_shared_from_this<State> {
   SharedResources resources_;
   const std::size_t max_overflow_count_;
   std::deque<Shard> shards_;
-  std::unique_ptr<tcp::acceptor> acceptor_;
+  rpc::Acceptor acceptor_{accept_loop_};
   std::deque<HandshakeThread> handshake_threads_;  // Empty for plain HTTP.
   std::size_t handshake_count_ = 0;
+  std::atomic<std::uint64_t> connection_count_ = 0;
+  // Used on the first loop.
+  LoopScaler scaler_;
+  std::vector<Clock::duration> busy_times_;
+
   std::atomic<std::size_t> unstarted_count_ = 0;
   std::atomic<bool> is_closed_ = false;
 };

@@ -1,4 +1,4 @@
-// An HTTP/1.1 server. A connection stays on one event loop and has one request in progress.
+// An HTTP/1.1 server. A connection has one request in progress, which stays on one event loop.
 #pragma once
 
 #include <memory>
@@ -29,6 +29,8 @@ struct Limits {
   Clock::duration header_timeout = std::chrono::seconds(5);  // Also for the TLS handshake.
   Clock::duration body_timeout = std::chrono::seconds(30);   // Also for writing a response.
   Clock::duration idle_timeout = std::chrono::seconds(650);
+  // The longest that a busy loop sleeps to gather events.
+  Clock::duration max_batch_interval = std::chrono::milliseconds(2);
 };
 
 struct ServerOptions {
@@ -48,8 +50,8 @@ struct LoopHandler {
 
 class Server {
  public:
-  // Assigns each connection to the loop that has the fewest. Loops and handlers must outlive the
-  // server.
+  // Uses as few of the loops as the load needs, and moves connections between their requests. Loops
+  // and handlers must outlive the server.
   static Result<std::unique_ptr<Server>> start(const ServerOptions& options,
                                                const std::vector<LoopHandler>& handlers);
   // Closes every connection. No handler is called after this returns.

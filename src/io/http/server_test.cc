@@ -209,7 +209,7 @@ TEST_F(HttpsServerTest, CertificateWithoutItsKeyIsNotLoaded) {
   CertificateSource source(options.certificate_chain_path, options.private_key_path);
   EXPECT_TRUE(source.load_files().value());
   EXPECT_FALSE(source.load_files().value());
-  const TlsSession before = source.create_session();
+  const rpc::TlsSession before = source.create_session();
   ASSERT_OK(write_file_atomically(options.certificate_chain_path,
                                   issue_identity("second").certificate_pem));
   EXPECT_THAT(get_message(source.load_files().status()), HasSubstr("cannot load certificate"));
@@ -221,6 +221,39 @@ TEST_F(HttpsServerTest, ServesPipelinedAndLargeRequests) {
   const std::string body(7 << 20, 'x');
   EXPECT_TRUE(exchange_text(stream, make_headers(2, "") + "ab" + make_headers(body.size()) + body)
                   .ends_with(body));
+}
+
+// Answers with the index of its loop, and keeps the loop busy for a body of "slow".
+class LoopChangeTest : public HttpsServerTest {
+ protected:
+  void handle_request(Exchange exchange) override {
+    if (exchange.get_request().body == "slow") std::this_thread::sleep_for(20ms);
+    exchange.send_response({.body = loops[0].is_current_thread() ? "0$" : "1$"});
+  }
+
+  static char get_loop_index(asio::ssl::stream<tcp::socket>& stream, const std::string& body) {
+    asio::write(stream, asio::buffer(make_headers(body.size(), "") + body));
+    std::string response;
+    asio::read_until(stream, asio::dynamic_buffer(response), '$');
+    return response[response.size() - 2];
+  }
+};
+
+TEST_F(LoopChangeTest, ConnectionMovesToASecondLoopUnderLoadAndKeepsItsSlot) {
+  options.limits.max_connections = 4;
+  auto first = open_tls_connection();
+  EXPECT_EQ(get_loop_index(first, ""), '0');
+  auto second = open_tls_connection();
+  EXPECT_TRUE(wait_until([&] {
+    EXPECT_EQ(get_loop_index(first, "slow"), '0');
+    return get_loop_index(second, "slow") == '1';
+  }));
+  EXPECT_TRUE(wait_until([&] { return get_loop_index(second, "") == '0'; }));
+  auto third = open_tls_connection();
+  auto fourth = open_tls_connection();
+  get_loop_index(third, "");
+  get_loop_index(fourth, "");
+  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 429"));
 }
 
 TEST_F(HttpServerTest, NonLoopbackAddressNeedsACertificate) {

@@ -23,7 +23,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
         credentials_(std::move(credentials)),
         timeout_timer_(loop) {}
 
-  void start_call(std::uint64_t call_id, std::string_view method_name, std::string frame,
+  void start_call(std::uint64_t call_id, std::string_view method_name, std::string_view frame,
                   PendingCall call) {
     if (is_closed_) return;
     schedule_timeout(call.deadline);
@@ -35,7 +35,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
       });
     }
     if (!connection_) open_connection(method_name);
-    connection_->send_frame(std::move(frame));
+    connection_->send_frame(frame);
   }
 
   void close() {
@@ -52,7 +52,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
  private:
   // A callback may destroy the channel, so every event handler holds a reference.
   void open_connection(std::string_view method_name) {
-    connection_ = std::make_shared<Connection>(loop, credentials_, Socket(loop.get_io_context()));
+    connection_ = std::make_shared<Connection>(loop, credentials_);
     connection_->start_client(
         address, method_name,
         [this](const FrameHeader& header, std::string_view payload) {
@@ -127,7 +127,7 @@ void Channel::send_request(std::uint32_t method_id, std::string_view method_name
   auto start = [state = state_, call_id, method_name,
                 frame = encode_frame(call_id, method_id, request),
                 call = State::PendingCall{deadline, std::move(callback)}]() mutable {
-    state->start_call(call_id, method_name, std::move(frame), std::move(call));
+    state->start_call(call_id, method_name, frame, std::move(call));
   };
   state_->loop.is_current_thread() ? start() : state_->loop.post(std::move(start));
 }

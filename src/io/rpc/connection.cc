@@ -2,9 +2,7 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/write.hpp>
+#include <boost/asio/ssl/context.hpp>
 
 #include "io/rpc/address.h"
 #include "io/rpc/failure_log.h"
@@ -12,8 +10,6 @@
 
 namespace kestrel::rpc {
 namespace {
-
-namespace asio = boost::asio;
 
 constexpr auto kSlowLookupThreshold = std::chrono::seconds(1);
 // Covers the TCP and TLS handshakes, but not the name lookup.
@@ -26,7 +22,6 @@ void configure_socket(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
     ::setsockopt(descriptor, level, name, &value, sizeof(value));
   };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
@@ -35,19 +30,16 @@ void configure_socket(int descriptor) {
 
 }  // namespace
 
-template <typename Continuation>
-auto Connection::continue_on_success(Continuation continuation) {
-  return [self = shared_from_this(), continuation](boost::system::error_code error,
-                                                   const auto&... results) {
-    if (error) return self->report_failure(error.message());
-    if (!self->is_closed_) continuation(results...);
-  };
-}
-
-Connection::Connection(EventLoop& loop, Credentials credentials, Socket socket)
+Connection::Connection(EventLoop& loop, Credentials credentials)
     : loop_(loop),
       credentials_(std::move(credentials)),
-      stream_(std::move(socket), *credentials_->tls_context),
+      stream_(create_tls_session(credentials_->tls_context->native_handle())),
+      setup_timer_(loop) {}
+
+Connection::Connection(EventLoop& loop, Credentials credentials, Descriptor socket)
+    : loop_(loop),
+      credentials_(std::move(credentials)),
+      stream_(std::move(socket), create_tls_session(credentials_->tls_context->native_handle())),
       setup_timer_(loop) {}
 
 void Connection::start_client(const std::string& address, std::string_view method_name,
@@ -55,6 +47,7 @@ void Connection::start_client(const std::string& address, std::string_view metho
   served_method_name_ = method_name;
   on_frame_ = std::move(on_frame);
   on_failure_ = std::move(on_failure);
+  stream_.attach_listener(loop_, weak_from_this());
   const Result<Address> parsed = parse_address(address);
   if (!parsed.ok()) return post_failure(get_message(parsed.status()));
   setup_timer_.schedule(make_deadline(kSlowLookupThreshold),
@@ -72,57 +65,41 @@ void Connection::start_server(FrameHandler on_frame, FailureHandler on_failure) 
   on_frame_ = std::move(on_frame);
   on_failure_ = std::move(on_failure);
   start_setup_timer();
-  start_handshake();
+  stream_.attach_listener(loop_, weak_from_this());
 }
 
 void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port) {
-  if (!addresses.ok()) return report_failure(get_message(addresses.status()));
+  if (!addresses.ok()) return handle_failure(get_message(addresses.status()));
   if (!used_addresses_.empty()) {
     // The cached address may now belong to another node.
     if (std::ranges::find_first_of(used_addresses_, *addresses) != used_addresses_.end()) return;
-    return report_failure("the host's IP address has changed");
+    return handle_failure("the host's IP address has changed");
   }
   used_addresses_ = *addresses;
-  std::vector<asio::ip::tcp::endpoint> endpoints;
-  for (const asio::ip::address& address : *addresses) endpoints.emplace_back(address, port);
   start_setup_timer();
-  // The explicit signature selects the overload for a range of endpoints.
-  const std::function<void(boost::system::error_code, const asio::ip::tcp::endpoint&)>
-      on_connected = continue_on_success([this](const asio::ip::tcp::endpoint& endpoint) {
-        used_addresses_ = {endpoint.address()};
-        start_handshake();
-      });
-  asio::async_connect(stream_.next_layer(), endpoints, on_connected);
+  stream_.start_connecting(*addresses, port);
 }
 
 void Connection::start_setup_timer() {
   setup_timer_.schedule(make_deadline(kSetupTimeout),
-                        [this] { shared_from_this()->report_failure("connection setup timeout"); });
+                        [this] { shared_from_this()->handle_failure("connection setup timeout"); });
 }
 
-void Connection::start_handshake() {
-  configure_socket(stream_.next_layer().native_handle());
-  stream_.async_handshake(
-      is_client() ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
-      continue_on_success([this] { finish_handshake(); }));
-}
-
-void Connection::finish_handshake() {
+void Connection::handle_established() {
   setup_timer_.cancel();
+  configure_socket(stream_.get_descriptor());
   const AccessPolicy& policy = credentials_->policy;
-  peer_ = read_principal(*SSL_get0_peer_certificate(stream_.native_handle()));
+  peer_ = read_principal(*SSL_get0_peer_certificate(stream_.get_session()));
   const auto default_role = policy.default_roles.find(peer_.name);
   if (peer_.role.empty() && default_role != policy.default_roles.end()) {
     peer_.role = default_role->second;
   }
   checked_revocation_count_ = 0;
-  if (is_client()) {
-    Status status = check_revocation();
-    status.Update(check_role(policy.may_serve, served_method_name_));
-    if (!status.ok()) return report_failure(get_message(status));
-  }
-  read_frames();
-  write_frames();
+  if (!is_client()) return;
+  used_addresses_ = {stream_.get_endpoint().address()};
+  Status status = check_revocation();
+  status.Update(check_role(policy.may_serve, served_method_name_));
+  if (!status.ok()) handle_failure(get_message(status));
 }
 
 Status Connection::check_revocation() {
@@ -151,50 +128,31 @@ Status Connection::check_role(const AccessPolicy::Predicate& is_allowed,
                     peer_.role, method_name);
 }
 
-void Connection::read_frames() {
-  const auto on_read = [this](std::size_t byte_count) {
-    const Status status =
-        decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
-          if (!is_closed_) on_frame_(header, payload);
-        });
-    status.ok() ? read_frames() : report_failure(get_message(status));
-  };
-  const std::span<char> space = decoder_.get_free_space();
-  stream_.async_read_some(asio::buffer(space.data(), space.size()), continue_on_success(on_read));
+void Connection::handle_input(std::size_t byte_count) {
+  const Status status =
+      decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
+        if (!is_closed_) on_frame_(header, payload);
+      });
+  if (!status.ok()) handle_failure(get_message(status));
 }
 
-void Connection::send_frame(std::string frame) {
+void Connection::send_frame(std::string_view frame) {
   if (is_closed_) return;
-  if (queued_bytes_.size() > kMaxQueuedBytes) return post_failure("send queue is full");
+  if (stream_.get_queued_byte_count() > kMaxQueuedBytes) return post_failure("send queue is full");
   if (const Status status = is_client() ? check_revocation() : Status(); !status.ok()) {
     return post_failure(get_message(status));
   }
-  if (queued_bytes_.empty()) {
-    queued_bytes_ = std::move(frame);
-  } else {
-    queued_bytes_ += frame;
-  }
-  if (std::exchange(is_write_pending_, true)) return;
-  asio::post(loop_.get_io_context(), [self = shared_from_this()] { self->write_frames(); });
-}
-
-void Connection::write_frames() {
-  writing_bytes_ = std::exchange(queued_bytes_, {});
-  is_write_pending_ = !writing_bytes_.empty();
-  if (!is_write_pending_ || is_closed_) return;
-  asio::async_write(stream_, asio::buffer(writing_bytes_),
-                    continue_on_success([this](std::size_t) { write_frames(); }));
+  stream_.write_bytes(frame);
 }
 
 void Connection::close() {
   is_closed_ = true;
   lookup_.reset();
   setup_timer_.cancel();
-  boost::system::error_code ignored;
-  stream_.next_layer().close(ignored);
+  stream_.close();
 }
 
-void Connection::report_failure(const std::string& reason) {
+void Connection::handle_failure(const std::string& reason) {
   if (is_closed_) return;
   close();
   on_failure_(reason);
@@ -202,7 +160,7 @@ void Connection::report_failure(const std::string& reason) {
 
 void Connection::post_failure(std::string reason) {
   loop_.post(
-      [self = shared_from_this(), reason = std::move(reason)] { self->report_failure(reason); });
+      [self = shared_from_this(), reason = std::move(reason)] { self->handle_failure(reason); });
 }
 
 }  // namespace kestrel::rpc

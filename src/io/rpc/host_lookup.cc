@@ -69,11 +69,11 @@ void refresh_host(const std::string& host) {
 
 }  // namespace
 
-Result<asio::ip::tcp::endpoint> resolve_listen_address(const std::string& address) {
+Result<Endpoint> resolve_listen_address(const std::string& address) {
   ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
   for (;; std::this_thread::sleep_for(kMinLookupInterval)) {
     const Result<IpAddresses> addresses = resolve_host(parsed.host);
-    if (addresses.ok()) return asio::ip::tcp::endpoint(addresses->front(), parsed.port);
+    if (addresses.ok()) return Endpoint(addresses->front(), parsed.port);
     if (absl::IsNotFound(addresses.status())) return addresses.status();
     log_unreachable_peer(address, get_message(addresses.status()));
   }

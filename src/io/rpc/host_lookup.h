@@ -14,11 +14,12 @@
 
 namespace kestrel::rpc {
 
+using Endpoint = boost::asio::ip::tcp::endpoint;
 // Not empty.
 using IpAddresses = std::vector<boost::asio::ip::address>;
 
 // Resolves "host:port". Blocks until a name server answers. Returns kNotFound for an unknown name.
-Result<boost::asio::ip::tcp::endpoint> resolve_listen_address(const std::string& address);
+Result<Endpoint> resolve_listen_address(const std::string& address);
 
 // Fills the cache for the hosts of "host:port" addresses, so that short timeouts need not cover
 // their lookups. Blocks until a majority is resolved or every lookup has ended.

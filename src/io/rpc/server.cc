@@ -4,23 +4,19 @@
 
 #include <atomic>
 
+#include "io/rpc/acceptor.h"
 #include "io/rpc/connection.h"
 
 namespace kestrel::rpc {
 namespace {
 
-using boost::asio::ip::tcp;
-
-// Applies after a failed accept, for example when no file descriptor is free.
-constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
-
 void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string frame) {
   std::shared_ptr<Connection> connection = weak_connection.lock();
   if (!connection) return;
   EventLoop& loop = connection->get_loop();
-  if (loop.is_current_thread()) return connection->send_frame(std::move(frame));
-  loop.post([connection = std::move(connection), frame = std::move(frame)]() mutable {
-    connection->send_frame(std::move(frame));
+  if (loop.is_current_thread()) return connection->send_frame(frame);
+  loop.post([connection = std::move(connection), frame = std::move(frame)]() {
+    connection->send_frame(frame);
   });
 }
 
@@ -29,21 +25,16 @@ void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string fr
 class Server::State : public std::enable_shared_from_this<State> {
  public:
   State(const std::vector<EventLoop*>& loops, Credentials credentials)
-      : credentials_(std::move(credentials)), acceptor_(loops.at(0)->get_io_context()) {
+      : credentials_(std::move(credentials)), acceptor_(*loops.at(0)) {
     for (EventLoop* loop : loops) shards_.push_back({loop, {}});
   }
 
   Result<std::uint16_t> listen(const std::string& address) {
-    ASSIGN_OR_RETURN(const tcp::endpoint endpoint, resolve_listen_address(address));
-    try {
-      acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoint);
-    } catch (const boost::system::system_error& error) {
-      return make_error(StatusCode::kUnavailable, "cannot listen on address={}: {}", address,
-                        error.code().message());
-    }
-    const std::uint16_t port = acceptor_.local_endpoint().port();
-    shards_[0].loop->post([self = shared_from_this()] { self->accept_connection(); });
-    return port;
+    ASSIGN_OR_RETURN(const Endpoint endpoint, acceptor_.listen(address));
+    shards_[0].loop->post([self = shared_from_this()] {
+      self->acceptor_.start_accepting(std::bind_front(&State::assign_socket, self.get()));
+    });
+    return endpoint.port();
   }
 
   void close() {
@@ -72,25 +63,9 @@ class Server::State : public std::enable_shared_from_this<State> {
     absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections;
   };
 
-  void accept_connection() {
-    if (is_closed_) return;
-    acceptor_.async_accept([self = shared_from_this()](auto error, tcp::socket socket) {
-      if (self->is_closed_) return;
-      if (error) {
-        return self->shards_[0].loop->post_after(kAcceptRetryDelay,
-                                                 [self] { self->accept_connection(); });
-      }
-      self->assign_socket(std::move(socket));
-      self->accept_connection();
-    });
-  }
-
-  void assign_socket(tcp::socket socket) {
+  void assign_socket(Descriptor socket) {
     Shard& shard = shards_[accepted_count_++ % shards_.size()];
-    const tcp protocol = acceptor_.local_endpoint().protocol();
-    auto connection = std::make_shared<Connection>(
-        *shard.loop, credentials_,
-        Socket(shard.loop->get_io_context(), protocol, socket.release()));
+    auto connection = std::make_shared<Connection>(*shard.loop, credentials_, std::move(socket));
     shard.loop->post([self = shared_from_this(), &shard, connection = std::move(connection)] {
       if (!self->is_closed_) self->serve_connection(shard, connection);
     });
@@ -130,7 +105,7 @@ class Server::State : public std::enable_shared_from_this<State> {
   }
 
   Credentials credentials_;
-  tcp::acceptor acceptor_;
+  Acceptor acceptor_;
   std::vector<Shard> shards_;
   std::size_t accepted_count_ = 0;
   std::atomic<bool> is_closed_ = false;

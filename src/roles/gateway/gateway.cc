@@ -19,8 +19,7 @@ constexpr auto kConfirmationInterval = std::chrono::milliseconds(100);
 // Short, because a confirmation's age counts from the first attempt.
 constexpr auto kConfirmationTimeout = std::chrono::seconds(1);
 constexpr auto kMaxListenDelay = std::chrono::seconds(2);
-// One loop serves tens of thousands of searches per second, and fewer loops share more system calls
-// between requests.
+// One loop serves tens of thousands of searches per second, and each loop probes every node.
 constexpr std::uint64_t kMaxDefaultLoopCount = 4;
 
 Result<http::ServerOptions> make_server_options(const config::NodeContext& context) {
@@ -31,6 +30,8 @@ Result<http::ServerOptions> make_server_options(const config::NodeContext& conte
   options.limits.max_connections = settings.gateway_max_connections;
   options.limits.idle_timeout = std::chrono::duration_cast<Clock::duration>(
       std::chrono::duration<double>(settings.gateway_idle_timeout_s));
+  options.limits.max_batch_interval = std::chrono::duration_cast<Clock::duration>(
+      std::chrono::duration<double, std::milli>(settings.gateway_max_batch_interval_ms));
   if (settings.gateway_certificate_file.empty() != settings.gateway_private_key_file.empty()) {
     return absl::InvalidArgumentError(
         "gateway.certificate_file and gateway.private_key_file must be set together");

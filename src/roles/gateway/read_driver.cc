@@ -66,9 +66,9 @@ rpc::Channel& ReadDriver::get_channel(const query::NodeEndpoint& node) {
   return *channel;
 }
 
-// The timer is not reset when a read ends, which saves a system call per read.
+// The timer also moves to a later time, because a wakeup costs far more than that.
 void ReadDriver::schedule_wakeup() {
-  if (coordinator_.get_next_wakeup() >= timer_deadline_) return;
+  if (coordinator_.get_next_wakeup() == timer_deadline_) return;
   timer_deadline_ = coordinator_.get_next_wakeup();
   timer_.schedule(timer_deadline_, [this] {
     timer_deadline_ = Deadline::max();

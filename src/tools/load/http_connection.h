@@ -24,7 +24,7 @@ using ReplyCallback = std::function<void(Result<HttpReply>)>;
 struct GatewayAddress {
   std::string authority;  // "host:port".
   std::string host;
-  std::string port;
+  std::uint16_t port = 0;
   std::shared_ptr<boost::asio::ssl::context> tls_context;  // Null for plain HTTP.
 };
 
