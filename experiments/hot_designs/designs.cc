@@ -8,20 +8,19 @@
 namespace kestrel::hot_designs {
 namespace {
 
-// `get_limits` is called before each round.
+// `get_limits` is called before each step.
 template <typename GetLimits>
 std::size_t walk_graph(hot::RowMatcher& matcher, std::size_t beam_width, GetLimits get_limits) {
   graph::GraphWalk& walk = graph::GraphWalk::get_thread_instance();
   hot::CandidateQueue queue(matcher);
   walk.start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width,
                     get_limits());
-  for (std::span<const graph::FrontierNode> nodes; !(nodes = walk.select_nodes()).empty();) {
-    for (const graph::FrontierNode& node : nodes) queue.prefetch_node(node.index);
-    walk.prefetch_neighbors();
-    for (const graph::FrontierNode& node : nodes) queue.add_node(node.index, node.distance);
-    queue.prefetch_rows();
-    walk.score_neighbors();
-    queue.offer_rows();
+  for (bool is_active = true; is_active;) {
+    is_active = walk.run_step();
+    for (const graph::ReachedNode& node : walk.get_reached_nodes()) {
+      queue.add_node(node.index, node.distance);
+    }
+    is_active = queue.run_step(-1) || is_active || walk.resume_search();
     walk.set_limits(get_limits());
   }
   return walk.get_distance_count() + queue.get_member_count();
@@ -51,8 +50,8 @@ std::size_t search_with_fixed_beam(hot::RowMatcher& matcher, std::size_t beam_wi
 std::size_t search_with_full_radius(hot::RowMatcher& matcher, float margin) {
   constexpr std::size_t kBeamWidth = 12;
   return walk_graph(matcher, kBeamWidth, [&] {
-    return graph::WalkLimits{
-        .bound = matcher.get_distance_bound(), .margin = margin, .radius_weight = 1};
+    return graph::WalkLimits{.bound = matcher.get_distance_bound(), .margin = margin, .radius_weight = 1,
+        .max_radius = graph::decode_length(matcher.get_data().get_bottom_layer().max_radius)};
   });
 }
 
@@ -104,7 +103,9 @@ std::size_t CellIndex::search_cells(hot::RowMatcher& matcher, std::size_t cell_c
         queue.add_node(members[rank], distance);
       }
     }
-    queue.offer_rows();
+    queue.run_step(-1);
+  }
+  while (queue.run_step(-1)) {
   }
   return distance_count + queue.get_member_count();
 }

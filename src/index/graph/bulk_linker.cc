@@ -86,9 +86,7 @@ bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::
                     simd::widen_to_query(graph.layers[layer_index].vectors[index]),
                     kVerificationBeamWidth, {});
   while (!walk.is_visited(index) && walk.get_hop_count() < kMaxVerificationHopCount &&
-         !walk.select_nodes().empty()) {
-    walk.prefetch_neighbors();
-    walk.score_neighbors();
+         (walk.run_step() || walk.resume_search())) {
   }
   return walk.is_visited(index);
 }

@@ -1,19 +1,19 @@
-// Best-first search of a SearchGraph, in rounds.
+// Best-first search of a SearchGraph, as a software pipeline.
 //
-// A round expands several nodes of one layer at once, so that their cache misses overlap. Each
-// frontier is an unsorted array that is filtered without branches; there is no priority queue.
+// A node passes three stages, each of which prefetches what the next one reads: it is selected from
+// the queue, its edges are followed, and its neighbors are scored. One step runs the stages on
+// three successive batches, so the core always has cache misses in flight. The first steps of a
+// layer run all stages on one batch, because each of them still changes the direction.
 //
-// The upper layers are not only a descent. Their frontiers stay, and whenever the bottom layer has
+// The upper layers are not only a descent. Their queues stay, and whenever the bottom layer has
 // converged they continue under the same rule, with their own longer edges. That takes a search
 // into every cluster that may intersect its bound.
 #pragma once
 
-#include <limits>
 #include <span>
 #include <vector>
 
-#include "index/graph/node_bitmap.h"
-#include "index/graph/recent_node_set.h"
+#include "index/graph/bucket_queue.h"
 #include "index/graph/search_graph.h"
 
 namespace kestrel::graph {
@@ -26,11 +26,12 @@ struct WalkLimits {
   float bound = 0;  // The walk raises it to the distance of the nearest node.
   float margin = 0;
   float radius_weight = 0;
-  // A node that passes with this weight and no margin stays in the frontier, unexpanded.
-  float retained_radius_weight = 0;
+  float max_radius = 0;  // A larger radius may count as this one.
+  // The nodes of the bottom layer up to this distance are reached, even if they are not expanded.
+  float reached_distance = 0;
 };
 
-struct FrontierNode {
+struct ReachedNode {
   std::uint32_t index;
   float distance;
   float radius;
@@ -50,34 +51,30 @@ class GraphWalk {
                     const simd::Int16Query& query, std::size_t beam_width,
                     const WalkLimits& limits);
   void set_limits(const WalkLimits& limits) { limits_ = limits; }
-  // Scores the nodes [begin, end) of the bottom layer, and adds the near ones to its frontier.
+  // Scores the nodes [begin, end) of the bottom layer, and queues the near ones.
   void scan_nodes(std::uint32_t begin, std::uint32_t end) { scan_range(*bottom_, begin, end); }
   // Likewise for a whole upper layer. Has no effect unless start_search descended through it.
   void scan_upper_layer(std::size_t layer_index);
 
-  // Continues the upper layers under the limits, for about `max_hop_count` nodes each. select_nodes
-  // does so whenever the bottom layer has converged. Returns false if no node was expanded.
+  // Advances the bottom layer. Returns false if its pipeline is empty and no node is due.
+  bool run_step();
+  // Call this after run_step has returned false. It reconsiders the reached nodes under the current
+  // limits, and continues the upper layers. Returns false if the search has converged.
+  bool resume_search();
+  // Continues the upper layers under the limits, for about `max_hop_count` nodes each. Returns
+  // false if no node was expanded.
   bool expand_upper_layers(std::size_t max_hop_count);
+  // Runs steps until the search has converged or has expanded `max_hop_count` nodes.
+  void run_steps(std::size_t max_hop_count);
 
-  // A round is the next three calls. The first selects the nearest nodes of the bottom layer to
-  // expand, and prefetches their edges. It returns none if the search has converged.
-  std::span<const FrontierNode> select_nodes();
-  void prefetch_neighbors();
-  void score_neighbors();
-  // Runs rounds until the search has converged or has expanded `max_hop_count` nodes.
-  void run_rounds(std::size_t max_hop_count);
-
+  // The bottom layer's nodes whose Node the last step read. A search reaches a node at most once.
+  std::span<const ReachedNode> get_reached_nodes() const { return reached_; }
   // The bottom layer's nodes, in the order of expansion.
-  std::span<const FrontierNode> get_expanded_nodes() const { return bottom_->expanded; }
-  // After convergence, the retained nodes of the bottom layer.
-  std::span<const FrontierNode> get_frontier() const {
-    return std::span(bottom_->frontier).first(bottom_->frontier_size);
-  }
-  // The few nearest nodes with a radius are retained up to this distance, whatever the weights are.
-  float get_nearest_groups_distance() const { return group_beam_.back(); }
-  // May return false for a node that was visited many rounds ago.
+  std::span<const ReachedNode> get_expanded_nodes() const { return bottom_->expanded; }
+  // About the cosine of the nearest node of the bottom layer that is queued.
+  float get_front_cosine() const { return bottom_->queue.get_front_cosine(); }
   bool is_visited(std::uint32_t index) const {
-    return bottom_->visited.contains(index) || bottom_->known.contains(index);
+    return (bottom_->visited_words[index / 32] >> index % 32 & 1) != 0;
   }
   // These count from start_search, over all layers.
   std::size_t get_distance_count() const { return distance_count_; }
@@ -85,54 +82,87 @@ class GraphWalk {
   std::size_t get_hop_count() const { return hop_count_; }
 
  private:
+  struct SelectedNode {
+    std::uint32_t tagged_index;  // May have kEntryFlag.
+    float distance;
+  };
+  // Nodes and their cosines, by slot. The sizes of the arrays are capacities.
+  struct ScoredNodes {
+    std::vector<std::uint32_t> indexes;
+    std::vector<float> cosines;
+
+    void reserve_slots(std::size_t count);
+  };
   struct LayerState {
     const Layer* layer = nullptr;
     std::uint32_t node_count = 0;  // At the start of the search. Later nodes are not visited.
-    RecentNodeSet visited;
-    // The nodes that have entered the frontier. A long search adds every node that it scores.
-    NodeBitmap known;
-    std::vector<FrontierNode> frontier;  // Its size is a capacity.
-    std::size_t frontier_size = 0;
-    std::vector<FrontierNode> expanded;
-    std::vector<float> beam;  // Ascending distances, padded with infinity.
+    std::uint32_t* visited_words = nullptr;  // A bitmap in visited_words_.
+    // Most visited nodes are too far ever to be selected, and stay here. The slots from
+    // scored_count on are prefetched but not scored.
+    ScoredNodes visited;
+    std::uint32_t visited_count = 0;
+    std::uint32_t scored_count = 0;
+    float min_queued_cosine = 0;    // For newly scored nodes.
+    float max_unqueued_cosine = 0;  // Of the scored nodes.
+    ScoredNodes queued;             // An index may have kEntryFlag.
+    BucketQueue queue;
+    std::vector<SelectedNode> selected;
+    std::vector<ReachedNode> expanded;
+    std::vector<ReachedNode> deferred;  // Reached, but beyond the limits at the time.
+    std::vector<float> beam;            // Ascending distances, padded with infinity.
+
+    // Returns false if the node was visited before.
+    bool add_visited_node(std::uint32_t index, float cosine);
+  };
+  // WalkLimits for one layer at one time.
+  struct ExpansionRule {
+    float bound;
+    float margin;
+    float radius_weight;
+    float max_edge_length;
+    float max_distance;  // No farther node is accepted, except for the beam.
+
+    bool accepts_node(const ReachedNode& node) const;
   };
 
   GraphWalk() = default;
 
-  // Runs rounds in an upper layer until it has converged. Returns false if it expanded no node.
-  bool expand_upper_layer(LayerState& state, bool is_beam_only, std::size_t max_hop_count);
-  // Removes the nodes that are no longer retained. Returns the slots of those that may be expanded.
-  std::span<ScoredNode> filter_frontier(LayerState& state, bool is_beam_only);
-  std::span<const FrontierNode> take_nearest_nodes(LayerState& state, bool is_beam_only);
-  void visit_neighbors(LayerState& state, std::span<const FrontierNode> nodes);
+  ExpansionRule make_rule(const LayerState& state) const;
+  bool run_layer_step(LayerState& state);
+  bool expand_upper_layer(LayerState& state, std::size_t max_hop_count);
+  void select_nodes(LayerState& state, std::size_t count);
+  // Takes the first `count` selected nodes.
+  void reach_nodes(LayerState& state, std::size_t count);
+  // Returns false if the limits accept none.
+  bool expand_deferred_nodes(LayerState& state);
+  // Follows the edges of the expanded nodes from `begin` on.
+  void visit_neighbors(LayerState& state, std::size_t begin);
+  // Scores the visited slots below `end`, and prefetches those from `prefetched_count` on.
+  void score_slots(LayerState& state, std::uint32_t end, std::uint32_t prefetched_count);
+  void score_all_slots(LayerState& state, std::uint32_t prefetched_count);
+  // Queues the near nodes among the scored slots from `begin` on.
+  void queue_slots(LayerState& state, std::uint32_t begin);
+  void clear_visited_nodes();
   void scan_range(LayerState& state, std::uint32_t begin, std::uint32_t end);
-  void score_visited_nodes(LayerState& state);
-  void drop_far_nodes(const LayerState& state);
-  void admit_visited_nodes(LayerState& state);
-  void add_to_frontier(LayerState& state, std::uint32_t index, float distance, float length_factor);
-  float get_bound() const { return std::max(limits_.bound, nearest_distance_); }
-  float get_max_edge_length(const LayerState& state) const;
-  // No farther node can be expanded or retained.
+  // No farther node is selected.
   float get_max_distance(const LayerState& state) const;
 
   simd::Int16Query query_{};
   WalkLimits limits_;
+  bool is_descending_ = false;  // Only the beams count.
   std::array<LayerState, kLayerCount> states_;
   LayerState* bottom_ = nullptr;
   LayerState* top_ = nullptr;
+  const simd::WalkKernels* kernels_ = nullptr;
+  simd::HugeArray<std::uint32_t> visited_words_{2 * kMaxNodeCount / 32};  // For all layers.
+  std::vector<ReachedNode> reached_;
   float nearest_distance_ = 0;
-  float max_radius_ = 0;
-  std::array<float, 8> group_beam_{};
-  std::span<const FrontierNode> selected_;
-  bool is_long_round_ = false;
-  // The sizes of the next three buffers are capacities.
-  std::vector<std::uint32_t> visited_indexes_;
-  std::vector<float> cosines_;
-  std::vector<ScoredNode> eligible_;
-  std::size_t visited_count_ = 0;
   std::size_t distance_count_ = 0;
   std::size_t scanned_count_ = 0;
   std::size_t hop_count_ = 0;
 };
+
+// Inserts `distance` into the ascending `beam`, and drops its last element.
+void add_to_beam(std::span<float> beam, float distance);
 
 }  // namespace kestrel::graph

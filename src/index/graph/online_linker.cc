@@ -75,13 +75,13 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
                     kLimits);
   // In a large cluster next to the node's own, the bottom layer would not converge in time.
   walk.expand_upper_layers(kMaxUpperHopCount);
-  walk.run_rounds(walk.get_hop_count() + kMaxHopCount);
+  walk.run_steps(walk.get_hop_count() + kMaxHopCount);
   walk.scan_nodes(first_concurrent_index, index);
-  walk.run_rounds(walk.get_hop_count() + kBeamWidth);
+  walk.run_steps(walk.get_hop_count() + kBeamWidth);
 
   std::vector<ScoredNode> neighbors;
   std::vector<std::uint32_t> candidates;
-  for (const FrontierNode& node : walk.get_expanded_nodes()) {
+  for (const ReachedNode& node : walk.get_expanded_nodes()) {
     if (node.index == index) continue;
     neighbors.push_back({node.index, 1 - convert_to_cosine(node.distance)});
     candidates.push_back(node.index);

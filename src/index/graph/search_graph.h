@@ -15,12 +15,13 @@
 
 #include "index/simd/growing_array.h"
 #include "index/simd/quantization.h"
+#include "index/simd/walk_kernels.h"
 
 namespace kestrel::graph {
 
-inline constexpr int kIndexBits = 26;
+inline constexpr int kIndexBits = simd::kEdgeBits;
 inline constexpr std::uint32_t kMaxNodeCount = 1U << kIndexBits;
-inline constexpr std::size_t kMaxDegree = 22;
+inline constexpr std::size_t kMaxDegree = simd::kEdgeCount;
 inline constexpr std::size_t kLayerCount = 6;
 
 // The Euclidean distance of two unit vectors.
@@ -32,7 +33,8 @@ using LengthCode = std::uint8_t;
 // Rounds up, and never returns 0.
 LengthCode encode_length(float length);
 inline float decode_length(LengthCode code) {
-  return std::bit_cast<float>(code == 0 ? 0 : (120U << 23) + (std::uint32_t{code} << 18));
+  const std::uint32_t mask = -static_cast<std::uint32_t>(code != 0);  // Avoids a branch.
+  return std::bit_cast<float>(((120U << 23) + (std::uint32_t{code} << 18)) & mask);
 }
 
 // kMaxDegree indexes of kIndexBits bits. An unused slot holds the node's own index. A slot may span
@@ -68,6 +70,7 @@ class EdgeList {
 
   std::array<std::atomic<std::uint64_t>, kWordCount> words_;
 };
+static_assert(sizeof(EdgeList) == simd::kEdgeListBytes);
 
 // What a walk needs to decide whether to expand a node.
 struct Node {

@@ -2,13 +2,15 @@
 
 #include <vector>
 
+#include "index/graph/bucket_queue.h"
 #include "index/hot/row_matcher.h"
 
 namespace kestrel::hot {
 
-// Takes graph nodes to their rows. Each step is applied to a whole batch and prefetches for the
-// next, so the caller should do other work between them. Borrows the matcher and the calling
-// thread's buffer.
+// Takes graph nodes to their rows. A vector waits in a priority queue until the caller expects few
+// better ones, because most early candidates are displaced before anything needs their rows. It
+// then passes a pipeline with one stage for each dependent cache miss. Borrows the matcher and the
+// calling thread's buffers.
 class CandidateQueue {
  public:
   explicit CandidateQueue(RowMatcher& matcher);
@@ -17,9 +19,10 @@ class CandidateQueue {
   // Queues the node's vectors that may enter the result. `distance` is that of the node's own
   // vector. Returns the estimated distance of its nearest vector.
   float add_node(std::uint32_t node_index, float distance);
-  void prefetch_rows() const;
-  // Offers the rows of the queued vectors to the matcher, and empties the queue.
-  void offer_rows();
+  // Advances the pipeline, whose last stage offers rows to the matcher, and starts the best vectors
+  // that may score `min_score`. Returns false if there was nothing to do. The caller should do other
+  // work between two steps.
+  bool run_step(float min_score);
 
   std::size_t get_member_count() const { return member_count_; }
 
@@ -29,16 +32,24 @@ class CandidateQueue {
     VectorRows rows;
     float max_score;
   };
+  struct Buffers {
+    graph::BucketQueue queue;
+    std::vector<Candidate> queued;  // By slot.
+    std::vector<Candidate> started;
+  };
 
-  static std::vector<Candidate>& get_thread_buffer();
+  static Buffers& get_thread_buffers();
   float add_members(std::uint32_t node_index);
+  void add_candidate(const Candidate& candidate);
+  void start_candidates(float min_score);
   void prefetch_fields(const Candidate& candidate) const;
-  // Returns false if the vector has no row in the matcher's range.
-  bool add_candidate(const Candidate& candidate);
+  void offer_rows(const Candidate& candidate);
 
   RowMatcher& matcher_;
   const IndexData& data_;
-  std::vector<Candidate>& candidates_;
+  Buffers& buffers_;
+  // The indexes in Buffers::started at which the last three steps began to add, oldest first.
+  std::array<std::uint32_t, 3> stage_begins_{};
   std::size_t member_count_ = 0;
 };
 

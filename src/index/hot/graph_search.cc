@@ -22,6 +22,8 @@ constexpr float kGainAllowance = 0.15F;
 // The beam carries a search to the query's neighborhood when the bound is already tight.
 constexpr std::size_t kBeamWidth = 12;
 constexpr std::uint32_t kUnlinkedNodesPerRound = 1024;
+// The weights are updated whenever the hop count has grown by this fraction.
+constexpr std::size_t kHopsPerUpdateDivisor = 3;
 
 // The more nodes lie within the bound, the more expanded nodes have an edge to each of them, so
 // filtered searches and large limits need less margin. About half of those nodes are then nearer
@@ -38,16 +40,21 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration)
+GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
+                         HashChains::ChainPrefetcher prefetcher)
     : matcher_(matcher),
       walk_(graph::GraphWalk::get_thread_instance()),
       buffers_(get_thread_buffers()),
       queue_(matcher),
+      prefetcher_(prefetcher),
       calibration_(calibration),
       unlinked_begin_(matcher.get_data().get_bottom_layer().linked_count),
       unlinked_end_(matcher.get_data().get_bottom_layer().nodes.size()) {
-  buffers_.opened_groups.clear();
+  buffers_.prefetched_groups.clear();
+  buffers_.deferred_groups.clear();
   buffers_.near_nodes.clear();
+  group_beam_.fill(INFINITY);
+  update_weights();
   update_limits();
   walk_.start_search(matcher.get_data().graph, 0, matcher.get_components(), kBeamWidth, limits_);
 }
@@ -60,11 +67,7 @@ GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
 bool GraphSearch::run_until(index::WorkUnits max_work) {
   bool has_converged = false;
   while (!has_converged && !matcher_.is_stopped() && matcher_.get_spent_work() < max_work) {
-    if (const auto nodes = walk_.select_nodes(); !nodes.empty()) {
-      run_round(nodes);
-    } else {
-      has_converged = !add_unlinked_nodes() && !scan_upper_layer() && !open_frontier_groups();
-    }
+    has_converged = !run_step() && !resume_search();
     const index::WorkUnits work = walk_.get_distance_count() * index::kGraphDistanceCost +
                                   walk_.get_scanned_count() * kScannedNodeCost +
                                   queue_.get_member_count() * kMemberCost;
@@ -73,37 +76,59 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
   return has_converged;
 }
 
-// The steps of the walk and of the queue alternate, so each hides the other's cache misses.
-void GraphSearch::run_round(std::span<const graph::FrontierNode> nodes) {
-  for (const graph::FrontierNode& node : nodes) queue_.prefetch_node(node.index);
-  walk_.prefetch_neighbors();
-  for (const graph::FrontierNode& node : nodes) {
-    if (buffers_.opened_groups.empty() || !buffers_.opened_groups.contains(node.index))
-      open_node(node);
+bool GraphSearch::run_step() {
+  const bool has_walked = walk_.run_step();
+  std::vector<graph::ReachedNode>& groups = buffers_.prefetched_groups;
+  const std::size_t group_count = groups.size();
+  for (const graph::ReachedNode& node : walk_.get_reached_nodes()) add_reached_node(node);
+  for (const graph::ReachedNode& group : std::span(groups).first(group_count)) open_group(group);
+  groups.erase(groups.begin(), groups.begin() + group_count);
+  prefetcher_.prefetch_next_link();
+  const bool has_read_rows = queue_.run_step(has_walked ? walk_.get_front_cosine() : -1);
+  const std::size_t hop_count = walk_.get_hop_count();
+  if (hop_count > weighted_hop_count_ + weighted_hop_count_ / kHopsPerUpdateDivisor ||
+      (limits_.bound == INFINITY && matcher_.get_distance_bound() < INFINITY)) {
+    update_weights();
   }
-  queue_.prefetch_rows();
-  walk_.score_neighbors();
-  queue_.offer_rows();
   update_limits();
+  return has_walked || group_count > 0 || has_read_rows;
 }
 
-bool GraphSearch::open_frontier_groups() {
-  buffers_.batch.clear();
-  for (const graph::FrontierNode& node : walk_.get_frontier()) {
-    const float weight =
-        node.distance <= walk_.get_nearest_groups_distance() ? 1 : limits_.retained_radius_weight;
-    if (node.radius > 0 && node.distance - weight * node.radius < limits_.bound &&
-        buffers_.opened_groups.insert(node.index)) {
-      queue_.prefetch_node(node.index);
-      buffers_.batch.push_back(node);
-    }
-  }
-  if (buffers_.batch.empty()) return false;
-  for (const graph::FrontierNode& node : buffers_.batch) open_node(node);
-  queue_.prefetch_rows();
-  queue_.offer_rows();
+bool GraphSearch::resume_search() {
+  update_weights();
   update_limits();
-  return true;
+  return select_deferred_groups() || run_step() || walk_.resume_search() || add_unlinked_nodes() ||
+         scan_upper_layer();
+}
+
+void GraphSearch::add_reached_node(const graph::ReachedNode& node) {
+  if (node.radius == 0) {
+    queue_.add_node(node.index, node.distance);
+    return add_near_node({node.distance, 0, node.edge_length, false});
+  }
+  graph::add_to_beam(group_beam_, node.distance);
+  max_reached_radius_ = std::max(max_reached_radius_, node.radius);
+  if (may_hold_hit(node)) {
+    queue_.prefetch_node(node.index);
+    buffers_.prefetched_groups.push_back(node);
+  } else {
+    buffers_.deferred_groups.push_back(node);
+  }
+}
+
+bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
+  const float weight = group.distance <= group_beam_.back() ? 1 : high_gain_;
+  return group.distance - weight * group.radius < limits_.bound;
+}
+
+bool GraphSearch::select_deferred_groups() {
+  std::erase_if(buffers_.deferred_groups, [&](const graph::ReachedNode& group) {
+    if (!may_hold_hit(group)) return false;
+    queue_.prefetch_node(group.index);
+    buffers_.prefetched_groups.push_back(group);
+    return true;
+  });
+  return !buffers_.prefetched_groups.empty();
 }
 
 bool GraphSearch::add_unlinked_nodes() {
@@ -119,18 +144,16 @@ bool GraphSearch::scan_upper_layer() {
   return true;
 }
 
-void GraphSearch::open_node(const graph::FrontierNode& node) {
-  const float distance = queue_.add_node(node.index, node.distance);
-  const bool is_group = node.radius > 0;
-  float gain = 0;
-  if (is_group) {
-    gain = std::min((node.distance - distance) / node.radius, 1.0F);
-    ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
-    ++opened_group_count_;
-  }
-  if (distance <= limits_.bound * (1 + margin_)) {
-    buffers_.near_nodes.push_back({distance, gain, node.edge_length, is_group});
-  }
+void GraphSearch::open_group(const graph::ReachedNode& group) {
+  const float distance = queue_.add_node(group.index, group.distance);
+  const float gain = std::min((group.distance - distance) / group.radius, 1.0F);
+  ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
+  ++opened_group_count_;
+  add_near_node({distance, gain, group.edge_length, true});
+}
+
+void GraphSearch::add_near_node(const OpenedNode& node) {
+  if (node.distance <= limits_.bound * (1 + margin_)) buffers_.near_nodes.push_back(node);
 }
 
 float GraphSearch::get_high_gain() const {
@@ -153,10 +176,12 @@ float GraphSearch::compute_shared_bound_margin() const {
   return std::max(std::min(excess, 2 * (margin_ - excess)), 0.0F);
 }
 
-void GraphSearch::update_limits() {
+void GraphSearch::update_weights() {
+  weighted_hop_count_ = walk_.get_hop_count();
   const float bound = matcher_.get_distance_bound();
   margin_ = calibration_.get_margin(bound);
-  limits_ = {.bound = bound, .margin = margin_, .retained_radius_weight = get_high_gain()};
+  high_gain_ = get_high_gain();
+  limits_ = {.bound = bound, .margin = margin_};
   if (std::isfinite(bound)) {
     std::erase_if(buffers_.near_nodes,
                   [&](const OpenedNode& node) { return node.distance > bound * (1 + margin_); });
@@ -182,6 +207,16 @@ void GraphSearch::update_limits() {
     limits_.margin = reduce_margin(margin_, inner_count, nearer_count);
     if (total_inner_count < kFullMarginNodeCount) limits_.margin += compute_shared_bound_margin();
   }
+}
+
+void GraphSearch::update_limits() {
+  const float bound = matcher_.get_distance_bound();
+  const float max_radius = graph::decode_length(matcher_.get_data().get_bottom_layer().max_radius);
+  limits_.bound = bound;
+  // The largest radius of the index is usually an outlier.
+  limits_.max_radius = group_beam_.back() == INFINITY ? max_radius : max_reached_radius_;
+  limits_.reached_distance = std::max(bound + high_gain_ * limits_.max_radius,
+                                      std::min(bound + max_radius, group_beam_.back()));
   walk_.set_limits(limits_);
 }
 

@@ -16,7 +16,9 @@ namespace kestrel::hot {
 // Borrows its arguments, and the calling thread's GraphWalk and buffers.
 class GraphSearch {
  public:
-  GraphSearch(RowMatcher& matcher, const Calibration& calibration);
+  // The search advances `prefetcher`, whose cache misses then cost no time.
+  GraphSearch(RowMatcher& matcher, const Calibration& calibration,
+              HashChains::ChainPrefetcher prefetcher = {});
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
   // or has spent `max_work` in total.
@@ -37,35 +39,45 @@ class GraphSearch {
     bool is_group;
   };
   struct Buffers {
-    graph::NodeBitmap opened_groups;  // Those that were opened without being expanded.
+    std::vector<graph::ReachedNode> prefetched_groups;
+    std::vector<graph::ReachedNode> deferred_groups;  // Too far to open when they were reached.
     std::vector<OpenedNode> near_nodes;
-    std::vector<graph::FrontierNode> batch;
   };
 
   static Buffers& get_thread_buffers();
-  void run_round(std::span<const graph::FrontierNode> nodes);
-  // Opens the groups that are too far to expand but may hold a hit. Returns false if there are
-  // none.
-  bool open_frontier_groups();
-  // Returns false if no unlinked node is left.
+  // Returns false if every stage is idle.
+  bool run_step();
+  void add_reached_node(const graph::ReachedNode& node);
+  bool may_hold_hit(const graph::ReachedNode& group) const;
+  // These four return false if they have no work.
+  bool resume_search();
+  bool select_deferred_groups();
   bool add_unlinked_nodes();
-  // Returns false if no scan is due.
   bool scan_upper_layer();
-  void open_node(const graph::FrontierNode& node);
+  void open_group(const graph::ReachedNode& group);
+  void add_near_node(const OpenedNode& node);
   float get_high_gain() const;
   float compute_shared_bound_margin() const;
+  // Derives the weights from the opened nodes, in time linear in their number.
+  void update_weights();
   void update_limits();
 
   RowMatcher& matcher_;
   graph::GraphWalk& walk_;
   Buffers& buffers_;
   CandidateQueue queue_;
+  HashChains::ChainPrefetcher prefetcher_;
   Calibration calibration_;  // scanned_layer is reset by the scan.
   float margin_ = 0;         // The calibrated margin for the current bound.
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
+  std::size_t weighted_hop_count_ = 0;  // At the last update_weights.
   std::array<std::uint32_t, kGainBinCount> gain_counts_{};
   std::size_t opened_group_count_ = 0;
+  float high_gain_ = 1;
+  // The distances of the nearest groups, which are opened whatever the gains are.
+  std::array<float, 8> group_beam_;
+  float max_reached_radius_ = 0;
   // The nodes that were unlinked at the start and have not been scored yet.
   std::uint32_t unlinked_begin_;
   std::uint32_t unlinked_end_;

@@ -14,26 +14,27 @@ namespace kestrel::hot {
 
 inline constexpr std::size_t kMaxMemberCount = 8;
 
-// A member's scale takes two bytes: its gain, then its shift below the group's member count.
+// A member's scale takes two bytes. Its tag is the group's member count.
 inline std::size_t count_scale_words(std::size_t member_count) { return (member_count + 1) / 2; }
 
 // Borrows the words of one group.
 class GroupView {
  public:
-  explicit GroupView(const std::uint32_t* words) {
-    const auto* bytes = reinterpret_cast<const std::uint8_t*>(words);
-    member_count_ = bytes[1] >> 4;
-    for (std::size_t member = 0; member < member_count_; ++member) {
-      scales_[member] = {bytes[2 * member], static_cast<std::uint8_t>(bytes[2 * member + 1] & 15)};
-    }
-    owner_words_ = words + count_scale_words(member_count_);
-  }
+  explicit GroupView(const std::uint32_t* words)
+      : scales_(reinterpret_cast<const simd::MemberScale*>(words)),
+        member_count_(scales_[0].tag),
+        owner_words_(words + count_scale_words(member_count_)) {}
 
-  std::span<const simd::MemberScale> get_scales() const { return {scales_.data(), member_count_}; }
+  std::span<const simd::MemberScale> get_scales() const { return {scales_, member_count_}; }
   const simd::MemberHead* get_heads() const {
     return reinterpret_cast<const simd::MemberHead*>(owner_words_ + member_count_);
   }
   const char* get_tail(std::size_t member) const;
+  [[gnu::always_inline]] void prefetch_tail(std::size_t member) const {
+    const char* tail = get_tail(member);
+    __builtin_prefetch(tail);
+    __builtin_prefetch(tail + scales_[member].shift * simd::kTailBytesPerBit - 1);
+  }
   std::atomic_ref<std::uint32_t> get_owner_word(std::size_t member) const {
     return std::atomic_ref(const_cast<std::uint32_t&>(owner_words_[member]));
   }
@@ -42,8 +43,8 @@ class GroupView {
   }
 
  private:
+  const simd::MemberScale* scales_;
   std::size_t member_count_;
-  std::array<simd::MemberScale, kMaxMemberCount> scales_;
   const std::uint32_t* owner_words_;
 };
 

@@ -44,6 +44,28 @@ class HashChains {
   std::size_t size() const { return links_.size(); }
   void prefetch_bucket(std::uint64_t hash) const;
 
+  // Loads one chain into the cache without waiting for it. Borrows the table.
+  class ChainPrefetcher {
+   public:
+    ChainPrefetcher() = default;
+    ChainPrefetcher(const HashChains& table, std::uint64_t hash)
+        : table_(&table), link_(&table.heads_[get_bucket(hash, table.heads_.size())]) {
+      __builtin_prefetch(link_);
+    }
+
+    // Call this repeatedly, some time apart.
+    void prefetch_next_link() {
+      if (link_ == nullptr) return;
+      const std::uint32_t link = link_->load(std::memory_order_relaxed);
+      link_ = link == 0 ? nullptr : &table_->links_[get_item(link)];
+      __builtin_prefetch(link_);
+    }
+
+   private:
+    const HashChains* table_ = nullptr;
+    const std::atomic<std::uint32_t>* link_ = nullptr;
+  };
+
   template <typename Visit>
   void visit_arrays(const Visit& visit) {
     visit(heads_);

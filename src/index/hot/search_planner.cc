@@ -97,8 +97,7 @@ class IndexSearch {
   // Returns false if a scan must follow.
   bool search_graph() {
     const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query_.vector));
-    data_.rows_by_vector.prefetch_bucket(hash_vector(code));
-    GraphSearch search(matcher_, calibration_);
+    GraphSearch search(matcher_, calibration_, {data_.rows_by_vector, hash_vector(code)});
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;

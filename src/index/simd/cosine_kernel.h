@@ -27,7 +27,6 @@ class CosineKernel {
     });
   }
 
- private:
   using Integers = typename Isa::BatchIntegers;
   using Floats = typename Isa::BatchFloats;
   static constexpr std::size_t kBatchSize = sizeof(Floats) / sizeof(float);
@@ -49,6 +48,7 @@ class CosineKernel {
     return bounded > -1.0F ? bounded : -1.0F;
   }
 
+ private:
   template <typename GetRow>
   static void score_rows(const Int16Query& query, std::size_t row_count, float* cosines,
                          GetRow get_row) {

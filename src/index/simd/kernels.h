@@ -6,6 +6,7 @@
 #include "index/simd/member_codes.h"
 #include "index/simd/nearest_columns.h"
 #include "index/simd/quantization.h"
+#include "index/simd/walk_kernels.h"
 
 namespace kestrel::simd {
 
@@ -17,9 +18,10 @@ struct Kernels {
   void (*find_nearest_columns)(const Int8Vector* rows, std::size_t row_count,
                                const Int8Vector* columns, std::size_t column_count,
                                NearestColumns* results);
-  void (*estimate_members)(const Int16Query& query, const Int8Vector& base,
+  MemberEstimates (*estimate_members)(const Int16Query& query, const Int8Vector& base,
                            const MemberScale* scales, std::size_t member_count,
-                           const MemberHead* heads, MemberEstimate* estimates);
+                           const MemberHead* heads);
+  WalkKernels walk;
 };
 
 extern const Kernels kPortableKernels;

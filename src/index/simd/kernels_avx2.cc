@@ -4,15 +4,33 @@
 #include "index/simd/kernels.h"
 #include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
+#include "index/simd/walk_kernel.h"
 
 namespace kestrel::simd {
 namespace {
+
+// The positions of the set bits of each byte, then zeros.
+struct SelectedLanes {
+  constexpr SelectedLanes() {
+    for (unsigned bits = 0; bits < 256; ++bits) {
+      for (unsigned lane = 0, count = 0; lane < 8; ++lane) {
+        if ((bits >> lane & 1) != 0) by_bits[bits][count++] = lane;
+      }
+    }
+  }
+
+  std::uint8_t by_bits[256][8] = {};
+};
+constexpr SelectedLanes kSelectedLanes;
 
 struct Avx2 {
   using Integers [[gnu::vector_size(32)]] = std::int32_t;
   using Floats [[gnu::vector_size(32)]] = float;
   using BatchIntegers = Integers;
   using BatchFloats = Floats;
+  using BatchUnsigned [[gnu::vector_size(32)]] = std::uint32_t;
+  using Words [[gnu::vector_size(32)]] = std::int16_t;
+  using PartialSums = __m256i;
   using Component = std::int16_t;
   static constexpr int kRowOffset = 0;
 
@@ -22,14 +40,28 @@ struct Avx2 {
 
   static Floats compute_square_roots(Floats values) { return _mm256_sqrt_ps(values); }
 
+  static unsigned get_lane_bits(Integers comparison) {
+    return _mm256_movemask_ps(__m256(comparison));
+  }
+  static Integers compress_lanes(Integers values, unsigned lane_bits) {
+    const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(kSelectedLanes.by_bits[lane_bits]));
+    return Integers(_mm256_permutevar8x32_epi32(__m256i(values), lanes));
+  }
+
+  static Words widen_bytes(const std::int8_t* bytes) {
+    return Words(_mm256_cvtepi8_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes))));
+  }
+  static Words widen_bytes(const std::uint8_t* bytes) {
+    return Words(_mm256_cvtepu8_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes))));
+  }
+
   // Returns 4 partial sums of the dot product, then 4 of the squared norm.
-  static __m256i multiply_row(const std::int16_t* query, const std::int8_t* row) {
+  static __m256i multiply_words(const std::int16_t* query, const Words* parts) {
     __m256i products = _mm256_setzero_si256();
     __m256i squares = _mm256_setzero_si256();
-    for (std::size_t axis = 0; axis < kDimension; axis += 16) {
-      const __m256i components =
-          _mm256_cvtepi8_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(row + axis)));
-      const __m256i weights = _mm256_load_si256(reinterpret_cast<const __m256i*>(query + axis));
+    for (std::size_t part = 0; part < 4; ++part) {
+      const auto components = __m256i(parts[part]);
+      const __m256i weights = _mm256_load_si256(reinterpret_cast<const __m256i*>(query) + part);
       products = _mm256_add_epi32(products, _mm256_madd_epi16(components, weights));
       squares = _mm256_add_epi32(squares, _mm256_madd_epi16(components, components));
     }
@@ -37,12 +69,30 @@ struct Avx2 {
                             _mm256_permute2x128_si256(products, squares, 0x21));
   }
 
+  static __m256i multiply_row(const std::int16_t* query, const std::int8_t* row) {
+    const Words parts[] = {widen_bytes(row), widen_bytes(row + 16), widen_bytes(row + 32),
+                           widen_bytes(row + 48)};
+    return multiply_words(query, parts);
+  }
+
   // Returns the dot products of 4 rows, then their squared norms.
+  static __m256i merge_sums(const __m256i* sums) {
+    return _mm256_hadd_epi32(_mm256_hadd_epi32(sums[0], sums[1]),
+                             _mm256_hadd_epi32(sums[2], sums[3]));
+  }
+
   [[gnu::always_inline]] static __m256i multiply_rows(const std::int16_t* query,
                                                       const std::int8_t* const* rows) {
-    return _mm256_hadd_epi32(
-        _mm256_hadd_epi32(multiply_row(query, rows[0]), multiply_row(query, rows[1])),
-        _mm256_hadd_epi32(multiply_row(query, rows[2]), multiply_row(query, rows[3])));
+    const __m256i sums[] = {multiply_row(query, rows[0]), multiply_row(query, rows[1]),
+                            multiply_row(query, rows[2]), multiply_row(query, rows[3])};
+    return merge_sums(sums);
+  }
+
+  static void sum_four(const __m256i* sums, MemberIntegers& dot_products,
+                       MemberIntegers& squared_norms) {
+    const __m256i totals = merge_sums(sums);
+    dot_products = MemberIntegers(_mm256_castsi256_si128(totals));
+    squared_norms = MemberIntegers(_mm256_extracti128_si256(totals, 1));
   }
 
   [[gnu::always_inline]] static void sum_products(const std::int16_t* query,
@@ -59,6 +109,6 @@ struct Avx2 {
 
 const Kernels kAvx2Kernels = {
     CosineKernel<Avx2>::compute_cosines, CosineKernel<Avx2>::gather_cosines,
-    NearestColumnsKernel<Avx2>::find_nearest_columns, estimate_members_with<Avx2>};
+    NearestColumnsKernel<Avx2>::find_nearest_columns, estimate_members_with<Avx2>, WalkKernel<Avx2>::get_functions()};
 
 }  // namespace kestrel::simd

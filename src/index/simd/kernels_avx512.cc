@@ -4,6 +4,7 @@
 #include "index/simd/kernels.h"
 #include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
+#include "index/simd/walk_kernel.h"
 
 namespace kestrel::simd {
 namespace {
@@ -13,6 +14,9 @@ struct Avx512 {
   using Floats [[gnu::vector_size(64)]] = float;
   using BatchIntegers [[gnu::vector_size(32)]] = std::int32_t;
   using BatchFloats [[gnu::vector_size(32)]] = float;
+  using BatchUnsigned [[gnu::vector_size(32)]] = std::uint32_t;
+  using Words [[gnu::vector_size(64)]] = std::int16_t;
+  using PartialSums = __m512i;
   using Component = std::uint8_t;
   // VPDPBUSD multiplies unsigned bytes by signed bytes.
   static constexpr int kRowOffset = 128;
@@ -26,11 +30,24 @@ struct Avx512 {
 
   static BatchFloats compute_square_roots(BatchFloats values) { return _mm256_sqrt_ps(values); }
 
+  static unsigned get_lane_bits(BatchIntegers comparison) {
+    return _mm256_movepi32_mask(__m256i(comparison));
+  }
+  static BatchIntegers compress_lanes(BatchIntegers values, unsigned lane_bits) {
+    return BatchIntegers(_mm256_maskz_compress_epi32(lane_bits, __m256i(values)));
+  }
+
+  static Words widen_bytes(const std::int8_t* bytes) {
+    return Words(_mm512_cvtepi8_epi16(_mm256_loadu_epi8(bytes)));
+  }
+  static Words widen_bytes(const std::uint8_t* bytes) {
+    return Words(_mm512_cvtepu8_epi16(_mm256_loadu_epi8(bytes)));
+  }
+
   // Returns 8 partial sums of the dot product, then 8 of the squared norm.
-  static __m512i multiply_row(const std::int16_t* query, const std::int8_t* row) {
-    const auto* halves = reinterpret_cast<const __m256i*>(row);
-    const __m512i low = _mm512_cvtepi8_epi16(_mm256_loadu_si256(halves));
-    const __m512i high = _mm512_cvtepi8_epi16(_mm256_loadu_si256(halves + 1));
+  static __m512i multiply_words(const std::int16_t* query, const Words* parts) {
+    const auto low = __m512i(parts[0]);
+    const auto high = __m512i(parts[1]);
     const __m512i products = _mm512_dpwssd_epi32(_mm512_madd_epi16(low, _mm512_load_si512(query)),
                                                  high, _mm512_load_si512(query + 32));
     const __m512i squares = _mm512_dpwssd_epi32(_mm512_madd_epi16(low, low), high, high);
@@ -38,18 +55,35 @@ struct Avx512 {
                             _mm512_shuffle_i64x2(products, squares, 0x4E));
   }
 
+  static __m512i multiply_row(const std::int16_t* query, const std::int8_t* row) {
+    const Words parts[] = {widen_bytes(row), widen_bytes(row + 32)};
+    return multiply_words(query, parts);
+  }
+
   static __m512i interleave_sums(__m512i left, __m512i right) {
     return _mm512_add_epi32(_mm512_unpacklo_epi32(left, right), _mm512_unpackhi_epi32(left, right));
   }
 
   // Each 128-bit lane of the result has one partial sum for each of 4 rows.
+  [[gnu::always_inline]] static __m512i merge_sums(const __m512i* sums) {
+    const __m512i left = interleave_sums(sums[0], sums[1]);
+    const __m512i right = interleave_sums(sums[2], sums[3]);
+    return _mm512_add_epi32(_mm512_unpacklo_epi64(left, right), _mm512_unpackhi_epi64(left, right));
+  }
+
   [[gnu::always_inline]] static __m512i multiply_rows(const std::int16_t* query,
                                                       const std::int8_t* const* rows) {
-    const __m512i left =
-        interleave_sums(multiply_row(query, rows[0]), multiply_row(query, rows[1]));
-    const __m512i right =
-        interleave_sums(multiply_row(query, rows[2]), multiply_row(query, rows[3]));
-    return _mm512_add_epi32(_mm512_unpacklo_epi64(left, right), _mm512_unpackhi_epi64(left, right));
+    const __m512i sums[] = {multiply_row(query, rows[0]), multiply_row(query, rows[1]),
+                            multiply_row(query, rows[2]), multiply_row(query, rows[3])};
+    return merge_sums(sums);
+  }
+
+  static void sum_four(const __m512i* sums, MemberIntegers& dot_products,
+                       MemberIntegers& squared_norms) {
+    const __m512i merged = merge_sums(sums);
+    const __m512i totals = _mm512_add_epi32(merged, _mm512_shuffle_i64x2(merged, merged, 0xB1));
+    dot_products = MemberIntegers(_mm512_castsi512_si128(totals));
+    squared_norms = MemberIntegers(_mm512_extracti32x4_epi32(totals, 2));
   }
 
   [[gnu::always_inline]] static void sum_products(const std::int16_t* query,
@@ -70,6 +104,6 @@ struct Avx512 {
 
 const Kernels kAvx512Kernels = {
     CosineKernel<Avx512>::compute_cosines, CosineKernel<Avx512>::gather_cosines,
-    NearestColumnsKernel<Avx512>::find_nearest_columns, estimate_members_with<Avx512>};
+    NearestColumnsKernel<Avx512>::find_nearest_columns, estimate_members_with<Avx512>, WalkKernel<Avx512>::get_functions()};
 
 }  // namespace kestrel::simd

@@ -4,6 +4,7 @@
 #include "index/simd/kernels.h"
 #include "index/simd/member_kernel.h"
 #include "index/simd/nearest_columns_kernel.h"
+#include "index/simd/walk_kernel.h"
 
 namespace kestrel::simd {
 namespace {
@@ -13,6 +14,12 @@ struct Portable {
   using Floats [[gnu::vector_size(16)]] = float;
   using BatchIntegers = Integers;
   using BatchFloats = Floats;
+  using BatchUnsigned [[gnu::vector_size(16)]] = std::uint32_t;
+  using Words [[gnu::vector_size(16)]] = std::int16_t;
+  struct PartialSums {
+    std::int32_t dot_product = 0;
+    std::int32_t squared_norm = 0;
+  };
   using Component = std::int32_t;
   static constexpr int kRowOffset = 0;
 
@@ -23,6 +30,44 @@ struct Portable {
   static Floats compute_square_roots(Floats values) {
     return Floats{std::sqrt(values[0]), std::sqrt(values[1]), std::sqrt(values[2]),
                   std::sqrt(values[3])};
+  }
+
+  static unsigned get_lane_bits(Integers comparison) {
+    const Integers bits = comparison & Integers{1, 2, 4, 8};
+    return bits[0] | bits[1] | bits[2] | bits[3];
+  }
+  static Integers compress_lanes(Integers values, unsigned lane_bits) {
+    Integers compressed{};
+    for (unsigned lane = 0, count = 0; lane < 4; count += lane_bits >> lane++ & 1) {
+      compressed[count] = values[lane];
+    }
+    return compressed;
+  }
+
+  template <typename Byte>
+  static Words widen_bytes(const Byte* bytes) {
+    Words words;
+    for (std::size_t lane = 0; lane < 8; ++lane) words[lane] = bytes[lane];
+    return words;
+  }
+
+  static PartialSums multiply_words(const std::int16_t* query, const Words* parts) {
+    std::int16_t components[kDimension];
+    std::memcpy(components, parts, sizeof(components));
+    PartialSums sums;
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      sums.dot_product += query[axis] * components[axis];
+      sums.squared_norm += components[axis] * components[axis];
+    }
+    return sums;
+  }
+
+  static void sum_four(const PartialSums* sums, Integers& dot_products, Integers& squared_norms) {
+    dot_products = squared_norms = Integers{};
+    for (std::size_t lane = 0; lane < 4; ++lane) {
+      dot_products[lane] = sums[lane].dot_product;
+      squared_norms[lane] = sums[lane].squared_norm;
+    }
   }
 
   static void sum_products(const std::int16_t* query, const std::int8_t* const* rows,
@@ -45,6 +90,6 @@ struct Portable {
 
 const Kernels kPortableKernels = {
     CosineKernel<Portable>::compute_cosines, CosineKernel<Portable>::gather_cosines,
-    NearestColumnsKernel<Portable>::find_nearest_columns, estimate_members_with<Portable>};
+    NearestColumnsKernel<Portable>::find_nearest_columns, estimate_members_with<Portable>, WalkKernel<Portable>::get_functions()};
 
 }  // namespace kestrel::simd

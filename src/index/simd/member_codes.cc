@@ -85,10 +85,9 @@ FineVector decode_member(const Int8Vector& base, MemberScale scale, const Member
   return vector;
 }
 
-void estimate_members(const Int16Query& query, const Int8Vector& base,
-                      std::span<const MemberScale> scales, const MemberHead* heads,
-                      MemberEstimate* estimates) {
-  get_kernels().estimate_members(query, base, scales.data(), scales.size(), heads, estimates);
+MemberEstimates estimate_members(const Int16Query& query, const Int8Vector& base,
+                                 std::span<const MemberScale> scales, const MemberHead* heads) {
+  return get_kernels().estimate_members(query, base, scales.data(), scales.size(), heads);
 }
 
 }  // namespace kestrel::simd

@@ -15,7 +15,8 @@ inline constexpr std::size_t kTailBytesPerBit = kDimension / 8;
 // Component i is (base[i] * gain >> 3) + ((head[i] - 8) << shift) + tail[i].
 struct MemberScale {
   std::uint8_t gain;
-  std::uint8_t shift;
+  std::uint8_t shift : 4;
+  std::uint8_t tag : 4;  // For the caller's use.
 };
 
 // Byte j holds axis j in its low half, and axis j + 32.
@@ -28,17 +29,22 @@ struct MemberCode {
   std::array<std::uint64_t, kMaxMemberShift> tail;
 };
 
-struct MemberEstimate {
-  float cosine;
-  float axis_error;  // The standard deviation of a component of the estimated unit vector.
+inline constexpr std::size_t kMembersPerEstimate = 4;
+using MemberIntegers [[gnu::vector_size(16)]] = std::int32_t;
+using MemberFloats [[gnu::vector_size(16)]] = float;
+
+// One lane per member. The lanes beyond the members repeat the first.
+struct MemberEstimates {
+  MemberFloats cosines;
+  MemberFloats axis_errors;  // The standard deviation of a component of the estimated unit vector.
 };
 
 MemberCode encode_member(const Int8Vector& base, const FineVector& vector);
 // `tail` needs no alignment.
 FineVector decode_member(const Int8Vector& base, MemberScale scale, const MemberHead& head,
                          const void* tail);
-void estimate_members(const Int16Query& query, const Int8Vector& base,
-                      std::span<const MemberScale> scales, const MemberHead* heads,
-                      MemberEstimate* estimates);
+// Estimates the first kMembersPerEstimate members at most. `scales` must not be empty.
+MemberEstimates estimate_members(const Int16Query& query, const Int8Vector& base,
+                                 std::span<const MemberScale> scales, const MemberHead* heads);
 
 }  // namespace kestrel::simd

@@ -30,14 +30,41 @@ TEST(MemberCodesTest, DecodesExactlyAndEstimatesWithinTheStatedError) {
       ASSERT_EQ(decode_member(base, code.scale, code.head, code.tail.data()), member);
 
       const Int16Query query = quantize_query(add_noise({}, 1, generator));
-      std::vector<MemberEstimate> estimates;
+      std::vector<MemberEstimates> estimates;
       for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
         set_instruction_set(instruction_set);
-        estimate_members(query, base, {&code.scale, 1}, &code.head, &estimates.emplace_back());
-        ASSERT_EQ(estimates.back().cosine, estimates.front().cosine);
+        estimates.push_back(estimate_members(query, base, {&code.scale, 1}, &code.head));
+        ASSERT_EQ(estimates.back().cosines[0], estimates.front().cosines[0]);
       }
-      ASSERT_NEAR(estimates[0].cosine, compute_fine_cosine(query, member),
-                  5 * estimates[0].axis_error);
+      ASSERT_NEAR(estimates[0].cosines[0], compute_fine_cosine(query, member),
+                  5 * estimates[0].axis_errors[0]);
+    }
+  }
+}
+
+TEST(MemberCodesTest, EstimatesEachMemberOfABatchAsIfItWereAlone) {
+  std::mt19937 generator;
+  const Vector center = add_noise({}, 1, generator);
+  const Int8Vector base = quantize_vector(center);
+  const Int16Query query = quantize_query(add_noise(center, 0.5, generator));
+  std::vector<MemberScale> scales;
+  std::vector<MemberHead> heads;
+  for (const double noise_norm : {0.01, 0.3, 0.05, 1.0}) {
+    const MemberCode code = encode_member(
+        base, quantize_finely(encode_half_vector(add_noise(center, noise_norm, generator))));
+    scales.push_back(code.scale);
+    heads.push_back(code.head);
+  }
+  for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
+    set_instruction_set(instruction_set);
+    for (std::size_t count = 1; count <= kMembersPerEstimate; ++count) {
+      const MemberEstimates batch = estimate_members(query, base, {scales.data(), count}, heads.data());
+      for (std::size_t lane = 0; lane < kMembersPerEstimate; ++lane) {
+        const std::size_t member = lane < count ? lane : 0;
+        const MemberEstimates single = estimate_members(query, base, {&scales[member], 1}, &heads[member]);
+        EXPECT_EQ(batch.cosines[lane], single.cosines[0]);
+        EXPECT_EQ(batch.axis_errors[lane], single.axis_errors[0]);
+      }
     }
   }
 }

@@ -1,49 +1,61 @@
-// estimate_members, written once for the compiler to vectorize with every instruction set. `Isa`
-// has internal linkage, which keeps the instantiations apart.
+// estimate_members, written once for every instruction set. `Isa` has internal linkage and provides
+// the vector type Words of 16-bit lanes, widen_bytes for both signs, multiply_words(query, parts),
+// which returns partial sums of the dot product and the squared norm, and sum_four, which finishes
+// four of those.
 #pragma once
+
+#include <cstring>
 
 #include "index/simd/member_codes.h"
 
 namespace kestrel::simd {
 
 template <typename Isa>
-void estimate_members_with(const Int16Query& query, const Int8Vector& base,
-                           const MemberScale* scales, std::size_t member_count,
-                           const MemberHead* heads, MemberEstimate* estimates) {
-  constexpr std::size_t kHalfDimension = kDimension / 2;
-  const auto* weights = reinterpret_cast<const std::int16_t*>(&query.components);
-  const auto* base_components = reinterpret_cast<const std::int8_t*>(&base);
-  for (std::size_t member = 0; member < member_count; ++member) {
-    const auto* head = reinterpret_cast<const std::uint8_t*>(heads + member);
+MemberEstimates estimate_members_with(const Int16Query& query, const Int8Vector& base,
+                                      const MemberScale* scales, std::size_t member_count,
+                                      const MemberHead* heads) {
+  using Words = typename Isa::Words;
+  constexpr std::size_t kLaneCount = sizeof(Words) / sizeof(std::int16_t);
+  constexpr std::size_t kPartCount = kDimension / kLaneCount;
+  Words base_parts[kPartCount];
+#pragma GCC unroll 8
+  for (std::size_t part = 0; part < kPartCount; ++part) {
+    base_parts[part] =
+        Isa::widen_bytes(reinterpret_cast<const std::int8_t*>(&base) + part * kLaneCount);
+  }
+  typename Isa::PartialSums sums[kMembersPerEstimate];
+  MemberIntegers steps;
+#pragma GCC unroll 4
+  for (std::size_t lane = 0; lane < kMembersPerEstimate; ++lane) {
+    const std::size_t member = lane < member_count ? lane : 0;
     const std::int16_t gain = scales[member].gain;
     const auto step = static_cast<std::int16_t>(1 << scales[member].shift);
     // Selects the middle of the tail's range, and rounds the division by 4 below.
     const auto offset = static_cast<std::int16_t>(step / 2 - 8 * step - 6);
-    const auto decode_component = [&](std::size_t axis, std::int16_t level) {
-      const auto prediction = static_cast<std::int16_t>(base_components[axis] * gain);
-      return static_cast<std::int16_t>(
-          static_cast<std::int16_t>((prediction >> 3) + level * step + offset) >> 2);
+    const auto decode_part = [&](std::size_t part, Words levels) {
+      return ((base_parts[part] * gain >> 3) + levels * step + offset) >> 2;
     };
-    // g++ 12 vectorizes the loop only if each sum has a single term.
-    std::int32_t low_product = 0;
-    std::int32_t high_product = 0;
-    std::int32_t low_squares = 1;
-    std::int32_t high_squares = 0;
-    for (std::size_t axis = 0; axis < kHalfDimension; ++axis) {
-      const std::int16_t low = decode_component(axis, head[axis] & 15);
-      const std::int16_t high = decode_component(axis + kHalfDimension, head[axis] >> 4);
-      low_product += weights[axis] * low;
-      high_product += weights[axis + kHalfDimension] * high;
-      low_squares += low * low;
-      high_squares += high * high;
+    Words parts[kPartCount];
+#pragma GCC unroll 4
+    for (std::size_t low = 0, high = kPartCount / 2; high < kPartCount; ++low, ++high) {
+      const Words bytes = Isa::widen_bytes(reinterpret_cast<const std::uint8_t*>(heads + member) +
+                                           low * kLaneCount);
+      parts[low] = decode_part(low, bytes & 15);
+      parts[high] = decode_part(high, bytes >> 4);
     }
-    const std::int32_t dot_product = low_product + high_product;  // At most 64 * 640 * 32,767.
-    const std::int32_t squared_norm = low_squares + high_squares;
-    const float inverse_norm = 1 / __builtin_sqrtf(static_cast<float>(squared_norm));
-    // A uniform rounding error has a standard deviation of 0.29 steps.
-    estimates[member] = {static_cast<float>(dot_product) * query.inverse_norm * inverse_norm,
-                         0.29F * (step / 4.0F + 1) * inverse_norm};
+    // A dot product is at most 64 * 640 * 32,767.
+    sums[lane] =
+        Isa::multiply_words(reinterpret_cast<const std::int16_t*>(&query.components), parts);
+    steps[lane] = step;
   }
+  MemberIntegers dot_products;
+  MemberIntegers squared_norms;
+  Isa::sum_four(sums, dot_products, squared_norms);
+  const MemberFloats inverse_norms =
+      1 / __builtin_ia32_sqrtps(__builtin_convertvector(squared_norms + 1, MemberFloats));
+  // A uniform rounding error has a standard deviation of 0.29 steps.
+  return {__builtin_convertvector(dot_products, MemberFloats) * query.inverse_norm * inverse_norms,
+          0.29F * (__builtin_convertvector(steps, MemberFloats) / 4 + 1) * inverse_norms};
 }
 
 }  // namespace kestrel::simd
