@@ -50,7 +50,10 @@ std::size_t search_with_fixed_beam(hot::RowMatcher& matcher, std::size_t beam_wi
 std::size_t search_with_full_radius(hot::RowMatcher& matcher, float margin) {
   constexpr std::size_t kBeamWidth = 12;
   return walk_graph(matcher, kBeamWidth, [&] {
-    return graph::WalkLimits{.bound = matcher.get_distance_bound(), .margin = margin, .radius_weight = 1,
+    return graph::WalkLimits{
+        .bound = matcher.get_distance_bound(),
+        .margin = margin,
+        .radius_weight = 1,
         .max_radius = graph::decode_length(matcher.get_data().get_bottom_layer().max_radius)};
   });
 }

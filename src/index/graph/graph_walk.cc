@@ -95,7 +95,8 @@ void GraphWalk::clear_visited_nodes() {
       std::fill_n(words, state.node_count / 32 + 1, 0);
     } else {
 #pragma GCC unroll 8
-      for (const std::uint32_t index : std::span(state.visited.indexes).first(state.visited_count)) {
+      for (const std::uint32_t index :
+           std::span(state.visited.indexes).first(state.visited_count)) {
         words[index / 32] = 0;
       }
     }
@@ -162,7 +163,7 @@ bool GraphWalk::expand_upper_layer(LayerState& state, std::size_t max_hop_count)
   score_all_slots(lower, lower.visited_count);
   for (const ReachedNode& node : std::span(state.expanded).subspan(previous_count)) {
     const std::uint32_t index = state.layer->nodes[node.index].payload;
-    if (!lower.add_visited_node(index, simd::kTakenCosine)) continue;
+    if (index >= lower.node_count || !lower.add_visited_node(index, simd::kTakenCosine)) continue;
     const std::uint32_t slot = lower.queue.get_slot_count();
     lower.queued.reserve_slots(slot + 1);
     lower.queued.indexes[slot] = index | kEntryFlag;
@@ -201,9 +202,9 @@ bool GraphWalk::run_layer_step(LayerState& state) {
   const std::size_t selected_count = state.selected.size();
   const std::uint32_t visited_count = state.visited_count;
   reached_.clear();
-  select_nodes(state, is_descending_
-                          ? kUpperBeamWidth
-                          : std::clamp(hop_count / kHopsPerBatchSize, kMinBatchSize, kMaxBatchSize));
+  select_nodes(state, is_descending_ ? kUpperBeamWidth
+                                     : std::clamp(hop_count / kHopsPerBatchSize, kMinBatchSize,
+                                                  kMaxBatchSize));
   if (state.selected.empty() && state.scored_count == visited_count) return false;
   reach_nodes(state, is_pipelined ? selected_count : state.selected.size());
   if (is_pipelined) {
@@ -230,9 +231,9 @@ void GraphWalk::select_nodes(LayerState& state, std::size_t count) {
     const std::uint32_t slot = state.queue.pop_slot(max_bucket);
     if (slot == BucketQueue::kNoSlot) {
       if (state.max_unqueued_cosine < min_cosine) break;
-      state.min_queued_cosine =
-          std::clamp(1 - kQueuedDistanceFactor * kQueuedDistanceFactor * (1 - state.max_unqueued_cosine),
-                     lowest_queued_cosine, state.max_unqueued_cosine);
+      state.min_queued_cosine = std::clamp(
+          1 - kQueuedDistanceFactor * kQueuedDistanceFactor * (1 - state.max_unqueued_cosine),
+          lowest_queued_cosine, state.max_unqueued_cosine);
       state.max_unqueued_cosine = simd::kTakenCosine;
       queue_slots(state, 0);
       max_bucket = BucketQueue::get_bucket(std::max(min_cosine, state.max_unqueued_cosine));
@@ -289,7 +290,8 @@ void GraphWalk::visit_neighbors(LayerState& state, std::size_t begin) {
   std::array<std::uint32_t, simd::kMaxOwnerCount> owners;
   for (; begin < state.expanded.size(); begin += owners.size()) {
     const std::size_t count = std::min(owners.size(), state.expanded.size() - begin);
-    for (std::size_t rank = 0; rank < count; ++rank) owners[rank] = state.expanded[begin + rank].index;
+    for (std::size_t rank = 0; rank < count; ++rank)
+      owners[rank] = state.expanded[begin + rank].index;
     state.visited.reserve_slots(state.visited_count + count * kMaxDegree);
     state.visited_count +=
         kernels_->visit_edges(state.layer->edges.data(), owners.data(), count, state.node_count,

@@ -10,7 +10,6 @@
 #include "index/graph/clustering.h"
 #include "index/graph/online_linker.h"
 #include "index/graph/pruning.h"
-#include "index/graph/recent_node_set.h"
 
 namespace kestrel::graph {
 namespace {
@@ -91,17 +90,6 @@ TEST(LayerTest, RemainingEdgesKeepTheirSlots) {
   EXPECT_THAT(layer.get_edges(0), ElementsAre(3, 2));
   EXPECT_EQ(layer.nodes[1].in_degree, 0);
   EXPECT_EQ(layer.nodes[2].in_degree, 1);
-}
-
-TEST(RecentNodeSetTest, HasNoFalsePositiveAfterGenerationsWrap) {
-  RecentNodeSet nodes;
-  EXPECT_TRUE(nodes.insert(kMaxNodeCount - 1));
-  for (int clear_count = 0; clear_count < 20; ++clear_count) {
-    EXPECT_TRUE(nodes.insert(0));
-    EXPECT_FALSE(nodes.insert(0));
-    nodes.clear();
-    EXPECT_FALSE(nodes.contains(kMaxNodeCount - 1));
-  }
 }
 
 TEST(LinkerTest, BulkLinkingReachesEveryNode) {

@@ -55,9 +55,9 @@ float CandidateQueue::add_members(std::uint32_t node_index) {
       matcher_.get_score_bound() - 3 * get_max_code_error(matcher_.get_score_bound());
   float best_cosine = -1;
   for (std::uint32_t first = 0; first < scales.size(); first += simd::kMembersPerEstimate) {
-    const auto [cosines, axis_errors] =
-        simd::estimate_members(matcher_.get_components(), data_.get_bottom_layer().vectors[node_index],
-                               scales.subspan(first), group.get_heads() + first);
+    const auto [cosines, axis_errors] = simd::estimate_members(
+        matcher_.get_components(), data_.get_bottom_layer().vectors[node_index],
+        scales.subspan(first), group.get_heads() + first);
     // The error is nearly orthogonal to the vector, so it shrinks the cosine by this on average.
     const simd::MemberFloats biases = kDimension / 2.0F * axis_errors * axis_errors;
     best_cosine = std::max(best_cosine, find_max_lane(cosines + biases));

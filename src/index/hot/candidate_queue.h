@@ -20,8 +20,8 @@ class CandidateQueue {
   // vector. Returns the estimated distance of its nearest vector.
   float add_node(std::uint32_t node_index, float distance);
   // Advances the pipeline, whose last stage offers rows to the matcher, and starts the best vectors
-  // that may score `min_score`. Returns false if there was nothing to do. The caller should do other
-  // work between two steps.
+  // that may score `min_score`. Returns false if there was nothing to do. The caller should do
+  // other work between two steps.
   bool run_step(float min_score);
 
   std::size_t get_member_count() const { return member_count_; }

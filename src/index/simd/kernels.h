@@ -19,8 +19,8 @@ struct Kernels {
                                const Int8Vector* columns, std::size_t column_count,
                                NearestColumns* results);
   MemberEstimates (*estimate_members)(const Int16Query& query, const Int8Vector& base,
-                           const MemberScale* scales, std::size_t member_count,
-                           const MemberHead* heads);
+                                      const MemberScale* scales, std::size_t member_count,
+                                      const MemberHead* heads);
   WalkKernels walk;
 };
 

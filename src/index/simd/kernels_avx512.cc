@@ -102,8 +102,9 @@ struct Avx512 {
 
 }  // namespace
 
-const Kernels kAvx512Kernels = {
-    CosineKernel<Avx512>::compute_cosines, CosineKernel<Avx512>::gather_cosines,
-    NearestColumnsKernel<Avx512>::find_nearest_columns, estimate_members_with<Avx512>, WalkKernel<Avx512>::get_functions()};
+const Kernels kAvx512Kernels = {CosineKernel<Avx512>::compute_cosines,
+                                CosineKernel<Avx512>::gather_cosines,
+                                NearestColumnsKernel<Avx512>::find_nearest_columns,
+                                estimate_members_with<Avx512>, WalkKernel<Avx512>::get_functions()};
 
 }  // namespace kestrel::simd

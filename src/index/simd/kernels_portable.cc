@@ -90,6 +90,7 @@ struct Portable {
 
 const Kernels kPortableKernels = {
     CosineKernel<Portable>::compute_cosines, CosineKernel<Portable>::gather_cosines,
-    NearestColumnsKernel<Portable>::find_nearest_columns, estimate_members_with<Portable>, WalkKernel<Portable>::get_functions()};
+    NearestColumnsKernel<Portable>::find_nearest_columns, estimate_members_with<Portable>,
+    WalkKernel<Portable>::get_functions()};
 
 }  // namespace kestrel::simd

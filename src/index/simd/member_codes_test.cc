@@ -58,10 +58,12 @@ TEST(MemberCodesTest, EstimatesEachMemberOfABatchAsIfItWereAlone) {
   for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
     set_instruction_set(instruction_set);
     for (std::size_t count = 1; count <= kMembersPerEstimate; ++count) {
-      const MemberEstimates batch = estimate_members(query, base, {scales.data(), count}, heads.data());
+      const MemberEstimates batch =
+          estimate_members(query, base, {scales.data(), count}, heads.data());
       for (std::size_t lane = 0; lane < kMembersPerEstimate; ++lane) {
         const std::size_t member = lane < count ? lane : 0;
-        const MemberEstimates single = estimate_members(query, base, {&scales[member], 1}, &heads[member]);
+        const MemberEstimates single =
+            estimate_members(query, base, {&scales[member], 1}, &heads[member]);
         EXPECT_EQ(batch.cosines[lane], single.cosines[0]);
         EXPECT_EQ(batch.axis_errors[lane], single.axis_errors[0]);
       }

@@ -27,7 +27,8 @@ void write_slot(std::vector<std::uint8_t>& lists, std::size_t owner, std::size_t
 
 TEST_P(WalkKernelsTest, VisitsEachValidTargetOnceInSlotOrder) {
   constexpr std::uint32_t kNodeCount = 3U << (kEdgeBits - 2);
-  for (const std::size_t owner_count : {std::size_t{0}, std::size_t{1}, std::size_t{5}, kMaxOwnerCount}) {
+  for (const std::size_t owner_count :
+       {std::size_t{0}, std::size_t{1}, std::size_t{5}, kMaxOwnerCount}) {
     std::vector<std::uint8_t> lists(owner_count * kEdgeListBytes);
     std::vector<std::uint32_t> words(kNodeCount / 32);
     std::vector<std::uint32_t> owners;
@@ -59,7 +60,8 @@ TEST_P(WalkKernelsTest, VisitsEachValidTargetOnceInSlotOrder) {
 TEST_P(WalkKernelsTest, ScoresAndTakesRowsOfAnyCount) {
   std::vector<Int8Vector> rows(50);
   for (Int8Vector& row : rows) {
-    for (std::int8_t& component : row) component = static_cast<std::int8_t>(generator_() % 255 - 127);
+    for (std::int8_t& component : row)
+      component = static_cast<std::int8_t>(generator_() % 255 - 127);
   }
   const Int16Query query = widen_to_query(rows[0]);
   for (std::size_t count = 0; count < 20; ++count) {
