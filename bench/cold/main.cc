@@ -103,7 +103,8 @@ Result<index::SearchStatistics> search_tier(const OpenTier& tier, const SearchQu
   RETURN_IF_ERROR(search_partitions(0, route.initial_count));
   const std::size_t widened_count =
       hits.is_full() ? route.get_widened_count(hits.get_score_bound()) : route.partitions.size();
-  RETURN_IF_ERROR(search_partitions(route.initial_count, widened_count));
+  RETURN_IF_ERROR(
+      search_partitions(route.initial_count, std::max(route.initial_count, widened_count)));
   return statistics;
 }
 

@@ -67,8 +67,8 @@ MUTATIONS = {
     ),
     "false_coverage": Mutation(
         "src/roles/gateway/query/tier_read.cc",
-        "if (incomplete == targets_.end())",
-        "if (incomplete == targets_.end() || tier_ == kCold)",
+        "if (incomplete == needed.end())",
+        "if (incomplete == needed.end() || tier_ == kCold)",
         Violation.OVERSTATED_COVERAGE,
     ),
 }

@@ -126,6 +126,8 @@ class FakeSearchCluster : private Transport {
   ReadCoordinator coordinator{*this, 1};
   std::map<std::string, FakeNode> nodes;
   std::vector<std::uint64_t> cancelled_ids;
+  // If set, it adds the images of a response, and may prune.
+  std::function<void(const pb::ReadRequest&, pb::ReadResponse&)> add_images;
   LogPosition position = 0;
   bool is_log_reachable = true;
   TimeMs node_time_ms = 0;
@@ -153,6 +155,14 @@ class FakeSearchCluster : private Transport {
            std::chrono::duration_cast<Clock::duration>(extra);
   }
 
+  static bool is_full_above(float score, const pb::ReadRequest& request,
+                            const pb::ReadResponse& response) {
+    const auto is_above = [&](float other) { return other > score; };
+    return std::ranges::count_if(request.search().seed_scores(), is_above) +
+               std::ranges::count_if(response.images(), is_above, &pb::Image::score) >=
+           request.search().limit();
+  }
+
   Result<pb::ReadResponse> execute_read(const FakeNode& node, const pb::ReadRequest& request) {
     if (node.is_down) return absl::UnavailableError("connection refused");
     pb::ReadResponse response;
@@ -165,6 +175,11 @@ class FakeSearchCluster : private Transport {
       if (response.applied_position() < request.read_position())
         outcome = pb::TARGET_OUTCOME_LAGGING;
       response.add_outcomes(outcome);
+      if (add_images) continue;
+      if (target.has_max_score() && is_full_above(target.max_score(), request, response)) {
+        response.set_pruned_target_count(response.pruned_target_count() + 1);
+        continue;
+      }
       if (request.has_count()) response.add_image_counts(node.hits_per_segment);
       for (int index = 0; index < node.hits_per_segment && !request.has_count(); ++index) {
         pb::Image& image = *response.add_images();
@@ -175,6 +190,7 @@ class FakeSearchCluster : private Transport {
         image.set_score(node.best_score - 0.001F * index);
       }
     }
+    if (add_images) add_images(request, response);
     return response;
   }
 

@@ -49,9 +49,16 @@ struct Settings {
 
   // Gateways.
   double search_effort = 1;
+  // Each saves a search up to one round trip, by not waiting for the hits that would bound its
+  // work: those of the hot tier, and those of the nearest partition. Off because they cost CPU,
+  // messages and page reads. Turn them on if round trips dominate latency. See
+  // journal/seeded-search.md.
+  bool search_parallel_tiers = false;
+  bool search_parallel_partitions = false;
   double recall_cpu_percent = 0.5;
   std::uint64_t gateway_threads = 0;
   double gateway_max_batch_interval_ms = 2;
+  double gateway_id_filter_memory_percent = 40;
   std::uint64_t gateway_max_connections = 4096;
   double gateway_idle_timeout_s = 650;
   std::string gateway_certificate_file;
@@ -92,9 +99,12 @@ struct Settings {
     visit("search.queue_limit", search_queue_limit);
 
     visit("search.effort", search_effort);
+    visit("search.parallel_tiers", search_parallel_tiers);
+    visit("search.parallel_partitions", search_parallel_partitions);
     visit("recall.cpu_percent", recall_cpu_percent);
     visit("gateway.threads", gateway_threads);
     visit("gateway.max_batch_interval_ms", gateway_max_batch_interval_ms);
+    visit("gateway.id_filter_memory_percent", gateway_id_filter_memory_percent);
     visit("gateway.max_connections", gateway_max_connections);
     visit("gateway.idle_timeout_s", gateway_idle_timeout_s);
     visit("gateway.certificate_file", gateway_certificate_file);

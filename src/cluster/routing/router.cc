@@ -87,7 +87,7 @@ struct Router::Node {
 
 std::size_t Route::get_widened_count(float lowest_score) const {
   const float hit_distance = std::sqrt(std::max(0.0F, 2 - 2 * lowest_score));
-  return std::max(initial_count, count_needed_partitions(partitions, hit_distance));
+  return count_needed_partitions(partitions, hit_distance);
 }
 
 Router::Router() = default;

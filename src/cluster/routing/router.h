@@ -25,10 +25,10 @@ struct Route {
   // Every partition of the tier by ascending min_hit_distance. The first is the query's own
   // partition.
   std::vector<RankedPartition> partitions;
-  // The first round searches this many.
+  // A search probably needs this many.
   std::size_t initial_count = 0;
 
-  // Returns how many partitions (>= initial_count) a search needs, given the lowest score of its
+  // Returns how many partitions (at least 1) a search needs, given the lowest score of its
   // full result. A search whose result is not full needs all of them, unless it has a minimum
   // score.
   std::size_t get_widened_count(float lowest_score) const;

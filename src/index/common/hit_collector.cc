@@ -11,6 +11,7 @@ float HitCollector::get_score_bound(MerchantId merchant_id) const {
 
 std::vector<Hit> HitCollector::list_candidates() const {
   std::vector<Hit> candidates = hits_;
+  std::erase_if(candidates, [](const Hit& hit) { return hit.uploaded_at_ms == kSeedTimeMs; });
   if (max_per_merchant_ == 0 || !group_by_product_) return candidates;
   for (const auto& [merchant_id, rows] : candidates_) {
     std::ranges::copy_if(rows, std::back_inserter(candidates), [this](const Hit& row) {

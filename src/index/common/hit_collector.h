@@ -39,6 +39,12 @@ class HitCollector {
     }
   }
 
+  // Adds a hit that was found elsewhere, which rows must beat. `key` is its product ID, or without
+  // grouping its position. A row with the same score displaces it. Requires that there is no cap.
+  void add_seed(std::uint64_t key, float score) {
+    add_hit({.product_id = key, .position = key, .uploaded_at_ms = kSeedTimeMs, .score = score});
+  }
+
   bool is_full() const { return hits_.size() == limit_; }
   // A row with a lower score cannot enter the result.
   float get_score_bound() const {
@@ -49,7 +55,8 @@ class HitCollector {
   std::uint32_t get_max_per_merchant() const { return max_per_merchant_; }
   // Best first. Under a cap they are the best only if no product has several merchants.
   const std::vector<Hit>& get_hits() const { return hits_; }
-  // Returns the hits and every other row that a merge under the cap may select, best first.
+  // Returns the hits and every other row that a merge under the cap may select, best first,
+  // without seeds.
   std::vector<Hit> list_candidates() const;
 
   static bool ranks_before(const Hit& left, const Hit& right) {
@@ -59,6 +66,8 @@ class HitCollector {
   }
 
  private:
+  static constexpr TimeMs kSeedTimeMs = std::numeric_limits<TimeMs>::min();
+
   bool is_same_group(const Hit& left, const Hit& right) const {
     return group_by_product_ ? left.product_id == right.product_id
                              : left.position == right.position;

@@ -139,6 +139,7 @@ query::ReadSpec RecallSampler::make_spec(const pb::SearchOperation& search) cons
   query::ReadSpec spec{
       .tiers = tier_ == kHot ? query::TierSelection::kHotOnly : query::TierSelection::kAll,
       .timeout = kReadTimeout,
+      .has_parallel_partitions = context_.node.settings.search_parallel_partitions,
       .measured_tier = tier_};
   spec.request.set_client_id(kRecallClientId);
   pb::SearchOperation& operation = *spec.request.mutable_search() = search;

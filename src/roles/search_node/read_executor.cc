@@ -87,28 +87,30 @@ class ReadExecution {
     query.view = view_;
     query.visibility = &visibility;
     query.budget = &budget;
-    absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
-    for (const ReadableTarget& target : targets_) {
-      search_targets.push_back({.index = target.segment->get_index(),
-                                .routing_gap = request.targets(target.target_index).routing_gap()});
-      if (request.client_id() != kRecallClientId) target.segment->count_search();
-    }
 
     index::HitCollector hits(query.limit, query.group_by_product, search.max_per_merchant(),
                              search.candidates_per_merchant());
-    const index::SearchFunction search_function =
-        tier_ == Tier::kHot ? hot::search_indexes : cold::search_segments;
-    const index::SearchStatistics statistics =
-        search_function(query, {search_targets.data(), search_targets.size()}, hits);
-
-    for (std::size_t index = 0; index < targets_.size(); ++index) {
-      record_status(targets_[index], search_targets[index].status);
+    for (int index = 0; index < search.seed_keys_size(); ++index)
+      hits.add_seed(search.seed_keys(index), search.seed_scores(index));
+    const auto get_max_score = [&](const ReadableTarget& target) {
+      const pb::SegmentTarget& requested = request.targets(target.target_index);
+      return requested.has_max_score() ? requested.max_score() : INFINITY;
+    };
+    for (std::span remaining(targets_.data(), targets_.size()); !remaining.empty();) {
+      const float max_score = get_max_score(remaining.front());
+      if (std::max(hits.get_score_bound(), query.min_score) > max_score) {
+        response_.set_pruned_target_count(request.targets_size() - remaining.front().target_index);
+        break;
+      }
+      const auto end = std::ranges::find_if(
+          remaining, [&](const auto& target) { return get_max_score(target) < max_score; });
+      search_together(request, query, {remaining.begin(), end}, hits);
+      remaining = {end, remaining.end()};
     }
+
     const std::vector<index::Hit> candidates = hits.list_candidates();
     response_.mutable_images()->Reserve(candidates.size());
     for (const index::Hit& hit : candidates) add_image(hit, response_).set_score(hit.score);
-    response_.set_page_read_count(statistics.page_read_count);
-    response_.set_distance_count(statistics.distance_count);
     response_.set_spent_work(budget.get_spent_work());
   }
 
@@ -157,6 +159,25 @@ class ReadExecution {
   pb::ReadResponse take_response() { return std::move(response_); }
 
  private:
+  void search_together(const pb::ReadRequest& request, const index::SearchQuery& query,
+                       std::span<const ReadableTarget> targets, index::HitCollector& hits) {
+    absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
+    for (const ReadableTarget& target : targets) {
+      search_targets.push_back({.index = target.segment->get_index(),
+                                .routing_gap = request.targets(target.target_index).routing_gap()});
+      if (request.client_id() != kRecallClientId) target.segment->count_search();
+    }
+    const index::SearchFunction search_function =
+        tier_ == Tier::kHot ? hot::search_indexes : cold::search_segments;
+    const index::SearchStatistics statistics =
+        search_function(query, {search_targets.data(), search_targets.size()}, hits);
+    for (std::size_t index = 0; index < targets.size(); ++index) {
+      record_status(targets[index], search_targets[index].status);
+    }
+    response_.set_page_read_count(response_.page_read_count() + statistics.page_read_count);
+    response_.set_distance_count(response_.distance_count() + statistics.distance_count);
+  }
+
   // Returns the outcome that `target` has if reading its index succeeds.
   pb::TargetOutcome admit_target(const ReadableTarget& target) {
     const ServedSegment& segment = *target.segment;
@@ -218,6 +239,10 @@ Status validate_read(const pb::ReadRequest& request) {
   if (search.limit() == 0 || search.limit() > kMaxLimit) {
     return make_error(StatusCode::kInvalidArgument, "search.limit={} is outside [1, {}]",
                       search.limit(), kMaxLimit);
+  }
+  if (search.seed_keys_size() != search.seed_scores_size()) {
+    return make_error(StatusCode::kInvalidArgument, "search has {} seed_keys but {} seed_scores",
+                      search.seed_keys_size(), search.seed_scores_size());
   }
   return {};
 }

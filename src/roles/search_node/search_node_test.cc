@@ -53,6 +53,38 @@ class ColdNodeTest : public SearchNodeFixture {
   ColdNodeTest() : SearchNodeFixture(Tier::kCold) {}
 };
 
+TEST_P(BothTiersTest, ReturnsOnlyHitsThatBeatTheSeedsAndPrunesTargetsBeyondTheirBound) {
+  start_node();
+  pb::ReadRequest request = make_search(10, state.position);
+  pb::SearchOperation& search = *request.mutable_search();
+  search.set_limit(2);
+  search.set_group_by_product(true);
+  const auto list_product_ids = [&] {
+    std::vector<ProductId> ids;
+    const pb::ReadResponse response = read_completely(request);
+    for (const pb::Image& image : response.images()) ids.push_back(image.product_id());
+    return ids;
+  };
+  ASSERT_EQ(list_product_ids().size(), 2);
+  const float best_score = read_completely(request).images(0).score();
+  for (const ProductId product_id : {9998, 9999}) {
+    search.add_seed_keys(product_id);
+    search.add_seed_scores(best_score);
+  }
+  EXPECT_THAT(list_product_ids(), ElementsAre(2)) << "a tie is for the gateway to decide";
+  search.set_seed_keys(0, 2);
+  search.set_seed_scores(0, best_score + 0.01F);
+  EXPECT_THAT(list_product_ids(), ElementsAre());
+
+  request.mutable_targets(0)->set_max_score(best_score);
+  EXPECT_EQ(read_completely(request).pruned_target_count(), 0);
+  request.mutable_targets(0)->set_max_score(best_score - 0.01F);
+  const pb::ReadResponse response = read_completely(request);
+  EXPECT_EQ(response.pruned_target_count(), 1);
+  EXPECT_EQ(response.distance_count(), 0);
+  EXPECT_THAT(response.outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
+}
+
 TEST_P(BothTiersTest, ReadsMasksListingsAndRulesAtExactlyReadPosition) {
   start_node();
   const std::vector<std::pair<ImageId, std::string>> removals = {

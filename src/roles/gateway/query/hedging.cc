@@ -29,8 +29,8 @@ bool AttemptBudget::allows_attempt(AttemptKind kind, Clock::time_point now) cons
     total.first_count += bucket.first_count;
     total.extra_count += bucket.extra_count;
   }
-  // One in 11 keeps a window that is not aligned with the buckets within 10%.
-  const std::uint64_t limit = std::max(total.first_count / 11, kMinExtraAttempts);
+  // One in 12 keeps a window that is not aligned with the buckets within 10%.
+  const std::uint64_t limit = std::max(total.first_count / 12, kMinExtraAttempts);
   return total.extra_count < (kind == AttemptKind::kHedge ? limit * 4 / 5 : limit);
 }
 

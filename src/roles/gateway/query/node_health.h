@@ -65,6 +65,7 @@ class NodeHealth {
   // Returns a position that the node has very probably applied.
   LogPosition estimate_position(const PositionHistory& history, LogPosition preferred_position,
                                 Clock::time_point now) const;
+  LogPosition get_applied_position() const { return applied_position_; }
   bool is_too_far_behind() const { return lag_ > kMaxToleratedLag; }
   bool is_unresponsive(Clock::time_point now) const;
 

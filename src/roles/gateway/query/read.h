@@ -27,6 +27,9 @@ struct ReadSpec {
   LogPosition preferred_position = 0;
   Clock::time_point received_at;  // The start of `timeout`.
   Clock::duration timeout = std::chrono::milliseconds(400);
+  // See the settings search.parallel_tiers and search.parallel_partitions.
+  bool has_parallel_tiers = false;
+  bool has_parallel_partitions = false;
   // Set for a sample of recall, which searches only this tier, and only on idle capacity.
   std::optional<Tier> measured_tier = std::nullopt;
 };
@@ -44,7 +47,7 @@ struct Image {
 };
 
 struct ReadStatistics {
-  std::uint32_t partition_count = 0;  // Partitions that answered completely.
+  std::uint32_t partition_count = 0;  // Partitions that were read completely.
   std::uint32_t node_count = 0;
   std::uint32_t attempt_count = 0;
   std::uint32_t extra_attempt_count = 0;  // Hedges and retries, included in attempt_count.

@@ -179,7 +179,7 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   for (const Tier tier : kTiers) {
     if (const TierRead* tier_read = plan.find_tier(tier)) tier_read->record_work(now.steady);
   }
-  ReadResult result = plan.make_result();
+  ReadResult result = plan.take_result();
   const bool is_deepened = !result.coverage.is_partial() &&
                            needs_deeper_search(read.spec.request.search(), result.images);
   if (is_deepened) deepen_search(*read.spec.request.mutable_search());

@@ -98,10 +98,11 @@ TEST_F(ReadTest, PartitionThatTwoReplicasAnswerIsCountedOnce) {
 }
 
 TEST_F(ReadTest, ShortResultWidensOnceToEveryPartition) {
-  edit_tier(kHot, [](auto& node) { node.hits_per_segment = 0; });
+  set_manifest(make_fake_manifest(8));
+  for (int index = 0; index < 8; ++index) nodes[fmt::format("hot-{}", index)].hits_per_segment = 0;
   EXPECT_EQ(run_read(make_search(TierSelection::kHotOnly))->statistics.partition_count,
             kFakePartitionCount);
-  EXPECT_EQ(list_requests(kHot).size(), 2);
+  EXPECT_EQ(last_latency, 2ms);
 }
 
 TEST_F(ReadTest, FailedPartitionDoesNotCauseWidening) {

@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <utility>
 
-#include "roles/gateway/query/image_merge.h"
-
 namespace kestrel::query {
 namespace {
 
 // A longer execution would end with a read position outside the freshness bound.
 constexpr auto kMaxPlanDuration = std::chrono::seconds(3);
+
+// How long one tier waits for the other's hits.
+Clock::duration get_max_seed_wait(const ReadSpec& spec) {
+  return std::min<Clock::duration>(spec.timeout / 10, std::chrono::milliseconds(100));
+}
 
 }  // namespace
 
@@ -25,31 +28,57 @@ ReadPlan::ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view
   for (const Tier tier : kTiers) {
     if (tier == kCold && spec.tiers == TierSelection::kHotOnly) continue;
     const Deadline cutoff = std::min(get_cutoff(spec, tier), now + kMaxPlanDuration);
-    active_tiers_[tier] = &tiers_[tier].emplace(tier, spec, get_topology(), view_->nodes,
-                                                policies[tier], cutoff, now);
-    position = std::min(position, active_tiers_[tier]->estimate_position(history, now));
+    const TierRead& read = tiers_[tier].emplace(tier, spec, get_topology(), view_->nodes,
+                                                policies[tier], findings_, cutoff);
+    position = std::min(position, read.estimate_position(history, now));
   }
   read_record_ = history.round_up(std::max(position, min_position));
-  if (spec.tiers == TierSelection::kAuto) std::swap(deferred_cold_tier_, active_tiers_[kCold]);
+
+  const bool is_seeded = spec.request.has_search() && !spec.has_parallel_tiers;
+  active_tiers_[kHot] = &*tiers_[kHot];
+  active_tiers_[kHot]->start_read(is_seeded && spec.tiers == TierSelection::kAll, now);
+  const Deadline latest_cold_start = spec.received_at + spec.timeout / 3;
+  if (spec.tiers == TierSelection::kAuto) {
+    cold_start_deadline_ = latest_cold_start;
+  } else if (spec.tiers == TierSelection::kAll) {
+    cold_start_deadline_ =
+        is_seeded ? std::min(now + get_max_seed_wait(spec), latest_cold_start) : now;
+  }
 }
 
 void ReadPlan::advance_clock(Clock::time_point now) {
   TierRead& hot = *active_tiers_[kHot];
   hot.advance_clock(now);
-  if (deferred_cold_tier_ != nullptr) {
-    if (!hot.get_images().empty() &&
-        hot.get_images().front().score >=
+  if (cold_start_deadline_) {
+    if (spec_.tiers == TierSelection::kAuto && !findings_.images.empty() &&
+        findings_.images.front().score >=
             std::max(spec_.match_score, spec_.min_score.value_or(-1))) {
-      deferred_cold_tier_ = nullptr;
-    } else if (hot.is_finished() || now >= get_latest_cold_start()) {
-      std::swap(deferred_cold_tier_, active_tiers_[kCold]);
+      cold_start_deadline_.reset();
+    } else if (hot.is_finished() || hot.is_awaiting_bound() || now >= *cold_start_deadline_) {
+      start_cold_tier(now);
     }
   }
-  if (active_tiers_[kCold] != nullptr) active_tiers_[kCold]->advance_clock(now);
+  TierRead* cold = active_tiers_[kCold];
+  if (cold == nullptr) return;
+  cold->advance_clock(now);
+  if (!hot.is_awaiting_bound()) return;
+  if (!hot_resume_deadline_)
+    hot_resume_deadline_ = std::min(now + get_max_seed_wait(spec_), get_cutoff(spec_, kCold));
+  if (cold->has_complete_partition() || cold->is_finished() || now >= *hot_resume_deadline_) {
+    hot_resume_deadline_.reset();
+    hot.resume_search(now);
+  }
+}
+
+void ReadPlan::start_cold_tier(Clock::time_point now) {
+  cold_start_deadline_.reset();
+  active_tiers_[kCold] = &*tiers_[kCold];
+  active_tiers_[kCold]->start_read(/*may_await_bound=*/false, now);
 }
 
 Deadline ReadPlan::get_next_wakeup() const {
-  Deadline wakeup = deferred_cold_tier_ != nullptr ? get_latest_cold_start() : Deadline::max();
+  Deadline wakeup = std::min(cold_start_deadline_.value_or(Deadline::max()),
+                             hot_resume_deadline_.value_or(Deadline::max()));
   for (const TierRead* tier : active_tiers_) {
     if (tier != nullptr) wakeup = std::min(wakeup, tier->get_next_wakeup());
   }
@@ -57,32 +86,26 @@ Deadline ReadPlan::get_next_wakeup() const {
 }
 
 bool ReadPlan::is_finished() const {
-  bool are_all_finished = deferred_cold_tier_ == nullptr;
-  for (const TierRead* tier : active_tiers_) {
-    if (tier == nullptr) continue;
-    // At one read position an image has at most one unmasked copy.
-    if (spec_.request.has_lookup() && !tier->get_images().empty()) return true;
-    are_all_finished &= tier->is_finished();
-  }
-  return are_all_finished;
+  // At one read position an image has at most one unmasked copy.
+  if (spec_.request.has_lookup() && !findings_.images.empty()) return true;
+  return !cold_start_deadline_ && std::ranges::all_of(active_tiers_, [](const TierRead* tier) {
+    return tier == nullptr || tier->is_finished();
+  });
 }
 
-ReadResult ReadPlan::make_result() const {
-  ReadResult result;
+ReadResult ReadPlan::take_result() {
+  ReadResult result{std::move(findings_.images), findings_.vector};
   PerTier<TierOutcome> outcomes;
   for (const Tier tier : kTiers) {
     if (active_tiers_[tier] == nullptr) continue;
     active_tiers_[tier]->add_to_result(result);
     outcomes[tier] = active_tiers_[tier]->get_outcome();
   }
-  if (active_tiers_[kCold] != nullptr) merge_images(spec_.request, result.images);
   if (spec_.min_score) {
     std::erase_if(result.images, [&](const Image& hit) { return hit.score < spec_.min_score; });
   }
   result.coverage = compute_coverage(get_topology().manifest, read_record_, outcomes);
   return result;
 }
-
-Deadline ReadPlan::get_latest_cold_start() const { return spec_.received_at + spec_.timeout / 3; }
 
 }  // namespace kestrel::query

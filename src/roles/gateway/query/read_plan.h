@@ -36,17 +36,21 @@ class ReadPlan {
   Deadline get_next_wakeup() const;
   bool is_finished() const;
   // Its images are merged, but await select_images().
-  ReadResult make_result() const;
+  ReadResult take_result();
 
  private:
-  Deadline get_latest_cold_start() const;
+  void start_cold_tier(Clock::time_point now);
 
   const ReadSpec& spec_;
   const std::shared_ptr<const ClusterView> view_;
   AppliedRecord read_record_;
+  Findings findings_;
   PerTier<std::optional<TierRead>> tiers_;
   PerTier<TierRead*> active_tiers_ = {};
-  TierRead* deferred_cold_tier_ = nullptr;  // With kAuto, until the hot hits decide.
+  // Set while the cold tier waits for the hot hits, which seed it or, with kAuto, make it needless.
+  std::optional<Deadline> cold_start_deadline_;
+  // Set while the hot tier has too few hits of its own, and waits for the cold ones.
+  std::optional<Deadline> hot_resume_deadline_;
 };
 
 }  // namespace kestrel::query

@@ -15,7 +15,11 @@ struct Candidate {
   absl::InlinedVector<ReplicaChoice*, 8> choices;  // Those for which it has the lowest rank.
 
   double compute_benefit() const {
-    return std::ranges::count(choices, nullptr, &ReplicaChoice::node) / cost;
+    double weight = 0;
+    for (const ReplicaChoice* choice : choices) {
+      if (choice->node == nullptr && (!choice->is_optional || weight > 0)) weight += choice->weight;
+    }
+    return weight / cost;
   }
 };
 
@@ -46,6 +50,16 @@ class Selection {
       best_indexes.push_back(index);
     }
     for (const std::size_t index : best_indexes) candidates_[index].choices.push_back(&choice);
+  }
+
+  void add_optional_choice(ReplicaChoice& choice, std::span<NodeHealth* const> nodes) {
+    for (const std::size_t node_index : choice.partition->node_indexes) {
+      Candidate* candidate = std::ranges::find(candidates_, nodes[node_index], &Candidate::node);
+      if (candidate != candidates_.end() &&
+          !candidate->node->has_unready_segment(choice.partition->segment_ids)) {
+        candidate->choices.push_back(&choice);
+      }
+    }
   }
 
   void assign_nodes() {
@@ -87,7 +101,10 @@ void select_replicas(std::span<ReplicaChoice> choices, std::span<NodeHealth* con
                      const SelectionOptions& options, std::minstd_rand& random,
                      Clock::time_point now) {
   Selection selection(options, random, now);
-  for (ReplicaChoice& choice : choices) selection.add_choice(choice, nodes);
+  for (ReplicaChoice& choice : choices) {
+    choice.is_optional ? selection.add_optional_choice(choice, nodes)
+                       : selection.add_choice(choice, nodes);
+  }
   selection.assign_nodes();
 }
 

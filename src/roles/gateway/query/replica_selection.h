@@ -14,6 +14,9 @@ namespace kestrel::query {
 struct ReplicaChoice {
   const Topology::Partition* partition;
   const NodeHealth* excluded_node = nullptr;
+  // An optional partition gets a node only if another one needs that node. These come last.
+  bool is_optional = false;
+  double weight = 1;  // What serving the partition adds to a node's benefit.
   // Output: the selected node, or null and the reason.
   NodeHealth* node = nullptr;
   Failure failure = Failure::kUnavailable;

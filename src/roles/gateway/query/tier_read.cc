@@ -14,6 +14,15 @@ namespace {
 // A wider search takes about as long as a read of every partition.
 constexpr std::size_t kMaxRoutedPartitionCount = 32;
 
+// More partitions than this are worth a short wait for the other tier's bound.
+constexpr std::size_t kMaxUnboundedPartitionCount = 24;
+// A request also names the node's optional partitions among this many nearest ones.
+constexpr std::size_t kMaxOptionalRank = 32;
+// An optional partition that is probably needed saves about half a message.
+constexpr double kOptionalWeight = 0.5;
+// Further hits lower the distance of the last one to about this share.
+constexpr float kFinalDistanceShare = 0.92F;
+
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
 
 Failure convert_outcome(pb::TargetOutcome outcome) {
@@ -45,16 +54,20 @@ HalfVector encode_query(const pb::SearchOperation& search) {
   return encode_half_vector(vector);
 }
 
+// Returns the score at `share` times the distance of `score`.
+float scale_distance(float score, float share) { return 1 - (1 - score) * share * share; }
+
 }  // namespace
 
 TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
-                   std::span<NodeHealth* const> nodes, TierPolicy& policy, Deadline cutoff,
-                   Clock::time_point now)
+                   std::span<NodeHealth* const> nodes, TierPolicy& policy, Findings& findings,
+                   Deadline cutoff)
     : tier_(tier),
       spec_(spec),
       topology_(topology),
       nodes_(nodes),
       policy_(policy),
+      findings_(findings),
       cutoff_(cutoff),
       hedge_delay_(&policy.broadcast_delay) {
   if (!can_match()) return;
@@ -62,12 +75,25 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
   if (spec.request.has_search()) {
     route_ = router.route_query(encode_query(spec.request.search()));
     hedge_delay_ = &policy.routed_delay;
-    can_widen_ = true;
   } else {
     for (const PartitionId id : router.get_partition_ids()) route_.partitions.push_back({id, 0});
     route_.initial_count = route_.partitions.size();
   }
-  add_targets(route_.initial_count, now);
+  probable_count_ = route_.initial_count;
+  add_targets(probable_count_);
+}
+
+void TierRead::start_read(bool may_await_bound, Clock::time_point now) {
+  may_await_bound_ = may_await_bound;
+  if (route_.partitions.empty()) return;
+  if (!spec_.request.has_search()) return start_round(probable_count_, 0, now);
+  const std::optional<float> bound = find_score_bound(spec_.request.search(), findings_.images);
+  if (bound)
+    probable_count_ = route_.get_widened_count(scale_distance(*bound, kFinalDistanceShare));
+  const std::size_t possible_count = route_.get_widened_count(find_bound().value_or(-1));
+  probable_count_ = std::min(probable_count_, possible_count);
+  start_round(spec_.has_parallel_partitions ? probable_count_ : route_.get_widened_count(1),
+              spec_.has_parallel_partitions ? 0 : possible_count, now);
 }
 
 bool TierRead::can_match() const {
@@ -81,22 +107,38 @@ bool TierRead::can_match() const {
              : !search.has_min_uploaded_at_ms() || search.min_uploaded_at_ms() <= boundary_ms;
 }
 
-void TierRead::add_targets(std::size_t total_count, Clock::time_point now) {
-  TargetIndexes indexes;
-  for (std::size_t index = targets_.size(); index < total_count; ++index) {
+std::optional<float> TierRead::find_bound() const {
+  return std::max(find_score_bound(spec_.request.search(), findings_.images), spec_.min_score);
+}
+
+void TierRead::add_targets(std::size_t count) {
+  for (std::size_t index = targets_.size(); index < count; ++index) {
     const PartitionId partition_id = route_.partitions[index].partition_id;
     targets_.push_back({&topology_.layouts[tier_].partitions.at(partition_id)});
-    indexes.push_back(index);
   }
+}
+
+void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
+                           Clock::time_point now) {
+  const std::size_t end = std::max(needed_count, std::min(optional_end, kMaxOptionalRank));
+  add_targets(end);
+  TargetIndexes indexes;
+  for (std::size_t index = std::exchange(needed_count_, needed_count); index < end; ++index) {
+    if (!targets_[index].is_complete && !targets_[index].is_cut_short) indexes.push_back(index);
+  }
+  ++round_count_;
   plan_attempts(indexes, AttemptKind::kFirst, now);
 }
 
 void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
                              Clock::time_point now) {
   if (indexes.empty() || now >= cutoff_) return;
-  absl::InlinedVector<ReplicaChoice, 8> choices;
+  absl::InlinedVector<ReplicaChoice, kMaxOptionalRank> choices;
   for (const std::uint32_t index : indexes) {
-    choices.push_back({targets_[index].partition, targets_[index].first_node});
+    const bool is_optional = index >= needed_count_;
+    const double optional_weight = index < probable_count_ ? kOptionalWeight : 0;
+    choices.push_back({targets_[index].partition, targets_[index].first_node, is_optional,
+                       is_optional ? optional_weight : 1});
   }
   const SelectionOptions options{
       .hedge_delay = hedge_delay_->get_delay(),
@@ -109,7 +151,7 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
     const ReplicaChoice& choice = choices[choice_index];
     Target& target = targets_[indexes[choice_index]];
     if (choice.node == nullptr) {
-      if (kind == AttemptKind::kFirst) target.failure = choice.failure;
+      if (kind == AttemptKind::kFirst && !choice.is_optional) target.failure = choice.failure;
       continue;
     }
     Attempt* attempt = std::ranges::find(attempts_.begin() + first_new_index, attempts_.end(),
@@ -124,6 +166,8 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
       attempt->hedge_delay = hedge_delay_;
     }
     attempt->target_indexes.push_back(indexes[choice_index]);
+    if (choice.is_optional) continue;
+    ++attempt->needed_count;
     attempt->work_allowance = std::max(attempt->work_allowance, target.work_allowance);
     if (target.attempt_count++ == 0) target.first_node = choice.node;
     if (target.pending_count++ == 0) ++open_target_count_;
@@ -140,7 +184,7 @@ void TierRead::assign_allowances(std::size_t first_index) {
     attempt.work_allowance =
         unassigned / (index == 0 ? std::min<std::size_t>(remaining_count, 2) : remaining_count);
     unassigned -= attempt.work_allowance;
-    for (const std::uint32_t target_index : attempt.target_indexes)
+    for (const std::uint32_t target_index : attempt.get_needed_indexes())
       targets_[target_index].work_allowance = attempt.work_allowance;
   }
 }
@@ -152,19 +196,30 @@ bool TierRead::plan_extra_attempts(std::size_t attempt_index, AttemptKind kind,
     return !target.is_complete && !target.is_cut_short && target.attempt_count == 1;
   };
   TargetIndexes indexes;
-  std::ranges::copy_if(attempts_[attempt_index].target_indexes, std::back_inserter(indexes),
+  std::ranges::copy_if(attempts_[attempt_index].get_needed_indexes(), std::back_inserter(indexes),
                        is_eligible);
   plan_attempts(indexes, kind, now);
   return std::ranges::none_of(indexes, is_eligible);
 }
 
+// A lagging replica counts only if its partition has no better one.
 LogPosition TierRead::estimate_position(const PositionHistory& history,
                                         Clock::time_point now) const {
   LogPosition position = history.get_newest().position;
-  for (const Attempt& attempt : attempts_) {
-    if (attempt.node->is_too_far_behind()) continue;
-    position =
-        std::min(position, attempt.node->estimate_position(history, spec_.preferred_position, now));
+  for (const Target& target : targets_) {
+    const Topology::Partition& partition = *target.partition;
+    const auto is_preferred = [&](std::size_t node_index) {
+      const NodeHealth& node = *nodes_[node_index];
+      return node.get_rank(hedge_delay_->get_delay(), 1, now) < NodeRank::kLagging &&
+             !node.has_unready_segment(partition.segment_ids);
+    };
+    for (const std::size_t node_index : partition.node_indexes) {
+      const NodeHealth& node = *nodes_[node_index];
+      if (node.get_applied_position() >= position || node.is_too_far_behind()) continue;
+      if (!is_preferred(node_index) && std::ranges::any_of(partition.node_indexes, is_preferred))
+        continue;
+      position = std::min(position, node.estimate_position(history, spec_.preferred_position, now));
+    }
   }
   return position;
 }
@@ -173,28 +228,60 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   Attempt& attempt = attempts_[sent_count_];
   const Clock::duration remaining = std::max(cutoff_ - now, Clock::duration::zero());
   attempt.sent_at = now;
+  if (sent_count_ == 0 && request.has_search()) first_round_deadline_ = now + remaining / 2;
   if (attempt.kind == AttemptKind::kFirst) {
     policy_.budget.record_attempt(attempt.kind, now);
     attempt.hedge_at = now + std::min(attempt.hedge_delay->get_delay(), remaining / 2);
   }
-  request.clear_targets();
-  for (const std::uint32_t index : attempt.target_indexes) {
-    for (const SegmentId segment_id : targets_[index].partition->segment_ids) {
-      pb::SegmentTarget& target = *request.add_targets();
-      target.set_segment_id(segment_id);
-      target.set_routing_gap(route_.partitions[index].gap);
-    }
-  }
+  write_targets(attempt, request);
   // The node stops earlier, so that its completed targets and its reasons arrive by the cutoff.
   const Clock::duration margin = std::max(remaining / 20, std::min(remaining / 4, kMinReplyTime));
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining - margin).count());
-  if (request.has_search()) request.set_work_allowance(attempt.work_allowance);
-  if (score_bound_) {
-    request.mutable_search()->set_min_score(*score_bound_);
-  } else if (request.has_search()) {
-    request.mutable_search()->clear_min_score();
+  if (request.has_search()) {
+    request.set_work_allowance(attempt.work_allowance);
+    write_seeds(*request.mutable_search());
   }
   return sent_count_++;
+}
+
+// A hot node searches one partition after another. A cold node reads fewer pages if it searches the
+// probable ones together.
+void TierRead::write_targets(const Attempt& attempt, pb::ReadRequest& request) const {
+  const std::size_t unpruned_count = !request.has_search() ? targets_.size()
+                                     : tier_ == kCold      ? probable_count_
+                                                           : 0;
+  request.clear_targets();
+  for (const std::uint32_t index : attempt.target_indexes) {
+    const routing::RankedPartition& ranked = route_.partitions[index];
+    for (const SegmentId segment_id : targets_[index].partition->segment_ids) {
+      pb::SegmentTarget& target = *request.add_targets();
+      target.set_segment_id(segment_id);
+      target.set_routing_gap(ranked.gap);
+      if (index >= unpruned_count && ranked.min_hit_distance > 0)
+        target.set_max_score(1 - ranked.min_hit_distance * ranked.min_hit_distance / 2);
+    }
+  }
+}
+
+// Under a merchant cap, a node's hit can displace two seeds, so only their bound is sent. The
+// first round omits min_score, because a node finds its best rows more reliably without one.
+void TierRead::write_seeds(pb::SearchOperation& search) const {
+  search.clear_seed_keys();
+  search.clear_seed_scores();
+  search.clear_min_score();
+  if (search.max_per_merchant() > 0) {
+    const std::optional<float> bound =
+        round_count_ > 1 ? find_bound() : find_score_bound(search, findings_.images);
+    if (bound) search.set_min_score(*bound);
+    return;
+  }
+  if (round_count_ > 1 && spec_.min_score) search.set_min_score(*spec_.min_score);
+  for (const Image& hit : findings_.images) {
+    // A row that both tiers return is a defect, which a shared key would hide.
+    const LogPosition row_key = hit.tier == tier_ ? hit.position : ~hit.position;
+    search.add_seed_keys(search.group_by_product() ? hit.product_id : row_key);
+    search.add_seed_scores(hit.score);
+  }
 }
 
 void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse* response,
@@ -205,18 +292,19 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
   int segment_count = 0;
   for (const std::uint32_t index : attempt.target_indexes) {
     segment_count += targets_[index].partition->segment_ids.size();
-    targets_[index].failure = Failure::kUnavailable;
   }
+  for (const std::uint32_t index : attempt.get_needed_indexes())
+    targets_[index].failure = Failure::kUnavailable;
   if (response != nullptr && response->outcomes_size() == segment_count &&
       (!spec_.request.has_count() || response->image_counts_size() == segment_count ||
        std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) == 0)) {
     accept_response(attempt, *response);
   }
-  for (const std::uint32_t index : attempt.target_indexes) {
+  for (const std::uint32_t index : attempt.get_needed_indexes()) {
     if (--targets_[index].pending_count == 0 && !targets_[index].is_complete) --open_target_count_;
   }
   plan_extra_attempts(attempt_index, AttemptKind::kRetry, now);
-  if (can_widen_ && complete_target_count_ == targets_.size()) widen_search(now);
+  continue_search(now);
 }
 
 void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& response) {
@@ -225,9 +313,12 @@ void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& r
   spent_work_ += response.spent_work();
   bool has_useful_images = false;
   int outcome_index = 0;
+  const std::int64_t unpruned_count =
+      std::int64_t{response.outcomes_size()} - response.pruned_target_count();
   for (const std::uint32_t index : attempt.target_indexes) {
     Target& target = targets_[index];
     target.failure = Failure::kNone;
+    const bool is_pruned = outcome_index >= unpruned_count;
     std::uint64_t image_count = 0;
     for (const SegmentId segment_id : target.partition->segment_ids) {
       const Failure failure = convert_outcome(response.outcomes(outcome_index));
@@ -247,38 +338,55 @@ void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& r
     if (target.failure != Failure::kNone) continue;
     target.is_complete = true;
     image_count_ += image_count;
-    ++complete_target_count_;
-    --open_target_count_;
+    if (!is_pruned) ++searched_count_;
+    if (target.pending_count > 0) --open_target_count_;
   }
   if (has_useful_images) add_images(response);
 }
 
 void TierRead::add_images(const pb::ReadResponse& response) {
-  images_.reserve(images_.size() + response.images_size());
+  if (response.images().empty()) return;
+  std::vector<Image>& images = findings_.images;
+  if (images.empty()) images.reserve(2 * response.images_size());
   for (const pb::Image& image : response.images()) {
-    images_.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
-                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_,
-                       static_cast<CategoryId>(image.category_id())});
+    images.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
+                      image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_,
+                      static_cast<CategoryId>(image.category_id())});
     if (image.vector().size() == sizeof(HalfVector)) {
-      std::memcpy(vector_.emplace().data(), image.vector().data(), sizeof(HalfVector));
+      std::memcpy(findings_.vector.emplace().data(), image.vector().data(), sizeof(HalfVector));
     }
   }
-  merge_images(spec_.request, images_);
+  merge_images(spec_.request, images);
 }
 
-// The first round has no score bound, so a short result means that too few rows pass the filters.
-void TierRead::widen_search(Clock::time_point now) {
-  can_widen_ = false;
-  score_bound_ = spec_.min_score;
-  if (const std::optional<float> bound = find_score_bound(spec_.request.search(), images_)) {
-    score_bound_ = std::max(*bound, spec_.min_score.value_or(-1));
+// Without a bound, too few rows pass the filters, and every partition is needed.
+void TierRead::continue_search(Clock::time_point now) {
+  if (!spec_.request.has_search() || is_awaiting_bound_) return;
+  const std::span needed(targets_.data(), needed_count_);
+  const bool is_round_complete = std::ranges::all_of(needed, &Target::is_complete);
+  if (!is_round_complete) {
+    if (round_count_ > 1 || (open_target_count_ > 0 && now < first_round_deadline_)) return;
+    // The answer will probably be partial. The probable partitions still give it good hits.
+    first_round_deadline_ = Deadline::max();
+    if (probable_count_ > needed_count_ && std::ranges::none_of(needed, &Target::is_cut_short))
+      start_round(probable_count_, 0, now);
+    return;
   }
-  const std::size_t partition_count =
-      score_bound_ ? route_.get_widened_count(*score_bound_) : route_.partitions.size();
-  if (partition_count > kMaxRoutedPartitionCount || !score_bound_) {
-    hedge_delay_ = &policy_.broadcast_delay;
-  }
-  add_targets(partition_count, now);
+  first_round_deadline_ = Deadline::max();
+  const std::optional<float> bound = find_bound();
+  const std::size_t count = bound ? route_.get_widened_count(*bound) : route_.partitions.size();
+  if (count <= needed_count_) return;
+  is_awaiting_bound_ =
+      std::exchange(may_await_bound_, false) && (!bound || count > kMaxUnboundedPartitionCount);
+  if (is_awaiting_bound_) return;
+  if (count > kMaxRoutedPartitionCount || !bound) hedge_delay_ = &policy_.broadcast_delay;
+  probable_count_ = count;
+  start_round(count, 0, now);
+}
+
+void TierRead::resume_search(Clock::time_point now) {
+  is_awaiting_bound_ = false;
+  continue_search(now);
 }
 
 void TierRead::shed_read() {
@@ -289,6 +397,7 @@ void TierRead::shed_read() {
 void TierRead::advance_clock(Clock::time_point now) {
   if (now >= cutoff_) open_target_count_ = 0;
   if (is_finished()) return;
+  if (now >= first_round_deadline_) continue_search(now);
   for (std::size_t index = 0; index < sent_count_; ++index) {
     if (now < attempts_[index].hedge_at) continue;
     const bool is_hedged = plan_extra_attempts(index, AttemptKind::kHedge, now);
@@ -299,17 +408,18 @@ void TierRead::advance_clock(Clock::time_point now) {
 }
 
 Deadline TierRead::get_next_wakeup() const {
-  if (is_finished()) return Deadline::max();
-  Deadline wakeup = cutoff_;
+  if (open_target_count_ == 0) return Deadline::max();
+  Deadline wakeup = std::min(cutoff_, first_round_deadline_);
   for (const Attempt& attempt : attempts_) wakeup = std::min(wakeup, attempt.hedge_at);
   return wakeup;
 }
 
 TierOutcome TierRead::get_outcome() const {
-  const auto* incomplete = std::ranges::find(targets_, false, &Target::is_complete);
-  if (incomplete == targets_.end()) return {RangeStatus::kCovered};
+  const std::span needed(targets_.data(), needed_count_);
+  const auto incomplete = std::ranges::find(needed, false, &Target::is_complete);
+  if (incomplete == needed.end()) return {RangeStatus::kCovered};
   const bool has_result =
-      complete_target_count_ > 0 || std::ranges::any_of(targets_, &Target::is_cut_short);
+      searched_count_ > 0 || std::ranges::any_of(targets_, &Target::is_cut_short);
   return {has_result ? RangeStatus::kPartial : RangeStatus::kMissing,
           incomplete->is_cut_short ? Failure::kWorkLimit : incomplete->failure};
 }
@@ -324,11 +434,9 @@ void TierRead::record_work(Clock::time_point now) const {
 }
 
 void TierRead::add_to_result(ReadResult& result) const {
-  result.images.insert(result.images.end(), images_.begin(), images_.end());
-  if (vector_) result.vector = vector_;
   result.image_counts[tier_] = image_count_;
   ReadStatistics& statistics = result.statistics;
-  statistics.partition_count += complete_target_count_;
+  statistics.partition_count += searched_count_;
   statistics.page_read_count += page_read_count_;
   statistics.distance_count += distance_count_;
   statistics.spent_work += spent_work_;

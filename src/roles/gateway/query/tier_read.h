@@ -28,27 +28,48 @@ struct Attempt {
   NodeHealth* node;
   AttemptKind kind;
   HedgeDelay* hedge_delay;
-  absl::InlinedVector<std::uint32_t, 8> target_indexes;
+  absl::InlinedVector<std::uint32_t, 8> target_indexes;  // Ascending.
+  // The other targets are optional: the node holds them too, and prunes those beyond its bound.
+  std::uint32_t needed_count = 0;
   std::uint64_t work_allowance = 0;
   Deadline hedge_at = Deadline::max();
   Clock::time_point sent_at;
+
+  std::span<const std::uint32_t> get_needed_indexes() const {
+    return {target_indexes.data(), needed_count};
+  }
 };
 
-// The part of a read that goes to one tier: the partitions that it needs, at most two attempts for
-// each, and one widening. The needed partitions depend only on the query and this tier's hits.
-// Free of I/O. Borrows every constructor argument.
+// What the tiers of one read have found so far.
+struct Findings {
+  std::vector<Image> images;  // Merged.
+  std::optional<HalfVector> vector;
+};
+
+// The part of a read that goes to one tier: the partitions that it needs, and at most two attempts
+// for each. Free of I/O. Borrows every constructor argument.
+//
+// A search first asks one node for the query's own partition, and then the nodes of the partitions
+// within the bound of the hits. Every request carries the hits so far. A failure can only weaken
+// that bound, so it never removes a needed partition. See journal/seeded-search.md.
 class TierRead {
  public:
-  // Plans the first attempts. Partitions that have not answered by `cutoff` are not covered.
+  // Partitions that have not answered by `cutoff` are not covered.
   TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
-           std::span<NodeHealth* const> nodes, TierPolicy& policy, Deadline cutoff,
-           Clock::time_point now);
+           std::span<NodeHealth* const> nodes, TierPolicy& policy, Findings& findings,
+           Deadline cutoff);
 
-  // Returns the highest position that no planned attempt is expected to wait for.
+  // Returns the highest position that no node of a probable partition is expected to wait for.
   LogPosition estimate_position(const PositionHistory& history, Clock::time_point now) const;
 
+  // Plans the first attempts. With `may_await_bound`, a search whose own hits would need many more
+  // partitions stops until resume_search().
+  void start_read(bool may_await_bound, Clock::time_point now);
+  bool is_awaiting_bound() const { return is_awaiting_bound_; }
+  void resume_search(Clock::time_point now);
+
   bool has_unsent_attempt() const { return !is_finished() && sent_count_ < attempts_.size(); }
-  // Marks the next attempt as sent, writes its targets, timeout, allowance and score bound to
+  // Marks the next attempt as sent, writes its targets, timeout, allowance and seeds to
   // `request`, and returns its index.
   std::size_t take_attempt(pb::ReadRequest& request, Clock::time_point now);
   const Attempt& get_attempt(std::size_t index) const { return attempts_[index]; }
@@ -61,16 +82,17 @@ class TierRead {
   void advance_clock(Clock::time_point now);
   Deadline get_next_wakeup() const;
 
-  bool is_finished() const { return open_target_count_ == 0; }
-  const std::vector<Image>& get_images() const { return images_; }
+  bool is_finished() const { return open_target_count_ == 0 && !is_awaiting_bound_; }
+  bool has_complete_partition() const { return searched_count_ > 0; }
   TierOutcome get_outcome() const;
   // Reports the work of a finished search to the budget estimator.
   void record_work(Clock::time_point now) const;
-  // Adds this tier's images, count and statistics.
+  // Adds this tier's count and statistics.
   void add_to_result(ReadResult& result) const;
 
  private:
-  // A needed partition. It is open while it is incomplete and has a pending attempt.
+  // A partition that is needed, or may become so. It is open while it is incomplete and has a
+  // pending attempt that was planned because it is needed.
   struct Target {
     const Topology::Partition* partition;
     const NodeHealth* first_node = nullptr;
@@ -84,37 +106,48 @@ class TierRead {
   using TargetIndexes = absl::InlinedVector<std::uint32_t, 8>;
 
   bool can_match() const;
-  void add_targets(std::size_t total_count, Clock::time_point now);
+  std::optional<float> find_bound() const;
+  // Extends targets_ to at least `count` partitions.
+  void add_targets(std::size_t count);
+  // Makes the first `needed_count` partitions needed. Those up to `optional_end` are optional.
+  void start_round(std::size_t needed_count, std::size_t optional_end, Clock::time_point now);
   void plan_attempts(const TargetIndexes& indexes, AttemptKind kind, Clock::time_point now);
   // Divides the unspent budget among the attempts of a round, which start at `first_index`.
   void assign_allowances(std::size_t first_index);
   // Returns false if a target that could have an extra attempt did not get one.
   bool plan_extra_attempts(std::size_t attempt_index, AttemptKind kind, Clock::time_point now);
+  void write_targets(const Attempt& attempt, pb::ReadRequest& request) const;
+  void write_seeds(pb::SearchOperation& search) const;
   void accept_response(const Attempt& attempt, const pb::ReadResponse& response);
   void add_images(const pb::ReadResponse& response);
-  void widen_search(Clock::time_point now);
+  // Starts the next round of a search, if it is due and needed.
+  void continue_search(Clock::time_point now);
 
   const Tier tier_;
   const ReadSpec& spec_;
   const Topology& topology_;
   const std::span<NodeHealth* const> nodes_;
   TierPolicy& policy_;
+  Findings& findings_;
   const Deadline cutoff_;
   const std::uint64_t work_budget_ = spec_.measured_tier ? 0 : policy_.work.get_budget();
 
   routing::Route route_;
   HedgeDelay* hedge_delay_;
-  bool can_widen_ = false;
-  std::optional<float> score_bound_;        // Hits below it cannot enter the result.
-  absl::InlinedVector<Target, 8> targets_;  // A prefix of route_.partitions.
+  absl::InlinedVector<Target, 16> targets_;  // A prefix of route_.partitions.
+  std::size_t needed_count_ = 0;             // A prefix of targets_.
+  std::size_t probable_count_ = 0;           // How many partitions the read will probably need.
+  std::uint32_t round_count_ = 0;
+  // When a search stops waiting for the bound of its first round.
+  Deadline first_round_deadline_ = Deadline::max();
+  bool may_await_bound_ = false;
+  bool is_awaiting_bound_ = false;
   absl::InlinedVector<Attempt, 4> attempts_;
   std::size_t sent_count_ = 0;
   std::uint64_t spent_work_ = 0;
   std::size_t open_target_count_ = 0;
-  std::size_t complete_target_count_ = 0;
+  std::size_t searched_count_ = 0;  // Complete targets that were not pruned.
 
-  std::vector<Image> images_;
-  std::optional<HalfVector> vector_;
   std::uint64_t image_count_ = 0;
   std::uint64_t page_read_count_ = 0;
   std::uint64_t distance_count_ = 0;

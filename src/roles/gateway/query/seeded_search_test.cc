@@ -1,0 +1,218 @@
+// The order of a search's requests, and the hits that they carry, in simulated time.
+#include <gtest/gtest.h>
+
+#include "index/common/hit_collector.h"
+#include "roles/gateway/query/image_merge.h"
+#include "support/fake_search_cluster.h"
+
+namespace kestrel::query {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kNodeCount = 8;
+
+class SeededSearchTest : public testing::Test, public FakeSearchCluster {
+ protected:
+  SeededSearchTest() : FakeSearchCluster(make_fake_manifest(kNodeCount)) {}
+
+  FakeNode& get_node(Tier tier, int index) {
+    return nodes[fmt::format("{}-{}", get_tier_name(tier), index)];
+  }
+  void edit_tier(Tier tier, const std::function<void(FakeNode&)>& edit) {
+    for (int index = 0; index < kNodeCount; ++index) edit(get_node(tier, index));
+  }
+  std::vector<pb::ReadRequest> list_requests(Tier tier) {
+    std::vector<pb::ReadRequest> requests;
+    edit_tier(tier, [&](auto& node) { std::ranges::copy(node.requests, back_inserter(requests)); });
+    return requests;
+  }
+};
+
+TEST_F(SeededSearchTest, ColdRequestCarriesTheHotHitsUnlessTiersAreParallel) {
+  ReadSpec spec = make_search();
+  EXPECT_TRUE(run_read(spec)->coverage.is_full());
+  EXPECT_EQ(last_latency, 2ms);
+  EXPECT_EQ(list_requests(kCold).at(0).search().seed_scores_size(), 10);
+  edit_tier(kCold, [](auto& node) { node.requests.clear(); });
+  spec.has_parallel_tiers = true;
+  EXPECT_TRUE(run_read(spec)->coverage.is_full());
+  EXPECT_EQ(last_latency, 1ms);
+  EXPECT_EQ(list_requests(kCold).at(0).search().seed_scores_size(), 0);
+}
+
+TEST_F(SeededSearchTest, ColdTierWaitsForALateHotTierOnlyATenthOfTheTimeout) {
+  edit_tier(kHot, [](auto& node) { node.latency = 100ms; });
+  start_read(make_search(), [](const auto&) {});
+  advance_time(39ms);
+  EXPECT_TRUE(list_requests(kCold).empty());
+  advance_time(2ms);
+  EXPECT_EQ(list_requests(kCold).size(), 1);
+}
+
+TEST_F(SeededSearchTest, EmptyTierIsSearchedOnlyWithinTheBoundOfTheOther) {
+  for (const Tier tier : kTiers) {
+    for (const Tier other : kTiers)
+      edit_tier(other, [&](auto& node) { node.hits_per_segment = other == tier ? 0 : 10; });
+    const Result<ReadResult> result = run_read();
+    EXPECT_TRUE(result->coverage.is_full());
+    EXPECT_EQ(result->statistics.attempt_count, 2);
+  }
+}
+
+TEST_F(SeededSearchTest, ShortHotResultWaitsForAPausedColdTierOnlyBriefly) {
+  edit_tier(kHot, [](auto& node) { node.hits_per_segment = 0; });
+  edit_tier(kCold, [&](auto& node) { node.paused_until = now.steady + 1h; });
+  Result<ReadResult> result;
+  start_read(make_search(), [&](const auto& value) { result = value; });
+  advance_time(43ms);
+  EXPECT_GT(list_requests(kHot).size(), 1);
+  advance_time(300ms);
+  EXPECT_EQ(result->coverage.ranges[1].outcome.status, RangeStatus::kCovered);
+  EXPECT_EQ(result->statistics.partition_count, kFakePartitionCount);
+}
+
+TEST_F(SeededSearchTest, FailedOptionalPartitionMattersOnlyIfItIsNeeded) {
+  edit_tier(kHot, [](auto& node) {
+    for (int index = 1; index < kFakePartitionCount; ++index)
+      node.failures[get_fake_segment_id(kHot, index)] = pb::TARGET_OUTCOME_OVERLOADED;
+  });
+  EXPECT_TRUE(run_read()->coverage.is_full());
+  EXPECT_GT(list_requests(kHot).at(0).targets_size(), 1);
+  edit_tier(kHot, [](auto& node) { node.best_score = 0.1F; });
+  EXPECT_TRUE(run_read(make_search(TierSelection::kHotOnly))->coverage.is_partial());
+}
+
+TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
+  const Vector vector = {0.72F, 0, 0, 0, 0.694F};
+  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+  for (const int index : {0, 1}) get_node(kHot, index).paused_until = now.steady + 1h;
+  const Result<ReadResult> result = run_read(spec);
+  EXPECT_EQ(result->coverage.ranges[1].outcome.status, RangeStatus::kPartial);
+  EXPECT_EQ(result->images.size(), 10);
+}
+
+// Nodes search catalogs whose rows obey the routing bounds, so every answer must be exact.
+class ExactSearchTest : public SeededSearchTest {
+ protected:
+  ExactSearchTest() {
+    add_images = [this](const auto& request, auto& response) { search_rows(request, response); };
+  }
+
+  std::uint32_t draw_index(std::uint32_t count) { return random() % count; }
+
+  ReadSpec draw_search() {
+    ReadSpec spec = make_search(draw_index(4) == 0 ? TierSelection::kAuto : TierSelection::kAll);
+    spec.match_score = 2;
+    spec.has_parallel_tiers = draw_index(4) == 0;
+    spec.has_parallel_partitions = draw_index(4) == 0;
+    if (draw_index(4) == 0) spec.min_score = draw_index(10) / 10.0F;
+    std::vector<double> components(kDimension);
+    for (int axis = 0; axis < kFakePartitionCount; ++axis) components[axis] = draw_index(100) + 1;
+    vector = normalize_vector(components).value_or(Vector());
+    pb::SearchOperation& search = *spec.request.mutable_search();
+    search.set_vector(vector.data(), sizeof(vector));
+    search.set_limit(std::array{1, 3, 10, 100}[draw_index(4)]);
+    search.set_group_by_product(draw_index(3) > 0);
+    search.set_max_per_merchant(draw_index(2) * draw_index(4));
+    return spec;
+  }
+
+  // Scores tie often, and products span tiers and merchants. Returns all rows.
+  std::vector<Image> draw_rows() {
+    rows.clear();
+    std::vector<Image> all_rows;
+    const std::uint32_t product_count = 5 + draw_index(500);
+    for (const Tier tier : kTiers) {
+      const std::uint32_t max_row_count = std::array{1, 3, 40}[draw_index(3)];
+      const routing::Route route =
+          coordinator.get_topology()->layouts[tier].router->route_query(encode_half_vector(vector));
+      for (const routing::RankedPartition& partition : route.partitions) {
+        const float max_score = 1 - std::pow(partition.min_hit_distance, 2.0F) / 2;
+        for (std::uint32_t count = draw_index(max_row_count); count > 0; --count) {
+          const LogPosition row = all_rows.size() + 1;
+          const ProductId product_id = draw_index(product_count);
+          const MerchantId merchant_id = draw_index(20) == 0 ? draw_index(9) : product_id % 9;
+          const float score = (std::floor(max_score * 32) - 1 - draw_index(8)) / 32;
+          const TimeMs time_ms = draw_index(3);
+          rows[partition.partition_id].push_back(
+              {row, product_id, merchant_id, row, time_ms, score});
+          all_rows.push_back({row, product_id, merchant_id, row, time_ms, score, false, tier});
+        }
+      }
+    }
+    return all_rows;
+  }
+
+  // A failed target still contributes its hits, which then seed its retry.
+  void search_rows(const pb::ReadRequest& request, pb::ReadResponse& response) {
+    const pb::SearchOperation& search = request.search();
+    index::HitCollector hits(search.limit(), search.group_by_product(), search.max_per_merchant(),
+                             search.candidates_per_merchant());
+    for (int index = 0; index < search.seed_keys_size() && !has_old_nodes; ++index)
+      hits.add_seed(search.seed_keys(index), search.seed_scores(index));
+    for (const pb::SegmentTarget& target : request.targets()) {
+      if (!has_old_nodes && target.has_max_score() && hits.get_score_bound() > target.max_score()) {
+        response.set_pruned_target_count(response.pruned_target_count() + 1);
+        continue;
+      }
+      for (const index::Hit& row : rows[target.segment_id()]) {
+        if (!search.has_min_score() || row.score >= search.min_score()) hits.add_hit(row);
+      }
+    }
+    for (const index::Hit& hit : hits.list_candidates()) {
+      pb::Image& image = *response.add_images();
+      image.set_image_id(hit.image_id);
+      image.set_product_id(hit.product_id);
+      image.set_merchant_id(hit.merchant_id);
+      image.set_position(hit.position);
+      image.set_uploaded_at_ms(hit.uploaded_at_ms);
+      image.set_score(hit.score);
+    }
+  }
+
+  static std::vector<ImageId> list_ids(const std::vector<Image>& images, float min_score) {
+    std::vector<ImageId> ids;
+    for (const Image& image : images) {
+      if (image.score >= min_score) ids.push_back(image.image_id);
+    }
+    return ids;
+  }
+
+  std::mt19937 random{1};
+  Vector vector;
+  std::map<SegmentId, std::vector<index::Hit>> rows;
+  bool has_old_nodes = false;  // They ignore seeds and max_score.
+};
+
+TEST_F(ExactSearchTest, AnswerEqualsAFullScanWhateverTheOrderOfReplies) {
+  std::uint32_t extra_attempt_count = 0;
+  for (int trial = 0; trial < 3000; ++trial) {
+    const ReadSpec spec = draw_search();
+    std::vector<Image> expected = draw_rows();
+    merge_images(spec.request, expected);
+    select_images(spec.request, expected);
+    has_old_nodes = draw_index(8) == 0;
+    for (const Tier tier : kTiers) {
+      edit_tier(tier, [&](FakeNode& node) {
+        node = {.latency = draw_index(30) == 0 ? 45ms : 100us * (1 + draw_index(20))};
+      });
+      get_node(tier, draw_index(kNodeCount))
+          .failures[get_fake_segment_id(tier, draw_index(kFakePartitionCount))] =
+          pb::TARGET_OUTCOME_TIMEOUT;
+    }
+    const Result<ReadResult> result = run_read(spec);
+    ASSERT_TRUE(result->coverage.is_full()) << "trial=" << trial;
+    ASSERT_EQ(list_ids(result->images, -INFINITY),
+              list_ids(expected, spec.min_score.value_or(-INFINITY)))
+        << "trial=" << trial;
+    extra_attempt_count += result->statistics.extra_attempt_count;
+    for (auto& [name, node] : nodes) node.failures.clear();
+    advance_time(2s);
+  }
+  EXPECT_GT(extra_attempt_count, 100);
+}
+
+}  // namespace
+}  // namespace kestrel::query
