@@ -93,6 +93,21 @@ Result<LogState> LogClient::get_state(Deadline deadline) {
   }
 }
 
+Result<pb::IdList> LogClient::list_delisted_products(ProductId min_id, LogPosition min_position,
+                                                     Deadline deadline) {
+  pb::StatePageRequest request;
+  request.set_cursor(min_id);
+  request.set_min_position(min_position);
+  while (true) {
+    const std::string address = replicas_->get_read_address();
+    auto page = replicas_->call_replica(address, log_methods::kListDelisted, request,
+                                        make_deadline(5 * kBulkReadTimeout));
+    if (page.ok() || Clock::now() >= deadline) return page;
+    replicas_->skip_read_address(address);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Deadline deadline) {
   while (true) {
     ASSIGN_OR_RETURN(const pb::ManifestResponse latest, get_manifest(deadline));

@@ -77,6 +77,10 @@ class LogClient {
   // Both reflect every write acknowledged before the call.
   Result<pb::ManifestResponse> get_manifest(Deadline deadline);
   Result<LogState> get_state(Deadline deadline);
+  // Returns the next delisted products from `min_id` on, or none at the end. Each page has its own
+  // position, which is at least `min_position`.
+  Result<pb::IdList> list_delisted_products(ProductId min_id, LogPosition min_position,
+                                            Deadline deadline);
 
   // Reads the manifest, calls `edit` and appends the result, again after each version conflict.
   // Returns the committed manifest, or the current one if `edit` changed nothing. Returns the

@@ -23,6 +23,8 @@ inline constexpr Method<pb::LogMember, pb::EmptyMessage> kRemoveMember{"log.Remo
 inline constexpr Method<pb::ReadRecordsRequest, pb::ReadRecordsResponse> kReadRecords{
     "log.ReadRecords"};
 inline constexpr Method<pb::StatePageRequest, pb::StatePage> kGetStatePage{"log.GetStatePage"};
+// The lowest delisted product IDs >= cursor, at any position >= min_position.
+inline constexpr Method<pb::StatePageRequest, pb::IdList> kListDelisted{"log.ListDelisted"};
 
 // Served by every replica.
 inline constexpr Method<pb::EmptyMessage, pb::ReplicaDescription> kDescribe{"log.Describe"};

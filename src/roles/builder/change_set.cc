@@ -4,14 +4,15 @@
 
 namespace kestrel::builder {
 
-ChangeSet::ChangeSet(const pb::Manifest& manifest)
+ChangeSet::ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image)
     : import_after_position_(manifest.has_pending_import()
                                  ? manifest.pending_import().first_position() - 1
                                  : manifest.earlier_uploads().last_position()),
       import_through_position_(std::max(manifest.imported_through_position(),
                                         manifest.pending_import().last_position())),
       import_start_position_(manifest.has_import_start_position() ? manifest.import_start_position()
-                                                                  : import_through_position_) {}
+                                                                  : import_through_position_),
+      selects_image_(std::move(selects_image)) {}
 
 void ChangeSet::add_record(const pb::Record& record) {
   for (const record::RowChanges& changes : record::list_row_changes(record.write())) {
@@ -22,16 +23,16 @@ void ChangeSet::add_record(const pb::Record& record) {
 void ChangeSet::add_changes(const pb::Record& record, const record::RowChanges& changes) {
   const bool masks_imported_rows =
       record.write().has_upload_images() || record.first_position() > import_start_position_;
-  const auto add_masks = [&](Masks& masks) {
-    LogPosition position = record.first_position();
-    for (const std::uint64_t id : changes.ids) {
-      Mask& mask = masks[id];
-      mask = {position++, masks_imported_rows || mask.masks_imported_rows};
+  const auto add_masks = [&](Masks& masks, const ImageFilter& selects_id = nullptr) {
+    for (std::size_t index = 0; index < changes.ids.size(); ++index) {
+      if (selects_id && !selects_id(changes.ids[index])) continue;
+      Mask& mask = masks[changes.ids[index]];
+      mask = {record.first_position() + index, masks_imported_rows || mask.masks_imported_rows};
     }
   };
   switch (changes.change) {
     case RowChange::kMaskImage:
-      return add_masks(image_masks_);
+      return add_masks(image_masks_, selects_image_);
     case RowChange::kMaskProduct:
       return add_masks(product_masks_);
     case RowChange::kMaskMerchant:

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <vector>
 
 #include "base/image_row.h"
@@ -12,8 +13,11 @@ namespace kestrel::builder {
 
 class ChangeSet {
  public:
+  using ImageFilter = std::function<bool(ImageId)>;
+
   // `manifest` says which positions are imported, and which records override them.
-  explicit ChangeSet(const pb::Manifest& manifest);
+  // With `selects_image`, the set is smaller, and valid only for the rows of those image IDs.
+  explicit ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image = nullptr);
 
   // Requires ascending positions.
   void add_record(const pb::Record& record);
@@ -37,6 +41,7 @@ class ChangeSet {
   LogPosition import_after_position_;
   LogPosition import_through_position_;
   LogPosition import_start_position_;
+  ImageFilter selects_image_;
   Masks image_masks_;
   Masks product_masks_;
   Masks merchant_masks_;

@@ -61,6 +61,27 @@ void write_image_fields(const query::Image& image, http::JsonWriter& writer) {
   writer.add_key("uploaded_at").add_time(image.uploaded_at_ms);
 }
 
+void write_mode_field(const visibility::MerchantRule& rule, http::JsonWriter& writer) {
+  if (rule.mode != pb::MERCHANT_MODE_UNSPECIFIED)
+    writer.add_key("mode").add_string(kModeNames[rule.mode - 1]);
+}
+
+void write_rule_lists(const visibility::MerchantRule& rule, http::JsonWriter& writer,
+                      std::size_t first_index, std::size_t max_count) {
+  const auto write_buyers = [&](std::string_view key, const visibility::BuyerSet& buyers) {
+    writer.add_key(key).begin_array();
+    for (const BuyerId id : buyers.list_items(first_index, max_count)) writer.add_id(id);
+    writer.end_array();
+  };
+  write_buyers("approved_buyers", rule.approved_buyers);
+  write_buyers("blocked_buyers", rule.blocked_buyers);
+  writer.add_key("excluded_regions").begin_array();
+  for (const auto& region : rule.excluded_regions.list_items(first_index, max_count)) {
+    writer.add_string(region.get_name());
+  }
+  writer.end_array();
+}
+
 void write_range_bounds(const query::CoverageRange& range, http::JsonWriter& writer) {
   writer.add_key("from_position").add_id(range.from_position);
   writer.add_key("to_position").add_id(range.to_position);

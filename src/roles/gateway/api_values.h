@@ -1,6 +1,7 @@
 // The JSON form of values that several endpoints share.
 #pragma once
 
+#include "cluster/visibility/rule_set.h"
 #include "io/http/json_reader.h"
 #include "io/http/json_writer.h"
 #include "roles/gateway/query/read.h"
@@ -25,6 +26,11 @@ Clock::duration read_timeout(const http::JsonValue& value);
 
 // Each writes fields into an open object.
 void write_image_fields(const query::Image& image, http::JsonWriter& writer);
+// Writes nothing for a rule without a mode.
+void write_mode_field(const visibility::MerchantRule& rule, http::JsonWriter& writer);
+// Writes up to `max_count` items of each list, from `first_index` on.
+void write_rule_lists(const visibility::MerchantRule& rule, http::JsonWriter& writer,
+                      std::size_t first_index = 0, std::size_t max_count = SIZE_MAX);
 void write_range_bounds(const query::CoverageRange& range, http::JsonWriter& writer);
 void write_coverage_fields(const query::Coverage& coverage, http::JsonWriter& writer);
 

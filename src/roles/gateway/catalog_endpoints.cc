@@ -67,12 +67,6 @@ void start_list(const Call& call, pb::ListOperation list) {
   start_catalog_read(call, std::move(spec), send_image_page);
 }
 
-void write_buyers(const visibility::BuyerSet& buyers, http::JsonWriter& writer) {
-  writer.begin_array();
-  for (const BuyerId buyer_id : buyers.list_items()) writer.add_id(buyer_id);
-  writer.end_array();
-}
-
 // The read only waits for fresh rules. The newest ones are at least as recent.
 void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
   const auto rules = call.worker->services.cluster.get_newest_rules();
@@ -83,15 +77,9 @@ void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
   }
   http::JsonWriter writer;
   writer.begin_object().add_key("merchant_id").add_id(call.parameters.id);
-  if (rule->mode != pb::MERCHANT_MODE_UNSPECIFIED)
-    writer.add_key("mode").add_string(kModeNames[rule->mode - 1]);
-  write_buyers(rule->approved_buyers, writer.add_key("approved_buyers"));
-  write_buyers(rule->blocked_buyers, writer.add_key("blocked_buyers"));
-  writer.add_key("excluded_regions").begin_array();
-  for (const auto& region : rule->excluded_regions.list_items()) {
-    writer.add_string(region.get_name());
-  }
-  call.send_json(writer.end_array().end_object());
+  write_mode_field(*rule, writer);
+  write_rule_lists(*rule, writer);
+  call.send_json(writer.end_object());
 }
 
 void send_counts(const Call& call, const query::ReadResult& result) {

@@ -20,9 +20,10 @@ auto make_buyer_reader(IdField* buyer_ids) {
   return [=](const JsonValue& value) { read_ids(value, 0, kMaxBuyerCount, *buyer_ids); };
 }
 
-auto make_region_reader(google::protobuf::RepeatedPtrField<std::string>* regions) {
+auto make_region_reader(google::protobuf::RepeatedPtrField<std::string>* regions,
+                        std::size_t max_count = kMaxItemCount) {
   return [=](const JsonValue& value) {
-    value.read_array(0, kMaxItemCount, [&](auto& item) { regions->Add(read_region(item)); });
+    value.read_array(0, max_count, [&](auto& item) { regions->Add(read_region(item)); });
   };
 }
 
@@ -60,6 +61,19 @@ void read_change(const JsonValue& item, pb::VisibilityChange& change) {
                  "block_buyers and unblock_buyers");
   check_disjoint(item, change.exclude_regions(), change.include_regions(),
                  "exclude_regions and include_regions");
+}
+
+void read_rules(const JsonValue& body, const http::JsonField& merchant_field,
+                http::Presence mode_presence, std::size_t max_region_count,
+                pb::VisibilityChange& change) {
+  body.read_object({
+      merchant_field,
+      {"mode", mode_presence, make_mode_reader(change)},
+      {"approved_buyers", kOptional, make_buyer_reader(change.mutable_approve_buyers())},
+      {"blocked_buyers", kOptional, make_buyer_reader(change.mutable_block_buyers())},
+      {"excluded_regions", kOptional,
+       make_region_reader(change.mutable_exclude_regions(), max_region_count)},
+  });
 }
 
 // pb::ImageUpload lists no categories while all are 0.
@@ -152,16 +166,15 @@ void read_visibility_replacement(const JsonValue& body, MerchantId merchant_id,
   pb::VisibilityChange& change = *changes.add_changes();
   change.set_merchant_id(merchant_id);
   change.set_replace(true);
-  body.read_object({
-      {"merchant_id", kOptional,
-       [&](auto& value) {
-         if (value.read_id() != merchant_id) value.report_error("differs from the ID in the path");
-       }},
-      {"mode", kRequired, make_mode_reader(change)},
-      {"approved_buyers", kOptional, make_buyer_reader(change.mutable_approve_buyers())},
-      {"blocked_buyers", kOptional, make_buyer_reader(change.mutable_block_buyers())},
-      {"excluded_regions", kOptional, make_region_reader(change.mutable_exclude_regions())},
-  });
+  const auto check_id = [&](const JsonValue& value) {
+    if (value.read_id() != merchant_id) value.report_error("differs from the ID in the path");
+  };
+  read_rules(body, {"merchant_id", kOptional, check_id}, kRequired, kMaxItemCount, change);
+}
+
+void read_merchant_rules(const JsonValue& body, pb::VisibilityChange& change) {
+  const auto read_id = [&](const JsonValue& value) { change.set_merchant_id(value.read_id()); };
+  read_rules(body, {"merchant_id", kRequired, read_id}, kOptional, kMaxRegionCountPerWrite, change);
 }
 
 }  // namespace kestrel::gateway

@@ -14,5 +14,7 @@ void read_id_list(const http::JsonValue& body, std::string_view field_name, pb::
 void read_visibility_changes(const http::JsonValue& body, pb::VisibilityChanges& changes);
 void read_visibility_replacement(const http::JsonValue& body, MerchantId merchant_id,
                                  pb::VisibilityChanges& changes);
+// Reads rules in the form that GET /v1/merchants/{id}/visibility returns, as additions.
+void read_merchant_rules(const http::JsonValue& body, pb::VisibilityChange& change);
 
 }  // namespace kestrel::gateway

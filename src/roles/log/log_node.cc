@@ -128,7 +128,7 @@ class RunningLogNode final : public LogNode {
     metrics["log_first_entry_index"] = status.first_index;
     metrics["log_idempotency_keys"] = summary.key_count;
     metrics["log_remembered_requests"] = summary.request_count;
-    metrics["log_delisted_products"] = summary.delisted_product_count;
+    metrics["log_delisted_products"] = summary.delisted_products.get_size();
     metrics["log_archived_position"] = archiver_->get_archived_position();
     metrics["log_missing_positions"] = archiver_->get_missing_position_count();
     metrics["log_damaged_archive_chunks"] = archiver_->get_damaged_chunk_count();

@@ -197,9 +197,8 @@ void LogStateMachine::publish_changes() {
       retired_rules_ = rules_;
       rules_.set_applied_rules(computed->rules, computed->position);
     }
-    summary_ = {state_,           rules_,
-                is_open_,         requests_.get_size(),
-                keys_.get_size(), delisted_products_.get_size()};
+    summary_ = {
+        state_, rules_, is_open_, requests_.get_size(), keys_.get_size(), delisted_products_};
   }
   if (listener_) listener_(*entry_records_, state_.position);
   entry_records_ = std::make_shared<std::vector<pb::Record>>();

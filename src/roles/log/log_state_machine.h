@@ -22,7 +22,7 @@ struct StateSummary {
   bool is_open = false;
   std::size_t request_count = 0;
   std::size_t key_count = 0;
-  std::size_t delisted_product_count = 0;
+  ProductSet delisted_products;
 };
 
 // Returns the rejection, if any.

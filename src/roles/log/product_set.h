@@ -17,6 +17,8 @@ class ProductSet {
   void erase_ids(std::span<const ProductId> product_ids) { edit_ids(product_ids, false); }
 
   std::size_t get_size() const { return ids_.get_size(); }
+  // Returns the `limit` lowest IDs >= min_id.
+  std::vector<ProductId> list_ids(ProductId min_id, std::size_t limit) const;
   SnapshotPart capture_snapshot() const;
 
  private:

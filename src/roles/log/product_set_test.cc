@@ -31,6 +31,10 @@ TEST(ProductSetTest, RandomEditsMatchStdSetAndLeaveASnapshotUnchanged) {
     for (const ProductId id : ids)
       is_insertion ? void(expected.insert(id)) : void(expected.erase(id));
     ASSERT_EQ(actual.get_size(), expected.size());
+    const ProductId min_id = ids.empty() ? 0 : ids.front();
+    std::vector<ProductId> expected_page(expected.lower_bound(min_id), expected.end());
+    expected_page.resize(std::min<std::size_t>(expected_page.size(), 300));
+    ASSERT_EQ(actual.list_ids(min_id, 300), expected_page);
     for (const ProductId id : ids) ASSERT_EQ(actual.contains(id + 1), expected.contains(id + 1));
   }
 }

@@ -5,6 +5,15 @@
 #include "roles/log/feature_support.h"
 
 namespace kestrel::log {
+namespace {
+
+Status check_position(const LogState& state, const pb::StatePageRequest& request) {
+  if (state.position >= request.min_position()) return {};
+  return make_error(StatusCode::kUnavailable, "applied_position={} precedes min_position={}",
+                    state.position, request.min_position());
+}
+
+}  // namespace
 
 ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
                          const LogStateMachine& state_machine, TailCache& tail_cache,
@@ -25,6 +34,20 @@ ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
       return state.export_page(request.cursor());
     });
   });
+  server.add_handler(log_methods::kListDelisted, [this](const auto& request, const auto& respond) {
+    state_workers_.submit_request(respond, [this, request] { return list_delisted(request); });
+  });
+}
+
+Result<pb::IdList> ReadService::list_delisted(const pb::StatePageRequest& request) const {
+  constexpr std::size_t kPageSize = 100'000;
+  RETURN_IF_ERROR(check_serving());
+  const StateSummary summary = state_machine_.get_summary();
+  RETURN_IF_ERROR(check_position(summary.state, request));
+  const auto ids = summary.delisted_products.list_ids(request.cursor(), kPageSize);
+  pb::IdList page;
+  page.mutable_ids()->Add(ids.begin(), ids.end());
+  return page;
 }
 
 Status ReadService::check_serving() const {
@@ -69,10 +92,7 @@ Result<LogState> ReadService::select_state(const pb::StatePageRequest& request) 
                       request.position());
   }
   const LogState state = state_machine_.compute_state();
-  if (state.position < request.min_position()) {
-    return make_error(StatusCode::kUnavailable, "applied_position={} precedes min_position={}",
-                      state.position, request.min_position());
-  }
+  RETURN_IF_ERROR(check_position(state, request));
   paged_states_[state.position] = state;
   if (paged_states_.size() > kMaxPagedStateCount) paged_states_.erase(paged_states_.begin());
   return state;

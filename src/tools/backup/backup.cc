@@ -3,15 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
-#include <thread>
 
 #include "base/secrets.h"
-#include "base/sleep.h"
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
 #include "cluster/log_client/log_client.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "tools/backup/manifest_pin.h"
 #include "tools/backup/object_copy.h"
 
 namespace kestrel::backup {
@@ -21,60 +20,7 @@ using namespace std::chrono_literals;
 using log_client::LogClient;
 
 constexpr auto kLogTimeout = 15s;
-constexpr std::chrono::milliseconds kPinDuration = 30min;
-constexpr auto kPinRenewalInterval = 5min;
 constexpr std::size_t kChunkBytes = 16 << 20;
-
-// Suspends garbage collection of one manifest's objects. The pin expires if the process dies.
-class ManifestPin {
- public:
-  explicit ManifestPin(LogClient& client) : client_(client) {}
-
-  // Returns a manifest whose committed segments are all pinned, with its position.
-  Result<pb::ManifestResponse> pin_manifest() {
-    thread_ = std::jthread([this](const std::stop_token& token) { renew_until_stopped(token); });
-    while (true) {
-      ASSIGN_OR_RETURN(const pb::Manifest pinned, write_pin(/*should_replace=*/true));
-      ASSIGN_OR_RETURN(pb::ManifestResponse latest,
-                       client_.get_manifest(make_deadline(kLogTimeout)));
-      // A restored cluster discards jobs and pins.
-      latest.mutable_manifest()->clear_jobs();
-      latest.mutable_manifest()->clear_pins();
-      if (std::ranges::includes(manifest::list_needed_build_ids(pinned),
-                                manifest::list_needed_build_ids(latest.manifest()))) {
-        return latest;
-      }
-    }
-  }
-
- private:
-  Result<pb::Manifest> write_pin(bool should_replace) {
-    ASSIGN_OR_RETURN(const auto confirmation, client_.confirm_commit(make_deadline(kLogTimeout)));
-    const auto add_pin = [&](pb::ManifestUpdate& update) {
-      if (should_replace) manifest::remove_pin(*update.mutable_manifest(), name_);
-      manifest::add_pin(*update.mutable_manifest(), name_,
-                        confirmation.log_time_ms() + kPinDuration.count());
-      return Status();
-    };
-    return client_.update_manifest(add_pin, make_deadline(kLogTimeout));
-  }
-
-  // Errors are harmless: a lost pin can only make the copy fail, and a leftover one expires.
-  void renew_until_stopped(const std::stop_token& token) {
-    while (sleep_unless_stopped(token, kPinRenewalInterval)) {
-      write_pin(/*should_replace=*/false).IgnoreError();
-    }
-    const auto remove_pin = [&](pb::ManifestUpdate& update) {
-      manifest::remove_pin(*update.mutable_manifest(), name_);
-      return Status();
-    };
-    client_.update_manifest(remove_pin, make_deadline(kLogTimeout)).IgnoreError();
-  }
-
-  LogClient& client_;
-  const std::string name_ = "backup-" + generate_random_token(8);
-  std::jthread thread_;
-};
 
 std::vector<pb::ObjectReference> list_build_objects(const pb::Manifest& pinned) {
   std::map<std::string, pb::ObjectReference> index_files;
@@ -132,7 +78,7 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
   const auto output = std::make_shared<ownership::OwnedStore>(
       location, ownership::format_backup_owner(cluster.cluster.cluster_id));
   RETURN_IF_ERROR(claim_unused_store(*output));
-  ManifestPin pin(client);
+  ManifestPin pin(client, "backup-" + generate_random_token(8));
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
   if (pinned.manifest().has_pending_import()) {
     return absl::FailedPreconditionError("a bulk import is in progress; back up after it commits");

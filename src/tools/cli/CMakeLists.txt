@@ -1,6 +1,7 @@
 kestrel_add_library(cli DEPENDS
   CLI11::CLI11
   kestrel_backup
+  kestrel_catalog_export
   kestrel_config
   kestrel_load
   kestrel_admin

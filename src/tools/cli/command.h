@@ -23,6 +23,7 @@ inline void set_action(CLI::App& command, std::function<Status()> action) {
 void add_backup_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_embed_command(CLI::App& app);
+void add_export_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_key_command(CLI::App& app);

@@ -1,8 +1,7 @@
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include "tools/cli/command.h"
 #include "tools/cli/import_file_options.h"
+#include "tools/cli/shard_option.h"
+#include "tools/import/file/export_descriptor.h"
 #include "tools/import/importer.h"
 #include "tools/import/synthetic_source.h"
 
@@ -12,6 +11,7 @@ namespace {
 struct ImportArguments {
   std::string config_path;
   std::string synthetic_range;
+  std::vector<std::string> export_directories;
   double span_days = 600;
   std::string shard = "0/1";
   bulk_import::ImportOptions options{.thread_count = config::get_core_count()};
@@ -21,36 +21,30 @@ struct ImportArguments {
   bool sends_uploads = false;
 };
 
-Result<bulk_import::ImportOptions> parse_options(const ImportArguments& arguments) {
-  bulk_import::ImportOptions options = arguments.options;
-  const std::vector<std::string> fields = absl::StrSplit(arguments.shard, '/');
-  if (fields.size() != 2 || !absl::SimpleAtoi(fields[0], &options.shard_index) ||
-      !absl::SimpleAtoi(fields[1], &options.shard_count) ||
-      options.shard_index >= options.shard_count) {
-    return make_error(StatusCode::kInvalidArgument, "--shard '{}' is not I/N with 0 <= I < N",
-                      arguments.shard);
-  }
-  return options;
-}
-
 Result<std::unique_ptr<bulk_import::RowSource>> open_source(const ImportArguments& arguments) {
-  if (arguments.files.json_lines_paths.empty() && arguments.files.vector_paths.empty()) {
+  import_file::FileSourceOptions files = arguments.files;
+  if (!arguments.export_directories.empty()) {
+    RETURN_IF_ERROR(import_file::add_export_files(arguments.export_directories, files));
+  } else if (files.json_lines_paths.empty() && files.vector_paths.empty()) {
     return bulk_import::make_synthetic_source(arguments.synthetic_range, arguments.span_days);
   }
-  return import_file::open_file_source(arguments.files);
+  return import_file::open_file_source(std::move(files));
 }
 
 Status run_import(const ImportArguments& arguments) {
-  ASSIGN_OR_RETURN(const bulk_import::ImportOptions options, parse_options(arguments));
+  bulk_import::ImportOptions options = arguments.options;
+  RETURN_IF_ERROR(parse_shard(arguments.shard, options.shard_index, options.shard_count));
   if (arguments.is_dry_run) {
     ASSIGN_OR_RETURN(const auto source, open_source(arguments));
-    return source->get_fingerprint() ? Status() : bulk_import::check_rows(*source, options);
+    if (source->get_fingerprint() || source->get_file_sizes().empty()) return {};
+    return bulk_import::check_rows(*source, options);
   }
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
   if (!arguments.sends_uploads) RETURN_IF_ERROR(bulk_import::record_import_start(context));
   ASSIGN_OR_RETURN(const auto source, open_source(arguments));
+  if (source->get_file_sizes().empty()) return bulk_import::import_catalog_state(context, *source);
   return arguments.sends_uploads ? bulk_import::import_as_uploads(context, *source, options)
                                  : bulk_import::import_rows(context, *source, options);
 }
@@ -65,6 +59,8 @@ void add_import_command(CLI::App& app) {
   source->add_option("--synthetic", arguments->synthetic_range,
                      "Image IDs, as FIRST:END (END excluded)");
   source->add_flag("--abort", arguments->should_abort, "Discard the import in progress");
+  source->add_option("--export", arguments->export_directories,
+                     "The directories of a `kestrel export`, with its rules and delistings");
   add_import_file_options(*command, *source, arguments->files);
   command->add_flag("--dry-run", arguments->is_dry_run, "Only check the input; needs no cluster")
       ->excludes(source->get_option("--abort"));
@@ -74,8 +70,7 @@ void add_import_command(CLI::App& app) {
       ->excludes(source->get_option("--abort"));
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();
-  command->add_option("--shard", arguments->shard, "I/N: run as process I of N, counting from 0")
-      ->capture_default_str();
+  command->add_option("--shard", arguments->shard, kShardDescription)->capture_default_str();
   command->add_option("--threads", arguments->options.thread_count, "Threads that prepare rows")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();

@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   add_restore_command(app);
   add_recover_log_command(app);
   add_import_command(app);
+  add_export_command(app);
   add_status_command(app);
   add_recall_command(app);
   add_node_command(app);

@@ -172,7 +172,7 @@ class Importer {
     fingerprint_ = input.scan.fingerprint;
     // Every shard reports merchants without a mode, but only one sets modes.
     if (options_.shard_index == 0 || source_.make_merchant_rules(input.scan.merchant_ids).empty()) {
-      RETURN_IF_ERROR(ensure_merchant_modes(client_, source_, input.scan));
+      RETURN_IF_ERROR(apply_catalog_state(client_, source_, input.scan));
     }
     ASSIGN_OR_RETURN(pb::ManifestResponse state, get_active_manifest());
     if (options_.shard_index == 0 && find_import_job(state.manifest()) == nullptr) {
@@ -334,9 +334,16 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
                    LocalWorkspace::create(source, options, get_wall_time_ms()));
   ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));
   log_client::LogClient client(cluster);
-  RETURN_IF_ERROR(ensure_merchant_modes(client, source, input.scan));
+  RETURN_IF_ERROR(apply_catalog_state(client, source, input.scan));
   RETURN_IF_ERROR(upload_rows(client, workspace->get_context(), input.scan, input.rows, options));
   fmt::print("Imported {} images in {:.1f} s.\n", input.rows.row_count, stopwatch);
+  return {};
+}
+
+Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source) {
+  log_client::LogClient client(cluster);
+  RETURN_IF_ERROR(apply_catalog_state(client, source, {}));
+  fmt::print("Imported 0 images.\n");
   return {};
 }
 

@@ -22,6 +22,9 @@ Status import_rows(const config::ClusterContext& cluster, const RowSource& sourc
 Status import_as_uploads(const config::ClusterContext& cluster, const RowSource& source,
                          const ImportOptions& options);
 
+// For a source without files of rows.
+Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source);
+
 // Validates and describes the rows.
 Status check_rows(const RowSource& source, const ImportOptions& options);
 

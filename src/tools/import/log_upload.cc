@@ -1,5 +1,6 @@
 #include "tools/import/log_upload.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -29,7 +30,8 @@ Status append_write(log_client::LogClient& client, const pb::Write& write,
     if (response.outcome() != pb::APPEND_OUTCOME_UPLOAD_LIMIT) {
       return absl::FailedPreconditionError(response.message());
     }
-    if (!has_waited) fmt::print(stderr, "The hot tier is full. Waiting for a handoff.\n");
+    if (!has_waited && write.has_upload_images())
+      fmt::print(stderr, "The hot tier is full. Waiting for a handoff.\n");
     std::this_thread::sleep_for(500ms);
   }
 }
@@ -72,12 +74,44 @@ Status check_merchant_modes(const visibility::RuleSet& rules, std::vector<Mercha
                     ids.size() > kMaxListedCount ? ", ..." : "");
 }
 
+// Leaves out the products that a client has relisted after `start_position`.
+Status delist_products(log_client::LogClient& client, std::span<const ProductId> product_ids,
+                       LogPosition start_position) {
+  absl::flat_hash_set<ProductId> relisted_ids;
+  const auto add_relistings = [&](const pb::Record& record) {
+    const auto& ids = record.write().relist_products().ids();
+    relisted_ids.insert(ids.begin(), ids.end());
+    return Status();
+  };
+  for (LogPosition position = start_position; !product_ids.empty();) {
+    ASSIGN_OR_RETURN(const auto confirmation, client.confirm_commit(make_deadline(kAppendTimeout)));
+    const LogPosition after_position = std::exchange(position, confirmation.commit_position());
+    RETURN_IF_ERROR(
+        client.read_records({after_position, position, /*with_vectors=*/false}, add_relistings));
+    const auto batch = product_ids.first(std::min(kRowsPerWrite, product_ids.size()));
+    product_ids = product_ids.subspan(batch.size());
+    pb::Write write;
+    for (const ProductId id : batch) {
+      if (!relisted_ids.contains(id)) write.mutable_delist_products()->add_ids(id);
+    }
+    if (write.has_delist_products()) RETURN_IF_ERROR(append_write(client, write, ""));
+  }
+  return {};
+}
+
 }  // namespace
 
-Status ensure_merchant_modes(log_client::LogClient& client, const RowSource& source,
-                             const InputScan& scan) {
+Status apply_catalog_state(log_client::LogClient& client, const RowSource& source,
+                           const InputScan& scan) {
   const auto get_state = [&] { return client.get_state(make_deadline(kAppendTimeout)); };
   ASSIGN_OR_RETURN(log_client::LogState state, get_state());
+  RETURN_IF_ERROR(source.check_existing_rules(*state.rules));
+  const pb::Manifest& manifest = *state.manifest;
+  const bool is_bulk_import =
+      manifest.has_import_start_position() && manifest.imported_through_position() == 0;
+  RETURN_IF_ERROR(
+      delist_products(client, source.get_delisted_products(),
+                      is_bulk_import ? manifest.import_start_position() : state.position));
   for (pb::Write& write : source.make_merchant_rules(scan.merchant_ids)) {
     write.mutable_change_visibility()->set_requires_no_mode(true);
     while (remove_merchants_with_mode(*state.rules, write)) {

@@ -6,10 +6,11 @@
 
 namespace kestrel::bulk_import {
 
-// Appends the source's rules for the merchants that have no mode. It never changes a mode. Returns
-// kFailedPrecondition if one of the rows' merchants still has none.
-Status ensure_merchant_modes(log_client::LogClient& client, const RowSource& source,
-                             const InputScan& scan);
+// Delists the source's delisted products, and appends its rules for the merchants that have no
+// mode. It never changes a mode. Returns kFailedPrecondition if one of the rows' merchants still
+// has none.
+Status apply_catalog_state(log_client::LogClient& client, const RowSource& source,
+                           const InputScan& scan);
 
 // Uploads the share of the rows that `options` selects. They get the current time. Waits while the
 // hot tier is full. Each write has an idempotency key, so a repeated run within 24 hours skips what

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "cluster/proto/record.pb.h"
+#include "cluster/visibility/rule_set.h"
 
 namespace kestrel::bulk_import {
 
@@ -56,6 +56,11 @@ class RowSource {
   // change_visibility writes, given the rows' merchants. They apply to those that have no mode.
   virtual std::vector<pb::Write> make_merchant_rules(
       std::span<const MerchantId> merchant_ids) const = 0;
+
+  // Returns an error if the rules that the cluster keeps contradict those of the source.
+  virtual Status check_existing_rules(const visibility::RuleSet& /*rules*/) const { return {}; }
+  // The products to delist before any row is stored.
+  virtual std::span<const ProductId> get_delisted_products() const { return {}; }
 
   // Set if the rows can be identified without reading them.
   virtual std::optional<std::string> get_fingerprint() const { return std::nullopt; }

@@ -1,1 +1,1 @@
-kestrel_add_library(import_file DEPENDS kestrel_bulk_import simdjson::simdjson ZLIB::ZLIB)
+kestrel_add_library(import_file DEPENDS kestrel_bulk_import kestrel_gateway simdjson::simdjson ZLIB::ZLIB)

@@ -6,6 +6,7 @@
 #include "base/secrets.h"
 #include "tools/import/file/csv_file.h"
 #include "tools/import/file/json_lines_file.h"
+#include "tools/import/file/state_files.h"
 
 namespace kestrel::import_file {
 namespace {
@@ -70,6 +71,8 @@ class FileSource final : public bulk_import::RowSource {
     signature_ =
         compute_checksum(fmt::format("{} {}", parsing.time_zone ? parsing.time_zone->name() : "",
                                      parsing.allows_ambiguous_times));
+    ASSIGN_OR_RETURN(state_, read_state_files(options_.rules_paths, options_.delisted_paths));
+    signature_ ^= state_.checksum;
     for (std::size_t index = 0; index < options_.csv_paths.size(); ++index) {
       sizes_.push_back(0);
       ASSIGN_OR_RETURN(text_files_.emplace_back(), add_file(options_.csv_paths[index]));
@@ -108,18 +111,24 @@ class FileSource final : public bulk_import::RowSource {
 
   std::vector<pb::Write> make_merchant_rules(
       std::span<const MerchantId> merchant_ids) const override {
-    std::vector<pb::Write> writes;
+    std::vector<pb::Write> writes = state_.rule_writes;
     if (options_.merchant_mode == pb::MERCHANT_MODE_UNSPECIFIED) return writes;
+    std::size_t merchant_count = 0;
     for (const MerchantId merchant_id : merchant_ids) {
-      if (writes.empty() ||
-          writes.back().change_visibility().changes_size() == kMerchantsPerWrite) {
-        writes.emplace_back();
-      }
+      if (merchant_count++ % kMerchantsPerWrite == 0) writes.emplace_back();
       pb::VisibilityChange& change = *writes.back().mutable_change_visibility()->add_changes();
       change.set_merchant_id(merchant_id);
       change.set_mode(options_.merchant_mode);
     }
     return writes;
+  }
+
+  Status check_existing_rules(const visibility::RuleSet& rules) const override {
+    return options_.keeps_existing_rules ? Status() : check_rule_conflicts(state_, rules);
+  }
+
+  std::span<const ProductId> get_delisted_products() const override {
+    return state_.delisted_product_ids;
   }
 
   bool allows_missing_times() const override { return options_.parsing.allows_missing_times; }
@@ -162,6 +171,7 @@ class FileSource final : public bulk_import::RowSource {
   std::vector<InputPath> text_files_;  // The CSV files come first.
   std::vector<InputPath> vector_files_;
   std::vector<std::uint64_t> sizes_;
+  CatalogState state_;
   std::uint64_t signature_ = 0;
   mutable IgnoredFields ignored_fields_;
 };

@@ -13,10 +13,15 @@ struct FileSourceOptions {
   ParseOptions parsing;
   // The mode for the files' merchants that have none.
   pb::MerchantMode merchant_mode = pb::MERCHANT_MODE_UNSPECIFIED;
+  // See read_state_files.
+  std::vector<std::string> rules_paths = {};
+  std::vector<std::string> delisted_paths = {};
+  bool keeps_existing_rules = false;  // Otherwise, rules that differ from the files are an error.
 };
 
-// Reads only the start and the end of each file. An import reads its input twice, so a pipe is
-// copied to the temporary directory. An error of the source names the file, the row and the field.
+// Reads only the start and the end of each file of rows. An import reads its input twice, so a pipe
+// is copied to the temporary directory. An error of the source names the file, the row and the
+// field.
 Result<std::unique_ptr<bulk_import::RowSource>> open_file_source(FileSourceOptions options);
 
 }  // namespace kestrel::import_file

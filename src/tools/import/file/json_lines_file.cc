@@ -24,15 +24,7 @@ class ObjectParser {
 
   // The result is valid until the next call.
   Result<RawRow> parse_line(std::string_view line) {
-    if (!line.starts_with('{')) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "starts with {}; expected one JSON object on each line, without an "
-                        "enclosing array or comments",
-                        quote_text(line));
-    }
-    if (line.ends_with(',')) {
-      return absl::InvalidArgumentError("ends with a comma; expected one complete JSON object");
-    }
+    RETURN_IF_ERROR(check_object_line(line));
     padded_line_.reserve(line.size() + simdjson::SIMDJSON_PADDING);
     padded_line_ = line;
     ondemand::document document;
@@ -153,6 +145,19 @@ Result<std::unique_ptr<bulk_import::BlockReader>> open_json_lines_file(
     const Path& path, const ParseOptions& options, IgnoredFields& ignored_fields) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::open(path));
   return std::make_unique<JsonLinesReader>(std::move(lines), options, ignored_fields);
+}
+
+Status check_object_line(std::string_view line) {
+  if (!line.starts_with('{')) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "starts with {}; expected one JSON object on each line, without an "
+                      "enclosing array or comments",
+                      quote_text(line));
+  }
+  if (line.ends_with(',')) {
+    return absl::InvalidArgumentError("ends with a comma; expected one complete JSON object");
+  }
+  return {};
 }
 
 }  // namespace kestrel::import_file

@@ -10,4 +10,7 @@ namespace kestrel::import_file {
 Result<std::unique_ptr<bulk_import::BlockReader>> open_json_lines_file(
     const Path& path, const ParseOptions& options, IgnoredFields& ignored_fields);
 
+// Names the usual reasons why a trimmed `line` is not one JSON object.
+Status check_object_line(std::string_view line);
+
 }  // namespace kestrel::import_file

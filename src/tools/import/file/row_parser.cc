@@ -77,6 +77,21 @@ Status check_state_fields(const RawRow& raw) {
   return {};
 }
 
+// Returns the vector itself if it is a rounded unit vector, as an export writes it. Normalizing it
+// again could change its last bits.
+std::optional<HalfVector> find_stored_form(std::span<const double> components) {
+  constexpr double kMaxSquaredNormError = 0x1p-10;
+  constexpr std::uint64_t kBitsBelowHalfPrecision = (std::uint64_t{1} << 42) - 1;
+  if ((std::bit_cast<std::uint64_t>(components[0]) & kBitsBelowHalfPrecision) != 0)
+    return std::nullopt;
+  Vector vector;
+  std::ranges::copy(components, vector.begin());
+  if (std::abs(compute_dot_product(vector, vector) - 1) > kMaxSquaredNormError) return std::nullopt;
+  const HalfVector encoded = encode_half_vector(vector);
+  return std::ranges::equal(decode_half_vector(encoded), components) ? std::optional(encoded)
+                                                                     : std::nullopt;
+}
+
 }  // namespace
 
 std::string quote_text(std::string_view text) {
@@ -105,7 +120,7 @@ Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options) {
   const Result<Vector> vector = normalize_vector(raw.vector);
   if (!vector.ok())
     return make_error(StatusCode::kInvalidArgument, "vector: {}", get_message(vector.status()));
-  row.vector = encode_half_vector(*vector);
+  row.vector = find_stored_form(raw.vector).value_or(encode_half_vector(*vector));
   ASSIGN_OR_RETURN(row.uploaded_at_ms, parse_time(raw, options));
   ASSIGN_OR_RETURN(row.category_id, parse_category(raw));
   RETURN_IF_ERROR(check_state_fields(raw));

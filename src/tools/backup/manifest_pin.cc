@@ -1,0 +1,71 @@
+#include "tools/backup/manifest_pin.h"
+
+#include "base/sleep.h"
+#include "cluster/manifest/retention.h"
+
+namespace kestrel::backup {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kLogTimeout = 15s;
+constexpr std::chrono::milliseconds kPinDuration = 30min;
+constexpr auto kRenewalInterval = 5min;
+
+}  // namespace
+
+// Errors are harmless here: a lost pin can only make a read fail, and a leftover one expires.
+ManifestPin::ManifestPin(log_client::LogClient& client, std::string name)
+    : client_(client),
+      name_(std::move(name)),
+      renewal_thread_([this](const std::stop_token& token) {
+        while (sleep_unless_stopped(token, kRenewalInterval)) renew_pin().IgnoreError();
+      }) {}
+
+ManifestPin::~ManifestPin() {
+  renewal_thread_ = {};
+  if (is_kept_) return;
+  const auto remove_pin = [&](pb::ManifestUpdate& update) {
+    manifest::remove_pin(*update.mutable_manifest(), name_);
+    return Status();
+  };
+  client_.update_manifest(remove_pin, make_deadline(kLogTimeout)).IgnoreError();
+}
+
+Result<pb::ManifestResponse> ManifestPin::pin_manifest() {
+  while (true) {
+    ASSIGN_OR_RETURN(const pb::Manifest pinned, write_pin(/*should_replace=*/true));
+    ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(kLogTimeout)));
+    // Neither a restored cluster nor an export needs jobs and pins.
+    latest.mutable_manifest()->clear_jobs();
+    latest.mutable_manifest()->clear_pins();
+    if (std::ranges::includes(manifest::list_needed_build_ids(pinned),
+                              manifest::list_needed_build_ids(latest.manifest()))) {
+      return latest;
+    }
+  }
+}
+
+Status ManifestPin::renew_pin() { return write_pin(/*should_replace=*/false).status(); }
+
+Result<pb::Manifest> ManifestPin::write_pin(bool should_replace) {
+  ASSIGN_OR_RETURN(const auto confirmation, client_.confirm_commit(make_deadline(kLogTimeout)));
+  const auto add_pin = [&](pb::ManifestUpdate& update) {
+    pb::Manifest& next = *update.mutable_manifest();
+    if (should_replace) {
+      manifest::remove_pin(next, name_);
+    } else if (find_pin(next, name_) == nullptr) {
+      return make_error(StatusCode::kNotFound, "pin {} does not exist", name_);
+    }
+    manifest::add_pin(next, name_, confirmation.log_time_ms() + kPinDuration.count());
+    return Status();
+  };
+  return client_.update_manifest(add_pin, make_deadline(kLogTimeout));
+}
+
+pb::Pin* find_pin(pb::Manifest& manifest, std::string_view name) {
+  const auto pin = std::ranges::find(*manifest.mutable_pins(), name, &pb::Pin::name);
+  return pin == manifest.mutable_pins()->end() ? nullptr : &*pin;
+}
+
+}  // namespace kestrel::backup

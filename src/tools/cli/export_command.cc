@@ -1,0 +1,46 @@
+#include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
+
+#include "tools/cli/command.h"
+#include "tools/cli/shard_option.h"
+#include "tools/export/exporter.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct ExportArguments {
+  std::string config_path;
+  std::string shard = "0/1";
+  catalog_export::ExportOptions options{.thread_count = config::get_core_count()};
+};
+
+Status run_export(const ExportArguments& arguments) {
+  const spdlog::stopwatch stopwatch;
+  catalog_export::ExportOptions options = arguments.options;
+  RETURN_IF_ERROR(parse_shard(arguments.shard, options.shard_index, options.shard_count));
+  ASSIGN_OR_RETURN(const auto cluster, config::open_cluster_context(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto descriptor, catalog_export::export_catalog(cluster, options));
+  std::uint64_t image_count = 0;
+  for (const import_file::ExportPart& part : descriptor.parts) image_count += part.image_count;
+  fmt::print("Exported {} images at log position {} in {:.1f} s.\n", image_count,
+             descriptor.log_position, stopwatch);
+  return {};
+}
+
+}  // namespace
+
+void add_export_command(CLI::App& app) {
+  auto arguments = std::make_shared<ExportArguments>();
+  CLI::App* command =
+      app.add_subcommand("export", "Write the catalog at one log position as files for import");
+  command->add_option("--config", arguments->config_path, "Cluster configuration file")->required();
+  command->add_option("--output", arguments->options.output_directory, "Output directory")
+      ->required();
+  command->add_option("--shard", arguments->shard, kShardDescription)->capture_default_str();
+  command->add_option("--threads", arguments->options.thread_count, "Threads that write files")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  set_action(*command, [arguments] { return run_export(*arguments); });
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,2 @@
+kestrel_add_library(catalog_export DEPENDS kestrel_backup kestrel_builder kestrel_import_file
+                    kestrel_proto_export)

@@ -1,0 +1,217 @@
+#include "tools/export/image_export.h"
+
+#include "base/bytes.h"
+#include "cluster/manifest/layout.h"
+#include "roles/builder/change_set.h"
+#include "tools/export/part_writer.h"
+#include "tools/import/parallel_tasks.h"
+#include "tools/import/progress_printer.h"
+
+namespace kestrel::catalog_export {
+namespace {
+
+// Small exports get enough parts for all cores, and large ones files of at most about 500 MB.
+constexpr std::uint64_t kTargetPartCount = 256;
+constexpr std::uint64_t kMinPartRowCount = 1 << 16;
+constexpr std::uint64_t kMaxPartRowCount = 1 << 22;
+
+// The rows in (after_position, through_position] of one row file's section, or of the log.
+struct RowSource {
+  const pb::RowSet* row_set;  // Null for the log.
+  std::uint64_t file_index;
+  LogPosition after_position;
+  LogPosition through_position;
+  std::uint64_t estimated_row_count;
+};
+
+// Each row that the manifest's position may hold is in exactly one source.
+struct ExportInput {
+  std::vector<RowSource> sources;
+  // The rows reflect every change up to here.
+  LogPosition reflected_position = 0;
+
+  void add_segment(const pb::Segment& segment, LogPosition after_position,
+                   LogPosition through_position) {
+    std::uint64_t file_count = 0;
+    for (const pb::RowSet& row_set : segment.row_sets()) file_count += row_set.file_count();
+    for (const pb::RowSet& row_set : segment.row_sets()) {
+      reflected_position = std::min(reflected_position, row_set.reflected_position());
+      for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+        sources.push_back({&row_set, index, after_position, through_position,
+                           segment.row_count() / file_count + 1});
+      }
+    }
+  }
+};
+
+ExportInput list_sources(const pb::ExportPlan& plan) {
+  const pb::Manifest& manifest = plan.manifest();
+  // The log provides every row that some hot partition's files may lack.
+  LogPosition stored_position = plan.position();
+  for (const pb::Partition& partition : manifest.hot().partitions()) {
+    stored_position = std::min(stored_position, partition.segments().rbegin()->through_position());
+  }
+  stored_position = std::max(stored_position, manifest.watermark());
+  ExportInput input{.reflected_position = stored_position};
+  for (const pb::Partition& partition : manifest.cold().partitions()) {
+    for (const pb::Segment& segment : partition.segments()) {
+      input.add_segment(segment, segment.after_position(), segment.through_position());
+    }
+  }
+  for (const pb::Partition& partition : manifest.hot().partitions()) {
+    for (const pb::Segment& segment : partition.segments()) {
+      if (stored_position > manifest.watermark())
+        input.add_segment(segment, manifest.watermark(), stored_position);
+    }
+  }
+  for (LogPosition after = stored_position; after < plan.position(); after += kMinPartRowCount) {
+    const LogPosition through = std::min(after + kMinPartRowCount, plan.position());
+    input.sources.push_back({nullptr, 0, after, through, through - after});
+  }
+  return input;
+}
+
+// Returns the sources of each of the shard's parts.
+std::vector<std::span<const RowSource>> select_parts(std::span<const RowSource> sources,
+                                                     const ExportOptions& options) {
+  std::uint64_t total_row_count = 0;
+  for (const RowSource& source : sources) total_row_count += source.estimated_row_count;
+  const std::uint64_t part_row_count =
+      std::clamp(total_row_count / kTargetPartCount, kMinPartRowCount, kMaxPartRowCount);
+  std::vector<std::span<const RowSource>> parts;
+  for (std::uint64_t part_index = 0; !sources.empty(); ++part_index) {
+    std::size_t source_count = 0;
+    for (std::uint64_t row_count = 0;
+         source_count < sources.size() && row_count < part_row_count;) {
+      row_count += sources[source_count++].estimated_row_count;
+    }
+    if (part_index % options.shard_count == options.shard_index)
+      parts.push_back(sources.first(source_count));
+    sources = sources.subspan(source_count);
+  }
+  return parts;
+}
+
+// Bounds the image IDs that the records after `after_position` mask. Imported rows mask none.
+std::uint64_t count_mask_positions(const pb::ExportPlan& plan, LogPosition after_position) {
+  const pb::Manifest& manifest = plan.manifest();
+  const LogPosition imported_after =
+      std::max(after_position, manifest.earlier_uploads().last_position());
+  const LogPosition imported_through =
+      std::max(imported_after, manifest.imported_through_position());
+  return plan.position() - after_position - (imported_through - imported_after);
+}
+
+class ImageExport {
+ public:
+  ImageExport(const pb::ExportPlan& plan, store::ObjectStore& store,
+              const bulk_import::RecordReader& read_records, const ExportOptions& options)
+      : plan_(plan),
+        store_(store),
+        read_records_(read_records),
+        options_(options),
+        input_(list_sources(plan)),
+        parts_(select_parts(input_.sources, options)),
+        pass_count_(count_mask_positions(plan, input_.reflected_position) /
+                        options.max_masks_per_pass +
+                    1) {}
+
+  Result<std::vector<import_file::ExportPart>> write_parts() const {
+    std::vector<import_file::ExportPart> outputs(pass_count_ * parts_.size());
+    if (outputs.empty()) return outputs;
+    bulk_import::ProgressPrinter progress("Writing files", 0, outputs.size());
+    for (std::uint64_t pass = 0; pass < pass_count_; ++pass) {
+      ASSIGN_OR_RETURN(const builder::ChangeSet changes, read_changes(pass));
+      const auto write_output = [&](std::size_t part_index) -> Status {
+        const std::size_t output_index = pass * parts_.size() + part_index;
+        import_file::ExportPart& output = outputs[output_index];
+        output.name = fmt::format("{}{:05}", make_part_prefix(options_.shard_index), output_index);
+        ASSIGN_OR_RETURN(output.image_count,
+                         write_part(parts_[part_index], pass, changes, output.name));
+        progress.add_progress(1);
+        return {};
+      };
+      RETURN_IF_ERROR(
+          bulk_import::run_parallel_tasks(options_.thread_count, parts_.size(), write_output));
+    }
+    std::erase_if(outputs, [](const auto& output) { return output.image_count == 0; });
+    return outputs;
+  }
+
+ private:
+  bool is_in_pass(std::uint64_t pass, ImageId image_id) const {
+    return pass_count_ == 1 || mix_bits(image_id) % pass_count_ == pass;
+  }
+
+  Result<builder::ChangeSet> read_changes(std::uint64_t pass) const {
+    builder::ChangeSet changes(plan_.manifest(),
+                               std::bind_front(&ImageExport::is_in_pass, this, pass));
+    RETURN_IF_ERROR(read_records_({.after_position = input_.reflected_position,
+                                   .through_position = plan_.position(),
+                                   .with_vectors = false},
+                                  [&](const pb::Record& record) {
+                                    // The delisted products have a file of their own.
+                                    if (!record.write().has_delist_products() &&
+                                        !record.write().has_relist_products()) {
+                                      changes.add_record(record);
+                                    }
+                                    return Status();
+                                  }));
+    return changes;
+  }
+
+  Result<std::vector<ImageRow>> read_rows(const RowSource& source) const {
+    if (source.row_set != nullptr) {
+      auto rows = row_file::read_file_rows(store_, *source.row_set, source.file_index);
+      if (!absl::IsDataLoss(rows.status())) return rows;
+      return make_error(StatusCode::kDataLoss,
+                        "{}; POST /v1/admin/rebuild repairs row files, so export again after it",
+                        get_message(rows.status()));
+    }
+    std::vector<ImageRow> rows;
+    RETURN_IF_ERROR(bulk_import::read_uploaded_rows(
+        read_records_, source.after_position, source.through_position, [&](auto uploaded) {
+          rows.insert(rows.end(), uploaded.begin(), uploaded.end());
+          return Status();
+        }));
+    return rows;
+  }
+
+  Result<std::uint64_t> write_part(std::span<const RowSource> sources, std::uint64_t pass,
+                                   const builder::ChangeSet& changes,
+                                   const std::string& name) const {
+    PartWriter writer(options_.output_directory / name);
+    for (const RowSource& source : sources) {
+      ASSIGN_OR_RETURN(std::vector<ImageRow> rows, read_rows(source));
+      std::erase_if(rows, [&](const ImageRow& row) {
+        return row.position <= source.after_position || row.position > source.through_position ||
+               !is_in_pass(pass, row.image_id);
+      });
+      changes.apply_to_rows(rows);
+      RETURN_IF_ERROR(writer.add_rows(rows));
+    }
+    return writer.finish_files();
+  }
+
+  const pb::ExportPlan& plan_;
+  store::ObjectStore& store_;
+  const bulk_import::RecordReader& read_records_;
+  const ExportOptions& options_;
+  const ExportInput input_;
+  const std::vector<std::span<const RowSource>> parts_;  // Borrow from input_.
+  const std::uint64_t pass_count_;
+};
+
+}  // namespace
+
+std::string make_part_prefix(std::uint64_t shard_index) {
+  return fmt::format("images-{:03}-", shard_index);
+}
+
+Result<std::vector<import_file::ExportPart>> export_images(
+    const pb::ExportPlan& plan, store::ObjectStore& store,
+    const bulk_import::RecordReader& read_records, const ExportOptions& options) {
+  return ImageExport(plan, store, read_records, options).write_parts();
+}
+
+}  // namespace kestrel::catalog_export

@@ -1,0 +1,50 @@
+// Lets the shards of an export agree on one plan, whatever the order in which they run.
+//
+// The first shard stores the plan as builds/ID-export-plan, and publishes a pin named
+// export-of-N-ID that keeps it and its row files. Later shards of the same count join that pin.
+// Each stores a marker when it ends, and the last removes the pin. A shard that finds its own
+// marker starts a new export.
+#pragma once
+
+#include "cluster/proto/export.pb.h"
+#include "io/store/object_store.h"
+#include "tools/backup/manifest_pin.h"
+
+namespace kestrel::catalog_export {
+
+// Not thread-safe.
+class SharedExport {
+ public:
+  // Creates `pin`, and returns the plan. Writes the state files to the paths given to open_plan.
+  using PlanFactory = std::function<Result<pb::ExportPlan>(backup::ManifestPin& pin)>;
+
+  SharedExport(log_client::LogClient& client, store::ObjectStore& store, std::uint64_t shard_index,
+               std::uint64_t shard_count)
+      : client_(client), store_(store), shard_index_(shard_index), shard_count_(shard_count) {}
+
+  // Joins the export in progress, or starts one. Afterwards, shard 0 has the plan's state files at
+  // `state_paths`. The plan's objects stay in the store while this object exists.
+  Result<pb::ExportPlan> open_plan(const PlanFactory& create_plan,
+                                   std::span<const Path> state_paths);
+  // Returns kAborted if another export has replaced this one.
+  Status check_current();
+  Status finish_shard();
+
+ private:
+  std::string get_pin_prefix() const;
+  // Returns 0 if there is no export with this shard count.
+  std::uint64_t find_export_id(const pb::Manifest& manifest) const;
+  // Returns the ID of the new export, or of one that another shard published meanwhile.
+  Result<std::uint64_t> start_export(const PlanFactory& create_plan,
+                                     std::span<const Path> state_paths, std::uint64_t replaced_id);
+  Result<bool> has_finished(std::uint64_t export_id) const;
+
+  log_client::LogClient& client_;
+  store::ObjectStore& store_;
+  const std::uint64_t shard_index_;
+  const std::uint64_t shard_count_;
+  std::uint64_t export_id_ = 0;
+  std::optional<backup::ManifestPin> pin_;
+};
+
+}  // namespace kestrel::catalog_export

@@ -1,0 +1,155 @@
+#include "tools/export/state_export.h"
+
+#include <absl/container/btree_map.h>
+
+#include "base/bytes.h"
+#include "roles/gateway/api_values.h"
+
+namespace kestrel::catalog_export {
+namespace {
+
+constexpr auto kLogTimeout = std::chrono::seconds(60);
+// Keeps a line below the API's limit on a body, and the import's limit on a line.
+constexpr std::size_t kMaxItemsPerList = 100'000;
+
+class LineWriter {
+ public:
+  Status open_file(const Path& path) {
+    ASSIGN_OR_RETURN(file_, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
+    return {};
+  }
+
+  Status add_line(http::JsonWriter& line) {
+    (buffer_ += line.take_text()) += '\n';
+    return buffer_.size() < (1 << 20) ? Status() : write_buffer();
+  }
+
+  Status finish_file() {
+    RETURN_IF_ERROR(write_buffer());
+    return file_.sync();
+  }
+
+ private:
+  Status write_buffer() {
+    const std::string bytes = std::exchange(buffer_, {});
+    return file_.write_at(std::exchange(offset_, offset_ + bytes.size()), bytes);
+  }
+
+  File file_;
+  std::string buffer_;
+  std::uint64_t offset_ = 0;
+};
+
+// The delisted products, each as of some position between the start and the end of the scan.
+struct DelistedScan {
+  File id_file;  // Ascending IDs. Unlinked.
+  std::uint64_t id_count = 0;
+};
+
+Result<DelistedScan> scan_delisted_products(log_client::LogClient& client, LogPosition min_position,
+                                            const Path& scratch_path) {
+  DelistedScan scan;
+  ASSIGN_OR_RETURN(scan.id_file, File::open(scratch_path, O_RDWR | O_CREAT | O_TRUNC));
+  std::filesystem::remove(scratch_path);
+  ProductId min_id = 0;
+  do {
+    ASSIGN_OR_RETURN(const pb::IdList page, client.list_delisted_products(
+                                                min_id, min_position, make_deadline(kLogTimeout)));
+    const std::span ids(page.ids().data(), page.ids_size());
+    if (ids.empty()) break;
+    RETURN_IF_ERROR(
+        scan.id_file.write_at(scan.id_count * sizeof(ProductId), view_array_bytes(ids)));
+    scan.id_count += ids.size();
+    min_id = ids.back() + 1;
+  } while (min_id != 0);
+  return scan;
+}
+
+// Whether each product whose listing state was written during the scan is delisted after it.
+using ListingChanges = absl::btree_map<ProductId, bool>;
+
+Status write_delisted_products(const DelistedScan& scan, const ListingChanges& changes,
+                               const Path& path) {
+  constexpr std::uint64_t kIdsPerRead = 1 << 16;
+  LineWriter writer;
+  RETURN_IF_ERROR(writer.open_file(path));
+  const auto write_product = [&](ProductId product_id) {
+    http::JsonWriter line;
+    return writer.add_line(
+        line.begin_object().add_key("product_id").add_id(product_id).end_object());
+  };
+  for (std::uint64_t first_index = 0; first_index < scan.id_count; first_index += kIdsPerRead) {
+    std::vector<ProductId> ids(std::min(kIdsPerRead, scan.id_count - first_index));
+    RETURN_IF_ERROR(scan.id_file.read_at(first_index * sizeof(ProductId), ids.data(),
+                                         ids.size() * sizeof(ProductId)));
+    for (const ProductId id : ids) {
+      if (!changes.contains(id)) RETURN_IF_ERROR(write_product(id));
+    }
+  }
+  for (const auto& [id, is_delisted] : changes) {
+    if (is_delisted) RETURN_IF_ERROR(write_product(id));
+  }
+  return writer.finish_file();
+}
+
+// Long lists take several lines. Only the last has the mode, so no line alone shows the merchant.
+Status write_rule(MerchantId merchant_id, const visibility::MerchantRule& rule,
+                  LineWriter& writer) {
+  const std::size_t item_count =
+      std::max({rule.approved_buyers.get_size(), rule.blocked_buyers.get_size(),
+                rule.excluded_regions.get_size()});
+  for (std::size_t first_index = 0;; first_index += kMaxItemsPerList) {
+    const bool is_last = first_index + kMaxItemsPerList >= item_count;
+    http::JsonWriter line;
+    line.begin_object().add_key("merchant_id").add_id(merchant_id);
+    if (is_last) gateway::write_mode_field(rule, line);
+    gateway::write_rule_lists(rule, line, first_index, kMaxItemsPerList);
+    RETURN_IF_ERROR(writer.add_line(line.end_object()));
+    if (is_last) return {};
+  }
+}
+
+Status write_rules(const visibility::RuleSet& rules, const Path& path) {
+  LineWriter writer;
+  RETURN_IF_ERROR(writer.open_file(path));
+  for (const auto& entry : rules.get_entries().list_items()) {
+    RETURN_IF_ERROR(write_rule(entry.merchant_id, *entry.rule, writer));
+  }
+  return writer.finish_file();
+}
+
+}  // namespace
+
+// The log serves only its current state, so this reads the state first, chooses the position
+// afterwards, and applies the records in between.
+Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::ManifestPin& pin,
+                                    const Path& rules_path, const Path& delisted_path) {
+  ASSIGN_OR_RETURN(log_client::LogState state, client.get_state(make_deadline(kLogTimeout)));
+  ASSIGN_OR_RETURN(const DelistedScan scan,
+                   scan_delisted_products(client, state.position, delisted_path));
+  ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
+  if (pinned.manifest().has_pending_import()) {
+    return absl::FailedPreconditionError("a bulk import is in progress; export after it commits");
+  }
+  ListingChanges changes;
+  RETURN_IF_ERROR(
+      client.read_records({.after_position = state.position,
+                           .through_position = pinned.commit_position(),
+                           .with_vectors = false},
+                          [&](const pb::Record& record) {
+                            for (const ProductId id : record.write().delist_products().ids())
+                              changes[id] = true;
+                            for (const ProductId id : record.write().relist_products().ids())
+                              changes[id] = false;
+                            return state.apply_record(record);
+                          }));
+  RETURN_IF_ERROR(write_rules(*state.rules, rules_path));
+  RETURN_IF_ERROR(write_delisted_products(scan, changes, delisted_path));
+  pb::ExportPlan plan;
+  plan.set_position(pinned.commit_position());
+  plan.set_time_ms(pinned.log_time_ms());
+  *plan.mutable_manifest() = pinned.manifest();
+  return plan;
+}
+
+}  // namespace kestrel::catalog_export

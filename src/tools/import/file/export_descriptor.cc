@@ -1,0 +1,149 @@
+#include "tools/import/file/export_descriptor.h"
+
+#include <map>
+
+#include "io/http/json_reader.h"
+#include "io/http/json_writer.h"
+#include "tools/import/file/file_source.h"
+#include "tools/import/file/vector_file.h"
+
+namespace kestrel::import_file {
+namespace {
+
+using http::JsonValue;
+using http::kRequired;
+
+constexpr std::uint64_t kFormatVersion = 1;
+
+void read_descriptor(const JsonValue& body, ExportDescriptor& descriptor) {
+  const auto read_into = [](std::uint64_t& number) {
+    return [&](const JsonValue& value) { number = value.read_id(); };
+  };
+  const auto check_version = [](const JsonValue& value) {
+    if (const std::uint64_t version = value.read_id(); version != kFormatVersion)
+      value.report_error(fmt::format("is {}, expected {}", version, kFormatVersion));
+  };
+  const auto read_part = [&](const JsonValue& item) {
+    ExportPart& part = descriptor.parts.emplace_back();
+    item.read_object({
+        {"name", kRequired, [&](auto& value) { part.name = value.read_string(); }},
+        {"image_count", kRequired, read_into(part.image_count)},
+    });
+  };
+  body.read_object({
+      {"format_version", kRequired, check_version},
+      {"cluster_id", kRequired, [&](auto& value) { descriptor.cluster_id = value.read_string(); }},
+      {"log_position", kRequired, read_into(descriptor.log_position)},
+      {"time", kRequired,
+       [&](auto& value) { descriptor.time_ms = absl::ToUnixMillis(value.read_time()); }},
+      {"shard_index", kRequired, read_into(descriptor.shard_index)},
+      {"shard_count", kRequired, read_into(descriptor.shard_count)},
+      {"visibility_bytes", kRequired, read_into(descriptor.rules_bytes)},
+      {"delisted_bytes", kRequired, read_into(descriptor.delisted_bytes)},
+      {"parts", kRequired, [&](auto& value) { value.read_array(0, SIZE_MAX, read_part); }},
+  });
+}
+
+Status add_state_file(const Path& path, std::uint64_t expected_bytes,
+                      std::vector<std::string>& paths) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  paths.push_back(path);
+  if (size == expected_bytes) return {};
+  return make_error(StatusCode::kInvalidArgument, "{} has {} bytes, but the export wrote {}",
+                    path.string(), size, expected_bytes);
+}
+
+Status add_shard_files(const Path& directory, const ExportDescriptor& shard,
+                       FileSourceOptions& options) {
+  if (shard.shard_index == 0) {
+    RETURN_IF_ERROR(
+        add_state_file(directory / kRulesFileName, shard.rules_bytes, options.rules_paths));
+    RETURN_IF_ERROR(add_state_file(directory / kDelistedFileName, shard.delisted_bytes,
+                                   options.delisted_paths));
+  }
+  for (const ExportPart& part : shard.parts) {
+    options.csv_paths.push_back(directory / (part.name + ".csv"));
+    options.vector_paths.push_back(directory / (part.name + ".npy"));
+    ASSIGN_OR_RETURN(const VectorFile vectors, VectorFile::open(options.vector_paths.back()));
+    if (vectors.get_row_count() == part.image_count) continue;
+    return make_error(StatusCode::kInvalidArgument, "{} has {} rows, but the export wrote {}",
+                      options.vector_paths.back(), vectors.get_row_count(), part.image_count);
+  }
+  return {};
+}
+
+std::string describe_shard(const Path& directory, const ExportDescriptor& shard) {
+  return fmt::format("shard {}/{} of cluster {} at log position {} in {}", shard.shard_index,
+                     shard.shard_count, shard.cluster_id, shard.log_position, directory.string());
+}
+
+}  // namespace
+
+Status write_export_descriptor(const Path& directory, const ExportDescriptor& descriptor) {
+  http::JsonWriter writer;
+  writer.begin_object().add_key("format_version").add_number(kFormatVersion);
+  writer.add_key("cluster_id").add_string(descriptor.cluster_id);
+  writer.add_key("log_position").add_id(descriptor.log_position);
+  writer.add_key("time").add_time(descriptor.time_ms);
+  writer.add_key("shard_index").add_number(descriptor.shard_index);
+  writer.add_key("shard_count").add_number(descriptor.shard_count);
+  writer.add_key("visibility_bytes").add_number(descriptor.rules_bytes);
+  writer.add_key("delisted_bytes").add_number(descriptor.delisted_bytes);
+  writer.add_key("parts").begin_array();
+  for (const ExportPart& part : descriptor.parts) {
+    writer.begin_object().add_key("name").add_string(part.name);
+    writer.add_key("image_count").add_number(part.image_count).end_object();
+  }
+  return write_file_atomically(
+      directory /
+          fmt::format("export-{}-of-{}.json", descriptor.shard_index, descriptor.shard_count),
+      writer.end_array().end_object().take_text() + '\n');
+}
+
+Result<std::vector<ExportDescriptor>> read_export_descriptors(const Path& directory) {
+  std::vector<ExportDescriptor> descriptors;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with("export-") || !name.ends_with(".json")) continue;
+    ASSIGN_OR_RETURN(const std::string text, read_file(entry));
+    const Status status = http::JsonReader().read_document(
+        text, [&](const JsonValue& body) { read_descriptor(body, descriptors.emplace_back()); });
+    if (!status.ok())
+      return make_error(status.code(), "{}: {}", entry.path().string(), get_message(status));
+  }
+  if (error) return make_file_error(error.value(), "list", directory);
+  return descriptors;
+}
+
+Status add_export_files(const std::vector<std::string>& directories, FileSourceOptions& options) {
+  std::multimap<std::uint64_t, std::pair<Path, ExportDescriptor>> shards;
+  for (const std::string& directory : directories) {
+    ASSIGN_OR_RETURN(const auto descriptors, read_export_descriptors(directory));
+    if (descriptors.empty()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} holds no finished export: it has no export-I-of-N.json", directory);
+    }
+    for (const auto& shard : descriptors) shards.insert({shard.shard_index, {directory, shard}});
+  }
+  const auto& [first_directory, first] = shards.begin()->second;
+  for (const auto& [shard_index, located] : shards) {
+    const auto& [directory, shard] = located;
+    if (shard.cluster_id != first.cluster_id || shard.log_position != first.log_position ||
+        shard.shard_count != first.shard_count) {
+      return make_error(StatusCode::kInvalidArgument, "{} and {} belong to different exports",
+                        describe_shard(first_directory, first), describe_shard(directory, shard));
+    }
+    RETURN_IF_ERROR(add_shard_files(directory, shard, options));
+  }
+  for (std::uint64_t index = 0; index < first.shard_count; ++index) {
+    if (shards.count(index) == 1) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "the directories hold {} finished copies of shard {}/{}, expected 1",
+                      shards.count(index), index, first.shard_count);
+  }
+  return {};
+}
+
+}  // namespace kestrel::import_file
