@@ -551,6 +551,7 @@ components:
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         commit_position: {$ref: "#/components/schemas/Decimal"}
         watermark: {$ref: "#/components/schemas/Decimal"}
+        evicted_position: {$ref: "#/components/schemas/Decimal"}
         log_leader: {type: string}
         controller: {type: string}
         pending_builds: {type: integer}

@@ -7,6 +7,7 @@ from typing import Any
 from tests.harness.cluster import Cluster
 from tests.harness.gateway import Gateway
 from tests.harness.images import get_hit_ids
+from tests.harness.polling import wait_until
 from tests.harness.transport import Json
 
 FRESHNESS_BOUND_S = 4
@@ -57,3 +58,10 @@ def search_within_timeout(gateway: Gateway, image: Json, **fields: Any) -> Json:
     answer = gateway.search_vector(image["vector"], **fields)
     assert time.monotonic() - started_at <= fields.get("timeout_ms", 400) / 1000
     return answer
+
+
+def wait_for_hot_rows(gateway: Gateway, row_count: int) -> None:
+    def get_row_counts() -> set[int]:
+        return {node["rows"] for node in gateway.get_status()["nodes"] if node["role"] == "hot"}
+
+    wait_until(lambda: get_row_counts() == {row_count}, f"{row_count} rows on each hot node")

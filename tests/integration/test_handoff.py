@@ -11,16 +11,9 @@ from tests.checker.report import Bounds
 from tests.harness.handoff_steps import hold_handoff
 from tests.harness.images import get_hit_ids, make_images
 from tests.harness.polling import wait_until
-from tests.integration.scenarios import assert_found, fill_tiers
+from tests.integration.scenarios import assert_found, fill_tiers, wait_for_hot_rows
 
 IMAGES = make_images(range(4000))
-
-
-def wait_for_hot_rows(gateway, row_count):
-    def get_row_counts():
-        return {node["rows"] for node in gateway.get_status()["nodes"] if node["role"] == "hot"}
-
-    wait_until(lambda: get_row_counts() == {row_count}, f"{row_count} rows on each hot node")
 
 
 @pytest.mark.parametrize("max_rows", [1000, 1_000_000])

@@ -59,6 +59,7 @@ void SimulatedSearchNode::handle_tick() {
     status.set_segment_id(id);
     status.set_partition_id(segment.assignment.partition_id);
     status.set_is_ready(get_time_ms() >= segment.ready_time_ms);
+    if (is_hot() && status.is_ready()) evict_rows(segment, status);
     status.set_row_count(segment.rows.size());
   }
 }
@@ -76,6 +77,7 @@ bool SimulatedSearchNode::load_segment(const search_node::SegmentAssignment& ass
   segments_[descriptor.id()] = {assignment, routing::Router::create(*assignment.routing).value(),
                                 std::move(rows), descriptor.reflected_position(),
                                 get_time_ms() + load_time_ms};
+  segments_[descriptor.id()].can_evict = scheduler.draw_between(0, 7) > 0;
   return true;
 }
 
@@ -90,11 +92,29 @@ void SimulatedSearchNode::replay_uploads(LoadedSegment& segment) const {
   segment.applied_position = get_state().position;
 }
 
+// Unlike a real node, it does not wait for the reads that pinned an earlier watermark.
+void SimulatedSearchNode::evict_rows(LoadedSegment& segment, pb::SegmentStatus& status) {
+  const LogPosition watermark = get_state().manifest->watermark();
+  if (segment.can_evict && segment.evicted_position < watermark &&
+      cluster_.scheduler.draw_between(0, 3) == 0) {
+    segment.evicted_position = watermark;
+    const std::size_t row_count =
+        std::erase_if(segment.rows, [&](LogPosition row) { return row <= watermark; });
+    segment.evicted_row_count += row_count;
+    cluster_.scheduler.counters["evicted_rows"] += row_count;
+  }
+  status.set_evicted_position(segment.evicted_position);
+  status.set_evicted_row_count(segment.evicted_row_count);
+  status.set_is_eviction_blocked(!segment.can_evict &&
+                                 segment.assignment.segment.after_position() < watermark);
+}
+
 pb::TargetOutcome SimulatedSearchNode::admit_target(SegmentId segment_id,
                                                     const pb::ReadRequest& request) const {
   if (request.read_position() > get_state().position) return pb::TARGET_OUTCOME_LAGGING;
   const auto entry = segments_.find(segment_id);
-  if (entry == segments_.end() || get_time_ms() < entry->second.ready_time_ms) {
+  if (entry == segments_.end() || get_time_ms() < entry->second.ready_time_ms ||
+      request.watermark() < entry->second.evicted_position) {
     return pb::TARGET_OUTCOME_NOT_HELD;
   }
   // A real node refuses these too, but a correct gateway never asks.

@@ -24,6 +24,9 @@ class SimulatedSearchNode final : public SimulatedNode {
     LogPosition applied_position = 0;
     TimeMs ready_time_ms = 0;
     TimeMs release_time_ms = 0;
+    LogPosition evicted_position = 0;
+    std::uint64_t evicted_row_count = 0;
+    bool can_evict = true;
   };
 
   void reset_state() override { segments_.clear(); }
@@ -32,6 +35,7 @@ class SimulatedSearchNode final : public SimulatedNode {
   // Returns false if the segment's object is missing.
   bool load_segment(const search_node::SegmentAssignment& assignment);
   void replay_uploads(LoadedSegment& segment) const;
+  void evict_rows(LoadedSegment& segment, pb::SegmentStatus& status);
   pb::TargetOutcome admit_target(SegmentId segment_id, const pb::ReadRequest& request) const;
 
   std::map<SegmentId, LoadedSegment> segments_;

@@ -22,6 +22,7 @@ class PlannerFixture : public testing::Test {
     pb::NodeStatus status;
     bool is_silent = false;
     bool is_stalled = false;  // Sends heartbeats, but finishes no load or task.
+    bool can_evict = true;
   };
 
   PlannerFixture() {
@@ -137,8 +138,22 @@ class PlannerFixture : public testing::Test {
         loaded.set_is_ready(!loaded.is_object_corrupt());
         loaded.set_row_count(segment.row_count() + appended_rows[segment.id()]);
         loaded.set_search_count(searches_per_second[partition->id()] * now_ms / 1000);
+        if (status.role() == "hot") evict_rows(nodes.at(status.name()), segment, loaded);
       }
     }
+  }
+
+  // The snapshot's rows are spread evenly over its positions.
+  void evict_rows(const FakeNode& node, const pb::Segment& segment,
+                  pb::SegmentStatus& status) const {
+    const LogPosition position = std::min(current.watermark(), segment.through_position());
+    if (position > segment.after_position() && !node.can_evict)
+      return status.set_is_eviction_blocked(true);
+    status.set_evicted_position(current.watermark());
+    if (position <= segment.after_position()) return;
+    status.set_evicted_row_count(segment.row_count() * (position - segment.after_position()) /
+                                 (segment.through_position() - segment.after_position()));
+    status.set_row_count(status.row_count() - status.evicted_row_count());
   }
 
   pb::TaskResult run_shuffle(const pb::Task& task) const {

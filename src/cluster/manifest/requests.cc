@@ -75,15 +75,33 @@ bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id) {
   return false;
 }
 
-bool is_eviction_due(const pb::Manifest& manifest, const pb::Partition& partition) {
-  // An eviction rewrites at most this many rows for each one that it frees.
+LogPosition get_evicted_position(const pb::Segment& snapshot) {
+  return std::max(snapshot.after_position(), snapshot.evicted_position());
+}
+
+LogPosition get_evicted_position(const pb::Manifest& manifest) {
+  LogPosition position = manifest.watermark();
+  for (const auto& partition : manifest.hot().partitions()) {
+    position = std::min(position, get_evicted_position(partition.segments(0)));
+  }
+  return position;
+}
+
+bool is_eviction_due(const pb::Manifest& manifest, const pb::Segment& snapshot) {
+  // An eviction by a snapshot rewrites at most this many rows for each one that it frees.
   constexpr std::uint64_t kMaxWriteAmplification = 32;
   // A snapshot this small takes about a second.
   constexpr std::uint64_t kMaxCheapRowCount = 100'000;
-  const pb::Segment& snapshot = partition.segments(0);
-  if (snapshot.row_count() <= kMaxCheapRowCount)
-    return snapshot.after_position() < manifest.watermark();
-  return (manifest.watermark() - snapshot.after_position()) * kMaxWriteAmplification >
+  if (get_evicted_position(snapshot) >= manifest.watermark()) return false;
+  return snapshot.row_count() <= kMaxCheapRowCount ||
+         (manifest.watermark() - get_evicted_position(snapshot)) * kMaxWriteAmplification >
+             snapshot.through_position() - snapshot.after_position();
+}
+
+bool is_snapshot_outdated(const pb::Manifest& manifest, const pb::Segment& snapshot) {
+  // A restarted replica needs memory for the handed-off rows until it has evicted them again.
+  constexpr std::uint64_t kPositionsPerHandedOffPosition = 8;
+  return (manifest.watermark() - snapshot.after_position()) * kPositionsPerHandedOffPosition >
          snapshot.through_position() - snapshot.after_position();
 }
 
@@ -97,8 +115,10 @@ std::uint64_t count_pending_builds(const pb::Manifest& manifest) {
     build_count += partition.needs_rebuild();
   }
   for (const auto& partition : manifest.hot().partitions()) {
+    const pb::Segment& snapshot = partition.segments(0);
     const bool needs_eviction =
-        is_eviction_due(manifest, partition) && !find_partition_job(manifest, partition.id());
+        (is_eviction_due(manifest, snapshot) || is_snapshot_outdated(manifest, snapshot)) &&
+        !find_partition_job(manifest, partition.id());
     build_count += partition.needs_rebuild() || needs_eviction;
   }
   return build_count;

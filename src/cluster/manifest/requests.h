@@ -25,9 +25,14 @@ void request_rebuild(pb::Manifest& manifest);
 // Does so for the partition of one committed segment. Returns false if there is none.
 bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id);
 
-// True if handed-off rows are a large enough share of a hot partition to be worth a new snapshot.
-// Fewer wait for the next one, or until hot memory is short.
-bool is_eviction_due(const pb::Manifest& manifest, const pb::Partition& partition);
+// The watermark through which one hot partition, or every one, has freed its rows' memory.
+LogPosition get_evicted_position(const pb::Segment& snapshot);
+LogPosition get_evicted_position(const pb::Manifest& manifest);
+// True if a hot partition's memory holds enough handed-off rows to be worth a new snapshot, should
+// a replica be unable to evict them.
+bool is_eviction_due(const pb::Manifest& manifest, const pb::Segment& snapshot);
+// True if the snapshot's file holds so many handed-off rows that it is replaced in any case.
+bool is_snapshot_outdated(const pb::Manifest& manifest, const pb::Segment& snapshot);
 
 // Counts running jobs, queued requests and due evictions.
 std::uint64_t count_pending_builds(const pb::Manifest& manifest);

@@ -8,8 +8,8 @@
 namespace kestrel::summary {
 
 struct TierSummary {
-  // Unmasked rows, each partition counted once. The hot tier's include handed-off rows until a
-  // snapshot evicts them.
+  // Unmasked rows, each partition counted once. The hot tier's include handed-off rows until
+  // they are evicted.
   std::uint64_t row_count = 0;
   std::uint64_t missing_replica_count = 0;
   std::uint64_t unavailable_partition_count = 0;

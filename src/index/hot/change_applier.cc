@@ -10,7 +10,8 @@ constexpr std::size_t kMinRememberedRowCount = 128;
 
 }  // namespace
 
-void ChangeApplier::mask_image(ImageId image_id, LogPosition position) {
+bool ChangeApplier::mask_image(ImageId image_id, LogPosition position) {
+  bool has_masked_row = false;
   data_.rows_by_image.visit_candidates(mix_bits(image_id), [&](std::uint32_t row_index) {
     if (data_.rows.read_field(row_index, kImageId) != image_id ||
         data_.rows.read_field(row_index, kPosition) >= position) {
@@ -19,11 +20,13 @@ void ChangeApplier::mask_image(ImageId image_id, LogPosition position) {
     // Whatever masked this copy came after the upload that masked all older ones.
     if (data_.states.is_masked(row_index, position)) return false;
     data_.states.mask_row(row_index, position);
+    has_masked_row = true;
     return true;
   });
+  return has_masked_row;
 }
 
-void ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition position) {
+bool ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition position) {
   if (change == RowChange::kMaskImage) return mask_image(id, position);
   const bool is_delisting = change == RowChange::kDelistProduct;
   const bool is_listing_change = is_delisting || change == RowChange::kRelistProduct;
@@ -53,6 +56,7 @@ void ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
     changed_row_ends_.erase(std::pair(opposite, id));
   }
   if (row_count >= kMinRememberedRowCount) changed_row_ends_[{change, id}] = changed_row_end;
+  return row_count > 0;
 }
 
 }  // namespace kestrel::hot

@@ -13,11 +13,11 @@ class ChangeApplier {
  public:
   explicit ChangeApplier(IndexData& data) : data_(data) {}
 
-  // Positions must ascend from call to call.
-  void apply_change(RowChange change, std::uint64_t id, LogPosition position);
+  // Positions must ascend from call to call. Returns false only if the change has no effect.
+  bool apply_change(RowChange change, std::uint64_t id, LogPosition position);
 
  private:
-  void mask_image(ImageId image_id, LogPosition position);
+  bool mask_image(ImageId image_id, LogPosition position);
 
   IndexData& data_;
   // For large products and merchants: the change has no further effect on the rows below this.

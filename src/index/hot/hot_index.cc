@@ -140,10 +140,18 @@ std::size_t HotIndex::get_pending_row_count() const { return data_->linker.get_p
 
 Status HotIndex::apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                                LogPosition first_position) {
-  for (std::size_t index = 0; index < ids.size(); ++index) {
-    applier_->apply_change(change, ids[index], first_position + index);
-  }
+  apply_and_match({change, ids, first_position});
   return {};
+}
+
+std::vector<std::size_t> HotIndex::apply_and_match(const index::RowChangeRun& run) {
+  std::vector<std::size_t> matched_indexes;
+  for (std::size_t index = 0; index < run.ids.size(); ++index) {
+    if (applier_->apply_change(run.change, run.ids[index], run.first_position + index)) {
+      matched_indexes.push_back(index);
+    }
+  }
+  return matched_indexes;
 }
 
 void HotIndex::expire_history(LogPosition position) { data_->states.expire_history(position); }

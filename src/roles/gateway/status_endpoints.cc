@@ -115,6 +115,7 @@ void send_status(const Call& call, const pb::ClusterStatus& cluster) {
   write_problems(health, writer.begin_object());
   writer.add_key("commit_position").add_id(cluster.commit_position());
   writer.add_key("watermark").add_id(manifest.watermark());
+  writer.add_key("evicted_position").add_id(manifest::get_evicted_position(manifest));
   writer.add_key("log_leader").add_string(cluster.leader_name());
   writer.add_key("controller").add_string(manifest.controller());
   writer.add_key("pending_builds").add_number(manifest::count_pending_builds(manifest));

@@ -15,6 +15,7 @@ constexpr std::size_t kWorkPerMerchant = 100'000;
 DecodedRecord::DecodedRecord(const pb::Record& record) {
   record_.set_first_position(record.first_position());
   record_.set_last_position(record.last_position());
+  record_.set_time_ms(record.time_ms());
   if (record::list_row_changes(record.write()).empty()) return;
   record_ = record;
   for (const auto& [change, ids] : record::list_row_changes(record_.write())) {

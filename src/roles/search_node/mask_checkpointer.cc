@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/sleep.h"
+#include "cluster/delta/hot_delta.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -62,22 +63,13 @@ Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment,
                                             const Result<std::string>& bytes) const {
   RETURN_IF_ERROR(bytes.status());
   ASSIGN_OR_RETURN(const MaskCheckpoint checkpoint, decode_checkpoint(*bytes));
-  // A forced log recovery can discard records that the checkpoint reflects, and reuse their
-  // positions. Starting from it would then skip the new records.
-  bool is_in_log = false;
-  if (checkpoint.position <= table_.get_state().applied_position) {
-    const log_client::RecordRange range{checkpoint.position - 1, checkpoint.position,
-                                        /*with_vectors=*/false};
-    RETURN_IF_ERROR(options_.read_records(range, [&](const pb::Record& record) {
-      is_in_log =
-          record.last_position() == checkpoint.position && record.time_ms() == checkpoint.time_ms;
-      return Status();
-    }));
+  if (checkpoint.position > table_.get_state().applied_position) {
+    return make_error(StatusCode::kFailedPrecondition, "the log ends before position={}",
+                      checkpoint.position);
   }
-  if (is_in_log) return segment.get_checkpoint_target()->restore_checkpoint(checkpoint);
-  return make_error(StatusCode::kFailedPrecondition,
-                    "the log has no record with position={} time_ms={}", checkpoint.position,
-                    checkpoint.time_ms);
+  RETURN_IF_ERROR(
+      delta::verify_record(options_.read_records, {checkpoint.position, checkpoint.time_ms}));
+  return segment.get_checkpoint_target()->restore_checkpoint(checkpoint);
 }
 
 void MaskCheckpointer::save_checkpoints(const std::stop_token& stop_token) {

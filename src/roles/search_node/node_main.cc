@@ -26,7 +26,8 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
           .queue_limit = settings.search_queue_limit,
           .index_memory_limit_bytes = static_cast<std::uint64_t>(index::kIndexMemoryShare *
                                                                  (settings.node_memory_mb << 20)),
-          .checkpoint_interval = settings.cold_checkpoint_positions};
+          .checkpoint_interval = settings.cold_checkpoint_positions,
+          .delta_interval = settings.hot_delta_positions};
 }
 
 Status run_node(Tier tier, const config::NodeContext& context) {

@@ -19,7 +19,7 @@ using RecordReader = std::function<Status(const log_client::RecordRange&,
 struct NodeOptions {
   std::string name;
   Tier tier = Tier::kHot;
-  // Holds only downloaded index files. The node deletes every other file in it.
+  // Holds index files, checkpoints and deltas. The node deletes every other file in it.
   Path cache_directory;
   std::shared_ptr<store::ObjectStore> store;
   RecordReader read_records;
@@ -33,10 +33,12 @@ struct NodeOptions {
   std::uint64_t index_memory_limit_bytes = UINT64_MAX;
   // The positions between mask checkpoints of a cold segment.
   LogPosition checkpoint_interval = 250'000;
+  // The positions in each delta of a hot segment.
+  LogPosition delta_interval = 250'000;
   // How long a position stays readable after the node has applied a later one.
   Clock::duration history_duration = std::chrono::seconds(10);
-  // How long a segment is served after it leaves the manifest. It exceeds the 4 s by which a
-  // gateway's manifest can be stale.
+  // How long a segment is served after it leaves the manifest, and a row after its handoff. It
+  // exceeds the 4 s by which a gateway's manifest can be stale.
   Clock::duration retirement_delay = std::chrono::seconds(5);
 };
 

@@ -32,7 +32,7 @@ Status verify_file(const Path& path, const pb::ObjectReference& object) {
 
 void remove_path(const Path& path) {
   std::error_code error;
-  std::filesystem::remove(path, error);
+  std::filesystem::remove_all(path, error);
   if (error) spdlog::warn("{}", get_message(make_file_error(error.value(), "remove", path)));
 }
 
@@ -83,15 +83,21 @@ void SegmentCache::remove_checkpoint(const pb::Segment& segment) const {
   remove_path(get_checkpoint_path(segment));
 }
 
+Path SegmentCache::get_delta_directory(const pb::Segment& segment) const {
+  return get_path(segment).replace_extension(".deltas");
+}
+
 void SegmentCache::remove_file(const pb::Segment& segment) const {
   remove_path(get_path(segment));
   remove_checkpoint(segment);
+  remove_path(get_delta_directory(segment));
 }
 
 void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> assignments) const {
   std::set<Path> assigned_paths;
   for (const SegmentAssignment& assignment : assignments) {
-    assigned_paths.insert({get_path(assignment.segment), get_checkpoint_path(assignment.segment)});
+    assigned_paths.insert({get_path(assignment.segment), get_checkpoint_path(assignment.segment),
+                           get_delta_directory(assignment.segment)});
   }
   std::error_code error;  // A missing directory has nothing to remove.
   for (const auto& entry : std::filesystem::directory_iterator(options_.cache_directory, error)) {

@@ -26,7 +26,8 @@ class SegmentCache {
   Result<std::shared_ptr<ServedSegment>> open_segment(const SegmentAssignment& assignment);
   Path get_checkpoint_path(const pb::Segment& segment) const;
   void remove_checkpoint(const pb::Segment& segment) const;
-  // Also removes the segment's mask checkpoint.
+  Path get_delta_directory(const pb::Segment& segment) const;
+  // Also removes the segment's mask checkpoint and deltas.
   void remove_file(const pb::Segment& segment) const;
   // Also removes incomplete downloads, so no download may be running.
   void remove_unassigned_files(std::span<const SegmentAssignment> assignments) const;

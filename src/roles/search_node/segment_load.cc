@@ -13,36 +13,32 @@ constexpr int kNiceIncrement = 5;
 
 }  // namespace
 
-SegmentLoad::SegmentLoad(SegmentAssignment assignment, SegmentCache& cache, SegmentTable& table,
-                         const MaskCheckpointer& checkpointer, std::function<void()> on_finished)
-    : cache_(cache), table_(table), checkpointer_(checkpointer) {
-  thread_ = std::jthread([this, assignment = std::move(assignment),
-                          on_finished = std::move(on_finished)](const std::stop_token& stop_token) {
+SegmentLoad::SegmentLoad(SegmentTable& table, Steps steps) : table_(table) {
+  thread_ = std::jthread([this, steps = std::move(steps)](const std::stop_token& stop_token) {
     ::pthread_setname_np(::pthread_self(), "segment-load");
     std::ignore = ::nice(kNiceIncrement);
-    const Status status = load_segment(assignment, stop_token);
+    const Status status = load_segment(steps, stop_token);
     {
       const std::lock_guard lock(mutex_);
       result_ = status;
     }
-    on_finished();
+    steps.on_finished();
   });
 }
 
-Status SegmentLoad::load_segment(const SegmentAssignment& assignment,
-                                 const std::stop_token& stop_token) {
+Status SegmentLoad::load_segment(const Steps& steps, const std::stop_token& stop_token) {
   const spdlog::stopwatch stopwatch;
-  ASSIGN_OR_RETURN(const auto segment, cache_.open_segment(assignment));
-  checkpointer_.restore_masks(*segment);
-  const double open_s = stopwatch.elapsed().count();
+  ASSIGN_OR_RETURN(const auto segment, steps.open_segment(stop_token));
   {
     const std::lock_guard lock(mutex_);
     segment_ = segment;
   }
+  if (steps.restore_segment) RETURN_IF_ERROR(steps.restore_segment(*segment, stop_token));
+  const double open_s = stopwatch.elapsed().count();
   RETURN_IF_ERROR(table_.join_segment(segment, stop_token));
-  spdlog::info("serving segment_id={} partition_id={} row_count={} open_s={:.2f} replay_s={:.2f}",
-               assignment.segment.id(), assignment.partition_id, segment->get_usage().row_count,
-               open_s, stopwatch.elapsed().count() - open_s);
+  spdlog::info("serving segment_id={} after_position={} row_count={} open_s={:.2f} replay_s={:.2f}",
+               segment->get_descriptor().id(), segment->get_descriptor().after_position(),
+               segment->get_usage().row_count, open_s, stopwatch.elapsed().count() - open_s);
   return {};
 }
 

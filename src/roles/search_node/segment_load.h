@@ -5,7 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "roles/search_node/mask_checkpointer.h"
+#include "roles/search_node/segment_table.h"
 
 namespace kestrel::search_node {
 
@@ -13,9 +13,16 @@ namespace kestrel::search_node {
 // Thread-safe. The destructor cancels the attempt and waits for it.
 class SegmentLoad {
  public:
-  // Borrows its reference arguments. `on_finished` runs on the load's thread.
-  SegmentLoad(SegmentAssignment assignment, SegmentCache& cache, SegmentTable& table,
-              const MaskCheckpointer& checkpointer, std::function<void()> on_finished);
+  // These run on the load's thread, in this order.
+  struct Steps {
+    std::function<Result<std::shared_ptr<ServedSegment>>(const std::stop_token&)> open_segment;
+    // Advances the segment without the log. Its memory is visible through get_segment meanwhile.
+    std::function<Status(ServedSegment&, const std::stop_token&)> restore_segment;
+    std::function<void()> on_finished;
+  };
+
+  // Borrows `table`.
+  SegmentLoad(SegmentTable& table, Steps steps);
 
   // Does not interrupt a download.
   void request_stop() { thread_.request_stop(); }
@@ -25,11 +32,9 @@ class SegmentLoad {
   std::optional<Status> get_result() const;
 
  private:
-  Status load_segment(const SegmentAssignment& assignment, const std::stop_token& stop_token);
+  Status load_segment(const Steps& steps, const std::stop_token& stop_token);
 
-  SegmentCache& cache_;
   SegmentTable& table_;
-  const MaskCheckpointer& checkpointer_;
   mutable std::mutex mutex_;  // Guards the next two fields.
   std::shared_ptr<ServedSegment> segment_;
   std::optional<Status> result_;

@@ -28,6 +28,8 @@ SegmentManager::SegmentManager(const NodeOptions& options, SegmentTable& table)
       table_(table),
       cache_(options),
       checkpointer_(options, cache_, table),
+      delta_store_(options, cache_, table),
+      horizon_(options.retirement_delay),
       thread_([this](const std::stop_token& stop_token) { run_reconciliations(stop_token); }) {}
 
 void SegmentManager::set_manifest(std::shared_ptr<const pb::Manifest> manifest) {
@@ -66,11 +68,13 @@ void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
       ::malloc_trim(0);
     if (options_.tier == Tier::kHot) enforce_memory_limit();
     start_loads();
+    if (options_.tier == Tier::kHot && has_manifest_) advance_evictions();
     publish_status();
   }
 }
 
 void SegmentManager::update_assignments(const std::shared_ptr<const pb::Manifest>& manifest) {
+  watermark_ = manifest->watermark();
   const auto assignments = list_assignments(manifest, options_.tier, options_.name);
   if (!std::exchange(has_manifest_, true)) cache_.remove_unassigned_files(assignments);
   for (auto& [segment_id, entry] : entries_) {
@@ -84,6 +88,7 @@ void SegmentManager::update_assignments(const std::shared_ptr<const pb::Manifest
 }
 
 bool SegmentManager::advance_entry(Entry& entry) {
+  if (entry.compaction && !finish_compaction(entry)) return false;
   if (entry.load && !entry.is_served) {
     if (entry.retirement_time) entry.load->request_stop();
     const std::optional<Status> result = entry.load->get_result();
@@ -143,17 +148,17 @@ void SegmentManager::enforce_memory_limit() {
   const std::uint64_t limit_bytes = options_.index_memory_limit_bytes;
   std::uint64_t waiting_bytes = 0;
   for (auto& [segment_id, entry] : entries_) {
-    entry.is_evicted = entry.is_evicted && is_superseded(entry);
+    entry.is_displaced = entry.is_displaced && is_superseded(entry);
     if (is_load_due(entry)) waiting_bytes = std::max(waiting_bytes, entry.estimate_memory_bytes());
   }
   std::uint64_t used_bytes = sum_memory_bytes(/*includes_retired=*/false);
   for (auto& [segment_id, entry] : entries_) {
-    if (!entry.is_served || entry.retirement_time) continue;
+    if (!entry.is_served || entry.retirement_time || entry.compaction) continue;
     if (used_bytes + waiting_bytes > limit_bytes && is_superseded(entry)) {
       spdlog::warn("unloading segment_id={} for a newer snapshot: used_bytes={} limit_bytes={}",
                    segment_id, used_bytes, limit_bytes);
       used_bytes -= std::min(used_bytes, entry.estimate_memory_bytes());
-      entry.is_evicted = true;
+      entry.is_displaced = true;
       unload_segment(entry);
     } else if (entry.get_segment()->has_stopped_indexing() &&
                used_bytes < kReloadMemoryShare * limit_bytes) {
@@ -171,11 +176,22 @@ void SegmentManager::start_loads() {
       if (load_count >= kMaxConcurrentLoads) return;
       if (entry.assignment.is_live != is_live || !is_load_due(entry)) continue;
       if (!has_memory_for(entry)) continue;
-      entry.load = std::make_unique<SegmentLoad>(entry.assignment, cache_, table_, checkpointer_,
-                                                 [this] { request_reconciliation(); });
+      entry.load = std::make_unique<SegmentLoad>(table_, make_load_steps(entry.assignment));
       ++load_count;
     }
   }
+}
+
+SegmentLoad::Steps SegmentManager::make_load_steps(const SegmentAssignment& assignment) {
+  return {
+      .open_segment = [this, assignment](const auto&) { return cache_.open_segment(assignment); },
+      .restore_segment =
+          [this](ServedSegment& segment, const std::stop_token& stop_token) {
+            checkpointer_.restore_masks(segment);
+            if (options_.tier == Tier::kCold) return Status();
+            return delta_store_.restore_deltas(static_cast<HotSegment&>(segment), stop_token);
+          },
+      .on_finished = [this] { request_reconciliation(); }};
 }
 
 void SegmentManager::publish_status() {
@@ -184,6 +200,8 @@ void SegmentManager::publish_status() {
   auto& metrics = *status.mutable_metrics();
   metrics["segment_load_failures_total"] = failed_load_count_;
   metrics["corrupt_segments_total"] = corrupt_segment_count_;
+  metrics["evicted_rows_total"] = evicted_row_count_;
+  metrics["evicted_bytes_total"] = evicted_bytes_;
   metrics["segments_not_ready"] = 0;
   metrics["segments_out_of_memory"] = 0;
   metrics["segments_with_unknown_version"] = std::ranges::count_if(
@@ -203,6 +221,7 @@ void SegmentManager::publish_status() {
       segment_status.set_search_count(segment->get_search_count());
       if (segment->has_stopped_indexing()) ++metrics["segments_out_of_memory"];
     }
+    if (options_.tier == Tier::kHot) fill_eviction_status(entry, segment_status);
     if (is_load_due(entry) && !has_memory_for(entry)) ++metrics["segments_out_of_memory"];
     if (entry.retirement_time || segment_status.is_ready()) continue;
     ++metrics["segments_not_ready"];
@@ -216,8 +235,8 @@ void SegmentManager::publish_status() {
 }
 
 bool SegmentManager::is_load_due(const Entry& entry) const {
-  return !entry.load && !entry.retirement_time && !entry.is_evicted && !entry.has_unknown_version &&
-         Clock::now() >= entry.next_load_time;
+  return !entry.load && !entry.retirement_time && !entry.is_displaced &&
+         !entry.has_unknown_version && Clock::now() >= entry.next_load_time;
 }
 
 bool SegmentManager::is_superseded(const Entry& entry) const {
@@ -241,6 +260,7 @@ std::uint64_t SegmentManager::sum_memory_bytes(bool includes_retired) const {
     if (entry.load && (includes_retired || !entry.retirement_time)) {
       total_bytes += entry.estimate_memory_bytes();
     }
+    if (entry.compaction && includes_retired) total_bytes += entry.estimate_memory_bytes();
   }
   if (includes_retired) {
     for (const auto& segment : unloaded_segments_) total_bytes += segment->get_usage().memory_bytes;

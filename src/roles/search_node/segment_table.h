@@ -40,13 +40,14 @@ class SegmentTable {
   void apply_pending_batch();
   void expire_history(Clock::time_point now);
 
-  // Replays the log into `segment` on the calling thread, and then serves it. Delays the live
-  // stream only while it applies one last batch.
+  // Replays the log into `segment` on the calling thread, and then serves it, instead of any
+  // segment with its ID. Delays the live stream only while it applies one last batch.
   Status join_segment(const std::shared_ptr<ServedSegment>& segment,
                       const std::stop_token& stop_token);
   // Running reads keep their references to the segment.
   void remove_segment(SegmentId segment_id);
   void set_memory_full(bool is_full) { is_memory_full_ = is_full; }
+  bool is_memory_full() const { return is_memory_full_; }
 
   ServingState get_state() const;
   // Advances before history is freed. A read is valid if this does not exceed its read position

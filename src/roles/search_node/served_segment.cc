@@ -43,4 +43,8 @@ void ServedSegment::set_initial_position(LogPosition position) {
   applied_position_ = position;
 }
 
+void ServedSegment::raise_after_position(LogPosition position) {
+  descriptor_.set_after_position(std::max(descriptor_.after_position(), position));
+}
+
 }  // namespace kestrel::search_node

@@ -69,12 +69,14 @@ class ServedSegment {
     return {};
   }
   void stop_indexing(LogPosition refused_position, const Status& error);
+  // The next two require that the segment is not served yet.
   void set_initial_position(LogPosition position);
+  void raise_after_position(LogPosition position);
 
  private:
   static constexpr LogPosition kNoIndexLimit = UINT64_MAX;
 
-  const pb::Segment descriptor_;
+  pb::Segment descriptor_;
   const std::shared_ptr<index::SegmentIndex> index_;
   LogPosition initial_position_;
   std::atomic<LogPosition> index_limit_ = kNoIndexLimit;

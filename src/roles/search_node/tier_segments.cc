@@ -1,55 +1,10 @@
 #include "roles/search_node/tier_segments.h"
 
 #include "index/cold/cold_segment.h"
-#include "index/hot/hot_index.h"
+#include "roles/search_node/hot_segment.h"
 
 namespace kestrel::search_node {
 namespace {
-
-constexpr std::size_t kLinkBatchSize = 32;
-
-class HotServedSegment final : public ServedSegment {
- public:
-  HotServedSegment(const SegmentAssignment& assignment,
-                   std::shared_ptr<const routing::Router> router,
-                   const std::shared_ptr<hot::HotIndex>& index)
-      : ServedSegment(assignment.segment, index),
-        partition_id_(assignment.partition_id),
-        router_(std::move(router)),
-        index_(*index) {}
-
-  std::size_t get_unlinked_row_count() const override { return index_.get_pending_row_count(); }
-
-  void link_rows() override {
-    while (index_.link_pending_rows(kLinkBatchSize) > 0) {
-    }
-  }
-
- private:
-  Status update_index(const RecordBatch& records, bool is_memory_full) override {
-    std::vector<index::RowChangeRun> runs;
-    for (const auto& record : records) {
-      // Appending precedes masking, so a later copy in the record masks an earlier one.
-      if (record->is_upload() && !has_stopped_indexing()) append_rows(*record, is_memory_full);
-      runs.clear();
-      record->append_runs(get_applied_position(), runs);
-      RETURN_IF_ERROR(index_.apply_batch(runs));
-    }
-    return {};
-  }
-
-  void append_rows(const DecodedRecord& record, bool is_memory_full) {
-    const auto rows = record.select_rows(router_, partition_id_, get_applied_position());
-    if (rows.empty()) return;
-    const Status status = is_memory_full ? absl::ResourceExhaustedError("node.memory_mb is reached")
-                                         : index_.append_rows(rows);
-    if (!status.ok()) stop_indexing(rows.front().position, status);
-  }
-
-  const PartitionId partition_id_;
-  const std::shared_ptr<const routing::Router> router_;
-  hot::HotIndex& index_;
-};
 
 class ColdServedSegment final : public ServedSegment, public CheckpointTarget {
  public:
@@ -103,7 +58,8 @@ Result<std::shared_ptr<ServedSegment>> open_hot_segment(
   } else {
     index = hot::HotIndex::create_empty();
   }
-  return std::make_shared<HotServedSegment>(assignment, std::move(router), std::move(index));
+  return std::make_shared<HotSegment>(assignment.segment, assignment.partition_id,
+                                      std::move(router), std::move(index));
 }
 
 Result<std::shared_ptr<ServedSegment>> open_cold_segment(const pb::Segment& descriptor,

@@ -127,6 +127,8 @@ std::string format_totals(const pb::LoadReport& report) {
   }
   text += '\n';
   if (report.has_handoff_s()) text += fmt::format("handoff: {:.0f} s\n", report.handoff_s());
+  if (report.has_eviction_s())
+    text += fmt::format("handoff until hot memory is free: {:.0f} s\n", report.eviction_s());
   for (const std::string& example : report.violation_examples()) {
     text += fmt::format("violation: {}\n", example);
   }

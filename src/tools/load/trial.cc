@@ -26,11 +26,10 @@ bool sleep_until(Clock::time_point time, const std::atomic<bool>& is_interrupted
   return !is_interrupted;
 }
 
-// Moves the watermark up by `position_count`. Returns the seconds that this took, or nothing if it
-// is unfinished at `end_time`.
-std::optional<double> run_handoff(ClusterApi& api, std::uint64_t position_count,
-                                  Clock::time_point end_time,
-                                  const std::atomic<bool>& is_interrupted) {
+// Moves the watermark up by `position_count`. Reports the seconds until it has moved, and until hot
+// memory is free, unless that is after `end_time`.
+void run_handoff(ClusterApi& api, std::uint64_t position_count, Clock::time_point end_time,
+                 const std::atomic<bool>& is_interrupted, pb::LoadReport& report) {
   const Clock::time_point start_time = Clock::now();
   LogPosition requested_position = 0;
   do {
@@ -45,12 +44,15 @@ std::optional<double> run_handoff(ClusterApi& api, std::uint64_t position_count,
       spdlog::info("handoff request: up_to_position={}: {}", position, reply.status().ToString());
       if (reply.ok()) requested_position = position;
     } else if (status->watermark >= requested_position) {
-      spdlog::info("handoff finished: watermark={}", status->watermark);
-      return convert_to_ms(Clock::now() - start_time) / 1000;
+      const double elapsed_s = convert_to_ms(Clock::now() - start_time) / 1000;
+      if (!report.has_handoff_s()) {
+        spdlog::info("handoff finished: watermark={}", status->watermark);
+        report.set_handoff_s(elapsed_s);
+      }
+      if (status->evicted_position >= requested_position) return report.set_eviction_s(elapsed_s);
     }
   } while (Clock::now() < end_time &&
            sleep_until(std::min(end_time, make_deadline(kStatusInterval)), is_interrupted));
-  return std::nullopt;
 }
 
 void report_server_cpu(const ClusterStatus& first, const ClusterStatus& last, double search_count,
@@ -109,9 +111,8 @@ Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
   const auto handoff_delay = convert_seconds(kHandoffStartShare * options.duration_s);
   if (options.handoff_image_count > 0 &&
       sleep_until(schedule.measurement_time + handoff_delay, is_interrupted)) {
-    const std::optional<double> handoff_s =
-        run_handoff(context.api, options.handoff_image_count, schedule.end_time, is_interrupted);
-    if (handoff_s) report.set_handoff_s(*handoff_s);
+    run_handoff(context.api, options.handoff_image_count, schedule.end_time, is_interrupted,
+                report);
   }
   sleep_until(schedule.end_time, is_interrupted);
 

@@ -69,21 +69,23 @@ std::uint64_t compute_hot_capacity_rows(const ClusterView& view, const pb::Manif
                   (total_rows - largest_node_rows) / (replica_count - 1));
 }
 
-// The hot tier holds at most its snapshots' rows plus every upload since the oldest snapshot. This
-// bound uses no heartbeat, so it holds while nodes lag or the controller is down.
+// The hot tier holds at most its snapshots' rows plus every upload since the oldest snapshot, less
+// the evicted rows. This bound uses no heartbeat, so it holds while nodes lag or the controller is
+// down.
 std::uint64_t compute_upload_limit(const ClusterView& view, const pb::Manifest& manifest) {
   std::uint64_t reserved_rows = 0;
+  std::uint64_t available_rows = manifest.hot_capacity_rows();
   std::uint64_t oldest_upload_count = view.log.uploaded_image_count;
   for (const auto& partition : manifest.hot().partitions()) {
     const pb::Segment& snapshot = partition.segments(0);
     reserved_rows += snapshot.row_count();
+    available_rows += snapshot.evicted_row_count();
     oldest_upload_count = std::min(oldest_upload_count, snapshot.uploaded_image_count());
   }
   if (const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT)) {
     reserved_rows += job->import_plan().row_count() - job->import_plan().cold_row_count();
   }
-  return std::max(oldest_upload_count + manifest.hot_capacity_rows(), reserved_rows) -
-         reserved_rows;
+  return std::max(oldest_upload_count + available_rows, reserved_rows) - reserved_rows;
 }
 
 }  // namespace

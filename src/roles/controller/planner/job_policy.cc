@@ -8,6 +8,7 @@
 #include "cluster/manifest/task_factory.h"
 #include "index/common/format_version.h"
 #include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/eviction.h"
 #include "roles/controller/planner/handoff_shuffle.h"
 
 namespace kestrel::planner {
@@ -17,9 +18,11 @@ namespace {
 constexpr double kHandoffBatchFraction = 0.05;
 constexpr TimeMs kMinHandoffBatchMs = 1000;
 constexpr std::uint64_t kMinHandoffStepPositions = 1'000'000;
-// The log positions that a restarted node may have to read for one segment, before staggering.
-constexpr std::uint64_t kHotReplayPositions = 16'000'000;
-constexpr std::uint64_t kColdReplayPositions = 128'000'000;
+// The log positions that a node may have to read for one segment, before staggering. It does so
+// only if the segment's deltas or mask checkpoint are lost, or for an empty snapshot, which has
+// none.
+constexpr std::uint64_t kEmptySnapshotReplayPositions = 16'000'000;
+constexpr std::uint64_t kReplayPositions = 512'000'000;
 constexpr std::uint64_t kMinPurgedRows = 1000;
 constexpr double kMaxMaskedFraction = 0.2;
 // Later cold segments are merged once they have this fraction of the first one's rows, before
@@ -53,7 +56,7 @@ std::uint64_t count_hot_rows(const ClusterView& view, const pb::Manifest& manife
 }
 
 bool has_handed_off_rows(const pb::Manifest& manifest, const pb::Partition& partition) {
-  return partition.segments(0).after_position() < manifest.watermark();
+  return manifest::get_evicted_position(partition.segments(0)) < manifest.watermark();
 }
 
 // The rows in hot memory, handed-off ones included, beyond the capacity less the headroom.
@@ -66,12 +69,18 @@ std::uint64_t count_excess_hot_rows(const ClusterView& view, const pb::Manifest&
 bool needs_snapshot(const ClusterView& view, const pb::Manifest& manifest,
                     const pb::Partition& partition, std::uint64_t row_count) {
   const pb::Segment& snapshot = partition.segments(0);
+  // Partitions receive uploads at the same rate, and a node replays those of all its partitions.
+  const double max_replay_rows = (view.settings.hot_max_replay_rows / 2.0 +
+                                  stagger_threshold(view.settings.hot_max_replay_rows, partition)) /
+                                 2;
+  const std::uint64_t max_replay_positions =
+      snapshot.has_index_file() ? kReplayPositions : kEmptySnapshotReplayPositions;
   // upload_limit counts every upload since the oldest snapshot, even if it is counted in a newer
   // snapshot too. The last condition keeps that error below the headroom.
-  return manifest::is_eviction_due(manifest, partition) ||
-         row_count > snapshot.row_count() + view.settings.hot_max_replay_rows ||
+  return manifest::is_snapshot_outdated(manifest, snapshot) ||
+         row_count + snapshot.evicted_row_count() > snapshot.row_count() + max_replay_rows ||
          view.log.position >
-             snapshot.through_position() + stagger_threshold(kHotReplayPositions, partition) ||
+             snapshot.through_position() + stagger_threshold(max_replay_positions, partition) ||
          view.log.uploaded_image_count >
              snapshot.uploaded_image_count() + get_hot_headroom_rows(manifest) / 2;
 }
@@ -90,12 +99,14 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
                                  2 * partition.unsplittable_row_count())) {
     return pb::JOB_KIND_SPLIT;
   }
+  const pb::Segment& first = partition.segments(0);
+  // Evicted rows are still in the snapshot's file and its deltas.
+  const std::uint64_t stored_row_count = usage.row_count + first.evicted_row_count();
   if (partition.needs_rebuild() || view.nodes.has_corrupt_object(partition) ||
-      usage.masked_row_count >
-          std::max<std::uint64_t>(kMinPurgedRows, usage.row_count * kMaxMaskedFraction)) {
+      usage.masked_row_count + first.evicted_row_count() >
+          std::max<std::uint64_t>(kMinPurgedRows, stored_row_count * kMaxMaskedFraction)) {
     return pb::JOB_KIND_REBUILD;
   }
-  const pb::Segment& first = partition.segments(0);
   if (tier == Tier::kHot) {
     if (needs_snapshot(view, manifest, partition, usage.row_count)) return pb::JOB_KIND_SNAPSHOT;
   } else if (usage.row_count >
@@ -103,7 +114,7 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
              usage.row_count <= get_build_limit_rows(view, manifest, tier)) {
     return pb::JOB_KIND_MERGE;
   } else if (view.log.position >
-             first.reflected_position() + stagger_threshold(kColdReplayPositions, partition)) {
+             first.reflected_position() + stagger_threshold(kReplayPositions, partition)) {
     return pb::JOB_KIND_REBUILD;
   }
   if (manifest.jobs_size() < kMaxJobsForMigration && manifest.handoff_requests().empty() &&
@@ -118,8 +129,10 @@ void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) 
   for (auto& partition : *manifest::get_mutable_layout(manifest, tier).mutable_partitions()) {
     if (manifest::find_partition_job(manifest, partition.id()) != nullptr) continue;
     std::optional<pb::JobKind> kind = select_rewrite(view, manifest, tier, partition);
-    if (!kind && is_memory_short && has_handed_off_rows(manifest, partition))
+    if (!kind && tier == Tier::kHot &&
+        needs_snapshot_for_eviction(view, manifest, partition, is_memory_short)) {
       kind = pb::JOB_KIND_SNAPSHOT;
+    }
     if (!kind) continue;
     partition.set_needs_rebuild(false);
     pb::Job& job = add_job(view, *kind, manifest);

@@ -8,6 +8,11 @@ namespace {
 // The most that one gap between observations adds to the observed clock.
 constexpr TimeMs kMaxObservationGapMs = 1000;
 
+// A restarted replica holds evicted rows again for a while, which must start no split or handoff.
+std::uint64_t count_unevicted_rows(std::uint64_t row_count, const pb::Segment& segment) {
+  return row_count - std::min(row_count, segment.evicted_row_count());
+}
+
 }  // namespace
 
 void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
@@ -81,10 +86,12 @@ bool NodeTable::is_partition_ready(const std::string& name, const pb::Partition&
 PartitionUsage NodeTable::get_usage(const pb::Partition& partition) const {
   PartitionUsage total;
   for (const auto& segment : partition.segments()) {
-    PartitionUsage usage{.row_count = segment.row_count()};
+    PartitionUsage usage{.row_count = count_unevicted_rows(segment.row_count(), segment)};
     for (const auto& name : partition.replicas()) {
       if (const pb::SegmentStatus* status = find_segment(name, segment.id())) {
-        usage.row_count = std::max(usage.row_count, status->row_count());
+        usage.row_count = std::max(
+            usage.row_count,
+            count_unevicted_rows(status->row_count() + status->evicted_row_count(), segment));
         usage.masked_row_count = std::max(usage.masked_row_count, status->masked_row_count());
       }
     }

@@ -40,12 +40,14 @@ class NodeTable {
 
   // Returns the last heartbeat, or nullptr. Pointers are valid until update_statuses.
   const pb::NodeStatus* find_status(const std::string& name) const;
+  const pb::SegmentStatus* find_segment(const std::string& name, SegmentId segment_id) const;
   // The nodes of `role` that have been silent for less than `timeout_ms`, sorted by name.
   std::vector<const pb::NodeStatus*> list_nodes(std::string_view role, TimeMs timeout_ms) const;
 
   // True if the node is responsive and serves every segment of `partition`.
   bool is_partition_ready(const std::string& name, const pb::Partition& partition) const;
-  // The highest counts that any replica reports, and at least the built row count.
+  // The highest counts that any replica reports, and at least the built row count, less the evicted
+  // rows.
   PartitionUsage get_usage(const pb::Partition& partition) const;
   // True if a node found one of the partition's index files missing or corrupt in the store.
   bool has_corrupt_object(const pb::Partition& partition) const;
@@ -59,8 +61,6 @@ class NodeTable {
     TimeMs heartbeat_time_ms = 0;                            // On the observed clock.
     TimeMs load_progress_time_ms = 0;
   };
-
-  const pb::SegmentStatus* find_segment(const std::string& name, SegmentId segment_id) const;
 
   std::map<std::string, Entry> entries_;
   TimeMs observed_time_ms_ = 0;

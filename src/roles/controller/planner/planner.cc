@@ -2,6 +2,7 @@
 
 #include "cluster/manifest/requests.h"
 #include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/eviction.h"
 #include "roles/controller/planner/job_policy.h"
 #include "roles/controller/planner/placement.h"
 
@@ -46,6 +47,7 @@ std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& curr
 
   const ClusterView view{options_.settings, nodes_, log};
   job_tracker_.advance_jobs(view, next);
+  record_evictions(view, next);
   traffic_monitor_.update_replica_counts(view, next);
   update_placement(view, next);
   update_limits(view, next);

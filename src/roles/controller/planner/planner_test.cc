@@ -316,7 +316,40 @@ TEST_F(LargePlannerTest, FailingDividedShuffleIsRepeatedAsOneTask) {
   EXPECT_FALSE(current.jobs(0).tasks(0).shuffle().skips_log());
 }
 
+TEST_F(LargePlannerTest, EvictionRaisesTheUploadLimitOnceEveryResponsiveReplicaReportsIt) {
+  const std::uint64_t upload_limit = current.upload_limit();
+  nodes["hot-0"].is_stalled = true;
+  request_handoff(16'000'000);
+  run_for_seconds(20);
+  ASSERT_EQ(current.watermark(), 16'000'000);
+  EXPECT_EQ(manifest::get_evicted_position(current), 15'000'000);
+  EXPECT_GT(manifest::count_pending_builds(current), 0);
+  EXPECT_EQ(current.upload_limit(), upload_limit);
+
+  nodes["hot-0"].is_silent = true;
+  run_for_seconds(5);
+  EXPECT_EQ(manifest::get_evicted_position(current), 16'000'000);
+  EXPECT_EQ(manifest::count_pending_builds(current), 0);
+  std::uint64_t evicted_row_count = 0;
+  for (const auto& partition : current.hot().partitions()) {
+    EXPECT_EQ(partition.segments(0).after_position(), 15'000'000);
+    EXPECT_GT(partition.segments(0).evicted_row_count(), 0);
+    evicted_row_count += partition.segments(0).evicted_row_count();
+  }
+  EXPECT_EQ(current.upload_limit(), upload_limit + evicted_row_count);
+}
+
+TEST_F(LargePlannerTest, ReplicaThatCannotEvictGetsSnapshotsAfterALargerHandoff) {
+  nodes["hot-0"].can_evict = false;
+  request_handoff(16'000'000);
+  run_for_seconds(200);
+  for (const auto& partition : current.hot().partitions()) {
+    EXPECT_EQ(partition.segments(0).after_position(), 16'000'000);
+  }
+}
+
 TEST_F(LargePlannerTest, SmallHandoffRewritesNoHotPartitionUntilMemoryIsShort) {
+  nodes["hot-0"].can_evict = false;
   request_handoff(15'100'000);
   run_for_seconds(60);
   EXPECT_EQ(current.watermark(), 15'100'000);
@@ -355,7 +388,7 @@ TEST_F(LargePlannerTest, ColdRewritesFallDueAtDifferentPositions) {
   stall_builders(true);
   std::set<std::size_t> job_counts;
   for (int step = 0; step < 20; ++step) {
-    log.position += 10'000'000;
+    log.position += 40'000'000;
     run_for_seconds(1);
     job_counts.insert(current.jobs_size());
   }

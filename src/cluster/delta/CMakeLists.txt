@@ -1,0 +1,1 @@
+kestrel_add_library(delta DEPENDS kestrel_log_client)

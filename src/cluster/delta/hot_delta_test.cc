@@ -1,0 +1,106 @@
+#include "cluster/delta/hot_delta.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "base/file.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::delta {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The record that ends at position p has time 10 * p.
+HotDelta make_delta(LogPosition after_position, LogPosition through_position) {
+  return {
+      .index_checksum = 7,
+      .after = {after_position, static_cast<TimeMs>(10 * after_position)},
+      .through = {through_position, static_cast<TimeMs>(10 * through_position)},
+      .evicted_position = 3,
+      .rows = {{.image_id = 1, .product_id = 2, .merchant_id = 3, .position = after_position + 1}},
+      .changes = {{2, through_position, RowChange::kDelistProduct}}};
+}
+
+TEST(HotDeltaTest, MatchesTheGoldenFile) {
+  const std::string bytes = read_file(KESTREL_TEST_DATA "/hot_delta_v1.bin").value();
+  EXPECT_EQ(decode_delta(bytes).value(), make_delta(100, 200));
+  EXPECT_EQ(encode_delta(make_delta(100, 200)), bytes);
+}
+
+TEST(HotDeltaTest, RejectsEveryDamagedByteAndTruncation) {
+  const std::string bytes = encode_delta(make_delta(100, 200));
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    std::string damaged = bytes;
+    damaged[index] ^= 1;
+    EXPECT_TRUE(absl::IsDataLoss(decode_delta(damaged).status())) << index;
+    EXPECT_TRUE(absl::IsDataLoss(decode_delta(bytes.substr(0, index)).status())) << index;
+  }
+}
+
+TEST(HotDeltaTest, RejectsARowOutsideItsRange) {
+  HotDelta delta = make_delta(100, 200);
+  for (const LogPosition position : {100, 201}) {
+    delta.rows[0].position = position;
+    EXPECT_TRUE(absl::IsDataLoss(decode_delta(encode_delta(delta)).status()));
+  }
+}
+
+class ChainTest : public testing::Test {
+ protected:
+  ChainTest() {
+    snapshot_.set_through_position(100);
+    snapshot_.mutable_index_file()->set_checksum(7);
+    for (const LogPosition position : {100, 200, 300}) {
+      deltas_[position] = make_delta(position, position + 100);
+    }
+  }
+
+  std::vector<LogPosition> read_end_positions(LogPosition max_position = 1000) {
+    const ChainSource source{.read_delta = [&](LogPosition position) -> Result<HotDelta> {
+                               if (!deltas_.contains(position))
+                                 return absl::NotFoundError("no delta");
+                               return deltas_.at(position);
+                             },
+                             .read_records =
+                                 [](const log_client::RecordRange& range, const auto& visit) {
+                                   pb::Record record;
+                                   record.set_last_position(range.through_position);
+                                   record.set_time_ms(10 * range.through_position);
+                                   return visit(record);
+                                 },
+                             .max_position = max_position};
+    std::vector<LogPosition> positions;
+    EXPECT_OK(read_chain(snapshot_, source, [&](const HotDelta& delta) {
+      positions.push_back(delta.through.position);
+      return Status();
+    }));
+    return positions;
+  }
+
+  pb::Segment snapshot_;
+  std::map<LogPosition, HotDelta> deltas_;
+};
+
+TEST_F(ChainTest, EndsAtAGapOrAtTheMaximumPosition) {
+  EXPECT_THAT(read_end_positions(), ElementsAre(200, 300, 400));
+  EXPECT_THAT(read_end_positions(399), ElementsAre(200, 300));
+  deltas_.erase(200);
+  EXPECT_THAT(read_end_positions(), ElementsAre(200));
+}
+
+TEST_F(ChainTest, EndsAtTheDeltaOfAnotherSnapshot) {
+  deltas_[300].index_checksum = 8;
+  EXPECT_THAT(read_end_positions(), ElementsAre(200, 300));
+}
+
+TEST_F(ChainTest, IgnoresDeltasOfRecordsThatTheLogHasLost) {
+  // The later deltas are of the log's present records, but do not continue this one.
+  deltas_[100].through.time_ms += 1;
+  EXPECT_THAT(read_end_positions(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::delta

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/delta/hot_delta.h"
+
+namespace kestrel::search_node {
+
+// Collects what the log does to one hot segment, and cuts it into deltas. A delta ends with the
+// first record that reaches the next multiple of the interval, so all replicas cut alike. A segment
+// and its compacted copy share one recorder. Thread-safe.
+class DeltaRecorder {
+ public:
+  using DeltaSink = std::function<void(delta::HotDelta)>;
+
+  // `start` is the end of the snapshot or of its last restored delta.
+  DeltaRecorder(std::uint64_t index_checksum, delta::RecordEnd start, LogPosition interval,
+                DeltaSink save_delta);
+
+  // Adds the effect of the record that ends at `end`, unless it is already recorded. The index
+  // that it was applied to lacks the rows through `evicted_position`.
+  void add_record(delta::RecordEnd end, std::span<const ImageRow> rows,
+                  std::span<const delta::Change> changes, LogPosition evicted_position);
+
+ private:
+  const LogPosition interval_;
+  const DeltaSink save_delta_;
+  std::mutex mutex_;
+  delta::HotDelta open_delta_;  // Guarded by mutex_.
+};
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,104 @@
+#include "roles/search_node/hot_segment.h"
+
+#include "index/hot/compaction.h"
+#include "roles/search_node/segment_table.h"
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr std::size_t kLinkBatchSize = 32;
+// A compaction copies at most this many rows for each one that it removes. Handoffs come in batches
+// and are awaited, whereas deletes are continuous.
+constexpr std::uint64_t kMaxRowsPerHandedOffRow = 1024;
+constexpr std::uint64_t kMaxRowsPerMaskedRow = 32;
+constexpr std::uint64_t kMinMaskedRowCount = 100;
+
+}  // namespace
+
+HotSegment::HotSegment(pb::Segment descriptor, PartitionId partition_id,
+                       std::shared_ptr<const routing::Router> router,
+                       const std::shared_ptr<hot::HotIndex>& index)
+    : ServedSegment(std::move(descriptor), index),
+      partition_id_(partition_id),
+      router_(std::move(router)),
+      index_(*index) {}
+
+Status HotSegment::restore_delta(const delta::HotDelta& delta) {
+  std::span<const ImageRow> rows = delta.rows;
+  for (const delta::Change& change : delta.changes) {
+    const auto end = std::ranges::upper_bound(rows, change.position, {}, &ImageRow::position);
+    RETURN_IF_ERROR(index_.append_rows({rows.begin(), end}));
+    rows = {end, rows.end()};
+    RETURN_IF_ERROR(index_.apply_changes(change.change, {&change.id, 1}, change.position));
+  }
+  RETURN_IF_ERROR(index_.append_rows(rows));
+  index_.expire_history(delta.through.position);
+  set_initial_position(delta.through.position);
+  raise_after_position(delta.evicted_position);
+  return {};
+}
+
+bool HotSegment::is_compaction_due(index::ReadView view) const {
+  const hot::RemovableRows rows = hot::count_removable_rows(index_, view);
+  return (rows.handed_off_count > 0 &&
+          rows.handed_off_count * kMaxRowsPerHandedOffRow >= rows.total_count) ||
+         (rows.masked_count >= kMinMaskedRowCount &&
+          rows.masked_count * kMaxRowsPerMaskedRow >= rows.total_count);
+}
+
+Result<std::shared_ptr<HotSegment>> HotSegment::make_compacted_copy(
+    index::ReadView view, const SegmentTable& table, const std::stop_token& stop_token) const {
+  const hot::RowSelection selection = hot::select_rows(index_, view);
+  if (view.read_position < table.get_oldest_readable_position()) {
+    return make_error(StatusCode::kAborted, "read_position={} expired while the flags were read",
+                      view.read_position);
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<hot::HotIndex> index,
+                   hot::compact_index(index_, selection, stop_token));
+  auto copy =
+      std::make_shared<HotSegment>(get_descriptor(), partition_id_, router_, std::move(index));
+  copy->set_initial_position(view.read_position);
+  copy->raise_after_position(view.after_position);
+  copy->recorder_ = recorder_;
+  copy->evicted_row_count_ = evicted_row_count_ + selection.removed_count;
+  return copy;
+}
+
+void HotSegment::link_rows() {
+  while (index_.link_pending_rows(kLinkBatchSize) > 0) {
+  }
+}
+
+Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full) {
+  std::vector<index::RowChangeRun> runs;
+  std::vector<delta::Change> changes;
+  for (const auto& record : records) {
+    // Appending precedes masking, so a later copy in the record masks an earlier one.
+    const std::vector<ImageRow> rows = append_rows(*record, is_memory_full);
+    runs.clear();
+    changes.clear();
+    record->append_runs(get_applied_position(), runs);
+    for (const index::RowChangeRun& run : runs) {
+      for (const std::size_t rank : index_.apply_and_match(run)) {
+        changes.push_back({run.ids[rank], run.first_position + rank, run.change});
+      }
+    }
+    if (recorder_ == nullptr || has_stopped_indexing()) continue;
+    recorder_->add_record({record->get_last_position(), record->get_time_ms()}, rows, changes,
+                          get_descriptor().after_position());
+  }
+  return {};
+}
+
+std::vector<ImageRow> HotSegment::append_rows(const DecodedRecord& record, bool is_memory_full) {
+  if (!record.is_upload() || has_stopped_indexing()) return {};
+  std::vector<ImageRow> rows = record.select_rows(router_, partition_id_, get_applied_position());
+  if (rows.empty()) return {};
+  const Status status = is_memory_full ? absl::ResourceExhaustedError("node.memory_mb is reached")
+                                       : index_.append_rows(rows);
+  if (status.ok()) return rows;
+  stop_indexing(rows.front().position, status);
+  return {};
+}
+
+}  // namespace kestrel::search_node

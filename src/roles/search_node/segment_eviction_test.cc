@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+
+#include "cluster/delta/hot_delta.h"
+#include "support/search_node_fixture.h"
+
+namespace kestrel::search_node {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+class EvictionTest : public SearchNodeFixture {
+ protected:
+  EvictionTest() : SearchNodeFixture(Tier::kHot) { options.retirement_delay = {}; }
+
+  void commit_watermark(LogPosition watermark) {
+    manifest.set_watermark(watermark);
+    commit_manifest();
+  }
+
+  pb::SegmentStatus get_segment_status() const {
+    const pb::NodeStatus status = get_status();
+    return status.segments().empty() ? pb::SegmentStatus() : status.segments(0);
+  }
+
+  bool wait_for_eviction() const {
+    return wait_until(
+        [&] { return get_segment_status().evicted_position() == manifest.watermark(); });
+  }
+
+  pb::ReadRequest add_watermark(pb::ReadRequest request) const {
+    request.set_watermark(manifest.watermark());
+    return request;
+  }
+
+  std::uint64_t count_hot_images() const {
+    return read_completely(add_watermark(make_request("count {}", state.position))).image_counts(0);
+  }
+
+  std::vector<ImageId> search_hot_images(ImageId image_id) const {
+    return read_image_ids(add_watermark(make_search(image_id, state.position)));
+  }
+};
+
+TEST_F(EvictionTest, HandedOffRowsLeaveMemoryWithoutTheStoreAndAgainAfterARestart) {
+  start_node();
+  std::filesystem::remove_all(directory.get_path() / "store");
+  append_write("delete_images { ids: 500 }");
+  append_write("delist_products { ids: 150 }");
+  append_upload({kRowCount});
+  commit_watermark(200);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_TRUE(wait_for_eviction());
+    EXPECT_EQ(get_segment_status().row_count(), kRowCount - 200);
+    EXPECT_EQ(get_segment_status().evicted_row_count(), 201);
+    EXPECT_GT(get_status().metrics().at("evicted_bytes_total"), 200 * 100);
+    EXPECT_EQ(count_hot_images(), kRowCount - 200);
+    EXPECT_THAT(search_hot_images(kRowCount), Contains(kRowCount));
+    EXPECT_THAT(search_hot_images(500), Not(Contains(500)));
+    EXPECT_THAT(search_hot_images(600), Not(Contains(600)));
+    EXPECT_EQ(get_outcome(make_request("count {} watermark: 199", state.position)),
+              pb::TARGET_OUTCOME_NOT_HELD);
+    start_node();
+  }
+}
+
+TEST_F(EvictionTest, RowsStayWhileAGatewayMayUseTheEarlierWatermark) {
+  options.retirement_delay = std::chrono::hours(1);
+  start_node();
+  commit_watermark(200);
+  stage_segment(2);
+  // The manager has then run several times with the new watermark.
+  ASSERT_TRUE(wait_until_served(2));
+  EXPECT_EQ(count_images(state.position), kRowCount);
+  EXPECT_EQ(get_segment_status().evicted_position(), 0);
+}
+
+TEST_F(EvictionTest, DeletedRowsLeaveMemoryWithoutAHandoff) {
+  start_node();
+  for (ProductId id = 0; id < 25; ++id)
+    append_write(fmt::format("delete_products {{ ids: {} }}", id));
+  EXPECT_TRUE(wait_until([&] { return get_segment_status().evicted_row_count() == 100; }));
+  EXPECT_EQ(get_segment_status().row_count(), kRowCount - 100);
+}
+
+TEST_F(EvictionTest, WritesDuringCompactionsAreAllApplied) {
+  start_node();
+  ImageId step = 0;
+  for (; get_segment_status().evicted_position() < 20 && step < 200; ++step) {
+    append_upload({kRowCount + step});
+    append_write(fmt::format("delete_images {{ ids: {} }}", kRowCount - 1 - step));
+    commit_watermark(step + 1);
+    ASSERT_EQ(count_hot_images(), kRowCount - step - 1);
+    ASSERT_TRUE(step % 20 != 19 || wait_for_eviction());
+  }
+  EXPECT_EQ(get_segment_status().row_count(), kRowCount - step);
+}
+
+TEST_F(EvictionTest, NodeWithoutMemoryForACopyReportsIt) {
+  start_node();
+  ASSERT_TRUE(wait_until([&] { return get_segment_status().is_ready(); }));
+  options.index_memory_limit_bytes = get_segment_status().memory_bytes() * 3 / 2;
+  start_node();
+  commit_watermark(200);
+  EXPECT_TRUE(wait_until([&] { return get_segment_status().is_eviction_blocked(); }));
+  EXPECT_EQ(get_segment_status().evicted_position(), 0);
+  EXPECT_EQ(count_hot_images(), kRowCount - 200);
+}
+
+class DeltaTest : public EvictionTest {
+ protected:
+  DeltaTest() {
+    options.delta_interval = 10;
+    options.read_records = [this](const log_client::RecordRange& range, const auto& visit) {
+      if (range.with_vectors)
+        replay_position_ = std::min(replay_position_.load(), range.after_position);
+      return read_records(range, visit);
+    };
+  }
+
+  // Leaves images 1, 9 and kRowCount + 1 hidden.
+  void write_history() {
+    append_upload({kRowCount, kRowCount + 1});
+    append_write("delete_images { ids: 1 }");
+    append_write("delist_products { ids: 2 }");
+    append_write("delist_products { ids: 3 }");
+    append_upload({20});
+    append_write("delete_images { ids: 123456 }");
+    while (state.position < kRowCount + 15) append_write("");
+    append_write("relist_products { ids: 3 }");
+    append_write(fmt::format("delete_images {{ ids: {} }}", kRowCount + 1));
+    while (state.position < kRowCount + 35) append_write("");
+    ASSERT_TRUE(wait_until([&] { return read_stored_delta(kRowCount + 20).ok(); }));
+  }
+
+  Result<delta::HotDelta> read_stored_delta(LogPosition after_position) {
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     options.store->get_object(delta::make_delta_key(
+                         get_layout().partitions(0).segments(0), after_position)));
+    return delta::decode_delta(bytes);
+  }
+
+  void expect_restart_from(LogPosition position) {
+    replay_position_ = UINT64_MAX;
+    start_node();
+    EXPECT_EQ(replay_position_, position);
+    EXPECT_EQ(count_hot_images(), kRowCount);
+    for (const ImageId id : {ImageId{1}, ImageId{9}, kRowCount + 1}) {
+      EXPECT_THAT(search_hot_images(id), Not(Contains(id)));
+    }
+    for (const ImageId id : {ImageId{13}, ImageId{20}, kRowCount}) {
+      EXPECT_THAT(search_hot_images(id), Contains(id));
+    }
+  }
+
+  std::atomic<LogPosition> replay_position_ = UINT64_MAX;
+};
+
+TEST_F(DeltaTest, HoldsOnlyWhatChangedThePartition) {
+  start_node();
+  write_history();
+  const delta::HotDelta delta = read_stored_delta(kRowCount).value();
+  EXPECT_EQ(delta.through.position, kRowCount + 10);
+  EXPECT_EQ(delta.rows.size(), 3);
+  std::vector<std::uint64_t> ids;
+  for (const delta::Change& change : delta.changes) ids.push_back(change.id);
+  EXPECT_THAT(ids, testing::ElementsAre(1, 2, 3, 20));
+}
+
+TEST_F(DeltaTest, RestartReplaysOnlyTheEndOfTheLogWithoutTheStore) {
+  start_node();
+  write_history();
+  std::filesystem::remove_all(directory.get_path() / "store");
+  expect_restart_from(kRowCount + 30);
+}
+
+TEST_F(DeltaTest, NewReplicaReadsTheStore) {
+  start_node();
+  write_history();
+  node.reset();
+  std::filesystem::remove_all(options.cache_directory);
+  expect_restart_from(kRowCount + 30);
+}
+
+TEST_F(DeltaTest, DamagedDeltaIsReplayedFromTheLogAndWrittenAgain) {
+  start_node();
+  write_history();
+  node.reset();
+  std::filesystem::remove_all(options.cache_directory);
+  overwrite_file(directory.get_path() / "store" / fmt::format("index.{}.delta", kRowCount + 10));
+  expect_restart_from(kRowCount + 10);
+  EXPECT_TRUE(wait_until([&] { return read_stored_delta(kRowCount + 10).ok(); }));
+}
+
+TEST_F(DeltaTest, DeltasOfALostLogSuffixAreIgnored) {
+  start_node();
+  write_history();
+  node.reset();
+  for (pb::Record& record : records) record.set_time_ms(1);
+  expect_restart_from(kRowCount);
+}
+
+TEST_F(DeltaTest, ChainContinuesThroughACompactionAndKeepsItsWatermark) {
+  start_node();
+  commit_watermark(200);
+  ASSERT_TRUE(wait_for_eviction());
+  // The index no longer has this row, so no delta has its delete.
+  append_write("delete_images { ids: 100 }");
+  write_history();
+  options.retirement_delay = std::chrono::hours(1);
+  start_node();
+  EXPECT_EQ(count_hot_images(), kRowCount - 200 + 2);
+  EXPECT_EQ(get_outcome(make_request("count {}", state.position)), pb::TARGET_OUTCOME_NOT_HELD);
+}
+
+}  // namespace
+}  // namespace kestrel::search_node
