@@ -22,27 +22,31 @@ std::size_t get_shuffle_rows_per_file(const TaskContext& context) {
 }
 
 // Extends the task to the end of the product replacement that contains its last position. Reads are
-// correct without that, so a lost part of the log's archive does not stop handoffs.
-Status extend_to_boundary(TaskContext& context) {
+// correct without that, so a lost part of the log's archive does not stop handoffs. Returns the
+// time of that record, or 0.
+Result<TimeMs> extend_to_boundary(TaskContext& context) {
   constexpr std::uint32_t kMaxFailureCount = 2;
   pb::Task& task = context.task;
   pb::HandoffRequest& request = *task.mutable_shuffle()->mutable_request();
   const LogPosition position = request.max_position();
+  TimeMs time_ms = 0;
   const Status status = context.read_records(
       {.after_position = position - 1, .through_position = position, .with_vectors = false},
       [&](const pb::Record& record) {
         request.set_max_position(record::round_up_to_boundary(record, position));
+        time_ms = record.time_ms();
         return Status();
       });
   // A snapshot holds whole records, and a divided shuffle then has no task that reads the log.
   if (task.log_after_position() == position) task.set_log_after_position(request.max_position());
-  return task.failure_count() < kMaxFailureCount ? status : Status();
+  if (task.failure_count() < kMaxFailureCount) RETURN_IF_ERROR(status);
+  return time_ms;
 }
 
 }  // namespace
 
 Result<pb::TaskResult> run_shuffle_task(TaskContext context) {
-  RETURN_IF_ERROR(extend_to_boundary(context));
+  ASSIGN_OR_RETURN(const TimeMs last_time_ms, extend_to_boundary(context));
   const pb::Task& task = context.task;
   const pb::TierLayout& cold = context.state.manifest->cold();
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(cold.routing()));
@@ -66,7 +70,13 @@ Result<pb::TaskResult> run_shuffle_task(TaskContext context) {
 
   pb::TaskResult result;
   result.set_watermark(end.position);
-  result.set_watermark_time_ms(end.time_ms);
+  // Row files lack the deleted rows, so the last position can be later than their last row.
+  const bool is_last_position_logged =
+      end.position == limit.max_position &&
+      end.position > context.state.manifest->imported_through_position();
+  result.set_watermark_time_ms(
+      std::max(end.time_ms, is_last_position_logged ? std::min(last_time_ms, limit.before_time_ms)
+                                                    : end.time_ms));
   result.set_earlier_uploads_time_ms(end.earlier_uploads_time_ms);
   if (end.position == task.after_position()) return result;
   row_set.set_max_section_count(cold.partitions_size());

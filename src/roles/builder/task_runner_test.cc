@@ -238,6 +238,13 @@ TEST_F(TaskRunnerTest, ShuffleResolvesTimeInRowFilesAndInTheLog) {
   }
 }
 
+TEST_F(TaskRunnerTest, WatermarkTimeIsThatOfADeletedLastRow) {
+  for (ImageId id = 0; id < 3; ++id) upload_images(id, id + 1);
+  add_record(1).mutable_delete_images()->add_ids(1);
+  commit_snapshot();
+  EXPECT_EQ(shuffle_rows(2).watermark_time_ms(), records[1].time_ms());
+}
+
 TEST_F(TaskRunnerTest, ReplacementMasksTheOlderImagesOfItsProduct) {
   upload_images(0, 3);
   commit_snapshot();
