@@ -4,6 +4,7 @@ import shutil
 import socket
 import ssl
 import struct
+import subprocess
 from contextlib import ExitStack
 
 import pytest
@@ -58,6 +59,41 @@ def test_only_gateway_and_operator_certificates_create_keys(start_cluster, tmp_p
             )
     assert "extra" not in cluster.run_cli("key", "list")
     assert call_node(cluster.nodes["hot-0"], tls_directory, "cold-0") == PERMISSION_DENIED
+
+
+def test_rotation_revokes_the_operator_certificate_even_after_an_interruption(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    tls_directory = cluster.directory / "tls"
+    log_nodes = [node for node in cluster.nodes.values() if node.role == "log"]
+
+    def wait_for_refusal(directory):
+        def collect_codes():
+            return {call_node(node, directory, "admin") for node in log_nodes}
+
+        wait_until(lambda: collect_codes() == {UNAUTHENTICATED}, "the revocation")
+
+    first_directory = shutil.copytree(tls_directory, tmp_path / "first")
+    assert call_node(log_nodes[0], first_directory, "admin") == OK
+    cluster.run_cli("rotate-certificate")
+    wait_for_refusal(first_directory)
+
+    second_directory = shutil.copytree(tls_directory, tmp_path / "second")
+    log_names = cluster.get_node_names("log")
+    cluster.kill_nodes(*log_names)
+    with subprocess.Popen(
+        [cluster.binary, "rotate-certificate", "--config", cluster.config_path]
+    ) as command:
+        old_pem = (second_directory / "admin.crt").read_text()
+        wait_until(lambda: (tls_directory / "admin.crt").read_text() != old_pem, "a certificate")
+        command.kill()
+    cluster.start_nodes(*log_names)
+    cluster.wait_until_ready()
+    cluster.run_cli("rotate-certificate")
+    wait_for_refusal(second_directory)
+    wait_for_refusal(first_directory)
+    assert "admin" in cluster.run_cli("key", "list")
 
 
 def test_removal_revokes_the_certificate_on_every_server_permanently(start_cluster, tmp_path):

@@ -169,11 +169,16 @@ Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& 
   RETURN_IF_ERROR(create_directories_durably(cluster.get_certificate_path("ca").parent_path()));
   const auto authority = rpc::create_certificate_authority("kestrel-" + cluster.cluster_id);
   RETURN_IF_ERROR(write_identity(cluster, "ca", authority));
-  RETURN_IF_ERROR(write_identity(cluster, "admin",
-                                 rpc::issue_certificate(*authority, "admin", {}, kOperatorName)));
+  RETURN_IF_ERROR(issue_operator_certificate(cluster));
   RETURN_IF_ERROR(write_file_atomically(directory / kAdminKeyFileName, admin_key));
   RETURN_IF_ERROR(write_config(cluster, {}, document, config_path));
   return cluster;
+}
+
+Status issue_operator_certificate(const ClusterConfig& cluster) {
+  ASSIGN_OR_RETURN(const rpc::Identity authority, cluster.read_identity("ca"));
+  const std::string name(kOperatorName);
+  return write_identity(cluster, name, rpc::issue_certificate(authority, name, {}, kOperatorName));
 }
 
 Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change) {

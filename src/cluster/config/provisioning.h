@@ -36,6 +36,9 @@ struct ConfigChange {
 // certificates. Returns kAlreadyExists if the directory has a configuration file.
 Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& change);
 
+// Overwrites tls/admin.crt and tls/admin.key with a new identity. Requires tls/ca.key.
+Status issue_operator_certificate(const ClusterConfig& cluster);
+
 // Adding a node requires tls/ca.key.
 Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change);
 

@@ -5,6 +5,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
+#include "tools/admin/certificates.h"
 
 namespace kestrel::admin {
 namespace {
@@ -41,11 +42,6 @@ Result<std::uint64_t> read_certificate_serial(const config::ClusterConfig& clust
   if (principal.name == name) return principal.serial;
   return make_error(StatusCode::kInvalidArgument, "{} is the certificate of {}",
                     cluster.get_certificate_path(name).string(), principal.name);
-}
-
-bool is_revoked(const pb::Manifest& manifest, std::uint64_t serial) {
-  return std::ranges::count(manifest.revoked_certificates(), serial,
-                            &pb::RevokedCertificate::serial) > 0;
 }
 
 void record_member(pb::Manifest& manifest, const config::NodeConfig& node, bool is_removed) {
@@ -227,15 +223,9 @@ Status NodeMembership::remove_node(const std::string& name) {
   std::this_thread::sleep_for(kRevocationDelay);
   const auto record_removal = [&](pb::ManifestUpdate& update) {
     pb::Manifest& manifest = *update.mutable_manifest();
-    if (manifest.version() == 0) {
-      return absl::FailedPreconditionError("no controller has started the cluster yet");
-    }
     record_member(manifest, node, /*is_removed=*/true);
     for (const std::uint64_t serial : serials) {
-      if (is_revoked(manifest, serial)) continue;
-      pb::RevokedCertificate& certificate = *manifest.add_revoked_certificates();
-      certificate.set_node_name(name);
-      certificate.set_serial(serial);
+      RETURN_IF_ERROR(revoke_certificate(manifest, name, serial));
     }
     return Status();
   };

@@ -31,6 +31,7 @@ void add_local_command(CLI::App& app);
 void add_recall_command(CLI::App& app);
 void add_recover_log_command(CLI::App& app);
 void add_restore_command(CLI::App& app);  // In backup_command.cc.
+void add_rotate_certificate_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_serve_command(CLI::App& app);
 void add_status_command(CLI::App& app);

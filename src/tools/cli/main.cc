@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
   add_recall_command(app);
   add_node_command(app);
   add_key_command(app);
+  add_rotate_certificate_command(app);
   add_embed_command(app);
   add_bench_command(app);
   try {
