@@ -94,3 +94,4 @@ test-tools: build-packages
 	test -x $(VENV)/bin/pip || /usr/bin/python3 -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet --requirement requirements-dev.txt
 	scripts/install-minio.sh $(MINIO)
+	scripts/install-promtool.sh $(VENV)/bin

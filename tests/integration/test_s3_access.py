@@ -4,11 +4,13 @@ import itertools
 import re
 import ssl
 import subprocess
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.faults.injectors import FAKETIME_LIBRARY
 from tests.harness.images import make_images
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.minio import BUCKET
@@ -79,6 +81,21 @@ def test_import_builds_and_loads_finish_while_requests_are_throttled(start_clust
     cluster.run_cli("import", "--synthetic=0:2000")
     assert not remaining_faults
     assert sum(cluster.gateway.count_images()) == 2000
+
+
+def test_command_retries_a_throttling_store_for_thirty_minutes(source, minio, proxy):
+    """The command's clocks run 500 times faster. A restore's first request precedes any change."""
+    speedup, paths = 500, []
+    proxy.choose_fault = lambda request: paths.append(request.path) or 503
+    url = f"http://127.0.0.1:{proxy.server_port}/{BUCKET}"
+    key_path = minio.get_settings()["store.credentials_file"]
+    prefix = ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=+0 x{speedup}"]
+    options = ["--config", source.config_path, "--input", url, "--credentials-file", key_path]
+    started_at = time.monotonic()
+    with pytest.raises(RuntimeError, match=r"(?s)of 1800 s used.*kestrel: S3 GET"):
+        run_command(*prefix, source.binary, "restore", *options)
+    assert (time.monotonic() - started_at) * speedup >= 1790
+    assert 3 < len(paths) <= 8 + 1800 / 5
 
 
 def test_permanent_error_fails_at_the_first_request(source, minio, proxy):

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 #include <random>
-#include <thread>
 
 namespace kestrel::store {
 namespace {
@@ -40,19 +39,20 @@ void log_progress(const Status& error, Clock::duration elapsed, Clock::duration 
 
 }  // namespace
 
-Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt) {
-  const Clock::time_point start_time = Clock::now();
+Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
+                     const RetryClock& clock) {
+  const Clock::time_point start_time = clock.get_time();
   Clock::duration backoff = kFirstBackoff;
   for (int attempt_count = 1;; ++attempt_count) {
     const AttemptResult result = send_attempt();
     if (!absl::IsUnavailable(result.status)) return result.status;
-    const Clock::duration elapsed = Clock::now() - start_time;
+    const Clock::duration elapsed = clock.get_time() - start_time;
     const Clock::duration delay = std::max(add_jitter(backoff), result.retry_after);
     if (attempt_count >= kMinAttemptCount || delay > kMaxEarlyDelay) {
       if (elapsed + delay > timeout) return result.status;
       log_progress(result.status, elapsed, timeout);
     }
-    std::this_thread::sleep_for(delay);
+    clock.sleep_for(delay);
     backoff = std::min(2 * backoff, kMaxBackoff);
   }
 }

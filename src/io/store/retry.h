@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <thread>
 
 #include "base/status.h"
 #include "base/types.h"
@@ -13,9 +14,17 @@ struct AttemptResult {
   Clock::duration retry_after{};  // The delay that the server asked for.
 };
 
+struct RetryClock {
+  std::function<Clock::time_point()> get_time = Clock::now;
+  std::function<void(Clock::duration)> sleep_for = [](Clock::duration delay) {
+    std::this_thread::sleep_for(delay);
+  };
+};
+
 // Repeats `send_attempt` while it returns kUnavailable: three attempts, and further ones until
 // `timeout` has passed. Never retries before `retry_after`, and gives up if that is too late.
 // Logs the progress of a long outage.
-Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt);
+Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
+                     const RetryClock& clock = {});
 
 }  // namespace kestrel::store
