@@ -62,7 +62,9 @@ void add_layout(const Options& options, Tier tier, pb::Manifest& manifest) {
   pb::TierLayout& layout = tier == kHot ? *manifest.mutable_hot() : *manifest.mutable_cold();
   layout.mutable_routing()->set_root_id(root_id);
   *layout.mutable_routing()->add_nodes() =
-      routing::train_routing_node(root_id, ids, sample, options.thread_count).value();
+      routing::train_routing_node(root_id, ids, sample, options.thread_count,
+                                  (end - begin) * synthetic::kImagesPerProduct)
+          .value();
   const std::size_t node_count = options.node_counts[tier];
   const auto get_name = [&](std::size_t index) {
     return fmt::format("{}-{}", get_tier_name(tier), index % node_count);

@@ -50,14 +50,4 @@ inline std::size_t find_nearest_centroid(const FixedPointVector& vector,
   return nearest_index;
 }
 
-// The distance from a query to the plane that bisects two centroids, on the scale of unit vectors.
-// No vector assigned to `other` is closer. `gap` is the query's squared distance to `other`, less
-// that to `nearest`.
-inline float compute_boundary_distance(std::int32_t gap, const FixedPointVector& nearest,
-                                       const FixedPointVector& other) {
-  if (gap == 0) return 0;
-  const auto squared_separation = static_cast<float>(compute_squared_distance(nearest, other));
-  return gap / (2.0F * kFixedPointScale * std::sqrt(squared_separation));
-}
-
 }  // namespace kestrel::routing

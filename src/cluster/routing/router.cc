@@ -2,14 +2,17 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
+#include <mutex>
 #include <numeric>
 
 #include "base/bytes.h"
-#include "cluster/routing/centroid.h"
+#include "cluster/routing/cell_geometry.h"
 
 namespace kestrel::routing {
 namespace {
@@ -30,6 +33,9 @@ constexpr float kBoundDiscount = 0.7F;
 // The first round assumes this distance to the last hit.
 constexpr float kHitDistancePerCentroidDistance = 0.6F;
 
+// Trees of up to this many nodes are evaluated without an allocation for scratch space.
+constexpr std::size_t kInlineNodeCount = 256;
+
 constexpr float kDistanceScale = 1.0F / (kFixedPointScale * kFixedPointScale);
 
 // What separates a query from the vectors under one node of the tree. All 0 on the query's own
@@ -39,6 +45,14 @@ struct Separation {
   float boundary_distance = 0;     // Likewise.
   float squared_hit_distance = 0;  // The sum along the path, as if boundaries were orthogonal.
 };
+
+constexpr std::uint64_t kSortKeyIndexMask = (1U << 31) - 1;
+
+// The bits of a float that is not negative sort like its value.
+std::uint64_t make_sort_key(float min_hit_distance, bool is_own_partition, std::size_t index) {
+  return std::uint64_t{std::bit_cast<std::uint32_t>(min_hit_distance)} << 32 |
+         (is_own_partition ? 0 : kSortKeyIndexMask + 1) | index;
+}
 
 std::size_t count_needed_partitions(const std::vector<RankedPartition>& partitions,
                                     float hit_distance) {
@@ -77,11 +91,20 @@ struct Router::Node {
                              : find_nearest_centroid(point, centroids);
   }
 
+  // Returns the distance to the last hit from which a search needs a child.
+  float compute_hit_distance(float boundary_distance) const {
+    const float distance = boundary_distance / boundary_ratio;
+    return std::clamp(std::sqrt(distance * sample_hit_distance), distance,
+                      distance / min_ratio_share);
+  }
+
   PartitionId id = 0;
   std::size_t first_child_index = 0;
   std::size_t child_count = 0;  // 0 for a partition.
   std::vector<FixedPointVector> centroids;
   float boundary_ratio = kUncalibratedBoundaryRatio;
+  float sample_hit_distance = 0;
+  float min_ratio_share = 1;
   int depth = 0;
 };
 
@@ -114,6 +137,10 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
     if (entry.mapped()->has_boundary_ratio()) {
       nodes[index].boundary_ratio = std::max(kMinBoundaryRatio, entry.mapped()->boundary_ratio());
     }
+    if (const float share = entry.mapped()->min_ratio_share(); share > 0 && share < 1) {
+      nodes[index].min_ratio_share = share;
+      nodes[index].sample_hit_distance = std::max(0.0F, entry.mapped()->sample_hit_distance());
+    }
     nodes[index].first_child_index = nodes.size();
     nodes[index].child_count = entry.mapped()->child_ids_size();
     for (const PartitionId child_id : entry.mapped()->child_ids()) {
@@ -134,36 +161,38 @@ PartitionId Router::assign_partition(const HalfVector& vector) const {
 }
 
 Route Router::route_query(const HalfVector& vector) const {
+  std::call_once(geometries_flag_, [this] {
+    for (const Node& node : nodes_) geometries_.emplace_back(node.centroids);
+  });
   const FixedPointVector point = convert_to_fixed_point(vector);
-  std::vector<Separation> separations(nodes_.size());
+  absl::InlinedVector<Separation, kInlineNodeCount> separations(nodes_.size());
+  absl::InlinedVector<CellDistance, kInlineNodeCount> cells;
   std::int32_t own_distance = 0;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
     if (node.child_count == 0) continue;
     const Separation parent = separations[index];
-    const std::size_t nearest_child = node.select_child(vector, point);
     const bool has_centroids = !node.centroids.empty();
-    const std::int32_t nearest_distance =
-        has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
-    if (parent.gap == 0) own_distance = nearest_distance;
+    cells.assign(node.child_count, {});
+    const std::size_t nearest_child =
+        has_centroids ? geometries_[index].compute_distances(point, {cells.data(), cells.size()})
+                      : node.select_child(vector, point);
+    if (parent.gap == 0) {
+      own_distance =
+          has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
+    }
     for (std::size_t child = 0; child < node.child_count; ++child) {
-      Separation& separation = separations[node.first_child_index + child] = parent;
-      if (child == nearest_child) continue;
-      separation.gap = std::max(separation.gap, 1);
-      if (!has_centroids) continue;
-      const FixedPointVector& centroid = node.centroids[child];
-      const std::int32_t gap = compute_squared_distance(point, centroid) - nearest_distance;
-      const float distance =
-          compute_boundary_distance(gap, node.centroids[nearest_child], centroid);
-      const float hit_distance = distance / node.boundary_ratio;
-      separation = {std::max(separation.gap, gap), std::max(parent.boundary_distance, distance),
-                    parent.squared_hit_distance + hit_distance * hit_distance};
+      const CellDistance& cell = cells[child];
+      const float hit_distance = node.compute_hit_distance(cell.boundary_distance);
+      separations[node.first_child_index + child] = {
+          std::max({parent.gap, cell.gap, child == nearest_child ? 0 : 1}),
+          std::max(parent.boundary_distance, cell.boundary_distance),
+          parent.squared_hit_distance + hit_distance * hit_distance};
     }
   }
 
   const float centroid_distance = std::sqrt(own_distance * kDistanceScale);
-  Route route;
-  route.partitions.reserve(partition_ids_.size());
+  absl::InlinedVector<std::uint64_t, kInlineNodeCount> sort_keys;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
     if (node.child_count > 0) continue;
@@ -171,12 +200,17 @@ Route Router::route_query(const HalfVector& vector) const {
     const float calibrated =
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
     const float bounded = separation.boundary_distance + kBoundDiscount * centroid_distance;
-    route.partitions.push_back({node.id, separation.gap * kDistanceScale,
-                                std::min(calibrated, bounded), separation.boundary_distance});
+    sort_keys.push_back(make_sort_key(std::min(calibrated, bounded), separation.gap == 0, index));
   }
-  std::ranges::sort(route.partitions, {}, [](const RankedPartition& partition) {
-    return std::pair(partition.min_hit_distance, partition.gap);
-  });
+  std::ranges::sort(sort_keys);
+  Route route{.centroid_distance = centroid_distance};
+  route.partitions.reserve(sort_keys.size());
+  for (const std::uint64_t key : sort_keys) {
+    const std::size_t index = key & kSortKeyIndexMask;
+    route.partitions.push_back({nodes_[index].id, separations[index].gap * kDistanceScale,
+                                std::bit_cast<float>(static_cast<std::uint32_t>(key >> 32)),
+                                separations[index].boundary_distance});
+  }
   route.initial_count = count_needed_partitions(
       route.partitions, kHitDistancePerCentroidDistance * centroid_distance);
   return route;

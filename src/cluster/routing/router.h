@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/status.h"
@@ -9,6 +10,8 @@
 #include "cluster/proto/routing.pb.h"
 
 namespace kestrel::routing {
+
+class CellGeometry;
 
 struct RankedPartition {
   PartitionId partition_id;
@@ -27,6 +30,7 @@ struct Route {
   std::vector<RankedPartition> partitions;
   // A search probably needs this many.
   std::size_t initial_count = 0;
+  float centroid_distance = 0;  // From the query to the centroid of its own partition.
 
   // Returns how many partitions (at least 1) a search needs, given the lowest score of its
   // full result. A search whose result is not full needs all of them, unless it has a minimum
@@ -52,6 +56,9 @@ class Router {
 
   std::vector<Node> nodes_;  // Breadth-first order.
   std::vector<PartitionId> partition_ids_;
+  // Parallel to nodes_. The first route_query() builds them, because most routers only assign.
+  mutable std::once_flag geometries_flag_;
+  mutable std::vector<CellGeometry> geometries_;
 };
 
 }  // namespace kestrel::routing

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <random>
 
 #include "cluster/routing/training.h"
 #include "tools/synthetic/embedding.h"
@@ -115,6 +116,56 @@ TEST_F(RouterTest, QueryAtItsCentroidReachesFarNeighborsIfTheRowsThereAreHidden)
   router = Router::create(tree).value();
   EXPECT_GE(measure_routes(*router, queries, vectors).covered_share, 0.985);
   EXPECT_EQ(measure_routes(*router, queries, sample).partition_count, 1);
+}
+
+TEST_F(RouterTest, NoVectorIsNearerThanTheBoundaryOfItsPartition) {
+  Ids child_ids(60);
+  std::iota(child_ids.begin(), child_ids.end(), 2);
+  // In 3 dimensions, unlike in 64, some vectors come close to the bound.
+  std::vector<HalfVector> flat_vectors;
+  for (const HalfVector& vector : vectors) {
+    const Vector full = decode_half_vector(vector);
+    std::vector<double> components(kDimension);
+    std::copy_n(full.begin(), 3, components.begin());
+    flat_vectors.push_back(encode_half_vector(normalize_vector(components).value_or(full)));
+  }
+  *tree.mutable_nodes(0) = train_routing_node(1, child_ids, flat_vectors, 2).value();
+  router = Router::create(tree).value();
+  for (const HalfVector& query : std::span(flat_vectors).first(50)) {
+    std::map<PartitionId, float> bounds;
+    for (const RankedPartition& partition : router->route_query(query).partitions)
+      bounds[partition.partition_id] = partition.boundary_distance;
+    for (const HalfVector& vector : flat_vectors) {
+      const Vector left = decode_half_vector(query);
+      const Vector right = decode_half_vector(vector);
+      const float squared_distance = compute_dot_product(left, left) +
+                                     compute_dot_product(right, right) -
+                                     2 * compute_dot_product(left, right);
+      ASSERT_LE(bounds[router->assign_partition(vector)],
+                std::sqrt(std::max(squared_distance, 0.0F)) + 2e-3F);
+    }
+  }
+}
+
+TEST_F(RouterTest, RatioFallsWithDensityOnlyIfTheSampleShowsThatTrend) {
+  const Ids child_ids = {2, 3, 4, 5, 6, 7, 8, 9};
+  const auto get_share = [&](std::uint64_t row_count) {
+    const pb::RoutingNode node = train_routing_node(1, child_ids, vectors, 2, row_count).value();
+    return node.has_min_ratio_share() ? node.min_ratio_share() : 1;
+  };
+  vectors.resize(20'000);
+  for (std::size_t index = 0; index < vectors.size(); ++index)
+    vectors[index] = encode_half_vector(synthetic::embed_image(4 * index));
+  EXPECT_EQ(get_share(vectors.size()), 1);
+  EXPECT_LT(get_share(100'000'000), 0.9);
+
+  std::mt19937 random(1);
+  for (HalfVector& vector : vectors) {
+    std::vector<double> components(kDimension);
+    std::generate_n(components.begin(), 10, [&] { return std::normal_distribution()(random); });
+    vector = encode_half_vector(normalize_vector(components).value_or(Vector()));
+  }
+  EXPECT_GT(get_share(100'000'000), 0.95);
 }
 
 TEST_F(RouterTest, HashNodeSearchesEveryChild) {

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "cluster/routing/centroid.h"
+#include "cluster/routing/calibration.h"
 
 namespace kestrel::routing {
 namespace {
@@ -16,11 +16,6 @@ using Points = std::vector<FixedPointVector>;
 
 constexpr int kMaxIterationCount = 40;
 constexpr std::size_t kChunkSize = 8192;
-constexpr std::size_t kCalibrationQueryCount = 1024;
-constexpr std::size_t kCalibrationNeighborCount = 10;
-// Losses add up along a path, so a tree of 8 partitions loses under 1% whatever its shape is.
-constexpr double kLostNeighborSharePerBisection = 0.0025;
-constexpr double kMaxLostNeighborShare = 0.0075;
 
 // k-means++ seeding. Returns fewer than `count` centroids if `points` has fewer distinct values.
 Points seed_centroids(const Points& points, std::size_t count) {
@@ -81,50 +76,12 @@ void order_by_similarity(std::span<FixedPointVector> centroids) {
   order_by_similarity(centroids.subspan(centroids.size() / 2));
 }
 
-// Writes the boundary ratio (see RoutingNode) that each of the query's nearest neighbors needs.
-void compute_neighbor_ratios(const FixedPointVector& query, const Points& points,
-                             const Points& centroids, std::span<float> ratios) {
-  std::vector<std::pair<std::int32_t, std::uint32_t>> neighbors;
-  neighbors.reserve(points.size());
-  for (std::size_t index = 0; index < points.size(); ++index) {
-    const std::int32_t distance = compute_squared_distance(query, points[index]);
-    if (distance > 0) neighbors.emplace_back(distance, index);
-  }
-  if (neighbors.size() < ratios.size()) return;
-  std::ranges::partial_sort(neighbors, neighbors.begin() + ratios.size());
-
-  const float hit_distance = std::sqrt(neighbors[ratios.size() - 1].first) / kFixedPointScale;
-  const FixedPointVector& nearest = centroids[find_nearest_centroid(query, centroids)];
-  for (std::size_t rank = 0; rank < ratios.size(); ++rank) {
-    const FixedPointVector& other =
-        centroids[find_nearest_centroid(points[neighbors[rank].second], centroids)];
-    const std::int32_t gap =
-        compute_squared_distance(query, other) - compute_squared_distance(query, nearest);
-    ratios[rank] = compute_boundary_distance(gap, nearest, other) / hit_distance;
-  }
-}
-
-float calibrate_boundary_ratio(const Points& points, const Points& centroids,
-                               std::size_t thread_count) {
-  std::vector<float> ratios(kCalibrationQueryCount * kCalibrationNeighborCount);
-  run_in_parallel(thread_count, kCalibrationQueryCount, 1, [&](std::size_t index, auto, auto) {
-    compute_neighbor_ratios(
-        points[index * points.size() / kCalibrationQueryCount], points, centroids,
-        std::span(ratios).subspan(index * kCalibrationNeighborCount, kCalibrationNeighborCount));
-  });
-  const double lost_share =
-      std::min(kLostNeighborSharePerBisection * std::log2(centroids.size()), kMaxLostNeighborShare);
-  const auto quantile = ratios.begin() + static_cast<std::ptrdiff_t>(lost_share * ratios.size());
-  std::ranges::nth_element(ratios, quantile, std::greater());
-  return *quantile;
-}
-
 }  // namespace
 
 Result<pb::RoutingNode> train_routing_node(PartitionId partition_id,
                                            std::span<const PartitionId> child_ids,
                                            std::span<const HalfVector> sample,
-                                           std::size_t thread_count) {
+                                           std::size_t thread_count, std::uint64_t row_count) {
   Points points(sample.size());
   std::ranges::transform(sample, points.begin(), convert_to_fixed_point);
   Points candidates = seed_centroids(points, child_ids.size());
@@ -146,7 +103,7 @@ Result<pb::RoutingNode> train_routing_node(PartitionId partition_id,
   node.set_id(partition_id);
   node.mutable_child_ids()->Add(child_ids.begin(), child_ids.end());
   node.set_centroids(std::string(view_array_bytes(centroids)));
-  node.set_boundary_ratio(calibrate_boundary_ratio(points, centroids, thread_count));
+  calibrate_node(points, row_count, centroids, thread_count, node);
   return node;
 }
 

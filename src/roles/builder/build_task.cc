@@ -207,8 +207,9 @@ Status train_split(const TaskContext& context, std::span<const HalfVector> sampl
   pb::RoutingTree subtree;
   subtree.set_root_id(spec.partition_id());
   pb::RoutingNode& node = *subtree.add_nodes();
-  ASSIGN_OR_RETURN(node, routing::train_routing_node(spec.partition_id(), child_ids, sample,
-                                                     context.thread_count));
+  ASSIGN_OR_RETURN(node,
+                   routing::train_routing_node(spec.partition_id(), child_ids, sample,
+                                               context.thread_count, plan.estimated_row_count));
   if (context.uses_hash_routing) node.clear_centroids();
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(subtree));
   absl::flat_hash_map<PartitionId, std::size_t> row_counts;

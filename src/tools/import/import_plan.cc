@@ -62,7 +62,8 @@ Result<pb::RoutingNode> train_root(const std::vector<VectorSample>& samples,
                                        routing::kTrainingSampleSize * sample.row_count / row_count);
     vectors.insert(vectors.end(), sample.vectors.begin(), sample.vectors.begin() + count);
   }
-  Result<pb::RoutingNode> node = routing::train_routing_node(1, child_ids, vectors, thread_count);
+  Result<pb::RoutingNode> node =
+      routing::train_routing_node(1, child_ids, vectors, thread_count, row_count);
   return absl::IsFailedPrecondition(node.status()) ? pb::RoutingNode() : node;
 }
 
