@@ -5,8 +5,9 @@
 namespace kestrel::query {
 namespace {
 
-constexpr Clock::duration kMinHedgeDelay = std::chrono::milliseconds(2);
-constexpr Clock::duration kMaxHedgeDelay = std::chrono::milliseconds(100);
+Clock::duration get_duration(const QuantileTracker& nanoseconds) {
+  return std::chrono::nanoseconds(static_cast<std::int64_t>(nanoseconds.value));
+}
 
 std::int64_t get_second(Clock::time_point time) {
   return std::chrono::duration_cast<std::chrono::seconds>(time.time_since_epoch()).count();
@@ -35,10 +36,13 @@ bool AttemptBudget::allows_attempt(AttemptKind kind, Clock::time_point now) cons
 }
 
 void HedgeDelay::add_latency(Clock::duration latency) {
-  // One step up balances 49 steps down, so the delay settles where 2% of latencies exceed it.
-  const Clock::duration step = delay_ / 500;
-  delay_ = std::clamp(latency > delay_ ? delay_ + 49 * step : delay_ - step, kMinHedgeDelay,
-                      kMaxHedgeDelay);
+  const double nanoseconds = std::chrono::duration<double, std::nano>(latency).count();
+  suspect_delay_.add_sample(nanoseconds);
+  hedge_delay_.add_sample(nanoseconds);
 }
+
+Clock::duration HedgeDelay::get_suspect_delay() const { return get_duration(suspect_delay_); }
+
+Clock::duration HedgeDelay::get_hedge_delay() const { return get_duration(hedge_delay_); }
 
 }  // namespace kestrel::query

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/types.h"
+#include "roles/gateway/query/quantile_tracker.h"
 
 namespace kestrel::query {
 
@@ -27,14 +28,21 @@ class AttemptBudget {
   std::array<Bucket, 10> buckets_;
 };
 
-// Tracks the 98th percentile of attempt latency by stochastic approximation.
+// Follows the latency of attempts.
 class HedgeDelay {
  public:
   void add_latency(Clock::duration latency);
-  Clock::duration get_delay() const { return delay_; }
+  // The 98th percentile. A node that is silent for longer is avoided, which costs nothing.
+  Clock::duration get_suspect_delay() const;
+  // An attempt that is outstanding for longer gets a hedge, which costs a request.
+  Clock::duration get_hedge_delay() const;
 
  private:
-  Clock::duration delay_ = std::chrono::milliseconds(20);
+  // In nanoseconds.
+  QuantileTracker suspect_delay_{
+      .quantile = 0.98, .step = 0.1, .min_value = 2e6, .max_value = 1e8, .value = 2e7};
+  QuantileTracker hedge_delay_{
+      .quantile = 0.997, .step = 0.1, .min_value = 2e6, .max_value = 1e8, .value = 2e7};
 };
 
 }  // namespace kestrel::query

@@ -75,7 +75,7 @@ void NodeHealth::observe_position(LogPosition applied_position, const PositionHi
   lag_ = history.get_lag(applied_position, now);
 }
 
-NodeRank NodeHealth::get_rank(Clock::duration hedge_delay, double random_fraction,
+NodeRank NodeHealth::get_rank(Clock::duration suspect_delay, double random_fraction,
                               Clock::time_point now) const {
   const Clock::duration silence = get_silence(now);
   const std::uint32_t limit = is_unresponsive(now)         ? kMaxOutstandingWhileUnresponsive
@@ -84,7 +84,7 @@ NodeRank NodeHealth::get_rank(Clock::duration hedge_delay, double random_fractio
   if (outstanding_count_ >= limit) return NodeRank::kFull;
   if (has_failed_ || silence > kEjectionSilence || is_too_far_behind()) return NodeRank::kEjected;
   if (lag_ > kHighLag) return NodeRank::kLagging;
-  if (silence > hedge_delay) return NodeRank::kSuspect;
+  if (silence > suspect_delay) return NodeRank::kSuspect;
   if (recovering_until_ - now > random_fraction * kRecoveryDuration) return NodeRank::kRecovering;
   return NodeRank::kHealthy;
 }
@@ -95,10 +95,10 @@ bool NodeHealth::has_unready_segment(std::span<const SegmentId> segment_ids) con
   });
 }
 
-double NodeHealth::estimate_cost(Clock::duration hedge_delay, Clock::time_point now) const {
+double NodeHealth::estimate_cost(Clock::duration suspect_delay, Clock::time_point now) const {
   // The mean loses weight with age, so a node that was slow is tried again.
   const double age = Seconds(now - latency_updated_at_).count();
-  const Seconds latency = Seconds(mean_latency_) / (1 + 4 * age) + hedge_delay / 2;
+  const Seconds latency = Seconds(mean_latency_) / (1 + 4 * age) + suspect_delay / 2;
   return (1 + outstanding_count_) * latency.count();
 }
 

@@ -23,7 +23,7 @@ struct NodeEndpoint {
 enum class NodeRank : std::uint8_t {
   kHealthy,
   kRecovering,  // Recently ejected, and outside the share of reads that it has regained.
-  kSuspect,     // Silent for longer than the hedge delay.
+  kSuspect,     // Silent for longer than the suspect delay.
   kLagging,
   kEjected,  // Unreachable, silent, too far behind, or without the segments.
   kFull,     // At its limit of outstanding attempts. Never selected.
@@ -46,6 +46,14 @@ class NodeHealth {
   // `sample` is the latency, if it is typical of the node.
   void finish_attempt(bool has_response, std::optional<Clock::duration> sample,
                       Clock::time_point now);
+  void observe_answer(Clock::time_point sent_at) {
+    newest_answered_at_ = std::max(newest_answered_at_, sent_at);
+  }
+  // Whether the node has answered a later attempt, and has applied what this one reads. The attempt
+  // is then probably expensive, and would be as slow on another replica.
+  bool has_overtaken(Clock::time_point sent_at, LogPosition read_position) const {
+    return newest_answered_at_ > sent_at && applied_position_ >= read_position;
+  }
   bool has_finished_call() const { return last_call_finished_at_.has_value(); }
   bool is_probe_due(Clock::time_point now) const;
   void start_probe(Clock::time_point now);
@@ -57,11 +65,11 @@ class NodeHealth {
   void clear_unready_segments() { unready_segment_ids_.clear(); }
 
   // `random_fraction` is uniform in [0, 1).
-  NodeRank get_rank(Clock::duration hedge_delay, double random_fraction,
+  NodeRank get_rank(Clock::duration suspect_delay, double random_fraction,
                     Clock::time_point now) const;
   bool has_unready_segment(std::span<const SegmentId> segment_ids) const;
   // A relative estimate of the latency of one more attempt.
-  double estimate_cost(Clock::duration hedge_delay, Clock::time_point now) const;
+  double estimate_cost(Clock::duration suspect_delay, Clock::time_point now) const;
   // Returns a position that the node has very probably applied.
   LogPosition estimate_position(const PositionHistory& history, LogPosition preferred_position,
                                 Clock::time_point now) const;
@@ -79,6 +87,7 @@ class NodeHealth {
   bool has_failed_ = false;  // The last call ended without a response.
   std::optional<Clock::time_point> silent_since_;
   std::optional<Clock::time_point> last_call_finished_at_;
+  Clock::time_point newest_answered_at_;  // When that attempt was sent.
   Clock::time_point recovering_until_;
   Clock::duration mean_latency_ = {};
   Clock::time_point latency_updated_at_;

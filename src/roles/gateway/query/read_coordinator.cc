@@ -96,7 +96,10 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
     attempt.node->observe_position(response->applied_position(), history_, now.steady);
     policies_[attempt.tier].concurrency_limits[attempt.client_id].add_response(
         is_congested(*response, attempt.deadline - attempt.sent_at), now.steady);
-    if (latency && std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0) {
+    attempt.node->observe_answer(attempt.sent_at);
+    // A cancelled attempt is incomplete, but leaving out the late ones would bias the delays.
+    if (latency && (*latency > attempt.hedge_delay->get_hedge_delay() ||
+                    std::ranges::count(response->outcomes(), pb::TARGET_OUTCOME_COMPLETE) > 0)) {
       attempt.hedge_delay->add_latency(*latency);
     }
   }
@@ -135,8 +138,9 @@ void ReadCoordinator::advance_clock(const Instant& now) {
   if (now.steady >= next_probe_at_) {
     send_probes(now.steady);
     for (TierPolicy& policy : policies_) {
-      absl::erase_if(policy.concurrency_limits,
-                     [&](const auto& entry) { return entry.second.is_idle(now.steady); });
+      const auto is_idle = [&](const auto& entry) { return entry.second.is_idle(now.steady); };
+      absl::erase_if(policy.concurrency_limits, is_idle);
+      absl::erase_if(policy.work.outlier_limits, is_idle);
     }
   }
   absl::InlinedVector<ReadId, 16> due_ids;

@@ -80,9 +80,9 @@ class Selection {
     if (index == candidates_.size()) {
       Candidate& candidate = candidates_.emplace_back();
       candidate.node = node;
-      candidate.rank = node->get_rank(options_.hedge_delay, draw_fraction(), now_);
+      candidate.rank = node->get_rank(options_.suspect_delay, draw_fraction(), now_);
       candidate.cost =
-          node->estimate_cost(options_.hedge_delay, now_) * (1 + kCostJitter * draw_fraction());
+          node->estimate_cost(options_.suspect_delay, now_) * (1 + kCostJitter * draw_fraction());
     }
     return index;
   }

@@ -23,7 +23,7 @@ struct ReplicaChoice {
 };
 
 struct SelectionOptions {
-  Clock::duration hedge_delay;
+  Clock::duration suspect_delay;
   NodeRank max_rank = NodeRank::kEjected;
   bool waits_for_position = false;  // Accepts a node that is too far behind.
 };

@@ -8,6 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+std::uint32_t get_limit(const pb::ReadRequest& request) { return request.search().limit(); }
+
 struct LoadReport {
   Clock::duration p99_latency;
   std::size_t partial_count = 0;
@@ -69,8 +71,22 @@ class TailLatencyTest : public testing::Test, public FakeSearchCluster {
 };
 
 TEST_F(TailLatencyTest, HealthyReplicasShareLoadWithFewHedges) {
-  EXPECT_LT(healthy_report.extra_attempt_ratio, 0.03);
+  EXPECT_LT(healthy_report.extra_attempt_ratio, 0.01);
   EXPECT_NEAR(nodes["cold-0"].requests.size(), nodes["cold-1"].requests.size(), 300);
+}
+
+TEST_F(TailLatencyTest, ExpensiveSearchOnAResponsiveNodeIsHedgedOnlyLate) {
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
+  spec.request.mutable_search()->set_limit(kSlowLimit);
+  start_read(spec, [](const auto&) {});
+  const auto count_slow_requests = [&] {
+    return std::ranges::count(nodes["hot-0"].requests, kSlowLimit, get_limit) +
+           std::ranges::count(nodes["hot-1"].requests, kSlowLimit, get_limit);
+  };
+  run_load(140ms);
+  EXPECT_EQ(count_slow_requests(), 0);
+  run_load(50ms);
+  EXPECT_EQ(count_slow_requests(), 1);
 }
 
 TEST_F(TailLatencyTest, BurstToResponsiveNodesIsNotShed) {

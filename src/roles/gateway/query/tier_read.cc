@@ -16,6 +16,8 @@ constexpr std::size_t kMaxRoutedPartitionCount = 32;
 
 // More partitions than this are worth a short wait for the other tier's bound.
 constexpr std::size_t kMaxUnboundedPartitionCount = 24;
+// A search with a hard limit that needs more partitions than this ends at once.
+constexpr std::size_t kMaxLimitedPartitionCount = 16;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
 // An optional partition that is probably needed saves about half a message.
@@ -87,11 +89,12 @@ void TierRead::start_read(bool may_await_bound, Clock::time_point now) {
   may_await_bound_ = may_await_bound;
   if (route_.partitions.empty()) return;
   if (!spec_.request.has_search()) return start_round(probable_count_, 0, now);
+  budget_.observe_hits(findings_.images, now);
   const std::optional<float> bound = find_score_bound(spec_.request.search(), findings_.images);
   if (bound)
     probable_count_ = route_.get_widened_count(scale_distance(*bound, kFinalDistanceShare));
   const std::size_t possible_count = route_.get_widened_count(find_bound().value_or(-1));
-  probable_count_ = std::min(probable_count_, possible_count);
+  probable_count_ = budget_.is_hard_limit() ? 1 : std::min(probable_count_, possible_count);
   start_round(spec_.has_parallel_partitions ? probable_count_ : route_.get_widened_count(1),
               spec_.has_parallel_partitions ? 0 : possible_count, now);
 }
@@ -141,7 +144,7 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
                        is_optional ? optional_weight : 1});
   }
   const SelectionOptions options{
-      .hedge_delay = hedge_delay_->get_delay(),
+      .suspect_delay = hedge_delay_->get_suspect_delay(),
       .max_rank = kind == AttemptKind::kHedge ? NodeRank::kLagging : NodeRank::kEjected,
       .waits_for_position = spec_.min_position > 0};
   select_replicas({choices.data(), choices.size()}, nodes_, options, policy_.random, now);
@@ -177,13 +180,14 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
 
 // The node of the nearest partition does most of the work, and gets half.
 void TierRead::assign_allowances(std::size_t first_index) {
-  std::uint64_t unassigned = work_budget_ - std::min(work_budget_, spent_work_);
+  std::uint64_t unassigned = budget_.get_unspent_work();
   for (std::size_t index = first_index; index < attempts_.size(); ++index) {
     Attempt& attempt = attempts_[index];
     const std::size_t remaining_count = attempts_.size() - index;
     attempt.work_allowance =
         unassigned / (index == 0 ? std::min<std::size_t>(remaining_count, 2) : remaining_count);
     unassigned -= attempt.work_allowance;
+    attempt.work_allowance += attempt.target_indexes.size() * budget_.get_partition_allowance();
     for (const std::uint32_t target_index : attempt.get_needed_indexes())
       targets_[target_index].work_allowance = attempt.work_allowance;
   }
@@ -210,7 +214,7 @@ LogPosition TierRead::estimate_position(const PositionHistory& history,
     const Topology::Partition& partition = *target.partition;
     const auto is_preferred = [&](std::size_t node_index) {
       const NodeHealth& node = *nodes_[node_index];
-      return node.get_rank(hedge_delay_->get_delay(), 1, now) < NodeRank::kLagging &&
+      return node.get_rank(hedge_delay_->get_suspect_delay(), 1, now) < NodeRank::kLagging &&
              !node.has_unready_segment(partition.segment_ids);
     };
     for (const std::size_t node_index : partition.node_indexes) {
@@ -231,7 +235,9 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   if (sent_count_ == 0 && request.has_search()) first_round_deadline_ = now + remaining / 2;
   if (attempt.kind == AttemptKind::kFirst) {
     policy_.budget.record_attempt(attempt.kind, now);
-    attempt.hedge_at = now + std::min(attempt.hedge_delay->get_delay(), remaining / 2);
+    attempt.latest_hedge_at = now + remaining / 2;
+    attempt.hedge_at =
+        std::min(now + attempt.hedge_delay->get_hedge_delay(), attempt.latest_hedge_at);
   }
   write_targets(attempt, request);
   // The node stops earlier, so that its completed targets and its reasons arrive by the cutoff.
@@ -239,6 +245,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining - margin).count());
   if (request.has_search()) {
     request.set_work_allowance(attempt.work_allowance);
+    request.set_stops_at_allowance(budget_.is_hard_limit());
     write_seeds(*request.mutable_search());
   }
   return sent_count_++;
@@ -310,7 +317,7 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
 void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& response) {
   page_read_count_ += response.page_read_count();
   distance_count_ += response.distance_count();
-  spent_work_ += response.spent_work();
+  budget_.add_spent_work(response.spent_work());
   bool has_useful_images = false;
   int outcome_index = 0;
   const std::int64_t unpruned_count =
@@ -373,9 +380,16 @@ void TierRead::continue_search(Clock::time_point now) {
     return;
   }
   first_round_deadline_ = Deadline::max();
+  budget_.observe_hits(findings_.images, now);
   const std::optional<float> bound = find_bound();
   const std::size_t count = bound ? route_.get_widened_count(*bound) : route_.partitions.size();
   if (count <= needed_count_) return;
+  if (budget_.is_hard_limit() &&
+      (budget_.get_unspent_work() == 0 || count > kMaxLimitedPartitionCount)) {
+    add_targets(count);
+    for (Target& target : targets_) target.is_cut_short = true;
+    return start_round(count, 0, now);
+  }
   is_awaiting_bound_ =
       std::exchange(may_await_bound_, false) && (!bound || count > kMaxUnboundedPartitionCount);
   if (is_awaiting_bound_) return;
@@ -400,9 +414,15 @@ void TierRead::advance_clock(Clock::time_point now) {
   if (now >= first_round_deadline_) continue_search(now);
   for (std::size_t index = 0; index < sent_count_; ++index) {
     if (now < attempts_[index].hedge_at) continue;
+    const Clock::time_point sent_at = attempts_[index].sent_at;
+    if (now < attempts_[index].latest_hedge_at &&
+        attempts_[index].node->has_overtaken(sent_at, spec_.request.read_position())) {
+      attempts_[index].hedge_at = attempts_[index].latest_hedge_at;
+      continue;
+    }
     const bool is_hedged = plan_extra_attempts(index, AttemptKind::kHedge, now);
     Attempt& attempt = attempts_[index];
-    const auto backoff = std::max((now - attempt.sent_at) / 2, attempt.hedge_delay->get_delay());
+    const auto backoff = std::max((now - sent_at) / 2, attempt.hedge_delay->get_suspect_delay());
     attempt.hedge_at = is_hedged ? Deadline::max() : now + backoff;
   }
 }
@@ -424,13 +444,9 @@ TierOutcome TierRead::get_outcome() const {
           incomplete->is_cut_short ? Failure::kWorkLimit : incomplete->failure};
 }
 
-// A merchant filter can make a search arbitrarily cheap, so it says nothing about the data.
 void TierRead::record_work(Clock::time_point now) const {
   const Failure failure = get_outcome().failure;
-  if (spent_work_ > 0 && spec_.request.search().merchant_ids().empty() &&
-      (failure == Failure::kNone || failure == Failure::kWorkLimit)) {
-    policy_.work.add_search(spent_work_, spec_.request.client_id(), now);
-  }
+  budget_.record_search(failure == Failure::kNone || failure == Failure::kWorkLimit, now);
 }
 
 void TierRead::add_to_result(ReadResult& result) const {
@@ -439,7 +455,7 @@ void TierRead::add_to_result(ReadResult& result) const {
   statistics.partition_count += searched_count_;
   statistics.page_read_count += page_read_count_;
   statistics.distance_count += distance_count_;
-  statistics.spent_work += spent_work_;
+  statistics.spent_work += budget_.get_spent_work();
   statistics.attempt_count += sent_count_;
   for (const Attempt& attempt : std::span(attempts_.data(), sent_count_)) {
     if (attempt.kind != AttemptKind::kFirst) ++statistics.extra_attempt_count;

@@ -4,11 +4,10 @@
 
 #include <random>
 
-#include "roles/gateway/query/budget_estimator.h"
 #include "roles/gateway/query/concurrency_limit.h"
 #include "roles/gateway/query/hedging.h"
 #include "roles/gateway/query/node_health.h"
-#include "roles/gateway/query/read.h"
+#include "roles/gateway/query/search_budget.h"
 
 namespace kestrel::query {
 
@@ -19,7 +18,7 @@ struct TierPolicy {
   HedgeDelay routed_delay;     // Searches of the nearest partitions.
   HedgeDelay broadcast_delay;  // Reads of every partition.
   absl::flat_hash_map<ClientId, ConcurrencyLimit> concurrency_limits;
-  BudgetEstimator work;
+  WorkPolicy work;
   std::minstd_rand random;
 };
 
@@ -34,6 +33,7 @@ struct Attempt {
   std::uint64_t work_allowance = 0;
   Deadline hedge_at = Deadline::max();
   Clock::time_point sent_at;
+  Deadline latest_hedge_at;  // Even if the node answers other attempts.
 
   std::span<const std::uint32_t> get_needed_indexes() const {
     return {target_indexes.data(), needed_count};
@@ -130,7 +130,7 @@ class TierRead {
   TierPolicy& policy_;
   Findings& findings_;
   const Deadline cutoff_;
-  const std::uint64_t work_budget_ = spec_.measured_tier ? 0 : policy_.work.get_budget();
+  SearchBudget budget_{spec_, policy_.work};
 
   routing::Route route_;
   HedgeDelay* hedge_delay_;
@@ -144,7 +144,6 @@ class TierRead {
   bool is_awaiting_bound_ = false;
   absl::InlinedVector<Attempt, 4> attempts_;
   std::size_t sent_count_ = 0;
-  std::uint64_t spent_work_ = 0;
   std::size_t open_target_count_ = 0;
   std::size_t searched_count_ = 0;  // Complete targets that were not pruned.
 

@@ -1,0 +1,76 @@
+#include "roles/gateway/query/search_budget.h"
+
+#include <cmath>
+
+namespace kestrel::query {
+namespace {
+
+// A search with near hits ends soon, even if hidden merchants multiply its cost.
+constexpr double kNearDistanceFactor = 1.5;
+constexpr std::uint64_t kNearBudgetFactor = 4;
+constexpr std::uint64_t kLimitedBudgetDivisor = 3;
+// An admitted outlier is charged this many budgets until its work is known.
+constexpr double kExpectedOutlierBudgets = 4;
+// A search of a few merchants does a little work in many partitions.
+constexpr std::uint64_t kMerchantPartitionsPerBudget = 8;
+
+// The work of a search relative to one for 10 hits.
+double get_size_factor(const pb::SearchOperation& search) {
+  return std::max(1.0, 0.06 * search.limit() + 0.4);
+}
+
+// Such a filter makes the hits of an ordinary query arbitrarily far.
+bool has_filter(const pb::SearchOperation& search) {
+  return !search.merchant_ids().empty() || !search.category_ids().empty() ||
+         search.has_min_uploaded_at_ms() || search.has_max_uploaded_at_ms();
+}
+
+float get_distance(const Image& hit) { return std::sqrt(std::max(2 - 2 * hit.score, 0.0F)); }
+
+}  // namespace
+
+SearchBudget::SearchBudget(const ReadSpec& spec, WorkPolicy& policy)
+    : spec_(spec), policy_(policy) {
+  if (spec.measured_tier) return;
+  const pb::SearchOperation& search = spec.request.search();
+  budget_ = policy.estimator.get_budget() * get_size_factor(search);
+  if (!search.merchant_ids().empty())
+    partition_allowance_ = policy.estimator.get_budget() / kMerchantPartitionsPerBudget;
+}
+
+void SearchBudget::observe_hits(const std::vector<Image>& hits, Clock::time_point now) {
+  const pb::SearchOperation& search = spec_.request.search();
+  if (kind_ != Kind::kUnknown || spec_.measured_tier || hits.size() < search.limit()) return;
+  kind_ = Kind::kOrdinary;
+  const float best_distance = get_distance(hits.front());
+  if (best_distance < kNearDistanceFactor * policy_.estimator.get_hit_distance())
+    budget_ *= kNearBudgetFactor;
+  if (has_filter(search)) return;
+  last_distance_ = get_distance(hits[search.limit() - 1]);
+  OutlierLimit& limit = policy_.outlier_limits[spec_.request.client_id()];
+  if (!limit.classify_search(best_distance, *last_distance_)) return;
+  if (limit.admit_outlier(kExpectedOutlierBudgets * policy_.estimator.get_budget(), now)) {
+    kind_ = Kind::kAdmittedOutlier;
+  } else {
+    kind_ = Kind::kLimitedOutlier;
+    budget_ /= kLimitedBudgetDivisor;
+  }
+}
+
+// A merchant filter can make a search arbitrarily cheap, so it says nothing about the data.
+void SearchBudget::record_search(bool has_ended_by_itself, Clock::time_point now) const {
+  if (spent_work_ == 0 || kind_ == Kind::kLimitedOutlier) return;
+  const pb::SearchOperation& search = spec_.request.search();
+  const ClientId client_id = spec_.request.client_id();
+  if (kind_ == Kind::kAdmittedOutlier) {
+    policy_.outlier_limits[client_id].add_outlier_work(spent_work_, now);
+  } else if (kind_ == Kind::kOrdinary) {
+    policy_.outlier_limits[client_id].add_ordinary_work(spent_work_, now);
+  }
+  if (has_ended_by_itself && search.merchant_ids().empty()) {
+    policy_.estimator.add_search(spent_work_ / get_size_factor(search), client_id, now,
+                                 last_distance_);
+  }
+}
+
+}  // namespace kestrel::query
