@@ -6,7 +6,8 @@
 
 namespace kestrel {
 
-// ReadRequest.client_id of the samples of recall, which nodes do not count as buyers' traffic.
+// ReadRequest.client_id of the samples of recall and of ID listings, which nodes do not count as
+// buyers' traffic.
 inline constexpr std::uint64_t kRecallClientId = 1;
 
 inline constexpr rpc::Method<pb::ReadRequest, pb::ReadResponse> kReadMethod{"search.Read"};

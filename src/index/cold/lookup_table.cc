@@ -11,16 +11,6 @@ constexpr int kKeyCodeBits = 4;
 constexpr std::uint64_t kLongKeyCode = (1 << kKeyCodeBits) - 1;
 constexpr std::size_t kMaxEntryBytes = 6 + 10;
 
-struct FilterProbe {
-  FilterProbe(std::uint64_t key, std::size_t block_count)
-      : block_index((mix_bits(key) >> 32) * block_count >> 32), bits(mix_bits(mix_bits(key))) {}
-
-  std::uint64_t get_mask(std::size_t word) const { return 1ULL << (bits >> (6 * word) & 63); }
-
-  std::size_t block_index;
-  std::uint64_t bits;
-};
-
 simd::HugeArray<LookupIndex::FilterBlock> build_filter(std::span<const LookupEntry> entries,
                                                        std::size_t bits_per_key) {
   std::size_t key_count = 0;
@@ -30,9 +20,8 @@ simd::HugeArray<LookupIndex::FilterBlock> build_filter(std::span<const LookupEnt
   simd::HugeArray<LookupIndex::FilterBlock> filter(
       divide_rounding_up(key_count * bits_per_key, 8 * sizeof(LookupIndex::FilterBlock)));
   for (const LookupEntry& entry : entries) {
-    const FilterProbe probe(entry.key, filter.size());
-    LookupIndex::FilterBlock& block = filter[probe.block_index];
-    for (std::size_t word = 0; word < block.size(); ++word) block[word] |= probe.get_mask(word);
+    const BloomProbe probe(entry.key);
+    probe.set_bits(filter[probe.get_block_index(filter.size())]);
   }
   return filter;
 }
@@ -78,13 +67,8 @@ std::vector<LookupPage> encode_lookup_table(std::span<const LookupEntry> entries
 
 bool LookupTable::may_contain(std::uint64_t key) const {
   if (index_.filter.size() == 0) return true;
-  const FilterProbe probe(key, index_.filter.size());
-  const LookupIndex::FilterBlock& block = index_.filter[probe.block_index];
-  std::uint64_t missing_bits = 0;
-  for (std::size_t word = 0; word < block.size(); ++word) {
-    missing_bits |= probe.get_mask(word) & ~block[word];
-  }
-  return missing_bits == 0;
+  const BloomProbe probe(key);
+  return probe.test_bits(index_.filter[probe.get_block_index(index_.filter.size())]);
 }
 
 std::vector<std::uint32_t> LookupTable::select_pages(std::span<const KeyRange> ranges) const {

@@ -2,10 +2,10 @@
 // first key of each page and an optional Bloom filter.
 #pragma once
 
-#include <array>
 #include <span>
 #include <vector>
 
+#include "base/bloom_filter.h"
 #include "index/cold/page_reader.h"
 
 namespace kestrel::cold {
@@ -23,10 +23,10 @@ struct KeyRange {
 
 // The resident part of a table.
 struct LookupIndex {
-  using FilterBlock = std::array<std::uint64_t, 8>;
+  using FilterBlock = BloomBlock;
 
   simd::HugeArray<std::uint64_t> first_keys;
-  // A split-block Bloom filter: a key sets one bit in each word of one block. May be empty.
+  // May be empty.
   simd::HugeArray<FilterBlock> filter;
 };
 

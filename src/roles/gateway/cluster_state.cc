@@ -11,7 +11,8 @@ query::Instant read_clocks() {
           get_wall_time_ms()};
 }
 
-void ClusterState::add_log_state(const log_client::LogState& state) {
+void ClusterState::add_log_state(const log_client::LogState& state,
+                                 std::span<const ImageRow> uploads) {
   std::shared_ptr<const query::Topology> topology;
   if (state.manifest != manifest_ && state.manifest->version() > 0) {
     manifest_ = state.manifest;
@@ -21,6 +22,7 @@ void ClusterState::add_log_state(const log_client::LogState& state) {
                   get_message(created.status()));
     topology = *std::move(created);
   }
+  id_directory.apply_record({topology ? topology : topology_, state.position}, uploads);
   rules_.add_version(state.position, state.rules);
   uploaded_image_count_ = state.uploaded_image_count;
 

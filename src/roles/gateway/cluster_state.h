@@ -6,6 +6,7 @@
 #include "cluster/log_client/log_state.h"
 #include "cluster/visibility/rule_history.h"
 #include "roles/gateway/key_identity.h"
+#include "roles/gateway/query/id_directory.h"
 #include "roles/gateway/query/read_coordinator.h"
 
 namespace kestrel::gateway {
@@ -31,7 +32,7 @@ class MaxPosition {
 class ClusterState {
  public:
   // Call it for the bootstrap state and after each record, from one thread.
-  void add_log_state(const log_client::LogState& state);
+  void add_log_state(const log_client::LogState& state, std::span<const ImageRow> uploads = {});
   void add_confirmation(const query::Confirmation& confirmation);
 
   // Updates `coordinator` and `version` unless `version` is current.
@@ -54,6 +55,7 @@ class ClusterState {
 
   MaxPosition acknowledged_writes;
   MaxPosition answered_reads;
+  query::IdDirectory id_directory;
 
  private:
   // Used only by the thread that calls add_log_state().

@@ -8,8 +8,10 @@
 
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/record/decoding.h"
 #include "io/http/server.h"
 #include "roles/gateway/api_handler.h"
+#include "roles/gateway/id_fetcher.h"
 #include "roles/gateway/recall_monitor.h"
 
 namespace kestrel::gateway {
@@ -97,9 +99,12 @@ Status run_gateway(const config::NodeContext& context) {
   }
 
   const log_client::Follower follower(
-      log,
-      {.on_bootstrap = [&](const auto& state) { cluster.add_log_state(state); },
-       .on_record = [&](const pb::Record&, const auto& state) { cluster.add_log_state(state); }});
+      log, {.with_vectors = true,
+            .on_bootstrap = [&](const auto& state) { cluster.add_log_state(state); },
+            .on_record =
+                [&](const pb::Record& record, const auto& state) {
+                  cluster.add_log_state(state, record::decode_rows(record).value());
+                }});
   // A refused connection sends a client to another gateway at once, whereas a search would wait for
   // this gateway's first TLS handshakes with search nodes.
   const Deadline listen_deadline = make_deadline(kMaxListenDelay);
@@ -116,6 +121,7 @@ Status run_gateway(const config::NodeContext& context) {
   spdlog::info("serving {}://{} on {} threads", server->uses_tls() ? "https" : "http",
                options.address, loops.size());
 
+  const IdFetcher id_fetcher(context, admin_loop, cluster.id_directory);
   const RecallMonitor recall_monitor(context, log, cluster, recent_queries);
   const log_client::HeartbeatReporter reporter(log, context, [&](pb::NodeStatus& status) {
     status.set_is_ready(cluster.is_ready());

@@ -44,6 +44,13 @@ void add_gateway_samples(query::ReadCoordinator& coordinator, Exposition& output
                     "Age of the newest log confirmation that this gateway has applied.");
 }
 
+void add_id_filter_samples(const query::IdDirectory::Usage& usage, Exposition& output) {
+  output.add_sample("gateway_id_filter_bytes", usage.memory_bytes,
+                    "Memory of the filters that locate image and product IDs.");
+  output.add_sample("gateway_missing_id_filters", usage.missing_filter_count,
+                    "Hot partitions and cold segments that every lookup must ask.");
+}
+
 void add_manifest_samples(const pb::Manifest& manifest, std::uint64_t uploaded_image_count,
                           Exposition& output) {
   const TimeMs now_ms = get_wall_time_ms();
@@ -164,6 +171,7 @@ void send_metrics(const Call& call, const Result<pb::ClusterStatus>& cluster) {
   query::ReadCoordinator& coordinator = call.worker->reads.get_coordinator();
   Exposition output{RequestMetrics::collect_families(services.loop_metrics)};
   add_gateway_samples(coordinator, output);
+  add_id_filter_samples(services.cluster.id_directory.get_usage(), output);
   output.add_sample("log_reachable", cluster.ok(),
                     "1 if a log leader answered during this scrape.");
   if (!cluster.ok()) add_log_survey_samples(services.log_monitor.get_survey(), output);

@@ -9,6 +9,7 @@
 #include "cluster/proto/search_methods.h"
 #include "index/cold/segment_search.h"
 #include "index/hot/hot_index.h"
+#include "roles/search_node/id_lister.h"
 #include "roles/search_node/image_sampler.h"
 
 namespace kestrel::search_node {
@@ -134,6 +135,15 @@ class ReadExecution {
     }
   }
 
+  void list_target_ids(const pb::ListIdsOperation& operation) {
+    for (const ReadableTarget& target : targets_) {
+      Result<pb::IdPage> page =
+          list_ids(tier_, *target.segment->get_index(), view_, operation.cursor());
+      record_status(target, page.status());
+      if (page.ok()) *response_.mutable_id_page() = *std::move(page);
+    }
+  }
+
   void list_images(const pb::ListOperation& list, index::WorkBudget& budget) {
     std::vector<ImageRow> rows;
     for (const ReadableTarget& target : targets_) {
@@ -230,6 +240,10 @@ Status validate_read(const pb::ReadRequest& request) {
   if (request.operation_case() == pb::ReadRequest::OPERATION_NOT_SET) {
     return absl::InvalidArgumentError("the read has no known operation");
   }
+  if (request.has_list_ids() && request.targets_size() != 1) {
+    return make_error(StatusCode::kInvalidArgument, "list_ids has {} targets, expected 1",
+                      request.targets_size());
+  }
   if (!request.has_search()) return {};
   const pb::SearchOperation& search = request.search();
   if (search.vector().size() != sizeof(Vector)) {
@@ -273,6 +287,7 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
     if (request.has_count()) execution.count_images();
     if (request.has_lookup()) execution.find_image(request.lookup());
     if (request.has_list()) execution.list_images(request.list(), budget);
+    if (request.has_list_ids()) execution.list_target_ids(request.list_ids());
     if (request.has_sample()) execution.sample_images(request.sample());
     // History that expired during the read may have exposed later changes to it.
     pb::ReadResponse response =

@@ -11,6 +11,8 @@
 
 namespace kestrel::query {
 
+class IdDirectory;
+
 enum class TierSelection : std::uint8_t { kHotOnly, kAll, kAuto };
 
 struct ReadSpec {
@@ -27,6 +29,7 @@ struct ReadSpec {
   LogPosition preferred_position = 0;
   Clock::time_point received_at;  // The start of `timeout`.
   Clock::duration timeout = std::chrono::milliseconds(400);
+  const IdDirectory* id_directory = nullptr;  // If null, every partition can hold any ID.
   // See the settings search.parallel_tiers and search.parallel_partitions.
   bool has_parallel_tiers = false;
   bool has_parallel_partitions = false;

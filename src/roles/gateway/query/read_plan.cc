@@ -29,7 +29,7 @@ ReadPlan::ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view
     if (tier == kCold && spec.tiers == TierSelection::kHotOnly) continue;
     const Deadline cutoff = std::min(get_cutoff(spec, tier), now + kMaxPlanDuration);
     const TierRead& read = tiers_[tier].emplace(tier, spec, get_topology(), view_->nodes,
-                                                policies[tier], findings_, cutoff);
+                                                policies[tier], findings_, min_position, cutoff);
     position = std::min(position, read.estimate_position(history, now));
   }
   read_record_ = history.round_up(std::max(position, min_position));
@@ -61,6 +61,14 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   TierRead* cold = active_tiers_[kCold];
   if (cold == nullptr) return;
   cold->advance_clock(now);
+  // The API reports an image as absent only if every partition has answered.
+  const auto is_covered = [](const TierRead* tier) {
+    return tier->get_outcome().status == RangeStatus::kCovered;
+  };
+  if (spec_.request.has_lookup() && findings_.images.empty() &&
+      std::ranges::all_of(active_tiers_, is_covered)) {
+    for (TierRead* tier : active_tiers_) tier->add_remaining_partitions(now);
+  }
   if (!hot.is_awaiting_bound()) return;
   if (!hot_resume_deadline_)
     hot_resume_deadline_ = std::min(now + get_max_seed_wait(spec_), get_cutoff(spec_, kCold));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "roles/gateway/query/id_directory.h"
 #include "roles/gateway/query/image_merge.h"
 #include "roles/gateway/query/replica_selection.h"
 
@@ -56,6 +57,13 @@ HalfVector encode_query(const pb::SearchOperation& search) {
   return encode_half_vector(vector);
 }
 
+// Returns the ID that `request` is limited to, as a key of the IdDirectory.
+std::optional<std::uint64_t> find_id_key(const pb::ReadRequest& request) {
+  if (request.has_lookup()) return make_image_key(request.lookup().image_id());
+  if (request.list().has_product_id()) return make_product_key(request.list().product_id());
+  return std::nullopt;
+}
+
 // Returns the score at `share` times the distance of `score`.
 float scale_distance(float score, float share) { return 1 - (1 - score) * share * share; }
 
@@ -63,7 +71,7 @@ float scale_distance(float score, float share) { return 1 - (1 - score) * share 
 
 TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
                    std::span<NodeHealth* const> nodes, TierPolicy& policy, Findings& findings,
-                   Deadline cutoff)
+                   LogPosition min_position, Deadline cutoff)
     : tier_(tier),
       spec_(spec),
       topology_(topology),
@@ -73,16 +81,35 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
       cutoff_(cutoff),
       hedge_delay_(&policy.broadcast_delay) {
   if (!can_match()) return;
-  const routing::Router& router = *topology.layouts[tier].router;
   if (spec.request.has_search()) {
-    route_ = router.route_query(encode_query(spec.request.search()));
+    route_ = topology.layouts[tier].router->route_query(encode_query(spec.request.search()));
     hedge_delay_ = &policy.routed_delay;
   } else {
-    for (const PartitionId id : router.get_partition_ids()) route_.partitions.push_back({id, 0});
-    route_.initial_count = route_.partitions.size();
+    list_partitions(min_position);
   }
   probable_count_ = route_.initial_count;
   add_targets(probable_count_);
+}
+
+void TierRead::list_partitions(LogPosition min_position) {
+  const std::vector<PartitionId>& all_ids = topology_.layouts[tier_].router->get_partition_ids();
+  const std::optional<std::uint64_t> key = find_id_key(spec_.request);
+  const std::vector<PartitionId> candidate_ids =
+      key && spec_.id_directory != nullptr
+          ? spec_.id_directory->list_candidates(topology_, tier_, *key, min_position)
+          : all_ids;
+  route_.partitions.reserve(all_ids.size());
+  for (const PartitionId id : candidate_ids) route_.partitions.push_back({id, 0});
+  route_.initial_count = candidate_ids.size();
+  // Candidates are in the order of all_ids.
+  auto candidate = candidate_ids.begin();
+  for (const PartitionId id : all_ids) {
+    if (candidate != candidate_ids.end() && *candidate == id) {
+      ++candidate;
+    } else {
+      route_.partitions.push_back({id, 0});
+    }
+  }
 }
 
 void TierRead::start_read(bool may_await_bound, Clock::time_point now) {
@@ -401,6 +428,10 @@ void TierRead::continue_search(Clock::time_point now) {
 void TierRead::resume_search(Clock::time_point now) {
   is_awaiting_bound_ = false;
   continue_search(now);
+}
+
+void TierRead::add_remaining_partitions(Clock::time_point now) {
+  start_round(route_.partitions.size(), 0, now);
 }
 
 void TierRead::shed_read() {

@@ -54,10 +54,11 @@ struct Findings {
 // that bound, so it never removes a needed partition. See journal/seeded-search.md.
 class TierRead {
  public:
-  // Partitions that have not answered by `cutoff` are not covered.
+  // Partitions that have not answered by `cutoff` are not covered. The read position will be at
+  // least `min_position`.
   TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
            std::span<NodeHealth* const> nodes, TierPolicy& policy, Findings& findings,
-           Deadline cutoff);
+           LogPosition min_position, Deadline cutoff);
 
   // Returns the highest position that no node of a probable partition is expected to wait for.
   LogPosition estimate_position(const PositionHistory& history, Clock::time_point now) const;
@@ -67,6 +68,8 @@ class TierRead {
   void start_read(bool may_await_bound, Clock::time_point now);
   bool is_awaiting_bound() const { return is_awaiting_bound_; }
   void resume_search(Clock::time_point now);
+  // Makes the partitions needed that the ID directory excluded.
+  void add_remaining_partitions(Clock::time_point now);
 
   bool has_unsent_attempt() const { return !is_finished() && sent_count_ < attempts_.size(); }
   // Marks the next attempt as sent, writes its targets, timeout, allowance and seeds to
@@ -106,6 +109,8 @@ class TierRead {
   using TargetIndexes = absl::InlinedVector<std::uint32_t, 8>;
 
   bool can_match() const;
+  // Lists the partitions of a read other than a search, those that can hold its ID first.
+  void list_partitions(LogPosition min_position);
   std::optional<float> find_bound() const;
   // Extends targets_ to at least `count` partitions.
   void add_targets(std::size_t count);
