@@ -52,7 +52,7 @@ recall::Sample RecallSampler::sample_stored_image(const pb::ClusterStatus& statu
   return sample;
 }
 
-// Draws a segment in proportion to its rows, and asks one of its ready replicas.
+// Draws a segment in proportion to its rows, and asks its ready replicas until one answers.
 Result<std::optional<pb::Image>> RecallSampler::draw_image(const pb::ClusterStatus& status) {
   const auto topology = cluster_.get_topology();
   absl::flat_hash_map<SegmentId, std::vector<const query::Topology::Node*>> replicas;
@@ -82,19 +82,24 @@ Result<std::optional<pb::Image>> RecallSampler::draw_image(const pb::ClusterStat
   if (segment_ids.empty()) return std::optional<pb::Image>();
   const SegmentId segment_id =
       segment_ids[std::discrete_distribution<std::size_t>(weights.begin(), weights.end())(random_)];
-  const auto& nodes = replicas[segment_id];
-  const query::Topology::Node& node = *nodes[random_() % nodes.size()];
+  std::ranges::shuffle(replicas[segment_id], random_);
 
   pb::ReadRequest request;
   request.add_targets()->set_segment_id(segment_id);
   request.set_watermark(topology->manifest.watermark());
   request.set_read_position(cluster_.get_applied_position());
   request.mutable_sample()->set_seed(random_());
-  const auto response = rpc::wait_for_result<pb::ReadResponse>(
-      [&](auto done) { send_read(node, request, std::move(done)); });
-  if (const Status outcome = recall::check_outcomes(response, 1); !outcome.ok())
-    return make_error(outcome.code(), "node={} drew no image: {}", node.name, get_message(outcome));
-  return response->images().empty() ? std::nullopt : std::optional(response->images(0));
+  Status error;
+  for (const query::Topology::Node* node : replicas[segment_id]) {
+    const auto response = rpc::wait_for_result<pb::ReadResponse>(
+        [&](auto done) { send_read(*node, request, std::move(done)); });
+    const Status outcome = recall::check_outcomes(response, 1);
+    if (outcome.ok())
+      return response->images().empty() ? std::nullopt : std::optional(response->images(0));
+    error =
+        make_error(outcome.code(), "node={} drew no image: {}", node->name, get_message(outcome));
+  }
+  return error;
 }
 
 // A stored image finds its own product trivially, and the edges of its graph node lead straight to
