@@ -35,10 +35,24 @@ A log replica applies nothing until recovery ends, which is when it most needs t
 So each node also keeps the serials on its disk, as empty files: there is no content to corrupt. A call
 costs one atomic load, and takes the lock only after the list has grown.
 
+## A gateway's certificate, and the operator's
+
+A gateway serves `/v1/admin/keys`, so its certificate could create a key that outlived its revocation.
+
+| Option | Outcome |
+|---|---|
+| Only `kestrel key` changes keys | Removes a documented endpoint of 0.1.0 |
+| The log verifies the client's key on every write | A hash per append, and the gateway could still replay any key that it has seen. Not built |
+| The log verifies it on a gateway's manifest updates | Chosen. The manifest holds only hashes, so the certificate does not yield a key. The secret is in the request, not in the stored command. Gateways of 0.1.0 send none, so the check starts at feature level 1 |
+
+The operator's certificate is revoked by serial like any other. `kestrel rotate-certificate` issues
+the new one first and revokes with it, so it also works after a thief has revoked the old one. It
+keeps a copy of the old certificate until the revocation commits, because a repeated run would
+otherwise revoke the wrong serial.
+
 ## What remains
 
-- A gateway serves `/v1/admin/keys`, so its certificate can create keys. Closing that would need the log
-  to verify the caller's API key for each write.
-- The operator's certificate and the authority cannot be revoked.
+- The authority cannot be revoked. A thief of the operator's key can do any damage before the rotation.
+- A gateway's certificate can write the catalog and the visibility rules.
 - A node with an empty disk accepts revoked certificates until it has caught up.
 - Store credentials are separate, and every node has some.

@@ -67,7 +67,7 @@ at 7132b77.
 | | No fallback | `test_later_import_needs_as_uploads` | |
 | A3 | Every scope, key creation, a waiting search | `test_resumed_gateway_does_nothing_for_a_revoked_key`, `test_waiting_search_fails_if_its_key_is_revoked_meanwhile` | Yes |
 | A4 | | `test_cluster_leaves_the_store_of_another_cluster_unchanged`, `OwnedStoreTest` | Yes |
-| A5 | Roles; revocation | `test_only_gateway_and_operator_certificates_create_keys`; `test_removal_revokes_the_certificate_on_every_server_permanently` | |
+| A5 | Roles; revocation | `test_no_node_certificate_alone_creates_keys`; `test_removal_revokes_the_certificate_on_every_server_permanently` | |
 | A6 | Simulated page cache | `EntriesThatARestartFindsAfterAFailedSyncAreDurable` | |
 | A7 | Gzip members | `EveryGzipMemberIsRead`, `DamagedGzipIsRejected` | |
 | | `202601311900` | `CsvErrorsNameFileRowAndField` | |
@@ -110,8 +110,10 @@ Gaps that remain:
 - **B9, one ID.** The unit test would still pass if the work were quadratic. The burst has 8,000 copies.
 - **B2.** Goodput of a saturated gateway is checked only by `bench.overload`.
 - **B6.** The tests fail five requests, not minutes of them. The 30-minute timeout was only read.
+  (Since closed: `RetryTest` in simulated time, and a real command under a 500-fold clock.)
 - **A10.** No test starts a node under a cgroup limit.
-- **Alerts.** Their metric names are checked, but no test evaluates a rule.
+- **Alerts.** Their metric names are checked, but no test evaluates a rule. (Since closed:
+  `test_alert_rules.py` runs promtool on each. No rule was wrong.)
 
 ## Reading the safety code
 

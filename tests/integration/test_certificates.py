@@ -46,11 +46,11 @@ def call_node(node, tls_directory, identity_name):
         return call_method(connection, METHOD_NAMES[node.role])
 
 
-def test_only_gateway_and_operator_certificates_create_keys(start_cluster, tmp_path):
+def test_no_node_certificate_alone_creates_keys(start_cluster, tmp_path):
     cluster = start_cluster(cluster_type=ServedCluster)
     tls_directory = shutil.copytree(cluster.directory / "tls", tmp_path / "operator/tls")
     config_path = shutil.copy(cluster.config_path, tls_directory.parent)
-    for name in ("hot-0", "cold-0", "log-0", "controller-0", "builder-0"):
+    for name in ("hot-0", "cold-0", "log-0", "controller-0", "builder-0", "gateway-0"):
         for end in ("crt", "key"):
             shutil.copy(tls_directory / f"{name}.{end}", tls_directory / f"admin.{end}")
         with pytest.raises(RuntimeError, match=f"node {name} with role=.* does not permit"):

@@ -108,7 +108,8 @@ Result<pb::IdList> LogClient::list_delisted_products(ProductId min_id, LogPositi
   }
 }
 
-Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Deadline deadline) {
+Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Deadline deadline,
+                                                const std::string& api_key) {
   while (true) {
     ASSIGN_OR_RETURN(const pb::ManifestResponse latest, get_manifest(deadline));
     const pb::Manifest& current = latest.manifest();
@@ -127,7 +128,7 @@ Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Dead
     pb::Write write;
     *write.mutable_update_manifest() = update;
     ASSIGN_OR_RETURN(const pb::AppendResponse response,
-                     append(std::move(write), {.deadline = deadline}));
+                     append(std::move(write), {.deadline = deadline, .api_key = api_key}));
     if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
       return manifest::apply_update(current, update, response.last_position() - reserved_count);
     }

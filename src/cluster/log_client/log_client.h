@@ -36,6 +36,7 @@ struct AppendOptions {
   // expired. Returns the log time after which the log must not accept it. After kUnavailable the
   // append waits and asks again; any other error ends it without a write.
   std::function<Result<TimeMs>()> authorize = nullptr;
+  std::string api_key = {};  // See pb::AppendRequest.
 };
 
 struct RecordRange {
@@ -86,7 +87,8 @@ class LogClient {
   // Returns the committed manifest, or the current one if `edit` changed nothing. Returns the
   // error of `edit` unchanged, kInvalidArgument if the log rejects the manifest, and
   // kFailedPrecondition if the change needs a higher feature level.
-  Result<pb::Manifest> update_manifest(const ManifestEditor& edit, Deadline deadline);
+  Result<pb::Manifest> update_manifest(const ManifestEditor& edit, Deadline deadline,
+                                       const std::string& api_key = {});
 
   // Calls `visit` for each record in order, on the calling thread, and stops at its first error.
   // Waits for positions that are not committed yet. Trimmed records come from the archive.

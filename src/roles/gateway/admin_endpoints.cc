@@ -37,13 +37,14 @@ void send_admin_error(const Call& call, const Status& error) {
 // Blocks. Returns a position that includes the change. The log accepts an edit only of its newest
 // manifest, so no edit follows the revocation of its key.
 Result<LogPosition> commit_edit(log_client::LogClient& log, ClientId client_id,
-                                const ManifestEditor& edit, Deadline deadline) {
+                                const std::string& api_key, const ManifestEditor& edit,
+                                Deadline deadline) {
   ASSIGN_OR_RETURN(const pb::CommitConfirmation before, log.confirm_commit(deadline));
   const auto edit_update = [&](pb::ManifestUpdate& update) {
     RETURN_IF_ERROR(check_key_exists(update.manifest(), client_id));
     return edit(*update.mutable_manifest(), before.commit_position());
   };
-  RETURN_IF_ERROR(log.update_manifest(edit_update, deadline).status());
+  RETURN_IF_ERROR(log.update_manifest(edit_update, deadline, api_key).status());
   ASSIGN_OR_RETURN(const pb::CommitConfirmation after, log.confirm_commit(deadline));
   return after.commit_position();
 }
@@ -71,9 +72,10 @@ void edit_manifest(const Call& call, ManifestEditor edit, http::Response respons
                                [call, response](bool) { call.send_response(response); });
       });
   const Services& services = call.worker->services;
-  services.admin_loop.post([&log = services.log, client_id = call.client_id, edit = std::move(edit),
-                            deadline,
-                            finish] { finish(commit_edit(log, client_id, edit, deadline)); });
+  services.admin_loop.post(
+      [&log = services.log, client_id = call.client_id,
+       api_key = get_bearer_token(call.get_request().authorization), edit = std::move(edit),
+       deadline, finish] { finish(commit_edit(log, client_id, api_key, edit, deadline)); });
 }
 
 void write_key_fields(const pb::ApiKey& key, http::JsonWriter& writer) {

@@ -9,8 +9,6 @@
 namespace kestrel::gateway {
 namespace {
 
-constexpr absl::string_view kBearerPrefix = "Bearer ";
-
 // The flow of requests that are refused, apart from that of probes.
 constexpr http::Flow kRefusedFlow{http::RequestClass::kPublic, 1};
 
@@ -113,8 +111,7 @@ const pb::ApiKey* ApiHandler::find_key(const std::string& authorization,
   if (const auto cached = key_indexes_.find(authorization); cached != key_indexes_.end()) {
     return &keys[cached->second];
   }
-  const std::string token(
-      absl::StripLeadingAsciiWhitespace(authorization.substr(kBearerPrefix.size())));
+  const std::string token = get_bearer_token(authorization);
   const std::string digest = compute_sha256(token);
   for (int index = 0; index < keys.size(); ++index) {
     if (keys[index].sha256() != digest) continue;

@@ -1,12 +1,21 @@
 // Lets a request check its key again, against a later manifest than the one that authenticated it.
 #pragma once
 
+#include <absl/strings/ascii.h>
+
 #include "base/bytes.h"
 #include "base/fair_queue.h"
 #include "base/status.h"
 #include "cluster/proto/manifest.pb.h"
 
 namespace kestrel::gateway {
+
+inline constexpr absl::string_view kBearerPrefix = "Bearer ";
+
+// Requires an Authorization header that starts with kBearerPrefix, in any letter case.
+inline std::string get_bearer_token(absl::string_view authorization) {
+  return std::string(absl::StripLeadingAsciiWhitespace(authorization.substr(kBearerPrefix.size())));
+}
 
 inline ClientId get_client_id(const pb::ApiKey& key) { return compute_checksum(key.sha256()); }
 

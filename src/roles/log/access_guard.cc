@@ -57,8 +57,10 @@ AccessGuard::AccessGuard(rpc::Server& server, const config::ClusterContext& cont
       log_methods::kAppend,
       [&state_machine, admin_key_sha256 = absl::HexStringToBytes(context.cluster.admin_key_sha256)](
           const rpc::Principal& caller, const pb::AppendRequest& request) {
-        return check_write_permission(
-            caller, request.write(), *state_machine.get_summary().state.manifest, admin_key_sha256);
+        const auto manifest = state_machine.get_summary().state.manifest;
+        RETURN_IF_ERROR(
+            check_write_permission(caller, request.write(), *manifest, admin_key_sha256));
+        return check_api_key(caller, request, *manifest);
       });
 }
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/secrets.h"
 #include "cluster/config/access_policy.h"
 #include "cluster/manifest/elision.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/scopes.h"
 
 namespace kestrel::log {
 namespace {
@@ -111,6 +113,27 @@ Status check_write_permission(const rpc::Principal& caller, const pb::Write& wri
   return make_error(StatusCode::kPermissionDenied,
                     "the certificate of node {} with role={} does not permit this {}", caller.name,
                     caller.role, write.has_update_manifest() ? "manifest change" : "write");
+}
+
+Status check_api_key(const rpc::Principal& caller, const pb::AppendRequest& request,
+                     const pb::Manifest& current) {
+  const pb::Write& write = request.write();
+  // An update of an earlier version cannot take effect, and may repeat one that revoked its key.
+  if (!has_role(caller, Role::kGateway) || !write.has_update_manifest() ||
+      current.feature_level() == 0 ||
+      write.update_manifest().expected_version() < current.version()) {
+    return {};
+  }
+  const auto key =
+      std::ranges::find(current.api_keys(), compute_sha256(request.api_key()), &pb::ApiKey::sha256);
+  if (key != current.api_keys().end() &&
+      manifest::contains_name(key->scopes(), std::string(manifest::kAdminScope))) {
+    return {};
+  }
+  return make_error(StatusCode::kPermissionDenied,
+                    "the certificate of node {} with role={} does not permit a manifest change "
+                    "without an admin API key",
+                    caller.name, caller.role);
 }
 
 }  // namespace kestrel::log

@@ -2,12 +2,12 @@
 // outcome of a stored entry does not depend on them.
 //
 //   operator    any
-//   gateway     catalog and visibility writes; API keys, handoff requests and rebuild requests
-//   controller  the manifest, except API keys, revocations and reserved positions
-//   builder     the outcome of its own attempts
+//   gateway     catalog and visibility writes; with an admin API key, also API keys and job
+//   requests controller  the manifest, except API keys, revocations and reserved positions builder
+//   the outcome of its own attempts
 #pragma once
 
-#include "cluster/proto/record.pb.h"
+#include "cluster/proto/log.pb.h"
 #include "io/rpc/credentials.h"
 
 namespace kestrel::log {
@@ -17,5 +17,11 @@ namespace kestrel::log {
 // manifest.
 Status check_write_permission(const rpc::Principal& caller, const pb::Write& write,
                               const pb::Manifest& current, const std::string& admin_key_sha256);
+
+// Returns kPermissionDenied for a gateway's manifest update without an admin API key, so that its
+// certificate alone creates no key. Gateways of release 0.1.0 send none, and are exempt until the
+// upgrade is complete.
+Status check_api_key(const rpc::Principal& caller, const pb::AppendRequest& request,
+                     const pb::Manifest& current);
 
 }  // namespace kestrel::log

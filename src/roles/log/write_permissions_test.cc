@@ -4,6 +4,7 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include "base/secrets.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/tasks.h"
 #include "cluster/manifest/update.h"
@@ -73,6 +74,27 @@ TEST_F(WritePermissionsTest, OnlyGatewaysWriteTheCatalog) {
 TEST_F(WritePermissionsTest, OnlyGatewaysChangeKeys) {
   EXPECT_EQ(list_permitted_roles(add_other_key), "gateway");
   EXPECT_EQ(list_permitted_roles([](pb::Manifest& next) { next.clear_api_keys(); }), "gateway");
+}
+
+TEST_F(WritePermissionsTest, GatewayChangesTheManifestOnlyWithAnAdminKeyAfterTheUpgrade) {
+  current.mutable_api_keys(0)->set_sha256(compute_sha256("admin secret"));
+  pb::ApiKey& write_key = *current.add_api_keys();
+  write_key.set_sha256(compute_sha256("write secret"));
+  write_key.add_scopes("write");
+  pb::AppendRequest request;
+  *request.mutable_write() = make_manifest_write(add_other_key);
+  const auto is_permitted = [&](const std::string& api_key) {
+    request.set_api_key(api_key);
+    return check_api_key({"gateway-0", "gateway"}, request, current).ok();
+  };
+  EXPECT_TRUE(is_permitted(""));
+  current.set_feature_level(1);
+  EXPECT_TRUE(is_permitted("admin secret"));
+  EXPECT_FALSE(is_permitted(""));
+  EXPECT_FALSE(is_permitted("write secret"));
+  EXPECT_FALSE(is_permitted(current.api_keys(0).sha256()));
+  *request.mutable_write() = make_delete_write(1);
+  EXPECT_TRUE(is_permitted(""));
 }
 
 TEST_F(WritePermissionsTest, FirstManifestHoldsOnlyTheConfiguredKey) {
