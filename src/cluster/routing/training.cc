@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "cluster/routing/balancing.h"
 #include "cluster/routing/calibration.h"
 
 namespace kestrel::routing {
@@ -97,6 +98,7 @@ Result<pb::RoutingNode> train_routing_node(PartitionId partition_id,
     if (means.empty()) break;
     centroids = std::exchange(candidates, std::move(means));
   }
+  centroids = balance_centroids(points, std::move(centroids), thread_count);
   order_by_similarity(centroids);
 
   pb::RoutingNode node;
