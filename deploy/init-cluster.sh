@@ -12,8 +12,8 @@ add_nodes() {
 }
 add_nodes log 5 log 8701
 add_nodes controller 2 log 8702
-add_nodes hot 4 hot 8703
-add_nodes cold 4 cold 8704
+# Each is a machine with two nodes: search-N-hot on port 8703 and search-N-cold on 8704.
+add_nodes search 6 search 8703
 add_nodes builder 1 builder 8705
 add_nodes gateway 2 gateway 8700
 

@@ -82,6 +82,7 @@ class PlannerFixture : public testing::Test {
         if (!node.is_silent && !node.is_stalled) run_node(node.status);
         statuses.push_back(node.status);
       }
+      finish_step();
       for (const auto& [name, node] : nodes) {
         if (node.status.role() != "controller" || node.is_silent) continue;
         Planner& planner =
@@ -99,6 +100,11 @@ class PlannerFixture : public testing::Test {
     run_for_seconds(20);
   }
 
+  // For fixtures that model sizes and transfers.
+  virtual void complete_built_segment(Tier /*tier*/, pb::Segment& /*segment*/) const {}
+  virtual void complete_status(pb::NodeStatus& /*status*/) {}
+  virtual void finish_step() {}
+
   config::Settings settings;
   std::map<std::string, FakeNode> nodes;
   std::map<std::string, Planner> planners;
@@ -112,17 +118,10 @@ class PlannerFixture : public testing::Test {
 
  private:
   void run_node(pb::NodeStatus& status) {
-    const pb::Manifest manifest = current;
-    std::vector<const pb::Partition*> partitions = manifest::list_partitions(manifest);
-    for (const pb::Job& job : manifest.jobs()) {
+    if (status.role() == "builder") return run_tasks(status.name());
+    std::vector<const pb::Partition*> partitions = manifest::list_partitions(current);
+    for (const pb::Job& job : current.jobs()) {
       std::ranges::copy(manifest::list_staged_partitions(job), std::back_inserter(partitions));
-      for (const pb::Task& task : job.tasks()) {
-        if (task.attempt_id() == 0 || task.builder() != status.name()) continue;
-        const pb::TaskResult result = task.has_build() ? run_build(task) : run_shuffle(task);
-        edit_manifest([&](pb::Manifest& next) {
-          ASSERT_TRUE(manifest::complete_attempt(next, task.attempt_id(), result).ok());
-        });
-      }
     }
     status.clear_segments();
     for (const pb::Partition* partition : partitions) {
@@ -139,6 +138,21 @@ class PlannerFixture : public testing::Test {
         loaded.set_row_count(segment.row_count() + appended_rows[segment.id()]);
         loaded.set_search_count(searches_per_second[partition->id()] * now_ms / 1000);
         if (status.role() == "hot") evict_rows(nodes.at(status.name()), segment, loaded);
+        loaded.set_disk_bytes(segment.index_file().size_bytes());
+      }
+    }
+    complete_status(status);
+  }
+
+  void run_tasks(const std::string& builder_name) {
+    const auto jobs = current.jobs();
+    for (const pb::Job& job : jobs) {
+      for (const pb::Task& task : job.tasks()) {
+        if (task.attempt_id() == 0 || task.builder() != builder_name) continue;
+        const pb::TaskResult result = task.has_build() ? run_build(task) : run_shuffle(task);
+        edit_manifest([&](pb::Manifest& next) {
+          ASSERT_TRUE(manifest::complete_attempt(next, task.attempt_id(), result).ok());
+        });
       }
     }
   }
@@ -173,8 +187,8 @@ class PlannerFixture : public testing::Test {
   pb::TaskResult run_build(const pb::Task& task) const {
     const pb::BuildSpec& spec = task.build();
     std::uint64_t row_count = task.estimated_row_count();
-    if (spec.is_hot()) {
-      const auto* partition = manifest::find_by_id(current.hot().partitions(), spec.partition_id());
+    if (const auto* partition =
+            manifest::find_by_id(current.hot().partitions(), spec.partition_id())) {
       row_count = row_count * (log.position - task.after_position()) /
                   (log.position - partition->segments(0).after_position());
     }
@@ -193,6 +207,7 @@ class PlannerFixture : public testing::Test {
       segment.set_uploaded_image_count(log.uploaded_image_count);
       segment.set_row_count(row_count / output_count);
       segment.add_row_sets()->set_key_prefix(std::to_string(segment.id()));
+      complete_built_segment(manifest::get_tier(spec), segment);
       if (!is_split) continue;
       result.mutable_routing_node()->set_id(spec.partition_id());
       result.mutable_routing_node()->add_child_ids(output.id());

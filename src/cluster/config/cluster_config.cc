@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config/config_document.h"
+#include "io/rpc/address.h"
 
 namespace kestrel::config {
 
@@ -16,6 +17,8 @@ Result<Role> parse_role(std::string_view name) {
   return make_error(StatusCode::kInvalidArgument, "unknown role '{}'; valid roles: {}", name,
                     fmt::join(kRoleNames, ", "));
 }
+
+std::string NodeConfig::get_host() const { return rpc::parse_address(address).value().host; }
 
 std::string NodeConfig::get_listen_address() const {
   const std::string& listen_address = settings.node_listen_address;

@@ -36,6 +36,8 @@ struct NodeConfig {
   // True if settings.node_memory_mb is the memory of the whole host, because it was not set.
   bool shares_memory = false;
 
+  // The host of `address`.
+  std::string get_host() const;
   // node.listen_address, which defaults to `address` and may omit the port.
   std::string get_listen_address() const;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/config/host_sharing.h"
 #include "io/rpc/address.h"
 #include "io/store/object_store.h"
 
@@ -147,6 +148,7 @@ Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
        {document["settings"], document["role_settings"][role], table["settings"]}) {
     RETURN_IF_ERROR(read_settings(settings, "", node.settings));
   }
+  node.shares_memory = node.settings.node_memory_mb == 0;
   RETURN_IF_ERROR(resolve_settings(directory, node.settings));
   RETURN_IF_ERROR(check_optional_address("node.listen_address", node.get_listen_address()));
   RETURN_IF_ERROR(check_optional_address("node.probe_address", node.settings.node_probe_address));
@@ -198,6 +200,7 @@ Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
     }
     cluster.nodes.push_back(std::move(node));
   }
+  limit_builder_memory(cluster);
   return {};
 }
 

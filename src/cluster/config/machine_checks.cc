@@ -9,7 +9,6 @@
 #include <set>
 
 #include "cluster/archive/markers.h"
-#include "io/rpc/address.h"
 
 namespace kestrel::config {
 namespace {
@@ -31,10 +30,6 @@ bool is_loopback_or_wildcard(const std::string& host) {
          host == "::";
 }
 
-std::string get_host(const NodeConfig& node) {
-  return rpc::parse_address(node.address).value().host;
-}
-
 bool is_inside(const Path& path, const Path& directory) {
   const Path relative = path.lexically_relative(directory);
   return !relative.empty() && *relative.begin() != "..";
@@ -48,9 +43,9 @@ Status check_multi_machine_layout(const ClusterConfig& cluster, bool has_shared_
   for (const NodeConfig& node : cluster.nodes) {
     // A gateway neither uses the store nor is called by other nodes.
     if (node.role == Role::kGateway) continue;
-    hosts.insert(get_host(node));
+    hosts.insert(node.get_host());
     const bool is_called = node.role != Role::kController && node.role != Role::kBuilder;
-    if (is_called && is_loopback_or_wildcard(get_host(node))) unreachable_node = &node;
+    if (is_called && is_loopback_or_wildcard(node.get_host())) unreachable_node = &node;
   }
   if ((has_shared_store && unreachable_node == nullptr) || hosts.size() < 2 ||
       std::ranges::all_of(hosts, is_local_host)) {

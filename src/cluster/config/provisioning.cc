@@ -135,7 +135,27 @@ Status write_config(const ClusterConfig& cluster, const ClusterConfig& previous,
 
 }  // namespace
 
-Result<NodeDefinition> parse_node_definition(const std::string& text) {
+Result<std::vector<NodeDefinition>> define_nodes(NodeDefinition node, std::string_view role_name) {
+  if (role_name != "search") {
+    ASSIGN_OR_RETURN(node.role, parse_role(role_name));
+    return std::vector{node};
+  }
+  ASSIGN_OR_RETURN(const rpc::Address address, rpc::parse_address(node.address));
+  if (!node.data_directory.has_filename()) node.data_directory = node.data_directory.parent_path();
+  std::vector<NodeDefinition> nodes;
+  for (const Role role : {Role::kHot, Role::kCold}) {
+    const std::string suffix = fmt::format("-{}", get_role_name(role));
+    NodeDefinition& part = nodes.emplace_back(node);
+    part.role = role;
+    part.name += suffix;
+    part.address = fmt::format("{}:{}", node.address.substr(0, node.address.rfind(':')),
+                               address.port + (role == Role::kCold ? 1 : 0));
+    if (!part.data_directory.empty()) part.data_directory += suffix;
+  }
+  return nodes;
+}
+
+Result<std::vector<NodeDefinition>> parse_node_definitions(const std::string& text) {
   const auto [name, description] = split_once(text, '=');
   const auto [role_name, location] = split_once(description, '@');
   const auto [address, data_directory] = split_once(location, ',');
@@ -143,8 +163,8 @@ Result<NodeDefinition> parse_node_definition(const std::string& text) {
     return make_error(StatusCode::kInvalidArgument,
                       "node '{}' is not NAME=ROLE@HOST:PORT[,DATA_DIRECTORY]", text);
   }
-  ASSIGN_OR_RETURN(const Role role, parse_role(role_name));
-  return NodeDefinition{name, role, address, "", data_directory};
+  return define_nodes({.name = name, .address = address, .data_directory = data_directory},
+                      role_name);
 }
 
 Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& change) {

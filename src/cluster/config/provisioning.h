@@ -21,8 +21,12 @@ struct NodeDefinition {
   Path data_directory;
 };
 
-// Parses NAME=ROLE@HOST:PORT[,DATA_DIRECTORY].
-Result<NodeDefinition> parse_node_definition(const std::string& text);
+// Returns `node` with the named role. The role "search" stands for both tiers on one machine:
+// NAME-hot, and NAME-cold on the next port. Their data directories end in "-hot" and "-cold" too.
+Result<std::vector<NodeDefinition>> define_nodes(NodeDefinition node, std::string_view role_name);
+
+// Parses NAME=ROLE@HOST:PORT[,DATA_DIRECTORY], with the roles of define_nodes.
+Result<std::vector<NodeDefinition>> parse_node_definitions(const std::string& text);
 
 struct ConfigChange {
   // A new node gets a certificate. For an existing node only the address changes.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "cluster/config/host_sharing.h"
 #include "cluster/config/node_context.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -35,6 +36,24 @@ TEST_F(ProvisioningTest, NodeSettingsOverrideRoleAndClusterSettings) {
   EXPECT_EQ(cluster.find_node("hot-1")->machine, "b.example");
 }
 
+TEST_F(ProvisioningTest, SearchRoleDefinesBothTiersOnOneHost) {
+  ASSERT_OK(create_with_settings({}));
+  ConfigChange change{.nodes = parse_node_definitions("s=search@c.example:3,/disk/s/").value()};
+  change.nodes.push_back({"builder-0", Role::kBuilder, "c.example:5"});
+  change.nodes.push_back({"builder-1", Role::kBuilder, "d.example:5"});
+  change.nodes.push_back({"cold-0", Role::kCold, "e.example:5"});
+  const ClusterConfig cluster = change_cluster_config(config_path, change).value();
+  const NodeConfig cold = cluster.find_node("s-cold").value();
+  EXPECT_EQ(cluster.find_node("s-hot")->address, "c.example:3");
+  EXPECT_EQ(cold.address, "c.example:4");
+  EXPECT_EQ(cold.data_directory, "/disk/s-cold");
+  EXPECT_TRUE(cold.shares_memory);
+  EXPECT_TRUE(should_yield_to_hot_node(cluster, cold));
+  EXPECT_FALSE(should_yield_to_hot_node(cluster, cluster.find_node("cold-0").value()));
+  EXPECT_EQ(cluster.find_node("builder-0")->settings.node_memory_mb, get_usable_memory_mb() / 4);
+  EXPECT_EQ(cluster.find_node("builder-1")->settings.node_memory_mb, get_usable_memory_mb());
+}
+
 TEST_F(ProvisioningTest, InvalidSettingIsNamedAndWritesNothing) {
   for (const std::string key : {"partition.max_row", "partition.max_rows", "log.trim", "x"}) {
     for (const char* value : {"=-1", "=many", "=1.5"}) {
@@ -60,7 +79,8 @@ TEST_F(ProvisioningTest, SecretsAreReadableOnlyByOwner) {
 
 TEST_F(ProvisioningTest, AddedNodeHasUsableCredentials) {
   ASSERT_OK(create_with_settings({}));
-  const NodeDefinition node = parse_node_definition("cold-0=cold@c.example:3,disk/cold").value();
+  const NodeDefinition node =
+      parse_node_definitions("cold-0=cold@c.example:3,disk/cold").value().at(0);
   ASSERT_OK(change_cluster_config(config_path, {.nodes = {node}}));
   EXPECT_EQ(open_node_context(config_path, "cold-0").value().node.data_directory,
             directory.get_path() / "disk/cold");

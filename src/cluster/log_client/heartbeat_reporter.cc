@@ -1,5 +1,6 @@
 #include "cluster/log_client/heartbeat_reporter.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -63,6 +64,12 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   std::error_code error;
   const auto space = std::filesystem::space(context_.node.data_directory, error);
   status.set_disk_free_bytes(error ? 0 : space.available);
+  status.set_disk_size_bytes(error ? 0 : space.capacity);
+  struct stat directory = {};
+  if (::stat(context_.node.data_directory.c_str(), &directory) == 0) {
+    status.set_disk_id(directory.st_dev);
+  }
+  status.set_shares_memory(context_.node.shares_memory);
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   status.set_version(std::string(get_version()));
   status.set_feature_level(manifest::kFeatureLevel);

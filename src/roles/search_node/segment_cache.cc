@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "io/store/file_transfer.h"
+#include "roles/search_node/disk_space.h"
 #include "roles/search_node/tier_segments.h"
 
 namespace kestrel::search_node {
@@ -58,11 +59,8 @@ Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
     }
   }
   const Path path = get_path(assignment.segment);
-  std::error_code error;
-  const bool needs_download =
-      assignment.segment.has_index_file() &&
-      std::filesystem::file_size(path, error) != assignment.segment.index_file().size_bytes();
-  if (needs_download) RETURN_IF_ERROR(attribute_to_object(download_file(assignment.segment)));
+  const bool is_downloaded = needs_download(assignment.segment);
+  if (is_downloaded) RETURN_IF_ERROR(attribute_to_object(download_file(assignment.segment)));
   auto segment = router ? open_hot_segment(assignment, router, path)
                         : open_cold_segment(assignment.segment, path);
   if (absl::IsUnimplemented(segment.status())) {
@@ -71,8 +69,14 @@ Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
     status.SetPayload(kUnknownVersionPayload, {});
     return status;
   }
-  if (segment.ok() || !needs_download) return segment;
+  if (segment.ok() || !is_downloaded) return segment;
   return attribute_to_object(segment.status());
+}
+
+bool SegmentCache::needs_download(const pb::Segment& segment) const {
+  std::error_code error;
+  return segment.has_index_file() &&
+         std::filesystem::file_size(get_path(segment), error) != segment.index_file().size_bytes();
 }
 
 Path SegmentCache::get_checkpoint_path(const pb::Segment& segment) const {
@@ -87,8 +91,12 @@ Path SegmentCache::get_delta_directory(const pb::Segment& segment) const {
   return get_path(segment).replace_extension(".deltas");
 }
 
-void SegmentCache::remove_file(const pb::Segment& segment) const {
+void SegmentCache::remove_index_file(const pb::Segment& segment) const {
   remove_path(get_path(segment));
+}
+
+void SegmentCache::remove_file(const pb::Segment& segment) const {
+  remove_index_file(segment);
   remove_checkpoint(segment);
   remove_path(get_delta_directory(segment));
 }
@@ -114,10 +122,9 @@ Path SegmentCache::get_path(const pb::Segment& segment) const {
 Status SegmentCache::download_file(const pb::Segment& segment) const {
   const pb::ObjectReference& object = segment.index_file();
   const Path path = get_path(segment);
-  std::error_code error;
   remove_path(path);
   RETURN_IF_ERROR(create_directories_durably(options_.cache_directory));
-  const auto free_bytes = std::filesystem::space(options_.cache_directory, error).available;
+  const std::uint64_t free_bytes = measure_free_bytes(options_.cache_directory);
   if (free_bytes < object.size_bytes()) {
     return make_error(StatusCode::kResourceExhausted,
                       "disk is full: directory={} free_bytes={} required_bytes={}",

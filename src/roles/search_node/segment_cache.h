@@ -24,9 +24,11 @@ class SegmentCache {
 
   // Downloads the segment unless it is cached, and opens it. Blocks.
   Result<std::shared_ptr<ServedSegment>> open_segment(const SegmentAssignment& assignment);
+  bool needs_download(const pb::Segment& segment) const;
   Path get_checkpoint_path(const pb::Segment& segment) const;
   void remove_checkpoint(const pb::Segment& segment) const;
   Path get_delta_directory(const pb::Segment& segment) const;
+  void remove_index_file(const pb::Segment& segment) const;
   // Also removes the segment's mask checkpoint and deltas.
   void remove_file(const pb::Segment& segment) const;
   // Also removes incomplete downloads, so no download may be running.

@@ -26,7 +26,7 @@ void SegmentManager::advance_evictions() {
     if (entry.compaction) is_busy = true;
     if (!entry.load || !entry.assignment.is_live || entry.retirement_time) continue;
     is_busy = is_busy || !entry.is_served;
-    live_bytes += entry.estimate_memory_bytes();
+    live_bytes += entry.estimate_memory_bytes(options_.tier);
   }
   for (auto& [segment_id, entry] : entries_) {
     entry.is_eviction_blocked = false;
@@ -36,7 +36,7 @@ void SegmentManager::advance_evictions() {
     if (!segment.is_compaction_due(*view)) {
       entry.evicted_position = view->after_position;
     } else if (!segment.is_healthy() ||
-               live_bytes + entry.estimate_memory_bytes() > options_.index_memory_limit_bytes) {
+               live_bytes + entry.estimate_memory_bytes(options_.tier) > memory_limit_bytes_) {
       entry.is_eviction_blocked = true;
     } else if (!is_busy && !is_superseded(entry) && has_memory_for(entry) &&
                Clock::now() >= entry.next_compaction_time) {

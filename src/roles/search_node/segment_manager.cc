@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "index/common/row_costs.h"
+#include "roles/search_node/disk_space.h"
+
 namespace kestrel::search_node {
 namespace {
 
@@ -18,9 +21,10 @@ constexpr double kReloadMemoryShare = 0.95;
 
 }  // namespace
 
-std::uint64_t SegmentManager::Entry::estimate_memory_bytes() const {
-  const auto segment = get_segment();
-  return segment ? segment->get_usage().memory_bytes : assignment.segment.index_file().size_bytes();
+std::uint64_t SegmentManager::Entry::estimate_memory_bytes(Tier tier) const {
+  if (const auto segment = get_segment()) return segment->get_usage().memory_bytes;
+  return tier == Tier::kHot ? assignment.segment.index_file().size_bytes()
+                            : assignment.segment.row_count() * index::kResidentBytesPerRow[tier];
 }
 
 SegmentManager::SegmentManager(const NodeOptions& options, SegmentTable& table)
@@ -39,6 +43,7 @@ void SegmentManager::set_manifest(std::shared_ptr<const pb::Manifest> manifest) 
 }
 
 void SegmentManager::fill_status(pb::NodeStatus& status) const {
+  status.set_cached_bytes(measure_directory_bytes(options_.cache_directory));
   const std::lock_guard lock(mutex_);
   status.MergeFrom(status_);
   status.set_is_ready(status_.is_ready());
@@ -67,6 +72,7 @@ void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
     if (std::erase_if(unloaded_segments_, is_unused) > 0 || have_segments_changed_)
       ::malloc_trim(0);
     if (options_.tier == Tier::kHot) enforce_memory_limit();
+    if (options_.tier == Tier::kHot) release_disk_space();
     start_loads();
     if (options_.tier == Tier::kHot && has_manifest_) advance_evictions();
     publish_status();
@@ -77,6 +83,12 @@ void SegmentManager::update_assignments(const std::shared_ptr<const pb::Manifest
   watermark_ = manifest->watermark();
   const auto assignments = list_assignments(manifest, options_.tier, options_.name);
   if (!std::exchange(has_manifest_, true)) cache_.remove_unassigned_files(assignments);
+  disk_reserve_bytes_ = compute_disk_reserve_bytes(*manifest);
+  memory_limit_bytes_ = options_.index_memory_limit_bytes;
+  for (const pb::SearchNode& node : manifest->nodes()) {
+    if (node.name() != options_.name || node.memory_limit_bytes() == 0) continue;
+    memory_limit_bytes_ = std::min(memory_limit_bytes_, node.memory_limit_bytes());
+  }
   for (auto& [segment_id, entry] : entries_) {
     if (!entry.retirement_time) entry.retirement_time = make_deadline(options_.retirement_delay);
   }
@@ -145,11 +157,12 @@ void SegmentManager::unload_segment(Entry& entry) {
 }
 
 void SegmentManager::enforce_memory_limit() {
-  const std::uint64_t limit_bytes = options_.index_memory_limit_bytes;
+  const std::uint64_t limit_bytes = memory_limit_bytes_;
   std::uint64_t waiting_bytes = 0;
   for (auto& [segment_id, entry] : entries_) {
     entry.is_displaced = entry.is_displaced && is_superseded(entry);
-    if (is_load_due(entry)) waiting_bytes = std::max(waiting_bytes, entry.estimate_memory_bytes());
+    if (is_load_due(entry))
+      waiting_bytes = std::max(waiting_bytes, entry.estimate_memory_bytes(options_.tier));
   }
   std::uint64_t used_bytes = sum_memory_bytes(/*includes_retired=*/false);
   for (auto& [segment_id, entry] : entries_) {
@@ -157,7 +170,7 @@ void SegmentManager::enforce_memory_limit() {
     if (used_bytes + waiting_bytes > limit_bytes && is_superseded(entry)) {
       spdlog::warn("unloading segment_id={} for a newer snapshot: used_bytes={} limit_bytes={}",
                    segment_id, used_bytes, limit_bytes);
-      used_bytes -= std::min(used_bytes, entry.estimate_memory_bytes());
+      used_bytes -= std::min(used_bytes, entry.estimate_memory_bytes(options_.tier));
       entry.is_displaced = true;
       unload_segment(entry);
     } else if (entry.get_segment()->has_stopped_indexing() &&
@@ -168,6 +181,13 @@ void SegmentManager::enforce_memory_limit() {
   table_.set_memory_full(used_bytes > limit_bytes);
 }
 
+void SegmentManager::release_disk_space() {
+  for (const auto& [segment_id, entry] : entries_) {
+    if (measure_free_bytes(options_.cache_directory) >= disk_reserve_bytes_) return;
+    if (entry.get_segment()) cache_.remove_index_file(entry.assignment.segment);
+  }
+}
+
 void SegmentManager::start_loads() {
   auto load_count = std::ranges::count_if(
       entries_, [](const auto& entry) { return entry.second.load && !entry.second.is_served; });
@@ -175,7 +195,7 @@ void SegmentManager::start_loads() {
     for (auto& [segment_id, entry] : entries_) {
       if (load_count >= kMaxConcurrentLoads) return;
       if (entry.assignment.is_live != is_live || !is_load_due(entry)) continue;
-      if (!has_memory_for(entry)) continue;
+      if (!has_memory_for(entry) || !has_disk_for(entry)) continue;
       entry.load = std::make_unique<SegmentLoad>(table_, make_load_steps(entry.assignment));
       ++load_count;
     }
@@ -227,6 +247,7 @@ void SegmentManager::publish_status() {
     ++metrics["segments_not_ready"];
     if (entry.assignment.is_live) status.set_is_ready(false);
   }
+  status.set_is_out_of_memory(metrics["segments_out_of_memory"] > 0);
   {
     const std::lock_guard lock(mutex_);
     status_ = std::move(status);
@@ -249,18 +270,33 @@ bool SegmentManager::is_superseded(const Entry& entry) const {
 }
 
 bool SegmentManager::has_memory_for(const Entry& entry) const {
-  if (options_.tier == Tier::kCold) return true;
-  return sum_memory_bytes(/*includes_retired=*/true) + entry.estimate_memory_bytes() <=
-         options_.index_memory_limit_bytes;
+  // A cold segment does not grow, so one that is live has fitted before.
+  if (options_.tier == Tier::kCold && entry.assignment.is_live) return true;
+  return sum_memory_bytes(/*includes_retired=*/true) + entry.estimate_memory_bytes(options_.tier) <=
+         memory_limit_bytes_;
+}
+
+// Downloads that do not fit together would all fail. One by itself starts, and reports a full disk.
+bool SegmentManager::has_disk_for(const Entry& entry) const {
+  std::uint64_t loading_bytes = 0;
+  for (const auto& [segment_id, other] : entries_) {
+    if (!other.load || other.get_segment()) continue;
+    loading_bytes += other.assignment.segment.index_file().size_bytes();
+  }
+  const pb::Segment& segment = entry.assignment.segment;
+  return loading_bytes == 0 || !cache_.needs_download(segment) ||
+         loading_bytes + segment.index_file().size_bytes() <=
+             measure_free_bytes(options_.cache_directory);
 }
 
 std::uint64_t SegmentManager::sum_memory_bytes(bool includes_retired) const {
   std::uint64_t total_bytes = 0;
   for (const auto& [segment_id, entry] : entries_) {
     if (entry.load && (includes_retired || !entry.retirement_time)) {
-      total_bytes += entry.estimate_memory_bytes();
+      total_bytes += entry.estimate_memory_bytes(options_.tier);
     }
-    if (entry.compaction && includes_retired) total_bytes += entry.estimate_memory_bytes();
+    if (entry.compaction && includes_retired)
+      total_bytes += entry.estimate_memory_bytes(options_.tier);
   }
   if (includes_retired) {
     for (const auto& segment : unloaded_segments_) total_bytes += segment->get_usage().memory_bytes;

@@ -51,7 +51,7 @@ class SegmentManager {
     std::shared_ptr<ServedSegment> get_segment() const {
       return load ? load->get_segment() : nullptr;
     }
-    std::uint64_t estimate_memory_bytes() const;
+    std::uint64_t estimate_memory_bytes(Tier tier) const;
   };
 
   void request_reconciliation();
@@ -62,6 +62,7 @@ class SegmentManager {
   void finish_load(Entry& entry, const Status& result);
   void unload_segment(Entry& entry);
   void enforce_memory_limit();
+  void release_disk_space();
   void start_loads();
   SegmentLoad::Steps make_load_steps(const SegmentAssignment& assignment);
   void publish_status();
@@ -76,6 +77,7 @@ class SegmentManager {
   bool is_load_due(const Entry& entry) const;
   bool is_superseded(const Entry& entry) const;
   bool has_memory_for(const Entry& entry) const;
+  bool has_disk_for(const Entry& entry) const;
   std::uint64_t sum_memory_bytes(bool includes_retired) const;
 
   const NodeOptions& options_;
@@ -92,6 +94,8 @@ class SegmentManager {
 
   // Only thread_ uses these.
   bool has_manifest_ = false;
+  std::uint64_t memory_limit_bytes_ = options_.index_memory_limit_bytes;
+  std::uint64_t disk_reserve_bytes_ = 0;
   bool have_segments_changed_ = false;
   std::uint64_t failed_load_count_ = 0;
   std::uint64_t corrupt_segment_count_ = 0;

@@ -13,7 +13,8 @@ struct InitOptions {
 Status initialize_cluster(const InitOptions& options) {
   config::ConfigChange change{.setting_assignments = options.settings};
   for (const std::string& text : options.nodes) {
-    ASSIGN_OR_RETURN(change.nodes.emplace_back(), config::parse_node_definition(text));
+    ASSIGN_OR_RETURN(const auto nodes, config::parse_node_definitions(text));
+    change.nodes.insert(change.nodes.end(), nodes.begin(), nodes.end());
   }
   ASSIGN_OR_RETURN(const auto cluster, config::create_cluster(options.directory, change));
   fmt::print(
@@ -33,7 +34,11 @@ void add_init_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("init", "Create a cluster's configuration, certificates and admin key");
   command->add_option("--directory", options->directory, "Output directory")->required();
-  command->add_option("--node", options->nodes, "NAME=ROLE@HOST:PORT[,DATA_DIRECTORY]")->required();
+  command
+      ->add_option("--node", options->nodes,
+                   "NAME=ROLE@HOST:PORT[,DATA_DIRECTORY]. The role search defines NAME-hot, and "
+                   "NAME-cold on PORT+1")
+      ->required();
   command->add_option("--set", options->settings, "Setting, as [NODE_OR_ROLE:]KEY=VALUE");
   set_action(*command, [options] { return initialize_cluster(*options); });
 }

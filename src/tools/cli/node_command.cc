@@ -14,9 +14,9 @@ struct NodeArguments {
 };
 
 Status add_node(admin::NodeMembership& membership, const NodeArguments& arguments) {
-  config::NodeDefinition node = arguments.new_node;
-  ASSIGN_OR_RETURN(node.role, config::parse_role(arguments.role_name));
-  return membership.add_node(node);
+  ASSIGN_OR_RETURN(const auto nodes, config::define_nodes(arguments.new_node, arguments.role_name));
+  for (const config::NodeDefinition& node : nodes) RETURN_IF_ERROR(membership.add_node(node));
+  return {};
 }
 
 Status drain_node(admin::NodeMembership& membership, const NodeArguments& arguments) {
@@ -65,7 +65,9 @@ void add_node_command(CLI::App& app) {
   for (CLI::App* command : {drain, remove, replace}) {
     command->add_option("name", arguments->existing_name, "Name of the node")->required();
   }
-  add->add_option("--role", arguments->role_name, "log, hot, cold, gateway, controller or builder")
+  add->add_option("--role", arguments->role_name,
+                  "log, gateway, controller, builder, hot, cold, or search for NAME-hot and, on "
+                  "PORT+1, NAME-cold")
       ->required();
   drain->add_flag("--cancel", arguments->should_cancel, "Let the node receive work again");
   add_definition_options(*add, arguments->new_node);

@@ -1,8 +1,10 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <thread>
 
 #include "base/version.h"
+#include "cluster/config/host_sharing.h"
 #include "cluster/config/node_context.h"
 #include "roles/builder/builder.h"
 #include "roles/controller/controller.h"
@@ -17,6 +19,8 @@ namespace {
 
 constexpr std::chrono::seconds kStoreCheckInterval{5};
 constexpr std::chrono::milliseconds kStartupCheckInterval{200};
+// A thread of a hot node then gets nine times the CPU time of a cold one on the same core.
+constexpr int kColdNiceIncrement = 10;
 
 struct ServeOptions {
   std::string config_path;
@@ -64,6 +68,10 @@ Status serve_node(const ServeOptions& options) {
   spdlog::info("starting node={} role={} address={} version={} threads={} memory_mb={}", node.name,
                config::get_role_name(node.role), node.address, get_version(),
                node.settings.node_threads, node.settings.node_memory_mb);
+  // On Linux it applies to this thread and to those that it starts from here on.
+  if (config::should_yield_to_hot_node(context.cluster, node)) {
+    std::ignore = ::nice(kColdNiceIncrement);
+  }
   ProbeServer probe_server(context);
   if (!node.settings.node_probe_address.empty()) RETURN_IF_ERROR(probe_server.start_serving());
   // Detached, because a fatal error must end the process even while the store hangs.

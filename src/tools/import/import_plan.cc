@@ -1,18 +1,16 @@
 #include "tools/import/import_plan.h"
 
-#include <cmath>
-
 #include "base/secrets.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/training.h"
-#include "roles/controller/planner/capacity.h"
+#include "index/common/row_costs.h"
+#include "roles/controller/planner/import_admission.h"
+#include "tools/import/hot_row_size.h"
 
 namespace kestrel::bulk_import {
 namespace {
 
-// The mean partition's fraction of its limit, which leaves room for imbalance and growth.
-constexpr double kPartitionFill = 0.75;
 // A file's rows per partition, so that the requests of builds grow with the rows alone: 5.8 MB.
 constexpr std::uint64_t kRowsPerSection = 1 << 15;
 constexpr std::uint64_t kMinRowsPerBatch = 1 << 17;
@@ -46,13 +44,11 @@ Result<VectorSample> sample_earlier_uploads(const ClusterState& cluster,
 
 // Trains a node, with placeholder IDs, on samples that contribute in proportion to their rows.
 Result<pb::RoutingNode> train_root(const std::vector<VectorSample>& samples,
-                                   std::uint64_t partition_max_rows, std::uint64_t partition_count,
-                                   std::size_t thread_count) {
+                                   const planner::ImportLimits& limits, Tier tier,
+                                   std::uint64_t partition_count, std::size_t thread_count) {
   std::uint64_t row_count = 0;
   for (const VectorSample& sample : samples) row_count += sample.row_count;
-  if (partition_count == 0) {
-    partition_count = std::ceil(row_count / (partition_max_rows * kPartitionFill));
-  }
+  if (partition_count == 0) partition_count = limits.count_partitions(tier, row_count);
   std::vector<PartitionId> child_ids(std::min(partition_count, row_count));
   if (child_ids.size() < 2) return pb::RoutingNode();
   std::iota(child_ids.begin(), child_ids.end(), 2);
@@ -83,11 +79,27 @@ pb::TierLayout make_staged_layout(pb::RoutingNode root, pb::Manifest& manifest) 
   return layout;
 }
 
+// Measures the plan's hot_bytes_per_row if the limits depend on it.
+Result<planner::ImportLimits> compute_limits(const ImportContext& context, const InputScan& scan,
+                                             const DistinctRows& rows, const pb::Manifest& manifest,
+                                             pb::ImportPlan& plan) {
+  const planner::ImportLimits limits = planner::compute_import_limits(
+      manifest, rows.row_count, index::kResidentBytesPerRow[Tier::kHot]);
+  const std::uint64_t hot_row_count = rows.row_count - rows.aged_row_count;
+  if (hot_row_count <= limits.max_hot_row_count &&
+      limits.count_partitions(Tier::kHot, hot_row_count) <= 1) {
+    return limits;
+  }
+  ASSIGN_OR_RETURN(std::vector<ImageRow> sample, read_product_sample(context, scan));
+  ASSIGN_OR_RETURN(const std::uint32_t byte_count,
+                   measure_hot_bytes_per_row(std::move(sample), context.options.thread_count));
+  plan.set_hot_bytes_per_row(byte_count);
+  return planner::compute_import_limits(manifest, rows.row_count, byte_count);
+}
+
 // Sets the plan's cold_row_count and earlier_row_count, and returns a sample of the earlier rows.
 Result<VectorSample> divide_tiers(const DistinctRows& rows, const ClusterState& cluster,
-                                  pb::ImportPlan& plan) {
-  const std::uint64_t max_hot_count =
-      cluster.manifest.hot_capacity_rows() - planner::get_hot_headroom_rows(cluster.manifest);
+                                  std::uint64_t max_hot_count, pb::ImportPlan& plan) {
   plan.set_cold_row_count(rows.row_count -
                           std::min(rows.row_count - rows.aged_row_count, max_hot_count));
   VectorSample earlier;
@@ -113,8 +125,12 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   pb::ImportPlan& plan = prepared.plan;
   plan.set_source_fingerprint(scan.fingerprint);
   plan.set_row_count(rows.row_count);
-  ASSIGN_OR_RETURN(VectorSample earlier, divide_tiers(rows, cluster, plan));
+  ASSIGN_OR_RETURN(const planner::ImportLimits limits,
+                   compute_limits(context, scan, rows, cluster.manifest, plan));
+  ASSIGN_OR_RETURN(VectorSample earlier,
+                   divide_tiers(rows, cluster, limits.max_hot_row_count, plan));
   const std::uint64_t cold_count = plan.cold_row_count();
+  RETURN_IF_ERROR(planner::check_cold_capacity(cluster.manifest, cold_count));
   TimeKey last_cold_key{std::numeric_limits<TimeMs>::min(), 0, 0};
   if (cold_count > 0) {
     ASSIGN_OR_RETURN(last_cold_key, find_key_by_rank(context, rows, cold_count - 1));
@@ -135,7 +151,7 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   for (const Tier tier : kTiers) {
     ASSIGN_OR_RETURN(
         prepared.roots[tier],
-        train_root(samples[tier], manifest::get_partition_max_rows(cluster.manifest, tier),
+        train_root(samples[tier], limits, tier,
                    tier == Tier::kHot ? options.hot_partition_count : options.cold_partition_count,
                    options.thread_count));
     partition_count += prepared.roots[tier].child_ids_size();

@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kBytesPerScanTask = std::uint64_t{7} << 30;
 constexpr std::size_t kSampleRowCount = 1 << 20;
 constexpr std::size_t kMinTaskSampleRowCount = 1 << 13;
+constexpr std::size_t kRowsPerProductSampleRow = 8;
 
 std::uint64_t compute_row_checksum(const ImageRow& row) {
   return compute_checksum(view_object_bytes(row));
@@ -57,6 +58,10 @@ std::vector<FileSlice> list_task_files(const ImportContext& context, std::size_t
   return slices;
 }
 
+std::size_t count_task_sample_rows(const ImportContext& context) {
+  return std::max(kSampleRowCount / context.scan_task_count, kMinTaskSampleRowCount);
+}
+
 class ScanTask {
  public:
   ScanTask(const ImportContext& context, std::size_t task_index, const std::string& key_prefix)
@@ -65,7 +70,8 @@ class ScanTask {
         slices_(list_task_files(context, task_index)),
         key_writer_(context.store, key_prefix, kKeyBucketCount, context.options.max_keys_per_task,
                     [](const ImageKey& key) { return mix_bits(key.image_id) % kKeyBucketCount; }),
-        sampler_(std::max(kSampleRowCount / context.scan_task_count, kMinTaskSampleRowCount)) {
+        sampler_(count_task_sample_rows(context)),
+        product_sampler_(count_task_sample_rows(context) / kRowsPerProductSampleRow) {
     result_.mutable_file_row_counts()->Resize(slices_.size(), 0);
   }
 
@@ -73,11 +79,11 @@ class ScanTask {
     ParallelReader reader(context_.source, context_.start_time_ms, context_.options.thread_count);
     RETURN_IF_ERROR(reader.read_slices(slices_, std::bind_front(&ScanTask::add_rows, this)));
     ASSIGN_OR_RETURN(*result_.mutable_outputs(), key_writer_.finish_objects());
-    BucketWriter<ImageRow> sample_writer(context_.store, key_prefix_ + "-sample", 1, SIZE_MAX,
-                                         [](const ImageRow&) { return 0; });
-    RETURN_IF_ERROR(sample_writer.add_entries(sampler_.select_rows()));
-    ASSIGN_OR_RETURN(*result_.mutable_samples(), sample_writer.finish_objects());
+    ASSIGN_OR_RETURN(*result_.mutable_samples(), write_sample("-sample", sampler_));
     result_.set_sample_priority_limit(sampler_.get_priority_limit());
+    ASSIGN_OR_RETURN(*result_.mutable_product_samples(),
+                     write_sample("-product-sample", product_sampler_));
+    result_.set_product_sample_priority_limit(product_sampler_.get_priority_limit());
     result_.mutable_merchant_ids()->Assign(merchant_ids_.begin(), merchant_ids_.end());
     for (const std::string& name : context_.source.list_ignored_fields()) {
       result_.add_ignored_fields(name);
@@ -86,6 +92,13 @@ class ScanTask {
   }
 
  private:
+  Result<BucketedObjects> write_sample(const std::string& key_suffix, RowSampler& sampler) {
+    BucketWriter<ImageRow> writer(context_.store, key_prefix_ + key_suffix, 1, SIZE_MAX,
+                                  [](const ImageRow&) { return 0; });
+    RETURN_IF_ERROR(writer.add_entries(sampler.select_rows()));
+    return writer.finish_objects();
+  }
+
   Status add_rows(RowLocation first_location, std::span<const ImageRow> rows) {
     std::vector<ImageKey> keys;
     keys.reserve(rows.size());
@@ -108,6 +121,7 @@ class ScanTask {
     for (const ImageRow& row : rows) {
       merchant_ids_.insert(row.merchant_id);
       sampler_.add_row(row, mix_bits(location));
+      product_sampler_.add_row(row, mix_bits(row.product_id));
       record_time_presence(row, location++);
     }
     return {};
@@ -129,6 +143,7 @@ class ScanTask {
   BucketWriter<ImageKey> key_writer_;
   std::mutex mutex_;  // Guards the fields below.
   RowSampler sampler_;
+  RowSampler product_sampler_;
   absl::flat_hash_set<MerchantId> merchant_ids_;
   pb::ImportTaskResult result_;
 };
@@ -149,6 +164,19 @@ Status check_time_presence(const RowSource& source, const TaskResults& results) 
                     "to give rows without it the time of the import",
                     source.describe_row(std::max(present, missing)),
                     present > missing ? "present" : "missing");
+}
+
+Result<std::vector<ImageRow>> read_sampled_rows(const ImportContext& context,
+                                                const BucketedObjects& objects,
+                                                std::uint64_t priority_limit) {
+  ASSIGN_OR_RETURN(auto buckets, read_buckets<ImageRow>(context.store, objects, 0, 1));
+  std::vector<ImageRow> rows = std::move(buckets[0]);
+  std::erase_if(rows, [&](const ImageRow& row) { return row.position >= priority_limit; });
+  std::ranges::sort(rows, {}, &ImageRow::position);
+  for (ImageRow& row : rows) {
+    row.uploaded_at_ms = std::min(row.uploaded_at_ms, context.start_time_ms);
+  }
+  return rows;
 }
 
 }  // namespace
@@ -195,6 +223,9 @@ Result<InputScan> scan_input(const ImportContext& context) {
     scan.samples.MergeFrom(result.samples());
     scan.sample_priority_limit =
         std::min(scan.sample_priority_limit, result.sample_priority_limit());
+    scan.product_samples.MergeFrom(result.product_samples());
+    scan.product_sample_priority_limit =
+        std::min(scan.product_sample_priority_limit, result.product_sample_priority_limit());
   }
   if (scan.get_row_count() == 0) return absl::InvalidArgumentError("the input files have no rows");
   scan.fingerprint = context.source.get_fingerprint().value_or(
@@ -206,15 +237,12 @@ Result<InputScan> scan_input(const ImportContext& context) {
 }
 
 Result<std::vector<ImageRow>> read_sample(const ImportContext& context, const InputScan& scan) {
-  ASSIGN_OR_RETURN(auto buckets, read_buckets<ImageRow>(context.store, scan.samples, 0, 1));
-  std::vector<ImageRow> rows = std::move(buckets[0]);
-  std::erase_if(rows,
-                [&](const ImageRow& row) { return row.position >= scan.sample_priority_limit; });
-  std::ranges::sort(rows, {}, &ImageRow::position);
-  for (ImageRow& row : rows) {
-    row.uploaded_at_ms = std::min(row.uploaded_at_ms, context.start_time_ms);
-  }
-  return rows;
+  return read_sampled_rows(context, scan.samples, scan.sample_priority_limit);
+}
+
+Result<std::vector<ImageRow>> read_product_sample(const ImportContext& context,
+                                                  const InputScan& scan) {
+  return read_sampled_rows(context, scan.product_samples, scan.product_sample_priority_limit);
 }
 
 Result<std::string> compute_fingerprint(const RowSource& source, std::size_t thread_count) {

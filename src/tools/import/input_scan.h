@@ -27,6 +27,8 @@ struct InputScan {
   BucketedObjects image_keys;
   BucketedObjects samples;
   std::uint64_t sample_priority_limit = UINT64_MAX;
+  BucketedObjects product_samples;
+  std::uint64_t product_sample_priority_limit = UINT64_MAX;
 
   std::uint64_t get_row_count() const { return first_ordinals.back(); }
   // A row's index in the concatenation of all files.
@@ -46,6 +48,10 @@ Result<InputScan> scan_input(const ImportContext& context);
 // Returns a uniform sample of up to about a million rows, which is the same in every shard. Their
 // times are at most the import's start time.
 Result<std::vector<ImageRow>> read_sample(const ImportContext& context, const InputScan& scan);
+
+// Likewise, but returns every row of the products in a uniform sample of products.
+Result<std::vector<ImageRow>> read_product_sample(const ImportContext& context,
+                                                  const InputScan& scan);
 
 // Returns InputScan::fingerprint by reading every file in this process. Stores nothing.
 Result<std::string> compute_fingerprint(const RowSource& source, std::size_t thread_count);

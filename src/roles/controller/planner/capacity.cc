@@ -1,8 +1,10 @@
 #include "roles/controller/planner/capacity.h"
 
-#include "index/common/row_costs.h"
+#include <cmath>
+#include <map>
 
-#include <set>
+#include "index/common/row_costs.h"
+#include "roles/controller/planner/resource_pools.h"
 
 namespace kestrel::planner {
 namespace {
@@ -13,7 +15,14 @@ constexpr double kBuildMemoryFraction = 0.75;
 constexpr std::uint64_t kMaxHeadroomRows = 65'000'000;
 // Twice the largest upload, which could otherwise be refused without a handoff ever being due.
 constexpr std::uint64_t kMinHeadroomRows = 2000;
-constexpr std::uint64_t kMinPartitionsPerNode = 4;
+// A partition may take at most this share of a node's memory, and of its disk.
+constexpr double kMaxPartitionMemoryShare = 1.0 / 8;
+constexpr double kMaxPartitionDiskShare = 1.0 / 6;
+constexpr double kUnlimited = 1e18;
+// For stabilize_limit, as fractions.
+constexpr double kPartitionLimitTolerance = 1.0 / 32;
+constexpr double kCapacityTolerance = 1.0 / 256;
+constexpr double kMemoryLimitTolerance = 1.0 / 64;
 
 std::vector<const pb::NodeStatus*> list_usable_nodes(const ClusterView& view,
                                                      const pb::Manifest& manifest,
@@ -32,41 +41,137 @@ bool is_any_node_unknown(const ClusterView& view, const pb::Manifest& manifest) 
   });
 }
 
-std::uint64_t get_memory_capacity_rows(const pb::NodeStatus& node, Tier tier) {
-  return node.memory_capacity_bytes() * index::kIndexMemoryShare /
-         index::kResidentBytesPerRow[tier];
+// Limits that follow measurements lie slightly below them, and change only if they leave that
+// range. Each upload would otherwise cause a manifest update.
+std::uint64_t stabilize_limit(std::uint64_t current, double measured, double tolerance) {
+  if (current <= measured && current >= measured - tolerance) return current;
+  return std::max(measured - tolerance / 2, 0.0);
 }
 
-// Ignores free disk space, because a disk that fills for a while must not split every partition.
+double get_partition_max_bytes(const ResourcePools& pools, Tier tier) {
+  double max_bytes = kUnlimited;
+  for (const auto& [name, pool] : pools.get_memory_pools()) {
+    if (pool.node_counts[tier] == 0) continue;
+    max_bytes = std::min(max_bytes, pool.capacity_bytes * kMaxPartitionMemoryShare);
+  }
+  return max_bytes;
+}
+
+std::uint64_t get_configured_max_rows(const ClusterView& view, const pb::Manifest& manifest,
+                                      Tier tier) {
+  return std::max<std::uint64_t>(
+      std::min(view.settings.partition_max_rows, get_build_limit_rows(view, manifest, tier)), 2);
+}
+
+// Uses a disk's size and not its free space: one that fills for a while must not cause splits.
 std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Manifest& manifest,
-                                         Tier tier) {
-  std::uint64_t max_rows =
-      std::min(view.settings.partition_max_rows, get_build_limit_rows(view, manifest, tier));
-  for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, get_tier_name(tier))) {
-    max_rows = std::min(max_rows, get_memory_capacity_rows(*node, tier) / kMinPartitionsPerNode);
+                                         const ResourcePools& pools, Tier tier) {
+  const Footprint row = compute_row_footprint(tier, pools.get_total(tier));
+  double max_rows = get_partition_max_bytes(pools, tier) / row.memory_bytes;
+  for (const auto& [name, node] : pools.get_nodes()) {
+    const std::uint64_t disk_bytes = node.status->disk_size_bytes();
+    if (node.tier != tier || !node.is_usable || disk_bytes == 0) continue;
+    max_rows = std::min(max_rows, disk_bytes * kMaxPartitionDiskShare / row.disk_bytes);
   }
-  return std::max<std::uint64_t>(max_rows, 2);
+  return std::clamp<std::uint64_t>(stabilize_limit(manifest::get_partition_max_rows(manifest, tier),
+                                                   max_rows, max_rows * kPartitionLimitTolerance),
+                                   2, get_configured_max_rows(view, manifest, tier));
 }
 
-std::uint64_t compute_hot_capacity_rows(const ClusterView& view, const pb::Manifest& manifest) {
-  if (view.settings.hot_capacity_rows > 0) return view.settings.hot_capacity_rows;
-  std::uint64_t total_rows = 0;
-  std::uint64_t largest_node_rows = 0;
-  std::set<std::string> machines;
-  for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "hot")) {
-    const std::uint64_t capacity_rows = get_node_capacity_rows(*node, Tier::kHot);
-    const std::uint64_t swap_rows = std::min(capacity_rows, manifest.partition_max_rows());
-    total_rows += capacity_rows - swap_rows;
-    largest_node_rows = std::max(largest_node_rows, capacity_rows - swap_rows);
-    machines.insert(node->machine());
+// The memory for swapping a partition that has grown to its limit.
+double get_swap_bytes(const ClusterView& view, const ResourcePool& pool) {
+  const Tier tier = pool.node_counts[Tier::kHot] > 0 ? Tier::kHot : Tier::kCold;
+  return std::min<double>(pool.capacity_bytes * kMaxPartitionMemoryShare,
+                          view.settings.partition_max_rows * index::kResidentBytesPerRow[tier]);
+}
+
+// Returns what get_bytes(pool), over the pools of `tier`, offers to each replica of the tier.
+template <typename Function>
+double sum_replica_bytes(const ClusterView& view, const ResourcePools& pools, Tier tier,
+                         const Function& get_bytes) {
+  std::map<std::string, double> machine_bytes;
+  for (const auto& [name, node] : pools.get_nodes()) {
+    if (node.tier != tier || !node.is_usable) continue;
+    machine_bytes[node.status->machine()] +=
+        std::max(get_bytes(*node.memory), 0.0) / node.memory->node_counts[tier];
   }
+  double total_bytes = 0;
+  double largest_bytes = 0;
+  for (const auto& [machine, byte_count] : machine_bytes) {
+    total_bytes += byte_count;
+    largest_bytes = std::max(largest_bytes, byte_count);
+  }
+  const std::uint64_t replica_count =
+      std::min(view.settings.partition_replicas, machine_bytes.size());
+  if (replica_count <= 1) return total_bytes;
+  // One machine holds at most one replica of each row, however large it is.
+  return std::min(total_bytes / replica_count, (total_bytes - largest_bytes) / (replica_count - 1));
+}
+
+pb::MemoryCapacity compute_memory_capacity(const ClusterView& view, const pb::Manifest& manifest,
+                                           const ResourcePools& pools) {
+  const auto get_usable_bytes = [&](const ResourcePool& pool) {
+    return pool.capacity_bytes - get_swap_bytes(view, pool);
+  };
+  const auto get_shared_bytes = [&](const ResourcePool& pool) {
+    return pool.node_counts[Tier::kCold] > 0 ? get_usable_bytes(pool) : 0;
+  };
+  pb::MemoryCapacity capacity;
+  capacity.set_hot_bytes(sum_replica_bytes(view, pools, Tier::kHot, get_usable_bytes));
+  capacity.set_cold_bytes(sum_replica_bytes(view, pools, Tier::kCold, get_usable_bytes));
+  const std::uint64_t shared_bytes = sum_replica_bytes(view, pools, Tier::kHot, get_shared_bytes);
+  capacity.set_total_bytes(capacity.hot_bytes() + capacity.cold_bytes() - shared_bytes);
+  capacity.set_hot_partition_max_bytes(get_partition_max_bytes(pools, Tier::kHot));
+  capacity.set_hot_partition_max_rows(get_configured_max_rows(view, manifest, Tier::kHot));
+  capacity.set_hot_max_rows(view.settings.hot_capacity_rows);
+  return capacity;
+}
+
+// Present rows count with their real size. Further rows are expected to be like them, but even rows
+// of the largest size take only half of the swap reserve.
+std::uint64_t compute_hot_capacity_rows(const ClusterView& view, const pb::Manifest& manifest,
+                                        const ResourcePools& pools) {
+  if (view.settings.hot_capacity_rows > 0) return view.settings.hot_capacity_rows;
   // The log keeps accepting uploads while the whole tier is down.
-  if (machines.empty()) return manifest.hot_capacity_rows();
-  const std::uint64_t replica_count = std::min(view.settings.partition_replicas, machines.size());
-  if (replica_count <= 1) return total_rows;
-  // One node holds at most one replica of each row, however large it is.
-  return std::min(total_rows / replica_count,
-                  (total_rows - largest_node_rows) / (replica_count - 1));
+  if (manifest.memory_capacity().hot_bytes() == 0) return manifest.hot_capacity_rows();
+  const Footprint& total = pools.get_total(Tier::kHot);
+  const auto count_free_rows = [&](double swap_share, double bytes_per_row) {
+    const double byte_count =
+        sum_replica_bytes(view, pools, Tier::kHot, [&](const ResourcePool& pool) {
+          return pool.capacity_bytes - pool.used_bytes[Tier::kCold] -
+                 swap_share * get_swap_bytes(view, pool);
+        });
+    return (byte_count - total.memory_bytes) / bytes_per_row;
+  };
+  const double capacity_rows =
+      total.row_count +
+      std::min(count_free_rows(1, compute_row_footprint(Tier::kHot, total).memory_bytes),
+               count_free_rows(0.5, index::kResidentBytesPerRow[Tier::kHot]));
+  return stabilize_limit(manifest.hot_capacity_rows(), capacity_rows,
+                         std::abs(capacity_rows) * kCapacityTolerance);
+}
+
+// Hot nodes grow by themselves, so each gets what the cold tier and the others leave of its pool.
+void update_hot_memory_limits(const ClusterView& view, const ResourcePools& pools,
+                              pb::Manifest& manifest) {
+  for (pb::SearchNode& entry : *manifest.mutable_nodes()) {
+    const auto found = pools.get_nodes().find(entry.name());
+    if (found == pools.get_nodes().end() || view.is_node_dead(entry.name())) continue;
+    const NodeResources& node = found->second;
+    if (node.tier != Tier::kHot || !node.status->shares_memory()) {
+      entry.clear_memory_limit_bytes();
+      continue;
+    }
+    const ResourcePool& pool = *node.memory;
+    const double free_bytes =
+        pool.capacity_bytes - pool.get_used_bytes() - pool.staged_bytes[Tier::kCold];
+    const double limit_bytes =
+        node.memory_bytes + free_bytes / std::max(pool.node_counts[Tier::kHot], 1);
+    entry.set_memory_limit_bytes(
+        std::max<std::uint64_t>(stabilize_limit(entry.memory_limit_bytes(), limit_bytes,
+                                                pool.capacity_bytes * kMemoryLimitTolerance),
+                                1));
+  }
 }
 
 // The hot tier holds at most its snapshots' rows plus every upload since the oldest snapshot, less
@@ -90,14 +195,6 @@ std::uint64_t compute_upload_limit(const ClusterView& view, const pb::Manifest& 
 
 }  // namespace
 
-std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, Tier tier) {
-  const std::uint64_t memory_rows = get_memory_capacity_rows(node, tier);
-  if (tier == Tier::kHot) return memory_rows;
-  std::uint64_t disk_bytes = node.disk_free_bytes();
-  for (const auto& segment : node.segments()) disk_bytes += segment.disk_bytes();
-  return std::min(memory_rows, disk_bytes / index::kColdDiskBytesPerRow);
-}
-
 std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest,
                                    Tier tier) {
   std::uint64_t builder_bytes = 0;
@@ -115,17 +212,24 @@ std::uint64_t get_required_builder_bytes(const pb::Task& task) {
          kBuildMemoryFraction;
 }
 
-std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {
-  const std::uint64_t capacity_rows = manifest.hot_capacity_rows();
+std::uint64_t compute_headroom_rows(std::uint64_t capacity_rows) {
   return std::min(std::clamp(capacity_rows / 5, kMinHeadroomRows, kMaxHeadroomRows),
                   capacity_rows / 2);
 }
 
+std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {
+  return compute_headroom_rows(manifest.hot_capacity_rows());
+}
+
 void update_limits(const ClusterView& view, pb::Manifest& manifest) {
   if (!is_any_node_unknown(view, manifest)) {
-    manifest.set_partition_max_rows(compute_partition_max_rows(view, manifest, Tier::kHot));
-    manifest.set_cold_partition_max_rows(compute_partition_max_rows(view, manifest, Tier::kCold));
-    manifest.set_hot_capacity_rows(compute_hot_capacity_rows(view, manifest));
+    const ResourcePools pools(view, manifest);
+    manifest.set_cold_partition_max_rows(
+        compute_partition_max_rows(view, manifest, pools, Tier::kCold));
+    manifest.set_partition_max_rows(compute_partition_max_rows(view, manifest, pools, Tier::kHot));
+    *manifest.mutable_memory_capacity() = compute_memory_capacity(view, manifest, pools);
+    manifest.set_hot_capacity_rows(compute_hot_capacity_rows(view, manifest, pools));
+    update_hot_memory_limits(view, pools, manifest);
   }
   manifest.set_upload_limit(compute_upload_limit(view, manifest));
 }

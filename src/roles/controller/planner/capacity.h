@@ -1,13 +1,10 @@
-// Row limits derived from the memory and disks that nodes report.
+// Row and memory limits, derived from the resources of nodes and the real sizes of partitions.
 #pragma once
 
 #include "cluster/manifest/layout.h"
 #include "roles/controller/planner/cluster_view.h"
 
 namespace kestrel::planner {
-
-// The rows that fit on a search node, including the second copy of a partition during a swap.
-std::uint64_t get_node_capacity_rows(const pb::NodeStatus& node, Tier tier);
 
 // The most rows that the largest builder should build as one segment.
 std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest,
@@ -16,9 +13,11 @@ std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& 
 std::uint64_t get_required_builder_bytes(const pb::Task& task);
 
 // The hot capacity that a handoff under memory pressure keeps free.
+std::uint64_t compute_headroom_rows(std::uint64_t capacity_rows);
 std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest);
 
-// Sets both tiers' partition limits, hot_capacity_rows and upload_limit.
+// Sets both tiers' partition limits, memory_capacity, hot_capacity_rows, upload_limit and the
+// memory limits of hot nodes.
 void update_limits(const ClusterView& view, pb::Manifest& manifest);
 
 }  // namespace kestrel::planner

@@ -61,6 +61,7 @@ void commit_rewrite(const pb::Job& job, pb::Manifest& manifest) {
       pb::Partition& partition = *layout.add_partitions() = previous;
       partition.set_id(output.id());
       *partition.mutable_segments() = output.segments();
+      partition.set_search_share(previous.search_share() / staged.partitions_size());
       if (job.kind() == pb::JOB_KIND_SPLIT) {
         partition.set_unsplittable_row_count(output.unsplittable_row_count());
       }

@@ -1,17 +1,14 @@
 #include "roles/controller/planner/job_tracker.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/handoff_shuffle.h"
 #include "roles/controller/planner/job_commit.h"
+#include "roles/controller/planner/swap_admission.h"
 
 namespace kestrel::planner {
 namespace {
 
-// A node starts another swap only while it holds fewer rows than this twice.
-constexpr std::uint64_t kMaxConcurrentSwapRows = 250'000;
 constexpr TimeMs kMinLoadTimeoutMs = 15'000;
 constexpr std::uint64_t kMinLoadedRowsPerMs = 25;
 
@@ -48,45 +45,16 @@ void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
   }
 }
 
-// Counts the rows of staged and retired segments on each node.
-std::map<std::string, std::uint64_t> count_swap_rows(const ClusterView& view,
-                                                     const pb::Manifest& manifest) {
-  absl::flat_hash_set<SegmentId> segment_ids;
-  for (const pb::Partition* partition : manifest::list_partitions(manifest)) {
-    for (const auto& segment : partition->segments()) segment_ids.insert(segment.id());
-  }
-  std::map<std::string, std::uint64_t> row_counts;
-  for (const pb::Job& job : manifest.jobs()) {
-    for (const pb::Partition* partition : manifest::list_staged_partitions(job)) {
-      for (const auto& segment : partition->segments()) {
-        if (!segment_ids.insert(segment.id()).second) continue;
-        for (const auto& name : partition->replicas()) row_counts[name] += segment.row_count();
-      }
-    }
-  }
-  for (const auto& node : manifest.nodes()) {
-    const pb::NodeStatus* status = view.nodes.find_status(node.name());
-    if (status == nullptr || !view.nodes.is_responsive(node.name())) continue;
-    for (const auto& segment : status->segments()) {
-      if (!segment_ids.contains(segment.segment_id()))
-        row_counts[node.name()] += segment.row_count();
-    }
-  }
-  return row_counts;
-}
-
-void stage_rewrite(const ClusterView& view, const pb::Manifest& manifest, pb::Task& task,
+void stage_rewrite(const SwapAdmission& admission, const pb::Manifest& manifest, pb::Task& task,
                    pb::TierLayout& staged) {
   const pb::TierLayout& committed = manifest::get_layout(manifest, get_tier(task));
   const pb::Partition& parent =
       *manifest::find_by_id(committed.partitions(), task.build().partition_id());
-  auto swap_row_counts = count_swap_rows(view, manifest);
-  for (const auto& name : parent.replicas()) {
-    if (swap_row_counts[name] >= kMaxConcurrentSwapRows) return;
-  }
+  if (!admission.admit_rewrite(parent)) return;
   *staged.mutable_partitions() = task.result().partitions();
   for (auto& partition : *staged.mutable_partitions()) {
     *partition.mutable_replicas() = parent.replicas();
+    *partition.mutable_pending_replicas() = parent.pending_replicas();
   }
   if (task.result().has_routing_node()) {
     *staged.mutable_routing() = committed.routing();
@@ -95,7 +63,7 @@ void stage_rewrite(const ClusterView& view, const pb::Manifest& manifest, pb::Ta
   }
 }
 
-void stage_output(const ClusterView& view, const pb::Manifest& manifest, pb::Job& job,
+void stage_output(SwapAdmission& admission, const pb::Manifest& manifest, pb::Job& job,
                   pb::Task& task) {
   pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, get_tier(task));
   const pb::Partition& output = task.result().partitions(0);
@@ -103,14 +71,15 @@ void stage_output(const ClusterView& view, const pb::Manifest& manifest, pb::Job
     *manifest::find_by_id(*staged.mutable_partitions(), output.id())->mutable_segments() =
         output.segments();
   } else if (job.kind() == pb::JOB_KIND_HANDOFF) {
-    pb::Partition& partition = *staged.add_partitions() =
-        *manifest::find_by_id(manifest.cold().partitions(), output.id());
+    const auto& committed = *manifest::find_by_id(manifest.cold().partitions(), output.id());
+    if (!admission.admit_handoff(committed, output)) return;
+    pb::Partition& partition = *staged.add_partitions() = committed;
     manifest::erase_matching(*partition.mutable_segments(), [&](const pb::Segment& segment) {
       return segment.through_position() > task.after_position();
     });
     partition.mutable_segments()->MergeFrom(output.segments());
   } else {
-    stage_rewrite(view, manifest, task, staged);
+    stage_rewrite(admission, manifest, task, staged);
   }
 }
 
@@ -185,6 +154,7 @@ bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Manifest&
 }
 
 void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
+  SwapAdmission admission(view, manifest);
   std::vector<std::uint64_t> job_ids;
   for (const pb::Job& job : manifest.jobs()) job_ids.push_back(job.id());
   for (const std::uint64_t job_id : job_ids) {
@@ -200,7 +170,7 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
       if (is_staged(*job, task)) {
         discard_corrupt_output(view, manifest, *job, task);
       } else {
-        stage_output(view, manifest, *job, task);
+        stage_output(admission, manifest, *job, task);
       }
     }
     if (is_ready_to_commit(view, manifest, *job)) commit_job(job_id, manifest);

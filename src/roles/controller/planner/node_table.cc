@@ -83,20 +83,31 @@ bool NodeTable::is_partition_ready(const std::string& name, const pb::Partition&
          });
 }
 
+PartitionUsage NodeTable::get_usage(const pb::Partition& partition,
+                                    const pb::Segment& segment) const {
+  PartitionUsage usage{.row_count = count_unevicted_rows(segment.row_count(), segment)};
+  for (const auto& name : partition.replicas()) {
+    if (const pb::SegmentStatus* status = find_segment(name, segment.id())) {
+      const std::uint64_t row_count =
+          count_unevicted_rows(status->row_count() + status->evicted_row_count(), segment);
+      const double kept_share =
+          row_count < status->row_count() ? 1.0 * row_count / status->row_count() : 1;
+      usage.row_count = std::max(usage.row_count, row_count);
+      usage.masked_row_count = std::max(usage.masked_row_count, status->masked_row_count());
+      usage.memory_bytes =
+          std::max<std::uint64_t>(usage.memory_bytes, status->memory_bytes() * kept_share);
+    }
+  }
+  return usage;
+}
+
 PartitionUsage NodeTable::get_usage(const pb::Partition& partition) const {
   PartitionUsage total;
   for (const auto& segment : partition.segments()) {
-    PartitionUsage usage{.row_count = count_unevicted_rows(segment.row_count(), segment)};
-    for (const auto& name : partition.replicas()) {
-      if (const pb::SegmentStatus* status = find_segment(name, segment.id())) {
-        usage.row_count = std::max(
-            usage.row_count,
-            count_unevicted_rows(status->row_count() + status->evicted_row_count(), segment));
-        usage.masked_row_count = std::max(usage.masked_row_count, status->masked_row_count());
-      }
-    }
+    const PartitionUsage usage = get_usage(partition, segment);
     total.row_count += usage.row_count;
     total.masked_row_count += usage.masked_row_count;
+    total.memory_bytes += usage.memory_bytes;
   }
   return total;
 }
@@ -115,9 +126,7 @@ bool NodeTable::has_corrupt_object(const pb::Partition& partition) const {
 
 bool NodeTable::is_out_of_memory(const std::string& name) const {
   const pb::NodeStatus* status = find_status(name);
-  if (status == nullptr) return false;
-  const auto metric = status->metrics().find("segments_out_of_memory");
-  return metric != status->metrics().end() && metric->second > 0;
+  return status != nullptr && status->is_out_of_memory();
 }
 
 }  // namespace kestrel::planner

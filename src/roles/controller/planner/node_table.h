@@ -21,6 +21,7 @@ inline constexpr TimeMs kUnresponsiveTimeoutMs = 3000;
 struct PartitionUsage {
   std::uint64_t row_count = 0;  // Masked rows included.
   std::uint64_t masked_row_count = 0;
+  std::uint64_t memory_bytes = 0;  // 0 until a replica reports it.
 };
 
 class NodeTable {
@@ -49,6 +50,7 @@ class NodeTable {
   // The highest counts that any replica reports, and at least the built row count, less the evicted
   // rows.
   PartitionUsage get_usage(const pb::Partition& partition) const;
+  PartitionUsage get_usage(const pb::Partition& partition, const pb::Segment& segment) const;
   // True if a node found one of the partition's index files missing or corrupt in the store.
   bool has_corrupt_object(const pb::Partition& partition) const;
   // True if the node has a segment that it cannot load or extend for lack of memory.

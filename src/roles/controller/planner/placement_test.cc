@@ -18,26 +18,12 @@ class PlacementTest : public PlannerFixture {
   std::size_t count_partitions(const std::string& name) const {
     return manifest::count_assigned_partitions(current, name);
   }
-
-  // Counts the runs of adjacent partitions that the node serves.
-  int count_runs(const std::string& name) const {
-    int run_count = 0;
-    bool holds_previous =
-        manifest::contains_name(current.hot().partitions().rbegin()->replicas(), name);
-    for (const auto& partition : current.hot().partitions()) {
-      const bool holds_current = manifest::contains_name(partition.replicas(), name);
-      run_count += holds_current && !holds_previous;
-      holds_previous = holds_current;
-    }
-    return run_count;
-  }
 };
 
-TEST_F(PlacementTest, NodesGetEqualRunsOfAdjacentPartitions) {
+TEST_F(PlacementTest, NodesGetEqualSharesAndKeepThem) {
   start_with_hot_nodes(4);
   for (const char* name : {"hot-0", "hot-1", "hot-2", "hot-3"}) {
     EXPECT_EQ(count_partitions(name), 6) << name;
-    EXPECT_LE(count_runs(name), 2) << name;
   }
   const std::uint64_t version = current.version();
   run_for_seconds(300);
@@ -66,6 +52,17 @@ TEST_F(PlacementTest, ReplicasAreOnDifferentMachines) {
   nodes["hot-1"].status.set_machine("hot-0");
   nodes["hot-3"].status.set_machine("hot-2");
   start_with_hot_nodes(2);
+  for (const auto& partition : current.hot().partitions()) {
+    ASSERT_EQ(partition.replicas_size(), 2);
+    EXPECT_NE(nodes[partition.replicas(0)].status.machine(),
+              nodes[partition.replicas(1)].status.machine());
+  }
+}
+
+TEST_F(PlacementTest, ReplicasThatComeToShareAMachineAreSeparated) {
+  start_with_hot_nodes(4);
+  nodes["hot-1"].status.set_machine("hot-0");
+  run_for_seconds(30);
   for (const auto& partition : current.hot().partitions()) {
     ASSERT_EQ(partition.replicas_size(), 2);
     EXPECT_NE(nodes[partition.replicas(0)].status.machine(),
@@ -120,7 +117,7 @@ TEST_F(PlacementTest, RepairDoesNotOverfillSurvivors) {
   nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
   for (const char* name : {"hot-0", "hot-1", "hot-2"}) {
     nodes[name].status.set_memory_capacity_bytes(
-        900'000 * index::kResidentBytesPerRow[Tier::kHot] / index::kIndexMemoryShare + 1);
+        920'000 * index::kResidentBytesPerRow[Tier::kHot] / index::kIndexMemoryShare + 1);
   }
   nodes["hot-0"].is_silent = true;
   run_for_seconds(100);
@@ -147,7 +144,9 @@ TEST_F(PlacementTest, BusyPartitionGainsAndLosesAReplica) {
   EXPECT_EQ(current.hot().partitions(5).replicas_size(), 3);
   EXPECT_EQ(current.hot().partitions(4).replicas_size(), 2);
   searches_per_second.clear();
-  run_for_seconds(400);
+  run_for_seconds(1700);
+  EXPECT_EQ(current.hot().partitions(5).replicas_size(), 3);
+  run_for_seconds(200);
   EXPECT_EQ(current.hot().partitions(5).replicas_size(), 2);
 }
 

@@ -48,7 +48,7 @@ std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& curr
   const ClusterView view{options_.settings, nodes_, log};
   job_tracker_.advance_jobs(view, next);
   record_evictions(view, next);
-  traffic_monitor_.update_replica_counts(view, next);
+  traffic_monitor_.update_partitions(view, next);
   update_placement(view, next);
   update_limits(view, next);
   start_jobs(view, next.watermark() != current.watermark(), next);

@@ -83,7 +83,7 @@ TEST_F(PlannerTest, SplitThatDoesNotFitInMemoryRestartsAfterAHandoff) {
   run_for_seconds(10);
   ASSERT_EQ(current.jobs_size(), 1);
   EXPECT_EQ(current.jobs(0).tasks(0).after_position(), 0);
-  (*nodes["hot-0"].status.mutable_metrics())["segments_out_of_memory"] = 1;
+  nodes["hot-0"].status.set_is_out_of_memory(true);
   run_for_seconds(5);
   ASSERT_EQ(current.jobs_size(), 1);
   EXPECT_EQ(current.jobs(0).tasks(0).after_position(), 900);

@@ -1,4 +1,4 @@
-// Gives partitions that are searched far more often than the rest additional replicas.
+// Turns the nodes' search counts into each partition's search_share and extra_replica_count.
 // Not thread-safe.
 #pragma once
 
@@ -12,18 +12,26 @@ namespace kestrel::planner {
 
 class TrafficMonitor {
  public:
-  // At the end of each measurement window, changes each extra_replica_count by at most 1.
-  void update_replica_counts(const ClusterView& view, pb::Manifest& manifest);
+  // Changes the manifest only at the end of a measurement window.
+  void update_partitions(const ClusterView& view, pb::Manifest& manifest);
 
  private:
-  // Returns each partition's searches per second since the last call.
-  std::map<PartitionId, double> measure_search_rates(const ClusterView& view, TimeMs window_ms);
+  struct Window {
+    std::map<PartitionId, double> search_rates;  // Per second.
+    // Whether a host of the tier used enough CPU for its balance to matter.
+    PerTier<bool> is_busy = {};
+  };
 
-  // Keyed by node incarnation and segment.
+  Window measure_window(const ClusterView& view, TimeMs window_ms);
+  void update_replica_counts(const ClusterView& view, Tier tier, double total_rate, Window& window,
+                             pb::TierLayout& layout);
+
+  // The counters at the start of the window, by node incarnation.
   std::map<std::pair<std::uint64_t, SegmentId>, std::uint64_t> search_counts_;
+  std::map<std::uint64_t, double> cpu_seconds_;
   TimeMs window_start_ms_ = 0;
-  // Consecutive windows in which the partition did not need its last extra replica.
-  std::map<PartitionId, int> idle_window_counts_;
+  // When each partition last needed all of its extra replicas.
+  std::map<PartitionId, TimeMs> needed_times_ms_;
 };
 
 }  // namespace kestrel::planner

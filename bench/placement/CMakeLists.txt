@@ -1,0 +1,2 @@
+add_executable(placement_benchmark main.cc)
+target_link_libraries(placement_benchmark PRIVATE kestrel_planner kestrel_synthetic CLI11::CLI11)

@@ -1,0 +1,37 @@
+#include "cluster/config/host_sharing.h"
+
+#include <algorithm>
+
+namespace kestrel::config {
+namespace {
+
+constexpr std::uint64_t kHostMemoryPerBuilderMemory = 4;
+
+std::size_t count_host_nodes(const ClusterConfig& cluster, const NodeConfig& node, Role role) {
+  return std::ranges::count_if(cluster.nodes, [&](const NodeConfig& other) {
+    return other.role == role && other.get_host() == node.get_host();
+  });
+}
+
+}  // namespace
+
+void limit_builder_memory(ClusterConfig& cluster) {
+  for (NodeConfig& node : cluster.nodes) {
+    if (node.role != Role::kBuilder || !node.shares_memory) continue;
+    if (count_host_nodes(cluster, node, Role::kHot) + count_host_nodes(cluster, node, Role::kCold) >
+        0) {
+      node.settings.node_memory_mb /=
+          kHostMemoryPerBuilderMemory * count_host_nodes(cluster, node, Role::kBuilder);
+    }
+  }
+}
+
+bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node) {
+  // The nodes of `kestrel local` have one host, but stand for separate machines.
+  return node.role == Role::kCold && std::ranges::any_of(cluster.nodes, [&](const auto& other) {
+           return other.role == Role::kHot && other.machine == node.machine &&
+                  other.get_host() == node.get_host();
+         });
+}
+
+}  // namespace kestrel::config

@@ -1,0 +1,65 @@
+#include "roles/controller/planner/import_admission.h"
+
+#include <cmath>
+
+#include "index/common/row_costs.h"
+#include "roles/controller/planner/capacity.h"
+
+namespace kestrel::planner {
+namespace {
+
+// The mean partition's fraction of its limit, which leaves room for imbalance and growth.
+constexpr double kPartitionFill = 0.8;
+constexpr double kColdBytesPerRow = index::kResidentBytesPerRow[Tier::kCold];
+
+// The hot rows that fit beside `spare_bytes` of free memory and the other rows in the cold tier.
+double count_fitting_rows(const pb::MemoryCapacity& capacity, double row_count,
+                          double hot_bytes_per_row, double spare_bytes) {
+  const double beside_cold_count =
+      (capacity.total_bytes() - spare_bytes - row_count * kColdBytesPerRow) /
+      std::max(hot_bytes_per_row - kColdBytesPerRow, 1.0);
+  const double hot_count = (capacity.hot_bytes() - spare_bytes) / hot_bytes_per_row;
+  // Cold rows take nothing from the hot tier unless the tiers share memory.
+  const bool is_shared = capacity.total_bytes() < capacity.hot_bytes() + capacity.cold_bytes();
+  return std::max(is_shared ? std::min(hot_count, beside_cold_count) : hot_count, 0.0);
+}
+
+}  // namespace
+
+std::uint64_t ImportLimits::count_partitions(Tier tier, std::uint64_t row_count) const {
+  return std::ceil(row_count / (partition_max_rows[tier] * kPartitionFill));
+}
+
+ImportLimits compute_import_limits(const pb::Manifest& manifest, std::uint64_t row_count,
+                                   double hot_bytes_per_row) {
+  ImportLimits limits{.max_hot_row_count =
+                          manifest.hot_capacity_rows() - get_hot_headroom_rows(manifest)};
+  for (const Tier tier : kTiers) {
+    limits.partition_max_rows[tier] = manifest::get_partition_max_rows(manifest, tier);
+  }
+  const pb::MemoryCapacity& capacity = manifest.memory_capacity();
+  if (capacity.hot_bytes() == 0) return limits;
+  limits.partition_max_rows[Tier::kHot] = std::clamp<std::uint64_t>(
+      capacity.hot_partition_max_bytes() / hot_bytes_per_row, 2, capacity.hot_partition_max_rows());
+  if (capacity.hot_max_rows() > 0) return limits;
+  // Later uploads may be of any shape.
+  const double headroom_bytes =
+      compute_headroom_rows(count_fitting_rows(capacity, row_count, hot_bytes_per_row, 0)) *
+      index::kResidentBytesPerRow[Tier::kHot];
+  limits.max_hot_row_count =
+      count_fitting_rows(capacity, row_count, hot_bytes_per_row, headroom_bytes);
+  return limits;
+}
+
+Status check_cold_capacity(const pb::Manifest& manifest, std::uint64_t cold_row_count) {
+  const std::uint64_t required_bytes = cold_row_count * index::kResidentBytesPerRow[Tier::kCold];
+  const std::uint64_t capacity_bytes = manifest.memory_capacity().cold_bytes();
+  // Without a cold node, the import waits for one.
+  if (capacity_bytes == 0 || required_bytes <= capacity_bytes) return {};
+  return make_error(StatusCode::kResourceExhausted,
+                    "the import's {} cold images need {} MB of memory per replica, and the cold "
+                    "nodes have {} MB; add cold nodes or memory",
+                    cold_row_count, required_bytes >> 20, capacity_bytes >> 20);
+}
+
+}  // namespace kestrel::planner

@@ -1,0 +1,384 @@
+#include "roles/controller/planner/layout_placer.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cmath>
+#include <set>
+#include <tuple>
+
+#include "index/common/row_costs.h"
+#include "roles/controller/planner/host_balance.h"
+#include "roles/controller/planner/replica_graph.h"
+
+namespace kestrel::planner {
+namespace {
+
+using manifest::contains_name;
+using manifest::erase_matching;
+
+// Added to each partition's rows, so that small partitions are balanced by count.
+constexpr double kPartitionOverheadRows = 1000;
+constexpr int kMaxRebalanceLoadsPerNode = 2;
+// A repair gives a node more loads than this only if no other node can take them.
+constexpr int kMaxRepairLoadsPerNode = 4;
+// Moves count as equal for balance down to this share of the highest saving.
+constexpr double kMinSavingShare = 0.75;
+// An extra replica is added below the first fill of a node, and given up above the second.
+constexpr double kMaxFillForExtraReplica = 0.7;
+constexpr double kMaxFillWithExtraReplica = 0.8;
+
+struct Host {
+  NodeResources* node = nullptr;
+  bool is_stalled = false;
+  bool is_accepting = false;
+  int pending_count = 0;
+
+  const std::string& get_name() const { return node->status->name(); }
+};
+
+struct Move {
+  int partition = 0;
+  int source = 0;
+  bool is_forced = false;
+  double saving = 0;  // Of the source.
+  std::vector<int> targets;
+};
+
+// Partitions and hosts are indexes into partitions_ and hosts_. graph_ and balance_ have the
+// replicas that hosts serve or load, and will keep.
+class LayoutPlacer {
+ public:
+  LayoutPlacer(const ClusterView& view, Tier tier, pb::TierLayout& layout, bool is_serving,
+               std::vector<Footprint> footprints, std::set<PartitionId> swapped_ids,
+               ResourcePools& pools)
+      : view_(view),
+        partitions_(*layout.mutable_partitions()),
+        is_serving_(is_serving),
+        base_count_(std::max<std::size_t>(view.settings.partition_replicas, 1)),
+        footprints_(std::move(footprints)),
+        swapped_ids_(std::move(swapped_ids)),
+        graph_(layout, add_hosts(tier, pools)) {
+    for (int index = 0; index < partitions_.size(); ++index) {
+      const pb::Partition& partition = partitions_[index];
+      const double byte_count = footprints_[index].memory_bytes +
+                                kPartitionOverheadRows * index::kResidentBytesPerRow[tier];
+      // Extra replicas count only once they have a node.
+      const double replica_count =
+          std::clamp<std::size_t>(partition.replicas_size() + partition.pending_replicas_size() -
+                                      !partition.leaving_replica().empty(),
+                                  base_count_, get_target_count(index));
+      loads_.push_back({byte_count, partition.search_share() / replica_count});
+      balance_.expect_bytes(byte_count * replica_count);
+      unknown_counts_.push_back(0);
+      for (const std::string& name : partition.replicas()) record_replica(index, name, false);
+      for (const std::string& name : partition.pending_replicas())
+        record_replica(index, name, true);
+    }
+  }
+
+  void place_partitions() {
+    const bool is_new = !is_serving_ && std::ranges::all_of(partitions_, [](const auto& partition) {
+      return partition.replicas().empty() && partition.segments().empty();
+    });
+    for (int index = 0; index < partitions_.size(); ++index) release_spare_replica(index);
+    // One replica of every partition per pass, so that none takes the space of another's first.
+    for (std::size_t count = 1; count <= machine_count_; ++count) {
+      for (int index = 0; index < partitions_.size(); ++index) {
+        if (count_retained(index) < std::min(count, get_target_count(index))) add_replica(index);
+      }
+    }
+    if (is_new && machine_count_ > base_count_) rearrange_new_layout();
+    while (move_replica()) {
+    }
+    for (int index = 0; index < partitions_.size(); ++index) {
+      promote_pending_replicas(partitions_[index]);
+      remove_surplus_replicas(index);
+    }
+  }
+
+ private:
+  // Returns the machine of each host.
+  std::vector<int> add_hosts(Tier tier, ResourcePools& pools) {
+    std::map<std::string, int> machines;
+    std::vector<int> host_machines;
+    for (auto& [name, node] : pools.get_nodes()) {
+      if (node.tier != tier || !node.is_usable) continue;
+      const bool is_stalled = view_.is_node_stalled(name);
+      host_indexes_[name] = hosts_.size();
+      hosts_.push_back({&node, is_stalled, !is_stalled && view_.nodes.is_responsive(name)});
+      balance_.add_host(node.memory->capacity_bytes / node.memory->node_counts[tier],
+                        node.status->thread_count());
+      host_machines.push_back(
+          machines.emplace(node.status->machine(), machines.size()).first->second);
+    }
+    machine_count_ = machines.size();
+    return host_machines;
+  }
+
+  void record_replica(int index, const std::string& name, bool is_pending) {
+    if (!is_retained(partitions_[index], name)) return;
+    const auto host = host_indexes_.find(name);
+    if (host == host_indexes_.end()) {
+      ++unknown_counts_[index];
+      return;
+    }
+    graph_.add_replica(index, host->second);
+    balance_.add_load(host->second, loads_[index]);
+    hosts_[host->second].pending_count += is_pending;
+  }
+
+  bool is_retained(const pb::Partition& partition, const std::string& name) const {
+    if (name == partition.leaving_replica()) return false;
+    if (const auto host = host_indexes_.find(name); host != host_indexes_.end()) {
+      return !hosts_[host->second].is_stalled || view_.nodes.is_partition_ready(name, partition);
+    }
+    // A node that this controller has not heard from yet keeps its partitions until it times out.
+    return view_.nodes.find_status(name) == nullptr && !view_.is_node_dead(name);
+  }
+
+  bool is_ready(const pb::Partition& partition, const std::string& name) const {
+    return !is_serving_ || view_.nodes.is_partition_ready(name, partition);
+  }
+
+  std::size_t get_target_count(int index) const {
+    return std::clamp(machine_count_, base_count_,
+                      base_count_ + partitions_[index].extra_replica_count());
+  }
+
+  std::size_t count_retained(int index) const {
+    return graph_.get_hosts(index).size() + unknown_counts_[index];
+  }
+
+  // True if every replica is ready and stays.
+  bool is_settled(int index) const {
+    const pb::Partition& partition = partitions_[index];
+    return partition.pending_replicas().empty() &&
+           std::cmp_equal(graph_.get_hosts(index).size(), partition.replicas_size()) &&
+           std::ranges::all_of(partition.replicas(),
+                               [&](const std::string& name) { return is_ready(partition, name); });
+  }
+
+  // `source` is the host that `host` would replace, or -1.
+  bool can_accept(int index, int host, int source = -1) const {
+    const pb::Partition& partition = partitions_[index];
+    return hosts_[host].is_accepting && !graph_.has_replica_on_machine(index, host, source) &&
+           !contains_name(partition.replicas(), hosts_[host].get_name()) &&
+           !contains_name(partition.pending_replicas(), hosts_[host].get_name());
+  }
+
+  bool has_capacity_for(int index, int host, std::size_t replica_count) const {
+    // A new replica also loads the staged successor of its partition.
+    return hosts_[host].node->has_capacity_for(
+        footprints_[index] * (swapped_ids_.contains(partitions_[index].id()) ? 2 : 1),
+        replica_count > base_count_ ? kMaxFillForExtraReplica : 1);
+  }
+
+  template <typename Predicate>
+  std::vector<int> list_hosts(const Predicate& predicate) const {
+    std::vector<int> hosts;
+    for (std::size_t host = 0; host < hosts_.size(); ++host) {
+      if (predicate(host)) hosts.push_back(host);
+    }
+    return hosts;
+  }
+
+  // Balance comes first. The arrangement decides among the hosts that are equally good for it.
+  int select_host(int index, std::vector<int> candidates) {
+    const auto get_cost = [&](int host) { return balance_.compute_cost(host, loads_[index]); };
+    std::ranges::stable_sort(candidates, {}, get_cost);
+    const double min_cost = get_cost(candidates[0]);
+    std::erase_if(candidates, [&](int host) {
+      return get_cost(host) > min_cost + balance_.compute_margin(host, loads_[index]) / 2;
+    });
+    return std::ranges::max(candidates, {},
+                            [&](int host) { return graph_.score_replica(index, host); });
+  }
+
+  void assign_partition(int index, int host) {
+    partitions_[index].add_pending_replicas(hosts_[host].get_name());
+    record_replica(index, hosts_[host].get_name(), /*is_pending=*/true);
+    hosts_[host].node->add_partition(footprints_[index]);
+  }
+
+  void mark_leaving(int index, int host) {
+    partitions_[index].set_leaving_replica(hosts_[host].get_name());
+    graph_.remove_replica(index, host);
+    balance_.remove_load(host, loads_[index]);
+    hosts_[host].node->mark_leaving(footprints_[index]);
+  }
+
+  void add_replica(int index) {
+    pb::Partition& partition = partitions_[index];
+    std::vector<int> candidates = list_hosts([&](int host) {
+      return has_capacity_for(index, host, count_retained(index) + 1) && can_accept(index, host);
+    });
+    // A node refuses what it cannot hold, and reports that. Nothing would report no replica at all.
+    if (candidates.empty() && count_retained(index) == 0 && partition.replicas().empty()) {
+      candidates = list_hosts([&](int host) { return can_accept(index, host); });
+    }
+    if (candidates.empty()) {
+      if (count_retained(index) < base_count_ && is_serving_) cancel_move(index);
+      return;
+    }
+    const auto is_loading = [&](int host) {
+      return hosts_[host].pending_count >= kMaxRepairLoadsPerNode;
+    };
+    const auto is_dead = [&](const std::string& name) { return view_.is_node_dead(name); };
+    if (std::ranges::any_of(partition.replicas(), is_dead) &&
+        !std::ranges::all_of(candidates, is_loading)) {
+      std::erase_if(candidates, is_loading);
+    }
+    assign_partition(index, select_host(index, std::move(candidates)));
+  }
+
+  void cancel_move(int index) {
+    const std::string name = partitions_[index].leaving_replica();
+    partitions_[index].clear_leaving_replica();
+    if (!name.empty()) record_replica(index, name, /*is_pending=*/false);
+  }
+
+  // Frees a full node of an extra replica, or of an imported one that is larger than estimated.
+  void release_spare_replica(int index) {
+    if (graph_.get_hosts(index).size() <= (is_serving_ ? base_count_ : 1) || !is_settled(index)) {
+      return;
+    }
+    for (const int host : graph_.get_hosts(index)) {
+      if (hosts_[host].node->is_overfull(is_serving_ ? kMaxFillWithExtraReplica : 1)) {
+        return mark_leaving(index, host);
+      }
+    }
+  }
+
+  // The partitions of a new layout have equal estimates and are not loaded, so exchanges are free.
+  void rearrange_new_layout() {
+    graph_.optimize_arrangement();
+    for (int index = 0; index < partitions_.size(); ++index) {
+      partitions_[index].clear_pending_replicas();
+      for (const int host : graph_.get_hosts(index)) {
+        partitions_[index].add_pending_replicas(hosts_[host].get_name());
+      }
+    }
+  }
+
+  bool is_move_forced(int index, int source) const {
+    return hosts_[source].node->is_overfull() ||
+           graph_.has_replica_on_machine(index, source, source);
+  }
+
+  // The moves that are forced or improve the balance, and that some host can take.
+  std::vector<Move> list_moves() const {
+    std::vector<Move> moves;
+    for (int index = 0; index < partitions_.size(); ++index) {
+      const Load& load = loads_[index];
+      // Moving a built partition of an import would repeat its download.
+      const bool may_rebalance = is_serving_ || partitions_[index].segments().empty();
+      for (const int source : graph_.get_hosts(index)) {
+        Move move{index, source, is_move_forced(index, source),
+                  balance_.compute_saving(source, load)};
+        if (!move.is_forced && !may_rebalance) continue;
+        move.targets = list_hosts([&](int host) {
+          return hosts_[host].pending_count < kMaxRebalanceLoadsPerNode &&
+                 (move.is_forced ||
+                  balance_.compute_cost(host, load) + balance_.compute_margin(host, load) <
+                      move.saving) &&
+                 has_capacity_for(index, host, count_retained(index)) &&
+                 can_accept(index, host, source);
+        });
+        if (!move.targets.empty() && is_settled(index)) moves.push_back(std::move(move));
+      }
+    }
+    return moves;
+  }
+
+  // Of the moves that relieve the most loaded host about equally, starts the one that gives the
+  // best arrangement.
+  bool move_replica() {
+    const std::vector<Move> moves = list_moves();
+    if (moves.empty()) return false;
+    const Move& first = *std::ranges::max_element(
+        moves, {}, [](const Move& move) { return std::pair(move.is_forced, move.saving); });
+    std::tuple<double, int, int> best(-HUGE_VAL, 0, 0);  // Gain, partition and target.
+    for (const Move& move : moves) {
+      if (move.source != first.source || move.is_forced != first.is_forced ||
+          move.saving < first.saving * kMinSavingShare) {
+        continue;
+      }
+      graph_.remove_replica(move.partition, move.source);
+      const int target = select_host(move.partition, move.targets);
+      const double gain = graph_.score_replica(move.partition, target) -
+                          graph_.score_replica(move.partition, move.source);
+      graph_.add_replica(move.partition, move.source);
+      best = std::max(best, {gain, move.partition, target});
+    }
+    const auto [gain, index, target] = best;
+    mark_leaving(index, first.source);
+    assign_partition(index, target);
+    return true;
+  }
+
+  void promote_pending_replicas(pb::Partition& partition) {
+    const bool is_unplaced = partition.replicas().empty();
+    erase_matching(*partition.mutable_pending_replicas(), [&](const std::string& name) {
+      if (!is_retained(partition, name)) return true;
+      if (!is_unplaced && !is_ready(partition, name)) return false;
+      partition.add_replicas(name);
+      return true;
+    });
+  }
+
+  void remove_surplus_replicas(int index) {
+    pb::Partition& partition = partitions_[index];
+    std::vector<int> ready_hosts;
+    std::ranges::copy_if(graph_.get_hosts(index), std::back_inserter(ready_hosts),
+                         [&](int host) { return is_ready(partition, hosts_[host].get_name()); });
+    if (ready_hosts.size() >= get_target_count(index)) {
+      std::ranges::stable_sort(
+          ready_hosts, {}, [&](int host) { return balance_.compute_saving(host, loads_[index]); });
+      ready_hosts.resize(get_target_count(index));
+      erase_matching(*partition.mutable_replicas(), [&](const std::string& name) {
+        return std::ranges::none_of(ready_hosts,
+                                    [&](int host) { return hosts_[host].get_name() == name; });
+      });
+      partition.clear_pending_replicas();
+      partition.clear_leaving_replica();
+    } else if (partition.pending_replicas().empty() &&
+               ready_hosts.size() >= (is_serving_ ? base_count_ : 1)) {
+      // No node has room for the other replicas, and the partition can do without them.
+      erase_matching(*partition.mutable_replicas(),
+                     [&](const std::string& name) { return !is_retained(partition, name); });
+      partition.clear_leaving_replica();
+    }
+  }
+
+  const ClusterView& view_;
+  google::protobuf::RepeatedPtrField<pb::Partition>& partitions_;
+  const bool is_serving_;
+  const std::size_t base_count_;
+  const std::vector<Footprint> footprints_;
+  const std::set<PartitionId> swapped_ids_;
+  std::vector<Load> loads_;                  // Of one replica.
+  std::vector<std::size_t> unknown_counts_;  // Retained replicas that are not in hosts_.
+  std::vector<Host> hosts_;
+  absl::flat_hash_map<std::string, int> host_indexes_;
+  std::size_t machine_count_ = 0;
+  HostBalance balance_;
+  ReplicaGraph graph_;  // Last, because its initializer fills the members above.
+};
+
+}  // namespace
+
+void place_layout(const ClusterView& view, pb::Manifest& manifest, Tier tier, pb::Job* import_job,
+                  ResourcePools& pools) {
+  pb::TierLayout& layout = import_job == nullptr
+                               ? manifest::get_mutable_layout(manifest, tier)
+                               : manifest::get_mutable_staged_layout(*import_job, tier);
+  std::set<PartitionId> swapped_ids;
+  for (const pb::Job& job : manifest.jobs()) {
+    if (!manifest::list_staged_partitions(job).empty()) swapped_ids.insert(job.partition_id());
+  }
+  LayoutPlacer(view, tier, layout, /*is_serving=*/import_job == nullptr,
+               measure_partitions(view, manifest, tier, import_job), std::move(swapped_ids), pools)
+      .place_partitions();
+}
+
+}  // namespace kestrel::planner

@@ -1,0 +1,39 @@
+#include "roles/search_node/disk_space.h"
+
+#include <sys/stat.h>
+
+#include "cluster/manifest/layout.h"
+
+namespace kestrel::search_node {
+
+std::uint64_t measure_directory_bytes(const Path& directory) {
+  std::uint64_t byte_count = 0;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    // A download writes its parts in any order, so its size is not what it occupies.
+    struct stat status = {};
+    if (::stat(entry.path().c_str(), &status) == 0) byte_count += status.st_blocks * S_BLKSIZE;
+  }
+  return byte_count;
+}
+
+std::uint64_t measure_free_bytes(const Path& directory) {
+  std::error_code error;
+  return std::filesystem::space(directory, error).available;
+}
+
+std::uint64_t compute_disk_reserve_bytes(const pb::Manifest& manifest) {
+  std::vector<const pb::Partition*> partitions = manifest::list_partitions(manifest);
+  for (const pb::Job& job : manifest.jobs()) {
+    std::ranges::copy(manifest::list_staged_partitions(job), std::back_inserter(partitions));
+  }
+  std::uint64_t largest_bytes = 0;
+  for (const pb::Partition* partition : partitions) {
+    for (const pb::Segment& segment : partition->segments()) {
+      largest_bytes = std::max(largest_bytes, segment.index_file().size_bytes());
+    }
+  }
+  return 2 * largest_bytes;
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,54 @@
+#include <gmock/gmock.h>
+
+#include "support/search_node_fixture.h"
+
+namespace kestrel::search_node {
+namespace {
+
+class SharedMachineTest : public SearchNodeFixture, public testing::WithParamInterface<Tier> {
+ protected:
+  SharedMachineTest() : SearchNodeFixture(GetParam()) {}
+
+  void set_memory_limit(std::uint64_t byte_count) {
+    manifest.clear_nodes();
+    pb::SearchNode& entry = *manifest.add_nodes();
+    entry.set_name("node");
+    entry.set_memory_limit_bytes(byte_count);
+    commit_manifest();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SharedMachineTest, testing::Values(Tier::kHot, Tier::kCold),
+                         [](const auto& info) { return get_tier_name(info.param); });
+
+TEST_P(SharedMachineTest, NewSegmentWaitsForTheMemoryLimitOfTheManifest) {
+  start_node();
+  set_memory_limit(1000);
+  stage_segment(2);
+  ASSERT_TRUE(wait_until([&] { return get_status().is_out_of_memory(); }));
+  EXPECT_THAT(node->answer_probe().ready_segment_ids(), testing::Not(testing::Contains(2)));
+  set_memory_limit(1 << 30);
+  EXPECT_TRUE(wait_until_served(2));
+  EXPECT_TRUE(wait_until([&] { return !get_status().is_out_of_memory(); }));
+}
+
+TEST_P(SharedMachineTest, OnlyAHotNodeGivesUpItsFilesWhenTheDiskIsShort) {
+  start_node();
+  const std::uint64_t file_bytes = get_layout().partitions(0).segments(0).index_file().size_bytes();
+  EXPECT_GE(get_status().cached_bytes(), file_bytes);
+  // A segment of another node that this disk could not hold twice.
+  pb::Partition& large = *manifest.add_jobs()->mutable_staged_cold()->add_partitions();
+  large.add_segments()->mutable_index_file()->set_size_bytes(
+      std::filesystem::space(options.cache_directory).capacity);
+  stage_segment(2);
+  ASSERT_TRUE(wait_until_served(2));
+  if (GetParam() == Tier::kHot) {
+    EXPECT_TRUE(wait_until([&] { return get_status().cached_bytes() < file_bytes; }));
+  } else {
+    EXPECT_GE(get_status().cached_bytes(), 2 * file_bytes);
+  }
+  EXPECT_THAT(search_image_ids(10, state.position), testing::Contains(10));
+  start_node();
+}
+
+}  // namespace
+}  // namespace kestrel::search_node

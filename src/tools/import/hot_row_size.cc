@@ -1,0 +1,41 @@
+#include "tools/import/hot_row_size.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include "base/secrets.h"
+#include "index/common/row_costs.h"
+#include "index/hot/hot_index.h"
+#include "index/hot/snapshot_builder.h"
+
+namespace kestrel::bulk_import {
+namespace {
+
+constexpr std::uint64_t kMaxBytesPerRow = index::kResidentBytesPerRow[Tier::kHot];
+// With fewer rows, the fixed costs of an index dominate.
+constexpr std::size_t kMinRowCount = 10'000;
+// A partition has far more rows per merchant than the sample.
+constexpr MerchantId kMerchantCount = 256;
+
+}  // namespace
+
+Result<std::uint32_t> measure_hot_bytes_per_row(std::vector<ImageRow> product_sample,
+                                                std::size_t thread_count) {
+  if (product_sample.size() < kMinRowCount) return kMaxBytesPerRow;
+  std::ranges::sort(product_sample, {}, [](const ImageRow& row) {
+    return std::pair(row.uploaded_at_ms, row.image_id);
+  });
+  LogPosition position = 0;
+  for (ImageRow& row : product_sample) {
+    row.position = ++position;
+    row.merchant_id = 1 + mix_bits(row.merchant_id) % kMerchantCount;
+  }
+  const Path path =
+      std::filesystem::temp_directory_path() / ("kestrel-import-" + generate_random_token(8));
+  const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
+  RETURN_IF_ERROR(hot::build_snapshot(product_sample, path, thread_count));
+  ASSIGN_OR_RETURN(const auto index, hot::HotIndex::load_snapshot(path));
+  return std::min(index->get_usage().memory_bytes / product_sample.size(), kMaxBytesPerRow);
+}
+
+}  // namespace kestrel::bulk_import
