@@ -1,5 +1,6 @@
 // Measures the build time, memory, recall and search time of one hot index. Prints JSON Lines.
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <ctime>
 
 #include "base/parallel.h"
@@ -17,11 +18,13 @@ struct Options {
   dataset::DatasetOptions dataset{.query_seed = 1,
                                   .thread_count = std::thread::hardware_concurrency()};
   std::string snapshot_path;
-  simd::InstructionSet instruction_set = simd::get_instruction_set();
+  std::vector<simd::InstructionSet> instruction_sets = {simd::get_instruction_set()};
   std::vector<float> efforts = {0.01F, 0.25F, 0.5F, 0.75F, 1, 1.25F, 1.5F, 2};
+  std::vector<double> target_recalls;
   std::uint32_t limit = 10;
   bool is_exhaustive = false;
   std::size_t repeat_count = 3;
+  double min_seconds = 0;
   double appended_share = 0;
   double visible_share = 1;
   double time_share = 1;
@@ -119,43 +122,75 @@ std::pair<double, double> compute_worst_recalls(const dataset::Dataset& data,
   return {dataset::compute_recall(data, unmatched, actual), low_count / expected.size()};
 }
 
-// Searches for every query in turn on one thread, and prints the median pass.
-void measure_searches(const dataset::Dataset& data, const dataset::SearchResults& expected,
-                      const HotIndex& index, index::SearchQuery query, std::size_t repeat_count) {
-  const std::size_t query_count = data.queries.size();
-  dataset::SearchResults actual(query_count);
-  std::vector<double> pass_times_us;
+// The counts are means per search.
+struct Pass {
+  dataset::SearchResults results;
   double distance_count = 0;
   double hop_count = 0;
-  for (std::size_t pass = 0; pass < repeat_count; ++pass) {
-    distance_count = hop_count = 0;
-    const double start_us = get_cpu_time_us();
-    for (std::size_t query_index = 0; query_index < query_count; ++query_index) {
-      query.vector = data.queries[query_index];
-      index::HitCollector hits(query.limit, query.group_by_product);
-      index::SearchTarget target{.index = &index};
-      const index::SearchStatistics statistics = search_indexes(query, {&target, 1}, hits);
-      distance_count += statistics.distance_count;
-      hop_count += statistics.round_count;
-      actual[query_index] = hits.get_hits();
-    }
-    pass_times_us.push_back((get_cpu_time_us() - start_us) / query_count);
-  }
-  std::ranges::sort(pass_times_us);
+  double cpu_us = 0;
+};
 
-  const auto [unmatched_recall, low_share] = compute_worst_recalls(data, expected, actual);
+// Searches for every query in turn on one thread.
+Pass run_pass(const dataset::Dataset& data, const HotIndex& index, index::SearchQuery query) {
+  const double query_count = data.queries.size();
+  Pass pass;
+  pass.results.reserve(data.queries.size());
+  const double start_us = get_cpu_time_us();
+  for (const Vector& vector : data.queries) {
+    query.vector = vector;
+    index::HitCollector hits(query.limit, query.group_by_product);
+    index::SearchTarget target{.index = &index};
+    const index::SearchStatistics statistics = search_indexes(query, {&target, 1}, hits);
+    pass.distance_count += statistics.distance_count / query_count;
+    pass.hop_count += statistics.round_count / query_count;
+    pass.results.push_back(hits.get_hits());
+  }
+  pass.cpu_us = (get_cpu_time_us() - start_us) / query_count;
+  return pass;
+}
+
+// Returns 2 if no lower effort reaches `recall`.
+float find_lowest_effort(const dataset::Dataset& data, const dataset::SearchResults& expected,
+                         const HotIndex& index, index::SearchQuery query, double recall) {
+  float sufficient_effort = 2;
+  for (int step = 0; step < 7; ++step) {
+    query.effort = sufficient_effort - std::ldexp(1.0F, -step);
+    if (dataset::compute_recall(data, expected, run_pass(data, index, query).results) >= recall) {
+      sufficient_effort = query.effort;
+    }
+  }
+  return sufficient_effort;
+}
+
+// Prints the mean time of the passes.
+void measure_searches(const dataset::Dataset& data, const dataset::SearchResults& expected,
+                      const HotIndex& index, const index::SearchQuery& query,
+                      const Options& options) {
+  Pass pass;
+  std::size_t pass_count = 0;
+  double total_us = 0;
+  double slowest_us = 0;
+  while (pass_count < options.repeat_count ||
+         total_us * data.queries.size() < 1e6 * options.min_seconds) {
+    pass = run_pass(data, index, query);
+    ++pass_count;
+    total_us += pass.cpu_us;
+    slowest_us = std::max(slowest_us, pass.cpu_us);
+  }
+  const auto [unmatched_recall, low_share] = compute_worst_recalls(data, expected, pass.results);
   fmt::print(
-      "{{\"effort\": {}, \"recall\": {:.4f}, \"unmatched_recall\": {:.3f}, "
+      "{{\"instruction_set\": \"{}\", \"effort\": {}, \"recall\": {:.4f}, \"unmatched_recall\": "
+      "{:.3f}, "
       "\"share_below_half\": {:.3f}, \"cpu_us\": {:.2f}, \"slowest_pass_cpu_us\": {:.2f}, "
       "\"distances\": {:.0f}, \"hops\": {:.1f}}}\n",
-      query.effort, dataset::compute_recall(data, expected, actual), unmatched_recall, low_share,
-      pass_times_us[repeat_count / 2], pass_times_us.back(), distance_count / query_count,
-      hop_count / query_count);
+      simd::get_instruction_set_name(simd::get_instruction_set()), query.effort,
+      dataset::compute_recall(data, expected, pass.results), unmatched_recall, low_share,
+      total_us / pass_count, slowest_us, pass.distance_count, pass.hop_count);
 }
 
 Status run_benchmark(const Options& options) {
   ASSIGN_OR_RETURN(const dataset::Dataset data, dataset::make_dataset(options.dataset));
-  simd::set_instruction_set(options.instruction_set);
+  simd::set_instruction_set(options.instruction_sets.front());
   ASSIGN_OR_RETURN(const auto index, create_index(data.rows, options));
   ASSIGN_OR_RETURN(const auto delisted_ids, delist_neighborhoods(data, options, *index));
   const dataset::SampledMerchantFilter visibility(options.visible_share);
@@ -173,9 +208,17 @@ Status run_benchmark(const Options& options) {
                !std::ranges::binary_search(delisted_ids, row.product_id);
       });
 
-  for (const float effort : options.efforts) {
-    query.effort = effort;
-    measure_searches(data, expected, *index, query, options.repeat_count);
+  std::vector<float> efforts =
+      options.target_recalls.empty() ? options.efforts : std::vector<float>();
+  for (const double recall : options.target_recalls) {
+    efforts.push_back(find_lowest_effort(data, expected, *index, query, recall));
+  }
+  for (const simd::InstructionSet instruction_set : options.instruction_sets) {
+    simd::set_instruction_set(instruction_set);
+    for (const float effort : efforts) {
+      query.effort = effort;
+      measure_searches(data, expected, *index, query, options);
+    }
   }
   return {};
 }
@@ -194,9 +237,15 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--query-seed", options.dataset.query_seed);
   app.add_option("--threads", options.dataset.thread_count, "For the build")
       ->check(CLI::PositiveNumber);
-  app.add_option("--instruction-set", options.instruction_set)
+  app.add_option("--instruction-set", options.instruction_sets, "Each of these is measured")
+      ->delimiter(',')
       ->transform(CLI::CheckedTransformer(instruction_sets));
   app.add_option("--efforts", options.efforts)->delimiter(',');
+  app.add_option("--target-recalls", options.target_recalls,
+                 "Replaces --efforts with the lowest that reach these recalls")
+      ->delimiter(',');
+  app.add_option("--min-seconds", options.min_seconds,
+                 "Adds repeats until a point takes this long");
   app.add_option("--limit", options.limit)->check(CLI::PositiveNumber);
   app.add_flag("--exhaustive", options.is_exhaustive);
   app.add_option("--repeats", options.repeat_count)->check(CLI::PositiveNumber);

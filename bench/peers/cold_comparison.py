@@ -20,8 +20,7 @@ def run_kestrel(workload: Workload) -> list[dict[str, float]]:
     command = [
         str(workload.binary_directory / "cold_benchmark"),
         f"--index={workload.directory / 'kestrel.segment'}",
-        f"--dataset={workload.dataset_name}",
-        f"--rows={workload.row_count}",
+        *workload.get_dataset_options(),
         f"--queries={QUERY_COUNT}",
         f"--threads={workload.thread_count}",
         f"--efforts={EFFORTS}",

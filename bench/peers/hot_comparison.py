@@ -3,115 +3,129 @@
 import json
 import subprocess
 import sys
+from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 
 from peers.hot_peers import PEERS
-from peers.measure_peer import Curve
-from peers.workload import Workload, interpolate_at_recall
+from peers.measure_peer import MIN_POINT_SECONDS, TARGET_RECALLS, Measurement
+from peers.workload import Workload
 
 KESTREL = "kestrel"
-EFFORTS = "0.05,0.2,0.35,0.5,0.65,0.8,1,1.2,1.5"
 # The suffix of the result keys for each recall.
-RECALL_SUFFIXES = {0.95: "", 0.98: "_at_recall_98"}
+RECALL_SUFFIXES = dict(zip(TARGET_RECALLS, ("", "_at_recall_98"), strict=True))
+
+# By the name of an index and its settings.
+Round = dict[str, Measurement]
 
 
-def measure_kestrel(workload: Workload) -> Curve:
-    snapshot_path = workload.directory / "kestrel.snapshot"
-    options = {
-        "snapshot": snapshot_path,
-        "dataset": workload.dataset_name,
-        "rows": workload.row_count,
-        "queries": len(workload.queries),
-        "threads": workload.thread_count,
-        "efforts": EFFORTS,
-        "repeats": 1,
-    }
-    arguments = [f"--{name}={value}" for name, value in options.items()]
-    snapshot_path.unlink(missing_ok=True)
-    output = subprocess.check_output([workload.binary_directory / "hot_benchmark", *arguments])
-    snapshot_path.unlink()
-    build, load, *searches = map(json.loads, output.splitlines())
+@dataclass(frozen=True)
+class PeerBuild:
+    name: str
+    degree: int
+    interpreter: Path
+
+
+def run_kestrel(workload: Workload, *options: str) -> list[dict[str, float]]:
+    command = [
+        str(workload.binary_directory / "hot_benchmark"),
+        f"--snapshot={workload.directory / 'kestrel.snapshot'}",
+        f"--threads={workload.thread_count}",
+        *workload.get_dataset_options(),
+        *options,
+    ]
+    return list(map(json.loads, subprocess.check_output(command).splitlines()))
+
+
+def build_kestrel(workload: Workload) -> None:
+    (workload.directory / "kestrel.snapshot").unlink(missing_ok=True)
+    build = run_kestrel(workload, "--queries=1", "--efforts=1")[0]
+    (workload.directory / "kestrel.build_time").write_text(str(build["build_core_us_per_row"]))
+
+
+def measure_kestrel(workload: Workload, instruction_sets: list[str]) -> Round:
+    load, *points = run_kestrel(
+        workload,
+        f"--queries={len(workload.queries)}",
+        f"--instruction-set={','.join(instruction_sets)}",
+        f"--target-recalls={','.join(map(str, TARGET_RECALLS))}",
+        f"--min-seconds={MIN_POINT_SECONDS}",
+    )
     return {
-        "points": [
-            {"recall": line["recall"], "searches_per_second": 1e6 / line["cpu_us"]}
-            for line in searches
-        ],
-        "memory_bytes_per_row": load["memory_bytes_per_row"],
-        "build_core_us_per_row": build["build_core_us_per_row"],
+        f"{KESTREL} {instruction_set}": {
+            "cpu_us": [
+                point["cpu_us"] if point["recall"] >= recall else None
+                for recall, point in zip(
+                    TARGET_RECALLS, points[rank * len(TARGET_RECALLS) :], strict=False
+                )
+            ],
+            "memory_bytes_per_row": load["memory_bytes_per_row"],
+            "build_core_us_per_row": float((workload.directory / "kestrel.build_time").read_text()),
+        }
+        for rank, instruction_set in enumerate(instruction_sets)
     }
 
 
-def run_peer_process(workload: Workload, interpreter: Path, name: str, *arguments: str) -> None:
+def run_peer_process(workload: Workload, peer: PeerBuild, option: str) -> None:
     environment = {
         "PYTHONPATH": str(Path(__file__).parents[1]),
         "OPENBLAS_NUM_THREADS": "1",
         # Kestrel requests transparent huge pages, so the peers' malloc does too.
         "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     }
-    command = [
-        str(interpreter),
-        "-m",
-        "peers.measure_peer",
-        str(workload.directory),
-        name,
-        *arguments,
-    ]
+    arguments = [str(workload.directory), peer.name, str(peer.degree), option]
+    command = [str(peer.interpreter), "-m", "peers.measure_peer", *arguments]
     subprocess.run(command, env=environment, stdout=subprocess.DEVNULL, check=True)
 
 
-def build_peers(workload: Workload, interpreters: dict[str, Path]) -> dict[str, str]:
-    """Build each peer's index unless it is cached, and return the error of each that fails."""
+def build_peers(workload: Workload, peers: list[PeerBuild]) -> dict[str, str]:
+    """Build each index unless it is cached, and return the error of each peer that fails."""
     errors = {}
-    for name, interpreter in interpreters.items():
-        print(f"building {name}", file=sys.stderr)
+    for peer in peers:
+        print(f"building {peer.name} with degree {peer.degree}", file=sys.stderr)
         try:
-            run_peer_process(workload, interpreter, name, f"--threads={workload.thread_count}")
+            run_peer_process(workload, peer, f"--threads={workload.thread_count}")
         except (OSError, subprocess.CalledProcessError) as error:
-            errors[name] = str(error)
+            errors[peer.name] = str(error)
     return errors
 
 
-def measure_round(workload: Workload, interpreters: dict[str, Path]) -> dict[str, Curve]:
-    curves = {KESTREL: measure_kestrel(workload)}
-    for name, interpreter in interpreters.items():
-        for encoding in PEERS[name].encodings:
-            print(f"measuring {name} {encoding}", file=sys.stderr)
-            run_peer_process(workload, interpreter, name, f"--encoding={encoding}")
-            curve_path = workload.directory / f"{name}.curve.json"
-            curves[f"{name} {encoding}"] = json.loads(curve_path.read_text())
-    return curves
+def measure_round(workload: Workload, peers: list[PeerBuild], instruction_sets: list[str]) -> Round:
+    measurements = measure_kestrel(workload, instruction_sets)
+    for peer in peers:
+        for encoding in PEERS[peer.name].encodings:
+            label = f"{peer.name} {peer.degree} {encoding}"
+            print(f"measuring {label}", file=sys.stderr)
+            run_peer_process(workload, peer, f"--encoding={encoding}")
+            result_path = workload.directory / f"{peer.name}.result.json"
+            measurements[label] = json.loads(result_path.read_text())
+    return measurements
 
 
-def get_search_rate(curve: Curve, recall: float) -> float | None:
-    points = [(point["recall"], point["searches_per_second"]) for point in curve["points"]]
-    return interpolate_at_recall(points, recall)
-
-
-def summarize_rounds(rounds: list[dict[str, Curve]]) -> dict[str, object]:
-    """Return ratios of median rates. A ratio is None unless both sides reach its recall."""
+def summarize_rounds(rounds: list[Round]) -> dict[str, object]:
+    """Return each round's times, and its ratio to the peer setting with the lowest median time."""
     summary: dict[str, object] = {}
-    for recall, suffix in RECALL_SUFFIXES.items():
-        rates = {
-            name: [
-                round(rate) for curves in rounds if (rate := get_search_rate(curves[name], recall))
-            ]
-            for name in rounds[0]
+    for rank, suffix in enumerate(RECALL_SUFFIXES.values()):
+        times = {
+            label: [round(result[label]["cpu_us"][rank] or 0, 1) for result in rounds]
+            for label, measurement in rounds[0].items()
+            if measurement["cpu_us"][rank] is not None
         }
-        medians = {name: median(values) for name, values in rates.items() if values}
-        own_rate = medians.pop(KESTREL, None)
-        baselines = {
-            "hnswlib": medians.get("hnswlib FP32"),
-            "fastest_peer": max(medians.values(), default=None),
+        summary[f"hot_cpu_us{suffix}"] = times
+        peer_labels = [label for label in times if not label.startswith(KESTREL)]
+        if not peer_labels:
+            continue
+        fastest = min(peer_labels, key=lambda label: median(times[label]))
+        summary[f"hot_fastest_peer{suffix}"] = fastest
+        summary[f"hot_speedup{suffix}"] = {
+            label: [round(peer / own, 2) for peer, own in zip(times[fastest], values, strict=True)]
+            for label, values in times.items()
+            if label.startswith(KESTREL)
         }
-        for baseline, peer_rate in baselines.items():
-            speedup = own_rate / peer_rate if own_rate and peer_rate else None
-            summary[f"hot_speedup_over_{baseline}{suffix}"] = speedup
-        summary[f"hot_searches_per_second{suffix}"] = rates
     summary["hot_memory_bytes_per_row"] = {
-        name: round(curve["memory_bytes_per_row"]) for name, curve in rounds[0].items()
+        label: round(item["memory_bytes_per_row"]) for label, item in rounds[0].items()
     }
     summary["hot_build_core_us_per_row"] = {
-        name: round(curve["build_core_us_per_row"], 1) for name, curve in rounds[0].items()
+        label: round(item["build_core_us_per_row"], 1) for label, item in rounds[0].items()
     }
     return summary

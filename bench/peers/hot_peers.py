@@ -19,14 +19,13 @@ Vectors = NDArray[np.float32]
 Search = Callable[[Vectors, int, int], Any]
 
 DIMENSION = 64
-# The degree of the base layer. HNSW libraries take half of it as their parameter M.
-DEGREE = 48
 BUILD_BEAM_WIDTH = 128
 
 
 @dataclass(frozen=True)
 class Peer:
-    build_index: Callable[[Workload, Path], None]
+    # Takes the degree of the base layer. HNSW libraries take half of it as their parameter M.
+    build_index: Callable[[Workload, Path, int], None]
     open_index: Callable[[Workload, Path, str], Search]
     encodings: tuple[str, ...]
 
@@ -49,11 +48,11 @@ def make_global_quantizer(base: Vectors) -> Callable[[Vectors], NDArray[np.int8]
     return quantize_vectors
 
 
-def build_hnswlib(workload: Workload, path: Path) -> None:
+def build_hnswlib(workload: Workload, path: Path, degree: int) -> None:
     import hnswlib
 
     index = hnswlib.Index("ip", DIMENSION)
-    index.init_index(len(workload.base), M=DEGREE // 2, ef_construction=BUILD_BEAM_WIDTH)
+    index.init_index(len(workload.base), M=degree // 2, ef_construction=BUILD_BEAM_WIDTH)
     index.add_items(workload.base, num_threads=workload.thread_count)
     index.save_index(str(path))
 
@@ -71,11 +70,11 @@ def open_hnswlib(_workload: Workload, path: Path, _encoding: str) -> Search:
     return search_batch
 
 
-def build_faiss(workload: Workload, path: Path) -> None:
+def build_faiss(workload: Workload, path: Path, degree: int) -> None:
     import faiss
 
     faiss.omp_set_num_threads(workload.thread_count)
-    index: Any = faiss.index_factory(DIMENSION, f"HNSW{DEGREE // 2},SQ8")
+    index: Any = faiss.index_factory(DIMENSION, f"HNSW{degree // 2},SQ8")
     index.hnsw.efConstruction = BUILD_BEAM_WIDTH
     index.train(workload.base[:100_000])
     index.add(workload.base)
@@ -100,14 +99,14 @@ def open_faiss(workload: Workload, path: Path, encoding: str) -> Search:
     return search_batch
 
 
-def build_usearch(workload: Workload, path: Path) -> None:
+def build_usearch(workload: Workload, path: Path, degree: int) -> None:
     from usearch.index import Index
 
     index = Index(
         ndim=DIMENSION,
         metric="cos",
         dtype="i8",
-        connectivity=DEGREE // 2,
+        connectivity=degree // 2,
         expansion_add=BUILD_BEAM_WIDTH,
     )
     index.add(
@@ -130,10 +129,10 @@ def open_usearch(_workload: Workload, path: Path, _encoding: str) -> Search:
     return search_batch
 
 
-def build_svs(workload: Workload, path: Path) -> None:
+def build_svs(workload: Workload, path: Path, degree: int) -> None:
     import svs
 
-    parameters = svs.VamanaBuildParameters(graph_max_degree=DEGREE, window_size=BUILD_BEAM_WIDTH)
+    parameters = svs.VamanaBuildParameters(graph_max_degree=degree, window_size=BUILD_BEAM_WIDTH)
     codes = make_global_quantizer(workload.base)(workload.base)
     index = svs.Vamana.build(parameters, codes, svs.L2, workload.thread_count)
     path.mkdir(exist_ok=True)
@@ -174,11 +173,11 @@ def wrap_glass_searcher(searcher: Any) -> Search:
     return search_batch
 
 
-def build_glass(workload: Workload, path: Path) -> None:
+def build_glass(workload: Workload, path: Path, degree: int) -> None:
     import glass
 
     glass.set_num_threads(workload.thread_count)
-    index = glass.Index("HNSW", "L2", "SQ8U", R=DEGREE, L=BUILD_BEAM_WIDTH)
+    index = glass.Index("HNSW", "L2", "SQ8U", R=degree, L=BUILD_BEAM_WIDTH)
     index.build(workload.base).save(str(path))
 
 
@@ -189,11 +188,11 @@ def open_glass(workload: Workload, path: Path, encoding: str) -> Search:
     return wrap_glass_searcher(glass.Searcher(graph, workload.base, "L2", *encoding.split("+")))
 
 
-def build_glassppy(workload: Workload, path: Path) -> None:
+def build_glassppy(workload: Workload, path: Path, degree: int) -> None:
     import glassppy
 
     glassppy.set_num_threads(workload.thread_count)
-    index = glassppy.Index("HNSW", DIMENSION, "L2", R=DEGREE, L=BUILD_BEAM_WIDTH)
+    index = glassppy.Index("HNSW", DIMENSION, "L2", R=degree, L=BUILD_BEAM_WIDTH)
     index.build(workload.base).save(str(path))
 
 

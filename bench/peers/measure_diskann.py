@@ -8,9 +8,10 @@ from pathlib import Path
 import diskannpy
 import numpy as np
 
-from peers.measure_peer import FINAL_RECALL, MAX_RESULT_COUNT
 from peers.workload import Workload
 
+FINAL_RECALL = 0.982
+MAX_RESULT_COUNT = 40
 PQ_BYTES = 32
 CACHED_NODE_SHARE = 0.01
 # A width of 1 needs the fewest reads; wider beams need fewer rounds and less CPU time.

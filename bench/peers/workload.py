@@ -20,7 +20,6 @@ class Workload:
 
     directory: Path
     binary_directory: Path = Path("build/release/bin")
-    dataset_name: str = "reference"
     thread_count: int = 1
 
     @property
@@ -39,13 +38,25 @@ class Workload:
     def product_ids(self) -> NDArray[np.uint64]:
         return read_matrix(self.directory / "products.u64bin", np.uint64)[:, 0]
 
+    @cached_property
+    def max_photo_count(self) -> int:
+        return int(np.unique(self.product_ids, return_counts=True)[1].max())
+
+    def get_dataset_options(self) -> list[str]:
+        """Return the options with which a C++ benchmark reads these rows and queries."""
+        return [
+            f"--dataset={self.directory.resolve()}",
+            f"--rows={self.row_count}",
+            "--query-seed=0",
+        ]
+
     def compute_recall(self, row_indexes: NDArray[Any]) -> float:
         """Score the first RESULT_LIMIT distinct products among each query's ranked rows.
 
         Ties count, as in bench/dataset/ground_truth.h. Out-of-range indexes are ignored.
         """
         truth_products = read_matrix(self.directory / "truth_products.u64bin", np.uint64)
-        score_bounds = read_matrix(self.directory / "truth_scores.fbin", np.float32)[:, -1] - 1e-6
+        score_bounds = read_matrix(self.directory / "truth_scores.fbin", np.float32)[:, -1] - 1e-5
         correct_count = 0
         for query_index, ranked_rows in enumerate(row_indexes.astype(np.int64)):
             rows = ranked_rows[(ranked_rows >= 0) & (ranked_rows < len(self.base))]

@@ -20,6 +20,9 @@ constexpr std::size_t kMinPipelinedHopCount = 16;
 // A node that is only reached costs this fraction of one that is expanded.
 constexpr std::size_t kReachedNodesPerHop = 4;
 constexpr std::size_t kMaxUpperHopCount = 2048;
+// From this many hops on, an unread edge length counts as at most a multiple of the mean.
+constexpr std::size_t kMinEdgeSampleCount = 256;
+constexpr float kLongEdgeFactor = 1.15F;
 constexpr std::uint32_t kPrefetchDistance = 96;
 // Clearing one word of a bitmap takes as long as clearing the bits of this many nodes in sequence.
 constexpr std::size_t kNodesPerClearedWord = 512;
@@ -57,7 +60,7 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
                              const WalkLimits& limits) {
   query_ = query;
   limits_ = limits;
-  distance_count_ = scanned_count_ = hop_count_ = 0;
+  distance_count_ = scanned_count_ = reached_count_ = hop_count_ = 0;
   nearest_distance_ = kInfinity;
   kernels_ = &simd::get_walk_kernels();
   clear_visited_nodes();
@@ -72,6 +75,8 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
     top_->visited_words = std::exchange(visited_words, visited_words + top_->node_count / 32 + 1);
     top_->min_queued_cosine = kInfinity;
     top_->max_unqueued_cosine = simd::kTakenCosine;
+    top_->squared_length_sum = std::numeric_limits<float>::min();
+    top_->cubed_length_sum = 0;
     top_->queue.clear();
     top_->selected.clear();
     top_->expanded.clear();
@@ -174,21 +179,35 @@ bool GraphWalk::expand_upper_layer(LayerState& state, std::size_t max_hop_count)
 }
 
 inline GraphWalk::ExpansionRule GraphWalk::make_rule(const LayerState& state) const {
-  const float bound = std::max(limits_.bound, nearest_distance_);
+  const float bound = std::max(limits_.bound, limits_.follows_nearest_node ? nearest_distance_ : 0);
   if (is_descending_ || bound == kInfinity) {
     const float limit = is_descending_ ? 0 : kInfinity;
     return {.bound = limit, .max_distance = limit};
   }
   const float max_edge_length =
       bound * (&state == bottom_ ? kMaxBottomEdgeLength : kMaxUpperEdgeLength);
-  return {bound, limits_.margin, limits_.radius_weight, max_edge_length,
-          bound + limits_.radius_weight * limits_.max_radius + limits_.margin * max_edge_length};
+  // A far query has a bound much longer than any edge.
+  const float likely_edge_length =
+      state.expanded.size() < kMinEdgeSampleCount
+          ? max_edge_length
+          : std::min(max_edge_length,
+                     std::max(kLongEdgeFactor * state.cubed_length_sum / state.squared_length_sum,
+                              kDiameterFactor * limits_.max_radius));
+  const float expanded_distance = &state == bottom_ ? limits_.expanded_distance : 0;
+  return {bound,
+          limits_.margin,
+          limits_.radius_weight,
+          max_edge_length,
+          expanded_distance,
+          std::max(expanded_distance, bound + limits_.radius_weight * limits_.max_radius +
+                                          limits_.margin * likely_edge_length)};
 }
 
 inline bool GraphWalk::ExpansionRule::accepts_node(const ReachedNode& node) const {
   const float length =
       std::min(std::max(node.edge_length, kDiameterFactor * node.radius), max_edge_length);
-  return node.distance - radius_weight * node.radius - margin * length < bound;
+  return node.distance <
+         std::max(expanded_distance, bound + radius_weight * node.radius + margin * length);
 }
 
 float GraphWalk::get_max_distance(const LayerState& state) const {
@@ -256,15 +275,19 @@ void GraphWalk::reach_nodes(LayerState& state, std::size_t count) {
   const std::size_t previous_count = state.expanded.size();
   for (const auto [tagged_index, distance] : std::span(state.selected).first(count)) {
     const std::uint32_t index = tagged_index & ~kEntryFlag;
+    const float edge_length =
+        decode_length(nodes[index].edge_length.load(std::memory_order_relaxed));
+    state.squared_length_sum += edge_length * edge_length;
+    state.cubed_length_sum += edge_length * edge_length * edge_length;
     const ReachedNode node{index, distance, decode_length(nodes[index].radius),
-                           decode_length(nodes[index].edge_length.load(std::memory_order_relaxed)) *
-                               (tagged_index == index ? 1 : kEntryLengthFactor)};
+                           edge_length * (tagged_index == index ? 1 : kEntryLengthFactor)};
     reached_.push_back(node);
     const bool is_in_beam = distance < state.beam.back();
     if (is_in_beam) add_to_beam(state.beam, distance);
     // Selecting the list avoids a branch that cannot be predicted.
     (rule.accepts_node(node) | is_in_beam ? state.expanded : state.deferred).push_back(node);
   }
+  reached_count_ += count;
   state.selected.erase(state.selected.begin(), state.selected.begin() + count);
   visit_neighbors(state, previous_count);
 }

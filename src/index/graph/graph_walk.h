@@ -23,12 +23,15 @@ namespace kestrel::graph {
 // With both weights at 1 this is the triangle inequality, for the node's own vectors
 // and for its neighbors. In many dimensions far smaller weights lose almost nothing.
 struct WalkLimits {
-  float bound = 0;  // The walk raises it to the distance of the nearest node.
+  float bound = 0;
   float margin = 0;
   float radius_weight = 0;
   float max_radius = 0;  // A larger radius may count as this one.
+  // The nodes of the bottom layer below this distance are expanded in any case.
+  float expanded_distance = 0;
   // The nodes of the bottom layer up to this distance are reached, even if they are not expanded.
   float reached_distance = 0;
+  bool follows_nearest_node = true;  // Raises the bound to the distance of the nearest node.
 };
 
 struct ReachedNode {
@@ -79,6 +82,7 @@ class GraphWalk {
   // These count from start_search, over all layers.
   std::size_t get_distance_count() const { return distance_count_; }
   std::size_t get_scanned_count() const { return scanned_count_; }  // Not part of the above.
+  std::size_t get_reached_count() const { return reached_count_; }
   std::size_t get_hop_count() const { return hop_count_; }
 
  private:
@@ -109,7 +113,10 @@ class GraphWalk {
     std::vector<SelectedNode> selected;
     std::vector<ReachedNode> expanded;
     std::vector<ReachedNode> deferred;  // Reached, but beyond the limits at the time.
-    std::vector<float> beam;            // Ascending distances, padded with infinity.
+    // Over the reached nodes. Their quotient is a mean that short edges hardly affect.
+    float squared_length_sum = 0;
+    float cubed_length_sum = 0;
+    std::vector<float> beam;  // Ascending distances, padded with infinity.
 
     // Returns false if the node was visited before.
     bool add_visited_node(std::uint32_t index, float cosine);
@@ -120,6 +127,7 @@ class GraphWalk {
     float margin;
     float radius_weight;
     float max_edge_length;
+    float expanded_distance;
     float max_distance;  // No farther node is accepted, except for the beam.
 
     bool accepts_node(const ReachedNode& node) const;
@@ -159,6 +167,7 @@ class GraphWalk {
   float nearest_distance_ = 0;
   std::size_t distance_count_ = 0;
   std::size_t scanned_count_ = 0;
+  std::size_t reached_count_ = 0;
   std::size_t hop_count_ = 0;
 };
 

@@ -75,7 +75,7 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
     RowMatcher matcher(data, query, scorer, hits);
     GraphSearch search(matcher, calibration);
     search.run_until(max_work);
-    distance_count = search.get_distance_count();
+    distance_count = search.get_visited_count();
     return hits.is_full() ? hits.get_hits() : expected;  // The planner scans after a short result.
   };
   CalibrationSample sample{.last_hit_distance = graph::convert_to_length(expected.back().score)};
@@ -159,7 +159,7 @@ Calibration select_calibration(const IndexData& data, const SamplesByKind& sampl
   double graph_work = 0;
   for (const CalibrationSample& sample : samples[kStoredPhoto]) {
     graph_work +=
-        1.0 * index::kGraphDistanceCost * sample.min_distance_count / samples[kStoredPhoto].size();
+        1.0 * kWalkCostPerDistance * sample.min_distance_count / samples[kStoredPhoto].size();
   }
   Calibration best;
   double min_work = INFINITY;

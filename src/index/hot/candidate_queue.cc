@@ -1,13 +1,16 @@
 #include "index/hot/candidate_queue.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "index/hot/member_scores.h"
 
 namespace kestrel::hot {
 namespace {
 
-// The error of a member's estimate is bounded at this many standard deviations.
-constexpr float kErrorDeviations = 3.5F;
 constexpr std::size_t kMaxStartedCount = 12;  // Per step.
+
+constexpr float kNoScore = -std::numeric_limits<float>::infinity();
 
 // Returns the highest score of a row whose 8-bit code has this cosine.
 float get_max_refined_cosine(float cosine) { return cosine + get_max_code_error(cosine); }
@@ -38,9 +41,15 @@ void CandidateQueue::prefetch_node(std::uint32_t node_index) const {
 float CandidateQueue::add_node(std::uint32_t node_index, float distance) {
   if (data_.is_group(node_index)) return add_members(node_index);
   if (distance <= matcher_.get_distance_bound()) {
-    add_candidate({{node_index, 0},
-                   data_.get_vector_rows({node_index, 0}),
-                   get_max_refined_cosine(graph::convert_to_cosine(distance))});
+    const float max_score = get_max_refined_cosine(graph::convert_to_cosine(distance));
+    const VectorRows rows = data_.get_vector_rows({node_index, 0});
+    if (has_row_in_range(rows)) {
+      add_candidate({simd::MemberFloats{max_score, kNoScore, kNoScore, kNoScore},
+                     {node_index, 0},
+                     0,
+                     rows.newest_row,
+                     max_score});
+    }
   }
   return distance;
 }
@@ -49,41 +58,44 @@ float CandidateQueue::add_members(std::uint32_t node_index) {
   const GroupView group = data_.get_group(node_index);
   const std::span<const simd::MemberScale> scales = group.get_scales();
   member_count_ += scales.size();
-  const float bound = std::min(matcher_.get_distance_bound(), 1.0F);
   // The rows of an irregular vector may differ from it by twice the error of their code.
   const float min_irregular_score =
       matcher_.get_score_bound() - 3 * get_max_code_error(matcher_.get_score_bound());
   float best_cosine = -1;
   for (std::uint32_t first = 0; first < scales.size(); first += simd::kMembersPerEstimate) {
-    const auto [cosines, axis_errors] = simd::estimate_members(
-        matcher_.get_components(), data_.get_bottom_layer().vectors[node_index],
-        scales.subspan(first), group.get_heads() + first);
-    // The error is nearly orthogonal to the vector, so it shrinks the cosine by this on average.
-    const simd::MemberFloats biases = kDimension / 2.0F * axis_errors * axis_errors;
-    best_cosine = std::max(best_cosine, find_max_lane(cosines + biases));
-    const simd::MemberFloats max_scores =
-        cosines + 1.5F * biases + kErrorDeviations * bound * axis_errors + 1e-5F;
+    auto [expected_scores, max_scores] = estimate_member_scores(matcher_, node_index, group, first);
+    best_cosine = std::max(best_cosine, find_max_lane(expected_scores));
     if (find_max_lane(max_scores) < min_irregular_score) continue;
-    const std::size_t end = std::min(scales.size(), first + simd::kMembersPerEstimate);
-    for (std::uint32_t member = first; member < end; ++member) {
-      const auto rows = std::bit_cast<VectorRows>(group.get_owner_word(member).load());
-      float max_score = max_scores[member - first];
-      if (rows.is_irregular != 0)
+    Candidate candidate{.first_id = {node_index, first}, .max_score = kNoScore};
+#pragma GCC unroll 4
+    for (std::uint32_t lane = 0; lane < simd::kMembersPerEstimate; ++lane) {
+      const auto rows = first + lane < scales.size()
+                            ? std::bit_cast<VectorRows>(group.get_owner_word(first + lane).load())
+                            : VectorRows();
+      float max_score = max_scores[lane];
+      if (rows.is_irregular != 0) [[unlikely]]
         max_score = get_max_refined_cosine(get_max_refined_cosine(max_score));
-      if (max_score >= matcher_.get_score_bound())
-        add_candidate({{node_index, member}, rows, max_score});
+      if (!has_row_in_range(rows)) max_score = kNoScore;
+      max_scores[lane] = max_score;
+      const bool is_best = max_score > candidate.max_score;
+      candidate.best_lane += (lane - candidate.best_lane) * is_best;
+      candidate.best_row += (rows.newest_row - candidate.best_row) * is_best;
+      candidate.max_score = std::max(candidate.max_score, max_score);
     }
+    candidate.max_scores = max_scores;
+    if (candidate.max_score > kNoScore && candidate.max_score >= matcher_.get_score_bound())
+      add_candidate(candidate);
   }
   return graph::convert_to_length(best_cosine);
 }
 
-void CandidateQueue::add_candidate(const Candidate& candidate) {
-  const std::uint32_t row_index = candidate.rows.newest_row;
+inline bool CandidateQueue::has_row_in_range(VectorRows rows) const {
   const RowRange range = matcher_.get_row_range();
-  if (row_index == kNoRow || row_index < range.begin ||
-      (row_index >= range.end && candidate.rows.has_copies == 0)) {
-    return;
-  }
+  return rows.newest_row != kNoRow && rows.newest_row >= range.begin &&
+         (rows.newest_row < range.end || rows.has_copies != 0);
+}
+
+inline void CandidateQueue::add_candidate(const Candidate& candidate) {
   buffers_.queued.push_back(candidate);
   buffers_.queue.push_slots({&candidate.max_score, 1});
 }
@@ -94,15 +106,15 @@ bool CandidateQueue::run_step(float min_score) {
   start_candidates(min_score);
   if (stage_begins_[0] == started.size()) return false;
   for (std::uint32_t rank = stage_begins_[2]; rank < end; ++rank) {
-    data_.rows.prefetch_row(started[rank].rows.newest_row);
+    data_.rows.prefetch_row(started[rank].best_row);
   }
   for (std::uint32_t rank = stage_begins_[1]; rank < stage_begins_[2]; ++rank) {
     prefetch_fields(started[rank]);
   }
   for (std::uint32_t rank = stage_begins_[0]; rank < stage_begins_[1]; ++rank) {
-    offer_rows(started[rank]);
+    offer_candidate(started[rank]);
   }
-  matcher_.charge_work((started.size() - end) * kRowCost);
+  matcher_.charge_work((started.size() - end) * kCandidateCost);
   stage_begins_ = {stage_begins_[1], stage_begins_[2], end};
   return true;
 }
@@ -115,8 +127,8 @@ void CandidateQueue::start_candidates(float min_score) {
     if (slot == graph::BucketQueue::kNoSlot) break;
     const Candidate& candidate = buffers_.queued[slot];
     if (candidate.max_score < score_bound) continue;
-    data_.rows.prefetch_block(candidate.rows.newest_row);
-    data_.states.prefetch_row(candidate.rows.newest_row);
+    data_.rows.prefetch_block(candidate.best_row);
+    data_.states.prefetch_row(candidate.best_row);
     buffers_.started.push_back(candidate);
     ++count;
   }
@@ -124,24 +136,39 @@ void CandidateQueue::start_candidates(float min_score) {
 
 void CandidateQueue::prefetch_fields(const Candidate& candidate) const {
   if (candidate.max_score < matcher_.get_score_bound()) return;
-  const std::uint32_t row_index = candidate.rows.newest_row;
+  const std::uint32_t row_index = candidate.best_row;
   const std::uint32_t merchant_index = data_.rows.read_field(row_index, kMerchantIndex);
   __builtin_prefetch(&data_.merchant_ordinals[merchant_index]);
   data_.merchants.prefetch_key(merchant_index);
-  const VectorId id = candidate.vector_id;
-  if (data_.is_group(id.node_index)) {
-    data_.get_group(id.node_index).prefetch_tail(id.member_index);
-  } else {
+  const VectorId id = candidate.first_id;
+  if (!data_.is_group(id.node_index)) {
     __builtin_prefetch(&data_.refinements[data_.rows.read_field(row_index, kRefinementIndex)]);
+    return;
+  }
+  data_.get_group(id.node_index).prefetch_tails(id.member_index);
+}
+
+void CandidateQueue::offer_candidate(const Candidate& candidate) {
+  if (candidate.max_score < matcher_.get_score_bound()) return;
+  const auto get_id = [&](std::uint32_t lane) {
+    return VectorId{candidate.first_id.node_index, candidate.first_id.member_index + lane};
+  };
+  offer_vector(get_id(candidate.best_lane), candidate.max_score);
+  for (std::uint32_t lane = 0; lane < simd::kMembersPerEstimate; ++lane) {
+    const float max_score = candidate.max_scores[lane];
+    if (lane != candidate.best_lane && max_score > kNoScore &&
+        max_score >= matcher_.get_score_bound()) {
+      offer_vector(get_id(lane), max_score);
+    }
   }
 }
 
-void CandidateQueue::offer_rows(const Candidate& candidate) {
-  if (candidate.max_score < matcher_.get_score_bound()) return;
-  const std::uint32_t row_index = candidate.rows.newest_row;
-  if (candidate.rows.has_copies != 0) {
-    matcher_.offer_copies(candidate.vector_id, candidate.rows);
-  } else if (!matcher_.has_better_hit(row_index, candidate.max_score) &&
+void CandidateQueue::offer_vector(VectorId vector_id, float max_score) {
+  const VectorRows rows = data_.get_vector_rows(vector_id);
+  const std::uint32_t row_index = rows.newest_row;
+  if (rows.has_copies != 0) {
+    matcher_.offer_copies(vector_id, rows);
+  } else if (!matcher_.has_better_hit(row_index, max_score) &&
              matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index)) {
     matcher_.offer_row(data_.rows.read_row(row_index));
   }

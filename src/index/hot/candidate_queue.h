@@ -27,9 +27,13 @@ class CandidateQueue {
   std::size_t get_member_count() const { return member_count_; }
 
  private:
+  // Up to kMembersPerEstimate consecutive vectors of one node. Their rows are usually adjacent, so
+  // only the best one is prefetched.
   struct Candidate {
-    VectorId vector_id;
-    VectorRows rows;
+    simd::MemberFloats max_scores;  // -infinity for a lane without a vector or row.
+    VectorId first_id;
+    std::uint32_t best_lane;
+    std::uint32_t best_row;
     float max_score;
   };
   struct Buffers {
@@ -40,10 +44,12 @@ class CandidateQueue {
 
   static Buffers& get_thread_buffers();
   float add_members(std::uint32_t node_index);
+  bool has_row_in_range(VectorRows rows) const;
   void add_candidate(const Candidate& candidate);
   void start_candidates(float min_score);
   void prefetch_fields(const Candidate& candidate) const;
-  void offer_rows(const Candidate& candidate);
+  void offer_candidate(const Candidate& candidate);
+  void offer_vector(VectorId vector_id, float max_score);
 
   RowMatcher& matcher_;
   const IndexData& data_;

@@ -45,14 +45,17 @@ class DataShapesTest : public HotIndexFixture {
   void expect_recall(std::size_t built_count) {
     SCOPED_TRACE(testing::Message() << "built_count=" << built_count);
     create_index(built_count);
+    expect_recall(index_->get_data().calibration.load());
+  }
+
+  void expect_recall(const Calibration& calibration) {
     dataset::SearchResults actual;
-    const IndexData& index_data = index_->get_data();
     for (const Vector& vector : data_.queries) {
       query_.vector = vector;
       const index::Scorer scorer(vector);
       index::HitCollector hits(query_.limit, query_.group_by_product);
-      RowMatcher matcher(index_data, query_, scorer, hits);
-      ASSERT_TRUE(GraphSearch(matcher, index_data.calibration.load()).run_until(UINT64_MAX));
+      RowMatcher matcher(index_->get_data(), query_, scorer, hits);
+      ASSERT_TRUE(GraphSearch(matcher, calibration).run_until(UINT64_MAX));
       actual.push_back(hits.get_hits());
     }
     EXPECT_GE(dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual),
@@ -105,6 +108,14 @@ TEST_F(DataShapesTest, FindsTheNearestRowsOfRandomVectors) {
   generate_rows(400'000);
   data_.queries = draw_vectors(200);
   expect_recall(data_.rows.size());
+}
+
+// The calibration has no sample of some kinds of query, such as one at the center of a cluster.
+TEST_F(DataShapesTest, ExtendsTheWalkIfTheMarginIsTooSmallForTheQuery) {
+  generate_rows(200'000);
+  create_index(data_.rows.size());
+  for (Vector& query : data_.queries) query = add_noise(query, 0.4);
+  expect_recall({.margin = 0.01F, .far_margin = 0.01F});
 }
 
 TEST_F(DataShapesTest, ScoresEqualThoseOfTheCanonicalVectors) {

@@ -9,8 +9,8 @@ namespace {
 
 // See reduce_margin.
 constexpr float kFullMarginNodeCount = 10;
-constexpr float kMarginPerLogCount = 0.024F;
-constexpr float kMinMarginExponent = 0.4F;
+constexpr float kMarginPerLogCount = 0.028F;
+constexpr float kMinMarginExponent = 0.5F;
 constexpr float kShellMarginExponent = 0.08F;
 // A node does not count if its edges are shorter than this share of the bound. It then belongs to a
 // tight cluster, whose edges do not lead to the hits around it.
@@ -21,9 +21,20 @@ constexpr std::size_t kGroupsPerHighGain = 24;
 constexpr float kGainAllowance = 0.15F;
 // The beam carries a search to the query's neighborhood when the bound is already tight.
 constexpr std::size_t kBeamWidth = 12;
+// The mean gain of fewer groups counts for less, because only high gains make a far group near.
+constexpr float kMinGainCount = 8;
+// A search that starts with a full result stops at that bound, even if every node here is beyond
+// it. Edges guide a far query less well, so it first explores around the nearest node for this
+// long.
+constexpr std::size_t kMaxFollowingHopCount = 256;
+// See extend_walk.
+constexpr std::size_t kMinSampledHitCount = 4;
+constexpr std::size_t kMaxSampledHitCount = 8;
+constexpr float kMinExpandedNeighborCount = 4.75F;
+constexpr float kMaxExtension = 0.25F;
 constexpr std::uint32_t kUnlinkedNodesPerRound = 1024;
-// The weights are updated whenever the hop count has grown by this fraction.
-constexpr std::size_t kHopsPerUpdateDivisor = 3;
+// The weights are updated whenever the number of reached nodes has grown by this fraction.
+constexpr std::size_t kUpdateDivisor = 2;
 
 // The more nodes lie within the bound, the more expanded nodes have an edge to each of them, so
 // filtered searches and large limits need less margin. About half of those nodes are then nearer
@@ -48,6 +59,8 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
       queue_(matcher),
       prefetcher_(prefetcher),
       calibration_(calibration),
+      is_secondary_(matcher.get_collector().is_full() &&
+                    matcher.get_query().limit >= kFullMarginNodeCount),
       unlinked_begin_(matcher.get_data().get_bottom_layer().linked_count),
       unlinked_end_(matcher.get_data().get_bottom_layer().nodes.size()) {
   buffers_.prefetched_groups.clear();
@@ -68,9 +81,10 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
   bool has_converged = false;
   while (!has_converged && !matcher_.is_stopped() && matcher_.get_spent_work() < max_work) {
     has_converged = !run_step() && !resume_search();
-    const index::WorkUnits work = walk_.get_distance_count() * index::kGraphDistanceCost +
-                                  walk_.get_scanned_count() * kScannedNodeCost +
-                                  queue_.get_member_count() * kMemberCost;
+    const index::WorkUnits work =
+        walk_.get_distance_count() * kVisitedNodeCost +
+        walk_.get_reached_count() * kReachedNodeCost + walk_.get_hop_count() * kHopCost +
+        walk_.get_scanned_count() * kScannedNodeCost + queue_.get_member_count() * kMemberCost;
     matcher_.charge_work(work - std::exchange(charged_work_, work));
   }
   return has_converged;
@@ -85,9 +99,9 @@ bool GraphSearch::run_step() {
   groups.erase(groups.begin(), groups.begin() + group_count);
   prefetcher_.prefetch_next_link();
   const bool has_read_rows = queue_.run_step(has_walked ? walk_.get_front_cosine() : -1);
-  const std::size_t hop_count = walk_.get_hop_count();
-  if (hop_count > weighted_hop_count_ + weighted_hop_count_ / kHopsPerUpdateDivisor ||
+  if (walk_.get_reached_count() > weighted_node_count_ + weighted_node_count_ / kUpdateDivisor ||
       (limits_.bound == INFINITY && matcher_.get_distance_bound() < INFINITY)) {
+    weighted_node_count_ = walk_.get_reached_count();
     update_weights();
   }
   update_limits();
@@ -98,13 +112,13 @@ bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
   return select_deferred_groups() || run_step() || walk_.resume_search() || add_unlinked_nodes() ||
-         scan_upper_layer();
+         scan_upper_layer() || extend_walk();
 }
 
 void GraphSearch::add_reached_node(const graph::ReachedNode& node) {
   if (node.radius == 0) {
     queue_.add_node(node.index, node.distance);
-    return add_near_node({node.distance, 0, node.edge_length, false});
+    return add_near_node({node.index, node.distance, 0, node.edge_length, false});
   }
   graph::add_to_beam(group_beam_, node.distance);
   max_reached_radius_ = std::max(max_reached_radius_, node.radius);
@@ -113,6 +127,7 @@ void GraphSearch::add_reached_node(const graph::ReachedNode& node) {
     buffers_.prefetched_groups.push_back(node);
   } else {
     buffers_.deferred_groups.push_back(node);
+    min_deferring_gain_ = std::min(min_deferring_gain_, high_gain_);
   }
 }
 
@@ -122,6 +137,8 @@ bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
 }
 
 bool GraphSearch::select_deferred_groups() {
+  if (high_gain_ <= min_deferring_gain_) return false;
+  min_deferring_gain_ = high_gain_;
   std::erase_if(buffers_.deferred_groups, [&](const graph::ReachedNode& group) {
     if (!may_hold_hit(group)) return false;
     queue_.prefetch_node(group.index);
@@ -149,7 +166,7 @@ void GraphSearch::open_group(const graph::ReachedNode& group) {
   const float gain = std::min((group.distance - distance) / group.radius, 1.0F);
   ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
   ++opened_group_count_;
-  add_near_node({distance, gain, group.edge_length, true});
+  add_near_node({group.index, distance, gain, group.edge_length, true});
 }
 
 void GraphSearch::add_near_node(const OpenedNode& node) {
@@ -177,7 +194,6 @@ float GraphSearch::compute_shared_bound_margin() const {
 }
 
 void GraphSearch::update_weights() {
-  weighted_hop_count_ = walk_.get_hop_count();
   const float bound = matcher_.get_distance_bound();
   margin_ = calibration_.get_margin(bound);
   high_gain_ = get_high_gain();
@@ -203,16 +219,54 @@ void GraphSearch::update_weights() {
       max_gain = std::max(max_gain, node.gain);
     }
     // The largest gain is often that of the query's own photo, and says nothing about the others.
-    limits_.radius_weight = std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, 1.0F);
+    limits_.radius_weight =
+        std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, kMinGainCount);
     limits_.margin = reduce_margin(margin_, inner_count, nearer_count);
     if (total_inner_count < kFullMarginNodeCount) limits_.margin += compute_shared_bound_margin();
   }
+}
+
+// A hit is missed if no expanded node has an edge to it. Edges are mostly mutual, so the number of
+// expanded neighbors of the hits that were found predicts that, on every data set alike. It is low
+// for a query unlike the calibration's samples, such as one at the center of a cluster.
+bool GraphSearch::extend_walk() {
+  std::vector<OpenedNode>& nodes = buffers_.near_nodes;
+  const float min_count = kMinExpandedNeighborCount * std::min(matcher_.get_query().effort, 1.0F);
+  if (expanded_distance_ > 0 || min_count < 3 || limits_.bound == INFINITY) return false;
+  const auto outer_nodes = std::ranges::partition(
+      nodes, [&](const OpenedNode& node) { return node.distance <= limits_.bound; });
+  const std::size_t inner_count = nodes.size() - outer_nodes.size();
+  if (inner_count < kMinSampledHitCount) return false;
+  const std::size_t sample_count = std::min(inner_count, kMaxSampledHitCount);
+  const graph::Layer& layer = matcher_.get_data().get_bottom_layer();
+  std::array<std::uint32_t, kMaxSampledHitCount * graph::kMaxDegree> neighbors;
+  std::size_t count = 0;
+  for (std::size_t sample = 0; sample < sample_count; ++sample) {
+    const std::uint32_t index = nodes[inner_count - 1 - sample * inner_count / sample_count].index;
+    for (const std::uint32_t neighbor : layer.edges[index].load_slots()) {
+      neighbors[count] = neighbor;
+      count += neighbor != index && neighbor < unlinked_end_ ? 1 : 0;
+    }
+  }
+  const auto rank = static_cast<std::size_t>(min_count * sample_count);
+  if (count <= rank) return false;
+  std::array<float, neighbors.size()> cosines;
+  simd::gather_cosines(matcher_.get_components(), layer.vectors.data(), {neighbors.data(), count},
+                       cosines.data());
+  std::nth_element(cosines.begin(), cosines.begin() + rank, cosines.begin() + count,
+                   std::greater());
+  expanded_distance_ = graph::convert_to_length(cosines[rank]);
+  update_limits();
+  return run_step() || walk_.resume_search();
 }
 
 void GraphSearch::update_limits() {
   const float bound = matcher_.get_distance_bound();
   const float max_radius = graph::decode_length(matcher_.get_data().get_bottom_layer().max_radius);
   limits_.bound = bound;
+  limits_.expanded_distance = std::min(expanded_distance_, bound * (1 + kMaxExtension));
+  limits_.follows_nearest_node = !is_secondary_ || (bound > calibration_.near_distance &&
+                                                    walk_.get_hop_count() < kMaxFollowingHopCount);
   // The largest radius of the index is usually an outlier.
   limits_.max_radius = group_beam_.back() == INFINITY ? max_radius : max_reached_radius_;
   limits_.reached_distance = std::max(bound + high_gain_ * limits_.max_radius,

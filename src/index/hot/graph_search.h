@@ -27,12 +27,15 @@ class GraphSearch {
   std::size_t get_distance_count() const {
     return walk_.get_distance_count() + walk_.get_scanned_count() + queue_.get_member_count();
   }
+  // The part of that which a scan would not have: without members and scanned nodes.
+  std::size_t get_visited_count() const { return walk_.get_distance_count(); }
   std::size_t get_hop_count() const { return walk_.get_hop_count(); }
 
  private:
   static constexpr std::size_t kGainBinCount = 64;
 
   struct OpenedNode {
+    std::uint32_t index;
     float distance;  // Of its nearest vector.
     float gain;
     float edge_length;
@@ -58,6 +61,8 @@ class GraphSearch {
   void add_near_node(const OpenedNode& node);
   float get_high_gain() const;
   float compute_shared_bound_margin() const;
+  // Returns false if the walk has expanded enough neighbors of the hits.
+  bool extend_walk();
   // Derives the weights from the opened nodes, in time linear in their number.
   void update_weights();
   void update_limits();
@@ -69,12 +74,15 @@ class GraphSearch {
   HashChains::ChainPrefetcher prefetcher_;
   Calibration calibration_;  // scanned_layer is reset by the scan.
   float margin_ = 0;         // The calibrated margin for the current bound.
+  bool is_secondary_;
+  float expanded_distance_ = 0;  // Set by extend_walk.
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
-  std::size_t weighted_hop_count_ = 0;  // At the last update_weights.
+  std::size_t weighted_node_count_ = 0;  // At the last update_weights.
   std::array<std::uint32_t, kGainBinCount> gain_counts_{};
   std::size_t opened_group_count_ = 0;
   float high_gain_ = 1;
+  float min_deferring_gain_ = 1;  // No deferred group is due at this gain.
   // The distances of the nearest groups, which are opened whatever the gains are.
   std::array<float, 8> group_beam_;
   float max_reached_radius_ = 0;

@@ -30,10 +30,12 @@ class GroupView {
     return reinterpret_cast<const simd::MemberHead*>(owner_words_ + member_count_);
   }
   const char* get_tail(std::size_t member) const;
-  [[gnu::always_inline]] void prefetch_tail(std::size_t member) const {
-    const char* tail = get_tail(member);
-    __builtin_prefetch(tail);
-    __builtin_prefetch(tail + scales_[member].shift * simd::kTailBytesPerBit - 1);
+  // Covers about four members from `first_member` on.
+  [[gnu::always_inline]] void prefetch_tails(std::size_t first_member) const {
+    const char* tail = get_tail(first_member);
+    __builtin_prefetch(tail + 32);
+    __builtin_prefetch(tail + 96);
+    __builtin_prefetch(tail + 160);
   }
   std::atomic_ref<std::uint32_t> get_owner_word(std::size_t member) const {
     return std::atomic_ref(const_cast<std::uint32_t&>(owner_words_[member]));

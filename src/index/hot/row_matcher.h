@@ -6,10 +6,16 @@
 
 namespace kestrel::hot {
 
-// The costs of the steps that index/common/work_budget.h does not list.
-inline constexpr index::WorkUnits kScannedNodeCost = 5;  // One node in storage order.
-inline constexpr index::WorkUnits kMemberCost = 15;      // The estimate of one member of a group.
+// The costs of the steps of a search.
+inline constexpr index::WorkUnits kScannedNodeCost = 5;   // One node in storage order.
+inline constexpr index::WorkUnits kVisitedNodeCost = 12;  // One node at a random address.
+inline constexpr index::WorkUnits kReachedNodeCost = 30;  // Its radius and edge length.
+inline constexpr index::WorkUnits kHopCost = 50;          // Its edges.
+// The above three, per visited node of a typical search.
+inline constexpr index::WorkUnits kWalkCostPerDistance = 20;
+inline constexpr index::WorkUnits kMemberCost = 18;      // The estimate of one member of a group.
 inline constexpr index::WorkUnits kRowCost = 40;         // One row at a random address.
+inline constexpr index::WorkUnits kCandidateCost = 100;  // A vector's way to its row and score.
 
 // Bounds the difference between a row's score and the cosine of its 8-bit code, at about 4 standard
 // deviations, if either is `cosine`. The error is proportional to the sine of the angle, plus a
@@ -56,7 +62,7 @@ class RowMatcher {
   }
 
   // True if the visibility filter has rejected nearly all of the rows that it has seen.
-  bool are_most_rows_hidden() const { return hidden_count_ > 24 * visible_count_; }
+  bool are_most_rows_hidden() const { return hidden_count_ > 24 * (visible_count_ + 8); }
 
   // Returns false once the query's budget has stopped the search.
   bool charge_work(index::WorkUnits work) {

@@ -2,70 +2,121 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+#include <cstring>
+
 #include "index/hot/candidate_queue.h"
+#include "index/hot/member_scores.h"
 
 namespace kestrel::hot {
 namespace {
 
 constexpr std::size_t kBatchSize = 128;
 constexpr index::WorkUnits kFilteredRowCost = 8;
+constexpr index::WorkUnits kListedNodeCost = 25;
+// The rows of a run that are prefetched, if it is that long, besides the first.
+constexpr std::uint32_t kPrefetchedRowCount = 4;
 
 using Batch = absl::InlinedVector<std::uint32_t, kBatchSize>;
 
-// Filters rows, and scores the others in batches whose cache misses overlap.
+// Scores rows in batches whose cache misses overlap. Consecutive rows of one node share its score.
 class RowBatcher {
  public:
   explicit RowBatcher(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {}
 
   // Returns false once the matcher is stopped.
   bool add_row(std::uint32_t row_index) {
-    if (matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index)) {
-      const std::uint32_t node_index = data_.rows.read_field(row_index, kNodeIndex);
-      __builtin_prefetch(&data_.get_bottom_layer().vectors[node_index]);
-      __builtin_prefetch(&data_.get_bottom_layer().nodes[node_index]);
-      row_indexes_.push_back(row_index);
-      node_indexes_.push_back(node_index);
-      if (row_indexes_.size() == kBatchSize) score_batch();
+    const std::uint32_t node_index = data_.rows.read_field(row_index, kNodeIndex);
+    if (++row_count_ == kRowsPerCharge) {
+      row_count_ = 0;
+      if (!matcher_.charge_work(kRowsPerCharge * kFilteredRowCost)) return false;
     }
-    return matcher_.charge_work(kFilteredRowCost);
+    if (count_ > 0 && node_indexes_[count_ - 1] == node_index) {
+      RowRange& rows = row_ranges_[count_ - 1];
+      if (rows.size() < kMaxMemberCount && (row_index == rows.end || row_index + 1 == rows.begin)) {
+        rows = {std::min(rows.begin, row_index), std::max(rows.end, row_index + 1)};
+        return true;
+      }
+    }
+    if (!passes_filters(row_index)) return true;
+    if (count_ == kBatchSize) score_batch();
+    __builtin_prefetch(&data_.get_bottom_layer().vectors[node_index]);
+    __builtin_prefetch(&data_.get_bottom_layer().nodes[node_index]);
+    row_ranges_[count_] = {row_index, row_index + 1};
+    node_indexes_[count_++] = node_index;
+    return true;
   }
 
-  // Returns the number of distances.
+  // Returns the number of rows that were compared with the query.
   std::size_t finish_scan() {
     score_batch();
+    matcher_.charge_work(row_count_ * kFilteredRowCost);
     return distance_count_;
   }
 
  private:
+  static constexpr std::size_t kRowsPerCharge = 64;
+
+  bool passes_filters(std::uint32_t row_index) {
+    return matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index);
+  }
+
   void score_batch() {
     const graph::Layer& layer = data_.get_bottom_layer();
-    std::array<float, kBatchSize> min_distances;
-    simd::gather_cosines(matcher_.get_components(), layer.vectors.data(), node_indexes_,
-                         min_distances.data());
-    for (std::size_t rank = 0; rank < row_indexes_.size(); ++rank) {
+    std::array<float, kBatchSize> cosines;
+    simd::gather_cosines(matcher_.get_components(), layer.vectors.data(),
+                         {node_indexes_.data(), count_}, cosines.data());
+    std::array<graph::ScoredNode, kBatchSize> near_entries;  // Ranks and the least distances.
+    std::size_t near_count = 0;
+    for (std::uint32_t rank = 0; rank < count_; ++rank) {
+      distance_count_ += row_ranges_[rank].size();
       const graph::Node& node = layer.nodes[node_indexes_[rank]];
-      min_distances[rank] =
-          graph::convert_to_length(min_distances[rank]) - graph::decode_length(node.radius);
-      if (min_distances[rank] > matcher_.get_distance_bound()) continue;
+      const float distance =
+          graph::convert_to_length(cosines[rank]) - graph::decode_length(node.radius);
+      if (distance > matcher_.get_distance_bound()) continue;
       if (node.radius != 0) data_.groups.prefetch_group(node.payload);
+      near_entries[near_count++] = {rank, std::max(distance, 0.0F)};
     }
-    std::size_t decoded_count = 0;
-    for (std::size_t rank = 0; rank < row_indexes_.size(); ++rank) {
-      if (min_distances[rank] > matcher_.get_distance_bound()) continue;
-      matcher_.offer_row(data_.rows.read_row(row_indexes_[rank]));
-      ++decoded_count;
+    // The nearest entries tighten the bound, which spares decoding the others.
+    std::sort(near_entries.begin(), near_entries.begin() + near_count);
+    for (const auto [rank, distance] : std::span(near_entries).first(near_count)) {
+      if (distance > matcher_.get_distance_bound()) break;
+      offer_rows(node_indexes_[rank], row_ranges_[rank]);
     }
-    matcher_.charge_work(row_indexes_.size() * index::kScannedDistanceCost +
-                         decoded_count * 2 * kRowCost);
-    distance_count_ += row_indexes_.size();
-    row_indexes_.clear();
-    node_indexes_.clear();
+    matcher_.charge_work(count_ * kListedNodeCost);
+    count_ = 0;
+  }
+
+  void offer_rows(std::uint32_t node_index, RowRange rows) {
+    std::array<float, kMaxMemberCount> max_scores;
+    max_scores.fill(1);
+    if (data_.is_group(node_index)) {
+      const GroupView group = data_.get_group(node_index);
+      for (std::uint32_t first = 0; first < group.get_scales().size();
+           first += simd::kMembersPerEstimate) {
+        const MemberScores scores = estimate_member_scores(matcher_, node_index, group, first);
+        std::memcpy(&max_scores[first], &scores.maximum, sizeof(scores.maximum));
+      }
+      matcher_.charge_work(group.get_scales().size() * kMemberCost);
+    }
+    for (std::uint32_t row_index = rows.begin; row_index < rows.end; ++row_index) {
+      const bool is_estimated = data_.rows.read_field(row_index, kHasRefinement) == 0;
+      if (is_estimated &&
+          max_scores[data_.rows.read_field(row_index, kMemberIndex)] < matcher_.get_score_bound()) {
+        continue;
+      }
+      if (!passes_filters(row_index)) continue;
+      matcher_.offer_row(data_.rows.read_row(row_index));
+      matcher_.charge_work(kCandidateCost);
+    }
   }
 
   RowMatcher& matcher_;
   const IndexData& data_;
-  Batch row_indexes_;
-  Batch node_indexes_;
+  std::array<RowRange, kBatchSize> row_ranges_;
+  std::array<std::uint32_t, kBatchSize> node_indexes_;
+  std::size_t count_ = 0;      // Of the two arrays.
+  std::size_t row_count_ = 0;  // Not charged yet.
   std::size_t distance_count_ = 0;
 };
 
@@ -73,7 +124,10 @@ class RowBatcher {
 void add_runs(const Batch& first_rows, Column column, RowMatcher& matcher, RowBatcher& batcher) {
   const RowTable& rows = matcher.get_data().rows;
   const RowRange range = matcher.get_row_range();
-  for (const std::uint32_t first_row : first_rows) rows.prefetch_row(first_row);
+  for (const std::uint32_t first_row : first_rows) {
+    rows.prefetch_row(first_row);
+    rows.prefetch_row(first_row + kPrefetchedRowCount);
+  }
   for (const std::uint32_t first_row : first_rows) {
     const std::uint64_t value = rows.read_field(first_row, column);
     // If the run ends before the range, this may add the rows of another, which is harmless.

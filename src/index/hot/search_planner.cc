@@ -10,8 +10,8 @@ namespace {
 
 using index::WorkUnits;
 
-constexpr WorkUnits kScannedRowCost = 40;
-constexpr WorkUnits kListedMerchantCost = 2;
+constexpr WorkUnits kScannedRowCost = 35;
+constexpr WorkUnits kListedMerchantCost = 4;
 // The work of an unfiltered graph search of easy data. With filters, it grows by this power of the
 // inverse share of the rows that pass.
 constexpr WorkUnits kMinGraphWork = 25'000;
@@ -77,7 +77,7 @@ class IndexSearch {
                          get_share(merchants_.row_count) * get_share(categories_.row_count);
     // The margin must suffice for nearly all queries, so a search costs about twice the mean need.
     const WorkUnits graph_work =
-        std::max(kMinGraphWork, 2 * index::kGraphDistanceCost * calibration_.distance_count);
+        std::max(kMinGraphWork, 2 * kWalkCostPerDistance * calibration_.distance_count);
     const double break_even_work = get_scan_work() * std::pow(share, kFilterExponent);
     if (graph_work < break_even_work) return get_scan_work();
     return kMinGraphWork < break_even_work / kScanWorkPerTrialWork
