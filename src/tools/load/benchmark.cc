@@ -17,20 +17,28 @@ namespace {
 constexpr double kRateResolution = 1.05;
 constexpr double kMinSearchRate = 500;
 
+// One pass over the corpus serves every class.
 void add_recall(const CatalogModel& model, TrialResult& trial) {
+  std::vector<AnsweredSearch> samples;
+  for (const ClassResults& results : trial.searches.classes)
+    samples.insert(samples.end(), results.recall_samples.begin(), results.recall_samples.end());
+  if (samples.empty()) return;
+  const spdlog::stopwatch stopwatch;
+  const std::vector<double> recalls =
+      measure_sample_recalls(model, samples, std::thread::hardware_concurrency());
+  spdlog::info("exact search: sample_count={} elapsed_s={:.1f}", samples.size(),
+               stopwatch.elapsed().count());
+  std::span remaining_recalls = recalls;
   for (std::size_t index = 0; index < kSearchClasses.size(); ++index) {
-    const std::vector<AnsweredSearch>& samples = trial.searches.classes[index].recall_samples;
-    if (samples.empty()) continue;
-    const spdlog::stopwatch stopwatch;
+    const std::size_t sample_count = trial.searches.classes[index].recall_samples.size();
+    if (sample_count == 0) continue;
+    const RecallEstimate recall = summarize_recalls(remaining_recalls.first(sample_count));
+    remaining_recalls = remaining_recalls.subspan(sample_count);
     pb::SearchClassReport& searches =
         trial.report.mutable_searches()->at(kSearchClasses[index].name);
-    const RecallEstimate recall =
-        measure_recall(model, samples, std::thread::hardware_concurrency());
     searches.set_recall(recall.mean);
     searches.set_recall_standard_error(recall.standard_error);
-    searches.set_recall_samples(samples.size());
-    spdlog::info("exact search: class={} sample_count={} elapsed_s={:.1f}",
-                 kSearchClasses[index].name, samples.size(), stopwatch.elapsed().count());
+    searches.set_recall_samples(sample_count);
   }
 }
 

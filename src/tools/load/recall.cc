@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "base/parallel.h"
 #include "tools/load/score_filter.h"
@@ -13,7 +14,7 @@ namespace {
 
 using synthetic::kImagesPerProduct;
 
-constexpr std::size_t kProductsPerBlock = 256;
+constexpr std::size_t kProductsPerBlock = 16 * kProductsPerTile;
 constexpr float kNoScore = -2;
 // Exceeds the difference that the order of summation makes to a score.
 constexpr float kRoundingMargin = 1e-5;
@@ -22,6 +23,7 @@ constexpr float kTieTolerance = 1e-5;
 
 // The highest product scores of one sample, in descending order, up to its limit.
 using BestScores = std::vector<float>;
+using ProductImages = std::array<Vector, kImagesPerProduct>;
 
 void add_score(const AnsweredSearch& sample, float score, BestScores& scores) {
   scores.insert(std::ranges::upper_bound(scores, score, std::greater()), score);
@@ -43,6 +45,12 @@ float score_product(const CatalogModel& model, const AnsweredSearch& sample, Pro
   return score;
 }
 
+// No earlier product is in the sample's tiers.
+ProductId find_first_product(const CatalogModel& model, const AnsweredSearch& sample) {
+  return synthetic::get_product_id(
+      model.get_corpus().find_first_image_after(sample.get_after_position()));
+}
+
 // One thread's part of the exact search.
 class CorpusScanner {
  public:
@@ -52,29 +60,35 @@ class CorpusScanner {
       : model_(model),
         samples_(samples),
         panels_((samples.size() + kPanelWidth - 1) / kPanelWidth),
+        first_product_ids_(panels_.size(), UINT64_MAX),
+        min_scores_(samples.size(), kNoScore),
         best_scores_(samples.size()) {
-    std::ranges::fill(panels_.back().min_scores, -kNoScore);
     for (std::size_t index = 0; index < samples.size(); ++index) {
       QueryPanel& panel = panels_[index / kPanelWidth];
       for (std::size_t axis = 0; axis < kDimension; ++axis) {
         panel.components[axis][index % kPanelWidth] = samples[index].search.vector[axis];
       }
-      panel.min_scores[index % kPanelWidth] = kNoScore;
+      ProductId& first_id = first_product_ids_[index / kPanelWidth];
+      first_id = std::min(first_id, find_first_product(model, samples[index]));
       raise_min_score(index, returned_scores[index]);
     }
   }
 
+  // Takes at most kProductsPerBlock products.
   void scan_products(ProductId begin, ProductId end) {
-    images_.clear();
-    for (ImageId id = begin * kImagesPerProduct; id < end * kImagesPerProduct; ++id) {
-      images_.push_back(synthetic::embed_image(id));
+    for (std::size_t offset = 0; offset < end - begin; ++offset) {
+      images_[offset] = synthetic::embed_product(begin + offset);
+      balls_[offset] = compute_ball(images_[offset]);
     }
-    std::vector<std::uint64_t> query_masks(end - begin);
+    std::array<std::uint64_t, kProductsPerBlock> query_masks;
     for (std::size_t panel_index = 0; panel_index < panels_.size(); ++panel_index) {
-      filter_products(panels_[panel_index], images_.data(), query_masks);
-      for (ProductId product_id = begin; product_id < end; ++product_id) {
-        for (auto mask = query_masks[product_id - begin]; mask != 0; mask &= mask - 1) {
-          add_candidate(panel_index * kPanelWidth + std::countr_zero(mask), product_id);
+      if (end <= first_product_ids_[panel_index]) continue;
+      filter_products(panels_[panel_index], balls_, query_masks.data());
+      for (std::size_t offset = 0; offset < end - begin; ++offset) {
+        for (auto mask = query_masks[offset]; mask != 0; mask &= mask - 1) {
+          const std::size_t sample_index = panel_index * kPanelWidth + std::countr_zero(mask);
+          if (sample_index < samples_.size())
+            add_candidate(sample_index, begin + offset, images_[offset]);
         }
       }
     }
@@ -85,11 +99,16 @@ class CorpusScanner {
   }
 
  private:
-  void add_candidate(std::size_t sample_index, ProductId product_id) {
+  void add_candidate(std::size_t sample_index, ProductId product_id, const ProductImages& images) {
     const AnsweredSearch& sample = samples_[sample_index];
     const MerchantId merchant_id = synthetic::get_merchant_id(product_id * kImagesPerProduct);
     if (!sample.search.includes_merchant(merchant_id) ||
         is_restricted(sample.search.buyer_id, merchant_id)) {
+      return;
+    }
+    if (std::ranges::none_of(images, [&](const Vector& image) {
+          return compute_dot_product(sample.search.vector, image) > min_scores_[sample_index];
+        })) {
       return;
     }
     const std::array<std::uint64_t, 4> view = {product_id, sample.search.buyer_id,
@@ -106,16 +125,21 @@ class CorpusScanner {
   }
 
   void raise_min_score(std::size_t sample_index, const BestScores& scores) {
-    if (scores.size() < samples_[sample_index].search.get_limit()) return;
-    float& min_score = panels_[sample_index / kPanelWidth].min_scores[sample_index % kPanelWidth];
-    min_score = std::max(min_score, scores.back() - kRoundingMargin);
+    float& min_score = min_scores_[sample_index];
+    if (scores.size() == samples_[sample_index].search.get_limit())
+      min_score = std::max(min_score, scores.back() - kRoundingMargin);
+    panels_[sample_index / kPanelWidth].max_distances[sample_index % kPanelWidth] =
+        std::sqrt(2 - 2 * min_score);
   }
 
   const CatalogModel& model_;
   std::span<const AnsweredSearch> samples_;
   std::vector<QueryPanel> panels_;
+  std::vector<ProductId> first_product_ids_;  // For each panel.
+  std::vector<float> min_scores_;
   std::vector<BestScores> best_scores_;
-  std::vector<Vector> images_;
+  std::array<ProductImages, kProductsPerBlock> images_{};
+  std::array<ProductBall, kProductsPerBlock> balls_{};
   // Saves most model lookups when all samples come from one buyer who sees few products.
   std::array<std::uint64_t, 4> last_invisible_view_{};
 };
@@ -129,20 +153,18 @@ double compute_recall(const BestScores& returned_scores, const BestScores& exact
 
 }  // namespace
 
-RecallEstimate measure_recall(const CatalogModel& model, std::span<const AnsweredSearch> samples,
+std::vector<double> measure_sample_recalls(const CatalogModel& model, std::span<const AnsweredSearch> samples,
                               std::size_t thread_count) {
   std::vector<BestScores> returned_scores(samples.size());
-  LogPosition after_position = kLatestPosition;
+  ProductId first_product_id = UINT64_MAX;
   for (std::size_t index = 0; index < samples.size(); ++index) {
-    after_position = std::min(after_position, samples[index].get_after_position());
+    first_product_id = std::min(first_product_id, find_first_product(model, samples[index]));
     for (const AnswerHit& hit : samples[index].answer.hits) {
       add_score(samples[index], score_product(model, samples[index], hit.product_id),
                 returned_scores[index]);
     }
   }
 
-  const ProductId first_product_id =
-      synthetic::get_product_id(model.get_corpus().find_first_image_after(after_position));
   const ProductId end_product_id = synthetic::get_product_id(model.get_image_id_limit()) + 1;
   std::vector scanners(thread_count, CorpusScanner(model, samples, returned_scores));
   run_in_parallel(thread_count, end_product_id - first_product_id, kProductsPerBlock,
@@ -151,21 +173,24 @@ RecallEstimate measure_recall(const CatalogModel& model, std::span<const Answere
                                                          first_product_id + end);
                   });
 
-  double recall_sum = 0;
-  double squared_recall_sum = 0;
+  std::vector<double> recalls;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     BestScores exact_scores;
     for (const CorpusScanner& scanner : scanners) {
       for (const float score : scanner.get_best_scores(index))
         add_score(samples[index], score, exact_scores);
     }
-    const double recall = compute_recall(returned_scores[index], exact_scores);
-    recall_sum += recall;
-    squared_recall_sum += recall * recall;
+    recalls.push_back(compute_recall(returned_scores[index], exact_scores));
   }
-  const double mean = recall_sum / samples.size();
-  const double variance = std::max(0.0, squared_recall_sum / samples.size() - mean * mean);
-  return {mean, std::sqrt(variance / samples.size())};
+  return recalls;
+}
+
+RecallEstimate summarize_recalls(std::span<const double> recalls) {
+  const double count = recalls.size();
+  const double mean = std::reduce(recalls.begin(), recalls.end()) / count;
+  const double mean_square =
+      std::transform_reduce(recalls.begin(), recalls.end(), recalls.begin(), 0.0) / count;
+  return {mean, std::sqrt(std::max(0.0, mean_square - mean * mean) / count)};
 }
 
 }  // namespace kestrel::load

@@ -120,12 +120,15 @@ std::string format_totals(const pb::LoadReport& report) {
       "writes: scheduled={} acknowledged={} rejected={} unresolved={} retries={} images={}\n",
       writes.scheduled(), writes.acknowledged(), writes.rejected(), writes.unresolved(),
       writes.retries(), writes.uploaded_images());
-  text += "server CPU us per search:";
-  const auto& cpu_us = report.server_cpu_us_per_search();
-  for (const auto& [role, value] : std::map<std::string, double>(cpu_us.begin(), cpu_us.end())) {
-    text += fmt::format(" {}={:.1f}", role, value);
-  }
-  text += '\n';
+  const auto add_roles = [&](std::string_view label, int precision, const auto& values) {
+    text += label;
+    for (const auto& [role, value] : std::map<std::string, double>(values.begin(), values.end())) {
+      text += fmt::format(" {}={:.{}f}", role, value, precision);
+    }
+    text += '\n';
+  };
+  add_roles("server CPU us per search:", 1, report.server_cpu_us_per_search());
+  add_roles("server cores in use:", 2, report.server_cores());
   if (report.has_handoff_s()) text += fmt::format("handoff: {:.0f} s\n", report.handoff_s());
   if (report.has_eviction_s())
     text += fmt::format("handoff until hot memory is free: {:.0f} s\n", report.eviction_s());

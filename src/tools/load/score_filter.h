@@ -1,4 +1,4 @@
-// The inner loop of exact search: float32 scores of many queries against many products.
+// The inner loop of exact search: which products can be near which of many queries.
 #pragma once
 
 #include <span>
@@ -8,16 +8,26 @@
 namespace kestrel::load {
 
 inline constexpr std::size_t kPanelWidth = 64;
+inline constexpr std::size_t kProductsPerTile = 4;
 
-// kPanelWidth queries, transposed so that each occupies one SIMD lane.
+// kPanelWidth unit vectors, transposed so that each occupies one SIMD lane. An unused lane is zero.
 struct alignas(64) QueryPanel {
   float components[kDimension][kPanelWidth];
-  float min_scores[kPanelWidth];
+  float max_distances[kPanelWidth];
 };
 
-// `images` holds synthetic::kImagesPerProduct vectors for each element of `query_masks`. Sets bit q
-// of query_masks[p] if and only if an image of product p scores above panel.min_scores[q].
-void filter_products(const QueryPanel& panel, const Vector* images,
-                     std::span<std::uint64_t> query_masks);
+// A ball that holds every image of a product.
+struct ProductBall {
+  Vector center;
+  float squared_center_norm;
+  float radius;
+};
+
+ProductBall compute_ball(std::span<const Vector> images);
+
+// Sets bit q of query_masks[p] if balls[p] has a point within panel.max_distances[q] of query q.
+// Rounding can only set further bits. The number of balls is a multiple of kProductsPerTile.
+void filter_products(const QueryPanel& panel, std::span<const ProductBall> balls,
+                     std::uint64_t* query_masks);
 
 }  // namespace kestrel::load

@@ -12,6 +12,10 @@ namespace {
 constexpr PoolSize kTotalPoolSize{256, 2048};
 // A gateway replies within the API's default timeout of 400 ms.
 constexpr auto kReplyTimeout = std::chrono::seconds(2);
+// From this rate on, a thread's requests and replies share wakeups. The measured latency includes
+// the delay, which is one interval on average.
+constexpr double kMinBatchedRatePerThread = 3000;
+constexpr auto kBatchInterval = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -29,8 +33,10 @@ SearchDriver::SearchDriver(BenchContext& context, const BenchOptions& options,
 void SearchDriver::start_searches(const TrialSchedule& schedule) {
   loop_.post([this, schedule] {
     schedule_ = schedule;
+    const double rate = options_.search_rate / options_.search_thread_count;
+    if (rate >= kMinBatchedRatePerThread) loop_.set_batch_interval(kBatchInterval);
     arrivals_ = std::make_unique<ArrivalProcess>(
-        loop_, options_.search_rate / options_.search_thread_count, schedule_.start_time,
+        loop_, rate, schedule_.start_time,
         schedule_.end_time, std::bind_front(&SearchDriver::send_search, this));
   });
 }

@@ -12,7 +12,7 @@
 namespace kestrel::load {
 namespace {
 
-constexpr double kSearchRatePerThread = 4'000;
+constexpr double kSearchRatePerThread = 8'000;
 constexpr auto kInterruptCheckInterval = std::chrono::milliseconds(50);
 constexpr auto kStatusInterval = std::chrono::seconds(1);
 // The share of the measured interval that precedes the handoff request.
@@ -57,15 +57,16 @@ void run_handoff(ClusterApi& api, std::uint64_t position_count, Clock::time_poin
 
 void report_server_cpu(const ClusterStatus& first, const ClusterStatus& last, double search_count,
                        pb::LoadReport& report) {
-  auto& cpu_us_by_role = *report.mutable_server_cpu_us_per_search();
   for (const auto& [name, node] : last.nodes_by_name) {
     const auto earlier = first.nodes_by_name.find(name);
     // The CPU time of a node that restarted begins again at 0.
     const bool has_baseline =
         earlier != first.nodes_by_name.end() && earlier->second.cpu_seconds <= node.cpu_seconds;
     const double cpu_seconds = node.cpu_seconds - (has_baseline ? earlier->second.cpu_seconds : 0);
-    cpu_us_by_role[node.role] += 1e6 * cpu_seconds / search_count;
-    cpu_us_by_role["total"] += 1e6 * cpu_seconds / search_count;
+    for (const std::string& role : {node.role, std::string("total")}) {
+      (*report.mutable_server_cpu_us_per_search())[role] += 1e6 * cpu_seconds / search_count;
+      (*report.mutable_server_cores())[role] += cpu_seconds / report.duration_s();
+    }
   }
 }
 

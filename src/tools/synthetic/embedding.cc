@@ -2,8 +2,10 @@
 
 #include <bit>
 #include <cmath>
+#include <span>
 
 #include "base/bytes.h"
+#include "index/simd/instruction_set.h"
 
 namespace kestrel::synthetic {
 namespace {
@@ -80,28 +82,60 @@ ImageKeys derive_keys(ImageId image_id) {
                             : hash_pair(image_id, kPhoto)};
 }
 
-Vector compose_vector(std::uint64_t design_key, const IntVector& photo_offset) {
-  IntVector style = sample_noise(hash_pair(design_key, kStyle), kStyleScales);
+// Photos of one design, each of which adds the noise of its key.
+struct PhotoSet {
+  std::uint64_t design_key;
+  std::span<const std::uint64_t> photo_keys;
+  const Scales& photo_scales;
+};
+
+void compose_vectors(const PhotoSet& photos, Vector* vectors) {
+  IntVector style = sample_noise(hash_pair(photos.design_key, kStyle), kStyleScales);
   std::uint64_t orthant = 0;
   for (int axis = 0; axis < kOrthantBits; ++axis) orthant |= (style[axis] > 0 ? 1U : 0U) << axis;
   const std::uint64_t sign_bits = hash_pair(orthant, kSubspace);
+  IntVector signs;
+  for (std::size_t axis = 0; axis < kDimension; ++axis)
+    signs[axis] = 1 - 2 * static_cast<int>((sign_bits >> axis) & 1);
+  style = apply_hadamard(style);
+  const IntVector detail = sample_noise(hash_pair(photos.design_key, kDetail), kDetailScales);
 
-  IntVector detail = sample_noise(hash_pair(design_key, kDetail), kDetailScales);
-  for (std::size_t axis = 0; axis < kDimension; ++axis) detail[axis] += photo_offset[axis];
-  detail = apply_hadamard(detail);
+  for (const std::uint64_t photo_key : photos.photo_keys) {
+    IntVector total = sample_noise(photo_key, photos.photo_scales);
+    for (std::size_t axis = 0; axis < kDimension; ++axis) total[axis] += detail[axis];
+    total = apply_hadamard(total);
+    std::int64_t squared_norm = 0;
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      total[axis] = style[axis] + total[axis] * signs[axis];
+      squared_norm += std::int64_t{total[axis]} * total[axis];
+    }
+    const double norm = std::sqrt(static_cast<double>(squared_norm));
+    Vector& vector = *vectors++;
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      vector[axis] = static_cast<float>(total[axis] / norm);
+    }
+  }
+}
 
-  IntVector total = apply_hadamard(style);
-  std::int64_t squared_norm = 0;
-  for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    total[axis] += detail[axis] * (1 - 2 * static_cast<int>((sign_bits >> axis) & 1));
-    squared_norm += std::int64_t{total[axis]} * total[axis];
-  }
-  const double norm = std::sqrt(static_cast<double>(squared_norm));
-  Vector vector;
-  for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    vector[axis] = static_cast<float>(total[axis] / norm);
-  }
-  return vector;
+// Every operation is exact or correctly rounded, so all instruction sets give the same bits.
+[[gnu::flatten, gnu::target("avx2")]] void compose_vectors_avx2(const PhotoSet& photos,
+                                                                Vector* vectors) {
+  compose_vectors(photos, vectors);
+}
+
+[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl")]] void compose_vectors_avx512(
+    const PhotoSet& photos, Vector* vectors) {
+  compose_vectors(photos, vectors);
+}
+
+template <std::size_t kCount>
+std::array<Vector, kCount> embed_photos(std::uint64_t design_key,
+                                        const std::array<std::uint64_t, kCount>& photo_keys,
+                                        const Scales& photo_scales) {
+  std::array<Vector, kCount> vectors;
+  simd::select_kernel(compose_vectors, compose_vectors_avx2, compose_vectors_avx512)(
+      {design_key, photo_keys, photo_scales}, vectors.data());
+  return vectors;
 }
 
 }  // namespace
@@ -118,12 +152,19 @@ bool has_unique_design(ImageId image_id) {
 
 Vector embed_image(ImageId image_id) {
   const ImageKeys keys = derive_keys(image_id);
-  return compose_vector(keys.design, sample_noise(keys.photo, kPhotoScales));
+  return embed_photos<1>(keys.design, {keys.photo}, kPhotoScales)[0];
+}
+
+std::array<Vector, kImagesPerProduct> embed_product(ProductId product_id) {
+  const ImageId first_id = product_id * kImagesPerProduct;
+  std::array<std::uint64_t, kImagesPerProduct> photo_keys;
+  for (std::size_t index = 0; index < kImagesPerProduct; ++index)
+    photo_keys[index] = derive_keys(first_id + index).photo;
+  return embed_photos(derive_keys(first_id).design, photo_keys, kPhotoScales);
 }
 
 Vector embed_query(ImageId image_id, std::uint64_t query_id) {
-  return compose_vector(derive_keys(image_id).design,
-                        sample_noise(hash_pair(query_id, kQuery), kQueryScales));
+  return embed_photos<1>(derive_keys(image_id).design, {hash_pair(query_id, kQuery)}, kQueryScales)[0];
 }
 
 ImageRow make_image_row(ImageId image_id, LogPosition position, TimeMs uploaded_at_ms) {

@@ -18,6 +18,8 @@ bool has_unique_design(ImageId image_id);
 
 // Returns the catalog embedding of an image.
 Vector embed_image(ImageId image_id);
+// Returns embed_image() of each of the product's images, in less time.
+std::array<Vector, kImagesPerProduct> embed_product(ProductId product_id);
 // Returns a buyer's photo of the image's design. Each `query_id` is a distinct photo.
 Vector embed_query(ImageId image_id, std::uint64_t query_id);
 
