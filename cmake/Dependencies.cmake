@@ -1,7 +1,8 @@
 # Every dependency is a Debian 12 package listed in scripts/build-packages.txt.
 find_package(absl REQUIRED)
 find_package(benchmark REQUIRED)
-find_package(Boost 1.81 REQUIRED)
+set(Boost_USE_STATIC_LIBS ON)
+find_package(Boost 1.81 REQUIRED COMPONENTS context)
 find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(Eigen3 REQUIRED)

@@ -3,3 +3,4 @@ kestrel_add_library(cold
           absl::inlined_vector Eigen3::Eigen PkgConfig::uring spdlog::spdlog
   TEST_DEPENDS kestrel_synthetic)
 target_compile_options(kestrel_cold PRIVATE -fno-trapping-math)
+target_link_libraries(kestrel_cold PRIVATE $<LINK_ONLY:Boost::context>)

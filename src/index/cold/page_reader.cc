@@ -14,6 +14,8 @@ namespace {
 constexpr int kMaxAttemptCount = 4;
 constexpr auto kRetryDelay = std::chrono::milliseconds(2);
 
+thread_local PageReader* fiber_reader = nullptr;
+
 Status read_without_ring(const PageRead& read, char* page) {
   const File& file = read.source->file;
   for (int attempt = 1;; ++attempt) {
@@ -51,26 +53,40 @@ void PageFile::bypass_page_cache() const {
   ::fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
 }
 
+std::unique_ptr<io_uring> create_ring(unsigned entry_count) {
+  auto ring = std::make_unique<io_uring>();
+  // With these flags (Linux 6.1), completions are processed only when the thread waits for them.
+  int result = io_uring_queue_init(entry_count, ring.get(),
+                                   IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
+  if (result == -EINVAL) result = io_uring_queue_init(entry_count, ring.get(), 0);
+  if (result == 0) return ring;
+  static std::once_flag warning_flag;
+  std::call_once(warning_flag, [&] {
+    spdlog::warn("io_uring is unavailable, cold reads use pread: errno={}", -result);
+  });
+  return nullptr;
+}
+
+io_uring_sqe* queue_page_read(io_uring& ring, const PageRead& read, char* page, std::uint64_t tag) {
+  io_uring_sqe* entry = io_uring_get_sqe(&ring);
+  io_uring_prep_read(entry, read.source->file.get_descriptor(), page, kPageBytes,
+                     read.page_index * kPageBytes);
+  io_uring_sqe_set_data64(entry, tag);
+  return entry;
+}
+
 PageReader& PageReader::get_thread_instance() {
+  if (fiber_reader != nullptr) return *fiber_reader;
   thread_local PageReader reader(/*use_io_uring=*/true);
   return reader;
 }
 
-PageReader::PageReader(bool use_io_uring) {
-  if (!use_io_uring) return;
-  ring_ = std::make_unique<io_uring>();
-  // With these flags (Linux 6.1), completions are processed only when the thread waits for them.
-  int result = io_uring_queue_init(kMaxBatchSize, ring_.get(),
-                                   IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
-  if (result == -EINVAL) result = io_uring_queue_init(kMaxBatchSize, ring_.get(), 0);
-  if (result < 0) {
-    ring_.reset();
-    static std::once_flag warning_flag;
-    std::call_once(warning_flag, [&] {
-      spdlog::warn("io_uring is unavailable, cold reads use pread: errno={}", -result);
-    });
-  }
-}
+void PageReader::set_fiber_instance(PageReader* reader) { fiber_reader = reader; }
+
+PageReader::PageReader(bool use_io_uring)
+    : ring_(use_io_uring ? create_ring(kMaxBatchSize) : nullptr) {}
+
+PageReader::PageReader(BatchReader read_batch) : read_batch_(std::move(read_batch)) {}
 
 PageReader::~PageReader() {
   if (!ring_) return;
@@ -82,6 +98,7 @@ void PageReader::read_pages(std::span<PageRead> reads) {
   KESTREL_CHECK(reads.size() <= kMaxBatchSize, "read_count={}", reads.size());
   wait_for_ring();
   std::uint64_t completed_mask = ring_ && pending_count_ == 0 ? read_through_ring(reads) : 0;
+  if (read_batch_) completed_mask = read_batch_(reads, buffers_.data());
   if (pending_count_ > 0) completed_mask = 0;
   pages_ = buffers_.data() + (pending_count_ > 0 ? kMaxBatchSize * kPageBytes : 0);
   for (std::size_t index = 0; index < reads.size(); ++index) {
@@ -96,11 +113,7 @@ void PageReader::read_pages(std::span<PageRead> reads) {
 std::uint64_t PageReader::read_through_ring(std::span<const PageRead> reads) {
   std::array<io_uring_sqe*, kMaxBatchSize> entries;
   for (std::size_t index = 0; index < reads.size(); ++index) {
-    entries[index] = io_uring_get_sqe(ring_.get());
-    io_uring_prep_read(entries[index], reads[index].source->file.get_descriptor(),
-                       &buffers_[index * kPageBytes], kPageBytes,
-                       reads[index].page_index * kPageBytes);
-    io_uring_sqe_set_data64(entries[index], index);
+    entries[index] = queue_page_read(*ring_, reads[index], &buffers_[index * kPageBytes], index);
   }
   pending_count_ = reads.size();
   const std::uint64_t completed_mask = wait_for_ring();

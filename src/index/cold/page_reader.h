@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "index/simd/huge_array.h"
 
 struct io_uring;
+struct io_uring_sqe;
 
 namespace kestrel::cold {
 
@@ -30,15 +32,28 @@ struct PageRead {
   Status status;
 };
 
+// Returns a ring for the calling thread, or null if the kernel refuses.
+std::unique_ptr<io_uring> create_ring(unsigned entry_count);
+// Requires a free entry in `ring`, and returns it. Its completion carries `tag`.
+io_uring_sqe* queue_page_read(io_uring& ring, const PageRead& read, char* page, std::uint64_t tag);
+
 // Owns an io_uring and its buffers. Only the thread that constructed it may use it.
 class PageReader {
  public:
   static constexpr std::size_t kMaxBatchSize = 64;
 
+  // Reads into consecutive pages, and returns a bit mask of the reads that filled theirs.
+  using BatchReader = std::function<std::uint64_t(std::span<const PageRead>, char* pages)>;
+
+  // Returns the reader of the running fiber, if any, and otherwise that of the thread.
   static PageReader& get_thread_instance();
+  // For FiberRunner.
+  static void set_fiber_instance(PageReader* reader);
 
   // Uses pread if `use_io_uring` is false or the kernel refuses to create a ring.
   explicit PageReader(bool use_io_uring);
+  // Uses `read_batch` instead of a ring of its own.
+  explicit PageReader(BatchReader read_batch);
   ~PageReader();
   PageReader(const PageReader&) = delete;
   PageReader& operator=(const PageReader&) = delete;
@@ -63,6 +78,7 @@ class PageReader {
   // the second half.
   simd::HugeArray<char> buffers_{2 * kMaxBatchSize * kPageBytes};
   char* pages_ = buffers_.data();
+  BatchReader read_batch_;
   std::unique_ptr<io_uring> ring_;
   std::size_t pending_count_ = 0;
 };

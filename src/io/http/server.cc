@@ -6,8 +6,8 @@
 
 #include "io/http/connection.h"
 #include "io/http/handshake_thread.h"
-#include "io/http/loop_scaler.h"
 #include "io/rpc/acceptor.h"
+#include "io/rpc/loop_scaler.h"
 
 namespace kestrel::http {
 namespace {
@@ -20,6 +20,12 @@ constexpr auto kCertificateCheckInterval = 1s;
 // Accepting pauses while about this many connections are on their way to a loop.
 constexpr std::size_t kMaxUnstartedCount = 512;
 
+std::vector<rpc::EventLoop*> list_loops(const std::vector<LoopHandler>& handlers) {
+  std::vector<rpc::EventLoop*> loops(handlers.size());
+  std::ranges::transform(handlers, loops.begin(), &LoopHandler::loop);
+  return loops;
+}
+
 }  // namespace
 
 class Server::State : public std::enable_shared_from_this<State> {
@@ -28,7 +34,7 @@ class Server::State : public std::enable_shared_from_this<State> {
       : accept_loop_(accept_loop),
         resources_{limits},
         max_overflow_count_(std::max(limits.max_connections, limits.min_overflow_count)),
-        busy_times_(handlers.size()) {
+        busy_meter_(list_loops(handlers)) {
     for (const LoopHandler& handler : handlers) {
       shards_.emplace_back(handler, shards_.size(), resources_,
                            1 + max_overflow_count_ / handlers.size());
@@ -103,19 +109,13 @@ class Server::State : public std::enable_shared_from_this<State> {
           for (const auto& connection : shard.connections.list_connections())
             connection->check_timeout(now);
           shard.loop->set_batch_interval(shard.pacer.finish_window(now - start_time));
-          if (shard.index == 0) self->scale_loops(now - start_time);
+          if (shard.index == 0) self->scale_loops();
           self->schedule_sweep(shard);
         });
   }
 
-  void scale_loops(std::chrono::duration<double> elapsed) {
-    std::vector<double> busy_shares;
-    for (const Shard& shard : shards_) {
-      const Clock::duration busy_time = shard.loop->get_busy_time();
-      busy_shares.push_back((busy_time - std::exchange(busy_times_[shard.index], busy_time)) /
-                            elapsed);
-    }
-    const std::size_t needed_count = scaler_.finish_window(busy_shares);
+  void scale_loops() {
+    const std::size_t needed_count = scaler_.finish_window(busy_meter_.measure_shares());
     resources_.active_loop_count = are_slots_scarce() ? shards_.size() : needed_count;
   }
 
@@ -162,8 +162,8 @@ class Server::State : public std::enable_shared_from_this<State> {
   std::size_t handshake_count_ = 0;
   std::atomic<std::uint64_t> connection_count_ = 0;
   // Used on the first loop.
-  LoopScaler scaler_;
-  std::vector<Clock::duration> busy_times_;
+  rpc::LoopScaler scaler_;
+  rpc::BusyMeter busy_meter_;
 
   std::atomic<std::size_t> unstarted_count_ = 0;
   std::atomic<bool> is_closed_ = false;

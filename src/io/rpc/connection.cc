@@ -31,13 +31,13 @@ void configure_socket(int descriptor) {
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Credentials credentials)
-    : loop_(loop),
+    : loop_(&loop),
       credentials_(std::move(credentials)),
       stream_(create_tls_session(credentials_->tls_context->native_handle())),
       setup_timer_(loop) {}
 
 Connection::Connection(EventLoop& loop, Credentials credentials, Descriptor socket)
-    : loop_(loop),
+    : loop_(&loop),
       credentials_(std::move(credentials)),
       stream_(std::move(socket), create_tls_session(credentials_->tls_context->native_handle())),
       setup_timer_(loop) {}
@@ -47,12 +47,12 @@ void Connection::start_client(const std::string& address, std::string_view metho
   served_method_name_ = method_name;
   on_frame_ = std::move(on_frame);
   on_failure_ = std::move(on_failure);
-  stream_.attach_listener(loop_, weak_from_this());
+  stream_.attach_listener(get_loop(), weak_from_this());
   const Result<Address> parsed = parse_address(address);
   if (!parsed.ok()) return post_failure(get_message(parsed.status()));
   setup_timer_.schedule(make_deadline(kSlowLookupThreshold),
                         [address] { log_unreachable_peer(address, "the name lookup is slow"); });
-  lookup_.emplace(parsed->host, [&loop = loop_, weak_self = weak_from_this(),
+  lookup_.emplace(parsed->host, [&loop = get_loop(), weak_self = weak_from_this(),
                                  port = parsed->port](const Result<IpAddresses>& addresses) {
     loop.post([weak_self, port, addresses] {
       const std::shared_ptr<Connection> self = weak_self.lock();
@@ -65,7 +65,7 @@ void Connection::start_server(FrameHandler on_frame, FailureHandler on_failure) 
   on_frame_ = std::move(on_frame);
   on_failure_ = std::move(on_failure);
   start_setup_timer();
-  stream_.attach_listener(loop_, weak_from_this());
+  stream_.attach_listener(get_loop(), weak_from_this());
 }
 
 void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port) {
@@ -87,6 +87,7 @@ void Connection::start_setup_timer() {
 
 void Connection::handle_established() {
   setup_timer_.cancel();
+  is_movable_ = true;
   configure_socket(stream_.get_descriptor());
   const AccessPolicy& policy = credentials_->policy;
   peer_ = read_principal(*SSL_get0_peer_certificate(stream_.get_session()));
@@ -131,6 +132,7 @@ Status Connection::check_role(const AccessPolicy::Predicate& is_allowed,
 void Connection::handle_input(std::size_t byte_count) {
   const Status status =
       decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
+        frame_count_.fetch_add(1, std::memory_order_relaxed);
         if (!is_closed_) on_frame_(header, payload);
       });
   if (!status.ok()) handle_failure(get_message(status));
@@ -143,6 +145,18 @@ void Connection::send_frame(std::string_view frame) {
     return post_failure(get_message(status));
   }
   stream_.write_bytes(frame);
+}
+
+void Connection::move_to_loop(EventLoop& loop) {
+  if (!is_movable_ || is_closed_) return;
+  is_movable_ = false;
+  stream_.detach_listener();
+  loop_ = &loop;
+  loop.post([self = shared_from_this(), &loop] {
+    if (self->is_closed_) return;
+    self->is_movable_ = true;
+    self->stream_.attach_listener(loop, self);
+  });
 }
 
 void Connection::close() {
@@ -159,8 +173,11 @@ void Connection::handle_failure(const std::string& reason) {
 }
 
 void Connection::post_failure(std::string reason) {
-  loop_.post(
-      [self = shared_from_this(), reason = std::move(reason)] { self->handle_failure(reason); });
+  get_loop().post([self = shared_from_this(), reason = std::move(reason)] {
+    // The connection may have moved.
+    self->get_loop().is_current_thread() ? self->handle_failure(reason)
+                                         : self->post_failure(reason);
+  });
 }
 
 }  // namespace kestrel::rpc

@@ -43,6 +43,7 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   loop_pointers.reserve(loops.size());
   for (rpc::EventLoop& loop : loops) loop_pointers.push_back(&loop);
   rpc::Server server(loop_pointers, context.credentials);
+  server.enable_loop_scaling();
   server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
   server.add_handler(kCancelReadMethod, [&](const auto& request, const auto& respond) {
     node.cancel_reads(request.read_id());

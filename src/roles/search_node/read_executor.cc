@@ -3,9 +3,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstring>
-#include <ctime>
 
 #include "base/bytes.h"
+#include "base/thread_cpu_time.h"
 #include "cluster/proto/search_methods.h"
 #include "index/cold/segment_search.h"
 #include "index/hot/hot_index.h"
@@ -50,12 +50,6 @@ index::SearchQuery make_query(const pb::SearchOperation& search) {
   if (search.effort() > 0) query.effort = search.effort();
   query.is_exhaustive = search.is_exhaustive();
   return query;
-}
-
-std::uint64_t read_thread_cpu_ns() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
 class ReadExecution {
@@ -281,7 +275,7 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
   };
   if (!is_expired()) {
     const bool is_exhaustive = request.search().is_exhaustive();
-    const std::uint64_t start_cpu_ns = is_exhaustive ? read_thread_cpu_ns() : 0;
+    const auto start_cpu_time = is_exhaustive ? read_thread_cpu_time() : std::chrono::nanoseconds();
     ReadExecution execution(tier, state, request);
     if (request.has_search()) execution.search_targets(request, table, budget);
     if (request.has_count()) execution.count_images();
@@ -293,7 +287,8 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
     pb::ReadResponse response =
         is_expired() ? reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED)
                      : execution.take_response();
-    if (is_exhaustive) response.set_exhaustive_cpu_ns(read_thread_cpu_ns() - start_cpu_ns);
+    if (is_exhaustive)
+      response.set_exhaustive_cpu_ns((read_thread_cpu_time() - start_cpu_time).count());
     return response;
   }
   return reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED);

@@ -3,6 +3,8 @@
 #include <bit>
 #include <tuple>
 
+#include "base/thread_cpu_time.h"
+
 namespace kestrel::search_node {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr std::size_t kExtraForegroundCount = 3;
 constexpr std::size_t kBackgroundClientCount = 3;
 // Well below a gateway's limit of outstanding attempts, which other clients need too.
 constexpr std::size_t kMaxClientBackgroundQueueLength = 256;
+// A search that has used up the idle quota pauses this much longer, and so less often.
+constexpr auto kMinPauseDuration = 2ms;
 constexpr auto kUsageHalfLife = 250ms;
 // Exceeds the longest timeout that a gateway sends.
 constexpr auto kCancellationLifetime = 4s;
@@ -28,6 +32,7 @@ ReadPool::ReadPool(Options options)
     : options_(std::move(options)),
       max_client_background_count_(options_.core_count + kExtraBackgroundCount),
       max_background_count_(kBackgroundClientCount * max_client_background_count_),
+      idle_quota_(options_.core_count, options_.read_idle_time, Clock::now()),
       workers_("read",
                options_.foreground_thread_count + kExtraForegroundCount + max_background_count_,
                SIZE_MAX) {}
@@ -109,9 +114,12 @@ Status ReadPool::pass_checkpoint(Run& run, index::WorkUnits spent_work) {
                         : spent_work > read.allowance;
   if (!is_check_due) return {};
   const ClientId client_id = read.request.client_id();
+  const Clock::duration cpu_time = read_thread_cpu_time();
   std::unique_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
   expire_history(now);
+  idle_quota_.charge_time(cpu_time - run.charged_cpu_time.value_or(cpu_time), now);
+  run.charged_cpu_time = cpu_time;
   if (!run.is_background) {
     read.is_over_allowance = true;
     run.needs_restart = !has_background_thread(client_id);
@@ -124,6 +132,10 @@ Status ReadPool::pass_checkpoint(Run& run, index::WorkUnits spent_work) {
   clients_[client_id].background_work += spent_work - std::exchange(run.reported_work, spent_work);
   update_background_permits();
   const auto is_ended = [&] { return is_stopping_ || is_cancelled(read); };
+  if (const Clock::time_point resume_time = idle_quota_.get_resume_time(); resume_time > now) {
+    run.condition.wait_until(lock, std::min(resume_time + kMinPauseDuration, read.deadline),
+                             is_ended);
+  }
   run.condition.wait_until(lock, read.deadline, [&] { return run.may_proceed || is_ended(); });
   return is_ended() ? absl::CancelledError("the read was cancelled") : Status();
 }
@@ -216,8 +228,9 @@ void ReadPool::update_background_permits() {
                       std::bit_width(run->reported_work / kBackgroundQuantum) / 2, run->started_at);
   });
   const std::size_t thread_count = options_.foreground_thread_count;
-  const std::size_t idle_count = std::min(
-      options_.core_count, thread_count - std::min(thread_count, foreground_counts_.get_total()));
+  const std::size_t idle_count =
+      std::min(idle_quota_.get_thread_limit(),
+               thread_count - std::min(thread_count, foreground_counts_.get_total()));
   for (std::size_t rank = 0; rank < background_runs_.size(); ++rank) {
     Run& run = *background_runs_[rank];
     if (!std::exchange(run.may_proceed, rank < idle_count) && run.may_proceed)

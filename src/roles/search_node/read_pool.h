@@ -12,6 +12,7 @@
 #include "cluster/proto/search.pb.h"
 #include "index/common/work_budget.h"
 #include "io/rpc/method.h"
+#include "roles/search_node/idle_quota.h"
 #include "roles/search_node/load_shedder.h"
 
 namespace kestrel::search_node {
@@ -30,10 +31,9 @@ struct Read {
 // Thread-safe. See journal/work-budget.md.
 //
 // - A foreground read runs to its end or its allowance. The client with the fewest threads goes
-// next,
-//   and one without any gets an extra thread instead of waiting for another client's read.
-// - A background search runs only while a foreground thread is idle, and otherwise blocks in its
-//   checkpoint. Clients get equal shares of that capacity.
+//   next, and one without any gets an extra thread instead of waiting for another client's read.
+// - A background search runs only while a foreground thread is idle and the IdleQuota permits, and
+//   otherwise blocks in its checkpoint. Clients get equal shares of that capacity.
 // - A search continues in the background on its own thread. If its client has too many there, it
 //   stops, waits without a thread and starts again.
 class ReadPool {
@@ -42,6 +42,7 @@ class ReadPool {
     std::size_t foreground_thread_count;
     std::size_t core_count;  // The most background searches that run at a time.
     std::size_t queue_limit;
+    IdleQuota::IdleClock read_idle_time;
     // Runs once or more, and sets Read::response.
     std::function<void(Read&, index::WorkBudget&)> execute_read;
     // Runs once. The outcome applies if there is no Read::response.
@@ -77,6 +78,7 @@ class ReadPool {
     bool needs_restart = false;
     Clock::time_point started_at;
     index::WorkUnits reported_work = 0;
+    std::optional<Clock::duration> charged_cpu_time;  // Of its thread.
     bool may_proceed = false;
     std::condition_variable condition;
   };
@@ -107,6 +109,7 @@ class ReadPool {
   ClientCounts foreground_counts_;
   std::vector<Run*> background_runs_;
   ClientCounts background_counts_;
+  IdleQuota idle_quota_;
   absl::flat_hash_map<ClientId, Client> clients_;
   Deadline next_decay_at_;
   std::array<absl::flat_hash_set<std::uint64_t>, 2> cancelled_ids_;  // The newer set first.

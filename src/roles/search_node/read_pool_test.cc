@@ -84,6 +84,7 @@ class ReadPoolTest : public testing::Test {
   ReadPool pool{{.foreground_thread_count = 1,
                  .core_count = 1,
                  .queue_limit = 16,
+                 .read_idle_time = [] { return 2 * Clock::now().time_since_epoch(); },
                  .execute_read = std::bind_front(&ReadPoolTest::execute_search, this),
                  .finish_read = std::bind_front(&ReadPoolTest::finish_search, this),
                  .on_background_queue = [this] { ++background_queue_count; }}};

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/proto/search_methods.h"
+#include "index/cold/fiber_runner.h"
 #include "roles/search_node/read_executor.h"
 
 namespace kestrel::search_node {
@@ -20,8 +21,15 @@ constexpr index::WorkUnits kMaxInlineWork = 4'000'000;
 // For a search without work_allowance.
 constexpr index::WorkUnits kDefaultAllowance = 20'000'000;
 // A thread is saturated once it has run reads this long without a gap of kIdleGap.
-constexpr auto kSaturationTime = std::chrono::milliseconds(2);
+constexpr auto kSaturationTime = std::chrono::milliseconds(4);
 constexpr auto kIdleGap = std::chrono::microseconds(200);
+// A loop is saturated once it has this many cold reads in progress.
+constexpr std::size_t kMaxFiberCount = 16;
+// A cold search for more hits would probably exceed kMaxInlineWork.
+constexpr std::uint32_t kMaxFiberLimit = 50;
+// A loop waits for the disk instead of its sockets, so that the reads of a round share one wakeup.
+// New requests wait for up to this long.
+constexpr auto kMaxDiskWaitTime = std::chrono::microseconds(500);
 
 // The calling thread's current sequence of inline reads.
 thread_local Clock::time_point burst_start_time;
@@ -31,6 +39,36 @@ bool admit_inline_read(Clock::time_point now) {
   if (now - burst_end_time > kIdleGap) burst_start_time = now;
   return now - burst_start_time < kSaturationTime;
 }
+
+// Runs the cold reads of one event loop.
+class LoopFibers {
+ public:
+  // Requires a thread that is an event loop.
+  static LoopFibers& get_thread_instance() {
+    thread_local LoopFibers fibers;
+    return fibers;
+  }
+
+  bool can_start_task() const { return runner_.can_start_task(); }
+  void start_task(cold::FiberRunner::Task task) {
+    runner_.start_task(std::move(task));
+    schedule_advance();
+  }
+
+ private:
+  // As a posted task, it follows every request of the loop's iteration.
+  void schedule_advance() {
+    if (runner_.get_task_count() == 0 || std::exchange(is_advance_scheduled_, true)) return;
+    rpc::EventLoop::get_current()->post([this] {
+      is_advance_scheduled_ = false;
+      runner_.advance_tasks(kMaxDiskWaitTime);
+      schedule_advance();
+    });
+  }
+
+  cold::FiberRunner runner_{kMaxFiberCount};
+  bool is_advance_scheduled_ = false;
+};
 
 // Only a search can be cut short: the other reads are useless unless they are complete.
 index::WorkUnits get_allowance(const pb::ReadRequest& request) {
@@ -55,6 +93,7 @@ ReadScheduler::ReadScheduler(const NodeOptions& options, const SegmentTable& tab
       pool_({.foreground_thread_count = get_foreground_thread_count(options),
              .core_count = options.thread_count,
              .queue_limit = options.queue_limit,
+             .read_idle_time = read_idle_time,
              .execute_read = std::bind_front(&ReadScheduler::run_read, this),
              .finish_read = std::bind_front(&ReadScheduler::send_response, this),
              .on_background_queue = std::bind_front(&ReadScheduler::schedule_expiry, this)}) {}
@@ -66,8 +105,6 @@ void ReadScheduler::submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadR
   const Clock::time_point now = Clock::now();
   const Deadline deadline = now + std::chrono::microseconds(request.timeout_us());
   const index::WorkUnits allowance = get_allowance(request);
-  const bool is_short =
-      options_.tier == Tier::kHot && (request.has_search() || request.has_lookup());
   auto read =
       std::make_unique<Read>(Read{std::move(request), std::move(respond), deadline, allowance});
 
@@ -81,13 +118,30 @@ void ReadScheduler::submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadR
     suspend_read(std::move(read));
   } else if (now >= deadline) {
     send_response(*read, pb::TARGET_OUTCOME_TIMEOUT);
-  } else if (is_short && admit_inline_read(now) &&
-             !pool_.has_foreground_queue(read->request.client_id())) {
-    run_inline(std::move(read));
-    burst_end_time = Clock::now();
-  } else {
+  } else if (!try_run_inline(read, now)) {
     enqueue_read(std::move(read));
   }
+}
+
+bool ReadScheduler::try_run_inline(std::unique_ptr<Read>& read, Clock::time_point now) {
+  const pb::ReadRequest& request = read->request;
+  if (!(request.has_search() || request.has_lookup()) || request.search().is_exhaustive() ||
+      pool_.has_foreground_queue(request.client_id())) {
+    return false;
+  }
+  if (options_.tier == Tier::kHot) {
+    if (!admit_inline_read(now)) return false;
+    run_inline(std::move(read));
+    burst_end_time = Clock::now();
+    return true;
+  }
+  if (rpc::EventLoop::get_current() == nullptr || request.search().limit() > kMaxFiberLimit)
+    return false;
+  LoopFibers& fibers = LoopFibers::get_thread_instance();
+  if (!fibers.can_start_task()) return false;
+  // A runner finishes every task, so the pointer cannot leak.
+  fibers.start_task([this, owned = read.release()] { run_inline(std::unique_ptr<Read>(owned)); });
+  return true;
 }
 
 void ReadScheduler::suspend_read(std::unique_ptr<Read> read) {

@@ -17,14 +17,14 @@ namespace kestrel::search_node {
 // Decides when and on which thread each read runs. Every read gets one response. Thread-safe.
 //
 // - A read whose position is not applied waits without occupying a thread.
-// - A hot search or lookup runs on the caller's thread, unless that thread is saturated. If it
-// needs
-//   much work, it starts again in the pool, where all other reads run.
+// - A search or lookup runs on the caller's thread, unless that thread is saturated. A cold one
+//   needs a caller that is an event loop, where it runs as a fiber. If it needs much work, it
+//   starts again in the pool, where all other reads run.
 // - A full or persistently slow queue answers OVERLOADED. A read that expires in a queue is
 //   answered without running.
 class ReadScheduler {
  public:
-  // Borrows both arguments.
+  // Borrows both arguments. Stop every event loop that calls submit_read() before destroying it.
   ReadScheduler(const NodeOptions& options, const SegmentTable& table);
   ~ReadScheduler();
 
@@ -39,6 +39,8 @@ class ReadScheduler {
   void schedule_expiry();
   void expire_reads();
   void enqueue_read(std::unique_ptr<Read> read);
+  // Returns false, and leaves `read`, if the calling thread cannot take it.
+  bool try_run_inline(std::unique_ptr<Read>& read, Clock::time_point now);
   void run_inline(std::unique_ptr<Read> read);
   void run_read(Read& read, index::WorkBudget& budget);
   // `outcome` applies if the read has no response.

@@ -234,6 +234,26 @@ TEST_P(BothTiersTest, SearchBeyondItsAllowanceCompletesOnAnIdleNode) {
   EXPECT_EQ(get_status().metrics().at("reads_over_allowance_total"), 1);
 }
 
+TEST_P(BothTiersTest, BurstOfSearchesFromAnEventLoopHasTheResultsOfSingleOnes) {
+  start_node();
+  std::vector<std::future<Result<pb::ReadResponse>>> responses;
+  rpc::EventLoop loop;
+  loop.run_and_wait([&] {
+    for (ImageId image_id = 0; image_id < 60; ++image_id) {
+      pb::ReadRequest request = make_search(image_id, state.position);
+      if (image_id % 5 == 0) request.set_work_allowance(0);
+      responses.push_back(submit_read(request));
+    }
+  });
+  for (ImageId image_id = 0; image_id < responses.size(); ++image_id) {
+    const pb::ReadResponse response = responses[image_id].get().value();
+    EXPECT_THAT(response.outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
+    std::vector<ImageId> image_ids;
+    for (const pb::Image& image : response.images()) image_ids.push_back(image.image_id());
+    EXPECT_EQ(image_ids, search_image_ids(image_id, state.position));
+  }
+}
+
 TEST_P(BothTiersTest, MalformedSearchIsRejected) {
   start_node();
   const auto response = submit_read(make_request("search { vector: 'x' limit: 1 }", 0)).get();

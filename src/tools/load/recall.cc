@@ -153,8 +153,9 @@ double compute_recall(const BestScores& returned_scores, const BestScores& exact
 
 }  // namespace
 
-std::vector<double> measure_sample_recalls(const CatalogModel& model, std::span<const AnsweredSearch> samples,
-                              std::size_t thread_count) {
+std::vector<double> measure_sample_recalls(const CatalogModel& model,
+                                           std::span<const AnsweredSearch> samples,
+                                           std::size_t thread_count) {
   std::vector<BestScores> returned_scores(samples.size());
   ProductId first_product_id = UINT64_MAX;
   for (std::size_t index = 0; index < samples.size(); ++index) {

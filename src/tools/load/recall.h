@@ -19,8 +19,9 @@ struct RecallEstimate {
 // requested tiers at its as_of_position. A returned product counts if it is among the best `limit`
 // or ties with the last, within 1e-5. One pass regenerates the corpus, in constant memory.
 // It is fastest if samples of the same tiers are adjacent.
-std::vector<double> measure_sample_recalls(const CatalogModel& model, std::span<const AnsweredSearch> samples,
-                              std::size_t thread_count);
+std::vector<double> measure_sample_recalls(const CatalogModel& model,
+                                           std::span<const AnsweredSearch> samples,
+                                           std::size_t thread_count);
 // `recalls` must not be empty.
 RecallEstimate summarize_recalls(std::span<const double> recalls);
 

@@ -35,9 +35,9 @@ void SearchDriver::start_searches(const TrialSchedule& schedule) {
     schedule_ = schedule;
     const double rate = options_.search_rate / options_.search_thread_count;
     if (rate >= kMinBatchedRatePerThread) loop_.set_batch_interval(kBatchInterval);
-    arrivals_ = std::make_unique<ArrivalProcess>(
-        loop_, rate, schedule_.start_time,
-        schedule_.end_time, std::bind_front(&SearchDriver::send_search, this));
+    arrivals_ =
+        std::make_unique<ArrivalProcess>(loop_, rate, schedule_.start_time, schedule_.end_time,
+                                         std::bind_front(&SearchDriver::send_search, this));
   });
 }
 

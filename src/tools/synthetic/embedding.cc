@@ -164,7 +164,8 @@ std::array<Vector, kImagesPerProduct> embed_product(ProductId product_id) {
 }
 
 Vector embed_query(ImageId image_id, std::uint64_t query_id) {
-  return embed_photos<1>(derive_keys(image_id).design, {hash_pair(query_id, kQuery)}, kQueryScales)[0];
+  return embed_photos<1>(derive_keys(image_id).design, {hash_pair(query_id, kQuery)},
+                         kQueryScales)[0];
 }
 
 ImageRow make_image_row(ImageId image_id, LogPosition position, TimeMs uploaded_at_ms) {

@@ -1,10 +1,10 @@
-#include "io/http/loop_scaler.h"
+#include "io/rpc/loop_scaler.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <array>
 
-namespace kestrel::http {
+namespace kestrel::rpc {
 namespace {
 
 // Returns the number of active loops after `window_count` windows of `load` cores, spread evenly.
@@ -28,5 +28,13 @@ TEST(LoopScalerTest, CountRisesAtOnceAndFallsSlowly) {
   EXPECT_EQ(run_windows(scaler, 4, 0.1, 100), 1);
 }
 
+TEST(AssignConnectionsTest, ConnectionsMoveOnlyFromInactiveOrOverloadedLoops) {
+  using Loads = std::vector<ConnectionLoad>;
+  using testing::ElementsAre;
+  EXPECT_THAT(assign_connections(Loads{{1, 100}, {0, 90}, {3, 1}}, 2), ElementsAre(1, 0, 0));
+  EXPECT_THAT(assign_connections(Loads{{0, 100}, {0, 90}, {1, 1}}, 2), ElementsAre(0, 1, 1));
+  EXPECT_THAT(assign_connections(Loads{{1, 100}, {2, 90}}, 1), ElementsAre(0, 0));
+}
+
 }  // namespace
-}  // namespace kestrel::http
+}  // namespace kestrel::rpc
