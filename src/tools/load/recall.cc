@@ -60,7 +60,7 @@ class CorpusScanner {
       : model_(model),
         samples_(samples),
         panels_((samples.size() + kPanelWidth - 1) / kPanelWidth),
-        first_product_ids_(panels_.size(), UINT64_MAX),
+        first_product_ids_(samples.size()),
         min_scores_(samples.size(), kNoScore),
         best_scores_(samples.size()) {
     for (std::size_t index = 0; index < samples.size(); ++index) {
@@ -68,8 +68,7 @@ class CorpusScanner {
       for (std::size_t axis = 0; axis < kDimension; ++axis) {
         panel.components[axis][index % kPanelWidth] = samples[index].search.vector[axis];
       }
-      ProductId& first_id = first_product_ids_[index / kPanelWidth];
-      first_id = std::min(first_id, find_first_product(model, samples[index]));
+      first_product_ids_[index] = find_first_product(model, samples[index]);
       raise_min_score(index, returned_scores[index]);
     }
   }
@@ -82,13 +81,13 @@ class CorpusScanner {
     }
     std::array<std::uint64_t, kProductsPerBlock> query_masks;
     for (std::size_t panel_index = 0; panel_index < panels_.size(); ++panel_index) {
-      if (end <= first_product_ids_[panel_index]) continue;
+      const std::uint64_t active_mask = find_active_samples(panel_index, end);
+      if (active_mask == 0) continue;
       filter_products(panels_[panel_index], balls_, query_masks.data());
       for (std::size_t offset = 0; offset < end - begin; ++offset) {
-        for (auto mask = query_masks[offset]; mask != 0; mask &= mask - 1) {
-          const std::size_t sample_index = panel_index * kPanelWidth + std::countr_zero(mask);
-          if (sample_index < samples_.size())
-            add_candidate(sample_index, begin + offset, images_[offset]);
+        for (auto mask = query_masks[offset] & active_mask; mask != 0; mask &= mask - 1) {
+          add_candidate(panel_index * kPanelWidth + std::countr_zero(mask), begin + offset,
+                        images_[offset]);
         }
       }
     }
@@ -99,6 +98,15 @@ class CorpusScanner {
   }
 
  private:
+  // Returns a mask of the panel's samples whose tiers hold a product before `end`.
+  std::uint64_t find_active_samples(std::size_t panel_index, ProductId end) const {
+    const auto first_ids = std::span(first_product_ids_).subspan(panel_index * kPanelWidth);
+    std::uint64_t mask = 0;
+    for (std::size_t lane = 0; lane < std::min(kPanelWidth, first_ids.size()); ++lane)
+      mask |= std::uint64_t{first_ids[lane] < end} << lane;
+    return mask;
+  }
+
   void add_candidate(std::size_t sample_index, ProductId product_id, const ProductImages& images) {
     const AnsweredSearch& sample = samples_[sample_index];
     const MerchantId merchant_id = synthetic::get_merchant_id(product_id * kImagesPerProduct);
@@ -135,7 +143,7 @@ class CorpusScanner {
   const CatalogModel& model_;
   std::span<const AnsweredSearch> samples_;
   std::vector<QueryPanel> panels_;
-  std::vector<ProductId> first_product_ids_;  // For each panel.
+  std::vector<ProductId> first_product_ids_;
   std::vector<float> min_scores_;
   std::vector<BestScores> best_scores_;
   std::array<ProductImages, kProductsPerBlock> images_{};
