@@ -113,6 +113,10 @@ Status ReadPool::pass_checkpoint(Run& run, index::WorkUnits spent_work) {
       run.is_background ? spent_work == 0 || spent_work >= run.reported_work + kBackgroundCheckWork
                         : spent_work > read.allowance;
   if (!is_check_due) return {};
+  if (read.request.stops_at_allowance()) {
+    read.is_over_allowance = true;
+    return index::make_work_limit_error(spent_work, read.allowance);
+  }
   const ClientId client_id = read.request.client_id();
   const Clock::duration cpu_time = read_thread_cpu_time();
   std::unique_lock lock(mutex_);

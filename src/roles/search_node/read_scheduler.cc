@@ -126,6 +126,7 @@ void ReadScheduler::submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadR
 bool ReadScheduler::try_run_inline(std::unique_ptr<Read>& read, Clock::time_point now) {
   const pb::ReadRequest& request = read->request;
   if (!(request.has_search() || request.has_lookup()) || request.search().is_exhaustive() ||
+      (request.stops_at_allowance() && read->allowance > kMaxInlineWork) ||
       pool_.has_foreground_queue(request.client_id())) {
     return false;
   }
@@ -207,10 +208,11 @@ void ReadScheduler::run_inline(std::unique_ptr<Read> read) {
     return spent_work > max_work ? index::make_work_limit_error(spent_work, max_work) : Status();
   });
   run_read(*read, budget);
-  if (!index::is_work_limit_error(budget.get_status()))
+  const bool is_limited = index::is_work_limit_error(budget.get_status());
+  read->is_over_allowance = is_limited && budget.get_spent_work() > read->allowance;
+  if (!is_limited || (read->is_over_allowance && read->request.stops_at_allowance()))
     return send_response(*read, pb::TARGET_OUTCOME_TIMEOUT);
   restarted_read_count_.fetch_add(1, std::memory_order_relaxed);
-  read->is_over_allowance = budget.get_spent_work() > read->allowance;
   if (!read->is_over_allowance) read->response.reset();
   enqueue_read(std::move(read));
 }

@@ -234,6 +234,16 @@ TEST_P(BothTiersTest, SearchBeyondItsAllowanceCompletesOnAnIdleNode) {
   EXPECT_EQ(get_status().metrics().at("reads_over_allowance_total"), 1);
 }
 
+TEST_P(BothTiersTest, SearchThatStopsAtItsAllowanceReportsTheWorkLimit) {
+  start_node();
+  pb::ReadRequest request = make_search(1, state.position);
+  request.mutable_search()->set_limit(1000);
+  request.set_work_allowance(0);
+  request.set_stops_at_allowance(true);
+  EXPECT_EQ(get_outcome(request), pb::TARGET_OUTCOME_WORK_LIMIT);
+  EXPECT_EQ(get_status().metrics().at("reads_restarted_total"), 0);
+}
+
 TEST_P(BothTiersTest, BurstOfSearchesFromAnEventLoopHasTheResultsOfSingleOnes) {
   start_node();
   std::vector<std::future<Result<pb::ReadResponse>>> responses;
