@@ -81,7 +81,7 @@ bool decode_log_commands(std::string_view input) {
     }
   });
   apply_commands(input, state_machine);
-  return query::Topology::create(*follower.manifest).ok() && follower.uploaded_image_count > 0;
+  return query::Topology::create(follower.manifest).ok() && follower.uploaded_image_count > 0;
 }
 
 bool decode_log_snapshot(std::string_view input) {

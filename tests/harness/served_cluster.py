@@ -36,7 +36,7 @@ class ServedCluster(Cluster):
     def provision_node(self, name: str, role: str) -> tuple[str, Path]:
         """Add a stopped node to `nodes`, and return its address and data directory."""
         host, data_directory = self._create_machine(name, len(self.nodes))
-        address = f"{host}:{self.first_port + len(self.nodes)}"
+        address = f"{host}:{self.first_port + len(self.nodes) % 100}"
         command = [str(self.binary), "serve", f"--config={self.config_path}", f"--node={name}"]
         self.nodes[name] = Node(name, role, data_directory, command, address=address)
         return address, data_directory

@@ -28,7 +28,7 @@ void SimulatedGateway::handle_record() {
   if (state.manifest->version() == 0) return;
   const query::Topology* topology = coordinator_->get_topology();
   if (topology == nullptr || topology->manifest.version() != state.manifest->version()) {
-    const auto next_topology = query::Topology::create(*state.manifest, topology);
+    const auto next_topology = query::Topology::create(state.manifest, topology);
     check_property(next_topology.ok(), "unusable manifest: {}", next_topology.status().ToString());
     coordinator_->set_topology(*next_topology);
   }

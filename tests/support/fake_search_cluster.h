@@ -78,7 +78,7 @@ class FakeSearchCluster : private Transport {
   }
 
   void set_manifest(const pb::Manifest& manifest) {
-    coordinator.set_topology(Topology::create(manifest).value());
+    coordinator.set_topology(Topology::create(std::make_shared<pb::Manifest>(manifest)).value());
   }
 
   void append_record(LogPosition item_count = 1) {

@@ -122,8 +122,7 @@ Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Dead
         google::protobuf::util::MessageDifferencer::Equals(update.manifest(), current)) {
       return current;
     }
-    update = manifest::make_update(current, std::move(*update.mutable_manifest()));
-    update.set_reserved_position_count(reserved_count);
+    update = manifest::make_update(current, std::move(*update.mutable_manifest()), reserved_count);
     update.set_may_follow_uploads(may_follow_uploads);
     pb::Write write;
     *write.mutable_update_manifest() = update;

@@ -3,29 +3,40 @@
 #include "cluster/manifest/update.h"
 
 namespace kestrel::log_client {
+namespace {
+
+template <typename ApplyUpdate>
+Status advance_state(LogState& state, const pb::Record& record, ApplyUpdate apply_update) {
+  if (record.first_position() != state.position + 1) {
+    return make_error(StatusCode::kDataLoss, "record with first_position={} follows position={}",
+                      record.first_position(), state.position);
+  }
+  if (record.write().has_update_manifest()) {
+    Result<manifest::SharedManifest> next = apply_update(record.write().update_manifest());
+    if (!next.ok()) return absl::DataLossError(next.status().message());
+    state.manifest = *std::move(next);
+  }
+  state.position = record.last_position();
+  state.time_ms = record.time_ms();
+  state.uploaded_image_count = record.uploaded_image_count();
+  return {};
+}
+
+}  // namespace
 
 Status LogState::apply_record(const pb::Record& record) {
-  RETURN_IF_ERROR(apply_record_without_rules(record));
+  RETURN_IF_ERROR(advance_state(*this, record, [&](const pb::ManifestUpdate& update) {
+    return manifest::replay_update(manifest, update, record.first_position());
+  }));
   const pb::Write& write = record.write();
   if (write.has_change_visibility()) rules = rules->apply_changes(write.change_visibility());
   return {};
 }
 
 Status LogState::apply_record_without_rules(const pb::Record& record) {
-  if (record.first_position() != position + 1) {
-    return make_error(StatusCode::kDataLoss, "record with first_position={} follows position={}",
-                      record.first_position(), position);
-  }
-  const pb::Write& write = record.write();
-  if (write.has_update_manifest()) {
-    auto next = manifest::apply_update(*manifest, write.update_manifest(), record.first_position());
-    if (!next.ok()) return absl::DataLossError(next.status().message());
-    manifest = std::make_shared<pb::Manifest>(*std::move(next));
-  }
-  position = record.last_position();
-  time_ms = record.time_ms();
-  uploaded_image_count = record.uploaded_image_count();
-  return {};
+  return advance_state(*this, record, [&](const pb::ManifestUpdate& update) {
+    return manifest::apply_update(manifest, update, record.first_position());
+  });
 }
 
 pb::StatePage LogState::export_page(std::uint64_t cursor) const {

@@ -19,6 +19,7 @@ struct LogState {
 
   // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
   Status apply_record(const pb::Record& record);
+  // For the log itself: leaves the rules to the caller, and validates a manifest update in full.
   Status apply_record_without_rules(const pb::Record& record);
 
   // Serializes a few MiB of rules. The page with `cursor` 0 also holds the manifest.

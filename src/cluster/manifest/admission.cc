@@ -1,24 +1,19 @@
 #include "cluster/manifest/admission.h"
 
-#include "cluster/manifest/elision.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/routing/router.h"
 
 namespace kestrel::manifest {
 
-Status check_update_admission(const pb::Manifest& current, const pb::ManifestUpdate& update) {
-  if (update.expected_version() != current.version()) {
-    return make_error(StatusCode::kAborted, "manifest version conflict: expected={} actual={}",
-                      update.expected_version(), current.version());
+Result<SharedManifest> check_update_admission(const pb::Manifest& current,
+                                              const pb::ManifestUpdate& update) {
+  ASSIGN_OR_RETURN(SharedManifest next, expand_update(current, update));
+  const std::vector<const pb::RoutingTree*> current_trees = list_routing_trees(current);
+  for (const pb::RoutingTree* tree : list_routing_trees(*next)) {
+    if (std::ranges::count(current_trees, tree) > 0) continue;
+    RETURN_IF_ERROR(routing::Router::create(*tree).status());
   }
-  ASSIGN_OR_RETURN(const pb::Manifest next, expand_unchanged_parts(current, update));
-  for (const Tier tier : kTiers) {
-    RETURN_IF_ERROR(routing::Router::create(get_layout(next, tier).routing()).status());
-    for (const pb::Job& job : next.jobs()) {
-      RETURN_IF_ERROR(routing::Router::create(get_staged_layout(job, tier).routing()).status());
-    }
-  }
-  return {};
+  return next;
 }
 
 }  // namespace kestrel::manifest

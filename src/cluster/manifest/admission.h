@@ -2,13 +2,14 @@
 // apply_update, they are never evaluated again, so a release may add to them.
 #pragma once
 
-#include "base/status.h"
-#include "cluster/proto/manifest.pb.h"
+#include "cluster/manifest/update.h"
 
 namespace kestrel::manifest {
 
 // Returns kAborted if `update` does not follow `current`, and another error if a node could not
 // evaluate one of its committed or staged routing trees.
-Status check_update_admission(const pb::Manifest& current, const pb::ManifestUpdate& update);
+// The result is that of expand_update.
+Result<SharedManifest> check_update_admission(const pb::Manifest& current,
+                                              const pb::ManifestUpdate& update);
 
 }  // namespace kestrel::manifest

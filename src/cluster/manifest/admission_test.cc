@@ -26,8 +26,8 @@ pb::Manifest make_split_manifest() {
 // The state machine must keep accepting these updates, as release 0.1.0 did.
 void expect_only_admission_rejects(const pb::Manifest& next, const std::string& expected_message) {
   const pb::ManifestUpdate update = make_update({}, next);
-  EXPECT_OK(apply_update({}, update, 1));
-  EXPECT_THAT(get_message(check_update_admission({}, update)),
+  EXPECT_OK(apply_update(pb::Manifest(), update, 1));
+  EXPECT_THAT(get_message(check_update_admission({}, update).status()),
               testing::HasSubstr(expected_message));
 }
 
@@ -60,7 +60,7 @@ TEST(AdmissionTest, RejectsTreesThatNoRouterAccepts) {
 TEST(AdmissionTest, UpdateOfAnotherVersionIsAConflict) {
   pb::ManifestUpdate update = make_update({}, make_split_manifest());
   update.set_expected_version(1);
-  EXPECT_TRUE(absl::IsAborted(check_update_admission({}, update)));
+  EXPECT_TRUE(absl::IsAborted(check_update_admission({}, update).status()));
 }
 
 }  // namespace

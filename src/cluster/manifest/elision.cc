@@ -11,14 +11,8 @@ using RoutingNodeIndex = absl::flat_hash_map<std::uint64_t, const pb::RoutingNod
 
 RoutingNodeIndex index_routing_nodes(const pb::Manifest& manifest) {
   RoutingNodeIndex nodes;
-  const auto add_layout = [&](const pb::TierLayout& layout) {
-    for (const auto& node : layout.routing().nodes()) nodes.emplace(node.id(), &node);
-  };
-  add_layout(manifest.hot());
-  add_layout(manifest.cold());
-  for (const auto& job : manifest.jobs()) {
-    add_layout(job.staged_hot());
-    add_layout(job.staged_cold());
+  for (const pb::RoutingTree* tree : list_routing_trees(manifest)) {
+    for (const auto& node : tree->nodes()) nodes.emplace(node.id(), &node);
   }
   return nodes;
 }
@@ -42,6 +36,10 @@ bool are_nodes_equal(const pb::RoutingNode& left, const pb::RoutingNode& right) 
          std::ranges::equal(left.child_ids(), right.child_ids());
 }
 
+Status make_changed_node_error(const pb::RoutingNode& node) {
+  return make_error(StatusCode::kFailedPrecondition, "routing node changed: id={}", node.id());
+}
+
 Status expand_routing_nodes(const pb::Manifest& current, pb::Manifest& next) {
   const RoutingNodeIndex known_nodes = index_routing_nodes(current);
   for (pb::RoutingNode* node : list_routing_nodes(next)) {
@@ -54,7 +52,7 @@ Status expand_routing_nodes(const pb::Manifest& current, pb::Manifest& next) {
     if (is_elided) {
       *node = *known->second;
     } else if (!are_nodes_equal(*node, *known->second)) {
-      return make_error(StatusCode::kFailedPrecondition, "routing node changed: id={}", node->id());
+      return make_changed_node_error(*node);
     }
   }
   return {};
@@ -124,6 +122,18 @@ Result<pb::Manifest> expand_unchanged_parts(const pb::Manifest& current,
   if (!is_resolved) return absl::FailedPreconditionError("unknown unchanged partition or task");
   if (update.are_nodes_unchanged()) *next.mutable_nodes() = current.nodes();
   return next;
+}
+
+Status check_routing_nodes(const pb::Manifest& current, const pb::Manifest& next) {
+  const RoutingNodeIndex known_nodes = index_routing_nodes(current);
+  for (const pb::RoutingTree* tree : list_routing_trees(next)) {
+    for (const pb::RoutingNode& node : tree->nodes()) {
+      const auto known = known_nodes.find(node.id());
+      if (known == known_nodes.end() || known->second == &node) continue;
+      if (!are_nodes_equal(node, *known->second)) return make_changed_node_error(node);
+    }
+  }
+  return {};
 }
 
 }  // namespace kestrel::manifest

@@ -1,5 +1,5 @@
-// Keeps manifest updates small. Every node reads every update, and a handoff makes a few for each
-// partition, so whole manifests would cost traffic quadratic in the partition count.
+// The encoding of manifest updates that are not deltas: those below the feature level of deltas,
+// and reservations.
 #pragma once
 
 #include "base/status.h"
@@ -15,5 +15,9 @@ void elide_unchanged_parts(const pb::Manifest& current, pb::ManifestUpdate& upda
 // a changed routing node.
 Result<pb::Manifest> expand_unchanged_parts(const pb::Manifest& current,
                                             const pb::ManifestUpdate& update);
+
+// Returns kFailedPrecondition if a routing node of `next` differs from the one with its ID in
+// `current`.
+Status check_routing_nodes(const pb::Manifest& current, const pb::Manifest& next);
 
 }  // namespace kestrel::manifest

@@ -18,6 +18,7 @@ inline constexpr std::uint32_t kFeatureLevel = 1;
 
 // The level that each change needs.
 inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
+inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are deltas.
 
 // Returns kFailedPrecondition, which names the field, if `write` needs more than `feature_level`.
 // The client checks this as well as the leader, which may be of an earlier release.

@@ -44,6 +44,14 @@ std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count) {
   return first_id;
 }
 
+std::vector<const pb::RoutingTree*> list_routing_trees(const pb::Manifest& manifest) {
+  std::vector trees = {&manifest.hot().routing(), &manifest.cold().routing()};
+  for (const pb::Job& job : manifest.jobs()) {
+    for (const Tier tier : kTiers) trees.push_back(&get_staged_layout(job, tier).routing());
+  }
+  return trees;
+}
+
 std::vector<const pb::Partition*> list_partitions(const pb::Manifest& manifest) {
   return concatenate_partitions(manifest.hot(), manifest.cold());
 }

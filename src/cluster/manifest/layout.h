@@ -69,6 +69,8 @@ pb::Manifest make_initial_manifest();
 // Returns the first of `id_count` consecutive unused IDs.
 std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count = 1);
 
+// The committed and the staged trees of both tiers, also the empty ones.
+std::vector<const pb::RoutingTree*> list_routing_trees(const pb::Manifest& manifest);
 // The committed partitions of both tiers.
 std::vector<const pb::Partition*> list_partitions(const pb::Manifest& manifest);
 std::vector<const pb::Partition*> list_staged_partitions(const pb::Job& job);

@@ -1,6 +1,8 @@
 #include "cluster/manifest/update.h"
 
 #include "cluster/manifest/elision.h"
+#include "cluster/manifest/feature_level.h"
+#include "cluster/manifest/message_delta.h"
 #include "cluster/manifest/validation.h"
 
 namespace kestrel::manifest {
@@ -22,30 +24,91 @@ Status reserve_positions(const pb::Manifest& current, std::uint64_t position_cou
   return {};
 }
 
+Status check_version(const pb::Manifest& current, const pb::ManifestUpdate& update) {
+  if (update.expected_version() == current.version()) return {};
+  return make_error(StatusCode::kAborted, "manifest version conflict: expected={} actual={}",
+                    update.expected_version(), current.version());
+}
+
+Status check_pending_import(const pb::Manifest& current, const pb::Manifest& next) {
+  if (!next.has_pending_import() ||
+      next.pending_import().SerializeAsString() == current.pending_import().SerializeAsString()) {
+    return {};
+  }
+  return absl::FailedPreconditionError("pending_import changed without a reservation");
+}
+
+SharedManifest borrow_manifest(const pb::Manifest& manifest) {
+  return {SharedManifest(), &manifest};
+}
+
+Result<SharedManifest> expand_delta(const SharedManifest& current,
+                                    const pb::ManifestUpdate& update) {
+  RETURN_IF_ERROR(check_version(*current, update));
+  ASSIGN_OR_RETURN(SharedMessage message, apply_delta(current, update.delta()));
+  auto next = std::static_pointer_cast<const pb::Manifest>(std::move(message));
+  if (next->version() == current->version() + 1 && update.reserved_position_count() == 0)
+    return next;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "invalid delta: version={} current_version={} reserved_position_count={}",
+                    next->version(), current->version(), update.reserved_position_count());
+}
+
 }  // namespace
 
 Result<pb::Manifest> apply_update(const pb::Manifest& current, const pb::ManifestUpdate& update,
                                   LogPosition first_position) {
-  if (update.expected_version() != current.version()) {
-    return make_error(StatusCode::kAborted, "manifest version conflict: expected={} actual={}",
-                      update.expected_version(), current.version());
+  ASSIGN_OR_RETURN(const SharedManifest next,
+                   apply_update(borrow_manifest(current), update, first_position));
+  return *next;
+}
+
+Result<SharedManifest> apply_update(const SharedManifest& current, const pb::ManifestUpdate& update,
+                                    LogPosition first_position) {
+  SharedManifest next;
+  if (update.has_delta()) {
+    ASSIGN_OR_RETURN(next, expand_delta(current, update));
+    RETURN_IF_ERROR(check_routing_nodes(*current, *next));
+  } else {
+    RETURN_IF_ERROR(check_version(*current, update));
+    ASSIGN_OR_RETURN(pb::Manifest expanded, expand_unchanged_parts(*current, update));
+    expanded.set_version(current->version() + 1);
+    if (update.reserved_position_count() > 0) {
+      RETURN_IF_ERROR(
+          reserve_positions(*current, update.reserved_position_count(), first_position, expanded));
+    }
+    next = std::make_shared<pb::Manifest>(std::move(expanded));
   }
-  ASSIGN_OR_RETURN(pb::Manifest next, expand_unchanged_parts(current, update));
-  next.set_version(current.version() + 1);
-  if (update.reserved_position_count() > 0) {
-    RETURN_IF_ERROR(
-        reserve_positions(current, update.reserved_position_count(), first_position, next));
-  } else if (next.has_pending_import() && next.pending_import().SerializeAsString() !=
-                                              current.pending_import().SerializeAsString()) {
-    return absl::FailedPreconditionError("pending_import changed without a reservation");
-  }
-  RETURN_IF_ERROR(validate_transition(current, next, first_position));
+  if (update.reserved_position_count() == 0) RETURN_IF_ERROR(check_pending_import(*current, *next));
+  RETURN_IF_ERROR(validate_transition(*current, *next, first_position));
   return next;
 }
 
-pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next) {
+Result<SharedManifest> replay_update(const SharedManifest& current,
+                                     const pb::ManifestUpdate& update, LogPosition first_position) {
+  return update.has_delta() ? expand_delta(current, update)
+                            : apply_update(current, update, first_position);
+}
+
+Result<SharedManifest> expand_update(const pb::Manifest& current,
+                                     const pb::ManifestUpdate& update) {
+  if (update.has_delta()) return expand_delta(borrow_manifest(current), update);
+  RETURN_IF_ERROR(check_version(current, update));
+  ASSIGN_OR_RETURN(pb::Manifest next, expand_unchanged_parts(current, update));
+  return std::make_shared<pb::Manifest>(std::move(next));
+}
+
+pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next,
+                               std::uint64_t reserved_position_count) {
   pb::ManifestUpdate update;
   update.set_expected_version(current.version());
+  // The log completes the manifest of a reservation, which needs a copy of its own.
+  if (current.feature_level() >= kDeltaLevel && reserved_position_count == 0) {
+    next.set_version(current.version() + 1);
+    *update.mutable_delta() = compute_delta(current, next);
+    return update;
+  }
+  update.set_reserved_position_count(reserved_position_count);
   *update.mutable_manifest() = std::move(next);
   elide_unchanged_parts(current, update);
   return update;

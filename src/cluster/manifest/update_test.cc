@@ -1,6 +1,7 @@
 #include "cluster/manifest/update.h"
 
 #include "base/file.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "support/status_assertions.h"
 
@@ -17,8 +18,7 @@ class UpdateTest : public testing::Test {
   }
 
   Status commit_next(std::uint64_t reserved_position_count = 0) {
-    pb::ManifestUpdate update = make_update(current, next);
-    update.set_reserved_position_count(reserved_position_count);
+    const pb::ManifestUpdate update = make_update(current, next, reserved_position_count);
     ASSIGN_OR_RETURN(current, apply_update(current, update, kRecordPosition));
     next = current;
     return {};
@@ -171,12 +171,38 @@ TEST_F(UpdateTest, ReservationFillsPendingImportOnce) {
   expect_rejection();
 }
 
+TEST_F(UpdateTest, DeltasBeginAtTheirFeatureLevelAndObeyTheSameRules) {
+  split_cold_root();
+  next.set_feature_level(kDeltaLevel);
+  EXPECT_FALSE(make_update(current, next).has_delta());
+  ASSERT_OK(commit_next());
+  EXPECT_TRUE(make_update(current, next).has_delta());
+  ASSERT_OK(commit_next(500));
+  EXPECT_EQ(current.pending_import().last_position(), 1499);
+
+  next.mutable_pending_import()->set_last_position(1500);
+  expect_rejection();
+  next = current;
+  next.mutable_cold()->mutable_routing()->mutable_nodes(0)->mutable_centroids()->front() = 'x';
+  expect_rejection();
+  next = current;
+  get_hot_snapshot().mutable_index_file()->set_checksum(1);
+  expect_rejection();
+  next = current;
+  pb::ManifestUpdate update = make_update(current, next);
+  EXPECT_EQ(apply_update(current, update, kRecordPosition).value().version(),
+            current.version() + 1);
+  update.mutable_delta()->clear_scalars();
+  EXPECT_EQ(apply_update(current, update, kRecordPosition).status().code(),
+            StatusCode::kFailedPrecondition);
+}
+
 TEST(StoredUpdateTest, GoldenUpdateStillApplies) {
   const Result<std::string> bytes = read_file(KESTREL_TEST_DATA "/manifest_update_v1.bin");
   ASSERT_OK(bytes);
   pb::ManifestUpdate update;
   ASSERT_TRUE(update.ParseFromString(*bytes));
-  const Result<pb::Manifest> manifest = apply_update({}, update, kRecordPosition);
+  const Result<pb::Manifest> manifest = apply_update(pb::Manifest(), update, kRecordPosition);
   ASSERT_OK(manifest);
   EXPECT_EQ(manifest->watermark(), 900);
   EXPECT_EQ(manifest->cold().partitions(0).segments(0).index_file().key(), "builds/7-8.cold");

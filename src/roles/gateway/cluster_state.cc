@@ -17,7 +17,7 @@ void ClusterState::add_log_state(const log_client::LogState& state,
   if (state.manifest != manifest_ && state.manifest->version() > 0) {
     manifest_ = state.manifest;
     // Only this thread writes topology_, so it reads it without the lock.
-    auto created = query::Topology::create(*manifest_, topology_.get());
+    auto created = query::Topology::create(manifest_, topology_.get());
     KESTREL_CHECK(created.ok(), "manifest version={}: {}", manifest_->version(),
                   get_message(created.status()));
     topology = *std::move(created);

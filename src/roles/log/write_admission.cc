@@ -70,9 +70,10 @@ Rejection check_level_change(std::uint32_t current_level, std::uint32_t next_lev
 
 Rejection check_manifest_update(const LogState& state, const pb::ManifestUpdate& update,
                                 absl::FunctionRef<std::uint32_t()> get_supported_level) {
-  const Status status = manifest::check_update_admission(*state.manifest, update);
+  const auto next = manifest::check_update_admission(*state.manifest, update);
+  const Status& status = next.status();
   if (status.ok()) {
-    return check_level_change(state.manifest->feature_level(), update.manifest().feature_level(),
+    return check_level_change(state.manifest->feature_level(), (*next)->feature_level(),
                               get_supported_level);
   }
   return make_rejection(

@@ -4,9 +4,9 @@
 
 #include "base/secrets.h"
 #include "cluster/config/access_policy.h"
-#include "cluster/manifest/elision.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/scopes.h"
+#include "cluster/manifest/update.h"
 
 namespace kestrel::log {
 namespace {
@@ -90,13 +90,15 @@ Result<bool> may_update_manifest(const rpc::Principal& caller, const pb::Manifes
     return make_error(StatusCode::kAborted, "expected_version={} is not applied yet: version={}",
                       update.expected_version(), current.version());
   }
-  if (!is_gateway && !is_builder) {
-    return is_controller_change(current, update.manifest(), admin_key_sha256);
-  }
-  Result<pb::Manifest> next = manifest::expand_unchanged_parts(current, update);
-  if (!next.ok()) return false;
-  return is_gateway ? is_gateway_change(current, *std::move(next))
-                    : is_builder_change(caller.name, current, *std::move(next));
+  const bool is_controller = !is_gateway && !is_builder;
+  const Result<manifest::SharedManifest> expanded = manifest::expand_update(current, update);
+  // The leader rejects it with the reason.
+  if (!expanded.ok()) return is_controller;
+  if (is_controller) return is_controller_change(current, **expanded, admin_key_sha256);
+  pb::Manifest next = **expanded;
+  next.set_version(current.version());
+  return is_gateway ? is_gateway_change(current, std::move(next))
+                    : is_builder_change(caller.name, current, std::move(next));
 }
 
 }  // namespace

@@ -216,7 +216,7 @@ TEST_F(ImportFilesTest, ShardsDivideTheFilesAndWriteTheSameRows) {
   add_import_job(
       prepare_import(make_context(memory), scan, rows, {current, 0, read_no_records}).value(),
       update);
-  current = manifest::apply_update({}, update, kFirstPosition).value();
+  current = manifest::apply_update(pb::Manifest(), update, kFirstPosition).value();
   *current.mutable_jobs(0)->mutable_import_plan() = run_shards([&](const ImportContext& context) {
     return write_import_files(context, scan, rows, current, read_no_records);
   });

@@ -19,11 +19,15 @@ void add_partition(const pb::Partition& source, Tier tier, Topology& topology) {
   }
 }
 
+bool are_trees_equal(const pb::RoutingTree& left, const pb::RoutingTree& right) {
+  return &left == &right || left.SerializeAsString() == right.SerializeAsString();
+}
+
 Status add_layout(Tier tier, const Topology* previous, Topology& topology) {
   const pb::TierLayout& source = topology.get_manifest_layout(tier);
   Topology::Layout& layout = topology.layouts[tier];
-  if (previous != nullptr && previous->get_manifest_layout(tier).routing().SerializeAsString() ==
-                                 source.routing().SerializeAsString()) {
+  if (previous != nullptr &&
+      are_trees_equal(previous->get_manifest_layout(tier).routing(), source.routing())) {
     layout.router = previous->layouts[tier].router;
   } else {
     ASSIGN_OR_RETURN(layout.router, routing::Router::create(source.routing()));
@@ -45,10 +49,9 @@ Status add_layout(Tier tier, const Topology* previous, Topology& topology) {
 
 }  // namespace
 
-Result<std::shared_ptr<const Topology>> Topology::create(pb::Manifest manifest,
-                                                         const Topology* previous) {
-  auto topology = std::make_shared<Topology>();
-  topology->manifest = std::move(manifest);
+Result<std::shared_ptr<const Topology>> Topology::create(
+    std::shared_ptr<const pb::Manifest> manifest, const Topology* previous) {
+  const std::shared_ptr<Topology> topology(new Topology{std::move(manifest)});
   topology->min_read_position = topology->manifest.watermark();
   for (const pb::SearchNode& node : topology->manifest.nodes()) {
     topology->nodes.push_back({node.name(), node.address()});

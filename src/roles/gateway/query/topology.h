@@ -31,14 +31,15 @@ struct Topology {
 
   // Reuses the routers of `previous` (nullable) whose trees are unchanged. Returns
   // kInvalidArgument for a malformed manifest, which includes version 0.
-  static Result<std::shared_ptr<const Topology>> create(pb::Manifest manifest,
-                                                        const Topology* previous = nullptr);
+  static Result<std::shared_ptr<const Topology>> create(
+      std::shared_ptr<const pb::Manifest> manifest, const Topology* previous = nullptr);
 
   const pb::TierLayout& get_manifest_layout(Tier tier) const {
     return tier == kHot ? manifest.hot() : manifest.cold();
   }
 
-  pb::Manifest manifest;
+  const std::shared_ptr<const pb::Manifest> shared_manifest;
+  const pb::Manifest& manifest = *shared_manifest;
   std::vector<Node> nodes;
   PerTier<Layout> layouts;
   // The largest of the watermark and the segments' reflected positions.

@@ -57,7 +57,7 @@ class ReferenceScanTest : public testing::Test {
   }
 
   const std::shared_ptr<const query::Topology> topology =
-      query::Topology::create(query::make_fake_manifest()).value();
+      query::Topology::create(std::make_shared<pb::Manifest>(query::make_fake_manifest())).value();
   query::ReadSpec spec = query::FakeSearchCluster::make_search();
   std::map<SegmentId, Hits> rows;
   std::map<std::size_t, pb::TargetOutcome> failures;  // By node index.
