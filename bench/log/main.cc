@@ -22,7 +22,6 @@ struct Options {
   std::size_t batch_size = 1;
   std::size_t duration_s = 10;
   std::size_t follower_count = 10;
-  std::size_t poll_interval_ms = 5;
 
   std::size_t get_write_count() const { return write_rate * duration_s; }
 };
@@ -136,8 +135,7 @@ LogPosition measure_delivery(const config::ClusterContext& context, LogClient& c
   Schedule schedule{Clock::duration(1s) / static_cast<Clock::rep>(options.write_rate)};
   std::list<MeasuredFollower> followers;
   for (std::size_t index = 0; index < options.follower_count; ++index) {
-    const log_client::FollowerOptions follower_options{
-        .with_vectors = index % 3 == 0, .poll_interval = options.poll_interval_ms * 1ms};
+    const log_client::FollowerOptions follower_options{.with_vectors = index % 3 == 0};
     followers.emplace_back(context, follower_options, schedule).wait_for_position(start_position);
   }
   const double start_cpu_seconds = get_replica_cpu_seconds(client);
@@ -183,7 +181,6 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--followers", options.follower_count, "A third read vectors")
       ->check(CLI::PositiveNumber);
-  app.add_option("--poll-ms", options.poll_interval_ms, "Minimum time between a follower's reads");
   CLI11_PARSE(app, argc, argv);
 
   const config::ClusterContext context = config::open_cluster_context(options.config_path).value();

@@ -12,7 +12,6 @@ import json
 import os
 import random
 import resource
-import subprocess
 import sys
 import tempfile
 import time
@@ -30,6 +29,8 @@ from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.harness.transport import Json
+
+from .cpu_limit import limit_cpu
 
 CORES = sorted(os.sched_getaffinity(0))
 CLIENT_BINARY = Path(__file__).parents[2] / "build/release/bin/overload_client"
@@ -58,21 +59,21 @@ class Scenario:
     image_count: int
     span_days: int
     search_fields: Json | None  # None sends uploads.
-    # Busy processes on the bottleneck's core, for a role that a core of its own does not limit.
-    competitor_count: int = 0
+    # Of the bottleneck's core, for a role that a whole core does not limit.
+    cpu_share: float = 1
 
 
 SCENARIOS = {
     "gateway": Scenario(200, 100, {"tiers": "hot"}),
     "hot": Scenario(1_000_000, 100, {"tiers": "hot", "limit": 30}),
     "cold": Scenario(1_000_000, 10_000, {"tiers": "all", "limit": 30}),
-    "log": Scenario(2000, 100, None, competitor_count=12),
+    "log": Scenario(2000, 100, None, cpu_share=1 / 3),
 }
 
 
 @contextmanager
 def confine_role(
-    cluster: Cluster, role: str, competitor_count: int, client_count: int
+    cluster: Cluster, role: str, cpu_share: float, client_count: int
 ) -> Iterator[None]:
     for node in cluster.nodes.values():
         for task in Path(f"/proc/{node.pid}/task").iterdir():
@@ -80,14 +81,9 @@ def confine_role(
                 os.sched_setaffinity(
                     int(task.name), CORES[:1] if node.role == role else CORES[1:-client_count]
                 )
-    command = ["taskset", "--cpu-list", str(CORES[0]), sys.executable, "-c", "while True: pass"]
-    competitors = [subprocess.Popen(command) for _ in range(competitor_count)]
-    try:
+    pids = [pid for name in cluster.get_node_names(role) if (pid := cluster.nodes[name].pid)]
+    with limit_cpu(pids, cpu_share, CORES[-1]):
         yield
-    finally:
-        for process in competitors:
-            process.kill()
-            process.wait()
 
 
 def make_bodies(scenario: Scenario, **overrides: object) -> list[Json]:
@@ -142,12 +138,14 @@ def make_client_options(cluster: Cluster, name: str, bodies: list[Json]) -> list
     return [*options, "--path=/v1/search"]
 
 
-def measure_capacity(options: list[str]) -> int:
-    """Return the best closed-loop rate."""
-    return max(
-        run_client([*options, f"--connections={count}"], 3).get("complete", 0)
-        for count in (32, 256)
-    )
+def measure_capacity(options: list[str], duration_s: float) -> int:
+    """Return the closed-loop rate during `duration_s`, with the best number of connections."""
+
+    def measure_rate(connection_count: int, duration_s: float = 3) -> int:
+        rates = run_client([*options, f"--connections={connection_count}"], duration_s)
+        return rates.get("complete", 0)
+
+    return measure_rate(max((32, 256), key=measure_rate), duration_s)
 
 
 def run_overload(
@@ -160,7 +158,7 @@ def run_overload(
         probe["vector"], min_log_position=position, **PROBE_FIELDS
     )
     assert probe["image_id"] in get_hit_ids(answer)
-    capacity = measure_capacity(options)
+    capacity = measure_capacity(options, arguments.duration_s / 2)
     load_options = [
         *options,
         f"--rate={factor * capacity / arguments.clients}",
@@ -175,7 +173,8 @@ def run_overload(
         time.sleep(PROBE_DELAY_S)
         reply_s, delisting_s = time_delisting(gateway, probe["image_id"])
     role_cores = (read_cpu_seconds(cluster, role) - start_cpu_s) / arguments.duration_s
-    capacity = (capacity + measure_capacity(options)) // 2  # Machines drift.
+    # Machines drift.
+    capacity = (capacity + measure_capacity(options, arguments.duration_s / 2)) // 2
     rates = sum((Counter(load.result()) for load in loads), Counter[str]())
     share = rates["complete"] / capacity
     print(
@@ -193,7 +192,7 @@ def run_expensive_flood(cluster: Cluster, role: str, duration_s: float) -> bool:
     bodies = [{"vector": make_vector(seed), "timeout_ms": 3000, **fields} for seed in range(200)]
     flood_options = make_client_options(cluster, "expensive", bodies)
     flood_options += ["--connections=64", "--max-latency-s=3"]
-    rate = measure_capacity(options) // 2
+    rate = measure_capacity(options, 3) // 2
     has_passed = True
     for has_same_key in (False, True):
         if has_same_key:
@@ -217,7 +216,7 @@ def run_scenario(role: str, arguments: argparse.Namespace, directory: Path) -> b
         cluster.gateway.change_visibility([PROBE_MERCHANT_ID], mode="public")
         options = make_client_options(cluster, "ordinary", make_bodies(scenario))
         cluster.gateway.wait_for_builds()
-        with confine_role(cluster, role, scenario.competitor_count, arguments.clients):
+        with confine_role(cluster, role, scenario.cpu_share, arguments.clients):
             results = [
                 run_overload(cluster, role, options, factor, arguments)
                 for factor in arguments.factors

@@ -44,7 +44,7 @@ void measure_load(ReplicaCluster& cluster, std::string_view name, const Load& lo
       completion.notify_one();
     };
     load.command_bytes > 0 ? leader.propose(std::string(load.command_bytes, 'x'), done)
-                           : leader.confirm_read(done);
+                           : leader.confirm_read(done, /*may_wait=*/false);
   }
   wait_for_completions(load.operation_count);
   const double rate = load.operation_count * 1000 / get_elapsed_ms(start);

@@ -220,7 +220,7 @@ void run_benchmark(const Options& options) {
   manifest.set_version(1);
   manifest.set_watermark(1);
   for (const Tier tier : kTiers) add_layout(options, tier, manifest);
-  const auto topology = query::Topology::create(manifest).value();
+  const auto topology = query::Topology::create(std::make_shared<pb::Manifest>(manifest)).value();
   const std::vector<Query> queries = make_queries(options, *topology);
   fmt::print(
       "| Tiers | Order | Recall | Hot partitions | Hot messages | Cold partitions | Cold messages "

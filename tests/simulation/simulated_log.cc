@@ -175,7 +175,8 @@ void SimulatedLog::confirm_read(int index, rpc::Callback<replica::ReadConfirmati
                        min_index);
         ++scheduler_.counters["confirmed_reads"];
         done(read);
-      });
+      },
+      /*may_wait=*/scheduler_.draw_percent(50));
 }
 
 void SimulatedLog::run_in_process(int index, const std::function<Status()>& task) {

@@ -53,8 +53,10 @@ void Appender::append(pb::Write write, const AppendOptions& options,
   replicas_.get_loop().post([this, operation] { send_append(operation); });
 }
 
-void Appender::confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done) {
-  replicas_.call_leader(log_methods::kConfirm, std::make_shared<pb::ConfirmRequest>(), deadline,
+void Appender::confirm_commit(const pb::ConfirmRequest& request, Deadline deadline,
+                              rpc::Callback<pb::CommitConfirmation> done) {
+  replicas_.call_leader(log_methods::kConfirm, std::make_shared<pb::ConfirmRequest>(request),
+                        deadline,
                         [this, done = std::move(done)](Result<pb::CommitConfirmation> response) {
                           if (response.ok()) {
                             clock_sample_ = {response->log_time_ms(), response->entry_index()};
@@ -68,7 +70,7 @@ void Appender::send_append(const std::shared_ptr<Operation>& operation) {
   const Status support = manifest::check_write_features(operation->request.write(), feature_level_);
   if (!clock_sample_ || (!support.ok() && !operation->has_confirmation)) {
     operation->has_confirmation = true;
-    return confirm_commit(operation->deadline, [this, operation](const auto& confirmation) {
+    return confirm_commit({}, operation->deadline, [this, operation](const auto& confirmation) {
       confirmation.ok() ? send_append(operation) : operation->done(confirmation.status());
     });
   }

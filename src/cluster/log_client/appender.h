@@ -17,7 +17,8 @@ class Appender {
 
   void append(pb::Write write, const AppendOptions& options,
               rpc::Callback<pb::AppendResponse> done);
-  void confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done);
+  void confirm_commit(const pb::ConfirmRequest& request, Deadline deadline,
+                      rpc::Callback<pb::CommitConfirmation> done);
 
  private:
   struct Operation;

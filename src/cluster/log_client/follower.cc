@@ -6,6 +6,7 @@
 
 #include "cluster/log_client/record_fetcher.h"
 #include "cluster/log_client/revocations.h"
+#include "cluster/manifest/feature_level.h"
 
 namespace kestrel::log_client {
 namespace {
@@ -15,18 +16,21 @@ using namespace std::chrono_literals;
 constexpr auto kBootstrapTimeout = 2s;
 constexpr auto kTailTimeout = 250ms;
 constexpr auto kConfirmationInterval = 150ms;
+// While the replica says that it is current.
+constexpr auto kRelaxedConfirmationInterval = 5s;
 constexpr auto kConfirmationTimeout = 2s;
 // After this long without a response, the follower reads its last record again and compares it.
 constexpr auto kMaxUnverifiedGap = 500ms;
 
-// Samples the commit position, because a partitioned replica cannot tell that it lags.
+// Samples the commit position, because a replica of release 0.1.0 does not say whether it lags, and
+// no replica can tell that the log has lost records.
 class CommitMonitor {
  public:
   explicit CommitMonitor(LogClient& client) : client_(client) {}
 
   // Does not block. Returns kDataLoss if the log ends before a position that the follower applied.
-  Status sample_commit_position(LogPosition applied_position) {
-    if (Clock::now() < next_sample_at_) return {};
+  Status sample_commit_position(LogPosition applied_position, Clock::duration interval) {
+    if (Clock::now() < sampled_at_ + interval) return {};
     if (confirmation_.valid()) {
       if (confirmation_.wait_for(0s) != std::future_status::ready) return {};
       const Result<pb::CommitConfirmation> confirmation = confirmation_.get();
@@ -39,16 +43,10 @@ class CommitMonitor {
     auto promise = std::make_shared<std::promise<Result<pb::CommitConfirmation>>>();
     confirmation_ = promise->get_future();
     position_at_request_ = applied_position;
-    next_sample_at_ = make_deadline(kConfirmationInterval);
+    sampled_at_ = Clock::now();
     client_.confirm_commit(make_deadline(kConfirmationTimeout),
                            [promise](auto result) { promise->set_value(std::move(result)); });
     return {};
-  }
-
-  // Call it after a long poll without records, which is how a removed or cut-off replica answers.
-  Status sample_without_delay(LogPosition applied_position) {
-    next_sample_at_ = {};
-    return sample_commit_position(applied_position);
   }
 
   // At least one long poll old, so a healthy replica has applied it.
@@ -57,7 +55,7 @@ class CommitMonitor {
  private:
   LogClient& client_;
   std::future<Result<pb::CommitConfirmation>> confirmation_;
-  Deadline next_sample_at_;
+  Clock::time_point sampled_at_;
   LogPosition position_at_request_ = 0;
   LogPosition commit_position_ = 0;
 };
@@ -105,17 +103,33 @@ void Follower::follow_log(const std::stop_token& stop_token) {
 Status Follower::tail_records(LogState state, const std::stop_token& stop_token) {
   RecordFetcher fetcher(*client_.replicas_, kTailTimeout);
   CommitMonitor monitor(client_);
+  bool is_replica_trusted = false;
   for (auto verified_at = Clock::now(); !stop_token.stop_requested();) {
-    RETURN_IF_ERROR(monitor.sample_commit_position(state.position));
+    RETURN_IF_ERROR(monitor.sample_commit_position(
+        state.position, is_replica_trusted ? kRelaxedConfirmationInterval : kConfirmationInterval));
+    std::optional<pb::VectorFilter> filter;
+    if (options_.select_partitions) {
+      const std::vector<PartitionId> partition_ids = options_.select_partitions();
+      filter.emplace().mutable_partition_ids()->Assign(partition_ids.begin(), partition_ids.end());
+    }
     const auto requested_at = Clock::now();
     const bool must_verify = state.position > 0 && requested_at - verified_at > kMaxUnverifiedGap;
     const Result<RecordBatch> batch =
         fetcher.fetch_records({.after_position = state.position - (must_verify ? 1 : 0),
-                               .with_vectors = options_.with_vectors});
+                               .with_vectors = options_.with_vectors},
+                              filter);
+    is_replica_trusted =
+        batch.ok() && batch->is_current && batch->applied_position >= state.position;
     if (!batch.ok()) continue;
-    if (batch->records.empty()) RETURN_IF_ERROR(monitor.sample_without_delay(state.position));
+    // This is how a removed or cut-off replica answers.
+    const bool is_suspect = batch->records.empty() && !is_replica_trusted;
+    if (is_suspect) RETURN_IF_ERROR(monitor.sample_commit_position(state.position, 0s));
     const bool is_replica_lagging = batch->applied_position < monitor.get_commit_position();
-    if (is_replica_lagging) fetcher.switch_replica();
+    const bool is_contact_reported =
+        state.manifest->feature_level() >= manifest::kContactReportLevel;
+    if (is_replica_lagging || (is_suspect && !batch->is_current && is_contact_reported)) {
+      fetcher.switch_replica();
+    }
     if (batch->applied_position < state.position) continue;
 
     std::span<const pb::Record> records = batch->records;
@@ -125,6 +139,7 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
       records = records.subspan(1);
     }
     verified_at = requested_at;
+    const LogPosition previous_position = state.position;
     for (const pb::Record& record : records) {
       RETURN_IF_ERROR(state.apply_record(record));
       if (record.write().has_update_manifest()) {
@@ -135,7 +150,10 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
     }
     const bool is_caught_up = !is_replica_lagging && state.position >= batch->applied_position;
     if (options_.on_batch_end) options_.on_batch_end(state, is_caught_up);
-    if (is_caught_up) std::this_thread::sleep_until(requested_at + options_.poll_interval);
+    if (!is_caught_up) continue;
+    options_.schedule->add_poll(
+        {requested_at, Clock::now(), previous_position, state.position, records.size()});
+    options_.schedule->wait_for_next_poll(stop_token);
   }
   return {};
 }

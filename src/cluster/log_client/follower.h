@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/log_client/log_client.h"
+#include "cluster/log_client/poll_schedule.h"
 
 namespace kestrel::log_client {
 
@@ -23,9 +24,11 @@ struct FollowerOptions {
   // Runs if the log no longer contains a delivered record, which only a forced recovery causes.
   // The follower has stopped. If unset, the process exits.
   std::function<void(const Status& error)> on_divergence = {};
-  // The minimum time between requests once caught up. It bounds the replicas' cost per follower,
-  // and is the most that batching adds to a record's latency.
-  Clock::duration poll_interval = std::chrono::milliseconds(5);
+  // Share it with the readers that wait for a position.
+  std::shared_ptr<PollSchedule> schedule = std::make_shared<PollSchedule>();
+  // With with_vectors: runs before each request, and returns the hot partitions whose vectors the
+  // following records must have.
+  std::function<std::vector<PartitionId>()> select_partitions = {};
 };
 
 // Loads the manifest and the rules at one position, then tails the log on its own thread. It

@@ -53,12 +53,19 @@ Result<pb::AppendResponse> LogClient::append(pb::Write write, const AppendOption
 }
 
 void LogClient::confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done) {
-  appender_->confirm_commit(deadline, std::move(done));
+  appender_->confirm_commit({}, deadline, std::move(done));
 }
 
 Result<pb::CommitConfirmation> LogClient::confirm_commit(Deadline deadline) {
   return rpc::wait_for_result<pb::CommitConfirmation>(
       [&](auto done) { confirm_commit(deadline, done); });
+}
+
+Result<pb::CommitConfirmation> LogClient::confirm_commit_with_heartbeat(Deadline deadline) {
+  pb::ConfirmRequest request;
+  request.set_may_wait(true);
+  return rpc::wait_for_result<pb::CommitConfirmation>(
+      [&](auto done) { appender_->confirm_commit(request, deadline, done); });
 }
 
 void LogClient::get_cluster_status(Deadline deadline, rpc::Callback<pb::ClusterStatus> done) {

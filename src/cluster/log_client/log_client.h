@@ -68,6 +68,8 @@ class LogClient {
   // Uses a quorum round that begins after this call.
   void confirm_commit(Deadline deadline, rpc::Callback<pb::CommitConfirmation> done);
   Result<pb::CommitConfirmation> confirm_commit(Deadline deadline);
+  // The same for periodic callers: it waits for the leader's next heartbeat, and so costs no round.
+  Result<pb::CommitConfirmation> confirm_commit_with_heartbeat(Deadline deadline);
 
   // The heartbeat table, leader and members, from a leader confirmed by a quorum.
   void get_cluster_status(Deadline deadline, rpc::Callback<pb::ClusterStatus> done);

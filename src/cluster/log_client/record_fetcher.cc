@@ -12,11 +12,13 @@ constexpr int kMaxTimeoutFactor = 8;
 
 }  // namespace
 
-Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range) {
+Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range,
+                                                 const std::optional<pb::VectorFilter>& filter) {
   pb::ReadRecordsRequest request;
   request.set_after_position(range.after_position);
   request.set_through_position(range.through_position);
   request.set_with_vectors(range.with_vectors);
+  if (filter) *request.mutable_vector_filter() = *filter;
   request.set_feature_level(manifest::kFeatureLevel);
   request.set_wait_ms(kLongPollDuration.count());
   address_ = replicas_.get_read_address();
@@ -31,7 +33,7 @@ Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range) {
     return response.status();
   }
   timeout_ = initial_timeout_;
-  RecordBatch batch{{}, response->applied_position()};
+  RecordBatch batch{{}, response->applied_position(), response->is_current()};
   batch.records.reserve(response->records_size());
   for (const std::string& bytes : response->records()) {
     if (!batch.records.emplace_back().ParseFromString(bytes)) {

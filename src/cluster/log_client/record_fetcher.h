@@ -1,6 +1,8 @@
 // Internal to log_client.
 #pragma once
 
+#include <optional>
+
 #include "cluster/log_client/log_client.h"
 #include "cluster/log_client/replica_set.h"
 
@@ -9,6 +11,7 @@ namespace kestrel::log_client {
 struct RecordBatch {
   std::vector<pb::Record> records;
   LogPosition applied_position = 0;  // Of the replica that answered.
+  bool is_current = false;           // See ReadRecordsResponse.
 };
 
 // Makes blocking reads from the process's current replica. Not thread-safe.
@@ -19,7 +22,8 @@ class RecordFetcher {
 
   // Makes one attempt, which waits up to 100 ms for a record. A failure selects the next replica.
   // Consecutive timeouts double the timeout, so that a slow link still makes progress.
-  Result<RecordBatch> fetch_records(const RecordRange& range);
+  Result<RecordBatch> fetch_records(const RecordRange& range,
+                                    const std::optional<pb::VectorFilter>& filter = {});
   // Leaves the replica that the last attempt used.
   void switch_replica() { replicas_.skip_read_address(address_); }
 

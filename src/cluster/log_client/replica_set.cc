@@ -12,7 +12,7 @@ constexpr auto kDiscoveryInterval = 40ms;
 // An attempt that is unanswered for this long starts a search for a newer leader.
 constexpr auto kSlowAttemptThreshold = 150ms;
 constexpr auto kProbeTimeout = 1s;
-constexpr auto kMemberRefreshInterval = 1s;
+constexpr auto kMemberRefreshInterval = 3s;
 
 bool is_retryable(const Status& status) {
   return absl::IsFailedPrecondition(status) || absl::IsUnavailable(status) ||
@@ -53,6 +53,7 @@ void ReplicaSet::start_call(const std::shared_ptr<LeaderCall>& call, Deadline de
   call->deadline_timer = std::make_unique<rpc::Timer>(loop_);
   call->deadline_timer->schedule(deadline, [this, call_id] { expire_call(call_id); });
   if (!leader_address_.empty()) send_to_leader(call_id, *call);
+  schedule_discovery(make_deadline(kDiscoveryInterval));
 }
 
 void ReplicaSet::send_to_leader(std::uint64_t call_id, LeaderCall& call) {
@@ -90,8 +91,16 @@ void ReplicaSet::run_discovery_tick() {
   const bool has_waiting_call = std::any_of(calls_.begin(), calls_.end(), [&](const auto& entry) {
     return entry.second->address.empty() || now - entry.second->sent_at > kSlowAttemptThreshold;
   });
-  if (has_waiting_call || now - probed_at_ > kMemberRefreshInterval) probe_replicas();
-  loop_.post_after(kDiscoveryInterval, [this] { run_discovery_tick(); });
+  if (has_waiting_call || now - probed_at_ >= kMemberRefreshInterval) probe_replicas();
+  discovery_time_ = Deadline::max();
+  schedule_discovery(calls_.empty() ? probed_at_ + kMemberRefreshInterval
+                                    : now + kDiscoveryInterval);
+}
+
+void ReplicaSet::schedule_discovery(Deadline time) {
+  if (time >= discovery_time_) return;
+  discovery_time_ = time;
+  discovery_timer_.schedule(time, [this] { run_discovery_tick(); });
 }
 
 void ReplicaSet::probe_replicas() {

@@ -95,6 +95,8 @@ class ReplicaSet {
   // Returns true if this result completes the call.
   bool finish_attempt(AttemptId attempt, const Status& status);
   void run_discovery_tick();
+  // Runs the next tick no later than `time`.
+  void schedule_discovery(Deadline time);
   void probe_replicas();
   void handle_description(const std::string& address, const pb::ReplicaDescription& description);
 
@@ -114,6 +116,8 @@ class ReplicaSet {
   std::string leader_address_;  // Empty if unknown.
   std::uint64_t leader_term_ = 0;
   Clock::time_point probed_at_;
+  rpc::Timer discovery_timer_{loop_};
+  Deadline discovery_time_ = Deadline::max();
 };
 
 }  // namespace kestrel::log_client

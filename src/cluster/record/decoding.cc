@@ -1,5 +1,6 @@
 #include "cluster/record/decoding.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace kestrel::record {
@@ -42,23 +43,27 @@ LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position)
 
 Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {
   const pb::ImageUpload& upload = record.write().upload_images();
-  std::vector<ImageRow> rows(upload.image_ids_size());
+  const auto& selected_indexes = upload.selected_images().indexes();
+  std::vector<ImageRow> rows(upload.has_selected_images() ? selected_indexes.size()
+                                                          : upload.image_ids_size());
   if (upload.vectors().size() != rows.size() * sizeof(HalfVector)) {
     return make_error(StatusCode::kInternal,
                       "record lacks vectors: first_position={} image_count={} vector_bytes={}",
                       record.first_position(), rows.size(), upload.vectors().size());
   }
-  for (int index = 0; index < upload.image_ids_size(); ++index) {
-    ImageRow& row = rows[index];
+  for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
+    const int index = upload.has_selected_images() ? selected_indexes.at(row_index) : row_index;
+    ImageRow& row = rows[row_index];
     row = {.image_id = upload.image_ids(index),
            .product_id = upload.product_ids(index),
            .merchant_id = upload.merchant_ids(index),
            .position = record.first_position() + index,
            .uploaded_at_ms = record.time_ms()};
     if (index < upload.category_ids_size()) row.category_id = upload.category_ids(index);
-    std::memcpy(&row.vector, &upload.vectors()[index * sizeof(HalfVector)], sizeof(HalfVector));
+    std::memcpy(&row.vector, &upload.vectors()[row_index * sizeof(HalfVector)], sizeof(HalfVector));
+    row.is_delisted =
+        std::ranges::binary_search(upload.delisted_indexes(), static_cast<std::uint32_t>(index));
   }
-  for (const std::uint32_t index : upload.delisted_indexes()) rows.at(index).is_delisted = 1;
   return rows;
 }
 

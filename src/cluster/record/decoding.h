@@ -29,8 +29,8 @@ RowChangeList list_row_changes(const pb::Write& write);
 // product's replacement.
 LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position);
 
-// Returns the rows that `record` adds, by ascending position. Returns kInternal for an upload that
-// was read without its vectors.
+// Returns the rows that `record` adds, by ascending position: only the selected ones if it was read
+// with a VectorFilter. Returns kInternal for an upload that was read without its vectors.
 Result<std::vector<ImageRow>> decode_rows(const pb::Record& record);
 
 }  // namespace kestrel::record

@@ -55,8 +55,8 @@ class Builder {
       : context_(context),
         client_(context),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
-        follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
-                            .poll_interval = 20ms}) {}
+        follower_(client_,
+                  {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}
 
   [[noreturn]] void run_workers(const Path& temporary_directory) {
     const std::jthread thread([&] { run_worker(workers_[0], workers_[1], temporary_directory); });

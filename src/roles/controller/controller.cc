@@ -70,8 +70,8 @@ class Controller {
                   .settings = context.node.settings}),
         client_(context),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
-        follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
-                            .poll_interval = 20ms}) {}
+        follower_(client_,
+                  {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}
 
   [[noreturn]] void run_loops() {
     const std::jthread collector([this] { run_garbage_collection(); });

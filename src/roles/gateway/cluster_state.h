@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "cluster/log_client/log_state.h"
+#include "cluster/log_client/poll_schedule.h"
 #include "cluster/visibility/rule_history.h"
 #include "roles/gateway/key_identity.h"
 #include "roles/gateway/query/id_directory.h"
@@ -56,6 +57,8 @@ class ClusterState {
   MaxPosition acknowledged_writes;
   MaxPosition answered_reads;
   query::IdDirectory id_directory;
+  const std::shared_ptr<log_client::PollSchedule> poll_schedule =
+      std::make_shared<log_client::PollSchedule>();
 
  private:
   // Used only by the thread that calls add_log_state().

@@ -54,7 +54,8 @@ std::uint64_t choose_loop_count(const config::Settings& settings) {
 // Takes at least kConfirmationInterval.
 void confirm_commit_position(log_client::LogClient& log, ClusterState& cluster) {
   const query::Instant asked_at = read_clocks();
-  const auto confirmation = log.confirm_commit(asked_at.steady + kConfirmationTimeout);
+  const auto confirmation =
+      log.confirm_commit_with_heartbeat(asked_at.steady + kConfirmationTimeout);
   if (confirmation.ok()) {
     cluster.add_confirmation(
         {confirmation->commit_position(), confirmation->log_time_ms(), asked_at});
@@ -104,7 +105,8 @@ Status run_gateway(const config::NodeContext& context) {
             .on_record =
                 [&](const pb::Record& record, const auto& state) {
                   cluster.add_log_state(state, record::decode_rows(record).value());
-                }});
+                },
+            .schedule = cluster.poll_schedule});
   // A refused connection sends a client to another gateway at once, whereas a search would wait for
   // this gateway's first TLS handshakes with search nodes.
   const Deadline listen_deadline = make_deadline(kMaxListenDelay);

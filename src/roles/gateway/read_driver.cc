@@ -24,6 +24,7 @@ ReadDriver::ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials,
 std::optional<query::ReadId> ReadDriver::start_read(query::ReadSpec spec,
                                                     query::ReadCallback callback) {
   spec.id_directory = &cluster_.id_directory;
+  if (spec.min_position > 0) cluster_.poll_schedule->request_position(spec.min_position);
   spec.preferred_position = cluster_.answered_reads.get_position();
   const auto read_id =
       get_coordinator().start_read(std::move(spec), std::move(callback), read_clocks());

@@ -11,7 +11,6 @@ namespace {
 
 using replica::ReadConfirmation;
 
-constexpr std::chrono::milliseconds kBatchInterval{5};
 constexpr std::chrono::milliseconds kPacingInterval{10};
 
 Status make_initializing_error() { return absl::UnavailableError("the log is initializing"); }
@@ -32,8 +31,7 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
       replica_(replica),
       state_machine_(state_machine),
       reader_(reader),
-      batcher_(replica_loop, kBatchInterval,
-               std::bind_front(&replica::Replica::propose, &replica)) {
+      batcher_(replica_loop, {}, std::bind_front(&replica::Replica::propose, &replica)) {
   server.add_handler(log_methods::kAppend, [this](auto request, auto respond) {
     append_write(std::move(request), std::move(respond));
   });
@@ -64,12 +62,15 @@ void LeaderService::schedule_idle_command() {
 template <typename M, typename Handler>
 void LeaderService::add_confirmed_handler(rpc::Server& server, const M& method, Handler handler) {
   server.add_handler(method, [this, handler](const auto& request, const auto& respond) {
-    replica_.confirm_read([=, this](const Result<ReadConfirmation>& confirmation) {
+    auto finish_read = [=, this](const Result<ReadConfirmation>& confirmation) {
       if (!confirmation.ok()) return respond(confirmation.status());
       const StateSummary summary = state_machine_.get_summary();
       if (!summary.is_open) return respond(make_initializing_error());
       handler(request, *confirmation, summary.state, respond);
-    });
+    };
+    bool may_wait = false;
+    if constexpr (requires { request.may_wait(); }) may_wait = request.may_wait();
+    replica_.confirm_read(std::move(finish_read), may_wait);
   });
 }
 
@@ -190,14 +191,17 @@ void LeaderService::propose_write(std::string command, const pb::AppendIdentity&
 void LeaderService::refuse_write(const pb::AppendIdentity& identity,
                                  const pb::AppendResponse& rejection,
                                  const rpc::Callback<pb::AppendResponse>& respond) {
-  replica_.confirm_read([=, this](const Result<ReadConfirmation>& confirmation) {
+  auto finish_read = [=, this](const Result<ReadConfirmation>& confirmation) {
     if (!confirmation.ok()) return respond(confirmation.status());
     std::optional<pb::AppendResponse> response = state_machine_.find_earlier_response(identity);
     if (!response) return respond(rejection);
     response->set_log_time_ms(confirmation->time_ms);
     response->set_entry_index(confirmation->index);
     respond(*std::move(response));
-  });
+  };
+  // These come in floods, which must not add rounds.
+  const bool may_wait = rejection.outcome() == pb::APPEND_OUTCOME_UPLOAD_LIMIT;
+  replica_.confirm_read(std::move(finish_read), may_wait);
 }
 
 pb::ClusterStatus LeaderService::collect_cluster_status(const LogState& state) {

@@ -9,35 +9,61 @@
 
 namespace kestrel::log {
 
-// Spaces the proposals of concurrent writers, so that they share replication rounds and fsyncs. A
-// writer that has the log to itself is not delayed. Keeps the order of calls. Thread-safe. Stop
-// `loop` before destroying the batcher.
+struct BatchLimits {
+  // A batch ends when no proposal has arrived for this long, or at one of the other limits.
+  Clock::duration max_gap = std::chrono::milliseconds(5);
+  Clock::duration max_delay = std::chrono::milliseconds(25);
+  std::size_t max_count = 64;
+  std::size_t max_bytes = 256 << 10;
+};
+
+// Groups the proposals of concurrent writers, so that they share replication rounds and fsyncs.
+//
+// Batches that keep one size come from that many writers, each of which waits for its response.
+// Waiting longer gains nothing then, so such a batch ends as soon as it has that size. In
+// particular, a writer that has the log to itself is not delayed.
+//
+// Keeps the order of calls. Thread-safe. Stop `loop` before destroying the batcher.
 class ProposalBatcher {
  public:
   using Proposer = std::function<void(std::string command, rpc::Callback<std::string> done)>;
 
-  ProposalBatcher(rpc::EventLoop& loop, Clock::duration batch_interval, Proposer propose)
-      : loop_(loop), batch_interval_(batch_interval), propose_(std::move(propose)) {}
+  ProposalBatcher(rpc::EventLoop& loop, BatchLimits limits, Proposer propose)
+      : loop_(loop), limits_(limits), propose_(std::move(propose)) {}
 
   void add_proposal(std::string command, rpc::Callback<std::string> done);
 
  private:
+  // This many batches of one size reveal the number of writers.
+  static constexpr std::size_t kSteadyBatchCount = 3;
+  // One batch in this many waits anyway, which reveals whether there are more writers.
+  static constexpr std::size_t kProbePeriod = 16;
+
   struct Proposal {
     std::string command;
     rpc::Callback<std::string> done;
   };
 
-  void flush_batch();
+  // Requires mutex_.
+  bool is_batch_complete() const;
+  void check_batch();
+  void propose_batch(std::vector<Proposal> batch);
 
   rpc::EventLoop& loop_;
-  const Clock::duration batch_interval_;
+  const BatchLimits limits_;
   const Proposer propose_;
+  rpc::Timer timer_{loop_};
   std::atomic<std::size_t> unanswered_count_ = 0;
 
   std::mutex mutex_;  // Guards the fields below.
   std::vector<Proposal> batch_;
-  Clock::time_point flushed_at_;
-  std::size_t flushed_batch_size_ = 0;
+  std::size_t batch_bytes_ = 0;
+  Clock::time_point first_added_at_;
+  Clock::time_point last_added_at_;
+  bool is_complete_ = false;
+  std::size_t previous_size_ = 1;
+  // The consecutive batches that had previous_size_.
+  std::size_t repeat_count_ = kSteadyBatchCount;
 };
 
 }  // namespace kestrel::log

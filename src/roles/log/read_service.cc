@@ -60,8 +60,13 @@ Status ReadService::check_serving() const {
 void ReadService::read_records(const pb::ReadRecordsRequest& request,
                                const TailCache::Responder& respond) {
   if (const Status status = check_serving(); !status.ok()) return respond(status);
-  tail_cache_.read_records(request, [this, request, respond](auto response) {
-    if (response.ok()) return respond(std::move(response));
+  VectorSelection selection =
+      selector_.select_vectors(request, state_machine_.get_summary().state.manifest);
+  tail_cache_.read_records(request, std::move(selection), [this, request, respond](auto response) {
+    if (response.ok()) {
+      response->set_is_current(replica_.is_current());
+      return respond(std::move(response));
+    }
     record_workers_.submit_request(respond,
                                    [this, request] { return read_stored_records(request); });
   });

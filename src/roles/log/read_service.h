@@ -27,6 +27,8 @@ class ReadService {
   TailCache& tail_cache_;
   const RecordReader reader_;
 
+  VectorSelector selector_;
+
   std::mutex mutex_;
   std::map<LogPosition, LogState> paged_states_;  // Guarded by mutex_. Recent bootstraps.
   // Separate pools, so that reads blocked by a store outage do not delay a bootstrap.

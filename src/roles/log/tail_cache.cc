@@ -4,20 +4,11 @@
 #include <utility>
 
 namespace kestrel::log {
+namespace {
 
-void remove_vectors(pb::Record& record) {
-  if (record.write().has_upload_images())
-    record.mutable_write()->mutable_upload_images()->clear_vectors();
-}
+constexpr std::chrono::milliseconds kExpiryInterval{25};
 
-std::size_t TailCache::CachedRecord::get_memory_bytes() const {
-  return 2 * sizeof(CachedRecord) + with_vectors.size() + without_vectors.size();
-}
-
-TailCache::TailCache(rpc::EventLoop& loop, std::size_t capacity_bytes)
-    : loop_(loop), capacity_bytes_(capacity_bytes) {
-  expire_waiters_periodically();
-}
+}  // namespace
 
 void TailCache::add_records(std::span<pb::Record> records, LogPosition position) {
   const std::lock_guard lock(mutex_);
@@ -31,54 +22,51 @@ void TailCache::add_records(std::span<pb::Record> records, LogPosition position)
   }
   position_ = position;
   for (pb::Record& record : records) {
-    auto cached = std::make_shared<CachedRecord>();
-    cached->last_position = record.last_position();
-    if (record.write().has_upload_images()) cached->with_vectors = record.SerializeAsString();
-    remove_vectors(record);
-    cached->without_vectors = record.SerializeAsString();
-    size_bytes_ += cached->get_memory_bytes();
-    records_.push_back(std::move(cached));
+    size_bytes_ +=
+        records_.emplace_back(std::make_shared<CachedRecord>(record))->get_memory_bytes();
   }
   for (; size_bytes_ > capacity_bytes_; records_.pop_front()) {
     size_bytes_ -= records_.front()->get_memory_bytes();
-    evicted_position_ = records_.front()->last_position;
+    evicted_position_ = records_.front()->get_last_position();
   }
   if (!waiters_.empty() && !std::exchange(is_answer_scheduled_, true)) {
     loop_.post([this] { answer_waiters(); });
   }
 }
 
-void TailCache::read_records(pb::ReadRecordsRequest request, Responder respond) {
+void TailCache::read_records(pb::ReadRecordsRequest request, VectorSelection selection,
+                             Responder respond) {
   {
     const std::lock_guard lock(mutex_);
     if (request.after_position() >= position_) {
       const Deadline deadline = make_deadline(std::chrono::milliseconds(request.wait_ms()));
-      return waiters_.push_back({std::move(request), std::move(respond), deadline});
+      waiters_.push_back({std::move(request), std::move(selection), std::move(respond), deadline});
+      return schedule_expiry();
     }
   }
-  respond(make_response(request));
+  respond(make_response(request, selection));
 }
 
-Result<pb::ReadRecordsResponse> TailCache::make_response(const pb::ReadRecordsRequest& request) {
+Result<pb::ReadRecordsResponse> TailCache::make_response(const pb::ReadRecordsRequest& request,
+                                                         const VectorSelection& selection) {
   pb::ReadRecordsResponse response;
-  std::vector<std::shared_ptr<const std::string>> selected;  // Copied after the lock is released.
+  std::vector<std::shared_ptr<const CachedRecord>> selected;  // Serialized without the lock.
   {
     const std::lock_guard lock(mutex_);
     if (request.after_position() < evicted_position_) return absl::OutOfRangeError("not cached");
     response.set_applied_position(position_);
     auto record = std::partition_point(records_.begin(), records_.end(), [&](const auto& other) {
-      return other->last_position <= request.after_position();
+      return other->get_last_position() <= request.after_position();
     });
     for (std::size_t size = 0; record != records_.end() && size < kMaxResponseBytes; ++record) {
-      const CachedRecord& cached = **record;
-      const bool has_vectors = request.with_vectors() && !cached.with_vectors.empty();
-      selected.emplace_back(*record, has_vectors ? &cached.with_vectors : &cached.without_vectors);
-      size += selected.back()->size();
-      if (request.through_position() > 0 && cached.last_position >= request.through_position())
+      const CachedRecord& cached = *selected.emplace_back(*record);
+      size += cached.get_size_bytes(selection.has_vectors);
+      if (request.through_position() > 0 &&
+          cached.get_last_position() >= request.through_position())
         break;
     }
   }
-  for (const auto& bytes : selected) response.add_records(*bytes);
+  for (const auto& record : selected) response.add_records(record->serialize_record(selection));
   return response;
 }
 
@@ -94,13 +82,21 @@ void TailCache::answer_waiters() {
     due_waiters.assign(std::move_iterator(due), std::move_iterator(waiters_.end()));
     waiters_.erase(due, waiters_.end());
   }
-  for (const Waiter& waiter : due_waiters) waiter.respond(make_response(waiter.request));
+  for (const Waiter& waiter : due_waiters)
+    waiter.respond(make_response(waiter.request, waiter.selection));
 }
 
-void TailCache::expire_waiters_periodically() {
-  loop_.post_after(std::chrono::milliseconds(20), [this] {
+void TailCache::schedule_expiry() {
+  if (waiters_.empty() || std::exchange(is_expiry_scheduled_, true)) return;
+  const Deadline deadline = std::ranges::min_element(waiters_, {}, &Waiter::deadline)->deadline;
+  // The upper limit serves a later request with an earlier deadline.
+  const auto delay =
+      std::clamp<Clock::duration>(deadline - Clock::now(), kExpiryInterval, 4 * kExpiryInterval);
+  loop_.post_after(delay, [this] {
     answer_waiters();
-    expire_waiters_periodically();
+    const std::lock_guard lock(mutex_);
+    is_expiry_scheduled_ = false;
+    schedule_expiry();
   });
 }
 

@@ -25,7 +25,8 @@ class TailCacheTest : public testing::Test {
     request.set_after_position(after_position);
     request.set_wait_ms(3'600'000);
     const auto promise = std::make_shared<std::promise<Result<pb::ReadRecordsResponse>>>();
-    cache.read_records(request, [promise](auto result) { promise->set_value(std::move(result)); });
+    cache.read_records(request, {},
+                       [promise](auto result) { promise->set_value(std::move(result)); });
     return promise->get_future();
   }
 

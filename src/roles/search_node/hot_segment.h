@@ -34,6 +34,7 @@ class HotSegment final : public ServedSegment {
   // The rows that compactions have removed since the snapshot was loaded.
   std::uint64_t get_evicted_row_count() const { return evicted_row_count_; }
 
+  std::optional<PartitionId> get_appended_partition() const override { return partition_id_; }
   std::size_t get_unlinked_row_count() const override { return index_.get_pending_row_count(); }
   void link_rows() override;
 

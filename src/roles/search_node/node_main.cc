@@ -36,6 +36,8 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   NodeOptions options = make_node_options(tier, context, client);
   // It runs only after the follower has started, and `reporter` is set before that.
   options.request_heartbeat = [&] { reporter.value().request_heartbeat(); };
+  const auto schedule = std::make_shared<log_client::PollSchedule>();
+  options.request_position = [&](LogPosition position) { schedule->request_position(position); };
   SearchNode node(std::move(options));
 
   std::vector<rpc::EventLoop> loops(context.node.settings.node_threads);
@@ -60,7 +62,9 @@ Status run_node(Tier tier, const config::NodeContext& context) {
       {.with_vectors = tier == Tier::kHot,
        .on_bootstrap = std::bind_front(&SearchNode::bootstrap, &node),
        .on_record = std::bind_front(&SearchNode::apply_record, &node),
-       .on_batch_end = [&](const auto&, bool is_caught_up) { node.finish_batch(is_caught_up); }});
+       .on_batch_end = [&](const auto&, bool is_caught_up) { node.finish_batch(is_caught_up); },
+       .schedule = schedule,
+       .select_partitions = std::bind_front(&SearchNode::select_partitions, &node)});
   while (true) ::pause();
 }
 

@@ -26,6 +26,8 @@ struct NodeOptions {
   // Runs on a background thread whenever a segment starts or stops being served, and during a
   // burst of writes, which the log leader admits as the node reports them applied.
   std::function<void()> request_heartbeat = [] {};
+  // Runs when a read starts to wait for a position that the node has not applied.
+  std::function<void(LogPosition)> request_position = [](LogPosition) {};
 
   std::size_t thread_count = 1;
   std::size_t queue_limit = 4096;

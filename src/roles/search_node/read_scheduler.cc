@@ -155,6 +155,7 @@ void ReadScheduler::suspend_read(std::unique_ptr<Read> read) {
   const LogPosition read_position = read->request.read_position();
   waiting_reads_.emplace(read_position, std::move(read));
   lock.unlock();
+  options_.request_position(read_position);
   schedule_expiry();
   // The position may have been applied since the caller compared it.
   resume_reads(table_.get_state().applied_position);

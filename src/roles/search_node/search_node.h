@@ -8,7 +8,7 @@
 namespace kestrel::search_node {
 
 // A hot or cold node without its sockets. All of its state derives from the log and the object
-// store. One thread calls the first three methods, as log_client::Follower does; the others are
+// store. One thread calls the first four methods, as log_client::Follower does; the others are
 // thread-safe.
 class SearchNode {
  public:
@@ -18,6 +18,7 @@ class SearchNode {
   // The record takes effect no later than in the next finish_batch.
   void apply_record(const pb::Record& record, const log_client::LogState& state);
   void finish_batch(bool is_caught_up);
+  std::vector<PartitionId> select_partitions() { return table_.select_partitions(); }
 
   void submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadResponse> respond) {
     scheduler_.submit_read(std::move(request), std::move(respond));

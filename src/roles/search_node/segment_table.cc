@@ -75,8 +75,35 @@ void SegmentTable::expire_history(Clock::time_point now) {
   }
 }
 
+std::vector<PartitionId> SegmentTable::select_partitions() {
+  KESTREL_CHECK(pending_records_.empty(), "pending_record_count={}", pending_records_.size());
+  const std::lock_guard lock(writer_mutex_);
+  std::vector<PartitionId> served_ids;
+  for (const auto& [segment_id, segment] : *state_.segments) {
+    if (const auto id = segment->get_appended_partition()) served_ids.push_back(*id);
+  }
+  subscription_changed_.notify_all();
+  return subscription_.select_partitions(std::move(served_ids), state_.applied_position);
+}
+
 Status SegmentTable::join_segment(const std::shared_ptr<ServedSegment>& segment,
                                   const std::stop_token& stop_token) {
+  const std::optional<PartitionId> partition_id = segment->get_appended_partition();
+  if (!partition_id) return catch_up_and_publish(segment, stop_token);
+  std::unique_lock lock(writer_mutex_);
+  subscription_.add_joining_partition(*partition_id);
+  subscription_changed_.wait(lock, stop_token, [&] {
+    return subscription_.find_start_position(*partition_id).has_value();
+  });
+  lock.unlock();
+  Status status = catch_up_and_publish(segment, stop_token);
+  lock.lock();
+  subscription_.remove_joining_partition(*partition_id);
+  return status;
+}
+
+Status SegmentTable::catch_up_and_publish(const std::shared_ptr<ServedSegment>& segment,
+                                          const std::stop_token& stop_token) {
   // The first pass never blocks the live stream, so the last one has little left to apply.
   for (bool may_block = false; !stop_token.stop_requested();) {
     run_in_parallel(options_.thread_count, segment->get_unlinked_row_count(), kRowsPerLinkThread,
@@ -84,7 +111,7 @@ Status SegmentTable::join_segment(const std::shared_ptr<ServedSegment>& segment,
 
     std::unique_lock lock(writer_mutex_);
     const LogPosition live_position = state_.applied_position;
-    const std::optional<RecordBatch> records = find_records_after(segment->get_applied_position());
+    const std::optional<RecordBatch> records = find_unapplied_records(*segment);
     if (records && may_block &&
         live_position <= segment->get_applied_position() + kMaxBlockingPositionCount) {
       RETURN_IF_ERROR(replay_batch(*segment, *records));
@@ -187,7 +214,12 @@ void SegmentTable::retain_records(const RecordBatch& records) {
   }
 }
 
-std::optional<RecordBatch> SegmentTable::find_records_after(LogPosition position) const {
+std::optional<RecordBatch> SegmentTable::find_unapplied_records(
+    const ServedSegment& segment) const {
+  const LogPosition position = segment.get_applied_position();
+  if (const auto id = segment.get_appended_partition()) {
+    if (position < subscription_.find_start_position(*id).value_or(UINT64_MAX)) return std::nullopt;
+  }
   const LogPosition first_retained = recent_records_.empty()
                                          ? state_.applied_position + 1
                                          : recent_records_.front()->get_first_position();

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -12,6 +13,7 @@
 #include "cluster/visibility/filter_resolver.h"
 #include "roles/search_node/node_options.h"
 #include "roles/search_node/served_segment.h"
+#include "roles/search_node/vector_subscription.h"
 
 namespace kestrel::search_node {
 
@@ -26,7 +28,7 @@ struct ServingState {
 
 // The segments and rules that a node serves, kept in step with the live record stream.
 //
-// The log follower calls the first four methods. The others are thread-safe. Lock order:
+// The log follower calls the first five methods. The others are thread-safe. Lock order:
 // writer_mutex_, then state_mutex_. Readers take only the latter.
 class SegmentTable {
  public:
@@ -39,6 +41,8 @@ class SegmentTable {
   // Applies the pending batch to every segment, in parallel if it is large, and publishes it.
   void apply_pending_batch();
   void expire_history(Clock::time_point now);
+  // Has the contract of FollowerOptions::select_partitions. Requires an empty pending batch.
+  std::vector<PartitionId> select_partitions();
 
   // Replays the log into `segment` on the calling thread, and then serves it, instead of any
   // segment with its ID. Delays the live stream only while it applies one last batch.
@@ -63,6 +67,8 @@ class SegmentTable {
     LogPosition position;
   };
 
+  Status catch_up_and_publish(const std::shared_ptr<ServedSegment>& segment,
+                              const std::stop_token& stop_token);
   Status replay_batch(ServedSegment& segment, const RecordBatch& records);
   Status replay_from_log(ServedSegment& segment, LogPosition through_position,
                          const std::stop_token& stop_token);
@@ -72,8 +78,8 @@ class SegmentTable {
   // Removes the entry if `segment` is null.
   void publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment);
   void retain_records(const RecordBatch& records);
-  // Returns nothing if recent_records_ lacks some record after `position`.
-  std::optional<RecordBatch> find_records_after(LogPosition position) const;
+  // Returns nothing if recent_records_ lacks a record or a vector that `segment` has yet to apply.
+  std::optional<RecordBatch> find_unapplied_records(const ServedSegment& segment) const;
 
   const NodeOptions& options_;
   visibility::FilterResolver filter_resolver_;
@@ -86,7 +92,9 @@ class SegmentTable {
   RecordBatch pending_records_;
   TimeMs pending_time_ms_ = 0;  // Of the last pending record.
 
-  std::mutex writer_mutex_;  // Serializes writes to served segments, and guards recent_records_.
+  std::mutex writer_mutex_;  // Serializes writes to served segments, and guards the next three.
+  VectorSubscription subscription_;
+  std::condition_variable_any subscription_changed_;
   // Consecutive, and ending at the applied position.
   std::deque<RecordBatch::value_type> recent_records_;
 

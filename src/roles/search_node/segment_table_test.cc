@@ -13,9 +13,13 @@ using Runs = std::vector<index::RowChangeRun>;
 // Passes the row changes of each batch to a callback.
 class ObservedSegment final : public ServedSegment {
  public:
-  ObservedSegment(SegmentId segment_id, std::function<void(const Runs&)> on_batch)
+  ObservedSegment(SegmentId segment_id, std::function<void(const Runs&)> on_batch,
+                  std::optional<PartitionId> partition_id = {})
       : ServedSegment(parse_text<pb::Segment>(fmt::format("id: {}", segment_id)), nullptr),
-        on_batch_(std::move(on_batch)) {}
+        on_batch_(std::move(on_batch)),
+        partition_id_(partition_id) {}
+
+  std::optional<PartitionId> get_appended_partition() const override { return partition_id_; }
 
  private:
   Status update_index(const RecordBatch& records, bool /*is_memory_full*/) override {
@@ -26,6 +30,7 @@ class ObservedSegment final : public ServedSegment {
   }
 
   const std::function<void(const Runs&)> on_batch_;
+  const std::optional<PartitionId> partition_id_;
 };
 
 class SegmentTableTest : public testing::Test {
@@ -45,7 +50,7 @@ class SegmentTableTest : public testing::Test {
     table_.add_record(record, state_);
   }
 
-  const NodeOptions options_{.tier = Tier::kCold, .thread_count = 2};
+  NodeOptions options_{.tier = Tier::kCold, .thread_count = 2};
   SegmentTable table_{options_};
   log_client::LogState state_;
 };
@@ -106,6 +111,37 @@ TEST_F(SegmentTableTest, SlowCatchUpDoesNotHoldUpTheLiveStream) {
   table_.apply_pending_batch();
   loader.join();
   EXPECT_EQ(table_.get_state().segments->at(1)->get_applied_position(), 2);
+}
+
+TEST_F(SegmentTableTest, JoiningSegmentReadsFromTheLogWhatWasFetchedWithoutItsVectors) {
+  std::vector<LogPosition> reread_positions;
+  options_.read_records = [&](const log_client::RecordRange& range, const auto& visit) {
+    for (LogPosition position = range.after_position + 1; position <= range.through_position;
+         ++position) {
+      reread_positions.push_back(position);
+      RETURN_IF_ERROR(visit(
+          parse_text<pb::Record>(fmt::format("first_position: {0} last_position: {0}", position))));
+    }
+    return Status();
+  };
+  const auto join_partition = [&](SegmentId segment_id) {
+    EXPECT_OK(table_.join_segment(std::make_shared<ObservedSegment>(
+                                      segment_id, [](const Runs&) {}, 7),
+                                  {}));
+  };
+  EXPECT_THAT(table_.select_partitions(), ElementsAre());
+  std::jthread loader(join_partition, 1);
+  // The response to a request that may have preceded the join.
+  add_record("delete_images { ids: 1 }");
+  table_.apply_pending_batch();
+  EXPECT_TRUE(table_.get_state().segments->empty());
+  ASSERT_TRUE(wait_until([&] { return !table_.select_partitions().empty(); }));
+  loader.join();
+  EXPECT_THAT(reread_positions, ElementsAre(1));
+
+  EXPECT_THAT(table_.select_partitions(), ElementsAre(7));
+  table_.remove_segment(1);
+  EXPECT_THAT(table_.select_partitions(), ElementsAre());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "cluster/proto/manifest.pb.h"
 #include "roles/search_node/decoded_record.h"
@@ -44,6 +45,8 @@ class ServedSegment {
   // Null if the segment has no mask checkpoints.
   virtual CheckpointTarget* get_checkpoint_target() { return nullptr; }
 
+  // The partition whose uploaded rows it appends, if any.
+  virtual std::optional<PartitionId> get_appended_partition() const { return std::nullopt; }
   virtual std::size_t get_unlinked_row_count() const { return 0; }
   // Inserts appended rows into the graph until none is left.
   virtual void link_rows() {}

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/log_client/poll_schedule.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr auto kIdleProbeInterval = 1000ms;
 constexpr auto kProbedSilence = 100ms;
 constexpr auto kLatencyLifetime = 100ms;
 constexpr auto kNegligibleLag = 2ms;
-constexpr auto kHighLag = 100ms;
+constexpr auto kHighLag = 100ms + log_client::kMaxPollInterval;
 // A node is assumed to apply a record within this time of the gateway, plus its last known lag.
 constexpr auto kApplyMargin = 30ms;
 
@@ -105,6 +107,14 @@ double NodeHealth::estimate_cost(Clock::duration suspect_delay, Clock::time_poin
 LogPosition NodeHealth::estimate_position(const PositionHistory& history,
                                           LogPosition preferred_position,
                                           Clock::time_point now) const {
+  // Nodes poll a steady stream at different times. Reads stay behind the slowest poll, so that none
+  // waits, and no answer sets a preferred position that other nodes lack.
+  constexpr auto kStreamMargin = log_client::kMaxPollInterval + kApplyMargin;
+  const LogPosition settled_position = history.get_position_at(now - kStreamMargin);
+  if (lag_ <= kStreamMargin &&
+      settled_position != history.get_position_at(now - 2 * kStreamMargin)) {
+    return std::max(settled_position, preferred_position);
+  }
   const LogPosition position =
       std::max(applied_position_, lag_ <= kNegligibleLag ? preferred_position : 0);
   // A lagging node may have stalled, and is probed often enough to need no extrapolation.

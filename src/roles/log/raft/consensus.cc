@@ -172,10 +172,13 @@ void Consensus::handle_append_request(const std::string& sender, wire::AppendReq
   leader_name_ = sender;
   reset_election_deadline(options_.election_timeout_ms);
   session_.contact_time_ms = now_.monotonic_ms;
-  session_.is_response_due = true;
 
   const EntryId previous = get_entry_id(request.slice().previous());
   const bool is_accepted = log_.contains(previous);
+  // New entries are answered when they are durable.
+  const bool has_known_entries = !request.slice().entries().empty() &&
+                                 log_.contains(get_entry_id(*request.slice().entries().rbegin()));
+  session_.is_response_due |= !request.is_response_optional() || !is_accepted || has_known_entries;
   if (request.sequence() >= session_.sequence) {
     session_.sequence = request.sequence();
     session_.rejection_hint.reset();
@@ -188,6 +191,7 @@ void Consensus::handle_append_request(const std::string& sender, wire::AppendReq
   store_slice(sender, *request.mutable_slice());
   session_.verified_index = std::max(session_.verified_index, slice_end);
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), slice_end));
+  if (commit_index_ >= request.commit_index()) session_.caught_up_time_ms = now_.monotonic_ms;
   if (request.rejoin_incarnation() == options_.incarnation &&
       request.rejoin_index() <= std::min(commit_index_, slice_end)) {
     recovery_.committed_rejoin_index = request.rejoin_index();

@@ -77,8 +77,9 @@ class Consensus {
   Result<EntryId> propose_command(std::string command);
   Result<EntryId> add_member(const std::string& name, const std::string& address);
   Result<EntryId> remove_member(const std::string& name);
-  // Output::confirmed_reads reports `read_id`, unless leadership is lost first.
-  Status begin_read(std::uint64_t read_id);
+  // Output::confirmed_reads reports `read_id`, unless leadership is lost first. With `may_wait`,
+  // it sends no request of its own.
+  Status begin_read(std::uint64_t read_id, bool may_wait);
 
   // Lets recovery end although every member's log is empty.
   void allow_cluster_creation() { may_create_cluster_ = true; }
@@ -99,6 +100,9 @@ class Consensus {
   const Log& get_log() const { return log_; }
   // The latest time that a majority's clocks have reached, or the log's time if that is later.
   TimeMs get_entry_time_ms() const;
+  // The monotonic time at which this replica last had its leader's commit index, or led with a
+  // quorum.
+  TimeMs get_contact_time_ms() const;
   // The members that recovery waits for and that have not answered recently. Empty after recovery.
   std::set<std::string> get_awaited_peers() const;
 
@@ -112,6 +116,7 @@ class Consensus {
     Index verified_index = 0;
     std::optional<EntryId> rejection_hint;
     TimeMs contact_time_ms = 0;
+    TimeMs caught_up_time_ms = 0;
     bool is_response_due = false;
   };
 
@@ -131,6 +136,8 @@ class Consensus {
     // While probing, requests carry no entries.
     bool is_probing = false;
     bool is_request_due = true;
+    // The next request is a heartbeat, or confirms a read.
+    bool needs_response = true;
     // The last index and the size of each unacknowledged request.
     std::deque<std::pair<Index, std::size_t>> in_flight;
     std::size_t in_flight_bytes = 0;

@@ -24,11 +24,16 @@ Result<EntryId> Consensus::propose_command(std::string command) {
   return append_as_leader(std::move(entry));
 }
 
-Status Consensus::begin_read(std::uint64_t read_id) {
+Status Consensus::begin_read(std::uint64_t read_id, bool may_wait) {
   RETURN_IF_ERROR(check_leadership());
   pending_reads_.push_back({read_id, next_sequence_});
-  schedule_heartbeats();
+  if (!may_wait) schedule_heartbeats();
   return {};
+}
+
+TimeMs Consensus::get_contact_time_ms() const {
+  return is_leader() ? get_acknowledged_value(now_.monotonic_ms, &Progress::response_time_ms)
+                     : session_.caught_up_time_ms;
 }
 
 Status Consensus::check_leadership() const {
@@ -126,7 +131,8 @@ void Consensus::update_replication(Progress& progress, const wire::AppendRespons
 }
 
 void Consensus::schedule_heartbeats() {
-  for (auto& [name, progress] : followers_) progress.is_request_due = true;
+  for (auto& [name, progress] : followers_)
+    progress.is_request_due = progress.needs_response = true;
 }
 
 void Consensus::advance_leader() {
@@ -134,7 +140,7 @@ void Consensus::advance_leader() {
       get_acknowledged_value(log_.get_durable_index(), &Progress::match_index);
   if (majority_index > commit_index_ && log_.get_id(majority_index).term == term_) {
     commit_index_ = majority_index;
-    schedule_heartbeats();
+    for (auto& [name, progress] : followers_) progress.is_request_due = true;
   }
   if (!pending_reads_.empty() && has_commit_in_term()) {
     const std::uint64_t sequence =
@@ -169,6 +175,8 @@ void Consensus::send_append_request(const std::string& peer, Progress& progress,
     request.set_rejoin_index(progress.rejoin_index);
     request.set_rejoin_incarnation(progress.incarnation);
   }
+  request.set_is_response_optional(!std::exchange(progress.needs_response, false) &&
+                                   !progress.is_recovering && !progress.is_probing);
   progress.is_request_due = false;
   if (entries.empty()) return;
 

@@ -74,10 +74,10 @@ void Driver::propose(std::string command, rpc::Callback<std::string> done) {
   submit_operation(std::move(operation), std::move(done));
 }
 
-void Driver::confirm_read(rpc::Callback<ReadConfirmation> done) {
-  context_.jobs.post_task([this, done = std::move(done)]() mutable {
+void Driver::confirm_read(rpc::Callback<ReadConfirmation> done, bool may_wait) {
+  context_.jobs.post_task([this, may_wait, done = std::move(done)]() mutable {
     Status status = check_admission();
-    if (status.ok()) status = consensus_->begin_read(next_read_id_);
+    if (status.ok()) status = consensus_->begin_read(next_read_id_, may_wait);
     if (!status.ok()) return done(status);
     applier_.add_read(next_read_id_++, std::move(done));
   });

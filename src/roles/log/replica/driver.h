@@ -25,7 +25,7 @@ class Driver final : public Replica, private JobRunner::Owner {
   Status start_replica(LoadedState loaded);
 
   void propose(std::string command, rpc::Callback<std::string> done) override;
-  void confirm_read(rpc::Callback<ReadConfirmation> done) override;
+  void confirm_read(rpc::Callback<ReadConfirmation> done, bool may_wait) override;
   void add_member(std::string name, std::string address, StatusCallback done) override;
   void remove_member(std::string name, StatusCallback done) override;
   void force_recovery() override;
@@ -33,6 +33,9 @@ class Driver final : public Replica, private JobRunner::Owner {
   Result<std::vector<CommittedEntry>> read_entries(EntryIndex first_index,
                                                    std::size_t max_bytes) override;
   ReplicaStatus get_status() const override;
+  bool is_current() const override {
+    return environment_->get_monotonic_time_ms() < current_until_ms_;
+  }
 
   // The requests of peers. The first runs on the loop, and the others on Thread::kRead.
   void handle_delivery(wire::DeliverRequest request);
@@ -74,6 +77,7 @@ class Driver final : public Replica, private JobRunner::Owner {
   Applier applier_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> is_disk_full_ = false;
+  std::atomic<TimeMs> current_until_ms_ = 0;
 
   mutable std::mutex status_mutex_;
   ReplicaStatus status_;

@@ -8,7 +8,8 @@
 namespace kestrel::replica {
 namespace {
 
-constexpr TimeMs kTickIntervalMs = 10;
+constexpr TimeMs kTickIntervalMs = 25;
+constexpr int kCurrentHeartbeatCount = 3;
 constexpr TimeMs kDiskCheckIntervalMs = 100;
 constexpr TimeMs kCreationCheckIntervalMs = 1000;
 constexpr TimeMs kReportIntervalMs = 10'000;
@@ -75,6 +76,10 @@ void Driver::publish_status() {
   if (!catch_up_index_ && !consensus_->is_recovering() && consensus_->has_commit_in_term() &&
       !consensus_->get_leader_name().empty()) {
     catch_up_index_ = consensus_->get_commit_index();
+  }
+  if (applied_index >= consensus_->get_commit_index()) {
+    current_until_ms_ = consensus_->get_contact_time_ms() +
+                        kCurrentHeartbeatCount * context_.options.consensus.heartbeat_interval_ms;
   }
   ReplicaStatus status;
   status.is_recovering = !catch_up_index_ || applied_index < *catch_up_index_;

@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include <array>
+#include <utility>
 
 #include "roles/log/replica/driver.h"
 #include "roles/log/replica/transport.h"
@@ -13,6 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr TimeMs kAcknowledgementDelayMs = 200;
 constexpr auto kEntriesTimeout = 3s;
 // The peer verifies its whole snapshot before it sends the first chunk.
 constexpr auto kSnapshotTimeout = 15s;
@@ -96,14 +98,14 @@ class ThreadedEnvironment final : public Environment {
                            cluster_id, request.cluster_id()));
       });
     };
-    add_checked_handler(
-        kDeliverMethod, [this, &driver](wire::DeliverRequest request, const auto& respond) {
-          post_task(Thread::kLoop, 0, [this, &driver, request = std::move(request)]() mutable {
-            transport_->observe_sender(request.message().sender());
-            driver.handle_delivery(std::move(request));
-          });
-          respond(wire::DeliverResponse());
-        });
+    add_checked_handler(kDeliverMethod, [this, &driver](wire::DeliverRequest request,
+                                                        const auto& respond) {
+      post_task(Thread::kLoop, 0, [this, &driver, request = std::move(request), respond]() mutable {
+        transport_->observe_sender(request.message().sender());
+        driver.handle_delivery(std::move(request));
+        acknowledge_delivery(respond);
+      });
+    });
     add_checked_handler(
         kFetchEntriesMethod, [this, &driver](const auto& request, const auto& respond) {
           post_task(Thread::kRead, 0,
@@ -117,8 +119,20 @@ class ThreadedEnvironment final : public Environment {
   }
 
  private:
+  // The sender uses the response only to detect a dead connection, so many share one packet.
+  void acknowledge_delivery(rpc::Callback<wire::DeliverResponse> respond) {
+    unacknowledged_deliveries_.push_back(std::move(respond));
+    if (unacknowledged_deliveries_.size() > 1) return;
+    post_task(Thread::kLoop, kAcknowledgementDelayMs, [this] {
+      for (const auto& callback : std::exchange(unacknowledged_deliveries_, {})) {
+        callback(wire::DeliverResponse());
+      }
+    });
+  }
+
   const rpc::Credentials credentials_;
   rpc::EventLoop& loop_;
+  std::vector<rpc::Callback<wire::DeliverResponse>> unacknowledged_deliveries_;  // Only on loop_.
   // Tasks on loop_ hold a copy, so they can test it after the environment is destroyed.
   const StopFlag is_stopped_ = std::make_shared<std::atomic<bool>>(false);
   std::unique_ptr<Transport> transport_;

@@ -124,7 +124,8 @@ class Replica {
   virtual void propose(std::string command, rpc::Callback<std::string> done) = 0;
   // Confirms leadership with a quorum round that begins after this call, then waits until the
   // commit index is applied. Concurrent calls share a round. Nothing is written to disk.
-  virtual void confirm_read(rpc::Callback<ReadConfirmation> done) = 0;
+  // With `may_wait`, the round is that of the next heartbeat.
+  virtual void confirm_read(rpc::Callback<ReadConfirmation> done, bool may_wait) = 0;
 
   // Adds a standby, or changes a member's address. `done` runs when that is committed. The leader
   // makes a standby a voter once it has caught up, and drops one that neither answers nor is added
@@ -151,6 +152,9 @@ class Replica {
                                                            std::size_t max_bytes) = 0;
 
   virtual ReplicaStatus get_status() const = 0;
+  // Whether, within the last few heartbeats, it had applied all that its leader had committed, or
+  // led with a quorum. Only a hint: that leader may have been deposed.
+  virtual bool is_current() const = 0;
 };
 
 }  // namespace kestrel::replica

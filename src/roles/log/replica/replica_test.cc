@@ -101,7 +101,7 @@ TEST_F(ReplicaTest, ReadIsConfirmedOnlyWithQuorum) {
   const int leader = wait_for_leader();
   const auto confirm_read = [&] {
     return wait_for_callback<Result<ReadConfirmation>>(
-        [&](auto done) { get_replica(leader).confirm_read(done); });
+        [&](auto done) { get_replica(leader).confirm_read(done, /*may_wait=*/false); });
   };
   const ReadConfirmation confirmation = confirm_read().value();
   EXPECT_GT(confirmation.index, 5);
