@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tests.faults.peak_load import run_peak_load
-from tests.harness.cluster import Cluster
+from tests.harness.cluster import Cluster, Settings
 from tests.harness.served_cluster import ServedCluster
 
 WARMUP_S = 3
@@ -67,16 +67,20 @@ def measure_peak(cluster: Cluster, arguments: argparse.Namespace) -> None:
             print(json.dumps(report))
 
 
+def make_settings(arguments: argparse.Namespace, thread_count: int) -> Settings:
+    return {"node.threads": thread_count, **dict(text.split("=", 1) for text in arguments.set)}
+
+
 def measure_writes(directory: Path, arguments: argparse.Namespace) -> None:
     node_counts = {"log": 3, "hot": 7, "cold": 7, "gateway": 3, "controller": 2, "builder": 1}
-    with ServedCluster(directory, {"node.threads": 4}, node_counts) as cluster:
+    with ServedCluster(directory, make_settings(arguments, thread_count=4), node_counts) as cluster:
         import_partitions(cluster, arguments.images, 14, 21)
         measure_peak(cluster, arguments)
 
 
 def measure_handoff(directory: Path, arguments: argparse.Namespace) -> None:
     node_counts = {"log": 5, "hot": 64, "cold": 64, "gateway": 7, "controller": 2, "builder": 8}
-    with ServedCluster(directory, {"node.threads": 1}, node_counts) as cluster:
+    with ServedCluster(directory, make_settings(arguments, thread_count=1), node_counts) as cluster:
         with report_usage(cluster, "import"):
             import_partitions(cluster, arguments.images, 125, 375)
         cluster.gateway.wait_for_builds()
@@ -95,6 +99,7 @@ def main() -> None:
     parser.add_argument("--images", type=int, default=400_000, help="a quarter of them is hot")
     parser.add_argument("--search-rates", nargs="*", type=float, default=[1, 2000])
     parser.add_argument("--duration-s", type=float, default=10)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--report", action="store_true", help="print that of `kestrel bench` too")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

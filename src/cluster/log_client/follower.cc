@@ -132,20 +132,20 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
     }
     if (batch->applied_position < state.position) continue;
 
-    std::span<const pb::Record> records = batch->records;
+    std::span<const pb::Record* const> records = batch->records;
     if (must_verify) {
       if (records.empty()) continue;
-      RETURN_IF_ERROR(verify_last_record(records.front(), state));
+      RETURN_IF_ERROR(verify_last_record(*records.front(), state));
       records = records.subspan(1);
     }
     verified_at = requested_at;
     const LogPosition previous_position = state.position;
-    for (const pb::Record& record : records) {
-      RETURN_IF_ERROR(state.apply_record(record));
-      if (record.write().has_update_manifest()) {
+    for (const pb::Record* record : records) {
+      RETURN_IF_ERROR(state.apply_record(*record));
+      if (record->write().has_update_manifest()) {
         apply_revocations(*state.manifest, client_.replicas_->get_credentials());
       }
-      if (options_.on_record) options_.on_record(record, state);
+      if (options_.on_record) options_.on_record(*record, state);
       publish_state(state);
     }
     const bool is_caught_up = !is_replica_lagging && state.position >= batch->applied_position;

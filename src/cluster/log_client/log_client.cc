@@ -33,12 +33,14 @@ Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
 
 }  // namespace
 
-LogClient::LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses)
-    : replicas_(std::make_unique<ReplicaSet>(std::move(credentials), std::move(seed_addresses))),
+LogClient::LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
+                     rpc::EventLoop* loop)
+    : replicas_(
+          std::make_unique<ReplicaSet>(std::move(credentials), std::move(seed_addresses), loop)),
       appender_(std::make_unique<Appender>(*replicas_)) {}
 
-LogClient::LogClient(const config::ClusterContext& context)
-    : LogClient(context.credentials, context.cluster.get_addresses(config::Role::kLog)) {}
+LogClient::LogClient(const config::ClusterContext& context, rpc::EventLoop* loop)
+    : LogClient(context.credentials, context.cluster.get_addresses(config::Role::kLog), loop) {}
 
 LogClient::~LogClient() { replicas_->get_loop().stop(); }
 
@@ -156,8 +158,8 @@ Status LogClient::read_records(const RecordRange& range, const RecordVisitor& vi
   for (RecordRange remaining = range; remaining.after_position < range.through_position;) {
     const Result<RecordBatch> batch = fetcher.fetch_records(remaining);
     if (batch.ok() && !batch->records.empty()) {
-      for (const pb::Record& record : batch->records) RETURN_IF_ERROR(visit(record));
-      remaining.after_position = batch->records.back().last_position();
+      for (const pb::Record* record : batch->records) RETURN_IF_ERROR(visit(*record));
+      remaining.after_position = batch->records.back()->last_position();
       deadline = make_deadline(range.idle_timeout);
       continue;
     }

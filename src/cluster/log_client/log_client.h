@@ -17,6 +17,7 @@
 #include "cluster/config/node_context.h"
 #include "cluster/log_client/log_state.h"
 #include "cluster/proto/log.pb.h"
+#include "io/rpc/event_loop.h"
 #include "io/rpc/method.h"
 
 namespace kestrel::log_client {
@@ -55,8 +56,10 @@ class LogClient {
   // Edits `update.manifest`, a copy of the current manifest. The versions are set by the client.
   using ManifestEditor = std::function<Status(pb::ManifestUpdate& update)>;
 
-  LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses);
-  explicit LogClient(const config::ClusterContext& context);
+  // If `loop` is given, it is the client's thread, and the destructor stops it.
+  LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
+            rpc::EventLoop* loop = nullptr);
+  explicit LogClient(const config::ClusterContext& context, rpc::EventLoop* loop = nullptr);
   ~LogClient();
 
   // A response is definite: see pb::AppendOutcome. After an error the write may or may not have

@@ -33,10 +33,13 @@ Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range,
     return response.status();
   }
   timeout_ = initial_timeout_;
-  RecordBatch batch{{}, response->applied_position(), response->is_current()};
+  RecordBatch batch{.applied_position = response->applied_position(),
+                    .is_current = response->is_current()};
   batch.records.reserve(response->records_size());
   for (const std::string& bytes : response->records()) {
-    if (!batch.records.emplace_back().ParseFromString(bytes)) {
+    auto* record = google::protobuf::Arena::CreateMessage<pb::Record>(batch.arena.get());
+    batch.records.push_back(record);
+    if (!record->ParseFromString(bytes)) {
       return make_error(StatusCode::kInternal, "malformed record from address={}", address_);
     }
   }

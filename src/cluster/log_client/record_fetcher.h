@@ -9,9 +9,10 @@
 namespace kestrel::log_client {
 
 struct RecordBatch {
-  std::vector<pb::Record> records;
-  LogPosition applied_position = 0;  // Of the replica that answered.
-  bool is_current = false;           // See ReadRecordsResponse.
+  std::unique_ptr<google::protobuf::Arena> arena = std::make_unique<google::protobuf::Arena>();
+  std::vector<const pb::Record*> records;  // In `arena`, which saves several allocations for each.
+  LogPosition applied_position = 0;        // Of the replica that answered.
+  bool is_current = false;                 // See ReadRecordsResponse.
 };
 
 // Makes blocking reads from the process's current replica. Not thread-safe.

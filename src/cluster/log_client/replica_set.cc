@@ -22,8 +22,10 @@ bool is_retryable(const Status& status) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(rpc::Credentials credentials, std::vector<std::string> seed_addresses)
-    : credentials_(std::move(credentials)),
+ReplicaSet::ReplicaSet(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
+                       rpc::EventLoop* loop)
+    : loop_(loop != nullptr ? *loop : own_loop_.emplace()),
+      credentials_(std::move(credentials)),
       seed_addresses_(std::move(seed_addresses)),
       read_addresses_(seed_addresses_),
       read_index_(std::random_device()()) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,7 +21,9 @@ inline constexpr std::chrono::milliseconds kRetryDelay{20};
 // Thread-safe. Callbacks run on get_loop().
 class ReplicaSet {
  public:
-  ReplicaSet(rpc::Credentials credentials, std::vector<std::string> seed_addresses);
+  // Starts a loop of its own if `loop` is null. The destructor stops the loop in either case.
+  ReplicaSet(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
+             rpc::EventLoop* loop);
   ~ReplicaSet();
 
   // Sends `request` to the leader, and again to each new leader, until a response, a permanent
@@ -100,7 +103,8 @@ class ReplicaSet {
   void probe_replicas();
   void handle_description(const std::string& address, const pb::ReplicaDescription& description);
 
-  rpc::EventLoop loop_;
+  std::optional<rpc::EventLoop> own_loop_;
+  rpc::EventLoop& loop_;
   const rpc::Credentials credentials_;
   const std::vector<std::string> seed_addresses_;
 

@@ -71,6 +71,7 @@ void Call::send_coverage_error(const query::Coverage& coverage) const {
 
 void Call::wait_for_position(LogPosition position, Deadline deadline,
                              std::function<void(bool)> done) const {
+  worker->services.cluster.poll_schedule->request_position(position);
   const bool is_applied = worker->services.cluster.get_applied_position() >= position;
   if (is_applied || Clock::now() >= deadline) return done(is_applied);
   worker->loop.post_after(kPositionPollInterval,

@@ -30,6 +30,7 @@ struct Worker {
   rpc::EventLoop& loop;
   RequestMetrics& metrics;
   ReadDriver reads{loop, services.context.credentials, services.cluster};
+  log_client::LogClient appends{services.context, &loop};  // Saves two thread wakeups per write.
   http::JsonReader json;
 };
 

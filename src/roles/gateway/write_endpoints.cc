@@ -64,16 +64,16 @@ void append_write(const Call& call,
   if (!call.read_body([&](const auto& body) { read_write(body, write); })) return;
   const std::size_t image_count = write.upload_images().image_ids_size();
   const bool is_replacement = write.upload_images().replaces_product();
-  call.worker->services.log.append(
+  call.worker->appends.append(
       std::move(write),
       {.idempotency_key = key.value_or(""),
        .deadline = make_deadline(kWriteTimeout),
        .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
                                     call.client_id)},
-      call.bind_to_loop(
-          [call, image_count, is_replacement](const Result<pb::AppendResponse>& response) {
-            send_append_result(call, image_count, is_replacement, response);
-          }));
+
+      [call, image_count, is_replacement](const Result<pb::AppendResponse>& response) {
+        send_append_result(call, image_count, is_replacement, response);
+      });
 }
 
 void append_id_list(const Call& call, std::string_view field_name,

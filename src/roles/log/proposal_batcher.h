@@ -11,8 +11,8 @@ namespace kestrel::log {
 
 struct BatchLimits {
   // A batch ends when no proposal has arrived for this long, or at one of the other limits.
-  Clock::duration max_gap = std::chrono::milliseconds(5);
-  Clock::duration max_delay = std::chrono::milliseconds(25);
+  Clock::duration max_gap = std::chrono::milliseconds(8);
+  Clock::duration max_delay = std::chrono::milliseconds(40);
   std::size_t max_count = 64;
   std::size_t max_bytes = 256 << 10;
 };

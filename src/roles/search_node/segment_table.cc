@@ -15,7 +15,7 @@ constexpr LogPosition kRetainedPositionCount = 8 * kBatchPositionCount;
 constexpr LogPosition kMaxBlockingPositionCount = 3 * kBatchPositionCount;
 constexpr std::size_t kRowsPerLinkThread = 1'024;
 // The ID lookups that pay for waking a thread. In the cold tier about one in 100 reads the disk.
-constexpr std::size_t kWorkPerThread = 512;
+constexpr std::size_t kWorkPerThread = 4096;
 // Cold segments mostly wait for reads.
 constexpr std::size_t kColdApplyThreadsPerCore = 4;
 constexpr auto kExpiryInterval = std::chrono::milliseconds(250);
