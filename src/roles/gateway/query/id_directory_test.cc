@@ -28,7 +28,8 @@ class IdDirectoryTest : public testing::Test, public FakeSearchCluster {
   }
 
   void apply_manifest() {
-    version.topology = Topology::create(std::make_shared<pb::Manifest>(manifest), version.topology.get()).value();
+    version.topology =
+        Topology::create(std::make_shared<pb::Manifest>(manifest), version.topology.get()).value();
     directory.apply_record(version, {});
   }
 
