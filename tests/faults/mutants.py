@@ -43,8 +43,8 @@ MUTATIONS = {
     ),
     "mask_dropped_in_rebuild": Mutation(
         "src/roles/builder/change_set.cc",
-        "    add_changes(record, changes);",
-        "    if (!record.write().has_delete_images()) add_changes(record, changes);",
+        "if (!selects_image_ || selects_image_(id))",
+        "if (run.is_upload)",
         Violation.REMOVED_ITEM_SHOWN,
     ),
     "hot_tier_includes_watermark": Mutation(

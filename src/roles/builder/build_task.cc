@@ -9,15 +9,12 @@
 #include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
-#include "roles/builder/change_set.h"
+#include "roles/builder/row_loader.h"
 #include "roles/builder/segment_writer.h"
-#include "roles/builder/task_input.h"
 
 namespace kestrel::builder {
 namespace {
 
-// Bounds the memory of a replay, however long the log is.
-constexpr std::size_t kMaxChangeSetEntries = 3'000'000;
 // Fractions of the partition limit. Deletes and eviction can make a planned split unnecessary.
 constexpr double kMinSplitFill = 0.75;
 constexpr double kMaxChildFill = 0.65;
@@ -25,74 +22,6 @@ constexpr double kMaxChildFill = 0.65;
 constexpr double kMaxChildFraction = 0.9;
 // The share of the memory budget for each segment of a partition that does not fit in it.
 constexpr double kDividedSegmentFill = 0.6;
-
-using RowFilter = std::function<bool(const ImageRow&)>;
-
-Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
-  if (required_bytes <= context.memory_budget_bytes) return {};
-  return make_error(StatusCode::kResourceExhausted,
-                    "partition_id={} needs at least {} MB, above the builder's budget of {} MB",
-                    context.task.build().partition_id(), required_bytes >> 20,
-                    context.memory_budget_bytes >> 20);
-}
-
-Result<std::shared_ptr<const routing::Router>> create_router(const TaskContext& context) {
-  const pb::Manifest& manifest = *context.state.manifest;
-  const pb::BuildSpec& spec = context.task.build();
-  const pb::TierLayout* imported = manifest::find_imported_layout(manifest, spec);
-  return routing::Router::create(
-      (imported ? *imported : manifest::get_layout(manifest, manifest::get_tier(spec))).routing());
-}
-
-Status replay_changes(const TaskContext& context, LogPosition after_position,
-                      std::vector<ImageRow>& rows) {
-  if (rows.empty() || after_position >= context.state.position) return {};
-  const pb::Manifest& manifest = *context.state.manifest;
-  ChangeSet changes(manifest);
-  const log_client::RecordRange range{.after_position = after_position,
-                                      .through_position = context.state.position,
-                                      .with_vectors = false};
-  RETURN_IF_ERROR(context.read_records(range, [&](const pb::Record& record) {
-    changes.add_record(record);
-    if (changes.get_entry_count() >= kMaxChangeSetEntries) {
-      std::exchange(changes, ChangeSet(manifest)).apply_to_rows(rows);
-    }
-    return context.check_assignment();
-  }));
-  changes.apply_to_rows(rows);
-  return {};
-}
-
-LogPosition get_through_position(const TaskContext& context) {
-  const pb::BuildSpec& spec = context.task.build();
-  return spec.is_hot() ? context.state.position : spec.through_position();
-}
-
-// Returns the partition's rows that pass `filter`, as of context.state.position.
-Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
-  ASSIGN_OR_RETURN(const auto router, create_router(context));
-  std::vector<ImageRow> rows;
-  // Untouched capacity costs no memory, whereas growing would hold the rows twice.
-  rows.reserve(std::min(2 * context.task.estimated_row_count(),
-                        context.memory_budget_bytes / sizeof(ImageRow) / 2));
-  const auto add_stored_rows = [&](std::span<const ImageRow> input) {
-    std::ranges::copy_if(input, std::back_inserter(rows), std::cref(filter));
-    return check_memory(context, 2 * rows.size() * sizeof(ImageRow));
-  };
-  const auto add_logged_rows = [&](std::span<const ImageRow> input) {
-    for (const ImageRow& row : input) {
-      if (router->assign_partition(row.vector) != context.task.build().partition_id()) continue;
-      RETURN_IF_ERROR(add_stored_rows({&row, 1}));
-    }
-    return Status();
-  };
-  const LogPosition through_position = get_through_position(context);
-  RETURN_IF_ERROR(
-      read_task_input(context, {through_position}, add_stored_rows, add_logged_rows).status());
-  RETURN_IF_ERROR(
-      replay_changes(context, get_input_reflected_position(context, through_position), rows));
-  return rows;
-}
 
 struct RowSample {
   std::vector<ImageRow> rows;

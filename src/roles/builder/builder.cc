@@ -6,12 +6,13 @@
 #include <spdlog/stopwatch.h>
 #include <sys/resource.h>
 
-#include <array>
 #include <atomic>
+#include <span>
 
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/tasks.h"
+#include "roles/builder/result_reporter.h"
 #include "roles/builder/segment_writer.h"
 #include "roles/builder/shuffle_task.h"
 #include "roles/builder/task_runner.h"
@@ -24,6 +25,10 @@ using namespace std::chrono_literals;
 constexpr int kWorkerNiceness = 10;
 // The row file buffers and the change set of one attempt.
 constexpr std::uint64_t kMaxTransferBytes = 512 << 20;
+// Up to this size, a build uses several threads poorly, so several such builds run at once.
+constexpr std::uint64_t kMaxSmallBuildRows = 250'000;
+constexpr std::uint64_t kSmallBuildBytes = 32 << 20;  // Besides those of its rows.
+constexpr std::uint64_t kMemoryPerChangeCacheByte = 32;
 
 // Threads that the caller starts inherit both settings. Heartbeats keep the normal priority.
 void lower_thread_priority() {
@@ -38,6 +43,12 @@ struct MemoryEstimate {
   std::uint64_t compute_bytes = 0;
 };
 
+bool is_small_build(const pb::Task& task) {
+  // A hot partition or an imported one can have far more rows than its task estimates.
+  return task.has_build() && !task.build().is_hot() && !task.build().keeps_row_sets() &&
+         task.estimated_row_count() <= kMaxSmallBuildRows;
+}
+
 MemoryEstimate estimate_memory(const pb::Task& task, std::uint64_t budget_bytes) {
   const std::uint64_t row_bytes = task.estimated_row_count() * sizeof(ImageRow);
   const std::uint64_t transfer_bytes = std::min(2 * row_bytes, kMaxTransferBytes);
@@ -45,28 +56,37 @@ MemoryEstimate estimate_memory(const pb::Task& task, std::uint64_t budget_bytes)
     return {.input_bytes =
                 transfer_bytes + std::min(2 * row_bytes, budget_bytes / kShuffleMemoryDivisor)};
   }
-  return {.input_bytes = transfer_bytes + row_bytes,
-          .compute_bytes = task.estimated_row_count() * get_build_bytes_per_row(task) - row_bytes};
+  const std::uint64_t build_bytes = task.estimated_row_count() * get_build_bytes_per_row(task);
+  if (is_small_build(task)) return {.input_bytes = transfer_bytes + build_bytes + kSmallBuildBytes};
+  return {.input_bytes = transfer_bytes + row_bytes, .compute_bytes = build_bytes - row_bytes};
 }
 
 class Builder {
  public:
   explicit Builder(const config::NodeContext& context)
       : context_(context),
+        change_cache_(get_memory_bytes() / kMemoryPerChangeCacheByte),
+        workers_(2 * context.node.settings.node_threads),
         client_(context),
+        result_reporter_(client_),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
         follower_(client_,
                   {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}
 
   [[noreturn]] void run_workers(const Path& temporary_directory) {
-    const std::jthread thread([&] { run_worker(workers_[0], workers_[1], temporary_directory); });
-    run_worker(workers_[1], workers_[0], temporary_directory);
+    std::vector<std::jthread> threads;
+    for (Worker& worker : std::span(workers_).subspan(1)) {
+      threads.emplace_back([&] { run_worker(worker, temporary_directory); });
+    }
+    run_worker(workers_[0], temporary_directory);
   }
 
  private:
   struct Worker {
     std::uint64_t attempt_id = 0;  // 0 while idle.
     MemoryEstimate memory;
+    bool has_small_build = false;
+    std::mutex compute_mutex;  // For small builds.
     std::atomic<bool> is_cancelled = false;
   };
 
@@ -75,7 +95,7 @@ class Builder {
     status.set_is_ready(state_.manifest->version() > 0);
     status.set_applied_position(state_.position);
     auto& metrics = *status.mutable_metrics();
-    metrics["running_tasks"] = (workers_[0].attempt_id != 0) + (workers_[1].attempt_id != 0);
+    metrics["running_tasks"] = count_running_tasks();
     metrics["completed_tasks_total"] = completed_count_;
     metrics["failed_tasks_total"] = failed_count_;
   }
@@ -90,105 +110,124 @@ class Builder {
     };
     std::erase_if(started_attempt_ids_, has_ended);
     for (Worker& worker : workers_) worker.is_cancelled = has_ended(worker.attempt_id);
-    condition_.notify_all();
-  }
-
-  // Leaves an eighth for the rules, the manifest and buffers.
-  std::uint64_t get_memory_budget_bytes() const {
-    return (context_.node.settings.node_memory_mb << 20) / 8 * 7;
-  }
-
-  // Returns the oldest unstarted attempt, if it fits beside that of `other`. Requires mutex_.
-  const pb::Task* find_next_task(const Worker& other) const {
-    const pb::Task* next = nullptr;
+    queued_tasks_.clear();
     for (const pb::Job& job : state_.manifest->jobs()) {
       for (const pb::Task& task : job.tasks()) {
         if (task.attempt_id() != 0 && task.builder() == context_.node.name &&
             task.builder_incarnation() == reporter_.get_incarnation() &&
-            !started_attempt_ids_.contains(task.attempt_id()) &&
-            (next == nullptr || task.attempt_id() < next->attempt_id())) {
-          next = &task;
+            !started_attempt_ids_.contains(task.attempt_id())) {
+          queued_tasks_.emplace(task.attempt_id(), &task);
         }
       }
     }
-    if (next == nullptr || other.attempt_id == 0) return next;
-    const MemoryEstimate memory = estimate_memory(*next, get_memory_budget_bytes());
-    const std::uint64_t peak_bytes = memory.input_bytes + other.memory.input_bytes +
-                                     std::max(memory.compute_bytes, other.memory.compute_bytes);
-    return peak_bytes <= get_memory_budget_bytes() ? next : nullptr;
+    if (state_.manifest->jobs().empty()) change_cache_.try_clear();
+    if (!queued_tasks_.empty()) condition_.notify_all();
   }
 
-  [[noreturn]] void run_worker(Worker& worker, const Worker& other,
-                               const Path& temporary_directory) {
+  std::uint64_t get_memory_bytes() const { return context_.node.settings.node_memory_mb << 20; }
+  // Leaves an eighth for the rules, the manifest, the change cache and buffers.
+  std::uint64_t get_memory_budget_bytes() const { return get_memory_bytes() / 8 * 7; }
+
+  // The next three methods require mutex_.
+  std::size_t count_running_tasks() const {
+    return std::ranges::count_if(workers_,
+                                 [](const Worker& worker) { return worker.attempt_id != 0; });
+  }
+
+  // True if the oldest queued attempt fits beside the running ones.
+  bool can_start_task() const {
+    constexpr std::size_t kMaxLargeTaskCount = 2;
+    if (queued_tasks_.empty()) return false;
+    const pb::Task& task = *queued_tasks_.begin()->second;
+    MemoryEstimate total = estimate_memory(task, get_memory_budget_bytes());
+    std::size_t large_task_count = is_small_build(task) ? 0 : 1;
+    for (const Worker& worker : workers_) {
+      if (worker.attempt_id == 0) continue;
+      total.input_bytes += worker.memory.input_bytes;
+      total.compute_bytes = std::max(total.compute_bytes, worker.memory.compute_bytes);
+      large_task_count += worker.has_small_build ? 0 : 1;
+    }
+    return count_running_tasks() == 0 ||
+           (large_task_count <= kMaxLargeTaskCount &&
+            total.input_bytes + total.compute_bytes <= get_memory_budget_bytes());
+  }
+
+  std::size_t select_thread_count(const pb::Task& task) const {
+    const std::size_t thread_count = context_.node.settings.node_threads;
+    if (!is_small_build(task)) return thread_count;
+    return std::max<std::size_t>(thread_count / (queued_tasks_.size() + count_running_tasks()), 1);
+  }
+
+  [[noreturn]] void run_worker(Worker& worker, const Path& temporary_directory) {
     lower_thread_priority();
     std::unique_lock lock(mutex_);
     while (true) {
-      condition_.wait(lock, [&] { return find_next_task(other) != nullptr; });
+      condition_.wait(lock, [&] { return can_start_task(); });
+      const pb::Task& task = *queued_tasks_.begin()->second;
+      worker.has_small_build = is_small_build(task);
       const TaskContext context{
-          .task = *find_next_task(other),
+          .task = task,
           .state = state_,
           .store = *context_.store,
           .read_records = std::bind_front(&log_client::LogClient::read_records, &client_),
+          .change_cache = change_cache_,
           .check_assignment =
               [&] {
                 return worker.is_cancelled ? absl::CancelledError("attempt is no longer assigned")
                                            : Status();
               },
-          .compute_mutex = compute_mutex_,
+          .compute_mutex = worker.has_small_build ? worker.compute_mutex : compute_mutex_,
           .temporary_directory = temporary_directory,
-          .thread_count = context_.node.settings.node_threads,
+          .thread_count = select_thread_count(task),
           .memory_budget_bytes = get_memory_budget_bytes(),
           .uses_hash_routing = context_.node.settings.partition_hash_routing};
       worker.attempt_id = context.task.attempt_id();
       worker.memory = estimate_memory(context.task, get_memory_budget_bytes());
       worker.is_cancelled = false;
       started_attempt_ids_.insert(worker.attempt_id);
+      queued_tasks_.erase(worker.attempt_id);
       lock.unlock();
-      const bool has_succeeded = run_attempt(context);
+      Result<pb::TaskResult> result = run_attempt(context);
       lock.lock();
-      ++(has_succeeded ? completed_count_ : failed_count_);
-      worker.attempt_id = 0;
+      ++(result.ok() ? completed_count_ : failed_count_);
+      // The controller assigns further tasks as it learns of results.
+      const bool is_urgent =
+          !worker.has_small_build || (queued_tasks_.empty() && count_running_tasks() == 1);
+      result_reporter_.add_result(std::exchange(worker.attempt_id, 0), std::move(result),
+                                  is_urgent);
       condition_.notify_all();
     }
   }
 
-  bool run_attempt(const TaskContext& context) {
+  static Result<pb::TaskResult> run_attempt(const TaskContext& context) {
     const std::uint64_t attempt_id = context.task.attempt_id();
     spdlog::info("starting {}: attempt_id={} partition_id={} estimated_row_count={}",
                  context.task.has_shuffle() ? "shuffle" : "build", attempt_id,
                  context.task.build().partition_id(), context.task.estimated_row_count());
     const spdlog::stopwatch stopwatch;
-    const Result<pb::TaskResult> result = run_task(context);
+    Result<pb::TaskResult> result = run_task(context);
     ::malloc_trim(0);
     spdlog::log(result.ok() ? spdlog::level::info : spdlog::level::warn,
                 "finished attempt_id={} seconds={:.2f}: {}", attempt_id, stopwatch,
                 result.status().ToString());
-    const auto report = [&](pb::ManifestUpdate& update) {
-      pb::Manifest& manifest = *update.mutable_manifest();
-      return result.ok() ? manifest::complete_attempt(manifest, attempt_id, *result)
-                         : manifest::fail_attempt(manifest, attempt_id, result.status());
-    };
-    while (context.check_assignment().ok()) {
-      const Status status = client_.update_manifest(report, make_deadline(10s)).status();
-      if (status.ok() || absl::IsNotFound(status)) break;
-      spdlog::warn("cannot report attempt_id={}: {}", attempt_id, get_message(status));
-      std::this_thread::sleep_for(500ms);
-    }
-    return result.ok();
+    return result;
   }
 
   const config::NodeContext& context_;
   std::mutex compute_mutex_;
+  ChangeCache change_cache_;
   std::mutex mutex_;
   std::condition_variable condition_;
   // Guarded by mutex_.
   log_client::LogState state_;
-  std::array<Worker, 2> workers_;
+  std::vector<Worker> workers_;
+  std::map<std::uint64_t, const pb::Task*> queued_tasks_;  // By attempt ID. They point into state_.
   std::set<std::uint64_t> started_attempt_ids_;
   std::uint64_t completed_count_ = 0;
   std::uint64_t failed_count_ = 0;
 
   log_client::LogClient client_;
+  ResultReporter result_reporter_;
   log_client::HeartbeatReporter reporter_;
   log_client::Follower follower_;
 };

@@ -15,39 +15,49 @@ ChangeSet::ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image)
       selects_image_(std::move(selects_image)) {}
 
 void ChangeSet::add_record(const pb::Record& record) {
-  for (const record::RowChanges& changes : record::list_row_changes(record.write())) {
-    add_changes(record, changes);
+  for (const auto& [change, ids] : record::list_row_changes(record.write())) {
+    const ChangeRun run{change, ids, record.first_position(), record.write().has_upload_images()};
+    for (std::size_t index = 0; index < ids.size(); ++index) add_change(run, index);
   }
 }
 
-void ChangeSet::add_changes(const pb::Record& record, const record::RowChanges& changes) {
-  const bool masks_imported_rows =
-      record.write().has_upload_images() || record.first_position() > import_start_position_;
-  const auto add_masks = [&](Masks& masks, const ImageFilter& selects_id = nullptr) {
-    for (std::size_t index = 0; index < changes.ids.size(); ++index) {
-      if (selects_id && !selects_id(changes.ids[index])) continue;
-      Mask& mask = masks[changes.ids[index]];
-      mask = {record.first_position() + index, masks_imported_rows || mask.masks_imported_rows};
-    }
+void ChangeSet::add_change(const ChangeRun& run, std::size_t id_index) {
+  constexpr LogPosition kMaxPosition = INT64_MAX;
+  const std::uint64_t id = run.ids[id_index];
+  const bool masks_imported_rows = run.is_upload || run.first_position > import_start_position_;
+  const auto add_mask = [&](Masks& masks) {
+    Mask& mask = masks[id];
+    mask = {run.first_position + id_index, masks_imported_rows || mask.masks_imported_rows};
   };
-  switch (changes.change) {
+  switch (run.change) {
     case RowChange::kMaskImage:
-      return add_masks(image_masks_, selects_image_);
+      if (!selects_image_ || selects_image_(id)) add_mask(image_masks_);
+      return;
     case RowChange::kMaskProduct:
-      return add_masks(product_masks_);
+      return add_mask(product_masks_);
     case RowChange::kMaskMerchant:
-      return add_masks(merchant_masks_);
+      return add_mask(merchant_masks_);
     case RowChange::kDelistProduct:
     case RowChange::kRelistProduct:
-      for (const ProductId id : changes.ids) {
-        delisted_states_[id] = changes.change == RowChange::kDelistProduct;
-      }
+      listing_states_[id] = {kMaxPosition, run.change == RowChange::kDelistProduct};
+  }
+}
+
+void ChangeSet::add_matched_change(const delta::Change& change) {
+  add_change({change.change, {&change.id, 1}, change.position, /*is_upload=*/false}, 0);
+  if (change.change == RowChange::kDelistProduct || change.change == RowChange::kRelistProduct) {
+    listing_states_[change.id].end_position = change.position;
   }
 }
 
 std::size_t ChangeSet::get_entry_count() const {
   return image_masks_.size() + product_masks_.size() + merchant_masks_.size() +
-         delisted_states_.size();
+         listing_states_.size();
+}
+
+void ChangeSet::clear() {
+  for (Masks* masks : {&image_masks_, &product_masks_, &merchant_masks_}) masks->clear();
+  listing_states_.clear();
 }
 
 void ChangeSet::apply_to_rows(std::vector<ImageRow>& rows) const {
@@ -64,8 +74,10 @@ void ChangeSet::apply_to_rows(std::vector<ImageRow>& rows) const {
            is_masked(merchant_masks_, row.merchant_id);
   });
   for (ImageRow& row : rows) {
-    const auto state = delisted_states_.find(row.product_id);
-    if (state != delisted_states_.end()) row.is_delisted = state->second;
+    const auto state = listing_states_.find(row.product_id);
+    if (state != listing_states_.end() && row.position < state->second.end_position) {
+      row.is_delisted = state->second.is_delisted;
+    }
   }
 }
 

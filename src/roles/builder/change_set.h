@@ -7,9 +7,18 @@
 #include <vector>
 
 #include "base/image_row.h"
+#include "cluster/delta/hot_delta.h"
 #include "cluster/record/decoding.h"
 
 namespace kestrel::builder {
+
+// `change` applies to ids[i] at position first_position + i.
+struct ChangeRun {
+  RowChange change;
+  std::span<const std::uint64_t> ids;
+  LogPosition first_position;  // Of the record.
+  bool is_upload;
+};
 
 class ChangeSet {
  public:
@@ -19,9 +28,13 @@ class ChangeSet {
   // With `selects_image`, the set is smaller, and valid only for the rows of those image IDs.
   explicit ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image = nullptr);
 
-  // Requires ascending positions.
+  // The next three require log order.
   void add_record(const pb::Record& record);
+  void add_change(const ChangeRun& run, std::size_t id_index);
+  // A delta omits the changes that matched no row, so its listing changes spare the later rows.
+  void add_matched_change(const delta::Change& change);
   std::size_t get_entry_count() const;
+  void clear();
 
   // Removes the rows that a later delete or upload masks, and sets the listing state of the rest.
   // For an imported row, every upload counts as later, and every delete since the import began.
@@ -35,7 +48,10 @@ class ChangeSet {
   };
   using Masks = absl::flat_hash_map<std::uint64_t, Mask>;
 
-  void add_changes(const pb::Record& record, const record::RowChanges& changes);
+  struct ListingState {
+    LogPosition end_position : 63;  // It applies to the rows before this.
+    bool is_delisted : 1;
+  };
 
   // The imported positions are (import_after_position_, import_through_position_].
   LogPosition import_after_position_;
@@ -45,7 +61,7 @@ class ChangeSet {
   Masks image_masks_;
   Masks product_masks_;
   Masks merchant_masks_;
-  absl::flat_hash_map<ProductId, bool> delisted_states_;
+  absl::flat_hash_map<ProductId, ListingState> listing_states_;
 };
 
 }  // namespace kestrel::builder

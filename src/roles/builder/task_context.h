@@ -8,6 +8,7 @@
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
 #include "io/store/object_store.h"
+#include "roles/builder/change_cache.h"
 
 namespace kestrel::builder {
 
@@ -18,11 +19,11 @@ struct TaskContext {
   log_client::LogState state;
   store::ObjectStore& store;
   // See LogClient::read_records.
-  std::function<Status(const log_client::RecordRange&, const log_client::LogClient::RecordVisitor&)>
-      read_records;
+  delta::RecordReader read_records;
+  ChangeCache& change_cache;
   // Returns kCancelled once the attempt is no longer assigned.
   std::function<Status()> check_assignment;
-  // Held while computing an index, so that one attempt computes while another transfers.
+  // Held while computing an index, so that one large attempt computes while another transfers.
   std::mutex& compute_mutex;
   Path temporary_directory;
   std::size_t thread_count = 1;

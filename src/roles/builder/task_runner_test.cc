@@ -61,6 +61,7 @@ class TaskRunnerTest : public testing::Test {
 
   Status read_records(const log_client::RecordRange& range,
                       const log_client::LogClient::RecordVisitor& visit) const {
+    read_ranges.push_back(range);
     for (const pb::Record& record : records) {
       if (record.last_position() > range.after_position &&
           record.first_position() <= range.through_position) {
@@ -84,6 +85,7 @@ class TaskRunnerTest : public testing::Test {
                      .state = state,
                      .store = *store,
                      .read_records = std::bind_front(&TaskRunnerTest::read_records, this),
+                     .change_cache = change_cache,
                      .check_assignment = [] { return Status(); },
                      .compute_mutex = compute_mutex,
                      .temporary_directory = directory.get_path() / "temporary",
@@ -185,6 +187,8 @@ class TaskRunnerTest : public testing::Test {
   LogPosition position = 0;
   TimeMs first_time_ms = 0;
   std::uint64_t memory_budget_bytes = 1 << 30;
+  ChangeCache change_cache{1 << 20};
+  mutable std::vector<log_client::RecordRange> read_ranges;
 };
 
 TEST_F(TaskRunnerTest, SnapshotReflectsEveryKindOfChange) {
@@ -211,6 +215,72 @@ TEST_F(TaskRunnerTest, WatermarkInsideARecordPutsEachImageInOneTier) {
   EXPECT_THAT(read_image_ids(build_cold_segment(4)), ElementsAre(0, 1, 2, 3));
   current.set_watermark(4);
   EXPECT_THAT(read_image_ids(commit_snapshot()), ElementsAre(4, 5));
+}
+
+TEST_F(TaskRunnerTest, SnapshotReadsDeltasInsteadOfTheLog) {
+  upload_images(0, 5);
+  const pb::Segment snapshot = commit_snapshot();
+  const auto get_end = [&] { return delta::RecordEnd{position, records.back().time_ms()}; };
+  delta::HotDelta delta{.index_checksum = snapshot.index_file().checksum(), .after = get_end()};
+  add_record(1).mutable_delist_products()->add_ids(101);
+  add_record(1).mutable_delist_products()->add_ids(102);
+  add_record(1).mutable_delete_images()->add_ids(2);
+  // The deleted row was evicted, so this matches none.
+  add_record(1).mutable_relist_products()->add_ids(102);
+  upload_images(2, 4);
+  delta.through = get_end();
+  delta.rows = record::decode_rows(records.back()).value();
+  delta.changes = {{101, 6, RowChange::kDelistProduct},
+                   {102, 7, RowChange::kDelistProduct},
+                   {2, 8, RowChange::kMaskImage},
+                   {3, 11, RowChange::kMaskImage}};
+  upload_images(5, 6);
+  add_record(1).mutable_delete_images()->add_ids(0);
+  const auto expected_rows = rebuild_rows(Tier::kHot);
+  EXPECT_EQ(expected_rows.size(), 5);
+
+  const std::string key = delta::make_delta_key(snapshot, 5);
+  ASSERT_OK(store->put_object(key, delta::encode_delta(delta)));
+  read_ranges.clear();
+  change_cache.try_clear();
+  EXPECT_EQ(rebuild_rows(Tier::kHot), expected_rows);
+  for (const auto& range : read_ranges) EXPECT_GE(range.after_position, 10);
+
+  current.set_watermark(10);
+  EXPECT_THAT(read_image_ids(rewrite_hot()->partitions(0).segments(0)), ElementsAre(3, 5));
+  current.set_watermark(0);
+  ASSERT_OK(store->put_object(key, "damaged"));
+  EXPECT_EQ(rebuild_rows(Tier::kHot), expected_rows);
+}
+
+TEST_F(TaskRunnerTest, BuildsShareOneReadOfTheLogsChanges) {
+  upload_images(0, 4);
+  const pb::Task task = manifest::make_handoff_build_task(
+      current.cold().partitions(0), shuffle_rows(4).partitions(0).segments(0));
+  const auto build_image_ids = [&] {
+    return read_image_ids(run_attempt(task)->partitions(0).segments(0));
+  };
+  add_record(1).mutable_delete_images()->add_ids(0);
+  EXPECT_THAT(build_image_ids(), ElementsAre(1, 2, 3));
+  add_record(1).mutable_delete_images()->add_ids(1);
+  read_ranges.clear();
+  EXPECT_THAT(build_image_ids(), ElementsAre(2, 3));
+  ASSERT_EQ(read_ranges.size(), 1);
+  EXPECT_EQ(read_ranges[0].after_position, 5);
+}
+
+TEST_F(TaskRunnerTest, ChangesBeyondTheCacheLimitAreReadAgain) {
+  upload_images(0, 4);
+  const pb::Task task = manifest::make_handoff_build_task(
+      current.cold().partitions(0), shuffle_rows(4).partitions(0).segments(0));
+  for (const ImageId image_id : {0, 2}) {
+    constexpr int kIdCount = 600'000;
+    add_record(kIdCount).mutable_delete_images()->mutable_ids()->Resize(kIdCount, 77);
+    add_record(1).mutable_delete_images()->add_ids(image_id);
+  }
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(read_image_ids(run_attempt(task)->partitions(0).segments(0)), ElementsAre(1, 3));
+  }
 }
 
 TEST_F(TaskRunnerTest, ColdSegmentOmitsImageReplacedAfterTheWatermark) {

@@ -7,11 +7,13 @@
 namespace kestrel::planner {
 namespace {
 
-// A builder transfers one task's files while it computes the other. Small tasks queue deeper,
-// which saves a manifest update for each.
+// A builder transfers one task's files while it computes the other. It runs small tasks in parallel
+// and reports their results in batches, so they queue deeper. Rewrites queue less deep, because a
+// handoff waits for those that are assigned.
 constexpr std::size_t kMaxLargeTaskCount = 2;
-constexpr std::size_t kMaxSmallTaskCount = 64;
-constexpr std::uint64_t kMaxSmallTaskRows = 500'000;
+constexpr std::size_t kMaxSmallTaskCount = 256;
+constexpr std::uint64_t kMaxQueuedRewriteRows = 500'000;
+constexpr std::uint64_t kMaxQueuedHandoffRows = 4'000'000;
 constexpr TimeMs kMinBackoffMs = 125;
 constexpr std::uint32_t kMaxBackoffDoublings = 7;
 
@@ -24,10 +26,12 @@ struct BuilderQueue {
     ++task_count;
     row_count += task.estimated_row_count();
   }
-  bool has_capacity_for(const pb::Task& task) const {
+  bool has_capacity_for(const pb::Job& job, const pb::Task& task) const {
+    const std::uint64_t max_row_count =
+        job.kind() == pb::JOB_KIND_HANDOFF ? kMaxQueuedHandoffRows : kMaxQueuedRewriteRows;
     return task_count < kMaxLargeTaskCount ||
            (task_count < kMaxSmallTaskCount &&
-            row_count + task.estimated_row_count() <= kMaxSmallTaskRows);
+            row_count + task.estimated_row_count() <= max_row_count);
   }
 };
 
@@ -43,7 +47,7 @@ bool is_builder_silent(const ClusterView& view, const pb::Task& task) {
          view.is_node_dead(task.builder());
 }
 
-BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
+BuilderQueue* select_builder(BuilderQueues& queues, const pb::Job& job, const pb::Task& task) {
   std::uint64_t largest_memory_bytes = 0;
   for (const auto& [name, queue] : queues) {
     largest_memory_bytes = std::max(largest_memory_bytes, queue.status->memory_capacity_bytes());
@@ -63,7 +67,7 @@ BuilderQueue* select_builder(BuilderQueues& queues, const pb::Task& task) {
         candidates, [&](const auto* queue) { return queue->status->name() > task.builder(); });
     candidates = {next == candidates.end() ? candidates.front() : *next};
   }
-  std::erase_if(candidates, [&](const auto* queue) { return !queue->has_capacity_for(task); });
+  std::erase_if(candidates, [&](const auto* queue) { return !queue->has_capacity_for(job, task); });
   if (candidates.empty()) return nullptr;
   return *std::ranges::min_element(candidates, {}, [](const BuilderQueue* queue) {
     return std::pair(queue->row_count, queue->task_count);
@@ -134,7 +138,7 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
     for (int index = 0; index < job.tasks_size(); ++index) {
       pb::Task& task = *job.mutable_tasks(index);
       if (task.attempt_id() != 0 || task.has_result() || is_backing_off(view, job, index)) continue;
-      if (BuilderQueue* queue = select_builder(queues, task)) {
+      if (BuilderQueue* queue = select_builder(queues, job, task)) {
         if (job.partition_id() != 0) refresh_rewrite_task(view, manifest, job);
         start_attempt(*queue->status, task, manifest);
         queue->add_task(task);

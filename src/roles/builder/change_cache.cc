@@ -1,0 +1,63 @@
+#include "roles/builder/change_cache.h"
+
+namespace kestrel::builder {
+namespace {
+
+constexpr std::size_t kBlockBytes = 4 << 20;
+
+Result<ChangeBlock> read_block(LogPosition after_position, LogPosition through_position,
+                               const delta::RecordReader& read_records) {
+  ChangeBlock block;
+  block.after_position = after_position;
+  block.through_position = through_position;
+  bool is_full = false;
+  const Status status = read_records(
+      {after_position, through_position, /*with_vectors=*/false}, [&](const pb::Record& record) {
+        block.add_record(record);
+        is_full = block.get_memory_bytes() >= kBlockBytes;
+        if (!is_full) return Status();
+        block.through_position = std::min(through_position, record.last_position());
+        return absl::CancelledError("the block is full");
+      });
+  if (!is_full) RETURN_IF_ERROR(status);
+  // The copy has no spare capacity.
+  return ChangeBlock(block);
+}
+
+}  // namespace
+
+void ChangeBlock::add_record(const pb::Record& record) {
+  for (const auto& [change, ids] : record::list_row_changes(record.write())) {
+    runs_.push_back({record.first_position(), static_cast<std::uint32_t>(ids.size()),
+                     static_cast<std::uint8_t>(change), record.write().has_upload_images()});
+    ids_.insert(ids_.end(), ids.begin(), ids.end());
+  }
+}
+
+Result<std::shared_ptr<const ChangeBlock>> ChangeCache::get_block(
+    LogPosition after_position, LogPosition through_position,
+    const delta::RecordReader& read_records) {
+  const std::lock_guard lock(mutex_);
+  if (const auto next = blocks_.upper_bound(after_position); next != blocks_.end()) {
+    if (next->second->after_position <= after_position) return next->second;
+    through_position = std::min(through_position, next->second->after_position);
+  }
+  ASSIGN_OR_RETURN(ChangeBlock changes, read_block(after_position, through_position, read_records));
+  const auto block = std::make_shared<const ChangeBlock>(std::move(changes));
+  blocks_.emplace(block->through_position, block);
+  used_bytes_ += block->get_memory_bytes();
+  // Every task needs the newest changes.
+  for (; used_bytes_ > max_bytes_; blocks_.erase(blocks_.begin())) {
+    used_bytes_ -= blocks_.begin()->second->get_memory_bytes();
+  }
+  return block;
+}
+
+void ChangeCache::try_clear() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock.owns_lock()) return;
+  blocks_.clear();
+  used_bytes_ = 0;
+}
+
+}  // namespace kestrel::builder

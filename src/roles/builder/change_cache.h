@@ -1,0 +1,70 @@
+// The row changes of ranges of the log, at about 12 bytes per position. The tasks of a handoff all
+// need the same range, which a builder then reads from the log only once. Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "cluster/delta/hot_delta.h"
+#include "roles/builder/change_set.h"
+
+namespace kestrel::builder {
+
+// The changes of the records that overlap (after_position, through_position].
+class ChangeBlock {
+ public:
+  void add_record(const pb::Record& record);
+  std::size_t get_memory_bytes() const {
+    return sizeof(*this) + runs_.capacity() * sizeof(Run) + ids_.capacity() * sizeof(std::uint64_t);
+  }
+
+  // Calls visit(ChangeRun) in log order, for the records that start at or before `max_position`.
+  template <typename Visit>
+  void visit_runs(LogPosition max_position, const Visit& visit) const {
+    const std::uint64_t* ids = ids_.data();
+    for (const Run& run : runs_) {
+      if (run.first_position > max_position) return;
+      visit(ChangeRun{static_cast<RowChange>(run.change),
+                      {ids, run.id_count},
+                      run.first_position,
+                      run.is_upload});
+      ids += run.id_count;
+    }
+  }
+
+  LogPosition after_position = 0;
+  LogPosition through_position = 0;
+
+ private:
+  struct Run {
+    LogPosition first_position;
+    std::uint32_t id_count;
+    std::uint8_t change;
+    bool is_upload;
+  };
+
+  std::vector<Run> runs_;
+  std::vector<std::uint64_t> ids_;
+};
+
+class ChangeCache {
+ public:
+  explicit ChangeCache(std::uint64_t max_bytes) : max_bytes_(max_bytes) {}
+
+  // Returns a block that contains the position after `after_position`. If it is not cached, it is
+  // read from the log, and ends at or before `through_position`, which must be committed.
+  Result<std::shared_ptr<const ChangeBlock>> get_block(LogPosition after_position,
+                                                       LogPosition through_position,
+                                                       const delta::RecordReader& read_records);
+  // Has no effect during get_block.
+  void try_clear();
+
+ private:
+  const std::uint64_t max_bytes_;
+  // Guards the fields below. It is held while reading the log, so that no range is read twice.
+  std::mutex mutex_;
+  std::map<LogPosition, std::shared_ptr<const ChangeBlock>> blocks_;  // By through_position.
+  std::uint64_t used_bytes_ = 0;
+};
+
+}  // namespace kestrel::builder

@@ -1,0 +1,167 @@
+#include "roles/builder/row_loader.h"
+
+#include <bit>
+
+#include "base/bytes.h"
+#include "cluster/manifest/layout.h"
+#include "cluster/routing/router.h"
+#include "roles/builder/task_input.h"
+
+namespace kestrel::builder {
+namespace {
+
+// Bounds the memory of a replay, however long the log is.
+constexpr std::size_t kMaxChangeSetEntries = 3'000'000;
+
+// A Bloom filter of the image, product and merchant IDs of some rows. It passes under 2% of other
+// IDs, so a replay costs little more than one memory access for each.
+class RowIdFilter {
+ public:
+  explicit RowIdFilter(std::span<const ImageRow> rows)
+      : words_(std::bit_ceil(rows.size() / 2 + 1)) {
+    for (const ImageRow& row : rows) {
+      for (const std::uint64_t id : {row.image_id, row.product_id, row.merchant_id}) {
+        const std::uint64_t hash = mix_bits(id);
+        words_[hash & (words_.size() - 1)] |= get_bits(hash);
+      }
+    }
+  }
+
+  bool may_contain(std::uint64_t id) const {
+    const std::uint64_t hash = mix_bits(id);
+    return (~words_[hash & (words_.size() - 1)] & get_bits(hash)) == 0;
+  }
+
+ private:
+  static std::uint64_t get_bits(std::uint64_t hash) {
+    return 1ULL << (hash >> 58) | 1ULL << (hash >> 52 & 63) | 1ULL << (hash >> 46 & 63);
+  }
+
+  std::vector<std::uint64_t> words_;
+};
+
+Status replay_changes(const TaskContext& context, LogPosition position,
+                      std::vector<ImageRow>& rows) {
+  const LogPosition through_position = context.state.position;
+  if (rows.empty() || position >= through_position) return {};
+  const pb::Manifest& manifest = *context.state.manifest;
+  const RowIdFilter filter(rows);
+  ChangeSet changes(manifest);
+  while (position < through_position) {
+    RETURN_IF_ERROR(context.check_assignment());
+    ASSIGN_OR_RETURN(const auto block, context.change_cache.get_block(position, through_position,
+                                                                      context.read_records));
+    block->visit_runs(through_position, [&](const ChangeRun& run) {
+      for (std::size_t index = 0; index < run.ids.size(); ++index) {
+        if (filter.may_contain(run.ids[index])) changes.add_change(run, index);
+      }
+    });
+    if (changes.get_entry_count() >= kMaxChangeSetEntries) {
+      changes.apply_to_rows(rows);
+      changes.clear();
+    }
+    position = block->through_position;
+  }
+  changes.apply_to_rows(rows);
+  return {};
+}
+
+// Returns the snapshot whose deltas continue the task's row sets, or null.
+const pb::Segment* find_continued_snapshot(const TaskContext& context) {
+  const pb::Task& task = context.task;
+  const pb::Partition* partition =
+      manifest::find_by_id(context.state.manifest->hot().partitions(), task.build().partition_id());
+  if (!task.build().is_hot() || partition == nullptr ||
+      manifest::find_imported_layout(*context.state.manifest, task.build()) != nullptr) {
+    return nullptr;
+  }
+  const pb::Segment& snapshot = partition->segments(0);
+  return snapshot.through_position() <=
+                 get_input_reflected_position(context, context.state.position)
+             ? &snapshot
+             : nullptr;
+}
+
+// Advances `rows`, which `add_rows` appends to, by the snapshot's deltas. Returns their end.
+Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& snapshot,
+                                 const row_file::RowVisitor& add_rows,
+                                 std::vector<ImageRow>& rows) {
+  const delta::ChainSource source{
+      .read_delta = [&](LogPosition after_position) -> Result<delta::HotDelta> {
+        ASSIGN_OR_RETURN(const std::string bytes,
+                         context.store.get_object(delta::make_delta_key(snapshot, after_position)));
+        return delta::decode_delta(bytes);
+      },
+      .read_records = context.read_records,
+      .max_position = context.state.position};
+  LogPosition position = context.task.log_after_position();
+  ChangeSet changes(*context.state.manifest);
+  RETURN_IF_ERROR(delta::read_chain(snapshot, source, [&](const delta::HotDelta& delta) {
+    RETURN_IF_ERROR(context.check_assignment());
+    for (const delta::Change& change : delta.changes) changes.add_matched_change(change);
+    const auto begin = std::ranges::upper_bound(delta.rows, position, {}, &ImageRow::position);
+    position = std::max(position, delta.through.position);
+    return add_rows({begin, delta.rows.end()});
+  }));
+  changes.apply_to_rows(rows);
+  return position;
+}
+
+Result<std::shared_ptr<const routing::Router>> create_router(const TaskContext& context) {
+  const pb::Manifest& manifest = *context.state.manifest;
+  const pb::BuildSpec& spec = context.task.build();
+  const pb::TierLayout* imported = manifest::find_imported_layout(manifest, spec);
+  return routing::Router::create(
+      (imported ? *imported : manifest::get_layout(manifest, manifest::get_tier(spec))).routing());
+}
+
+}  // namespace
+
+Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
+  if (required_bytes <= context.memory_budget_bytes) return {};
+  return make_error(StatusCode::kResourceExhausted,
+                    "partition_id={} needs at least {} MB, above the builder's budget of {} MB",
+                    context.task.build().partition_id(), required_bytes >> 20,
+                    context.memory_budget_bytes >> 20);
+}
+
+LogPosition get_through_position(const TaskContext& context) {
+  const pb::BuildSpec& spec = context.task.build();
+  return spec.is_hot() ? context.state.position : spec.through_position();
+}
+
+Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
+  ASSIGN_OR_RETURN(const auto router, create_router(context));
+  std::vector<ImageRow> rows;
+  // Untouched capacity costs no memory, whereas growing would hold the rows twice.
+  rows.reserve(std::min(2 * context.task.estimated_row_count(),
+                        context.memory_budget_bytes / sizeof(ImageRow) / 2));
+  const auto add_stored_rows = [&](std::span<const ImageRow> input) {
+    std::ranges::copy_if(input, std::back_inserter(rows), std::cref(filter));
+    return check_memory(context, 2 * rows.size() * sizeof(ImageRow));
+  };
+  const auto add_logged_rows = [&](std::span<const ImageRow> input) {
+    for (const ImageRow& row : input) {
+      if (router->assign_partition(row.vector) != context.task.build().partition_id()) continue;
+      RETURN_IF_ERROR(add_stored_rows({&row, 1}));
+    }
+    return Status();
+  };
+  const auto read_input = [&](const TaskContext& part, LogPosition max_position) {
+    return read_task_input(part, {max_position}, add_stored_rows, add_logged_rows).status();
+  };
+  TaskContext rest = context;
+  if (const pb::Segment* snapshot = find_continued_snapshot(context)) {
+    RETURN_IF_ERROR(read_input(context, context.task.log_after_position()));
+    ASSIGN_OR_RETURN(const LogPosition position,
+                     apply_deltas(context, *snapshot, add_stored_rows, rows));
+    rest.task.clear_row_sets();
+    rest.task.set_log_after_position(position);
+  }
+  const LogPosition through_position = get_through_position(context);
+  RETURN_IF_ERROR(read_input(rest, through_position));
+  RETURN_IF_ERROR(replay_changes(rest, get_input_reflected_position(rest, through_position), rows));
+  return rows;
+}
+
+}  // namespace kestrel::builder
