@@ -87,9 +87,10 @@ Result<TaskResults> run_stage(const ImportContext& context, const Stage& stage) 
 
 std::size_t count_key_tasks(const ImportContext& context, std::uint64_t row_count,
                             std::size_t max_task_count) {
-  return std::min(max_task_count,
-                  std::max<std::size_t>(context.scan_task_count,
-                                        row_count / context.options.max_keys_per_task + 1));
+  // The scan's task count is a multiple of the shard count, so the shards get equal shares.
+  const std::size_t round_count =
+      row_count / context.options.max_keys_per_task / context.scan_task_count + 1;
+  return std::min(max_task_count, round_count * context.scan_task_count);
 }
 
 BucketedObjects collect_outputs(const TaskResults& results) {

@@ -1,0 +1,2 @@
+add_executable(write_import_files main.cc)
+target_link_libraries(write_import_files PRIVATE kestrel_catalog_export kestrel_synthetic CLI11::CLI11)
