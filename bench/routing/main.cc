@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/file.h"
+#include "cluster/proto/packed_hit.h"
 #include "cluster/routing/training.h"
 #include "index/common/hit_collector.h"
 #include "neighbors.h"
@@ -196,10 +197,9 @@ class Simulation : private query::Transport {
         hits.add_hit(filler);
     }
     for (const index::Hit& hit : hits.list_candidates()) {
-      pb::Image& image = *response.add_images();
-      image.set_product_id(hit.product_id);
-      image.set_position(hit.position);
-      image.set_score(hit.score);
+      const PackedHit packed{
+          .product_id = hit.product_id, .position = hit.position, .score = hit.score};
+      *response.mutable_packed_hits() += view_array_bytes(std::span(&packed, 1));
     }
     return response;
   }

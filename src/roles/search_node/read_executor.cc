@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/thread_cpu_time.h"
+#include "cluster/proto/packed_hit.h"
 #include "cluster/proto/search_methods.h"
 #include "index/cold/segment_search.h"
 #include "index/hot/hot_index.h"
@@ -103,9 +104,7 @@ class ReadExecution {
       remaining = {end, remaining.end()};
     }
 
-    const std::vector<index::Hit> candidates = hits.list_candidates();
-    response_.mutable_images()->Reserve(candidates.size());
-    for (const index::Hit& hit : candidates) add_image(hit, response_).set_score(hit.score);
+    add_hits(hits.list_candidates(), request.accepts_packed_hits());
     response_.set_spent_work(budget.get_spent_work());
   }
 
@@ -180,6 +179,20 @@ class ReadExecution {
     }
     response_.set_page_read_count(response_.page_read_count() + statistics.page_read_count);
     response_.set_distance_count(response_.distance_count() + statistics.distance_count);
+  }
+
+  void add_hits(std::span<const index::Hit> hits, bool is_packed) {
+    if (!is_packed) {
+      for (const index::Hit& hit : hits) add_image(hit, response_).set_score(hit.score);
+      return;
+    }
+    std::string& bytes = *response_.mutable_packed_hits();
+    bytes.reserve(hits.size() * sizeof(PackedHit));
+    for (const index::Hit& hit : hits) {
+      const PackedHit packed{hit.image_id,       hit.product_id, hit.merchant_id, hit.position,
+                             hit.uploaded_at_ms, hit.score,      hit.category_id};
+      bytes += view_array_bytes(std::span(&packed, 1));
+    }
   }
 
   // Returns the outcome that `target` has if reading its index succeeds.

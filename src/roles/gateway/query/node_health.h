@@ -49,9 +49,8 @@ class NodeHealth {
   void observe_answer(Clock::time_point sent_at) {
     newest_answered_at_ = std::max(newest_answered_at_, sent_at);
   }
-  // Whether the node has answered a later attempt, and has applied what this one reads. The attempt
-  // is then probably expensive, and would be as slow on another replica.
-  bool has_overtaken(Clock::time_point sent_at, LogPosition read_position) const {
+  // Whether the node has answered an attempt sent after `sent_at`, and has applied `read_position`.
+  bool has_answered_since(Clock::time_point sent_at, LogPosition read_position) const {
     return newest_answered_at_ > sent_at && applied_position_ >= read_position;
   }
   bool has_finished_call() const { return last_call_finished_at_.has_value(); }
@@ -73,7 +72,6 @@ class NodeHealth {
   // Returns a position that the node has very probably applied.
   LogPosition estimate_position(const PositionHistory& history, LogPosition preferred_position,
                                 Clock::time_point now) const;
-  LogPosition get_applied_position() const { return applied_position_; }
   bool is_too_far_behind() const { return lag_ > kMaxToleratedLag; }
   bool is_unresponsive(Clock::time_point now) const;
 

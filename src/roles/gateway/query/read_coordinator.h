@@ -11,6 +11,7 @@
 
 #include <deque>
 #include <map>
+#include <memory_resource>
 
 #include "roles/gateway/query/freshness.h"
 #include "roles/gateway/query/read_plan.h"
@@ -80,7 +81,7 @@ class ReadCoordinator {
     std::optional<Deadline> cold_wait_deadline;  // Set while it waits in cold_queue_.
     absl::InlinedVector<AttemptId, 4> attempt_ids;
   };
-  using ReadMap = std::map<ReadId, Read>;
+  using ReadMap = std::pmr::map<ReadId, Read>;
 
   struct PendingAttempt {
     ReadId read_id;
@@ -119,7 +120,11 @@ class ReadCoordinator {
   std::deque<NodeHealth> nodes_;  // Indexed by NodeEndpoint::id.
   std::shared_ptr<const ClusterView> view_;
   PerTier<TierPolicy> policies_;
-  ReadMap reads_;  // The driver bounds it: a gateway has one read per client connection.
+  // A Read is too large for malloc's per-thread cache.
+  std::pmr::unsynchronized_pool_resource read_memory_{
+      {.largest_required_pool_block = 2 * sizeof(Read)}};
+  // The driver bounds it: a gateway has one read per client connection.
+  ReadMap reads_{&read_memory_};
   absl::btree_set<std::pair<Deadline, ReadId>> wakeups_;
   // Reads that wait for a slot in the cold tier. Those that no longer do are removed lazily.
   FairQueue<ReadId> cold_queue_{/*max_fifo_delay=*/std::chrono::milliseconds(120)};

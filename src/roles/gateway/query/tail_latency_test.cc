@@ -150,5 +150,59 @@ TEST_F(TailLatencyTest, OverloadedTierGetsAtMostTenPercentExtraAttempts) {
   EXPECT_LE(ratio, 0.1);
 }
 
+// Six machines with a hot and a cold node each, at 70% of the hot tier's capacity. Partitions form
+// a ring, so a lost machine's share must pass from neighbor to neighbor.
+class LostMachineTest : public testing::TestWithParam<bool>, public FakeSearchCluster {
+ protected:
+  static constexpr int kMachineCount = 6;
+  static constexpr int kSearchesPerMs = 35;
+
+  LostMachineTest() : FakeSearchCluster(make_fake_manifest(kMachineCount)) {
+    for (auto& [name, node] : nodes) {
+      node.latency = 3ms;
+      node.mean_extra_latency = 1ms;
+      node.service_time = name.starts_with("hot") ? 120us : 600us;
+    }
+  }
+
+  void run_load(Clock::duration duration) {
+    for (std::int64_t index = 0; index < kSearchesPerMs * (duration / 1ms); ++index) {
+      const bool reads_cold_tier = random() % 5 == 0;
+      ReadSpec spec = make_search(reads_cold_tier ? TierSelection::kAll : TierSelection::kHotOnly);
+      Vector vector = {};
+      vector[random() % (2 * kMachineCount)] = 1;
+      spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+      ++started_count;
+      if (coordinator.can_start_read(0, now.steady)) {
+        start_read(std::move(spec),
+                   [=, this, start = now.steady](const Result<ReadResult>& result) {
+                     timely_count += !result->coverage.is_partial() &&
+                                     now.steady - start < (reads_cold_tier ? 150ms : 50ms);
+                   });
+      }
+      advance_time(1000us / kSearchesPerMs);
+    }
+    for (auto& [name, node] : nodes) node.requests.clear();
+  }
+
+  std::mt19937 random{1};
+  double started_count = 0;
+  double timely_count = 0;
+};
+
+TEST_P(LostMachineTest, NearlyEveryAnswerIsCompleteAndTimely) {
+  run_load(1s);
+  for (const char* name : {"hot-2", "cold-2"}) {
+    nodes[name].is_down = GetParam();
+    if (!GetParam()) nodes[name].paused_until = now.steady + 1h;
+  }
+  run_load(2s);
+  advance_time(400ms);
+  EXPECT_GE(timely_count / started_count, 0.999);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostMachineTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Refusing" : "Silent"; });
+
 }  // namespace
 }  // namespace kestrel::query

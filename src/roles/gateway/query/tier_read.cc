@@ -8,6 +8,7 @@
 #include "roles/gateway/query/replica_selection.h"
 
 #include "cluster/manifest/time_bounds.h"
+#include "cluster/proto/packed_hit.h"
 
 namespace kestrel::query {
 namespace {
@@ -62,6 +63,19 @@ std::optional<std::uint64_t> find_id_key(const pb::ReadRequest& request) {
   if (request.has_lookup()) return make_image_key(request.lookup().image_id());
   if (request.list().has_product_id()) return make_product_key(request.list().product_id());
   return std::nullopt;
+}
+
+// An attempt on a node that keeps answering later ones is probably expensive, and would be as slow
+// on another replica. Returns whether its hedge waits for that reason.
+bool postpone_hedge(Attempt& attempt, LogPosition read_position, Clock::time_point now) {
+  const Clock::duration delay = attempt.hedge_delay->get_hedge_delay();
+  if (now >= attempt.latest_hedge_at ||
+      !attempt.node->has_answered_since(std::max(attempt.sent_at, now - 2 * delay),
+                                        read_position)) {
+    return false;
+  }
+  attempt.hedge_at = std::min(now + delay, attempt.latest_hedge_at);
+  return true;
 }
 
 // Returns the score at `share` times the distance of `score`.
@@ -237,6 +251,7 @@ bool TierRead::plan_extra_attempts(std::size_t attempt_index, AttemptKind kind,
 LogPosition TierRead::estimate_position(const PositionHistory& history,
                                         Clock::time_point now) const {
   LogPosition position = history.get_newest().position;
+  absl::InlinedVector<std::size_t, 32> counted_indexes;
   for (const Target& target : targets_) {
     const Topology::Partition& partition = *target.partition;
     const auto is_preferred = [&](std::size_t node_index) {
@@ -246,9 +261,10 @@ LogPosition TierRead::estimate_position(const PositionHistory& history,
     };
     for (const std::size_t node_index : partition.node_indexes) {
       const NodeHealth& node = *nodes_[node_index];
-      if (node.get_applied_position() >= position || node.is_too_far_behind()) continue;
+      if (node.is_too_far_behind() || std::ranges::count(counted_indexes, node_index) > 0) continue;
       if (!is_preferred(node_index) && std::ranges::any_of(partition.node_indexes, is_preferred))
         continue;
+      counted_indexes.push_back(node_index);
       position = std::min(position, node.estimate_position(history, spec_.preferred_position, now));
     }
   }
@@ -272,6 +288,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining - margin).count());
   if (request.has_search()) {
     request.set_work_allowance(attempt.work_allowance);
+    request.set_accepts_packed_hits(true);
     request.set_stops_at_allowance(budget_.is_hard_limit());
     write_seeds(*request.mutable_search());
   }
@@ -310,6 +327,8 @@ void TierRead::write_seeds(pb::SearchOperation& search) const {
     return;
   }
   if (round_count_ > 1 && spec_.min_score) search.set_min_score(*spec_.min_score);
+  search.mutable_seed_keys()->Reserve(findings_.images.size());
+  search.mutable_seed_scores()->Reserve(findings_.images.size());
   for (const Image& hit : findings_.images) {
     // A row that both tiers return is a defect, which a shared key would hide.
     const LogPosition row_key = hit.tier == tier_ ? hit.position : ~hit.position;
@@ -379,9 +398,17 @@ void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& r
 }
 
 void TierRead::add_images(const pb::ReadResponse& response) {
-  if (response.images().empty()) return;
+  const std::size_t packed_count = response.packed_hits().size() / sizeof(PackedHit);
+  if (packed_count == 0 && response.images().empty()) return;
   std::vector<Image>& images = findings_.images;
-  if (images.empty()) images.reserve(2 * response.images_size());
+  if (images.empty()) images.reserve(packed_count * 3 / 2 + response.images_size());
+  for (std::size_t index = 0; index < packed_count; ++index) {
+    PackedHit hit;
+    std::memcpy(&hit, &response.packed_hits()[index * sizeof(hit)], sizeof(hit));
+    images.push_back({hit.image_id, hit.product_id, hit.merchant_id, hit.position,
+                      hit.uploaded_at_ms, hit.score, /*is_delisted=*/false, tier_,
+                      static_cast<CategoryId>(hit.category_id)});
+  }
   for (const pb::Image& image : response.images()) {
     images.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_,
@@ -446,11 +473,7 @@ void TierRead::advance_clock(Clock::time_point now) {
   for (std::size_t index = 0; index < sent_count_; ++index) {
     if (now < attempts_[index].hedge_at) continue;
     const Clock::time_point sent_at = attempts_[index].sent_at;
-    if (now < attempts_[index].latest_hedge_at &&
-        attempts_[index].node->has_overtaken(sent_at, spec_.request.read_position())) {
-      attempts_[index].hedge_at = attempts_[index].latest_hedge_at;
-      continue;
-    }
+    if (postpone_hedge(attempts_[index], spec_.request.read_position(), now)) continue;
     const bool is_hedged = plan_extra_attempts(index, AttemptKind::kHedge, now);
     Attempt& attempt = attempts_[index];
     const auto backoff = std::max((now - sent_at) / 2, attempt.hedge_delay->get_suspect_delay());
