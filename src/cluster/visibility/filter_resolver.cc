@@ -7,9 +7,17 @@ namespace {
 
 // A search waits for at most this many tree updates of a large write.
 constexpr std::size_t kWordsPerLock = 256;
+// A region gets a bitmap once that takes at most twice the memory of its words in the tree.
+constexpr std::size_t kBitmapWordsPerSetWord = 4;
+constexpr std::size_t kMinDenseWordCount = 32;
+
+// Returns the bits at their offset in a 64-bit word.
+std::uint64_t get_wide_bits(const SetWord& word) {
+  return std::uint64_t{word.bits} << (word.get_index() % 2 * 32);
+}
 
 void toggle_bits(const SetWord& word, std::span<std::uint64_t> bitmap) {
-  bitmap[word.get_index() / 2] ^= std::uint64_t{word.bits} << (word.get_index() % 2 * 32);
+  bitmap[word.get_index() / 2] ^= get_wide_bits(word);
 }
 
 }  // namespace
@@ -29,6 +37,11 @@ void FilterResolver::add_version(LogPosition position, std::shared_ptr<const Rul
     lock.lock();
   }
   lock.unlock();
+  std::optional<std::uint64_t> region_key;
+  for (const SetWord& word : difference.words) {
+    if (word.get_kind() == kExcludingRegion && std::exchange(region_key, word.key) != word.key)
+      update_region_bitmap({kExcludingRegion, word.key});
+  }
   if (!rules_) expire_versions(position);
   rules_ = std::move(rules);
 }
@@ -47,6 +60,25 @@ void FilterResolver::toggle_word(const SetWord& word) {
   if (word.get_kind() < kKeylessKindCount) return toggle_bits(word, keyless_sets_[word.get_kind()]);
   const auto [stored, is_new] = keyed_sets_.insert(word);
   if (!is_new && (stored->bits ^= word.bits) == 0) keyed_sets_.erase(stored);
+}
+
+// Only the writer changes the sets, so it reads them without the lock.
+void FilterResolver::update_region_bitmap(SetName region) {
+  const std::size_t bitmap_size = keyless_sets_[0].size();
+  std::size_t missing_count = std::max(bitmap_size / kBitmapWordsPerSetWord, kMinDenseWordCount);
+  for (auto word = keyed_sets_.lower_bound(SetWord(region, 0));
+       missing_count > 0 && word != keyed_sets_.end() && word->belongs_to(region); ++word) {
+    --missing_count;
+  }
+  if (missing_count > 0 && !region_bitmaps_.contains(region.key)) return;
+  std::vector<std::uint64_t> bitmap(bitmap_size);
+  read_set(region, UINT64_MAX, bitmap);
+  const std::lock_guard lock(mutex_);
+  if (missing_count > 0) {
+    region_bitmaps_.erase(region.key);
+  } else {
+    region_bitmaps_[region.key] = std::move(bitmap);
+  }
 }
 
 void FilterResolver::read_set(SetName name, LogPosition read_position,
@@ -68,27 +100,63 @@ void FilterResolver::read_set(SetName name, LogPosition read_position,
   }
 }
 
+bool FilterResolver::has_changed_since(SetName name, LogPosition read_position) const {
+  for (auto later = differences_.rbegin();
+       later != differences_.rend() && later->position > read_position; ++later) {
+    if (!find_set_words(later->words, name).empty()) return true;
+  }
+  return false;
+}
+
+template <typename Visit>
+void FilterResolver::visit_set(SetName name, LogPosition read_position, const Visit& visit) const {
+  const auto visit_bitmap = [&](std::span<const std::uint64_t> bitmap) {
+    for (std::size_t index = 0; index < bitmap.size(); ++index) visit(index, bitmap[index]);
+  };
+  if (name.kind < kKeylessKindCount || has_changed_since(name, read_position)) {
+    std::vector<std::uint64_t> bitmap(keyless_sets_[0].size());
+    read_set(name, read_position, bitmap);
+    return visit_bitmap(bitmap);
+  }
+  if (name.kind == kExcludingRegion && region_bitmaps_.contains(name.key))
+    return visit_bitmap(region_bitmaps_.at(name.key));
+  const auto end = keyed_sets_.end();
+  for (auto word = keyed_sets_.lower_bound(SetWord(name, 0)); word != end && word->belongs_to(name);
+       ++word) {
+    visit(word->get_index() / 2, get_wide_bits(*word));
+  }
+}
+
+// Most sets of a buyer are sparse, so this starts from the public merchants and applies the others
+// one by one. Exclusions come last, because they override approvals.
 std::optional<MerchantFilter> FilterResolver::resolve_filter(LogPosition read_position,
                                                              BuyerId buyer_id,
                                                              std::string_view region) const {
-  const BuyerSets sets = list_buyer_sets(buyer_id, region);
-  thread_local std::array<std::vector<std::uint64_t>, std::tuple_size_v<BuyerSets>> bitmaps;
-  {
-    const std::shared_lock lock(mutex_);
-    if (read_position < oldest_position_) return std::nullopt;
-    for (std::size_t index = 0; index < sets.size(); ++index) {
-      bitmaps[index].resize(keyless_sets_[0].size());
-      read_set(sets[index], read_position, bitmaps[index]);
-    }
-  }
-  const auto& [is_public, is_approved_only, is_excluding, is_approving, is_blocking] = bitmaps;
+  const auto [public_set, approved_only_set, excluding_set, approving_set, blocking_set] =
+      list_buyer_sets(buyer_id, region);
+  const std::shared_lock lock(mutex_);
+  if (read_position < oldest_position_) return std::nullopt;
   std::vector<std::uint64_t> words;
-  words.reserve(is_public.size() + 1);
-  words.resize(is_public.size());
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    words[index] = compute_visibility(is_public[index], is_approved_only[index],
-                                      is_excluding[index], is_approving[index], is_blocking[index]);
+  words.reserve(keyless_sets_[0].size() + 1);
+  words.resize(keyless_sets_[0].size());
+  read_set(public_set, read_position, words);
+
+  std::span<const std::uint64_t> is_approved_only = keyless_sets_[approved_only_set.kind];
+  std::vector<std::uint64_t> earlier_bitmap;
+  if (has_changed_since(approved_only_set, read_position)) {
+    earlier_bitmap.resize(words.size());
+    read_set(approved_only_set, read_position, earlier_bitmap);
+    is_approved_only = earlier_bitmap;
   }
+  visit_set(approving_set, read_position, [&](std::size_t index, std::uint64_t bits) {
+    words[index] = compute_visibility(words[index], is_approved_only[index], 0, bits, 0);
+  });
+  visit_set(excluding_set, read_position, [&](std::size_t index, std::uint64_t bits) {
+    words[index] = compute_visibility(words[index], 0, bits, 0, 0);
+  });
+  visit_set(blocking_set, read_position, [&](std::size_t index, std::uint64_t bits) {
+    words[index] = compute_visibility(words[index], 0, 0, 0, bits);
+  });
   return MerchantFilter(std::move(words));
 }
 

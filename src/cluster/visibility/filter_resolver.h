@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <memory>
@@ -20,7 +21,7 @@ class FilterResolver {
   void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules);
   void expire_versions(LogPosition oldest_position);
 
-  // Costs one pass over the bitmap, plus one step for each 32 ordinals in which a merchant names
+  // Costs one copy of a bitmap, plus one step for each 32 ordinals in which a merchant names
   // the buyer or the region. Returns nothing if `read_position` precedes the history. The caller
   // must know that every record up to `read_position` has been added.
   std::optional<MerchantFilter> resolve_filter(LogPosition read_position, BuyerId buyer_id,
@@ -34,8 +35,14 @@ class FilterResolver {
   };
 
   void toggle_word(const SetWord& word);
+  void update_region_bitmap(SetName region);
   // Overwrites `bitmap`, which has the size of the keyless sets.
   void read_set(SetName name, LogPosition read_position, std::span<std::uint64_t> bitmap) const;
+
+  bool has_changed_since(SetName name, LogPosition read_position) const;
+  // Calls visit(index, bits) for parts of the set's bitmap that together hold all its members.
+  template <typename Visit>
+  void visit_set(SetName name, LogPosition read_position, const Visit& visit) const;
 
   std::shared_ptr<const RuleSet> rules_;  // Used only by the writer.
 
@@ -44,6 +51,8 @@ class FilterResolver {
   // Bitmaps of equal size, which covers every ordinal in keyed_sets_ and differences_.
   std::array<std::vector<std::uint64_t>, kKeylessKindCount> keyless_sets_;
   absl::btree_set<SetWord> keyed_sets_;  // Without empty words.
+  // Copies of the regions' sets that are dense, by key. They may be shorter than other bitmaps.
+  absl::flat_hash_map<std::uint64_t, std::vector<std::uint64_t>> region_bitmaps_;
   std::deque<Difference> differences_;
 };
 

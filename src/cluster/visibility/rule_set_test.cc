@@ -155,6 +155,30 @@ TEST_F(RandomRulesTest, ResolverAndHistoryMatchTheModelAtEveryRetainedPosition) 
   }
 }
 
+TEST(FilterResolverTest, RegionIsExactWhileItsSetBecomesDenseAndSparseAgain) {
+  constexpr MerchantId kMerchantCount = 4000;
+  FilterResolver resolver;
+  Rules rules = std::make_shared<RuleSet>();
+  // At position i, one merchant in strides[i] excludes the region.
+  const std::vector<MerchantId> strides = {1000, 2, 5, 2000, 1};
+  for (LogPosition position = 0; position < strides.size(); ++position) {
+    pb::VisibilityChanges changes;
+    for (MerchantId id = 0; id < kMerchantCount; ++id) {
+      pb::VisibilityChange& change = *changes.add_changes();
+      change.set_merchant_id(id);
+      change.set_mode(pb::MERCHANT_MODE_PUBLIC);
+      id % strides[position] == 0 ? change.add_exclude_regions("DE")
+                                  : change.add_include_regions("DE");
+    }
+    resolver.add_version(position, rules = rules->apply_changes(changes));
+    for (LogPosition read_position = 0; read_position <= position; ++read_position) {
+      const auto filter = resolver.resolve_filter(read_position, 1, "DE").value();
+      for (MerchantId id = 0; id < kMerchantCount; ++id)
+        ASSERT_EQ(filter.is_visible(id), id % strides[read_position] != 0) << position << " " << id;
+    }
+  }
+}
+
 TEST(FilterResolverTest, ReadDuringALargeWriteSeesNoneOfIt) {
   constexpr MerchantId kMerchantCount = 100;
   constexpr BuyerId kBuyerCount = 400;
