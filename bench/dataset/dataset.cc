@@ -19,6 +19,7 @@ Vector decode_unit_vector(const HalfVector& encoded) {
 Result<Dataset> make_dataset(const DatasetOptions& options) {
   if (options.row_count == 0) return make_error(StatusCode::kInvalidArgument, "row_count is 0");
   if (options.name == "reference") return make_reference_dataset(options);
+  if (options.name == "dense-225m") return make_dense_partition(225'000'000, options);
   if (options.name == "dense-750m") return make_dense_partition(750'000'000, options);
   if (options.name == "dense-2250m") return make_dense_partition(2'250'000'000, options);
   if (options.name.find('/') != std::string::npos) return load_dataset(options);
@@ -26,8 +27,8 @@ Result<Dataset> make_dataset(const DatasetOptions& options) {
   if (options.name == "fashion-mnist") return load_fashion_mnist(options);
   return make_error(
       StatusCode::kInvalidArgument,
-      "unknown data set '{}': expected reference, dense-750m, dense-2250m, clustered, "
-      "fashion-mnist or the path of a directory",
+      "unknown data set '{}': expected reference, dense-225m, dense-750m, dense-2250m, "
+      "clustered, fashion-mnist or the path of a directory",
       options.name);
 }
 

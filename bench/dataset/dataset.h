@@ -21,7 +21,8 @@ inline bool has_match(std::size_t query_index) { return query_index % 10 != 9; }
 
 struct DatasetOptions {
   // "reference": the synthetic corpus with image IDs [0, row_count).
-  // "dense-750m", "dense-2250m": one partition of about row_count rows of a corpus of that size.
+  // "dense-225m", "dense-750m", "dense-2250m": one partition of about row_count rows of a corpus of
+  // that size.
   // "clustered": tight clusters of uneven size and spread, sparse IDs, 1 to 12 photos per product.
   // "fashion-mnist": up to 60,000 real images reduced by PCA, one per product. It needs the Debian
   // package dataset-fashion-mnist.
