@@ -79,6 +79,8 @@ void add_benchmark_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--truth", options.truth_prefix,
                  "Path prefix of cached exact results, for one data set and query set");
   app.add_option("--efforts", options.efforts)->delimiter(',');
+  app.add_option("--min-seconds", options.min_cpu_seconds,
+                 "Repeat the queries until each line has taken this much CPU time");
   app.add_option("--dataset", options.dataset.name, "See bench/dataset/dataset.h");
   app.add_option("--rows", options.dataset.row_count);
   app.add_option("--queries", options.dataset.query_count)->check(CLI::PositiveNumber);
@@ -122,18 +124,22 @@ Status measure_searches(std::string_view case_name, const dataset::Dataset& data
     index::WorkBudget budget;
     query.budget = &budget;
     const double start_us = std::clock();
-    for (const Vector& vector : data.queries) {
-      query.vector = vector;
+    const auto is_finished = [&](std::size_t search_count) {
+      return search_count > 0 && search_count % data.queries.size() == 0 &&
+             std::clock() - start_us >= options.min_cpu_seconds * CLOCKS_PER_SEC;
+    };
+    while (!is_finished(latencies_ms.size())) {
+      query.vector = data.queries[latencies_ms.size() % data.queries.size()];
       index::HitCollector hits(query.limit, query.group_by_product);
       const auto start_time = Clock::now();
       ASSIGN_OR_RETURN(const index::SearchStatistics statistics, search(query, hits));
       latencies_ms.push_back(
           std::chrono::duration<double, std::milli>(Clock::now() - start_time).count());
       add_statistics(statistics, total);
-      actual.push_back(hits.get_hits());
+      if (actual.size() < data.queries.size()) actual.push_back(hits.get_hits());
     }
     const double cpu_us = std::clock() - start_us;
-    const double count = data.queries.size();
+    const double count = latencies_ms.size();
     std::ranges::sort(latencies_ms);
     fmt::print(
         "{{\"case\": \"{}\", \"effort\": {}, {}, \"reads\": {:.2f}, "

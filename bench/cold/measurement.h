@@ -18,6 +18,7 @@ struct BenchmarkOptions {
   std::string truth_prefix;
   std::vector<std::string> case_prefixes = {"unfiltered"};
   std::vector<float> efforts = {1};
+  double min_cpu_seconds = 0;
 };
 
 using Searcher =

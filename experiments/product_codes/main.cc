@@ -1,6 +1,6 @@
 // Compares first stages for the cold index's scan, on the cells that real searches visit: the signs
-// of each row, which the index uses, against one code for each block of 4 rows. A block holds the
-// photos of one product where it can. See journal/cold-codes.md.
+// of each row, against one code for each block of 4 rows, whatever their products. The index uses
+// neither, but one code for each run of similar photos. See journal/cold-nodes.md.
 #include <numeric>
 
 #include "cold/measurement.h"
@@ -53,7 +53,8 @@ class Comparison {
   explicit Comparison(const ColdSegment& segment)
       : segment_(segment),
         resident_(segment.get_file().resident),
-        quantizer_(resident_.quantizer[0]) {}
+        basis_(resident_.codebook[0].basis),
+        quantizer_(resident_.codebook[0].nodes) {}
 
   Status add_query(const Vector& vector) {
     const auto visibility = MerchantFilter::make_unrestricted();
@@ -62,11 +63,11 @@ class Comparison {
     index::SearchTarget target{&segment_};
     search_segments(query, {&target, 1}, hits);
     RETURN_IF_ERROR(target.status);
-    query_ = quantizer_.rotate_vector(vector);
+    query_ = basis_.rotate_vector(vector);
     max_distance_ = 2 - 2 * hits.get_score_bound();
     const simd::CentroidQuery centroid_query(simd::quantize_vector(vector));
-    CellFrontier frontier(resident_.tree, centroid_query,
-                          segment_.get_file().header.scan_widths.cell_width);
+    CellFrontier frontier(resident_.tree, centroid_query);
+    frontier.set_scan_width(segment_.get_file().header.scan_widths.cell_width);
     frontier.queue_clusters(max_distance_);
     for (const std::uint32_t cell_index :
          frontier.pop_cells(SIZE_MAX, max_distance_, max_distance_)) {
@@ -116,15 +117,12 @@ class Comparison {
 
   void add_block(std::uint32_t cell_index, std::span<const StoredRow> rows,
                  const index::HitCollector& hits) {
-    Vector centroid;
-    std::ranges::transform(resident_.centroids[cell_index].components, centroid.begin(),
-                           [](float component) { return component / simd::kFixedPointScale; });
+    const Vector centroid = convert_from_fixed_point(resident_.centroids[cell_index]);
     std::vector<Vector> vectors;
     Vector mean{};
     for (const StoredRow& row : rows) {
-      add_scaled_vector(
-          vectors.emplace_back(quantizer_.rotate_vector(decode_half_vector(row.vector))),
-          1.0F / static_cast<float>(rows.size()), mean);
+      add_scaled_vector(vectors.emplace_back(basis_.rotate_vector(decode_half_vector(row.vector))),
+                        1.0F / static_cast<float>(rows.size()), mean);
     }
     const float squared_radius = 1 - std::min(compute_dot_product(mean, mean), 1.0F);
     // A row's offset from the mean is taken to have 20 effective dimensions.
@@ -147,6 +145,7 @@ class Comparison {
 
   const ColdSegment& segment_;
   const ResidentSections& resident_;
+  const ResidualBasis& basis_;
   const ResidualQuantizer& quantizer_;
   Vector query_{};
   float max_distance_ = 0;

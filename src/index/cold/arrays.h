@@ -20,6 +20,21 @@ simd::HugeArray<T> copy_to_huge_array(const std::vector<T>& values) {
   return array;
 }
 
+// g++ deletes calls to a function that only prefetches, unless it inlines them first.
+[[gnu::always_inline]] inline void prefetch_bytes(const void* address, std::size_t size) {
+  constexpr std::uintptr_t kLineBytes = 64;
+  const char* const begin = static_cast<const char*>(address);
+  for (const char* line = begin - reinterpret_cast<std::uintptr_t>(begin) % kLineBytes;
+       line < begin + size; line += kLineBytes) {
+    __builtin_prefetch(line);
+  }
+}
+
+template <typename T>
+[[gnu::always_inline]] inline void prefetch_array(std::span<T> elements) {
+  prefetch_bytes(elements.data(), elements.size_bytes());
+}
+
 inline void add_scaled_vector(const Vector& vector, float factor, Vector& sum) {
   for (std::size_t axis = 0; axis < kDimension; ++axis) sum[axis] += factor * vector[axis];
 }
@@ -30,6 +45,13 @@ inline float normalize_in_place(Vector& vector) {
   const float factor = norm > 0 ? 1 / norm : 0;
   for (float& component : vector) component *= factor;
   return norm;
+}
+
+// Reorders `values`, which must not be empty.
+inline float find_quantile(std::span<float> values, double share) {
+  const auto value = values.begin() + std::lround(share * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, value);
+  return *value;
 }
 
 // LEB128.

@@ -5,6 +5,7 @@
 #include "index/cold/arrays.h"
 #include "index/cold/cell_frontier.h"
 #include "index/cold/run_tasks.h"
+#include "index/cold/scan_width.h"
 #include "index/cold/segment_search.h"
 
 namespace kestrel::cold {
@@ -16,8 +17,12 @@ constexpr std::size_t kRowsPerSample = 4096;
 // The share of a complete scan's hits that each class of queries must find.
 constexpr double kTargetRecall = 0.985;
 // The minimum protects parts of the data that are too small for the sample to represent.
-constexpr ScanWidths kMinWidths = {.cell_width = 5.5F, .border_width = 0.45F};
-constexpr ScanWidths kMaxWidths = {.cell_width = 16, .border_width = 1.5F};
+constexpr ScanWidths kMinWidths = {.cell_width = 5.5F, .border_width = 0.45F, .far_width = 2};
+constexpr ScanWidths kMaxWidths = {
+    .cell_width = 16, .border_width = 1.5F, .filtered_width = 16, .far_width = 16};
+constexpr float kMinFilteredShare = 0.7F;  // Of cell_width.
+// The filtered and the far class have a probe in only one of this many samples.
+constexpr std::size_t kRareClassInterval = 3;
 constexpr int kBisectionCount = 5;
 // A sample reads this many rows, from a range of the file that spans a few cells.
 constexpr std::size_t kLocalRowCount = 8;
@@ -31,6 +36,7 @@ struct Probe {
   std::optional<ProductId> excluded_product_id;
   std::uint32_t limit = 10;
   float min_score = -1;
+  bool is_filtered = false;
   std::size_t expected_count = 0;
   float best_expected_score = 0;
   float worst_expected_score = 0;
@@ -40,6 +46,8 @@ struct Probe {
 struct Sample {
   Probe stored_row;  // With its own product excluded.
   Probe new_item;    // Distributed like the rows around it, but a copy of none.
+  Probe filtered;    // The new item, for a buyer who sees kFilteredShare of the merchants.
+  Probe far_query;   // A random vector.
   // These expect one hit, just above min_score.
   Probe nearest_neighbor;
   Probe new_photo;  // Of a stored item.
@@ -56,15 +64,55 @@ class Calibrator {
   Result<ScanWidths> find_widths() {
     RETURN_IF_ERROR(run_tasks(thread_count_, samples_.size(),
                               [&](std::size_t index) { return draw_sample(index); }));
-    ScanWidths widths = kMinWidths;
+    ScanWidths widths = {.cell_width = kMinWidths.cell_width,
+                         .border_width = kMinWidths.border_width};
     RETURN_IF_ERROR(raise_width(&Sample::stored_row, &ScanWidths::cell_width, widths));
     RETURN_IF_ERROR(raise_width(&Sample::new_item, &ScanWidths::cell_width, widths));
     RETURN_IF_ERROR(raise_width(&Sample::new_photo, &ScanWidths::border_width, widths));
     RETURN_IF_ERROR(raise_width(&Sample::nearest_neighbor, &ScanWidths::border_width, widths));
+    widths.filtered_width = kMinFilteredShare * widths.cell_width;
+    RETURN_IF_ERROR(
+        raise_width(&Sample::filtered, &ScanWidths::filtered_width, widths, widths.cell_width));
+    describe_far_queries(widths);
+    if (widths.far_distance > widths.near_distance) {
+      widths.far_width = kMinWidths.far_width;
+      RETURN_IF_ERROR(raise_width(&Sample::far_query, &ScanWidths::far_width, widths));
+    }
     return widths;
   }
 
  private:
+  // Leaves both distances 0 if random vectors are not clearly farther than the other queries.
+  void describe_far_queries(ScanWidths& widths) const {
+    const ResidentSections& resident = segment_.get_file().resident;
+    std::vector<float> near_distances;
+    std::vector<float> far_distances;
+    std::vector<float> far_variances;
+    const auto add_probe = [&](const Probe& probe, std::vector<float>& distances) {
+      if (probe.expected_count == 0) return;
+      const simd::CentroidQuery query(simd::quantize_vector(probe.vector));
+      const CellFrontier frontier(resident.tree, query);
+      distances.push_back(frontier.get_centroid_distance());
+      if (&distances == &far_distances) {
+        far_variances.push_back(measure_query_variance(resident, frontier, probe.vector));
+      }
+    };
+    for (const Sample& sample : samples_) {
+      add_probe(sample.stored_row, near_distances);
+      add_probe(sample.new_item, near_distances);
+      add_probe(sample.far_query, far_distances);
+    }
+    if (near_distances.empty() || 2 * kRareClassInterval * far_distances.size() < samples_.size()) {
+      return;
+    }
+    const float near_distance = find_quantile(near_distances, 0.95);
+    const float far_distance = find_quantile(far_distances, 0.2);
+    if (far_distance < 1.1F * near_distance) return;
+    widths.near_distance = near_distance;
+    widths.far_distance = far_distance;
+    widths.far_variance = std::max(find_quantile(far_variances, 0.5), 0.01F);
+  }
+
   Result<std::vector<StoredRow>> read_local_rows(std::uint64_t seed) const {
     const ResidentSections& resident = segment_.get_file().resident;
     const std::uint32_t first_row = mix_bits(seed) % row_count_;
@@ -111,15 +159,20 @@ class Calibrator {
     }
     sample.new_item.vector = mean;
     add_scaled_vector(noise, 0.9F, sample.new_item.vector);
-    return normalize_in_place(sample.new_item.vector) > 0 ? find_expected_hits(sample.new_item)
-                                                          : Status();
+    if (normalize_in_place(sample.new_item.vector) == 0) return {};
+    RETURN_IF_ERROR(find_expected_hits(sample.new_item));
+    if (sample_index % kRareClassInterval != 0) return {};
+    sample.filtered = {.vector = sample.new_item.vector, .is_filtered = true};
+    RETURN_IF_ERROR(find_expected_hits(sample.filtered));
+    sample.far_query.vector = make_random_direction(sample_index);
+    return find_expected_hits(sample.far_query);
   }
 
   Status search_probe(const Probe& probe, ScanWidths widths, index::WorkBudget* budget,
                       index::HitCollector& hits) const {
     index::SearchQuery query{.vector = probe.vector,
                              .limit = probe.limit,
-                             .visibility = &visibility_,
+                             .visibility = probe.is_filtered ? &filtered_visibility_ : &visibility_,
                              .min_score = probe.min_score,
                              .budget = budget};
     if (probe.excluded_product_id) query.excluded_product_ids = {&*probe.excluded_product_id, 1};
@@ -141,8 +194,11 @@ class Calibrator {
 
   Status find_expected_hits(Probe& probe) const {
     index::HitCollector hits(probe.limit, true);
-    ASSIGN_OR_RETURN(const bool is_complete,
-                     search_within_allowance(probe, {kExhaustiveScanWidth, 0}, hits));
+    ASSIGN_OR_RETURN(
+        const bool is_complete,
+        search_within_allowance(
+            probe, {.cell_width = kExhaustiveScanWidth, .filtered_width = kExhaustiveScanWidth},
+            hits));
     if (!is_complete || hits.get_hits().empty()) return {};
     probe.expected_count = hits.get_hits().size();
     probe.best_expected_score = hits.get_hits().front().score;
@@ -168,12 +224,12 @@ class Calibrator {
     return expected_count > 0 && found_count >= kTargetRecall * expected_count;
   }
 
-  Status raise_width(Probe Sample::*query_class, float ScanWidths::*width,
-                     ScanWidths& widths) const {
+  Status raise_width(Probe Sample::*query_class, float ScanWidths::*width, ScanWidths& widths,
+                     std::optional<float> max_width = {}) const {
     ASSIGN_OR_RETURN(bool is_enough, reaches_target(query_class, widths));
     if (is_enough) return {};
     float low = widths.*width;
-    float high = kMaxWidths.*width;
+    float high = max_width.value_or(kMaxWidths.*width);
     for (int step = 0; step < kBisectionCount; ++step) {
       widths.*width = std::sqrt(low * high);
       ASSIGN_OR_RETURN(is_enough, reaches_target(query_class, widths));
@@ -187,6 +243,9 @@ class Calibrator {
   const std::size_t row_count_;
   const std::size_t thread_count_;
   const MerchantFilter visibility_ = MerchantFilter::make_unrestricted();
+  const MerchantFilter filtered_visibility_ = MerchantFilter::select_merchants([](MerchantId id) {
+    return static_cast<float>(mix_bits(id) % 1000) < 1000 * kFilteredShare;
+  });
   std::vector<Sample> samples_;
 };
 

@@ -153,7 +153,7 @@ std::vector<Candidate> CandidatePool::take_candidates(std::size_t max_page_count
                                     : choose_deviation_count(bound, marginal->deviation);
   // The first round confirms the bound, which spares later rounds most doubtful candidates.
   if (round_count_ == 0 || needs_early_read_) {
-    max_page_count = std::min<std::size_t>(max_page_count, query_.limit);
+    max_page_count = std::min<std::size_t>(max_page_count, query_.limit + query_.limit / 3);
   }
   // The best row of a product usually eliminates its others, so those wait for later rounds. The
   // same holds for the rows of a merchant beyond its cap.

@@ -1,12 +1,14 @@
 #include "index/cold/cell_frontier.h"
 
+#include "index/cold/arrays.h"
+
 namespace kestrel::cold {
 namespace {
 
 constexpr std::uint32_t kGroupFlag = 1U << 31;
 constexpr float kRemovedDistance = 2 * kUnboundedDistance;
 // A group has far more rows than a cell, so its most extreme one lies at a smaller angle.
-constexpr float kGroupWidthFactor = 1.8F;
+constexpr float kGroupWidthFactor = 1.75F;
 // A query that was rounded differently from the stored vector may rank its cell lower. The
 // further cells are also a cheap minimum for data that the extents describe poorly.
 constexpr std::size_t kScannedHomeCellCount = 2 * kHomeCellCount;
@@ -16,59 +18,83 @@ constexpr float kMaxDistanceError = 0.032F;
 
 }  // namespace
 
-CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query,
-                           float scan_width)
+CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query)
     : tree_(tree),
       query_(query),
-      scan_width_(scan_width),
-      distance_error_(scan_width >= kExhaustiveScanWidth ? kMaxDistanceError
-                                                         : kLikelyDistanceError),
-      group_distances_(tree.group_tiles.size() * simd::kCentroidsPerTile),
-      scored_centroid_count_(group_distances_.size()) {
-  std::vector<simd::CentroidKey> group_keys(group_distances_.size());
-  simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys.data());
-  simd::estimate_min_distances(group_keys.data(), tree.group_extents,
-                               scan_width * kGroupWidthFactor, distance_error_,
-                               group_distances_.data());
-  for (auto key = simd::find_next_key(group_keys, 0);
-       simd::is_valid_key(key) && home_groups_.size() < kHomeGroupCount;
-       key = simd::find_next_key(group_keys, key + 1)) {
-    const std::uint32_t group = home_groups_.emplace_back(simd::get_key_index(key));
-    group_distances_[group] = kRemovedDistance;
+      group_keys_(tree.group_tiles.size() * simd::kCentroidsPerTile),
+      scored_centroid_count_(group_keys_.size()) {
+  simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
+  prefetch_array(std::span(tree.group_extents));
+  std::size_t tile_count = 0;
+  for (simd::CentroidKey key = 0; home_groups_.size() < kHomeGroupCount; ++key) {
+    key = simd::find_next_key(group_keys_, key);
+    if (!simd::is_valid_key(key)) break;
+    const auto tiles = tree_.get_cell_tiles(home_groups_.emplace_back(simd::get_key_index(key)));
+    prefetch_array(tiles);
+    tile_count += tiles.size();
+  }
+  cell_keys_.reserve(tile_count * simd::kCentroidsPerTile);
+  for (const std::uint32_t group : home_groups_) {
+    prefetch_array(tree_.get_cell_extents(group));
     score_cells(group);
   }
-  const simd::CentroidKey nearest_key = simd::find_next_key(cell_keys_, 0);
-  if (simd::is_valid_key(nearest_key)) {
-    const float distance = cell_distances_[simd::get_key_index(nearest_key)];
-    home_distance_ = std::clamp(distance, 0.0F, simd::get_key_distance(nearest_key));
+  nearest_key_ = simd::find_next_key(cell_keys_, 0);
+}
+
+float CellFrontier::get_centroid_distance() const {
+  return simd::is_valid_key(nearest_key_) ? simd::get_key_distance(nearest_key_) : 0;
+}
+
+Vector CellFrontier::unpack_nearest_centroid() const {
+  const auto [group, index] = locate_home_key(simd::get_key_index(nearest_key_));
+  return simd::undo_rotation(simd::unpack_centroid(tree_.get_cell_tiles(group), index));
+}
+
+void CellFrontier::set_scan_width(float scan_width) {
+  scan_width_ = scan_width;
+  distance_error_ = scan_width >= kExhaustiveScanWidth ? kMaxDistanceError : kLikelyDistanceError;
+  group_distances_.resize(group_keys_.size());
+  simd::estimate_min_distances(group_keys_.data(), tree_.group_extents,
+                               scan_width * kGroupWidthFactor, distance_error_,
+                               group_distances_.data());
+  cell_distances_.resize(cell_keys_.size());
+  std::size_t index = 0;
+  for (const std::uint32_t group : home_groups_) {
+    group_distances_[group] = kRemovedDistance;
+    const auto extents = tree_.get_cell_extents(group);
+    simd::estimate_min_distances(cell_keys_.data() + index, extents, scan_width, distance_error_,
+                                 cell_distances_.data() + index);
+    index += extents.size() * simd::kCentroidsPerTile;
   }
+  if (!simd::is_valid_key(nearest_key_)) return;
+  home_distance_ =
+      std::clamp(cell_distances_[simd::get_key_index(nearest_key_)], 0.0F, get_centroid_distance());
 }
 
 void CellFrontier::score_cells(std::uint32_t group) {
   const auto tiles = tree_.get_cell_tiles(group);
   const std::size_t first_index = cell_keys_.size();
   cell_keys_.resize(first_index + tiles.size() * simd::kCentroidsPerTile);
-  cell_distances_.resize(cell_keys_.size());
   simd::compute_centroid_keys(query_, tiles, first_index, cell_keys_.data() + first_index);
-  simd::estimate_min_distances(cell_keys_.data() + first_index, tree_.get_cell_extents(group),
-                               scan_width_, distance_error_, cell_distances_.data() + first_index);
   scored_centroid_count_ += tiles.size() * simd::kCentroidsPerTile;
 }
 
+std::pair<std::uint32_t, std::uint32_t> CellFrontier::locate_home_key(std::uint32_t index) const {
+  for (const std::uint32_t* group = home_groups_.data();; ++group) {
+    const std::size_t slot_count = tree_.get_cell_tiles(*group).size() * simd::kCentroidsPerTile;
+    if (index < slot_count) return {*group, index};
+    index -= slot_count;
+  }
+}
+
 std::span<const std::uint32_t> CellFrontier::pop_home_cells() {
-  for (auto key = simd::find_next_key(cell_keys_, 0);
+  popped_cells_.reserve(kScannedHomeCellCount);
+  for (auto key = nearest_key_;
        simd::is_valid_key(key) && popped_cells_.size() < kScannedHomeCellCount;
        key = simd::find_next_key(cell_keys_, key + 1)) {
-    std::uint32_t index = simd::get_key_index(key);
-    cell_distances_[index] = kRemovedDistance;
-    for (const std::uint32_t group : home_groups_) {
-      const std::size_t slot_count = tree_.get_cell_tiles(group).size() * simd::kCentroidsPerTile;
-      if (index < slot_count) {
-        popped_cells_.push_back(tree_.groups[group].first_cell + index);
-        break;
-      }
-      index -= slot_count;
-    }
+    cell_distances_[simd::get_key_index(key)] = kRemovedDistance;
+    const auto [group, index] = locate_home_key(simd::get_key_index(key));
+    popped_cells_.push_back(tree_.groups[group].first_cell + index);
   }
   return popped_cells_;
 }
@@ -105,13 +131,30 @@ std::span<const std::uint32_t> CellFrontier::pop_cells(std::size_t max_count, fl
     const std::uint32_t id = queue_.pop_item();
     if ((id & kGroupFlag) == 0) {
       popped_cells_.push_back(id);
-      continue;
+    } else {
+      popped_groups_.push_back(id - kGroupFlag);
     }
-    cell_keys_.clear();
-    score_cells(id - kGroupFlag);
-    queue_range(cell_distances_, tree_.groups[id - kGroupFlag].first_cell, max_distance);
   }
+  open_groups(max_distance);
   return popped_cells_;
+}
+
+void CellFrontier::open_groups(float max_distance) {
+  for (std::size_t index = 0; index <= popped_groups_.size(); ++index) {
+    if (index < popped_groups_.size()) {
+      prefetch_array(tree_.get_cell_tiles(popped_groups_[index]));
+      prefetch_array(tree_.get_cell_extents(popped_groups_[index]));
+    }
+    if (index == 0) continue;
+    const std::uint32_t group = popped_groups_[index - 1];
+    cell_keys_.clear();
+    score_cells(group);
+    cell_distances_.resize(cell_keys_.size());
+    simd::estimate_min_distances(cell_keys_.data(), tree_.get_cell_extents(group), scan_width_,
+                                 distance_error_, cell_distances_.data());
+    queue_range(cell_distances_, tree_.groups[group].first_cell, max_distance);
+  }
+  popped_groups_.clear();
 }
 
 }  // namespace kestrel::cold

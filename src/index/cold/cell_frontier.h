@@ -2,6 +2,8 @@
 // from a query. All distances are squared.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "index/cold/centroid_tree.h"
@@ -17,10 +19,16 @@ inline constexpr float kExhaustiveScanWidth = 1e8F;
 // Groups of cells are opened as the distance grows. Borrows `tree` and `query`. Not thread-safe.
 class CellFrontier {
  public:
-  // See simd::estimate_min_distances for `scan_width`.
-  CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query, float scan_width);
+  CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query);
 
-  // Removes the cells that may hold a row with the query's own vector. Must be the first call.
+  // The distance of the nearest home cell's centroid, or 0 if there is no cell.
+  float get_centroid_distance() const;
+  // Returns that centroid. Requires a cell.
+  Vector unpack_nearest_centroid() const;
+
+  // Must precede the other methods below. See simd::estimate_min_distances.
+  void set_scan_width(float scan_width);
+  // Removes the cells that may hold a row with the query's own vector.
   std::span<const std::uint32_t> pop_home_cells();
   // Discards the cells and groups beyond `max_distance`, and queues the others. Must precede the
   // next two methods.
@@ -38,22 +46,28 @@ class CellFrontier {
   std::size_t get_scored_centroid_count() const { return scored_centroid_count_; }
 
  private:
-  // Appends the keys and estimates of the group's cells.
+  // Appends the keys of the group's cells.
   void score_cells(std::uint32_t group);
+  // Returns the group, and the cell's index within it, for an index into the home groups' keys.
+  std::pair<std::uint32_t, std::uint32_t> locate_home_key(std::uint32_t index) const;
+  void open_groups(float max_distance);
   void queue_range(std::span<const float> distances, std::uint32_t first_id, float max_distance);
 
   const CentroidTree& tree_;
   const simd::CentroidQuery& query_;
-  const float scan_width_;
-  const float distance_error_;
+  float scan_width_ = 0;
+  float distance_error_ = 0;
+  std::vector<simd::CentroidKey> group_keys_;
   std::vector<float> group_distances_;
-  std::vector<std::uint32_t> home_groups_;
+  absl::InlinedVector<std::uint32_t, kHomeGroupCount> home_groups_;
+  simd::CentroidKey nearest_key_;
   // Of the home groups' cells at first, and later of the group that was opened last.
   std::vector<simd::CentroidKey> cell_keys_;
   std::vector<float> cell_distances_;
   DistanceQueue queue_;  // Of cell indexes, and of group indexes with kGroupFlag.
   std::vector<std::uint32_t> near_indexes_;
   std::vector<std::uint32_t> popped_cells_;
+  absl::InlinedVector<std::uint32_t, 16> popped_groups_;
   float home_distance_ = 0;
   std::size_t scored_centroid_count_ = 0;
 };

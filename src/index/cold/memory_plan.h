@@ -11,7 +11,8 @@ namespace kestrel::cold {
 struct SegmentCounts {
   std::size_t image_count;
   std::size_t row_count;
-  std::size_t graph_row_count;
+  // By row count: the nodes that the graph rows may form.
+  std::array<std::size_t, kRowsPerBlock + 1> node_counts;
   std::size_t duplicate_set_count;
   std::size_t cell_count;
   std::size_t product_count;
@@ -22,7 +23,10 @@ struct SegmentCounts {
 
 struct MemoryPlan {
   TagFormat tag_format;
-  std::uint32_t fine_bytes;  // See simd::CodeArrays.
+  std::uint32_t min_member_count;  // See NodeTable::create.
+  // See simd::CodeFormat.
+  std::uint32_t node_fine_bytes;
+  std::uint32_t member_fine_bytes;
   std::uint32_t filter_bits_per_key;
   bool has_merchant_lists;
 };

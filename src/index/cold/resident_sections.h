@@ -8,9 +8,22 @@
 #include "index/cold/centroid_tree.h"
 #include "index/cold/lookup_table.h"
 #include "index/cold/merchant_lists.h"
+#include "index/cold/node_table.h"
+#include "index/cold/residual_basis.h"
 #include "index/cold/residual_quantizer.h"
 
 namespace kestrel::cold {
+
+struct Codebook {
+  // A member's code is its signs, its magnitudes and the byte of its norm.
+  std::size_t get_member_bytes() const {
+    return sizeof(simd::SignCode) + members.format.get_magnitude_bytes() + 1;
+  }
+
+  ResidualBasis basis;
+  ResidualQuantizer nodes;
+  ResidualQuantizer members;
+};
 
 struct ResidentSections {
   // Calls visit(array) for each stored array in file order.
@@ -19,9 +32,10 @@ struct ResidentSections {
     const auto visit_each = [&](auto&... arrays) { (visit(arrays), ...); };
     visit_each(self.signs, self.norms, self.magnitudes, self.tags, self.duplicate_sets, self.cells,
                self.centroids, self.tree.group_tiles, self.tree.cell_tiles, self.tree.groups,
-               self.tree.group_extents, self.tree.cell_extents, self.quantizer, self.merchant_ids,
+               self.tree.group_extents, self.tree.cell_extents, self.codebook, self.merchant_ids,
                self.merchant_row_counts, self.large_products, self.category_ids,
-               self.category_row_counts, self.time_bounds, self.delisted_masks);
+               self.category_row_counts, self.time_bounds, self.delisted_masks, self.member_codes,
+               self.nodes.chunks);
     for (auto& lookup : self.lookups) visit_each(lookup.first_keys, lookup.filter);
   }
   template <typename Visitor>
@@ -60,7 +74,7 @@ struct ResidentSections {
   bool is_graph_row(std::uint32_t row_index) const { return row_index < graph_row_count; }
   // Requires a graph row.
   std::uint32_t find_cell(std::uint32_t row_index) const {
-    std::uint32_t cell = first_cell_by_chunk[row_index / kRowsPerChunk];
+    std::uint32_t cell = nodes.get_chunk(row_index).first_cell;
     while (row_index >= cells[cell].first_row + cells[cell].row_count) ++cell;
     return cell;
   }
@@ -78,17 +92,20 @@ struct ResidentSections {
         .graph_row;
   }
 
-  // One code per graph row, then simd::kCodePaddingCount elements.
+  // One code per node, then simd::kCodePaddingCount elements.
   simd::HugeArray<simd::SignCode> signs;
   simd::HugeArray<std::uint8_t> norms;
   simd::HugeArray<std::uint8_t> magnitudes;
+  // One code per member, then simd::kCodePaddingCount bytes.
+  simd::HugeArray<std::uint8_t> member_codes;
+  NodeTable nodes;
   simd::HugeArray<std::uint8_t> tags;            // One per row; see TagFormat.
   simd::HugeArray<DuplicateSet> duplicate_sets;  // Ascending in both fields.
   simd::HugeArray<Cell> cells;
   simd::HugeArray<simd::FixedPointVector> centroids;  // The mean of each cell, rotated.
   CentroidTree tree;
-  simd::HugeArray<ResidualQuantizer> quantizer;  // One element.
-  simd::HugeArray<MerchantId> merchant_ids;      // Ascending. Defines the merchant indexes.
+  simd::HugeArray<Codebook> codebook;        // One element.
+  simd::HugeArray<MerchantId> merchant_ids;  // Ascending. Defines the merchant indexes.
   simd::HugeArray<std::uint32_t> merchant_row_counts;
   simd::HugeArray<LargeProduct> large_products;  // By ascending product ID.
   simd::HugeArray<CategoryId> category_ids;      // Ascending. Defines the category indexes.
@@ -105,8 +122,8 @@ struct ResidentSections {
   std::uint32_t graph_row_count = 0;
 
   // Not stored.
-  std::vector<std::uint32_t> first_cell_by_chunk;
   std::vector<MerchantOrdinal> ordinals_by_owner;
+  std::vector<MerchantOrdinal> sampled_ordinals;  // Of pseudo-random rows.
   MerchantLists merchant_lists;
 };
 

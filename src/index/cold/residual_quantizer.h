@@ -1,5 +1,5 @@
-// Encodes the direction of a residual, the difference between a row and its cell's centroid, and
-// estimates distances from that code with a known standard deviation.
+// Encodes the direction of a residual, and estimates distances from that code with a known standard
+// deviation. A residual leads from a cell's centroid to a node, or from a node to one of its rows.
 //
 // As in RaBitQ (Gao and Long, SIGMOD 2024), the norm is stored apart and the estimate is divided by
 // the mean cosine between a direction and its code. That makes it unbiased, with an error
@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <optional>
 #include <span>
 
 #include "base/vector.h"
@@ -29,6 +30,17 @@ struct DistanceEstimate {
   float distance;  // Squared.
   float deviation;
   bool may_be_identical;  // Never false for a row with the query's own vector.
+  float point_distance;   // Squared, to the result of simd::decode_point.
+};
+
+// Which nodes of a cell must pass the first stage. Distances are squared.
+struct SignBounds {
+  float max_distance;  // Of a row.
+  float node_excess;   // How far beyond max_distance the node of such a row can lie.
+  float deviation_count;
+  // If set, the node of a row with the query's own vector passes at any max_distance, provided that
+  // the row lies at most this far from it. Not squared.
+  std::optional<float> own_row_offset;
 };
 
 // Between a direction and its signs, and between it and its whole code.
@@ -44,28 +56,25 @@ inline constexpr float kMaxNormError = 0.04F;
 
 // Stored as is. The const methods are thread-safe.
 struct ResidualQuantizer {
-  // `directions` are unit vectors. The first 8 * fine_bytes rotated axes get 4 bits, the others 3.
-  // The minimum cosines are those of the sample, until add_cosines lowers them.
-  static ResidualQuantizer train(std::span<const Vector> directions, std::uint32_t fine_bytes);
+  // `directions` are rotated unit vectors. The minimum cosines are those of this sample, until
+  // add_cosines lowers them.
+  static ResidualQuantizer train(std::span<const Vector> directions, std::uint32_t plane_count,
+                                 std::uint32_t fine_bytes);
 
   void add_cosines(CodeCosines cosines) {
     sign_accuracy.min_cosine = std::min(sign_accuracy.min_cosine, cosines.sign_cosine);
     code_accuracy.min_cosine = std::min(code_accuracy.min_cosine, cosines.code_cosine);
   }
 
-  Vector rotate_vector(const Vector& vector) const;
-  std::size_t get_magnitude_bytes() const { return simd::kCoarseBytes + fine_bytes; }
-  // `direction` is a rotated unit vector. Writes get_magnitude_bytes() bytes to `magnitudes`.
-  CodeCosines encode_direction(const Vector& direction, simd::SignCode& signs,
+  // `direction` is a rotated unit vector. Writes a simd::SignCode, which need not be aligned, and
+  // format.get_magnitude_bytes() bytes.
+  CodeCosines encode_direction(const Vector& direction, void* signs,
                                std::uint8_t* magnitudes) const;
 
-  // Returns the test that a row of the cell passes if its squared distance, by its signs alone, is
-  // within `deviation_count` standard deviations of `max_distance`. If `finds_identical_row`, a row
-  // with the query's own vector passes at any max_distance.
+  // Returns the test of the first stage for the nodes of one cell.
   simd::SignTest make_sign_test(const simd::FixedPointVector& query,
                                 const simd::FixedPointVector& centroid, simd::NormScale norm_scale,
-                                float max_distance, float deviation_count,
-                                bool finds_identical_row) const;
+                                const SignBounds& bounds) const;
 
   DistanceEstimate estimate_distance(const simd::CodeProducts& products, float norm) const {
     constexpr float kUnit = 1 / simd::kFixedPointScale;
@@ -88,17 +97,13 @@ struct ResidualQuantizer {
     return {distance,
             std::sqrt(4 * norm * norm * variance + kScoreVariance * std::abs(distance) +
                       kRoundingVariance),
-            may_be_identical};
+            may_be_identical, squared_offset + norm * (norm - 2 * projection)};
   }
 
-  std::array<Vector, kDimension> rotation;  // [input axis][rotated axis]
-  Vector axis_deviations;                   // Of a direction's components; a unit vector.
-  simd::LevelTable levels;
-  std::uint32_t fine_bytes;
+  Vector axis_deviations;  // Of a direction's components; a unit vector.
+  simd::CodeFormat format;
   CodeAccuracy sign_accuracy;
   CodeAccuracy code_accuracy;
 };
-
-simd::FixedPointVector convert_to_fixed_point(const Vector& vector);
 
 }  // namespace kestrel::cold

@@ -79,6 +79,16 @@ simd::HugeArray<TimeMs> sample_time_bounds(std::span<const ImageRow> rows) {
   return bounds;
 }
 
+std::uint32_t find_sole_merchant(std::span<const RowTag> tags, const ResidentSections& resident) {
+  if (tags.empty()) return kMixedMerchants;
+  const std::uint32_t merchant_index = resident.get_merchant_index(tags[0].owner_index);
+  const bool is_sole = std::ranges::all_of(tags, [&](const RowTag& tag) {
+    return resident.is_padding(tag) ||
+           (!tag.has_older_copy && resident.get_merchant_index(tag.owner_index) == merchant_index);
+  });
+  return is_sole ? merchant_index : kMixedMerchants;
+}
+
 }  // namespace
 
 std::size_t count_products(std::span<const ImageRow> rows) {
@@ -120,14 +130,16 @@ std::vector<RowTag> index_attributes(std::span<const ImageRow> rows, const RowLa
   return tags;
 }
 
-MemoryPlan pack_tags(std::span<const RowTag> tags, std::size_t product_count, SegmentHeader& header,
-                     ResidentSections& resident) {
+MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t> node_sizes,
+                     std::size_t product_count, SegmentHeader& header, ResidentSections& resident) {
   const MerchantLists lists(resident.merchant_row_counts, tags.size(), [&](std::uint32_t row) {
     return resident.get_merchant_index(tags[row].owner_index);
   });
+  std::array<std::size_t, kRowsPerBlock + 1> node_counts{};
+  for (const std::uint8_t size : node_sizes) ++node_counts[size];
   const MemoryPlan plan = plan_memory({.image_count = header.image_count,
                                        .row_count = tags.size(),
-                                       .graph_row_count = header.graph_row_count,
+                                       .node_counts = node_counts,
                                        .duplicate_set_count = resident.duplicate_sets.size(),
                                        .cell_count = resident.cells.size(),
                                        .product_count = product_count,
@@ -147,6 +159,11 @@ MemoryPlan pack_tags(std::span<const RowTag> tags, std::size_t product_count, Se
     RowTag tag = tags[row];
     tag.time_bucket >>= time_shift;
     plan.tag_format.write_tag(tag, row, resident.tags.data());
+  }
+  resident.nodes = NodeTable::create(node_sizes, plan.min_member_count, resident.cells);
+  for (Cell& cell : resident.cells) {
+    cell.sole_merchant_index =
+        find_sole_merchant(tags.subspan(cell.first_row, cell.row_count), resident);
   }
   return plan;
 }

@@ -17,8 +17,9 @@ std::size_t count_products(std::span<const ImageRow> rows);
 std::vector<RowTag> index_attributes(std::span<const ImageRow> rows, const RowLayout& layout,
                                      ResidentSections& resident);
 
-// Plans the memory of a segment that has its cells and attributes, and stores `tags` accordingly.
-MemoryPlan pack_tags(std::span<const RowTag> tags, std::size_t product_count, SegmentHeader& header,
-                     ResidentSections& resident);
+// Plans the memory of a segment that has its cells and attributes, and stores `tags` and the nodes
+// accordingly. See group_rows for `node_sizes`.
+MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t> node_sizes,
+                     std::size_t product_count, SegmentHeader& header, ResidentSections& resident);
 
 }  // namespace kestrel::cold

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "base/parallel.h"
@@ -13,7 +14,9 @@ namespace {
 
 using Vectors = std::span<const simd::Int8Vector>;
 
-constexpr std::size_t kMeanCellSize = 256;
+// With one photo per product. Photos that share a node are cheaper to scan, so their cells are
+// larger.
+constexpr std::size_t kMinMeanCellSize = 256;
 // Bounds the quadratic packing of a cell that k-means could not split.
 constexpr std::size_t kMaxComparedBlockCount = 512;
 
@@ -108,8 +111,9 @@ void pack_cell(std::span<const std::uint32_t> members, Vectors vectors,
 // Sets the cells and the tree of `layout`. Returns the vector index of each graph row.
 std::vector<std::uint32_t> arrange_graph_rows(Vectors vectors,
                                               std::span<const ProductId> product_ids,
-                                              std::size_t thread_count, RowLayout& layout) {
-  Clustering clustering = cluster_vectors(vectors, product_ids, kMeanCellSize, thread_count);
+                                              std::size_t mean_cell_size, std::size_t thread_count,
+                                              RowLayout& layout) {
+  Clustering clustering = cluster_vectors(vectors, product_ids, mean_cell_size, thread_count);
   const Buckets members(clustering.cell_indexes, clustering.cell_count);
   layout.tree = std::move(clustering.tree);
   for (std::size_t cell = 0; cell < clustering.cell_count; ++cell) {
@@ -171,8 +175,8 @@ DistinctVectors find_distinct_vectors(std::span<const ImageRow> rows, std::size_
 
 }  // namespace
 
-RowLayout arrange_rows(std::span<const ImageRow> rows, std::uint32_t rows_per_page,
-                       std::size_t thread_count) {
+RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t product_count,
+                       std::uint32_t rows_per_page, std::size_t thread_count) {
   const DistinctVectors distinct = find_distinct_vectors(rows, thread_count);
   const Buckets copies(distinct.vector_indexes, distinct.vectors.size());
   const auto get_recency = [&](std::uint32_t input_index) {
@@ -185,7 +189,10 @@ RowLayout arrange_rows(std::span<const ImageRow> rows, std::uint32_t rows_per_pa
   }
 
   RowLayout layout{.rows_per_page = rows_per_page};
-  layout.input_indexes = arrange_graph_rows(distinct.vectors, product_ids, thread_count, layout);
+  const double photo_count = std::clamp(product_ids.size() / (product_count + 1.0), 1.0, 4.0);
+  const std::size_t mean_cell_size = kMinMeanCellSize * std::sqrt(photo_count);
+  layout.input_indexes =
+      arrange_graph_rows(distinct.vectors, product_ids, mean_cell_size, thread_count, layout);
   pad_to_page(layout);
   // Replaces each vector index with its newest input row, and appends the older ones.
   std::vector<std::uint32_t> newest_first;

@@ -27,7 +27,7 @@ struct RowLayout {
 };
 
 // Keeps the photos of a product in one block, and similar blocks on one page, where possible.
-RowLayout arrange_rows(std::span<const ImageRow> rows, std::uint32_t rows_per_page,
-                       std::size_t thread_count);
+RowLayout arrange_rows(std::span<const ImageRow> rows, std::size_t product_count,
+                       std::uint32_t rows_per_page, std::size_t thread_count);
 
 }  // namespace kestrel::cold

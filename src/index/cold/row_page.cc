@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "index/simd/residual_codes.h"
+
 namespace kestrel::cold {
 namespace {
 
@@ -71,6 +73,16 @@ HalfVector RowFormat::read_vector(const RowPage& page, std::size_t row_slot) con
   HalfVector vector;
   std::memcpy(&vector, &page.packed_bytes[get_vector_offset(*this, row_slot)], sizeof(vector));
   return vector;
+}
+
+void RowFormat::multiply_vectors(const RowPage& page, const Vector& query, float* products) const {
+  if (vector_encoding == VectorEncoding::kHalf) {
+    return simd::multiply_half_vectors(query, &page.packed_bytes[get_vector_offset(*this, 0)],
+                                       rows_per_page, products);
+  }
+  for (std::size_t slot = 0; slot < rows_per_page; ++slot) {
+    products[slot] = compute_dot_product(query, decode_half_vector(read_vector(page, slot)));
+  }
 }
 
 simd::FineVector RowFormat::read_fine_vector(const RowPage& page, std::size_t row_slot) const {

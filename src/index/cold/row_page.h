@@ -57,6 +57,8 @@ struct RowFormat {
                  RowPage& page) const;
   RowFields read_fields(const RowPage& page, std::size_t row_slot) const;
   HalfVector read_vector(const RowPage& page, std::size_t row_slot) const;
+  // Writes the dot product of `query` and each row's vector.
+  void multiply_vectors(const RowPage& page, const Vector& query, float* products) const;
   // Returns the input of index::Scorer.
   simd::FineVector read_fine_vector(const RowPage& page, std::size_t row_slot) const;
   // Requires fewer than max_edge_count edges in the block.

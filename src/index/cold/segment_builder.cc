@@ -4,6 +4,7 @@
 #include "index/cold/block_graph.h"
 #include "index/cold/calibration.h"
 #include "index/cold/cell_encoder.h"
+#include "index/cold/node_grouping.h"
 #include "index/cold/row_attributes.h"
 #include "index/cold/run_tasks.h"
 
@@ -50,7 +51,9 @@ class SegmentWriter {
         thread_count_(thread_count),
         file_(file),
         header_(make_header(rows)),
-        layout_(arrange_rows(rows, header_.row_format.rows_per_page, thread_count)) {}
+        product_count_(count_products(rows)),
+        layout_(
+            arrange_rows(rows, product_count_, header_.row_format.rows_per_page, thread_count)) {}
 
   Status write_segment() {
     header_.row_count = layout_.input_indexes.size();
@@ -59,11 +62,9 @@ class SegmentWriter {
     resident_.cells = copy_to_huge_array(layout_.cells);
     resident_.duplicate_sets = copy_to_huge_array(layout_.duplicate_sets);
     RETURN_IF_ERROR(write_row_pages());
-    layout_.vectors = {};
-    const MemoryPlan plan = pack_tags(index_attributes(rows_, layout_, resident_),
-                                      count_products(rows_), header_, resident_);
-    RETURN_IF_ERROR(encode_cells(std::bind_front(&SegmentWriter::copy_vectors, this),
-                                 plan.fine_bytes, thread_count_, resident_));
+    const MemoryPlan plan = store_attributes();
+    RETURN_IF_ERROR(encode_cells(std::bind_front(&SegmentWriter::copy_vectors, this), plan,
+                                 thread_count_, resident_));
     RETURN_IF_ERROR(write_lookup_tables(plan.filter_bits_per_key));
     RETURN_IF_ERROR(write_resident_sections());
     RETURN_IF_ERROR(write_header(file_, header_));
@@ -71,6 +72,13 @@ class SegmentWriter {
   }
 
  private:
+  MemoryPlan store_attributes() {
+    const std::vector<RowTag> tags = index_attributes(rows_, layout_, resident_);
+    const std::vector<std::uint8_t> node_sizes = group_rows(layout_, tags, thread_count_);
+    layout_.vectors = {};
+    return pack_tags(tags, node_sizes, product_count_, header_, resident_);
+  }
+
   // Returns null for a padding row.
   const ImageRow* find_input_row(std::size_t row_index) const {
     const std::uint32_t input_index = layout_.input_indexes[row_index];
@@ -187,6 +195,7 @@ class SegmentWriter {
   const std::size_t thread_count_;
   const File& file_;
   SegmentHeader header_;
+  const std::size_t product_count_;
   RowLayout layout_;
   ResidentSections resident_;
 };

@@ -35,8 +35,16 @@ SegmentFilter::SegmentFilter(const ColdSegment& segment, const index::SearchQuer
   }
 }
 
+float SegmentFilter::estimate_visible_share() const {
+  std::size_t count = 1;
+  for (const MerchantOrdinal ordinal : resident_.sampled_ordinals) {
+    count += query_.visibility->contains(ordinal) ? 1 : 0;
+  }
+  return static_cast<float>(count) / static_cast<float>(resident_.sampled_ordinals.size() + 1);
+}
+
 void SegmentFilter::add_merchant(std::uint32_t merchant_index, ListPlan& plan) const {
-  if (!query_.visibility->contains(resident_.ordinals_by_owner[merchant_index])) return;
+  if (!is_visible(merchant_index)) return;
   plan.row_count += resident_.merchant_row_counts[merchant_index];
   if (resident_.merchant_lists.has_list(merchant_index)) {
     plan.merchant_indexes.push_back(merchant_index);

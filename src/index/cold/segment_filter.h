@@ -25,11 +25,16 @@ class SegmentFilter {
  public:
   SegmentFilter(const ColdSegment& segment, const index::SearchQuery& query);
 
+  bool is_visible(std::uint32_t owner_index) const {
+    return owner_index < owner_count_ &&
+           query_.visibility->contains(resident_.ordinals_by_owner[owner_index]);
+  }
+  // Returns the share of the segment's rows whose merchants are visible, from a small sample.
+  float estimate_visible_share() const;
   // Exact for merchants, categories and masks. For the other filters, the stored row decides.
   bool may_pass(std::uint32_t row_index, const RowTag& tag) const {
-    return tag.owner_index < owner_count_ &&
-           query_.visibility->contains(resident_.ordinals_by_owner[tag.owner_index]) &&
-           tag.time_bucket >= min_time_bucket_ && tag.time_bucket <= max_time_bucket_ &&
+    return is_visible(tag.owner_index) && tag.time_bucket >= min_time_bucket_ &&
+           tag.time_bucket <= max_time_bucket_ &&
            (category_mask_.empty() || category_mask_[tag.category_index]) &&
            masks_.is_searchable(row_index, tag.owner_index, query_.view.read_position);
   }
@@ -40,8 +45,11 @@ class SegmentFilter {
            (!is_time_exact && ((cuts_oldest_rows_ && tag.time_bucket == min_time_bucket_) ||
                                (cuts_newest_rows_ && tag.time_bucket == max_time_bucket_)));
   }
-  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
+  [[gnu::always_inline]] void prefetch_tag(std::uint32_t row_index) const {
     __builtin_prefetch(&resident_.tags[resident_.tag_format.get_byte_offset(row_index)]);
+  }
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
+    prefetch_tag(row_index);
     masks_.prefetch_row(row_index);
   }
 

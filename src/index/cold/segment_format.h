@@ -56,12 +56,22 @@ struct SectionExtent {
   std::uint64_t checksum;
 };
 
-// How far a search scans. The build calibrates both.
+// How far a search scans. The build calibrates these. All but border_width are values for the
+// scan_width of simd::estimate_min_distances.
 struct ScanWidths {
-  float cell_width;  // The scan_width of simd::estimate_min_distances.
+  float cell_width;
   // For a search with few hits: how far beyond the nearest cell it scans, per unit of distance.
   float border_width;
+  float filtered_width;  // For a buyer who sees at most kFilteredShare of the rows.
+  float far_width;       // For a query that is unlike the rows.
+  // As the squared distance of a query's nearest cell rises from the first value to the second, its
+  // width changes to far_width. Equal values disable that.
+  float near_distance;
+  float far_distance;
+  // The ResidualBasis::compute_relative_variance for which far_width is calibrated.
+  float far_variance;
 };
+inline constexpr float kFilteredShare = 0.1F;
 
 // The start of page 0 in every version.
 struct HeaderPrefix {
@@ -87,8 +97,9 @@ struct SegmentHeader : HeaderPrefix {
   TagFormat tag_format;
   std::uint8_t has_merchant_lists;  // 1 if memory suffices for MerchantLists.
   ScanWidths scan_widths;
+  std::uint32_t unused;
   std::array<SectionExtent, kMaxSectionCount> sections;  // Unused ones are zero.
-  std::array<std::uint8_t, 2408> reserved;
+  std::array<std::uint8_t, 2384> reserved;
 };
 static_assert(sizeof(SegmentHeader) == kPageBytes);
 
@@ -98,12 +109,20 @@ inline std::uint64_t compute_page_checksum(const void* page, std::uint64_t salt,
   return compute_checksum(bytes.substr(sizeof(std::uint64_t)), salt + page_index);
 }
 
-// A cluster of consecutive graph rows, whose codes are residuals from its centroid.
+// A cluster of consecutive graph rows, whose nodes are coded as residuals from its centroid.
 struct Cell {
   std::uint32_t first_row;
   std::uint32_t row_count;  // A multiple of kRowsPerBlock.
-  simd::NormScale norm_scale;
+  std::uint32_t first_node;
+  std::uint32_t node_count;
+  simd::NormScale norm_scale;         // Of the nodes' distances from the centroid.
+  simd::NormScale member_norm_scale;  // Of the members' distances from their nodes.
+  // The mean squared cosine between a member's residual and those of other nodes and members.
+  float member_cosine_variance;
+  // The index of the merchant that owns every row and copy, or kMixedMerchants.
+  std::uint32_t sole_merchant_index;
 };
+inline constexpr std::uint32_t kMixedMerchants = UINT32_MAX;
 
 // A cluster of consecutive cells. It ends where the next group starts.
 struct CellGroup {

@@ -6,6 +6,7 @@
 #include "index/cold/calibration.h"
 #include "index/cold/cell_frontier.h"
 #include "index/cold/code_scanner.h"
+#include "index/cold/scan_width.h"
 #include "index/common/row_filter.h"
 #include "index/common/scorer.h"
 
@@ -33,6 +34,16 @@ constexpr WorkUnits kCentroidCost = 4;
 // Evaluating one merchant's visibility.
 constexpr WorkUnits kMerchantCost = 2;
 
+// Reads cost more than the scan, so a low effort mostly saves reads.
+float get_scan_effort(const SearchQuery& query) {
+  return query.effort < 1 ? std::pow(query.effort, 0.125F) : query.effort;
+}
+
+MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive) {
+  if (is_exhaustive) return {kExhaustiveMarginFactor, kExhaustiveMarginFactor};
+  return {.nodes = get_scan_effort(query), .rows = query.effort};
+}
+
 // The state of one target in one pass.
 struct SegmentSearch {
   SegmentSearch(const SearchQuery& query, const simd::CentroidQuery& centroid_query,
@@ -45,11 +56,16 @@ struct SegmentSearch {
         is_exhaustive(query.is_exhaustive || is_scanned_exhaustively(file)),
         widths(trial_widths.value_or(file.header.scan_widths)),
         filter(index, query),
-        scanner(file, query, is_exhaustive ? kExhaustiveMarginFactor : query.effort, target_index,
-                filter, pool),
-        frontier(file.resident.tree, centroid_query,
-                 is_exhaustive ? kExhaustiveScanWidth : query.effort * widths.cell_width),
-        list_plan(filter.plan_query_list()) {}
+        source(file, query, target_index, filter, pool),
+        scanner(file, query, choose_margins(query, is_exhaustive), filter, source, pool),
+        frontier(file.resident.tree, centroid_query),
+        list_plan(filter.plan_query_list()) {
+    frontier.set_scan_width(is_exhaustive ? kExhaustiveScanWidth
+                                          : get_scan_effort(query) *
+                                                choose_scan_width(widths, file.resident, frontier,
+                                                                  query.vector,
+                                                                  filter.estimate_visible_share()));
+  }
 
   // Returns the squared distance up to which cells are scanned.
   //
@@ -81,6 +97,7 @@ struct SegmentSearch {
   const bool is_exhaustive;
   const ScanWidths widths;
   const SegmentFilter filter;
+  CandidateSource source;
   CodeScanner scanner;
   CellFrontier frontier;
   std::optional<ListPlan> list_plan;
@@ -116,6 +133,12 @@ class Search {
     std::array<float, kMaxRowsPerPage> cosines;  // kLowestScore if a row's edges must be ignored.
   };
 
+  struct ReadRow {
+    float cosine;
+    std::uint16_t read_index;
+    std::uint16_t slot;
+  };
+
   void run_pass() {
     segments_.clear();
     charged_work_ = 0;
@@ -129,6 +152,7 @@ class Search {
       while (charge_budget() && !pool_.needs_early_read() && scan_next_cells()) {
       }
       if (is_stopped_) return;
+      for (SegmentSearch& segment : segments_) segment.scanner.flush_nodes();
       const bool has_finished_scan = !pool_.needs_early_read();
       const std::vector<Candidate> candidates = pool_.take_candidates(PageReader::kMaxBatchSize);
       if (candidates.empty() && has_finished_scan) return;
@@ -182,16 +206,18 @@ class Search {
   void list_rows(SegmentSearch& segment) {
     const ListPlan& plan = segment.list_plan.value();
     segment.is_listed = true;
+    segment.scanner.flush_nodes();
     if (!charge_budget(plan.page_count * index::kPageReadCost)) return;
     statistics_.page_read_count += plan.page_count;
     statistics_.round_count += divide_rounding_up(plan.page_count, PageReader::kMaxBatchSize);
     const auto rows = segment.filter.list_rows(plan);
     segment.target.status.Update(rows.status());
     if (!rows.ok()) return;
+    if (plan.kind == kByTime) segment.source.set_time_exact();
     for (std::span remaining = *rows; !remaining.empty();) {
       const auto step = remaining.first(std::min(kListedRowsPerStep, remaining.size()));
       if (!charge_budget(step.size() * index::kScannedDistanceCost)) return;
-      segment.scanner.scan_rows(step, /*is_time_exact=*/plan.kind == kByTime);
+      segment.scanner.scan_rows(step);
       remaining = remaining.subspan(step.size());
     }
   }
@@ -249,12 +275,19 @@ class Search {
     reader.read_pages(reads_);
     statistics_.round_count += reads_.empty() ? 0 : 1;
     statistics_.page_read_count += reads_.size();
-    std::array<PageScores, PageReader::kMaxBatchSize> scores;
+    std::vector<PageScores> scores(reads_.size());
+    std::vector<ReadRow> near_rows;
+    near_rows.reserve(reads_.size() * kMaxRowsPerPage);
     for (std::size_t index = 0; index < reads_.size(); ++index) {
       read_segments_[index]->target.status.Update(reads_[index].status);
       if (!reads_[index].status.ok()) continue;
-      scores[index] = collect_hits(*read_segments_[index], reads_[index].page_index,
-                                   reader.get_page<RowPage>(index));
+      score_page(index, reader.get_page<RowPage>(index), scores[index], near_rows);
+    }
+    // The best rows come first, so that few others need a score.
+    std::ranges::make_heap(near_rows, {}, &ReadRow::cosine);
+    for (; !near_rows.empty() && near_rows[0].cosine >= get_min_cosine(); near_rows.pop_back()) {
+      collect_hit(near_rows[0], reader.get_page<RowPage>(near_rows[0].read_index));
+      std::ranges::pop_heap(near_rows, {}, &ReadRow::cosine);
     }
     pool_.update_bounds();
     for (const auto& [candidate, index] : copies_and_reads) {
@@ -269,33 +302,40 @@ class Search {
     for (SegmentSearch& segment : segments_) segment.scanner.scan_queued_blocks();
   }
 
-  PageScores collect_hits(const SegmentSearch& segment, std::uint32_t page_index,
-                          const RowPage& page) {
-    const RowFormat& format = segment.file.header.row_format;
-    PageScores scores;
+  // No row with a lower cosine can enter the result.
+  float get_min_cosine() const {
+    return std::max(hits_.get_score_bound(), query_.min_score) - index::kMaxScoreError;
+  }
+
+  void score_page(std::uint16_t read_index, const RowPage& page, PageScores& scores,
+                  std::vector<ReadRow>& near_rows) {
+    const RowFormat& format = read_segments_[read_index]->file.header.row_format;
     statistics_.distance_count += format.rows_per_page;
-    for (std::uint32_t slot = 0; slot < format.rows_per_page; ++slot) {
-      const float cosine = scores.cosines[slot] =
-          compute_dot_product(query_.vector, decode_half_vector(format.read_vector(page, slot)));
-      if (cosine + index::kMaxScoreError < std::max(hits_.get_score_bound(), query_.min_score))
-        continue;
-      const std::uint32_t row = format.get_first_row(page_index) + slot;
-      const RowTag tag = segment.file.resident.get_tag(row);
-      if (!segment.filter.may_pass(row, tag)) continue;
-      const index::Hit hit = segment.file.make_hit(
-          page, row, scorer_.compute_score(format.read_fine_vector(page, slot)));
-      if (passes_row_filters(query_, hit)) {
-        hits_.add_hit(hit);
-        pool_.record_score(segment.scanner.make_product_key(row, tag), hit.score);
+    format.multiply_vectors(page, query_.vector, scores.cosines.data());
+    const float min_cosine = get_min_cosine();
+    for (std::uint16_t slot = 0; slot < format.rows_per_page; ++slot) {
+      if (scores.cosines[slot] >= min_cosine) {
+        near_rows.push_back({scores.cosines[slot], read_index, slot});
       }
-    }
-    for (std::uint32_t slot = 0; trial_widths_ && slot < format.rows_per_page; ++slot) {
-      if (std::ranges::binary_search(query_.excluded_product_ids,
-                                     format.read_fields(page, slot)[kProductId])) {
+      if (trial_widths_ && std::ranges::binary_search(query_.excluded_product_ids,
+                                                      format.read_fields(page, slot)[kProductId])) {
         scores.cosines[slot] = kLowestScore;
       }
     }
-    return scores;
+  }
+
+  void collect_hit(const ReadRow& near_row, const RowPage& page) {
+    const SegmentSearch& segment = *read_segments_[near_row.read_index];
+    const RowFormat& format = segment.file.header.row_format;
+    const std::uint32_t row =
+        format.get_first_row(reads_[near_row.read_index].page_index) + near_row.slot;
+    const RowTag tag = segment.file.resident.get_tag(row);
+    if (!segment.filter.may_pass(row, tag)) return;
+    const index::Hit hit = segment.file.make_hit(
+        page, row, scorer_.compute_score(format.read_fine_vector(page, near_row.slot)));
+    if (!passes_row_filters(query_, hit)) return;
+    hits_.add_hit(hit);
+    pool_.record_score(segment.source.make_product_key(row, tag), hit.score);
   }
 
   // Adds the next copies of the candidate's vector, unless they rank after the last hit.
@@ -308,8 +348,9 @@ class Search {
                                   page, candidate.row_index % format.rows_per_page)));
     if (hit.score < query_.min_score || hit.uploaded_at_ms < query_.min_uploaded_at_ms) return;
     if (hits_.is_full() && !index::HitCollector::ranks_before(hit, hits_.get_hits().back())) return;
-    segment.scanner.add_copies(segment.file.resident.find_older_copy(candidate.row_index),
-                               candidate.next_copy_count, hit.score, 0);
+    segment.source.add_copies(
+        {segment.file.resident.find_older_copy(candidate.row_index), hit.score, 0},
+        candidate.next_copy_count);
   }
 
   static void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,

@@ -322,6 +322,65 @@ TEST_F(SegmentSearchTest, IsolatedRowsAreFoundByTheirOwnVectors) {
   }
 }
 
+TEST_F(SegmentSearchTest, OnlySimilarPhotosShareANode) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  const auto count_nodes = [&] { return add_segment(rows).get_file().resident.signs.size(); };
+  EXPECT_LT(count_nodes(), kLargeRowCount / 3);
+  for (ImageRow& row : rows) {
+    row.vector = encode_half_vector(perturb_vector(synthetic::embed_image(0), 0.2, row.image_id));
+  }
+  EXPECT_GE(count_nodes(), kLargeRowCount);
+}
+
+TEST_F(SegmentSearchTest, EveryPhotoOfANodeIsFoundByItsOwnVector) {
+  add_segment(make_rows(kLargeRowCount));
+  for (std::size_t index = 0; index < rows_.size(); index += 13) {
+    SearchQuery query = make_query(decode_half_vector(rows_[index].vector));
+    query.limit = 1;
+    query.min_score = index % 2 == 0 ? 1 : -1;
+    EXPECT_THAT(search_index(query), testing::ElementsAre(testing::Field(&index::Hit::score, 1)));
+  }
+}
+
+TEST_F(SegmentSearchTest, FiltersApplyToEachPhotoOfANode) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  for (ImageRow& row : rows) {
+    row.category_id = mix_bits(row.image_id) % 4 == 0 ? row.product_id % 100 : 100;
+  }
+  add_segment(rows);
+  for (const std::size_t category_count : {1, 100}) {
+    std::vector<CategoryId> category_ids(category_count);
+    std::iota(category_ids.begin(), category_ids.end(), 0);
+    EXPECT_GE(measure_recall([&](SearchQuery& query, auto) { query.category_ids = category_ids; }),
+              kMinRecall);
+  }
+}
+
+TEST_F(SegmentSearchTest, CellsOfOneHiddenMerchantAreNotScanned) {
+  std::vector<ImageRow> rows = make_rows(2 * kLargeRowCount);
+  const Vector center = synthetic::embed_image(0);
+  for (ImageRow& row : std::span(rows).first(kLargeRowCount)) {
+    row.merchant_id = 0;
+    row.vector = encode_half_vector(perturb_vector(center, 0.15, row.image_id));
+  }
+  add_segment(rows);
+  visibility_ = MerchantFilter::select_merchants([](MerchantId id) { return id != 0; });
+  EXPECT_GE(measure_recall([&](SearchQuery& query, auto seed) {
+              query.vector = perturb_vector(center, 0.15, ~seed);
+            }),
+            kMinRecall);
+  EXPECT_LT(statistics_.distance_count, kLargeRowCount / 2);
+}
+
+TEST_F(SegmentSearchTest, RandomVectorsKeepRecallWithTheirOwnWidth) {
+  const ScanWidths widths = add_segment(make_rows(4 * kLargeRowCount)).get_file().header.scan_widths;
+  EXPECT_GT(widths.far_distance, widths.near_distance);
+  EXPECT_GE(measure_recall([](SearchQuery& query, auto seed) {
+              query.vector = perturb_vector({}, 1, seed);
+            }),
+            kMinRecall);
+}
+
 TEST_F(SegmentSearchTest, IdenticalPhotosRankNewestFirstWithFewReads) {
   std::vector<ImageRow> rows = make_rows(kLargeRowCount);
   for (std::size_t index = 0; index < rows.size(); index += 12) rows[index].vector = rows[0].vector;

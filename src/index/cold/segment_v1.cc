@@ -159,7 +159,8 @@ Status convert_version_1(SegmentFile& segment) {
   ASSIGN_OR_RETURN(std::vector<RowTag> tags, convert_tags(header, segment));
   const std::size_t product_count =
       view_array_bytes(resident.lookups[kByProduct].filter).size() * 8 / kFilterBitsPerKey;
-  const MemoryPlan plan = pack_tags(tags, product_count, segment.header, resident);
+  const MemoryPlan plan = pack_tags(tags, std::vector<std::uint8_t>(resident.graph_row_count, 1),
+                                    product_count, segment.header, resident);
   tags = std::vector<RowTag>();
   const auto read_vectors = [&](std::uint32_t first_row, std::span<HalfVector> vectors) {
     return visit_rows(segment.pages, first_row, first_row + vectors.size(),
@@ -167,7 +168,7 @@ Status convert_version_1(SegmentFile& segment) {
                         vectors[row - first_row] = format.read_vector(page, row % kRowsPerPage);
                       });
   };
-  return encode_cells(read_vectors, plan.fine_bytes, kConversionThreadCount, resident);
+  return encode_cells(read_vectors, plan, kConversionThreadCount, resident);
 }
 
 }  // namespace kestrel::cold

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-#include "index/simd/cold_kernels.h"
+#include "index/simd/cold_loops.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::simd {
@@ -82,26 +82,11 @@ Vector unpack_centroid(std::span<const CentroidTile> tiles, std::size_t index) {
   return centroid;
 }
 
-void estimate_min_distances(const CentroidKey* __restrict keys, std::span<const ExtentTile> extents,
-                            float scan_width, float distance_error,
-                            float* __restrict min_distances) {
-  for (const ExtentTile& tile : extents) {
-#pragma GCC unroll 1
-    for (std::size_t slot = 0; slot < kCentroidsPerTile; ++slot) {
-      const auto units = static_cast<std::int32_t>(keys[slot] >> kKeyIndexBits);
-      const float distance = std::max(
-          std::sqrt(static_cast<float>(units) * (1 / kKeyUnitsPerDistance)) - distance_error, 0.0F);
-      // The squared sine of the smallest angle is exp(-exponent).
-      const float exponent = 2 * scan_width * tile.cosine_variances[slot];
-      const float cosine = std::sqrt(1 - 1 / (1 + exponent + exponent * exponent / 2));
-      const float min_norm = tile.min_norms[slot];
-      const float max_norm = tile.max_norms[slot];
-      const float norm = std::min(std::max(distance * cosine, min_norm), max_norm);
-      min_distances[slot] = distance * distance + norm * (norm - 2 * distance * cosine);
-    }
-    keys += kCentroidsPerTile;
-    min_distances += kCentroidsPerTile;
-  }
+void estimate_min_distances(const CentroidKey* keys, std::span<const ExtentTile> extents,
+                            float scan_width, float distance_error, float* min_distances) {
+  select_kernel(estimate_tile_distances, estimate_tile_distances_avx2,
+                estimate_tile_distances_avx512)(keys, extents.data(), extents.size(), scan_width,
+                                                distance_error, min_distances);
 }
 
 void compute_centroid_keys(const CentroidQuery& query, std::span<const CentroidTile> tiles,

@@ -15,14 +15,27 @@ using KeyDifferenceKernel = std::uint32_t(const CentroidKey* keys, std::size_t k
 using SignScanKernel = std::size_t(const SignTest& test, const SignCode* signs,
                                    const std::uint8_t* norms, std::size_t row_count,
                                    std::uint32_t* matches);
-using CodeProductKernel = void(const FixedPointVector& query, const CodeArrays& codes,
+using SignWeightKernel = float(const FixedPointVector& query, const FixedPointVector& centroid,
+                               const float* axis_weights, SignTest& test);
+using MinDistanceKernel = void(const CentroidKey* keys, const ExtentTile* extents,
+                               std::size_t tile_count, float scan_width, float distance_error,
+                               float* min_distances);
+using CodeProductKernel = void(const FixedPointVector& query, const CodeFormat& format,
                                const CodeLocation* locations, std::size_t count,
                                CodeProducts* products);
+using PointKernel = void(const CodeFormat& format, const CodeLocation& location, float norm,
+                         FixedPointVector& point);
+using HalfProductKernel = void(const float* query, const std::uint8_t* vectors, std::size_t count,
+                               float* products);
 
 CentroidKeyKernel compute_centroid_keys_avx2, compute_centroid_keys_avx512;
 KeyDifferenceKernel find_min_difference_avx2, find_min_difference_avx512;
 SignScanKernel scan_signs_avx2, scan_signs_avx512;
-// Cache misses dominate, so AVX-512 machines use this kernel too.
+SignWeightKernel prepare_sign_weights_avx2, prepare_sign_weights_avx512;
+MinDistanceKernel estimate_tile_distances_avx2, estimate_tile_distances_avx512;
+// Cache misses dominate, so AVX-512 machines use these kernels too.
 CodeProductKernel multiply_codes_avx2;
+PointKernel decode_point_avx2;
+HalfProductKernel multiply_half_vectors_avx2;
 
 }  // namespace kestrel::simd

@@ -1,6 +1,6 @@
 #include <immintrin.h>
 
-#include "index/simd/cold_kernels.h"
+#include "index/simd/cold_loops.h"
 
 namespace kestrel::simd {
 namespace {
@@ -28,6 +28,58 @@ __m256i add_sign_weights(const SignCode* signs, const __m256i* weights) {
 
 // Returns -1 in each byte of `bytes` that has the bit of `mask`, and 0 in the others.
 __m256i test_bits(__m256i bytes, __m256i mask) { return _mm256_cmpeq_epi8(bytes & mask, mask); }
+
+class CodeDecoder {
+ public:
+  explicit CodeDecoder(const CodeFormat& format)
+      : fine_offset_(sizeof(SignCode) * format.plane_count),
+        fine_axes_(_mm256_cmpgt_epi8(_mm256_set1_epi8(static_cast<char>(format.fine_bytes)),
+                                     byte_indexes_)),
+        second_weights_(_mm256_set1_epi8(format.plane_count == 2 ? 2 : 0)),
+        fine_weights_(fine_axes_ & _mm256_set1_epi8(format.plane_count == 2 ? 1 : 2)),
+        table_(_mm256_broadcastsi128_si256(
+            _mm_loadu_si128(reinterpret_cast<const __m128i*>(&format.levels)))) {}
+
+  // Calls visit(first_axis, values) with the negated 16-bit values of each 16 axes.
+  template <typename Visitor>
+  [[gnu::always_inline]] void visit_values(const CodeLocation& code, const Visitor& visit) const {
+    const __m256i signs = broadcast_word(code.signs);
+    const __m256i first_plane = broadcast_word(code.magnitudes);
+    const __m256i second_plane = broadcast_word(code.magnitudes + sizeof(SignCode));
+    const __m256i fine_bits = test_bits(
+        _mm256_shuffle_epi8(broadcast_word(code.magnitudes + fine_offset_), byte_indexes_),
+        _mm256_set1_epi64x(static_cast<long long>(0x8040'2010'0804'0201)));
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      const __m256i masks = _mm256_slli_epi64(
+          _mm256_setr_epi64x(kOnes, 2 * kOnes, 4 * kOnes, 8 * kOnes), static_cast<int>(4 * half));
+      __m256i levels = (test_bits(first_plane, masks) & _mm256_set1_epi8(4)) |
+                       (test_bits(second_plane, masks) & second_weights_);
+      if (half == 0) levels |= (fine_axes_ & _mm256_set1_epi8(8)) | (fine_bits & fine_weights_);
+      const __m256i negated = _mm256_sign_epi8(_mm256_shuffle_epi8(table_, levels),
+                                               test_bits(signs, masks) | _mm256_set1_epi8(1));
+      visit(32 * half, _mm256_cvtepi8_epi16(_mm256_castsi256_si128(negated)));
+      visit(32 * half + 16, _mm256_cvtepi8_epi16(_mm256_extracti128_si256(negated, 1)));
+    }
+  }
+
+ private:
+  static constexpr long long kOnes = 0x0101'0101'0101'0101;
+
+  const __m256i byte_indexes_ = _mm256_setr_epi64x(0, kOnes, 2 * kOnes, 3 * kOnes);
+  const std::size_t fine_offset_;
+  const __m256i fine_axes_;
+  const __m256i second_weights_;
+  const __m256i fine_weights_;
+  const __m256i table_;
+};
+
+// Returns the sum of each argument's 32-bit lanes, and 0.
+__m128i add_lanes(__m256i first, __m256i second, __m256i third) {
+  const __m256i sums = _mm256_hadd_epi32(_mm256_hadd_epi32(first, second),
+                                         _mm256_hadd_epi32(third, _mm256_setzero_si256()));
+  return _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1));
+}
 
 }  // namespace
 
@@ -69,6 +121,17 @@ std::uint32_t find_min_difference_avx2(const CentroidKey* keys, std::size_t key_
   return _mm_cvtsi128_si32(_mm_min_epu32(half, _mm_shuffle_epi32(half, _MM_SHUFFLE(2, 3, 0, 1))));
 }
 
+float prepare_sign_weights_avx2(const FixedPointVector& query, const FixedPointVector& centroid,
+                                const float* axis_weights, SignTest& test) {
+  return prepare_sign_weights(query, centroid, axis_weights, test);
+}
+
+void estimate_tile_distances_avx2(const CentroidKey* keys, const ExtentTile* extents,
+                                  std::size_t tile_count, float scan_width, float distance_error,
+                                  float* min_distances) {
+  estimate_tile_distances(keys, extents, tile_count, scan_width, distance_error, min_distances);
+}
+
 std::size_t scan_signs_avx2(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
                             std::size_t row_count, std::uint32_t* matches) {
   __m256i weights[8];
@@ -95,59 +158,57 @@ std::size_t scan_signs_avx2(const SignTest& test, const SignCode* signs, const s
   return match_count;
 }
 
-void multiply_codes_avx2(const FixedPointVector& query, const CodeArrays& codes,
+void multiply_codes_avx2(const FixedPointVector& query, const CodeFormat& format,
                          const CodeLocation* locations, std::size_t count, CodeProducts* products) {
-  constexpr long long kOnes = 0x0101'0101'0101'0101;
-  const __m256i byte_indexes = _mm256_setr_epi64x(0, kOnes, 2 * kOnes, 3 * kOnes);
-  const __m256i fine_offsets =
-      _mm256_cmpgt_epi8(_mm256_set1_epi8(static_cast<char>(codes.fine_bytes)), byte_indexes) &
-      _mm256_set1_epi8(8);
-  const __m256i fine_masks = _mm256_set1_epi64x(static_cast<long long>(0x8040'2010'0804'0201));
-  const __m256i sign_masks = _mm256_setr_epi64x(kOnes, 2 * kOnes, 4 * kOnes, 8 * kOnes);
-  const __m256i table =
-      _mm256_broadcastsi128_si256(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&codes.levels)));
-  const __m256i ones = _mm256_set1_epi8(1);
+  const CodeDecoder decoder(format);
   for (const CodeLocation* location = locations; location != locations + count; ++location) {
-    const std::uint8_t* code =
-        codes.magnitudes + location->row_index * (kCoarseBytes + codes.fine_bytes);
-    const std::int16_t* centroid = codes.centroids[location->cell_index].components;
-    const __m256i signs = broadcast_word(codes.signs + location->row_index);
-    const __m256i coarse_bits = _mm256_srlv_epi64(
-        _mm256_broadcastsi128_si256(_mm_loadu_si128(reinterpret_cast<const __m128i*>(code))),
-        _mm256_setr_epi64x(0, 0, 2, 2));
-    const __m256i fine_bits =
-        _mm256_shuffle_epi8(broadcast_word(code + kCoarseBytes), byte_indexes);
-    const __m256i levels[] = {(_mm256_slli_epi16(coarse_bits, 1) & _mm256_set1_epi8(6)) |
-                                  fine_offsets | (test_bits(fine_bits, fine_masks) & ones),
-                              _mm256_srli_epi16(coarse_bits, 3) & _mm256_set1_epi8(6)};
     __m256i offset_times_code = _mm256_setzero_si256();
     __m256i squared_code = _mm256_setzero_si256();
     __m256i squared_offset = _mm256_setzero_si256();
-#pragma GCC unroll 2
-    for (std::size_t half = 0; half < 2; ++half) {
-      const __m256i is_positive =
-          test_bits(half == 0 ? signs : _mm256_srli_epi16(signs, 4), sign_masks);
-      const __m256i negated =
-          _mm256_sign_epi8(_mm256_shuffle_epi8(table, levels[half]), is_positive | ones);
-      const __m128i parts[] = {_mm256_castsi256_si128(negated),
-                               _mm256_extracti128_si256(negated, 1)};
-#pragma GCC unroll 2
-      for (std::size_t part = 0; part < 2; ++part) {
-        const std::size_t axis = 32 * half + 16 * part;
-        const __m256i values = _mm256_cvtepi8_epi16(parts[part]);
-        const __m256i offsets =  // Negated as well.
-            _mm256_sub_epi16(load_bytes(centroid + axis), load_bytes(query.components + axis));
-        offset_times_code = _mm256_add_epi32(offset_times_code, _mm256_madd_epi16(offsets, values));
-        squared_code = _mm256_add_epi32(squared_code, _mm256_madd_epi16(values, values));
-        squared_offset = _mm256_add_epi32(squared_offset, _mm256_madd_epi16(offsets, offsets));
-      }
+    decoder.visit_values(*location, [&](std::size_t axis, __m256i values) {
+      const __m256i offsets =  // Negated as well.
+          _mm256_sub_epi16(load_bytes(location->origin->components + axis),
+                           load_bytes(query.components + axis));
+      offset_times_code = _mm256_add_epi32(offset_times_code, _mm256_madd_epi16(offsets, values));
+      squared_code = _mm256_add_epi32(squared_code, _mm256_madd_epi16(values, values));
+      squared_offset = _mm256_add_epi32(squared_offset, _mm256_madd_epi16(offsets, offsets));
+    });
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(products++),
+                     add_lanes(offset_times_code, squared_code, squared_offset));
+  }
+}
+
+void decode_point_avx2(const CodeFormat& format, const CodeLocation& location, float norm,
+                       FixedPointVector& point) {
+  __m256i parts[kDimension / 16];
+  __m256i squares = _mm256_setzero_si256();
+  CodeDecoder(format).visit_values(location, [&](std::size_t axis, __m256i values) {
+    parts[axis / 16] = _mm256_slli_epi16(values, 8);
+    squares = _mm256_add_epi32(squares, _mm256_madd_epi16(values, values));
+  });
+  const __m256i factor = _mm256_set1_epi16(
+      compute_code_factor(norm, _mm_cvtsi128_si32(add_lanes(squares, squares, squares))));
+  constexpr auto kLimit = static_cast<std::int16_t>(kFixedPointScale);
+  for (std::size_t axis = 0; axis < kDimension; axis += 16) {
+    const __m256i sums = _mm256_subs_epi16(load_bytes(location.origin->components + axis),
+                                           _mm256_mulhrs_epi16(parts[axis / 16], factor));
+    _mm256_store_si256(reinterpret_cast<__m256i*>(point.components + axis),
+                       _mm256_min_epi16(_mm256_max_epi16(sums, _mm256_set1_epi16(-kLimit)),
+                                        _mm256_set1_epi16(kLimit)));
+  }
+}
+
+void multiply_half_vectors_avx2(const float* query, const std::uint8_t* vectors, std::size_t count,
+                                float* products) {
+  for (std::size_t index = 0; index < count; ++index, vectors += sizeof(HalfVector)) {
+    __m256 sums = _mm256_setzero_ps();
+    for (std::size_t axis = 0; axis < kDimension; axis += 8) {
+      sums +=
+          _mm256_loadu_ps(query + axis) *
+          _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(vectors + 2 * axis)));
     }
-    const __m256i sums =
-        _mm256_hadd_epi32(_mm256_hadd_epi32(offset_times_code, squared_code),
-                          _mm256_hadd_epi32(squared_offset, _mm256_setzero_si256()));
-    _mm_storeu_si128(
-        reinterpret_cast<__m128i*>(products++),
-        _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1)));
+    // In the order of compute_dot_product.
+    products[index] = sums[0] + sums[1] + sums[2] + sums[3] + sums[4] + sums[5] + sums[6] + sums[7];
   }
 }
 

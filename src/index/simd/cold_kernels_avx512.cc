@@ -7,7 +7,7 @@
 #include <immintrin.h>
 #pragma GCC diagnostic pop
 
-#include "index/simd/cold_kernels.h"
+#include "index/simd/cold_loops.h"
 
 namespace kestrel::simd {
 
@@ -46,6 +46,17 @@ std::uint32_t find_min_difference_avx512(const CentroidKey* keys, std::size_t ke
     minima = _mm512_min_epu32(minima, _mm512_sub_epi32(_mm512_loadu_si512(keys + index), min_keys));
   }
   return _mm512_reduce_min_epu32(minima);
+}
+
+float prepare_sign_weights_avx512(const FixedPointVector& query, const FixedPointVector& centroid,
+                                  const float* axis_weights, SignTest& test) {
+  return prepare_sign_weights(query, centroid, axis_weights, test);
+}
+
+void estimate_tile_distances_avx512(const CentroidKey* keys, const ExtentTile* extents,
+                                    std::size_t tile_count, float scan_width, float distance_error,
+                                    float* min_distances) {
+  estimate_tile_distances(keys, extents, tile_count, scan_width, distance_error, min_distances);
 }
 
 std::size_t scan_signs_avx512(const SignTest& test, const SignCode* signs,

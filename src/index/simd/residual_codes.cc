@@ -1,16 +1,16 @@
 #include "index/simd/residual_codes.h"
 
 #include <algorithm>
-#include <cmath>
+#include <cstring>
 
-#include "index/simd/cold_kernels.h"
+#include "index/simd/cold_loops.h"
 #include "index/simd/instruction_set.h"
 
 namespace kestrel::simd {
 namespace {
 
-bool is_positive(SignCode signs, std::size_t axis) {
-  return (signs >> (axis % 8 * 8 + axis / 8) & 1) != 0;
+int get_bit(const void* plane, std::size_t axis) {
+  return static_cast<const std::uint8_t*>(plane)[axis % 8] >> (axis / 8) & 1;
 }
 
 std::size_t scan_signs_portable(const SignTest& test, const SignCode* signs,
@@ -20,7 +20,7 @@ std::size_t scan_signs_portable(const SignTest& test, const SignCode* signs,
   for (std::uint32_t row = 0; row < row_count; ++row) {
     int sum = 0;
     for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      sum += is_positive(signs[row], axis) ? test.weights[axis] * (1 << (axis / 8 % 4)) : 0;
+      sum += get_bit(&signs[row], axis) * test.weights[axis] * (1 << (axis / 8 % 4));
     }
     const float norm = test.norm_scale.decode_norm(norms[row]);
     if (norm * (norm - test.sum_factor * static_cast<float>(sum) - test.offset) <= test.max_value) {
@@ -30,22 +30,54 @@ std::size_t scan_signs_portable(const SignTest& test, const SignCode* signs,
   return match_count;
 }
 
-void multiply_codes_portable(const FixedPointVector& query, const CodeArrays& codes,
+int decode_value(const CodeFormat& format, const CodeLocation& location, std::size_t axis) {
+  int level = 0;
+  int weight = 4;
+  const std::uint8_t* plane = location.magnitudes;
+  for (std::size_t index = 0; index < format.plane_count; ++index, weight /= 2) {
+    level += weight * get_bit(plane, axis);
+    plane += sizeof(SignCode);
+  }
+  if (axis / 8 < format.fine_bytes) level += 8 + weight * (plane[axis / 8] >> axis % 8 & 1);
+  return get_bit(location.signs, axis) != 0 ? format.levels[level] : -format.levels[level];
+}
+
+void multiply_codes_portable(const FixedPointVector& query, const CodeFormat& format,
                              const CodeLocation* locations, std::size_t count,
                              CodeProducts* products) {
-  for (const auto& [row, cell] : std::span(locations, count)) {
-    const std::uint8_t* code = codes.magnitudes + row * (kCoarseBytes + codes.fine_bytes);
+  for (const CodeLocation& location : std::span(locations, count)) {
     CodeProducts& sums = *products++ = {};
     for (std::size_t axis = 0; axis < kDimension; ++axis) {
-      int level = 2 * (code[axis % 16] >> (axis / 16 * 2) & 3);
-      if (axis / 8 < codes.fine_bytes) level += 8 + (code[kCoarseBytes + axis / 8] >> axis % 8 & 1);
-      const int value =
-          is_positive(codes.signs[row], axis) ? codes.levels[level] : -codes.levels[level];
-      const int offset = query.components[axis] - codes.centroids[cell].components[axis];
+      const int value = decode_value(format, location, axis);
+      const int offset = query.components[axis] - location.origin->components[axis];
       sums.offset_times_code += offset * value;
       sums.squared_code += value * value;
       sums.squared_offset += offset * offset;
     }
+  }
+}
+
+void decode_point_portable(const CodeFormat& format, const CodeLocation& location, float norm,
+                           FixedPointVector& point) {
+  CodeProducts products;
+  multiply_codes_portable(*location.origin, format, &location, 1, &products);
+  const int factor = compute_code_factor(norm, products.squared_code);
+  constexpr int kLimit = kFixedPointScale;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    const int negated_step = (64 - decode_value(format, location, axis) * factor) >> 7;
+    point.components[axis] = static_cast<std::int16_t>(
+        std::clamp(location.origin->components[axis] - negated_step, -kLimit, kLimit));
+  }
+}
+
+void multiply_half_vectors_portable(const float* query, const std::uint8_t* vectors,
+                                    std::size_t count, float* products) {
+  Vector components;
+  std::copy_n(query, kDimension, components.begin());
+  for (std::size_t index = 0; index < count; ++index) {
+    HalfVector vector;
+    std::memcpy(&vector, vectors + index * sizeof(vector), sizeof(vector));
+    products[index] = compute_dot_product(components, decode_half_vector(vector));
   }
 }
 
@@ -65,37 +97,8 @@ std::uint8_t NormScale::encode_norm(float norm) const {
 
 float prepare_sign_test(const FixedPointVector& query, const FixedPointVector& centroid,
                         const Vector& axis_weights, SignTest& test) {
-  // The kernels mask 4 bits of each byte in place, so a level must fit 8 bits when shifted by 3.
-  constexpr float kMaxLevel = 15;
-  constexpr float kRoundingOffset = 0x1.8p23F;  // The float32 spacing here is 1.
-  static constexpr auto kMultipliers = [] {
-    std::array<std::int16_t, kDimension> multipliers{};
-    for (std::size_t axis = 0; axis < kDimension; ++axis) multipliers[axis] = 8 >> (axis / 8 % 4);
-    return multipliers;
-  }();
-  Vector weights;
-  std::int32_t squared_offset = 0;
-  // Magnitudes order as their bit patterns do, and an integer maximum vectorizes.
-  std::int32_t max_bits = std::bit_cast<std::int32_t>(1e-6F);
-  for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    const auto offset =
-        static_cast<std::int16_t>(query.components[axis] - centroid.components[axis]);
-    squared_offset += offset * offset;
-    weights[axis] = axis_weights[axis] * static_cast<float>(offset);
-    max_bits = std::max(max_bits, std::bit_cast<std::int32_t>(weights[axis]) & INT32_MAX);
-  }
-  const float scale = kMaxLevel / std::bit_cast<float>(max_bits);
-  std::int16_t level_sum = 0;
-  for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    const auto level = static_cast<std::int16_t>(
-        std::bit_cast<std::int32_t>(weights[axis] * scale + kRoundingOffset));
-    level_sum = static_cast<std::int16_t>(level_sum + level);
-    test.weights[axis] = static_cast<std::int8_t>(level * kMultipliers[axis]);
-  }
-  const float unit = 1 / (scale * kFixedPointScale);
-  test.sum_factor = unit / 4;
-  test.offset = -unit * static_cast<float>(level_sum);
-  return static_cast<float>(squared_offset) * (1 / (kFixedPointScale * kFixedPointScale));
+  return select_kernel(prepare_sign_weights, prepare_sign_weights_avx2,
+                       prepare_sign_weights_avx512)(query, centroid, axis_weights.data(), test);
 }
 
 std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
@@ -104,10 +107,22 @@ std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::u
                                                                                 row_count, matches);
 }
 
-void multiply_codes(const FixedPointVector& query, const CodeArrays& codes,
+void multiply_codes(const FixedPointVector& query, const CodeFormat& format,
                     std::span<const CodeLocation> locations, CodeProducts* products) {
   select_kernel(multiply_codes_portable, multiply_codes_avx2, multiply_codes_avx2)(
-      query, codes, locations.data(), locations.size(), products);
+      query, format, locations.data(), locations.size(), products);
+}
+
+void decode_point(const CodeFormat& format, const CodeLocation& location, float norm,
+                  FixedPointVector& point) {
+  select_kernel(decode_point_portable, decode_point_avx2, decode_point_avx2)(format, location, norm,
+                                                                             point);
+}
+
+void multiply_half_vectors(const Vector& query, const std::uint8_t* vectors, std::size_t count,
+                           float* products) {
+  select_kernel(multiply_half_vectors_portable, multiply_half_vectors_avx2,
+                multiply_half_vectors_avx2)(query.data(), vectors, count, products);
 }
 
 }  // namespace kestrel::simd

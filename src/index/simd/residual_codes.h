@@ -1,5 +1,5 @@
-// The code that the cold tier keeps in memory for the direction from a cell's centroid to a row,
-// and the two stages of a scan over it: the sign of each axis first, then its magnitude.
+// The code that the cold tier keeps in memory for the direction from an origin to a point, and the
+// kernels that score it: by the sign of each axis alone, or with the magnitudes.
 // Every function is thread-safe and gives bit-identical results for every instruction set.
 #pragma once
 
@@ -22,16 +22,21 @@ inline constexpr float kFixedPointScale = 16'000;
 // Bit axis / 8 of byte axis % 8 is set if the axis is positive.
 using SignCode = std::uint64_t;
 
-// A magnitude code has 2 bits for each axis, in bits 2 * (axis / 16) of byte axis % 16. The first
-// axes are fine: they have a third, lowest bit, in bit axis % 8 of byte kCoarseBytes + axis / 8.
-inline constexpr std::size_t kCoarseBytes = kDimension / 4;
 inline constexpr std::size_t kMaxFineBytes = 4;
 // Kernels read up to this many elements beyond the last code of an array.
 inline constexpr std::size_t kCodePaddingCount = 16;
 
-// The magnitude, at most 127, of each level. Other axes than the fine ones use elements 0 to 7 and
-// ignore the lowest bit, so those elements come in equal pairs. Fine axes use elements 8 to 15.
-using LevelTable = std::array<std::uint8_t, 16>;
+// A magnitude code starts with one or two bit planes in the order of SignCode, the highest first.
+// The first axes are fine: they have one more bit, in bit axis % 8 of the following byte axis / 8.
+struct CodeFormat {
+  std::size_t get_magnitude_bytes() const { return sizeof(SignCode) * plane_count + fine_bytes; }
+
+  std::uint32_t plane_count;
+  std::uint32_t fine_bytes;
+  // The magnitude, at most 127, of each level. An axis's bits are worth 4, 2 and 1, in this order,
+  // and a fine axis adds 8.
+  std::array<std::uint8_t, 16> levels;
+};
 
 // The norms of one cell's residuals, one byte each, on a nearly logarithmic scale.
 struct NormScale {
@@ -65,21 +70,13 @@ float prepare_sign_test(const FixedPointVector& query, const FixedPointVector& c
 std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::uint8_t* norms,
                        std::size_t row_count, std::uint32_t* matches);
 
-// The codes of one segment.
-struct CodeArrays {
-  const FixedPointVector* centroids;
-  const SignCode* signs;
-  const std::uint8_t* magnitudes;
-  std::uint32_t fine_bytes;
-  LevelTable levels;
-};
-
 struct CodeLocation {
-  std::uint32_t row_index;
-  std::uint32_t cell_index;
+  const FixedPointVector* origin;
+  const void* signs;  // A SignCode, which need not be aligned.
+  const std::uint8_t* magnitudes;
 };
 
-// Dot products of a decoded code and the offset, which is the query less the centroid.
+// Dot products of a decoded code and the offset, which is the query less the origin.
 struct CodeProducts {
   std::int32_t offset_times_code;
   std::int32_t squared_code;
@@ -88,7 +85,15 @@ struct CodeProducts {
 };
 
 // Writes one result for each location. Does not prefetch.
-void multiply_codes(const FixedPointVector& query, const CodeArrays& codes,
+void multiply_codes(const FixedPointVector& query, const CodeFormat& format,
                     std::span<const CodeLocation> locations, CodeProducts* products);
+
+// Writes the point at about the distance `norm` from the origin, in the direction of the code.
+void decode_point(const CodeFormat& format, const CodeLocation& location, float norm,
+                  FixedPointVector& point);
+
+// Writes the dot product of `query` and each of `count` consecutive, unaligned HalfVectors.
+void multiply_half_vectors(const Vector& query, const std::uint8_t* vectors, std::size_t count,
+                           float* products);
 
 }  // namespace kestrel::simd

@@ -1,0 +1,74 @@
+#include "index/cold/extent_builder.h"
+
+#include "base/bytes.h"
+#include "index/cold/arrays.h"
+
+namespace kestrel::cold {
+namespace {
+
+constexpr std::size_t kMaxSampleCount = 512;
+constexpr std::size_t kPairsPerSample = 4;
+
+}  // namespace
+
+float measure_cosine_variance(std::span<const Vector> first, std::span<const Vector> second,
+                              std::size_t min_gap) {
+  const std::size_t count = first.size();
+  if (count < 2 * min_gap) return 1;
+  const std::size_t pair_count = kPairsPerSample * std::min(count, kMaxSampleCount);
+  float sum = 0;
+  for (std::size_t pair = 0; pair < pair_count; ++pair) {
+    const std::size_t index = pair * count / pair_count;
+    const std::size_t gap = min_gap + mix_bits(pair) % (count + 1 - 2 * min_gap);
+    const float cosine = compute_dot_product(first[index], second[(index + gap) % count]);
+    sum += cosine * cosine;
+  }
+  return std::max(sum / static_cast<float>(pair_count), 1.0F / kDimension);
+}
+
+simd::HugeArray<simd::ExtentTile> make_empty_extents(std::size_t tile_count) {
+  simd::HugeArray<simd::ExtentTile> tiles(tile_count);
+  for (simd::ExtentTile& tile : tiles) {
+    std::ranges::fill(tile.min_norms, simd::kEmptyClusterNorm);
+    std::ranges::fill(tile.max_norms, simd::kEmptyClusterNorm);
+  }
+  return tiles;
+}
+
+void smooth_cosine_variances(std::span<simd::ExtentTile> cell_extents) {
+  std::vector<float> variances;
+  for (const simd::ExtentTile& tile : cell_extents) {
+    std::ranges::copy_if(tile.cosine_variances, std::back_inserter(variances),
+                         [](float variance) { return variance > 0; });
+  }
+  if (variances.empty()) return;
+  const float median = find_quantile(variances, 0.5);
+  for (simd::ExtentTile& tile : cell_extents) std::ranges::fill(tile.cosine_variances, median);
+}
+
+ExtentBuilder::ExtentBuilder(std::span<const simd::CentroidTile> tiles, std::size_t index,
+                             std::size_t row_count)
+    : centroid_(simd::undo_rotation(simd::unpack_centroid(tiles, index))),
+      index_(index),
+      sample_interval_(row_count / kMaxSampleCount + 1) {}
+
+void ExtentBuilder::add_rows(std::span<const Vector> vectors) {
+  for (Vector offset : vectors) {
+    add_scaled_vector(centroid_, -1, offset);
+    const float norm = normalize_in_place(offset);
+    min_norm_ = std::min(min_norm_, norm);
+    max_norm_ = std::max(max_norm_, norm);
+    if (row_count_++ % sample_interval_ == 0) directions_.push_back(offset);
+  }
+}
+
+void ExtentBuilder::write_extent(simd::ExtentTile* tiles) const {
+  if (row_count_ == 0) return;
+  simd::ExtentTile& tile = tiles[index_ / simd::kCentroidsPerTile];
+  const std::size_t slot = index_ % simd::kCentroidsPerTile;
+  tile.min_norms[slot] = min_norm_;
+  tile.max_norms[slot] = max_norm_;
+  tile.cosine_variances[slot] = measure_cosine_variance(directions_, directions_, 1);
+}
+
+}  // namespace kestrel::cold

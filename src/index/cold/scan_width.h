@@ -1,0 +1,18 @@
+// Chooses the scan width of one search of one segment from the segment's calibrated ScanWidths.
+#pragma once
+
+#include "index/cold/cell_frontier.h"
+#include "index/cold/resident_sections.h"
+
+namespace kestrel::cold {
+
+// Returns the ResidualBasis::compute_relative_variance of the query's offset from its nearest cell.
+// Requires a cell.
+float measure_query_variance(const ResidentSections& resident, const CellFrontier& frontier,
+                             const Vector& query);
+
+// `visible_share` is the share of the segment's rows whose merchants the buyer sees.
+float choose_scan_width(const ScanWidths& widths, const ResidentSections& resident,
+                        const CellFrontier& frontier, const Vector& query, float visible_share);
+
+}  // namespace kestrel::cold
