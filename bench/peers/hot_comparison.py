@@ -8,8 +8,8 @@ from pathlib import Path
 from statistics import median
 
 from peers.hot_peers import PEERS
-from peers.measure_peer import MIN_POINT_SECONDS, TARGET_RECALLS, Measurement
-from peers.workload import Workload
+from peers.measure_peer import Measurement
+from peers.workload import MIN_POINT_SECONDS, TARGET_RECALLS, Workload
 
 KESTREL = "kestrel"
 # The suffix of the result keys for each recall.

@@ -11,10 +11,8 @@ from typing import Any, TypedDict
 import numpy as np
 
 from peers.hot_peers import PEERS
-from peers.workload import RESULT_LIMIT, Workload
+from peers.workload import MIN_POINT_SECONDS, RESULT_LIMIT, TARGET_RECALLS, Workload
 
-TARGET_RECALLS = (0.95, 0.98)
-MIN_POINT_SECONDS = 5
 # Steps of about 2%.
 BEAM_WIDTHS = sorted({round(RESULT_LIMIT * 1.02**step) for step in range(235)})
 

@@ -1,7 +1,5 @@
 """The files that export_dataset writes, and recall by product."""
 
-import math
-from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -12,6 +10,8 @@ from numpy.typing import NDArray
 from recall.corpus import read_matrix
 
 RESULT_LIMIT = 10
+TARGET_RECALLS = (0.95, 0.98)
+MIN_POINT_SECONDS = 5
 
 
 @dataclass
@@ -66,19 +66,3 @@ class Workload:
             is_expected = np.isin(self.product_ids[rows], truth_products[query_index])
             correct_count += int(np.count_nonzero(is_tied | is_expected))
         return correct_count / (RESULT_LIMIT * len(row_indexes))
-
-
-def interpolate_at_recall(points: Iterable[tuple[float, float]], recall: float) -> float | None:
-    """Return the value at recall, log-linear between (recall, positive value) points.
-
-    Returns None if no point reaches recall, and the first point's value if all exceed it.
-    """
-    previous: tuple[float, float] | None = None
-    for point_recall, value in sorted(points):
-        if point_recall >= recall:
-            if previous is None:
-                return value
-            weight = (recall - previous[0]) / (point_recall - previous[0])
-            return previous[1] * math.pow(value / previous[1], weight)
-        previous = point_recall, value
-    return None

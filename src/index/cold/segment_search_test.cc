@@ -373,11 +373,11 @@ TEST_F(SegmentSearchTest, CellsOfOneHiddenMerchantAreNotScanned) {
 }
 
 TEST_F(SegmentSearchTest, RandomVectorsKeepRecallWithTheirOwnWidth) {
-  const ScanWidths widths = add_segment(make_rows(4 * kLargeRowCount)).get_file().header.scan_widths;
+  const ScanWidths widths =
+      add_segment(make_rows(4 * kLargeRowCount)).get_file().header.scan_widths;
   EXPECT_GT(widths.far_distance, widths.near_distance);
-  EXPECT_GE(measure_recall([](SearchQuery& query, auto seed) {
-              query.vector = perturb_vector({}, 1, seed);
-            }),
+  EXPECT_GE(measure_recall(
+                [](SearchQuery& query, auto seed) { query.vector = perturb_vector({}, 1, seed); }),
             kMinRecall);
 }
 
