@@ -183,6 +183,8 @@ TEST_F(HotIndexTest, ReadersFindEveryAppendedRowDuringLinking) {
       ASSERT_THAT(search_row(row), Contains(Field(&Hit::image_id, row.image_id)));
       ASSERT_TRUE(index_->find_image(row.image_id, {})->has_value());
       ASSERT_EQ(index_->list_merchant_images(row.merchant_id, row.image_id, 1, {})->size(), 1);
+      const auto images = index_->list_product_images(row.product_id, 0, 1000, {}).value();
+      ASSERT_EQ(std::ranges::count(images, row.image_id, &ImageRow::image_id), 1);
       index_->link_pending_rows(10);
     }
   };
