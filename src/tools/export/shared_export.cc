@@ -62,7 +62,7 @@ Result<pb::ExportPlan> SharedExport::open_plan(const PlanFactory& create_plan,
 }
 
 Status SharedExport::check_current() {
-  const Status status = pin_->renew_pin();
+  Status status = pin_->renew_pin();
   if (!absl::IsNotFound(status)) return status;
   return absl::AbortedError(
       "this export has expired, or a shard that had finished has started another; run the command "
