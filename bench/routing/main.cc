@@ -27,6 +27,7 @@ struct Options {
   std::uint64_t image_count = 300'000'000;
   PerTier<std::size_t> partition_counts = {9, 21};
   PerTier<std::size_t> node_counts = {6, 6};
+  PerTier<std::size_t> replica_counts = {2, 2};
   std::size_t thread_count = 4;
   Path cache_path;
 };
@@ -48,7 +49,7 @@ std::pair<ProductId, ProductId> get_product_range(const Options& options, Tier t
   return tier == kHot ? std::pair(end * 3 / 4, end) : std::pair(ProductId{0}, end * 3 / 4);
 }
 
-// Replicas form two sequences of runs, the second shifted by half a run.
+// Replicas form sequences of runs, each shifted by a fraction of a run.
 void add_layout(const Options& options, Tier tier, pb::Manifest& manifest) {
   const auto [begin, end] = get_product_range(options, tier);
   std::vector<HalfVector> sample(routing::kTrainingSampleSize);
@@ -67,6 +68,7 @@ void add_layout(const Options& options, Tier tier, pb::Manifest& manifest) {
                                   (end - begin) * synthetic::kImagesPerProduct)
           .value();
   const std::size_t node_count = options.node_counts[tier];
+  const std::size_t replica_count = std::min(options.replica_counts[tier], node_count);
   const auto get_name = [&](std::size_t index) {
     return fmt::format("{}-{}", get_tier_name(tier), index % node_count);
   };
@@ -76,9 +78,13 @@ void add_layout(const Options& options, Tier tier, pb::Manifest& manifest) {
     pb::Partition& partition = *layout.add_partitions();
     partition.set_id(ids[index]);
     partition.add_segments()->set_id(ids[index]);
-    partition.add_replicas(get_name(index * node_count / ids.size()));
-    partition.add_replicas(
-        get_name((index * node_count + ids.size() / 2) / ids.size() + node_count / 2));
+    for (std::size_t replica = 0; replica < replica_count; ++replica) {
+      const std::size_t first_index =
+          (index * node_count + replica * ids.size() / replica_count) / ids.size();
+      std::size_t node_index = first_index + replica * node_count / replica_count;
+      while (std::ranges::count(partition.replicas(), get_name(node_index)) > 0) ++node_index;
+      partition.add_replicas(get_name(node_index));
+    }
   }
 }
 
@@ -261,6 +267,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(2, 10'000));
   app.add_option("--hot-nodes", options.node_counts[kHot])->check(CLI::Range(2, 1000));
   app.add_option("--cold-nodes", options.node_counts[kCold])->check(CLI::Range(2, 1000));
+  app.add_option("--hot-replicas", options.replica_counts[kHot])->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--cache", options.cache_path, "A file of the neighbors for this --images")
       ->required();

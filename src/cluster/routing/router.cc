@@ -54,13 +54,6 @@ std::uint64_t make_sort_key(float min_hit_distance, bool is_own_partition, std::
          (is_own_partition ? 0 : kSortKeyIndexMask + 1) | index;
 }
 
-std::size_t count_needed_partitions(const std::vector<RankedPartition>& partitions,
-                                    float hit_distance) {
-  return std::ranges::upper_bound(partitions, hit_distance, {},
-                                  &RankedPartition::min_hit_distance) -
-         partitions.begin();
-}
-
 Status make_tree_error(std::uint64_t id, std::string_view problem) {
   return make_error(StatusCode::kInvalidArgument, "routing tree: id={} {}", id, problem);
 }
@@ -108,9 +101,14 @@ struct Router::Node {
   int depth = 0;
 };
 
+std::size_t Route::count_needed_partitions(float hit_distance) const {
+  return std::ranges::upper_bound(partitions, hit_distance, {},
+                                  &RankedPartition::min_hit_distance) -
+         partitions.begin();
+}
+
 std::size_t Route::get_widened_count(float lowest_score) const {
-  const float hit_distance = std::sqrt(std::max(0.0F, 2 - 2 * lowest_score));
-  return count_needed_partitions(partitions, hit_distance);
+  return count_needed_partitions(convert_to_distance(lowest_score));
 }
 
 Router::Router() = default;
@@ -203,7 +201,7 @@ Route Router::route_query(const HalfVector& vector) const {
     sort_keys.push_back(make_sort_key(std::min(calibrated, bounded), separation.gap == 0, index));
   }
   std::ranges::sort(sort_keys);
-  Route route{.centroid_distance = centroid_distance};
+  Route route{.expected_hit_distance = kHitDistancePerCentroidDistance * centroid_distance};
   route.partitions.reserve(sort_keys.size());
   for (const std::uint64_t key : sort_keys) {
     const std::size_t index = key & kSortKeyIndexMask;
@@ -211,8 +209,7 @@ Route Router::route_query(const HalfVector& vector) const {
                                 std::bit_cast<float>(static_cast<std::uint32_t>(key >> 32)),
                                 separations[index].boundary_distance});
   }
-  route.initial_count = count_needed_partitions(
-      route.partitions, kHitDistancePerCentroidDistance * centroid_distance);
+  route.initial_count = route.count_needed_partitions(route.expected_hit_distance);
   return route;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -12,6 +14,9 @@
 namespace kestrel::routing {
 
 class CellGeometry;
+
+// The Euclidean distance between unit vectors with this cosine.
+inline float convert_to_distance(float score) { return std::sqrt(std::max(0.0F, 2 - 2 * score)); }
 
 struct RankedPartition {
   PartitionId partition_id;
@@ -30,8 +35,10 @@ struct Route {
   std::vector<RankedPartition> partitions;
   // A search probably needs this many.
   std::size_t initial_count = 0;
-  float centroid_distance = 0;  // From the query to the centroid of its own partition.
+  float expected_hit_distance = 0;  // The guess behind initial_count.
 
+  // Returns how many partitions (at least 1) a search needs if its last hit is this far.
+  std::size_t count_needed_partitions(float hit_distance) const;
   // Returns how many partitions (at least 1) a search needs, given the lowest score of its
   // full result. A search whose result is not full needs all of them, unless it has a minimum
   // score.

@@ -117,7 +117,7 @@ Result<std::optional<double>> RecallSampler::measure_stored_image(const pb::Imag
   search.add_excluded_product_ids(image.product_id());
   ASSIGN_OR_RETURN(const query::ReadResult neighbors, run_search(make_spec(search)));
   if (!neighbors.images.empty()) {
-    const float distance = std::sqrt(std::max(2 - 2 * neighbors.images.back().score, 0.0F));
+    const float distance = routing::convert_to_distance(neighbors.images.back().score);
     const float deviation = kDisplacementShare * distance / std::sqrt(float{kDimension});
     std::normal_distribution<float> noise;
     for (float& component : vector) component += deviation * noise(random_);

@@ -1,6 +1,6 @@
 #include "roles/gateway/query/search_budget.h"
 
-#include <cmath>
+#include "cluster/routing/router.h"
 
 namespace kestrel::query {
 namespace {
@@ -25,8 +25,6 @@ bool has_filter(const pb::SearchOperation& search) {
          search.has_min_uploaded_at_ms() || search.has_max_uploaded_at_ms();
 }
 
-float get_distance(const Image& hit) { return std::sqrt(std::max(2 - 2 * hit.score, 0.0F)); }
-
 }  // namespace
 
 SearchBudget::SearchBudget(const ReadSpec& spec, WorkPolicy& policy)
@@ -42,11 +40,11 @@ void SearchBudget::observe_hits(const std::vector<Image>& hits, Clock::time_poin
   const pb::SearchOperation& search = spec_.request.search();
   if (kind_ != Kind::kUnknown || spec_.measured_tier || hits.size() < search.limit()) return;
   kind_ = Kind::kOrdinary;
-  const float best_distance = get_distance(hits.front());
+  const float best_distance = routing::convert_to_distance(hits.front().score);
   if (best_distance < kNearDistanceFactor * policy_.estimator.get_hit_distance())
     budget_ *= kNearBudgetFactor;
   if (has_filter(search)) return;
-  last_distance_ = get_distance(hits[search.limit() - 1]);
+  last_distance_ = routing::convert_to_distance(hits[search.limit() - 1].score);
   OutlierLimit& limit = policy_.outlier_limits[spec_.request.client_id()];
   if (!limit.classify_search(best_distance, *last_distance_)) return;
   if (limit.admit_outlier(kExpectedOutlierBudgets * policy_.estimator.get_budget(), now)) {

@@ -22,8 +22,10 @@ constexpr std::size_t kMaxUnboundedPartitionCount = 24;
 constexpr std::size_t kMaxLimitedPartitionCount = 16;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
-// An optional partition that is probably needed saves about half a message.
-constexpr double kOptionalWeight = 0.5;
+// The chance that a search needs a partition falls from 1 to 0 between these shares of the
+// expected distance to the last hit.
+constexpr float kCertainDistanceShare = 0.85F;
+constexpr float kImprobableDistanceShare = 1.35F;
 // Further hits lower the distance of the last one to about this share.
 constexpr float kFinalDistanceShare = 0.92F;
 
@@ -78,8 +80,13 @@ bool postpone_hedge(Attempt& attempt, LogPosition read_position, Clock::time_poi
   return true;
 }
 
-// Returns the score at `share` times the distance of `score`.
-float scale_distance(float score, float share) { return 1 - (1 - score) * share * share; }
+// Returns the probability that a search needs `partition`.
+float estimate_need(const routing::RankedPartition& partition, float expected_distance) {
+  const float share = partition.min_hit_distance / std::max(expected_distance, 1e-6F);
+  return std::clamp(
+      (kImprobableDistanceShare - share) / (kImprobableDistanceShare - kCertainDistanceShare), 0.0F,
+      1.0F);
+}
 
 }  // namespace
 
@@ -132,8 +139,9 @@ void TierRead::start_read(bool may_await_bound, Clock::time_point now) {
   if (!spec_.request.has_search()) return start_round(probable_count_, 0, now);
   budget_.observe_hits(findings_.images, now);
   const std::optional<float> bound = find_score_bound(spec_.request.search(), findings_.images);
-  if (bound)
-    probable_count_ = route_.get_widened_count(scale_distance(*bound, kFinalDistanceShare));
+  expected_distance_ = bound ? kFinalDistanceShare * routing::convert_to_distance(*bound)
+                             : route_.expected_hit_distance;
+  probable_count_ = route_.count_needed_partitions(expected_distance_);
   const std::size_t possible_count = route_.get_widened_count(find_bound().value_or(-1));
   probable_count_ = budget_.is_hard_limit() ? 1 : std::min(probable_count_, possible_count);
   start_round(spec_.has_parallel_partitions ? probable_count_ : route_.get_widened_count(1),
@@ -180,9 +188,9 @@ void TierRead::plan_attempts(const TargetIndexes& indexes, AttemptKind kind,
   absl::InlinedVector<ReplicaChoice, kMaxOptionalRank> choices;
   for (const std::uint32_t index : indexes) {
     const bool is_optional = index >= needed_count_;
-    const double optional_weight = index < probable_count_ ? kOptionalWeight : 0;
-    choices.push_back({targets_[index].partition, targets_[index].first_node, is_optional,
-                       is_optional ? optional_weight : 1});
+    choices.push_back(
+        {targets_[index].partition, targets_[index].first_node, is_optional,
+         is_optional ? estimate_need(route_.partitions[index], expected_distance_) : 1});
   }
   const SelectionOptions options{
       .suspect_delay = hedge_delay_->get_suspect_delay(),

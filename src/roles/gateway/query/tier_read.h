@@ -142,6 +142,7 @@ class TierRead {
   absl::InlinedVector<Target, 16> targets_;  // A prefix of route_.partitions.
   std::size_t needed_count_ = 0;             // A prefix of targets_.
   std::size_t probable_count_ = 0;           // How many partitions the read will probably need.
+  float expected_distance_ = 0;              // To the last hit.
   std::uint32_t round_count_ = 0;
   // When a search stops waiting for the bound of its first round.
   Deadline first_round_deadline_ = Deadline::max();
