@@ -17,10 +17,12 @@ constexpr std::uint64_t kMinWaitedRoundCount = 16;
 constexpr auto kRefusalInterval = 250us;
 // Applies while requests wait only for this loop's CPU time.
 constexpr auto kSaturatedRefusalInterval = 600us;
-// Applies for kFastRefusalDuration after a client disconnected while it awaited a refusal, because
-// a new connection costs more than a refusal.
-constexpr auto kFastRefusalInterval = 170us;
+// A new connection costs more than a refusal. So for kFastRefusalDuration after a client
+// disconnected while it awaited a refusal, the waiting refusals are sent within kFastRefusalDelay,
+// which keeps the whole wait below a client timeout of 1 s.
 constexpr auto kFastRefusalDuration = 10s;
+constexpr Clock::duration kFastRefusalDelay = 600ms;
+constexpr Clock::duration kMinRefusalInterval = 100us;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
 // A client may always have this many control requests in progress, so that its delisting need not
@@ -138,6 +140,8 @@ void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_poi
 }
 
 void AdmissionQueue::send_refusals(Clock::duration interval, Clock::time_point now) {
+  if (now < fast_refusals_until_ && !refusals_.empty())
+    interval = std::clamp(kFastRefusalDelay / std::ssize(refusals_), kMinRefusalInterval, interval);
   next_refusal_at_ = std::max(next_refusal_at_, now - kMaxRefusalBurst);
   for (; !refusals_.empty() && next_refusal_at_ <= now; refusals_.pop_front()) {
     if (!refusals_.front()->is_waiting()) {
@@ -145,7 +149,7 @@ void AdmissionQueue::send_refusals(Clock::duration interval, Clock::time_point n
       continue;
     }
     refusals_.front()->shed_request();
-    next_refusal_at_ += now < fast_refusals_until_ ? kFastRefusalInterval : interval;
+    next_refusal_at_ += interval;
   }
 }
 

@@ -5,11 +5,14 @@
 #include <simdjson.h>
 #include <boost/beast/http/status.hpp>
 
+#include "io/rpc/buffer_pool.h"
+
 namespace kestrel::http {
 namespace {
 
 namespace beast_http = boost::beast::http;
 using boost::system::error_code;
+using InputBuffers = rpc::BufferPool<boost::beast::flat_buffer>;
 using namespace std::string_view_literals;
 
 constexpr std::size_t kHeaderReadBytes = 4 << 10;
@@ -265,6 +268,7 @@ void Connection::enter_phase(Phase phase, Clock::duration timeout) {
 void Connection::wait_for_input() { has_input_ended_ ? close() : stream_->set_input_paused(false); }
 
 std::span<char> Connection::get_input_space() {
+  InputBuffers::acquire_storage(input_);
   const auto space = input_.prepare(phase_ == Phase::kBody ? kBodyReadBytes : kHeaderReadBytes);
   return {static_cast<char*>(space.data()), space.size()};
 }
@@ -274,6 +278,7 @@ void Connection::handle_input(std::size_t byte_count) {
   if (phase_ == Phase::kDraining) return;
   input_.commit(byte_count);
   is_reading() ? parse_input() : stream_->set_input_paused(true);
+  if (input_.size() == 0) InputBuffers::release_storage(input_);
 }
 
 void Connection::handle_input_end() {

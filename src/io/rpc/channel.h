@@ -40,6 +40,13 @@ class Channel {
                  });
   }
 
+  // Like call(), but `callback` gets the serialized response, which is valid until it returns.
+  template <typename M>
+  void call_unparsed(const M& method, const typename M::Request& request, Deadline deadline,
+                     Callback<std::string_view> callback) {
+    send_request(method.id, method.name, request, deadline, std::move(callback));
+  }
+
   // Must not run on the loop's thread.
   template <typename M>
   Result<typename M::Response> call_and_wait(const M& method, const typename M::Request& request,

@@ -7,6 +7,8 @@
 
 #include <system_error>
 
+#include "io/rpc/buffer_pool.h"
+
 namespace kestrel::rpc {
 namespace {
 
@@ -14,13 +16,8 @@ namespace {
 constexpr int kMaxReceivesPerEvent = 16;
 constexpr int kMaxSendsPerEvent = 16;
 constexpr std::size_t kMaxSendBytes = 64 << 10;
-// Thousands of idle connections would otherwise keep the buffers of their largest messages.
-constexpr std::size_t kMaxIdleBufferBytes = 32 << 10;
 
-void clear_buffer(std::string& buffer) {
-  buffer.clear();
-  if (buffer.capacity() > kMaxIdleBufferBytes) buffer.shrink_to_fit();
-}
+using Buffers = BufferPool<std::string>;
 
 }  // namespace
 
@@ -84,30 +81,21 @@ void Stream::configure_socket() {
 void Stream::attach_listener(EventLoop& loop, std::weak_ptr<Listener> listener) {
   loop_ = &loop;
   listener_ = std::move(listener);
-  attachment_ = std::make_shared<Stream*>(this);
   if (!socket_.is_open()) return;
   watch_socket();
-  schedule_empty_event();
+  defer_event();  // Epoll does not report the input that TLS has buffered.
 }
 
 void Stream::start_connecting(const IpAddresses& addresses, std::uint16_t port) {
   for (const auto& address : addresses) endpoints_.emplace_back(address, port);
   connect_socket();
-  schedule_empty_event();
-}
-
-// Epoll reports neither a failed connect() nor the input that TLS has buffered.
-void Stream::schedule_empty_event() {
-  loop_->defer([attachment = std::weak_ptr(attachment_)] {
-    if (const auto stream = attachment.lock()) (*stream)->handle_events(0);
-  });
+  defer_event();  // Reports a failure.
 }
 
 void Stream::detach_listener() {
   loop_ = nullptr;
   watch_.reset();
-  attachment_.reset();
-  is_flush_scheduled_ = false;
+  if (deferred_list_) (*std::exchange(deferred_list_, nullptr))[deferred_index_] = nullptr;
 }
 
 void Stream::close() {
@@ -135,9 +123,10 @@ void Stream::set_input_paused(bool is_paused) {
 }
 
 void Stream::write_bytes(std::string_view bytes) {
+  Buffers::acquire_storage(output_);
   output_ += bytes;
   has_unreported_output_ = true;
-  schedule_flush();
+  defer_event();
 }
 
 void Stream::end_output() {
@@ -146,15 +135,23 @@ void Stream::end_output() {
   ::shutdown(get_descriptor(), SHUT_WR);
 }
 
-void Stream::schedule_flush() {
-  if (!is_attached() || std::exchange(is_flush_scheduled_, true)) return;
-  loop_->defer([attachment = std::weak_ptr(attachment_)] {
-    const auto pointer = attachment.lock();
-    if (!pointer) return;
-    Stream& stream = **pointer;
-    stream.is_flush_scheduled_ = false;
-    if (const auto listener = stream.listener_.lock()) stream.flush_output(*listener);
-  });
+void Stream::defer_event() {
+  if (!is_attached() || deferred_list_) return;
+  thread_local std::shared_ptr<DeferredList> open_list;
+  if (!open_list) {
+    open_list = std::make_shared<DeferredList>();
+    loop_->defer([] {
+      const std::shared_ptr<DeferredList> list = std::exchange(open_list, nullptr);
+      for (Stream* stream : *list) {
+        if (stream == nullptr) continue;
+        stream->deferred_list_ = nullptr;
+        stream->handle_events(0);
+      }
+    });
+  }
+  deferred_list_ = open_list;
+  deferred_index_ = open_list->size();
+  open_list->push_back(this);
 }
 
 void Stream::handle_events(std::uint32_t events) {
@@ -173,8 +170,8 @@ void Stream::handle_events(std::uint32_t events) {
   if (phase_ == Phase::kEstablished && !had_input_ended) read_input(*listener);
   if (is_attached() && has_input_ended_ && !had_input_ended && failure_.empty())
     listener->handle_input_end();
-  // A scheduled flush also carries what later events of this iteration write.
-  if (is_attached() && (!is_flush_scheduled_ || !failure_.empty())) flush_output(*listener);
+  // A deferred flush also carries what later events of this iteration write.
+  if (is_attached() && (!deferred_list_ || !failure_.empty())) flush_output(*listener);
 }
 
 // After a failed handshake, this sends its alert.
@@ -190,6 +187,7 @@ bool Stream::send_output() {
     if (wire_output_.empty() && phase_ == Phase::kEstablished && failure_.empty()) {
       const auto part = std::string_view(output_).substr(output_offset_, kMaxSendBytes);
       output_offset_ += part.size();
+      if (!part.empty()) Buffers::acquire_storage(wire_output_);
       if (!session_) {
         wire_output_ = part;
       } else if (!part.empty()) {
@@ -203,10 +201,10 @@ bool Stream::send_output() {
     if (byte_count < 0 && errno != EAGAIN) record_failure(errno);
     if (byte_count < 0 || (wire_offset_ += byte_count) < wire_output_.size()) break;
     wire_offset_ = 0;
-    get_queued_byte_count() > 0 ? wire_output_.clear() : clear_buffer(wire_output_);
+    get_queued_byte_count() > 0 ? wire_output_.clear() : Buffers::release_storage(wire_output_);
   }
   if (output_offset_ > output_.size() / 2) output_.erase(0, std::exchange(output_offset_, 0));
-  if (output_.empty()) clear_buffer(output_);
+  if (output_.empty()) Buffers::release_storage(output_);
   return failure_.empty();
 }
 

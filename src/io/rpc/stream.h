@@ -51,6 +51,7 @@ class Stream {
   Stream(Descriptor socket, TlsSession session);
   // A client, which needs attach_listener() and then start_connecting().
   explicit Stream(TlsSession session);
+  ~Stream() { detach_listener(); }
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
 
@@ -83,14 +84,16 @@ class Stream {
 
  private:
   enum class Phase { kConnecting, kHandshaking, kEstablished };
+  // The streams of one loop iteration. A detached stream leaves a null entry.
+  using DeferredList = std::vector<Stream*>;
 
   static BIO_METHOD* create_bio_method();
   void configure_session();
   void configure_socket();
   void watch_socket();
   void update_watch();
-  void schedule_flush();
-  void schedule_empty_event();
+  // Leads to handle_events(0) at the end of the loop iteration, unless the stream is detached.
+  void defer_event();
 
   // The methods from here on report failures through `failure_`.
   void handle_events(std::uint32_t events);
@@ -113,8 +116,9 @@ class Stream {
   EventLoop* loop_ = nullptr;
   std::weak_ptr<Listener> listener_;
   std::optional<Watch> watch_;
-  // Points to this stream while it is attached, so that a deferred flush can tell.
-  std::shared_ptr<Stream*> attachment_;
+  // The list that holds this stream until its deferred event, and its index there.
+  std::shared_ptr<DeferredList> deferred_list_;
+  std::size_t deferred_index_ = 0;
 
   std::string output_;
   std::size_t output_offset_ = 0;
@@ -122,7 +126,6 @@ class Stream {
   std::size_t wire_offset_ = 0;
   std::string failure_;
   int remaining_receive_count_ = 0;
-  bool is_flush_scheduled_ = false;
   bool has_unreported_output_ = false;
   bool is_input_paused_ = false;
   bool has_input_ended_ = false;

@@ -8,6 +8,7 @@ namespace {
 // Longer than any read, so an abandoned attempt counts against its node until the node answers.
 constexpr auto kAttemptTimeout = std::chrono::seconds(30);
 constexpr auto kProbeTimeout = std::chrono::seconds(5);
+constexpr std::size_t kMaxReusedResponseBytes = 64 << 10;
 
 }  // namespace
 
@@ -39,12 +40,23 @@ query::ReadCoordinator& ReadDriver::get_coordinator() {
 
 void ReadDriver::send_read(const query::NodeEndpoint& node, query::AttemptId attempt_id,
                            const pb::ReadRequest& request) {
-  get_channel(node).call(kReadMethod, request, make_deadline(kAttemptTimeout),
-                         [this, attempt_id](const Result<pb::ReadResponse>& response) {
-                           get_coordinator().handle_read_response(attempt_id, response,
-                                                                  read_clocks());
-                           schedule_wakeup();
-                         });
+  get_channel(node).call_unparsed(kReadMethod, request, make_deadline(kAttemptTimeout),
+                                  [this, attempt_id](const Result<std::string_view>& payload) {
+                                    handle_read_response(attempt_id, payload);
+                                  });
+}
+
+void ReadDriver::handle_read_response(query::AttemptId attempt_id,
+                                      const Result<std::string_view>& payload) {
+  if (payload.ok() && response_->ParseFromArray(payload->data(), payload->size())) {
+    get_coordinator().handle_read_response(attempt_id, response_, read_clocks());
+  } else {
+    const Status error =
+        payload.ok() ? absl::InternalError("malformed RPC response") : payload.status();
+    get_coordinator().handle_read_response(attempt_id, error, read_clocks());
+  }
+  if (payload.ok() && payload->size() > kMaxReusedResponseBytes) response_ = pb::ReadResponse();
+  schedule_wakeup();
 }
 
 void ReadDriver::send_probe(const query::NodeEndpoint& node) {

@@ -23,6 +23,7 @@ class ReadDriver final : private query::Transport {
                  const pb::ReadRequest& request) override;
   void send_probe(const query::NodeEndpoint& node) override;
   void send_cancel(const query::NodeEndpoint& node, const pb::CancelReadRequest& request) override;
+  void handle_read_response(query::AttemptId attempt_id, const Result<std::string_view>& payload);
   rpc::Channel& get_channel(const query::NodeEndpoint& node);
   void schedule_wakeup();
 
@@ -32,6 +33,8 @@ class ReadDriver final : private query::Transport {
   std::uint64_t cluster_version_ = 0;
   query::ReadCoordinator coordinator_;
   std::vector<std::unique_ptr<rpc::Channel>> channels_;  // Indexed by NodeEndpoint::id.
+  // Reused, so that parsing allocates nothing.
+  Result<pb::ReadResponse> response_ = pb::ReadResponse();
   rpc::Timer timer_;
   Deadline timer_deadline_ = Deadline::max();
 };
