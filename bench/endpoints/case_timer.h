@@ -42,5 +42,8 @@ Status time_searches(CaseTimer& timer);
 Status time_catalog_reads(CaseTimer& timer);
 // Restores what it changes, so that the state file stays valid.
 Status time_writes(CaseTimer& timer);
+// The two below run last, because release 0.1.0 refuses their requests.
+Status time_listing_options(CaseTimer& timer);
+Status time_product_images(CaseTimer& timer);
 
 }  // namespace kestrel::endpoints

@@ -118,6 +118,7 @@ Status time_writes(CaseTimer& timer) {
       {"write image deletes", "/v1/images/delete", "image_ids", format_own_id},
       {"write uploads of deleted IDs", "/v1/images", "images", format_image},
       {"write product deletes", "/v1/products/delete", "product_ids", format_own_id},
+      {"write merchant deletes", "/v1/merchants/delete", "merchant_ids", format_own_id},
       {"write delistings", "/v1/products/delist", "product_ids", format_imported_product},
       {"write relistings", "/v1/products/relist", "product_ids", format_imported_product}};
   for (const std::size_t item_count : {1, 1000}) {
@@ -125,6 +126,34 @@ Status time_writes(CaseTimer& timer) {
       RETURN_IF_ERROR(time_write_case(timer, write_case, item_count));
   }
   return {};
+}
+
+Status time_product_images(CaseTimer& timer) {
+  if (!timer.is_selected("product images")) return {};
+  const std::string path = fmt::format("/v1/products/{}/images", kFirstOwnId);
+  for (const std::size_t image_count : {1, 1000}) {
+    std::vector<std::string> images;
+    for (ImageId id = kFirstOwnId; images.size() < image_count; ++id) {
+      images.push_back(fmt::format(R"({{"image_id":{},"vector":[{}]}})", id,
+                                   fmt::join(synthetic::embed_image(id), ",")));
+    }
+    const HttpRequest replacement{
+        "PUT", path,
+        fmt::format(R"({{"merchant_id":{},"images":[{}]}})", kFirstOwnId, fmt::join(images, ","))};
+    RETURN_IF_ERROR(timer.run_case({fmt::format("replace {} product images", image_count),
+                                    kWriteCount, [&](std::size_t) { return replacement; }}));
+    ASSIGN_OR_RETURN(const LogPosition position, timer.get_context().api.send_write(replacement));
+    RETURN_IF_ERROR(timer.wait_until_applied(position));
+    const HttpRequest listing{"GET",
+                              fmt::format("{}?limit=1000&min_log_position={}", path, position)};
+    RETURN_IF_ERROR(
+        timer.run_case({fmt::format("list {} product images", image_count), kReadCount,
+                        [&](std::size_t) { return listing; },
+                        [](const std::string& body) { return require_text(body, "image_id"); }}));
+  }
+  const HttpRequest removal{"POST", "/v1/products/delete",
+                            fmt::format(R"({{"product_ids":[{}]}})", kFirstOwnId)};
+  return timer.get_context().api.send_write(removal).status();
 }
 
 }  // namespace kestrel::endpoints

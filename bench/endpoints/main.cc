@@ -13,7 +13,9 @@ Status time_endpoints(const load::BenchOptions& options, const std::string& name
   CaseTimer timer(*context, name_filter);
   RETURN_IF_ERROR(time_searches(timer));
   RETURN_IF_ERROR(time_catalog_reads(timer));
-  return time_writes(timer);
+  RETURN_IF_ERROR(time_writes(timer));
+  RETURN_IF_ERROR(time_listing_options(timer));
+  return time_product_images(timer);
 }
 
 }  // namespace

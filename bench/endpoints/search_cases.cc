@@ -210,4 +210,14 @@ Status time_searches(CaseTimer& timer) {
   return time_restricted_searches(timer);
 }
 
+// Every synthetic image has category 0.
+Status time_listing_options(CaseTimer& timer) {
+  const std::vector<SearchCase> cases = {
+      {"1 per merchant", R"(,"max_per_merchant":1)"},
+      {"an empty category", R"(,"category_ids":[1])"},
+      {"1,000 categories", fmt::format(R"(,"category_ids":{})", make_id_range(0, 1000))}};
+  for (const SearchCase& search_case : cases) RETURN_IF_ERROR(time_search_case(timer, search_case));
+  return {};
+}
+
 }  // namespace kestrel::endpoints
