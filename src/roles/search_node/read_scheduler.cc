@@ -18,6 +18,8 @@ constexpr std::size_t kMaxColdThreadCount = 128;
 constexpr auto kExpiryInterval = std::chrono::milliseconds(5);
 // Other requests on the caller's connections wait for an inline search.
 constexpr index::WorkUnits kMaxInlineWork = 4'000'000;
+// A search for more hits would often exceed kMaxInlineWork.
+constexpr std::uint32_t kMaxInlineLimit = 50;
 // For a search without work_allowance.
 constexpr index::WorkUnits kDefaultAllowance = 20'000'000;
 // A thread is saturated once it has run reads this long without a gap of kIdleGap.
@@ -25,8 +27,6 @@ constexpr auto kSaturationTime = std::chrono::milliseconds(4);
 constexpr auto kIdleGap = std::chrono::microseconds(200);
 // A loop is saturated once it has this many cold reads in progress.
 constexpr std::size_t kMaxFiberCount = 16;
-// A cold search for more hits would probably exceed kMaxInlineWork.
-constexpr std::uint32_t kMaxFiberLimit = 50;
 // A loop waits for the disk instead of its sockets, so that the reads of a round share one wakeup.
 // New requests wait for up to this long.
 constexpr auto kMaxDiskWaitTime = std::chrono::microseconds(500);
@@ -126,6 +126,7 @@ void ReadScheduler::submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadR
 bool ReadScheduler::try_run_inline(std::unique_ptr<Read>& read, Clock::time_point now) {
   const pb::ReadRequest& request = read->request;
   if (!(request.has_search() || request.has_lookup()) || request.search().is_exhaustive() ||
+      request.search().limit() > kMaxInlineLimit ||
       (request.stops_at_allowance() && read->allowance > kMaxInlineWork) ||
       pool_.has_foreground_queue(request.client_id())) {
     return false;
@@ -136,8 +137,7 @@ bool ReadScheduler::try_run_inline(std::unique_ptr<Read>& read, Clock::time_poin
     burst_end_time = Clock::now();
     return true;
   }
-  if (rpc::EventLoop::get_current() == nullptr || request.search().limit() > kMaxFiberLimit)
-    return false;
+  if (rpc::EventLoop::get_current() == nullptr) return false;
   LoopFibers& fibers = LoopFibers::get_thread_instance();
   if (!fibers.can_start_task()) return false;
   // A runner finishes every task, so the pointer cannot leak.
