@@ -24,6 +24,7 @@ constexpr auto kBusyPlanInterval = 50ms;
 constexpr auto kIdlePlanInterval = 500ms;
 // Replicas of small partitions report within this time of a change.
 constexpr auto kBusyPeriod = 2s;
+constexpr auto kCatchUpTimeout = 100ms;
 constexpr double kScrubBytesPerSecond = 20e6;
 
 Clock::duration convert_seconds(double seconds) {
@@ -70,8 +71,8 @@ class Controller {
                   .settings = context.node.settings}),
         client_(context),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
-        follower_(client_,
-                  {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}
+        follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
+                            .schedule = poll_schedule_}) {}
 
   [[noreturn]] void run_loops() {
     const std::jthread collector([this] { run_garbage_collection(); });
@@ -81,15 +82,17 @@ class Controller {
     while (true) {
       std::unique_lock lock(mutex_);
       const auto interval = Clock::now() < busy_deadline ? kBusyPlanInterval : kIdlePlanInterval;
-      if (condition_.wait_for(lock, interval,
-                              [&] { return state_ && state_->manifest != planned_manifest; })) {
-        busy_deadline = make_deadline(kBusyPeriod);
-      }
+      // A standby only watches the active controller's heartbeats.
+      const auto has_work = [&] {
+        if (!state_ || state_->manifest == planned_manifest) return false;
+        const std::string& active_name = state_->manifest->controller();
+        return active_name.empty() || active_name == context_.node.name;
+      };
+      if (condition_.wait_for(lock, interval, has_work)) busy_deadline = make_deadline(kBusyPeriod);
       if (!state_) continue;
-      const log_client::LogState state = *state_;
+      planned_manifest = state_->manifest;
       lock.unlock();
-      planned_manifest = state.manifest;
-      if (const Status status = plan_and_commit(state); !status.ok()) {
+      if (const Status status = plan_and_commit(planned_manifest); !status.ok()) {
         spdlog::warn("cannot plan: {}", get_message(status));
       }
     }
@@ -98,8 +101,19 @@ class Controller {
  private:
   void set_state(const log_client::LogState& state) {
     const std::lock_guard lock(mutex_);
-    if (!state_ || state_->manifest != state.manifest) condition_.notify_one();
+    if (!state_ || state_->manifest != state.manifest || state_->position < awaited_position_) {
+      condition_.notify_one();
+    }
     state_ = state;
+  }
+
+  // A plan that is based on an older manifest than the log's would be rejected.
+  log_client::LogState wait_for_state(LogPosition position) {
+    poll_schedule_->request_position(position);
+    std::unique_lock lock(mutex_);
+    awaited_position_ = position;
+    condition_.wait_for(lock, kCatchUpTimeout, [&] { return state_.value().position >= position; });
+    return state_.value();
   }
 
   void fill_status(pb::NodeStatus& status) {
@@ -119,9 +133,12 @@ class Controller {
                                                                           : nullptr;
   }
 
-  Status plan_and_commit(const log_client::LogState& state) {
+  Status plan_and_commit(std::shared_ptr<const pb::Manifest>& planned_manifest) {
     ASSIGN_OR_RETURN(const pb::ClusterStatus cluster,
                      client_.get_cluster_status(make_deadline(2s)));
+    const log_client::LogState state =
+        wait_for_state(get_manifest_if_active() ? cluster.commit_position() : 0);
+    planned_manifest = state.manifest;
     const std::vector<pb::NodeStatus> statuses(cluster.nodes().begin(), cluster.nodes().end());
     std::optional<pb::Manifest> next = planner_.plan_next_manifest(
         *state.manifest, {state.position, state.uploaded_image_count, cluster.log_time_ms()},
@@ -207,6 +224,9 @@ class Controller {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::optional<log_client::LogState> state_;  // Guarded by mutex_.
+  LogPosition awaited_position_ = 0;           // Guarded by mutex_.
+  const std::shared_ptr<log_client::PollSchedule> poll_schedule_ =
+      std::make_shared<log_client::PollSchedule>();
   std::atomic<std::uint64_t> deleted_object_count_ = 0;
   std::atomic<std::uint64_t> scrubbed_byte_count_ = 0;
   std::atomic<std::uint64_t> corrupt_object_count_ = 0;

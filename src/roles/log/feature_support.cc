@@ -16,6 +16,7 @@ constexpr std::uint64_t kMaxSilenceMs = 30'000;
 
 std::uint32_t find_supported_feature_level(const pb::ClusterStatus& cluster,
                                            const pb::Manifest& manifest) {
+  if (manifest.feature_level() >= manifest::kFeatureLevel) return manifest.feature_level();
   // Before the first manifest no node serves clients, so none needs time to report.
   const bool may_miss_nodes = manifest.version() > 0 && cluster.leader_age_ms() < kMinLeaderAgeMs;
   std::uint32_t level = may_miss_nodes ? 0 : manifest::kFeatureLevel;

@@ -183,7 +183,8 @@ void LeaderService::propose_write(std::string command, const pb::AppendIdentity&
     response.ParseFromString(*result);
     respond(std::move(response));
   };
-  batcher_.add_proposal(std::move(command), std::move(finish_append));
+  // Manifest updates have no work. While one waits, the next would be based on an old version.
+  batcher_.add_proposal(std::move(command), std::move(finish_append), /*is_urgent=*/cost.work == 0);
 }
 
 // Writes nothing, so retries cannot use up the space that deletes need. The quorum round ensures

@@ -4,7 +4,8 @@
 
 namespace kestrel::log {
 
-void ProposalBatcher::add_proposal(std::string command, rpc::Callback<std::string> done) {
+void ProposalBatcher::add_proposal(std::string command, rpc::Callback<std::string> done,
+                                   bool is_urgent) {
   const std::lock_guard lock(mutex_);
   // More writers than a steady batch has.
   if (unanswered_count_++ >= previous_size_ && repeat_count_ >= kSteadyBatchCount)
@@ -14,7 +15,7 @@ void ProposalBatcher::add_proposal(std::string command, rpc::Callback<std::strin
   batch_bytes_ += command.size();
   batch_.push_back({std::move(command), std::move(done)});
   if (is_complete_) return;
-  is_complete_ = is_batch_complete();
+  is_complete_ = is_urgent || is_batch_complete();
   if (is_complete_ || batch_.size() == 1) loop_.post([this] { check_batch(); });
 }
 

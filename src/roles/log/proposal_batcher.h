@@ -31,7 +31,8 @@ class ProposalBatcher {
   ProposalBatcher(rpc::EventLoop& loop, BatchLimits limits, Proposer propose)
       : loop_(loop), limits_(limits), propose_(std::move(propose)) {}
 
-  void add_proposal(std::string command, rpc::Callback<std::string> done);
+  // An urgent proposal ends its batch.
+  void add_proposal(std::string command, rpc::Callback<std::string> done, bool is_urgent = false);
 
  private:
   // This many batches of one size reveal the number of writers.

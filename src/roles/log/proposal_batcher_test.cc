@@ -61,6 +61,15 @@ TEST_F(ProposalBatcherTest, ConcurrentProposalsWaitForASizeLimit) {
   EXPECT_EQ(add_proposals("e", 5), "abcdeeeee");
 }
 
+TEST_F(ProposalBatcherTest, UrgentProposalEndsABatch) {
+  start_batcher({.max_gap = 1h, .max_delay = 1h});
+  add_proposals("a");
+  EXPECT_EQ(add_proposals("b"), "a");
+  batcher->add_proposal(
+      "c", [](const auto&) {}, /*is_urgent=*/true);
+  EXPECT_EQ(add_proposals(""), "abc");
+}
+
 TEST_F(ProposalBatcherTest, DelayLimitEndsABatch) {
   start_batcher({.max_gap = 1h, .max_delay = 1ms});
   add_proposals("a");
