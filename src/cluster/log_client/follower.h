@@ -42,6 +42,10 @@ class Follower {
   // The state after the last record whose callback has returned, or nothing before on_bootstrap
   // has returned. Thread-safe.
   std::optional<LogState> get_state() const;
+  // See PollSchedule::request_position. Thread-safe.
+  void request_position(LogPosition position) const {
+    options_.schedule->request_position(position);
+  }
 
  private:
   void follow_log(const std::stop_token& stop_token);

@@ -1,7 +1,5 @@
 #include "cluster/log_client/log_client.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <thread>
 
 #include "cluster/log_client/appender.h"
@@ -128,7 +126,7 @@ Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Dead
     const std::uint64_t reserved_count = update.reserved_position_count();
     const bool may_follow_uploads = update.may_follow_uploads();
     if (reserved_count == 0 &&
-        google::protobuf::util::MessageDifferencer::Equals(update.manifest(), current)) {
+        update.manifest().SerializeAsString() == current.SerializeAsString()) {
       return current;
     }
     update = manifest::make_update(current, std::move(*update.mutable_manifest()), reserved_count);

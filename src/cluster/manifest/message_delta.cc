@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/util/field_mask_util.h>
 #include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
@@ -242,6 +243,21 @@ SharedMessage attach_elements(std::unique_ptr<Message> message, BorrowedElements
 pb::MessageDelta compute_delta(const Message& base, const Message& next) {
   return compute_encoded_delta(*base.GetDescriptor(), base.SerializeAsString(),
                                next.SerializeAsString());
+}
+
+void copy_scalars(const Message& source, Message& target) {
+  const Reflection& reflection = *source.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(source, &fields);
+  google::protobuf::FieldMask mask;
+  for (const FieldDescriptor* field : fields) {
+    if (!is_shared_field(field)) mask.add_paths(field->name());
+  }
+  // An empty mask would select every field.
+  if (!mask.paths().empty()) {
+    google::protobuf::util::FieldMaskUtil::MergeMessageTo(source, mask, {}, &target);
+  }
+  reflection.MutableUnknownFields(&target)->MergeFrom(reflection.GetUnknownFields(source));
 }
 
 Result<SharedMessage> apply_delta(const SharedMessage& base, const pb::MessageDelta& delta) {

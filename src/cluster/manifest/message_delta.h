@@ -16,6 +16,9 @@ using SharedMessage = std::shared_ptr<const google::protobuf::Message>;
 pb::MessageDelta compute_delta(const google::protobuf::Message& base,
                                const google::protobuf::Message& next);
 
+// Copies the fields that MessageDelta.scalars would hold.
+void copy_scalars(const google::protobuf::Message& source, google::protobuf::Message& target);
+
 // An unchanged submessage of the result is the same object as in `base`, so equal addresses imply
 // equal contents. The cost is the size of `delta`, plus a pointer for each direct submessage of a
 // changed message. Returns kFailedPrecondition if `delta` does not fit `base`.

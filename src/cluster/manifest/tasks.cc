@@ -2,6 +2,9 @@
 
 #include <absl/strings/escaping.h>
 
+#include "cluster/manifest/feature_level.h"
+#include "cluster/manifest/message_delta.h"
+
 namespace kestrel::manifest {
 namespace {
 
@@ -44,6 +47,21 @@ Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Stat
   task->set_last_error(absl::CHexEscape(get_message(error).substr(0, kMaxErrorLength)));
   task->set_has_exceeded_memory(absl::IsResourceExhausted(error));
   return {};
+}
+
+pb::Manifest extract_attempts(const pb::Manifest& manifest, const std::string& builder) {
+  if (manifest.feature_level() < kDeltaLevel) return manifest;
+  pb::Manifest extract;
+  copy_scalars(manifest, extract);
+  for (const pb::Job& job : manifest.jobs()) {
+    pb::Job& extracted_job = *extract.add_jobs();
+    copy_scalars(job, extracted_job);
+    for (const pb::Task& task : job.tasks()) {
+      pb::Task& extracted_task = *extracted_job.add_tasks();
+      if (task.attempt_id() != 0 && task.builder() == builder) extracted_task = task;
+    }
+  }
+  return extract;
 }
 
 std::uint64_t get_max_segment_count(const pb::BuildSpec& spec) {

@@ -14,6 +14,11 @@ Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
                         const pb::TaskResult& result);
 Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Status& error);
 
+// Returns a base for edits of the running attempts of `builder`, without the cost of copying the
+// manifest. Every other task is empty, and the rest is absent. make_update from it to an edited
+// copy is valid for `manifest` too.
+pb::Manifest extract_attempts(const pb::Manifest& manifest, const std::string& builder);
+
 // The segment IDs that an attempt of the build may use.
 std::uint64_t get_max_segment_count(const pb::BuildSpec& spec);
 

@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/tasks.h"
 #include "support/status_assertions.h"
 
 namespace kestrel::manifest {
@@ -195,6 +196,34 @@ TEST_F(UpdateTest, DeltasBeginAtTheirFeatureLevelAndObeyTheSameRules) {
   update.mutable_delta()->clear_scalars();
   EXPECT_EQ(apply_update(current, update, kRecordPosition).status().code(),
             StatusCode::kFailedPrecondition);
+}
+
+TEST_F(UpdateTest, EditOfExtractedAttemptsEqualsThatOfTheManifest) {
+  next.set_feature_level(kDeltaLevel);
+  next.set_import_start_position(0);
+  next.add_draining_nodes("hot-1");
+  for (std::uint64_t id = 1; id <= 12; ++id) {
+    if (id % 4 == 1) next.add_jobs()->set_id(id);
+    pb::Job& job = *next.mutable_jobs()->rbegin();
+    job.mutable_staged_cold()->add_partitions()->set_id(id);
+    pb::Task& task = *job.add_tasks();
+    task.mutable_shuffle();
+    task.add_row_sets()->set_section_id(id);
+    task.set_attempt_id(id);
+    task.set_builder(id % 2 == 0 ? "even" : "odd");
+  }
+  ASSERT_OK(commit_next());
+  const pb::Manifest extract = extract_attempts(current, "even");
+  EXPECT_EQ(find_attempt(extract, 7), nullptr);
+  pb::Manifest edited = extract;
+  for (pb::Manifest* manifest : {&edited, &next}) {
+    ASSERT_OK(complete_attempt(*manifest, 6, {}));
+    ASSERT_OK(fail_attempt(*manifest, 12, absl::InternalError("error")));
+  }
+  next.set_version(current.version() + 1);
+  EXPECT_EQ(
+      apply_update(current, make_update(extract, edited), kRecordPosition).value().DebugString(),
+      next.DebugString());
 }
 
 TEST(StoredUpdateTest, GoldenUpdateStillApplies) {

@@ -68,7 +68,7 @@ class Builder {
         change_cache_(get_memory_bytes() / kMemoryPerChangeCacheByte),
         workers_(2 * context.node.settings.node_threads),
         client_(context),
-        result_reporter_(client_),
+        result_reporter_(context.node.name, client_, follower_),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
         follower_(client_,
                   {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}

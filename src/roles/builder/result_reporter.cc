@@ -6,6 +6,7 @@
 
 #include "base/sleep.h"
 #include "cluster/manifest/tasks.h"
+#include "cluster/manifest/update.h"
 
 namespace kestrel::builder {
 namespace {
@@ -13,11 +14,15 @@ namespace {
 constexpr auto kBatchInterval = std::chrono::seconds(1);
 constexpr auto kReportTimeout = std::chrono::seconds(10);
 constexpr auto kRetryDelay = std::chrono::milliseconds(500);
+constexpr auto kCatchUpPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
-ResultReporter::ResultReporter(log_client::LogClient& client)
-    : client_(client),
+ResultReporter::ResultReporter(std::string builder_name, log_client::LogClient& client,
+                               const log_client::Follower& follower)
+    : builder_name_(std::move(builder_name)),
+      client_(client),
+      follower_(follower),
       thread_([this](const std::stop_token& stop_token) { run_reports(stop_token); }) {}
 
 void ResultReporter::add_result(std::uint64_t attempt_id, Result<pb::TaskResult> result,
@@ -45,19 +50,35 @@ void ResultReporter::run_reports(const std::stop_token& stop_token) {
 }
 
 Status ResultReporter::report_results(Results& results) {
-  const auto add_results = [&](pb::ManifestUpdate& update) {
-    pb::Manifest& manifest = *update.mutable_manifest();
-    for (const auto& [attempt_id, result] : results) {
-      // Fails only for an attempt that is no longer assigned.
-      (result.ok() ? manifest::complete_attempt(manifest, attempt_id, *result)
-                   : manifest::fail_attempt(manifest, attempt_id, result.status()))
-          .IgnoreError();
+  const Deadline deadline = make_deadline(kReportTimeout);
+  for (std::uint64_t min_version = 0; Clock::now() < deadline;) {
+    const log_client::LogState state = follower_.get_state().value();
+    if (state.manifest->version() < min_version) {
+      follower_.request_position(state.position + 1);
+      std::this_thread::sleep_for(kCatchUpPollInterval);
+      continue;
     }
-    return Status();
-  };
-  RETURN_IF_ERROR(client_.update_manifest(add_results, make_deadline(kReportTimeout)).status());
-  results.clear();
-  return {};
+    const pb::Manifest current = manifest::extract_attempts(*state.manifest, builder_name_);
+    std::erase_if(results, [&](const auto& entry) {
+      return manifest::find_attempt(current, entry.first) == nullptr;
+    });
+    if (results.empty()) return {};
+    pb::Manifest next = current;
+    for (const auto& [attempt_id, result] : results) {
+      RETURN_IF_ERROR(result.ok() ? manifest::complete_attempt(next, attempt_id, *result)
+                                  : manifest::fail_attempt(next, attempt_id, result.status()));
+    }
+    pb::Write write;
+    *write.mutable_update_manifest() = manifest::make_update(current, std::move(next));
+    ASSIGN_OR_RETURN(const pb::AppendResponse response,
+                     client_.append(std::move(write), {.deadline = deadline}));
+    if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED &&
+        response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
+      return absl::UnavailableError(response.message());
+    }
+    min_version = current.version() + 1;
+  }
+  return absl::UnavailableError("the manifest kept changing, or the follower lags");
 }
 
 }  // namespace kestrel::builder

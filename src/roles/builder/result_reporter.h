@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "cluster/log_client/log_client.h"
+#include "cluster/log_client/follower.h"
 
 namespace kestrel::builder {
 
@@ -13,8 +13,9 @@ namespace kestrel::builder {
 // so the results of many small tasks share one. Thread-safe.
 class ResultReporter {
  public:
-  // Borrows `client`.
-  explicit ResultReporter(log_client::LogClient& client);
+  // Borrows `client` and `follower`, which it uses only after add_result.
+  ResultReporter(std::string builder_name, log_client::LogClient& client,
+                 const log_client::Follower& follower);
 
   // Reports it within a second, and retries until the manifest has it or has dropped the attempt.
   // `is_urgent` reports every queued result now.
@@ -27,7 +28,9 @@ class ResultReporter {
   // Removes the results that need no further report.
   Status report_results(Results& results);
 
+  const std::string builder_name_;
   log_client::LogClient& client_;
+  const log_client::Follower& follower_;
   std::mutex mutex_;  // Guards the next two fields.
   Results results_;
   bool is_urgent_ = false;

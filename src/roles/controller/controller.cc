@@ -71,8 +71,8 @@ class Controller {
                   .settings = context.node.settings}),
         client_(context),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
-        follower_(client_, {.on_batch_end = [this](const auto& state, bool) { set_state(state); },
-                            .schedule = poll_schedule_}) {}
+        follower_(client_,
+                  {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}
 
   [[noreturn]] void run_loops() {
     const std::jthread collector([this] { run_garbage_collection(); });
@@ -109,7 +109,7 @@ class Controller {
 
   // A plan that is based on an older manifest than the log's would be rejected.
   log_client::LogState wait_for_state(LogPosition position) {
-    poll_schedule_->request_position(position);
+    follower_.request_position(position);
     std::unique_lock lock(mutex_);
     awaited_position_ = position;
     condition_.wait_for(lock, kCatchUpTimeout, [&] { return state_.value().position >= position; });
@@ -225,8 +225,6 @@ class Controller {
   std::condition_variable condition_;
   std::optional<log_client::LogState> state_;  // Guarded by mutex_.
   LogPosition awaited_position_ = 0;           // Guarded by mutex_.
-  const std::shared_ptr<log_client::PollSchedule> poll_schedule_ =
-      std::make_shared<log_client::PollSchedule>();
   std::atomic<std::uint64_t> deleted_object_count_ = 0;
   std::atomic<std::uint64_t> scrubbed_byte_count_ = 0;
   std::atomic<std::uint64_t> corrupt_object_count_ = 0;

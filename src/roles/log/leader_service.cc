@@ -88,13 +88,15 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
       });
   add_confirmed_handler(
       server, log_methods::kGetManifest,
-      [](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
-        pb::ManifestResponse response;
-        *response.mutable_manifest() = *state.manifest;
-        response.set_commit_position(state.position);
-        response.set_uploaded_image_count(state.uploaded_image_count);
-        response.set_log_time_ms(confirmation.time_ms);
-        respond(std::move(response));
+      [this](auto&, const ReadConfirmation& confirmation, const LogState& state, auto& respond) {
+        manifest_workers_.submit_request(respond, [=] {
+          pb::ManifestResponse response;
+          *response.mutable_manifest() = *state.manifest;
+          response.set_commit_position(state.position);
+          response.set_uploaded_image_count(state.uploaded_image_count);
+          response.set_log_time_ms(confirmation.time_ms);
+          return response;
+        });
       });
   add_confirmed_handler(
       server, log_methods::kGetStatus,

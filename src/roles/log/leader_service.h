@@ -42,6 +42,7 @@ class LeaderService {
   std::atomic<bool> is_pacing_scheduled_ = false;
   NodeTable nodes_;
   RequestPool workers_{1};
+  RequestPool manifest_workers_{1};  // Copying a large manifest would delay consensus.
 };
 
 }  // namespace kestrel::log

@@ -6,6 +6,7 @@
 #include "cluster/config/access_policy.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/scopes.h"
+#include "cluster/manifest/tasks.h"
 #include "cluster/manifest/update.h"
 
 namespace kestrel::log {
@@ -66,6 +67,20 @@ bool is_builder_change(const std::string& builder, const pb::Manifest& current, 
   return are_equal(current, next);
 }
 
+// Accepts the delta that a builder derives from extract_attempts, without copying the manifest.
+bool is_attempt_delta(const std::string& builder, const pb::Manifest& current,
+                      const pb::ManifestUpdate& update) {
+  if (!update.has_delta()) return false;
+  const pb::Manifest extract = manifest::extract_attempts(current, builder);
+  const Result<manifest::SharedManifest> expanded = manifest::expand_update(extract, update);
+  if (!expanded.ok()) return false;
+  pb::Manifest next = **expanded;
+  next.set_version(current.version());
+  // Another delta could have the same effect on `extract`, and remove something from `current`.
+  return is_builder_change(builder, extract, next) &&
+         are_equal(manifest::make_update(extract, next), update);
+}
+
 bool is_controller_change(const pb::Manifest& current, const pb::Manifest& next,
                           const std::string& admin_key_sha256) {
   if (!std::ranges::equal(current.revoked_certificates(), next.revoked_certificates(), are_equal)) {
@@ -90,6 +105,7 @@ Result<bool> may_update_manifest(const rpc::Principal& caller, const pb::Manifes
     return make_error(StatusCode::kAborted, "expected_version={} is not applied yet: version={}",
                       update.expected_version(), current.version());
   }
+  if (is_builder && is_attempt_delta(caller.name, current, update)) return true;
   const bool is_controller = !is_gateway && !is_builder;
   const Result<manifest::SharedManifest> expanded = manifest::expand_update(current, update);
   // The leader rejects it with the reason.

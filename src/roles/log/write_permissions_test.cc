@@ -164,5 +164,25 @@ TEST_F(WritePermissionsTest, UpdateOfAnEarlierVersionIsLeftToConflict) {
   EXPECT_EQ(list_permitted_roles(write), "gateway controller builder");
 }
 
+TEST_F(WritePermissionsTest, DeltasHaveTheSamePermissions) {
+  current.set_feature_level(1);
+  EXPECT_EQ(list_permitted_roles(add_other_key), "gateway");
+  EXPECT_EQ(list_permitted_roles(complete_own_attempt), "controller builder");
+  const std::vector<ManifestEdit> other_edits = {
+      [](pb::Manifest& next) { next.clear_nodes(); },
+      [](pb::Manifest& next) { next.set_upload_limit(99); },
+      [](pb::Manifest& next) { next.mutable_jobs(0)->mutable_tasks(1)->Clear(); },
+      [](pb::Manifest& next) { next.mutable_jobs(0)->mutable_tasks()->RemoveLast(); }};
+  for (const ManifestEdit& edit : other_edits) {
+    EXPECT_EQ(list_permitted_roles([&](pb::Manifest& next) {
+                complete_own_attempt(next);
+                edit(next);
+              }),
+              "controller");
+  }
+  EXPECT_EQ(list_permitted_roles([](pb::Manifest& next) { next.clear_revoked_certificates(); }),
+            "");
+}
+
 }  // namespace
 }  // namespace kestrel::log
