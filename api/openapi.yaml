@@ -591,7 +591,7 @@ components:
       required: [id, kind, started_at, tasks, finished_tasks]
       properties:
         id: {$ref: "#/components/schemas/Decimal"}
-        kind: {enum: [import, handoff, snapshot, merge, rebuild, split]}
+        kind: {enum: [import, handoff, snapshot, merge, rebuild, split, join]}
         started_at: {$ref: "#/components/schemas/Time"}
         tasks: {type: integer}
         finished_tasks: {type: integer}

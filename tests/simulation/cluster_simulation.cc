@@ -59,6 +59,7 @@ class ClusterSimulation {
     settings.hot_max_replay_rows = scheduler_.draw_option({20, 1000});
     settings.handoff_age_days = scheduler_.draw_percent(25) ? 10.0 / 86'400 : 150;
     settings.controller_node_timeout_s = scheduler_.draw_option({3, 90});
+    settings.controller_join_delay_s = seed % 3 == 0 ? 600 : 0.5;
     is_handoff_continuous_ = settings.handoff_age_days < 1;
     add_nodes(settings);
   }
@@ -223,6 +224,8 @@ class ClusterSimulation {
       for (const Tier tier : kTiers) {
         const int split_count = manifest::get_layout(after, tier).routing().nodes_size() -
                                 manifest::get_layout(before, tier).routing().nodes_size();
+        scheduler_.counters["joins"] += split_count < 0;
+        if (split_count < 0) continue;
         scheduler_.counters["splits"] += split_count;
         if (before.handoff_requests().empty()) continue;
         scheduler_.counters["splits_during_handoffs"] += split_count;

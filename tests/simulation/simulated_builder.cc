@@ -1,5 +1,6 @@
 #include "simulation/simulated_builder.h"
 
+#include "cluster/manifest/layout.h"
 #include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
 #include "index/common/format_version.h"
@@ -75,7 +76,8 @@ Result<pb::TaskResult> SimulatedBuilder::run_task(const pb::Task& task,
   ASSIGN_OR_RETURN(Rows rows, read_rows(task, range));
   if (build.is_hot()) {
     // The log holds the rows of every partition.
-    const auto router = routing::Router::create(state.manifest->hot().routing()).value();
+    const auto router =
+        routing::Router::create(manifest::get_build_routing(*state.manifest, build)).value();
     std::erase_if(rows, [&](LogPosition row) {
       return router->assign_partition(cluster_.history.get_row(row).vector) != build.partition_id();
     });

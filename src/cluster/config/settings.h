@@ -41,6 +41,7 @@ struct Settings {
   double handoff_age_days = 150;
   double controller_node_timeout_s = 90;
   double controller_gc_delay_s = 60;
+  double controller_join_delay_s = 600;
   double controller_scrub_interval_s = 86'400;
 
   // Search nodes.
@@ -93,6 +94,7 @@ struct Settings {
     visit("handoff.age_days", handoff_age_days);
     visit("controller.node_timeout_s", controller_node_timeout_s);
     visit("controller.gc_delay_s", controller_gc_delay_s);
+    visit("controller.join_delay_s", controller_join_delay_s);
     visit("controller.scrub_interval_s", controller_scrub_interval_s);
 
     visit("cold.checkpoint_positions", cold_checkpoint_positions);

@@ -88,6 +88,18 @@ std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier) {
   return row_count / std::max(get_staged_layout(job, tier).partitions_size(), 1);
 }
 
+pb::Job& add_job(pb::Manifest& manifest, pb::JobKind kind, TimeMs start_time_ms) {
+  pb::Job& job = *manifest.add_jobs();
+  job.set_id(allocate_ids(manifest));
+  job.set_kind(kind);
+  job.set_started_at_ms(start_time_ms);
+  return job;
+}
+
+PartitionId get_source_partition_id(const pb::Job& job) {
+  return job.joined_partition_ids().empty() ? job.partition_id() : job.joined_partition_ids(0);
+}
+
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind) {
   for (const auto& job : manifest.jobs()) {
     if (job.kind() == kind) return &job;
@@ -97,7 +109,10 @@ const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind) {
 
 const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId partition_id) {
   for (const auto& job : manifest.jobs()) {
-    if (job.partition_id() == partition_id) return &job;
+    if (job.partition_id() == partition_id ||
+        std::ranges::count(job.joined_partition_ids(), partition_id) > 0) {
+      return &job;
+    }
   }
   return nullptr;
 }
@@ -108,6 +123,14 @@ const pb::TierLayout* find_imported_layout(const pb::Manifest& manifest,
   if (job == nullptr) return nullptr;
   const pb::TierLayout& staged = get_staged_layout(*job, get_tier(spec));
   return find_by_id(staged.partitions(), spec.partition_id()) != nullptr ? &staged : nullptr;
+}
+
+const pb::RoutingTree& get_build_routing(const pb::Manifest& manifest, const pb::BuildSpec& spec) {
+  if (const pb::TierLayout* layout = find_imported_layout(manifest, spec)) return layout->routing();
+  const pb::Job* job = find_partition_job(manifest, spec.partition_id());
+  const bool is_join = job != nullptr && job->kind() == pb::JOB_KIND_JOIN;
+  return (is_join ? get_staged_layout(*job, get_tier(spec)) : get_layout(manifest, get_tier(spec)))
+      .routing();
 }
 
 std::string get_job_kind_name(pb::JobKind kind) {

@@ -82,14 +82,20 @@ std::size_t count_assigned_partitions(const pb::Manifest& manifest, const std::s
 // The mean row count of the partitions that an import job stages in `tier`.
 std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier);
 
+pb::Job& add_job(pb::Manifest& manifest, pb::JobKind kind, TimeMs start_time_ms);
+// The committed partition whose nodes load the result of a rewrite or a join.
+PartitionId get_source_partition_id(const pb::Job& job);
+
 // Each returns nullptr if there is no such job.
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind);
 const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId partition_id);
 
 // The layout that the import stages, if `spec` builds one of its partitions. Otherwise nullptr.
 const pb::TierLayout* find_imported_layout(const pb::Manifest& manifest, const pb::BuildSpec& spec);
+// A tree of which the partition that `spec` builds is a leaf.
+const pb::RoutingTree& get_build_routing(const pb::Manifest& manifest, const pb::BuildSpec& spec);
 
-// "import", "handoff", "snapshot", "merge", "rebuild" or "split".
+// "import", "handoff", "snapshot", "merge", "rebuild", "split" or "join".
 std::string get_job_kind_name(pb::JobKind kind);
 std::size_t count_completed_tasks(const pb::Job& job);
 

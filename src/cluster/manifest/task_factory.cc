@@ -31,11 +31,23 @@ pb::Task make_build_task(Tier tier, PartitionId partition_id, LogPosition after_
 
 pb::Task make_rewrite_task(const pb::Manifest& manifest, Tier tier, const pb::Partition& partition,
                            bool may_split) {
-  pb::Task task =
-      make_build_task(tier, partition.id(), tier == Tier::kHot ? manifest.watermark() : 0,
-                      partition.segments().rbegin()->through_position());
-  for (const auto& segment : partition.segments()) add_input_segment(segment, task);
+  pb::Task task = make_join_task(manifest, tier, partition.id(), {&partition});
   if (may_split) task.mutable_build()->set_max_child_count(kMaxSplitChildCount);
+  return task;
+}
+
+pb::Task make_join_task(const pb::Manifest& manifest, Tier tier, PartitionId joined_id,
+                        const std::vector<const pb::Partition*>& partitions) {
+  // Hot snapshots end at different positions. The log supplies every row after the lowest.
+  LogPosition stored_position = UINT64_MAX;
+  for (const pb::Partition* partition : partitions) {
+    stored_position = std::min(stored_position, partition->segments().rbegin()->through_position());
+  }
+  pb::Task task = make_build_task(tier, joined_id, tier == Tier::kHot ? manifest.watermark() : 0,
+                                  stored_position);
+  for (const pb::Partition* partition : partitions) {
+    for (const auto& segment : partition->segments()) add_input_segment(segment, task);
+  }
   return task;
 }
 

@@ -9,6 +9,10 @@ namespace kestrel::manifest {
 pb::Task make_rewrite_task(const pb::Manifest& manifest, Tier tier, const pb::Partition& partition,
                            bool may_split);
 
+// Likewise for several partitions, whose rows become those of `joined_id`.
+pb::Task make_join_task(const pb::Manifest& manifest, Tier tier, PartitionId joined_id,
+                        const std::vector<const pb::Partition*>& partitions);
+
 pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffRequest& request);
 
 // Divides the row sets of a shuffle among up to `task_count` tasks, and adds one for the log if it

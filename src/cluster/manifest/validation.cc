@@ -7,6 +7,7 @@
 #include <array>
 #include <vector>
 
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 
 namespace kestrel::manifest {
@@ -17,7 +18,7 @@ Status make_rejection(fmt::format_string<Args...> format, Args&&... args) {
   return make_error(StatusCode::kFailedPrecondition, format, std::forward<Args>(args)...);
 }
 
-Status validate_leaves(const pb::TierLayout& layout) {
+Status validate_leaves(const pb::TierLayout& layout, bool allows_joins) {
   absl::flat_hash_map<std::uint64_t, const pb::RoutingNode*> nodes;
   for (const auto& node : layout.routing().nodes()) nodes.emplace(node.id(), &node);
   absl::flat_hash_set<std::uint64_t> visited_ids;
@@ -27,7 +28,12 @@ Status validate_leaves(const pb::TierLayout& layout) {
     stack.pop_back();
     if (!visited_ids.insert(id).second) return make_rejection("routing tree repeats id={}", id);
     if (const auto node = nodes.find(id); node != nodes.end()) {
-      stack.insert(stack.end(), node->second->child_ids().begin(), node->second->child_ids().end());
+      std::vector child_ids(node->second->child_ids().begin(), node->second->child_ids().end());
+      if (allows_joins) {
+        std::ranges::sort(child_ids);
+        child_ids.erase(std::ranges::unique(child_ids).begin(), child_ids.end());
+      }
+      stack.insert(stack.end(), child_ids.begin(), child_ids.end());
     } else {
       leaf_ids.push_back(id);
     }
@@ -118,8 +124,9 @@ Status validate_transition(const pb::Manifest& current, const pb::Manifest& next
     return make_rejection("watermark={} is outside [{}, {})", next.watermark(), current.watermark(),
                           end_position);
   }
-  RETURN_IF_ERROR(validate_leaves(next.hot()));
-  RETURN_IF_ERROR(validate_leaves(next.cold()));
+  const bool allows_joins = current.feature_level() >= kJoinLevel;
+  RETURN_IF_ERROR(validate_leaves(next.hot(), allows_joins));
+  RETURN_IF_ERROR(validate_leaves(next.cold(), allows_joins));
   for (const auto& partition : next.hot().partitions()) {
     RETURN_IF_ERROR(validate_hot_partition(partition, next));
   }

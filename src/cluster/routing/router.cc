@@ -44,6 +44,13 @@ struct Separation {
   std::int32_t gap = 0;            // The largest along the path.
   float boundary_distance = 0;     // Likewise.
   float squared_hit_distance = 0;  // The sum along the path, as if boundaries were orthogonal.
+
+  // A joined child is as near as the nearest of its cells.
+  void keep_lower(const Separation& other) {
+    gap = std::min(gap, other.gap);
+    boundary_distance = std::min(boundary_distance, other.boundary_distance);
+    squared_hit_distance = std::min(squared_hit_distance, other.squared_hit_distance);
+  }
 };
 
 constexpr std::uint64_t kSortKeyIndexMask = (1U << 31) - 1;
@@ -80,7 +87,7 @@ Result<std::vector<FixedPointVector>> decode_centroids(const pb::RoutingNode& no
 
 struct Router::Node {
   std::size_t select_child(const HalfVector& vector, const FixedPointVector& point) const {
-    return centroids.empty() ? compute_checksum(view_array_bytes(vector), id) % child_count
+    return centroids.empty() ? compute_checksum(view_array_bytes(vector), id) % child_indexes.size()
                              : find_nearest_centroid(point, centroids);
   }
 
@@ -92,8 +99,8 @@ struct Router::Node {
   }
 
   PartitionId id = 0;
-  std::size_t first_child_index = 0;
-  std::size_t child_count = 0;  // 0 for a partition.
+  // Into nodes_, one per centroid. Joined children repeat. Empty for a partition.
+  std::vector<std::size_t> child_indexes;
   std::vector<FixedPointVector> centroids;
   float boundary_ratio = kUncalibratedBoundaryRatio;
   float sample_hit_distance = 0;
@@ -139,10 +146,11 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
       nodes[index].min_ratio_share = share;
       nodes[index].sample_hit_distance = std::max(0.0F, entry.mapped()->sample_hit_distance());
     }
-    nodes[index].first_child_index = nodes.size();
-    nodes[index].child_count = entry.mapped()->child_ids_size();
+    absl::flat_hash_map<PartitionId, std::size_t> child_indexes;
     for (const PartitionId child_id : entry.mapped()->child_ids()) {
-      nodes.push_back({.id = child_id, .depth = nodes[index].depth + 1});
+      const auto [child, is_new] = child_indexes.emplace(child_id, nodes.size());
+      nodes[index].child_indexes.push_back(child->second);
+      if (is_new) nodes.push_back({.id = child_id, .depth = nodes[index].depth + 1});
     }
   }
   if (!unvisited.empty()) return make_tree_error(unvisited.begin()->first, "is unreachable");
@@ -152,8 +160,8 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
 PartitionId Router::assign_partition(const HalfVector& vector) const {
   const FixedPointVector point = convert_to_fixed_point(vector);
   const Node* node = &nodes_.front();
-  while (node->child_count > 0) {
-    node = &nodes_[node->first_child_index + node->select_child(vector, point)];
+  while (!node->child_indexes.empty()) {
+    node = &nodes_[node->child_indexes[node->select_child(vector, point)]];
   }
   return node->id;
 }
@@ -163,15 +171,17 @@ Route Router::route_query(const HalfVector& vector) const {
     for (const Node& node : nodes_) geometries_.emplace_back(node.centroids);
   });
   const FixedPointVector point = convert_to_fixed_point(vector);
-  absl::InlinedVector<Separation, kInlineNodeCount> separations(nodes_.size());
+  absl::InlinedVector<Separation, kInlineNodeCount> separations(nodes_.size(),
+                                                                {INT32_MAX, HUGE_VALF, HUGE_VALF});
+  separations[0] = {};
   absl::InlinedVector<CellDistance, kInlineNodeCount> cells;
   std::int32_t own_distance = 0;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
-    if (node.child_count == 0) continue;
+    if (node.child_indexes.empty()) continue;
     const Separation parent = separations[index];
     const bool has_centroids = !node.centroids.empty();
-    cells.assign(node.child_count, {});
+    cells.assign(node.child_indexes.size(), {});
     const std::size_t nearest_child =
         has_centroids ? geometries_[index].compute_distances(point, {cells.data(), cells.size()})
                       : node.select_child(vector, point);
@@ -179,13 +189,13 @@ Route Router::route_query(const HalfVector& vector) const {
       own_distance =
           has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
     }
-    for (std::size_t child = 0; child < node.child_count; ++child) {
+    for (std::size_t child = 0; child < node.child_indexes.size(); ++child) {
       const CellDistance& cell = cells[child];
       const float hit_distance = node.compute_hit_distance(cell.boundary_distance);
-      separations[node.first_child_index + child] = {
-          std::max({parent.gap, cell.gap, child == nearest_child ? 0 : 1}),
-          std::max(parent.boundary_distance, cell.boundary_distance),
-          parent.squared_hit_distance + hit_distance * hit_distance};
+      separations[node.child_indexes[child]].keep_lower(
+          {std::max({parent.gap, cell.gap, child == nearest_child ? 0 : 1}),
+           std::max(parent.boundary_distance, cell.boundary_distance),
+           parent.squared_hit_distance + hit_distance * hit_distance});
     }
   }
 
@@ -193,7 +203,7 @@ Route Router::route_query(const HalfVector& vector) const {
   absl::InlinedVector<std::uint64_t, kInlineNodeCount> sort_keys;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
-    if (node.child_count > 0) continue;
+    if (!node.child_indexes.empty()) continue;
     const Separation& separation = separations[index];
     const float calibrated =
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));

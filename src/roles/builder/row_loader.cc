@@ -107,14 +107,6 @@ Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& 
   return position;
 }
 
-Result<std::shared_ptr<const routing::Router>> create_router(const TaskContext& context) {
-  const pb::Manifest& manifest = *context.state.manifest;
-  const pb::BuildSpec& spec = context.task.build();
-  const pb::TierLayout* imported = manifest::find_imported_layout(manifest, spec);
-  return routing::Router::create(
-      (imported ? *imported : manifest::get_layout(manifest, manifest::get_tier(spec))).routing());
-}
-
 }  // namespace
 
 Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
@@ -131,7 +123,7 @@ LogPosition get_through_position(const TaskContext& context) {
 }
 
 Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
-  ASSIGN_OR_RETURN(const auto router, create_router(context));
+  ASSIGN_OR_RETURN(const auto router, routing::Router::create(manifest::get_build_routing(*context.state.manifest, context.task.build())));
   std::vector<ImageRow> rows;
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
   rows.reserve(std::min(2 * context.task.estimated_row_count(),

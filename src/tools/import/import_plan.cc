@@ -171,10 +171,7 @@ void add_import_job(const PreparedImport& prepared, pb::ManifestUpdate& update) 
   manifest::erase_matching(*manifest.mutable_jobs(),
                            [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_HANDOFF; });
 
-  pb::Job& job = *manifest.add_jobs();
-  job.set_id(manifest::allocate_ids(manifest));
-  job.set_kind(pb::JOB_KIND_IMPORT);
-  job.set_started_at_ms(prepared.start_time_ms);
+  pb::Job& job = manifest::add_job(manifest, pb::JOB_KIND_IMPORT, prepared.start_time_ms);
   pb::ImportPlan& plan = *job.mutable_import_plan() = prepared.plan;
   for (const Tier tier : kTiers) {
     if (tier == Tier::kCold && plan.cold_row_count() == 0) continue;

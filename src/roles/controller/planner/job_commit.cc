@@ -1,6 +1,7 @@
 #include "roles/controller/planner/job_commit.h"
 
 #include "cluster/manifest/task_factory.h"
+#include "roles/controller/planner/partition_joiner.h"
 
 namespace kestrel::planner {
 namespace {
@@ -21,7 +22,7 @@ void commit_import(const pb::Job& job, pb::Manifest& manifest) {
   manifest.set_imported_source_fingerprint(plan.source_fingerprint());
   manifest.clear_pending_import();
   manifest.clear_import_preparation();
-  // The other jobs rewrite one partition each.
+  // Only the rewrites of a cold partition that stays are still valid.
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& other) {
     return manifest::find_by_id(manifest.cold().partitions(), other.partition_id()) == nullptr;
   });
@@ -64,6 +65,7 @@ void commit_rewrite(const pb::Job& job, pb::Manifest& manifest) {
       partition.set_search_share(previous.search_share() / staged.partitions_size());
       if (job.kind() == pb::JOB_KIND_SPLIT) {
         partition.set_unsplittable_row_count(output.unsplittable_row_count());
+        partition.clear_peak_row_count();
       }
     }
   }
@@ -80,6 +82,8 @@ void commit_job(std::uint64_t job_id, pb::Manifest& manifest) {
       return commit_import(job, manifest);
     case pb::JOB_KIND_HANDOFF:
       return commit_handoff(job, manifest);
+    case pb::JOB_KIND_JOIN:
+      return commit_join(job, manifest);
     default:
       return commit_rewrite(job, manifest);
   }

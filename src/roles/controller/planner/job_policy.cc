@@ -31,14 +31,6 @@ constexpr double kMergeFraction = 0.125;
 // Files of an older format are rebuilt only while fewer jobs run.
 constexpr int kMaxJobsForMigration = 4;
 
-pb::Job& add_job(const ClusterView& view, pb::JobKind kind, pb::Manifest& manifest) {
-  pb::Job& job = *manifest.add_jobs();
-  job.set_id(manifest::allocate_ids(manifest));
-  job.set_kind(kind);
-  job.set_started_at_ms(view.log.time_ms);
-  return job;
-}
-
 // Scales a threshold by a factor in [0.5, 1.5) that is fixed for the partition. All partitions grow
 // and age at the same rate, so their rewrites would otherwise fall due together.
 double stagger_threshold(double threshold, const pb::Partition& partition) {
@@ -135,7 +127,7 @@ void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) 
     }
     if (!kind) continue;
     partition.set_needs_rebuild(false);
-    pb::Job& job = add_job(view, *kind, manifest);
+    pb::Job& job = manifest::add_job(manifest, *kind, view.log.time_ms);
     job.set_partition_id(partition.id());
     pb::Task& task = *job.add_tasks();
     task = manifest::make_rewrite_task(manifest, tier, partition, kind == pb::JOB_KIND_SPLIT);
@@ -195,7 +187,8 @@ void start_handoff(const ClusterView& view, pb::Manifest& manifest) {
                                           manifest.cold().partitions_size() / 2,
                                       kMinHandoffStepPositions);
   request.set_max_position(std::min(request.max_position(), manifest.watermark() + step));
-  plan_shuffle(view, manifest, request, add_job(view, pb::JOB_KIND_HANDOFF, manifest));
+  plan_shuffle(view, manifest, request,
+               manifest::add_job(manifest, pb::JOB_KIND_HANDOFF, view.log.time_ms));
 }
 
 // Removes the cold rewrites that a requested handoff should not wait for: those that keep failing,
@@ -207,6 +200,7 @@ void defer_cold_rewrites(const ClusterView& view, pb::Manifest& manifest) {
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
     if (!is_cold_rewrite(job)) return false;
     const pb::Task& task = job.tasks(0);
+    if (job.kind() == pb::JOB_KIND_JOIN) return !task.has_result() && task.attempt_id() == 0;
     pb::Partition& partition =
         *manifest::find_by_id(*manifest.mutable_cold()->mutable_partitions(), job.partition_id());
     const bool is_required = !std::exchange(has_older_rewrite, true) ||
@@ -228,7 +222,7 @@ bool is_cold_rewrite(const pb::Job& job) {
 }
 
 void refresh_rewrite_task(const ClusterView& view, const pb::Manifest& manifest, pb::Job& job) {
-  if (is_cold_rewrite(job)) return;
+  if (is_cold_rewrite(job) || job.kind() == pb::JOB_KIND_JOIN) return;
   const pb::Partition& partition =
       *manifest::find_by_id(manifest.hot().partitions(), job.partition_id());
   if (select_rewrite(view, manifest, Tier::kHot, partition) == pb::JOB_KIND_SPLIT) {

@@ -45,11 +45,11 @@ void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
   }
 }
 
-void stage_rewrite(const SwapAdmission& admission, const pb::Manifest& manifest, pb::Task& task,
-                   pb::TierLayout& staged) {
+void stage_rewrite(const SwapAdmission& admission, const pb::Manifest& manifest, const pb::Job& job,
+                   pb::Task& task, pb::TierLayout& staged) {
   const pb::TierLayout& committed = manifest::get_layout(manifest, get_tier(task));
   const pb::Partition& parent =
-      *manifest::find_by_id(committed.partitions(), task.build().partition_id());
+      *manifest::find_by_id(committed.partitions(), manifest::get_source_partition_id(job));
   if (!admission.admit_rewrite(parent)) return;
   *staged.mutable_partitions() = task.result().partitions();
   for (auto& partition : *staged.mutable_partitions()) {
@@ -79,7 +79,7 @@ void stage_output(SwapAdmission& admission, const pb::Manifest& manifest, pb::Jo
     });
     partition.mutable_segments()->MergeFrom(output.segments());
   } else {
-    stage_rewrite(admission, manifest, task, staged);
+    stage_rewrite(admission, manifest, job, task, staged);
   }
 }
 
@@ -99,7 +99,7 @@ void discard_corrupt_output(const ClusterView& view, const pb::Manifest& manifes
   } else {
     manifest::erase_matching(*staged.mutable_partitions(),
                              [&](const auto& partition) { return is_output(task, partition); });
-    staged.clear_routing();
+    if (job.kind() != pb::JOB_KIND_JOIN) staged.clear_routing();
   }
   task.clear_result();
   task.set_failure_count(task.failure_count() + 1);

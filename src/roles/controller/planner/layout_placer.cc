@@ -374,7 +374,9 @@ void place_layout(const ClusterView& view, pb::Manifest& manifest, Tier tier, pb
                                : manifest::get_mutable_staged_layout(*import_job, tier);
   std::set<PartitionId> swapped_ids;
   for (const pb::Job& job : manifest.jobs()) {
-    if (!manifest::list_staged_partitions(job).empty()) swapped_ids.insert(job.partition_id());
+    if (!manifest::list_staged_partitions(job).empty()) {
+      swapped_ids.insert(manifest::get_source_partition_id(job));
+    }
   }
   LayoutPlacer(view, tier, layout, /*is_serving=*/import_job == nullptr,
                measure_partitions(view, manifest, tier, import_job), std::move(swapped_ids), pools)

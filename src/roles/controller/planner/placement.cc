@@ -52,7 +52,8 @@ void update_placement(const ClusterView& view, pb::Manifest& manifest) {
       if (job.kind() == pb::JOB_KIND_IMPORT) {
         place_layout(view, manifest, tier, &job, pools);
       } else {
-        copy_replicas_to_staged(manifest::get_layout(manifest, tier), job.partition_id(),
+        copy_replicas_to_staged(manifest::get_layout(manifest, tier),
+                                manifest::get_source_partition_id(job),
                                 manifest::get_mutable_staged_layout(job, tier));
       }
     }

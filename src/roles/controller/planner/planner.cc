@@ -52,6 +52,7 @@ std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& curr
   update_placement(view, next);
   update_limits(view, next);
   start_jobs(view, next.watermark() != current.watermark(), next);
+  partition_joiner_.update_joins(view, next);
   task_assigner_.assign_tasks(view, next);
   manifest::erase_matching(*next.mutable_pins(),
                            [&](const pb::Pin& pin) { return pin.expires_at_ms() < log.time_ms; });

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "roles/controller/planner/job_tracker.h"
+#include "roles/controller/planner/partition_joiner.h"
 #include "roles/controller/planner/task_assigner.h"
 #include "roles/controller/planner/traffic_monitor.h"
 
@@ -41,6 +42,7 @@ class Planner {
   PlannerOptions options_;
   NodeTable nodes_;
   JobTracker job_tracker_;
+  PartitionJoiner partition_joiner_;
   TaskAssigner task_assigner_;
   TrafficMonitor traffic_monitor_;
 };
