@@ -26,6 +26,8 @@ struct Options {
   int partition_count = 99;
   int machine_count = 42;
   float last_hit_score = 0.85F;
+  // Near saturation, latency and with it a gateway's preference change steeply with load.
+  double load_exponent = 2;
 };
 
 // The partitions of one search, its own first.
@@ -84,7 +86,7 @@ std::vector<Search> make_searches(const routing::Router& router, float last_hit_
 
 // Like a gateway, prefers the replica that covers the most partitions per unit of its recent load.
 Outcome simulate_searches(const ReplicaGraph& graph, int machine_count, int lost_machine,
-                          const std::vector<Search>& searches) {
+                          double load_exponent, const std::vector<Search>& searches) {
   std::vector<double> loads(machine_count, 10);
   double message_count = 0;
   for (Search remaining : searches) {
@@ -95,9 +97,9 @@ Outcome simulate_searches(const ReplicaGraph& graph, int machine_count, int lost
         };
       };
       const int machine = std::ranges::max(graph.get_hosts(remaining[0]), {}, [&](int machine) {
-        return machine == lost_machine
-                   ? 0
-                   : std::ranges::count_if(remaining, is_on(machine)) / std::pow(loads[machine], 2);
+        return machine == lost_machine ? 0
+                                       : std::ranges::count_if(remaining, is_on(machine)) /
+                                             std::pow(loads[machine], load_exponent);
       });
       loads[machine] += kMessageCost + std::erase_if(remaining, is_on(machine));
     }
@@ -107,17 +109,20 @@ Outcome simulate_searches(const ReplicaGraph& graph, int machine_count, int lost
   return {message_count / searches.size(), std::ranges::max(loads) / mean_load};
 }
 
-void print_outcomes(std::string_view name, const ReplicaGraph& graph, int machine_count,
+void print_outcomes(std::string_view name, const ReplicaGraph& graph, const Options& options,
                     const std::vector<Search>& searches) {
-  const Outcome healthy = simulate_searches(graph, machine_count, -1, searches);
-  std::vector<double> ratios;
-  ratios.reserve(machine_count);
-  for (int machine = 0; machine < machine_count; ++machine) {
-    ratios.push_back(simulate_searches(graph, machine_count, machine, searches).load_ratio);
+  const auto simulate_loss = [&](int machine) {
+    return simulate_searches(graph, options.machine_count, machine, options.load_exponent,
+                             searches);
+  };
+  const Outcome healthy = simulate_loss(-1);
+  std::vector<double> ratios(options.machine_count);
+  for (int machine = 0; machine < options.machine_count; ++machine) {
+    ratios[machine] = simulate_loss(machine).load_ratio;
   }
   fmt::print("{:28} messages={:.2f} load={:.2f} after_loss_mean={:.2f} after_loss_worst={:.2f}\n",
              name, healthy.messages_per_search, healthy.load_ratio,
-             std::reduce(ratios.begin(), ratios.end()) / machine_count, std::ranges::max(ratios));
+             std::reduce(ratios.begin(), ratios.end()) / ratios.size(), std::ranges::max(ratios));
 }
 
 // Runs of partitions in training order. The second replica starts half a run later.
@@ -142,14 +147,13 @@ void run_benchmark(const Options& options) {
   const auto router = routing::Router::create(layout.routing()).value();
   print_balance(*router);
   const std::vector<Search> searches = make_searches(*router, options.last_hit_score);
-  print_outcomes("runs", arrange_in_runs(layout, options.machine_count, {}), options.machine_count,
-                 searches);
+  print_outcomes("runs", arrange_in_runs(layout, options.machine_count, {}), options, searches);
   for (const ArrangementWeights weights :
        {ArrangementWeights{0, 1}, {1, 0}, {1, 0.04}, {1, 0.1}, {1, 0.25}, {1, 1}}) {
     ReplicaGraph graph = arrange_in_runs(layout, options.machine_count, weights);
     graph.optimize_arrangement();
     print_outcomes(fmt::format("co_access={} overlap={}", weights.co_access, weights.overlap),
-                   graph, options.machine_count, searches);
+                   graph, options, searches);
   }
 }
 
@@ -162,6 +166,7 @@ int main(int argc, char** argv) {
   app.add_option("--partitions", options.partition_count)->check(CLI::Range(2, 10'000));
   app.add_option("--machines", options.machine_count)->check(CLI::Range(3, 1000));
   app.add_option("--last-hit-score", options.last_hit_score, "Sets the partitions per search");
+  app.add_option("--load-exponent", options.load_exponent, "How strongly gateways avoid load");
   CLI11_PARSE(app, argc, argv);
   kestrel::planner::run_benchmark(options);
 }

@@ -20,8 +20,8 @@ inline constexpr std::uint32_t kFeatureLevel = 1;
 inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
 inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are deltas.
 inline constexpr std::uint32_t kContactReportLevel =
-    1;  // Replicas set ReadRecordsResponse.is_current.
-inline constexpr std::uint32_t kJoinLevel = 1;      // A routing node may repeat a child.
+    1;                                          // Replicas set ReadRecordsResponse.is_current.
+inline constexpr std::uint32_t kJoinLevel = 1;  // A routing node may repeat a child.
 
 // Returns kFailedPrecondition, which names the field, if `write` needs more than `feature_level`.
 // The client checks this as well as the leader, which may be of an earlier release.

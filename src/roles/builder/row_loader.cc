@@ -123,7 +123,8 @@ LogPosition get_through_position(const TaskContext& context) {
 }
 
 Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
-  ASSIGN_OR_RETURN(const auto router, routing::Router::create(manifest::get_build_routing(*context.state.manifest, context.task.build())));
+  ASSIGN_OR_RETURN(const auto router, routing::Router::create(manifest::get_build_routing(
+                                          *context.state.manifest, context.task.build())));
   std::vector<ImageRow> rows;
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
   rows.reserve(std::min(2 * context.task.estimated_row_count(),

@@ -188,6 +188,36 @@ TEST_F(SharedMachineTest, FullClusterBalancesSearchesByMovingFewReplicas) {
   EXPECT_EQ(current.version(), version) << "idle hours and a new controller move nothing back";
 }
 
+TEST_F(SharedMachineTest, UnevenSearchesOnManyMachinesMoveLittleAndGradually) {
+  add_machines(32, {2, 7.7, 24});
+  import_rows(1'500'000'000, 375'000'000, 150);
+  ASSERT_TRUE(run_until([&] { return is_settled(); }, 600));
+  for (const auto& partition : current.hot().partitions()) {
+    searches_per_second[partition.id()] = 300 + mix_bits(partition.id()) % 600;
+  }
+  searches_per_second[current.hot().partitions(0).id()] = 2000;
+  const double initial_ratio = compute_load_ratio("");
+  const double initial_bytes = sum_downloaded_bytes();
+  cpu_share = 0.25;
+  std::ptrdiff_t max_move_count = 0;
+  for (int step = 0; step < 400; ++step) {
+    run_for_seconds(0.5);
+    max_move_count =
+        std::max(max_move_count,
+                 std::ranges::count_if(current.hot().partitions(), [](const auto& partition) {
+                   return !partition.leaving_replica().empty();
+                 }));
+  }
+  const double moved_share = (sum_downloaded_bytes() - initial_bytes) / (750e6 * 150);
+  fmt::print("load_ratio={:.2f}, then {:.2f}; moved_share={:.3f} max_move_count={}\n",
+             initial_ratio, compute_load_ratio(""), moved_share, max_move_count);
+  ASSERT_TRUE(is_settled());
+  EXPECT_GT(initial_ratio, 1.45);
+  EXPECT_LT(compute_load_ratio(""), 1.3);
+  EXPECT_LT(moved_share, 0.06);
+  EXPECT_LE(max_move_count, 3) << "two for searches, and one that restores the balance of bytes";
+}
+
 TEST_F(SharedMachineTest, ImportOfLargerRowsKeepsFewerOfThemHot) {
   memory_bytes_per_row[kHot] = 230;
   add_machines(10, kSmallMachine);

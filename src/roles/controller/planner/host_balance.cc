@@ -11,6 +11,7 @@ constexpr double kSearchWeight = 6;
 constexpr double kByteMargin = 0.25;
 // and this fraction of the mean load below its searches. Gateways even out smaller differences.
 constexpr double kSearchMargin = 0.1;
+constexpr double kOverloadedSearchLevel = 1.25;
 
 }  // namespace
 
@@ -53,6 +54,15 @@ double HostBalance::compute_margin(int host, const Load& load) const {
   const double byte_share = load.byte_count / total_byte_count_;
   return kByteMargin * byte_share * byte_share * total_memory_bytes_ / hosts_[host].memory_bytes +
          kSearchMargin * kSearchWeight * load.search_share;
+}
+
+bool HostBalance::is_move_useful(int source, int target, const Load& load) const {
+  return compute_cost(target, load) + compute_margin(target, load) < compute_saving(source, load);
+}
+
+bool HostBalance::is_overloaded(int host) const {
+  return hosts_[host].load.search_share * total_thread_count_ >
+         kOverloadedSearchLevel * hosts_[host].thread_count;
 }
 
 }  // namespace kestrel::planner

@@ -30,6 +30,10 @@ class HostBalance {
   double compute_saving(int host, const Load& load) const;
   // Costs that differ by less than this count as equal.
   double compute_margin(int host, const Load& load) const;
+  // True if moving `load` lowers the imbalance by the margin.
+  bool is_move_useful(int source, int target, const Load& load) const;
+  // True if the host has more searches than gateways can direct to other replicas.
+  bool is_overloaded(int host) const;
 
  private:
   struct Host {

@@ -19,6 +19,7 @@ using manifest::erase_matching;
 // Added to each partition's rows, so that small partitions are balanced by count.
 constexpr double kPartitionOverheadRows = 1000;
 constexpr int kMaxRebalanceLoadsPerNode = 2;
+constexpr std::size_t kHostsPerSearchMove = 16;
 // A repair gives a node more loads than this only if no other node can take them.
 constexpr int kMaxRepairLoadsPerNode = 4;
 // Moves count as equal for balance down to this share of the highest saving.
@@ -194,7 +195,7 @@ class LayoutPlacer {
                             [&](int host) { return graph_.score_replica(index, host); });
   }
 
-  void assign_partition(int index, int host) {
+  void assign_replica(int index, int host) {
     partitions_[index].add_pending_replicas(hosts_[host].get_name());
     record_replica(index, hosts_[host].get_name(), /*is_pending=*/true);
     hosts_[host].node->add_partition(footprints_[index]);
@@ -228,7 +229,7 @@ class LayoutPlacer {
         !std::ranges::all_of(candidates, is_loading)) {
       std::erase_if(candidates, is_loading);
     }
-    assign_partition(index, select_host(index, std::move(candidates)));
+    assign_replica(index, select_host(index, std::move(candidates)));
   }
 
   void cancel_move(int index) {
@@ -267,6 +268,10 @@ class LayoutPlacer {
 
   // The moves that are forced or improve the balance, and that some host can take.
   std::vector<Move> list_moves() const {
+    // Downloads slow a busy tier, so moves that only balance searches run a few at a time.
+    const std::size_t move_count = std::ranges::count_if(
+        partitions_, [](const auto& partition) { return !partition.leaving_replica().empty(); });
+    const bool is_below_move_limit = move_count * kHostsPerSearchMove < hosts_.size();
     std::vector<Move> moves;
     for (int index = 0; index < partitions_.size(); ++index) {
       const Load& load = loads_[index];
@@ -276,11 +281,12 @@ class LayoutPlacer {
         Move move{index, source, is_move_forced(index, source),
                   balance_.compute_saving(source, load)};
         if (!move.is_forced && !may_rebalance) continue;
+        const bool may_relieve = is_below_move_limit && balance_.is_overloaded(source);
         move.targets = list_hosts([&](int host) {
           return hosts_[host].pending_count < kMaxRebalanceLoadsPerNode &&
                  (move.is_forced ||
-                  balance_.compute_cost(host, load) + balance_.compute_margin(host, load) <
-                      move.saving) &&
+                  (balance_.is_move_useful(source, host, load) &&
+                   (may_relieve || balance_.is_move_useful(source, host, {load.byte_count})))) &&
                  has_capacity_for(index, host, count_retained(index)) &&
                  can_accept(index, host, source);
         });
@@ -312,7 +318,7 @@ class LayoutPlacer {
     }
     const auto [gain, index, target] = best;
     mark_leaving(index, first.source);
-    assign_partition(index, target);
+    assign_replica(index, target);
     return true;
   }
 
