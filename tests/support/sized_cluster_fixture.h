@@ -50,7 +50,8 @@ class SizedClusterFixture : public PlannerFixture {
         status.set_machine("machine" + suffix);
         status.set_address(status.machine() + ":" + role);
         status.set_thread_count(shape.core_count);
-        status.set_memory_capacity_bytes(shape.memory_gib * (1 << 30));
+        status.set_memory_capacity_bytes(shape.memory_gib * (1 << 30) /
+                                         (role == "gateway" ? 4 : 1));
         status.set_shares_memory(true);
         status.set_disk_id(1);
         status.set_disk_size_bytes(shape.disk_gb * 1e9);

@@ -200,7 +200,7 @@ Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
     }
     cluster.nodes.push_back(std::move(node));
   }
-  limit_builder_memory(cluster);
+  limit_default_memory(cluster);
   return {};
 }
 

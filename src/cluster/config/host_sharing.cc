@@ -5,7 +5,7 @@
 namespace kestrel::config {
 namespace {
 
-constexpr std::uint64_t kHostMemoryPerBuilderMemory = 4;
+constexpr std::uint64_t kHostMemoryPerRoleMemory = 4;
 
 std::size_t count_host_nodes(const ClusterConfig& cluster, const NodeConfig& node, Role role) {
   return std::ranges::count_if(cluster.nodes, [&](const NodeConfig& other) {
@@ -15,13 +15,14 @@ std::size_t count_host_nodes(const ClusterConfig& cluster, const NodeConfig& nod
 
 }  // namespace
 
-void limit_builder_memory(ClusterConfig& cluster) {
+void limit_default_memory(ClusterConfig& cluster) {
   for (NodeConfig& node : cluster.nodes) {
-    if (node.role != Role::kBuilder || !node.shares_memory) continue;
+    if ((node.role != Role::kBuilder && node.role != Role::kGateway) || !node.shares_memory)
+      continue;
     if (count_host_nodes(cluster, node, Role::kHot) + count_host_nodes(cluster, node, Role::kCold) >
         0) {
       node.settings.node_memory_mb /=
-          kHostMemoryPerBuilderMemory * count_host_nodes(cluster, node, Role::kBuilder);
+          kHostMemoryPerRoleMemory * count_host_nodes(cluster, node, node.role);
     }
   }
 }

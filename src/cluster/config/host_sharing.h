@@ -6,8 +6,9 @@
 
 namespace kestrel::config {
 
-// Builders without node.memory_mb get a quarter of a host that has a search node.
-void limit_builder_memory(ClusterConfig& cluster);
+// Builders and gateways size themselves by node.memory_mb. On a host that has a search node, its
+// default is a quarter of the memory for each of the two roles.
+void limit_default_memory(ClusterConfig& cluster);
 
 // True for a cold node that competes with a hot node for cores.
 bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node);

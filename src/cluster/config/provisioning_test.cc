@@ -40,6 +40,7 @@ TEST_F(ProvisioningTest, SearchRoleDefinesBothTiersOnOneHost) {
   ASSERT_OK(create_with_settings({}));
   ConfigChange change{.nodes = parse_node_definitions("s=search@c.example:3,/disk/s/").value()};
   change.nodes.push_back({"builder-0", Role::kBuilder, "c.example:5"});
+  change.nodes.push_back({"gateway-0", Role::kGateway, "c.example:6"});
   change.nodes.push_back({"builder-1", Role::kBuilder, "d.example:5"});
   change.nodes.push_back({"cold-0", Role::kCold, "e.example:5"});
   const ClusterConfig cluster = change_cluster_config(config_path, change).value();
@@ -51,6 +52,7 @@ TEST_F(ProvisioningTest, SearchRoleDefinesBothTiersOnOneHost) {
   EXPECT_TRUE(should_yield_to_hot_node(cluster, cold));
   EXPECT_FALSE(should_yield_to_hot_node(cluster, cluster.find_node("cold-0").value()));
   EXPECT_EQ(cluster.find_node("builder-0")->settings.node_memory_mb, get_usable_memory_mb() / 4);
+  EXPECT_EQ(cluster.find_node("gateway-0")->settings.node_memory_mb, get_usable_memory_mb() / 4);
   EXPECT_EQ(cluster.find_node("builder-1")->settings.node_memory_mb, get_usable_memory_mb());
 }
 

@@ -19,7 +19,7 @@ struct ClusterShape {
 };
 
 constexpr MachineShape kSmallDiskMachine = {8, 31, 24, /*has_gateway=*/true};
-constexpr MachineShape kProductionMachine = {8, 29, 1000, /*has_gateway=*/true};
+constexpr MachineShape kProductionMachine = {8, 31, 1000};
 constexpr MachineShape kSmallMachine = {3, 11.6, 24};
 constexpr std::uint64_t kBillion = 1'000'000'000;
 
@@ -122,7 +122,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(ClusterShape{"300M_on_7", 7, kSmallDiskMachine, 300'000'000},
                     ClusterShape{"3B_on_42", 42, kSmallMachine, 3 * kBillion, 180},
                     ClusterShape{"3B_on_64", 64, {2, 7.7, 24}, 3 * kBillion},
-                    ClusterShape{"3B_on_19", 19, kProductionMachine, 3 * kBillion}),
+                    ClusterShape{"3B_on_16", 16, kProductionMachine, 3 * kBillion}),
     [](const auto& info) { return info.param.name; });
 
 class SharedMachineTest : public SizedClusterFixture {
@@ -255,7 +255,7 @@ TEST_F(SharedMachineTest, HotNodeGetsWhatTheColdTierAndOtherRolesLeave) {
   builder.set_memory_capacity_bytes(8ULL << 30);
   import_rows(120'000'000, 30'000'000, 150);
   ASSERT_TRUE(run_until([&] { return is_settled(); }, 600));
-  for (const auto& [name, other_gib] : {std::pair("0", 8 + 31.0 / 16), {"1", 31.0 / 16}}) {
+  for (const auto& [name, other_gib] : {std::pair("0", 8 + 31.0 / 8), {"1", 31.0 / 8}}) {
     const double left_bytes = (31 - other_gib) * (1 << 30) * index::kIndexMemoryShare -
                               machines[fmt::format("machine-{}", name)].memory_bytes[kCold];
     const auto node =

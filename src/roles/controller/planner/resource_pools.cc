@@ -2,24 +2,27 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "index/common/row_costs.h"
 
 namespace kestrel::planner {
 namespace {
 
-// What a node without node.memory_mb is assumed to need on a host that has search nodes. A builder
-// limits itself instead, and reports its limit.
+// The share of its reported capacity that a node without node.memory_mb is assumed to need.
+// Builders and gateways report less than the host's memory (config/host_sharing.h), and a gateway's
+// ID filters take at most 40% of that.
 struct RoleAllowance {
   std::string_view role;
-  double host_share;
-  double max_bytes;
+  double capacity_share;
+  double max_bytes = HUGE_VAL;
 };
 constexpr RoleAllowance kRoleAllowances[] = {{"log", 1.0 / 8, 4ULL << 30},
-                                             {"gateway", 1.0 / 16, 8ULL << 30},
                                              {"controller", 1.0 / 64, 256 << 20},
-                                             {"builder", 1, 1ULL << 60},
-                                             {"hot", 0, 0},
-                                             {"cold", 0, 0}};
+                                             {"gateway", 0.5},
+                                             {"builder", 1},
+                                             {"hot", 0},
+                                             {"cold", 0}};
 // A partition can exceed its limit until it is split. A far larger one must not block all others.
 constexpr double kMaxReserveShare = 0.25;
 // A pool accepts a partition only this far below the level at which it must give one up. A handoff
@@ -137,8 +140,9 @@ void ResourcePools::subtract_other_nodes(const ClusterView& view) {
       if (pool == memory_pools_.end()) continue;
       const double byte_count = status->memory_capacity_bytes();
       claimed_bytes[&pool->second] +=
-          status->shares_memory() ? std::min(byte_count * allowance.host_share, allowance.max_bytes)
-                                  : byte_count;
+          status->shares_memory()
+              ? std::min(byte_count * allowance.capacity_share, allowance.max_bytes)
+              : byte_count;
     }
   }
   for (const auto& [pool, byte_count] : claimed_bytes) {
