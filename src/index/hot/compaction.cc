@@ -56,6 +56,11 @@ class Compaction {
     const simd::Int8Vector& vector = source_.get_bottom_layer().vectors[index];
     if (!source_.is_group(index)) return target_.add_node(vector, {});
     const GroupView group = source_.get_group(index);
+    if (member_masks_[index] == (1U << group.get_scales().size()) - 1) {
+      return target_.graph.layers[0].add_node(
+          vector, target_.groups.copy_group(group, std::bit_cast<std::uint32_t>(VectorRows())),
+          source_.get_bottom_layer().nodes[index].radius);
+    }
     std::array<simd::FineVector, kMaxMemberCount> members;
     std::size_t member_count = 0;
     for (std::size_t member = 0; member < group.get_scales().size(); ++member) {
@@ -84,6 +89,7 @@ class Compaction {
     }
     for (std::size_t rank = 0; rank < row_indexes.size(); ++rank) {
       const auto [index, member] = get_vector_id(stored_rows[rank]);
+      source_.merchants.prefetch_key(stored_rows[rank][kMerchantIndex]);
       const unsigned earlier_members = member_masks_[index] & ((1U << member) - 1);
       vector_ids[rank] = {new_indexes_[index],
                           static_cast<std::uint32_t>(std::popcount(earlier_members))};

@@ -1,5 +1,6 @@
 #include "index/hot/group_store.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace kestrel::hot {
@@ -37,6 +38,19 @@ std::uint32_t GroupStore::add_group(const simd::Int8Vector& base,
     end += code.scale.shift * simd::kTailBytesPerBit;
   }
   words_.resize(offset + (end - scale_bytes) / sizeof(std::uint32_t));
+  return offset;
+}
+
+std::uint32_t GroupStore::copy_group(GroupView group, std::uint32_t owner_word) {
+  const std::uint32_t offset = words_.size();
+  const std::span<const simd::MemberScale> scales = group.get_scales();
+  std::memcpy(&words_[offset], scales.data(), scales.size_bytes());
+  std::uint32_t* heads =
+      std::fill_n(&words_[offset + count_scale_words(scales.size())], scales.size(), owner_word);
+  const std::size_t code_bytes =
+      group.get_tail(scales.size()) - reinterpret_cast<const char*>(group.get_heads());
+  std::memcpy(heads, group.get_heads(), code_bytes);
+  words_.resize(heads - words_.data() + code_bytes / sizeof(std::uint32_t));
   return offset;
 }
 

@@ -57,6 +57,8 @@ class GroupStore {
   // Returns the group's offset. Requires 1 to kMaxMemberCount members.
   std::uint32_t add_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members,
                           std::uint32_t owner_word);
+  // Like add_group for the members of a group of another store, with its base.
+  std::uint32_t copy_group(GroupView group, std::uint32_t owner_word);
   GroupView get_group(std::uint32_t offset) const { return GroupView(&words_[offset]); }
   // Covers the heads of four members.
   [[gnu::always_inline]] void prefetch_group(std::uint32_t offset) const {
