@@ -10,6 +10,7 @@ import json
 import random
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from dataclasses import astuple, dataclass, fields
 from pathlib import Path
@@ -17,6 +18,7 @@ from pathlib import Path
 from tests.harness.cluster import Cluster, Settings
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
+from tests.harness.processes import list_file_sizes
 from tests.harness.transport import Json
 
 from .usage import read_usage, sum_file_sizes, upload_synthetic_images
@@ -27,6 +29,7 @@ HOT_MONTH_COUNT = 5
 REMOVALS_PER_UPLOAD = 0.04
 IMAGES_PER_PRODUCT = 4
 MIN_RECALL = 0.96
+RETIREMENT_DELAY_S = 6
 
 
 @dataclass(frozen=True)
@@ -37,10 +40,10 @@ class Scale:
     recall_timeout_s: int
 
     def make_settings(self) -> Settings:
-        """Keep the ratios of the default settings."""
+        """Keep the ratios that the default settings have on machines with 8 cores."""
         return {
             "partition.max_rows": self.partition_max_rows,
-            "hot.max_replay_rows": self.partition_max_rows // 32,
+            "hot.max_replay_rows": self.partition_max_rows // 12,
             "hot.delta_positions": self.partition_max_rows // 64,
             "cold.checkpoint_positions": self.partition_max_rows // 64,
             "controller.gc_delay_s": 1,
@@ -68,7 +71,7 @@ class Month:
     cold_recall: float
 
 
-# Months differ in the merges and splits that fall into them, so work has room for those.
+# The last leaves room for a month in which most cold partitions split.
 UPPER_BOUNDS = {
     "segments_per_cold_partition": 3,
     "hot_memory_bytes": 175,
@@ -76,7 +79,7 @@ UPPER_BOUNDS = {
     "hot_disk_bytes": 200,
     "cold_disk_bytes": 260,
     "store_bytes": 650,
-    "builder_written_kb": 25,
+    "builder_written_kb": 40,
 }
 
 
@@ -84,22 +87,30 @@ def list_nodes(status: Json, role: str) -> list[Json]:
     return [node for node in status["nodes"] if node["role"] == role]
 
 
-def wait_until_settled(cluster: Cluster) -> Json:
-    """Return the status once no build, eviction or replaced segment is left."""
-
-    def get_settled_status() -> Json | None:
+def wait_until_idle(cluster: Cluster) -> None:
+    def is_idle() -> bool:
         status = cluster.gateway.get_status()
-        is_settled = (
-            status["pending_builds"] == 0
-            and status["evicted_position"] == status["watermark"]
-            and all(
-                node["segments"] == status["partitions"]["hot"]
-                for node in list_nodes(status, "hot")
-            )
+        return bool(
+            status["pending_builds"] == 0 and status["evicted_position"] == status["watermark"]
         )
-        return status if is_settled else None
 
-    return wait_until(get_settled_status, "end of the background work", 3600)
+    wait_until(is_idle, "end of the builds and evictions", 3600)
+
+
+def wait_for_release(cluster: Cluster, idle_time_s: float) -> Json:
+    """Return the status once the nodes and the store have dropped the replaced segments."""
+
+    def get_released_status() -> Json | None:
+        status = cluster.gateway.get_status()
+        suffixes = [path.suffix for path in list_file_sizes(cluster.directory / "store")]
+        is_released = time.monotonic() > idle_time_s + RETIREMENT_DELAY_S and all(
+            node["segments"] == suffixes.count(f".{tier}")
+            for tier in ("hot", "cold")
+            for node in list_nodes(status, tier)
+        )
+        return status if is_released else None
+
+    return wait_until(get_released_status, "release of the replaced segments", 600, 0.5)
 
 
 class YearRun:
@@ -138,12 +149,13 @@ class YearRun:
         builder_usage, hot_usage = read_usage(cluster, "builder"), read_usage(cluster, "hot")
         for _ in range(self.scale.handoffs_per_month):
             self.run_batch()
-        wait_until_settled(cluster)
+        wait_until_idle(cluster)
+        idle_time_s = time.monotonic()
         builder_usage = read_usage(cluster, "builder") - builder_usage
         hot_usage = read_usage(cluster, "hot") - hot_usage
         options = ("--json", "--cpu-percent=100", f"--timeout-s={self.scale.recall_timeout_s}")
         recall = json.loads(cluster.run_cli("recall", *options))
-        status = wait_until_settled(cluster)
+        status = wait_for_release(cluster, idle_time_s)
         counts = dict(zip(("hot", "cold"), cluster.gateway.count_images(), strict=True))
         expected_count = self.image_count - len(self.deleted_ids)
         if sum(counts.values()) != expected_count:

@@ -17,7 +17,7 @@ from tests.faults.injectors import FAULTS, MINORITY_ONLY_FAULTS
 from tests.faults.peak_load import import_images, run_peak_load
 from tests.harness.isolated_cluster import IsolatedCluster
 
-SETTINGS = {"partition.max_rows": 50_000, "controller.gc_delay_s": 10}
+SETTINGS = {"partition.max_rows": 50_000, "controller.gc_delay_s": 10, "hot.delta_positions": 2000}
 # A node may exit on a write error or on corruption. Its supervisor then restarts it.
 FATAL_FAULTS = frozenset({"full_disk", "corrupt_disk"})
 

@@ -35,8 +35,8 @@ struct Settings {
   // search then visits every partition. Turn it on only to repeat the comparison in
   // journal/routing.md.
   bool partition_hash_routing = false;
-  std::uint64_t hot_capacity_rows = 0;  // 0 derives it from the hot nodes' memory.
-  std::uint64_t hot_max_replay_rows = 500'000;
+  std::uint64_t hot_capacity_rows = 0;    // 0 derives it from the hot nodes' memory.
+  std::uint64_t hot_max_replay_rows = 0;  // 0 derives it from the hot nodes' threads.
   std::uint64_t hot_delta_positions = 250'000;
   double handoff_age_days = 150;
   double controller_node_timeout_s = 90;

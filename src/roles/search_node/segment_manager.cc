@@ -226,6 +226,9 @@ void SegmentManager::publish_status() {
   metrics["segments_out_of_memory"] = 0;
   metrics["segments_with_unknown_version"] = std::ranges::count_if(
       entries_, [](const auto& entry) { return entry.second.has_unknown_version; });
+  // A load that waits for a compaction's memory gets it within seconds.
+  const bool is_compacting = std::ranges::any_of(
+      entries_, [](const auto& entry) { return entry.second.compaction != nullptr; });
   for (const auto& [segment_id, entry] : entries_) {
     pb::SegmentStatus& segment_status = *status.add_segments();
     segment_status.set_segment_id(segment_id);
@@ -242,7 +245,8 @@ void SegmentManager::publish_status() {
       if (segment->has_stopped_indexing()) ++metrics["segments_out_of_memory"];
     }
     if (options_.tier == Tier::kHot) fill_eviction_status(entry, segment_status);
-    if (is_load_due(entry) && !has_memory_for(entry)) ++metrics["segments_out_of_memory"];
+    if (!is_compacting && is_load_due(entry) && !has_memory_for(entry))
+      ++metrics["segments_out_of_memory"];
     if (entry.retirement_time || segment_status.is_ready()) continue;
     ++metrics["segments_not_ready"];
     if (entry.assignment.is_live) status.set_is_ready(false);

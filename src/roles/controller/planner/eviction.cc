@@ -43,8 +43,11 @@ bool needs_snapshot_for_eviction(const ClusterView& view, const pb::Manifest& ma
     const pb::SegmentStatus* status = view.nodes.find_segment(name, snapshot.id());
     if (status == nullptr) return false;
     if (view.nodes.is_out_of_memory(name) && !status->is_ready()) return true;
-    return status->is_eviction_blocked() && (is_memory_short || view.nodes.is_out_of_memory(name) ||
-                                             manifest::is_eviction_due(manifest, snapshot));
+    // The upload limit assumes that a restarted replica evicts again.
+    const bool is_behind = status->evicted_position() < snapshot.evicted_position();
+    return status->is_eviction_blocked() &&
+           (is_behind || is_memory_short || view.nodes.is_out_of_memory(name) ||
+            manifest::is_eviction_due(manifest, snapshot));
   };
   return std::ranges::any_of(partition.replicas(), is_blocked) ||
          std::ranges::any_of(partition.pending_replicas(), is_blocked);

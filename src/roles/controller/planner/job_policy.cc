@@ -23,6 +23,10 @@ constexpr std::uint64_t kMinHandoffStepPositions = 1'000'000;
 // none.
 constexpr std::uint64_t kEmptySnapshotReplayPositions = 16'000'000;
 constexpr std::uint64_t kReplayPositions = 512'000'000;
+// The derived hot.max_replay_rows: about a minute of linking, within these two bounds.
+constexpr std::uint64_t kReplayRowsPerThread = 1'000'000;
+constexpr std::uint64_t kRowsPerReplayedRow = 8;
+constexpr std::uint64_t kMinReplayRows = 500'000;
 constexpr std::uint64_t kMinPurgedRows = 1000;
 constexpr double kMaxMaskedFraction = 0.2;
 // Later cold segments are merged once they have this fraction of the first one's rows, before
@@ -58,23 +62,37 @@ std::uint64_t count_excess_hot_rows(const ClusterView& view, const pb::Manifest&
   return std::max(count_hot_rows(view, manifest), threshold_rows) - threshold_rows;
 }
 
+// A restarted node links the rows that all its partitions have received since their snapshots.
+std::uint64_t get_max_replay_rows(const ClusterView& view, const pb::Partition& partition) {
+  if (view.settings.hot_max_replay_rows > 0) return view.settings.hot_max_replay_rows;
+  std::uint64_t row_count = partition.segments(0).row_count() / kRowsPerReplayedRow;
+  for (const std::string& name : partition.replicas()) {
+    const pb::NodeStatus* node = view.nodes.find_status(name);
+    if (node == nullptr || node->segments().empty()) continue;
+    row_count =
+        std::min(row_count, kReplayRowsPerThread * node->thread_count() / node->segments_size());
+  }
+  return std::max(row_count, kMinReplayRows);
+}
+
 bool needs_snapshot(const ClusterView& view, const pb::Manifest& manifest,
                     const pb::Partition& partition, std::uint64_t row_count) {
   const pb::Segment& snapshot = partition.segments(0);
-  // Partitions receive uploads at the same rate, and a node replays those of all its partitions.
-  const double max_replay_rows = (view.settings.hot_max_replay_rows / 2.0 +
-                                  stagger_threshold(view.settings.hot_max_replay_rows, partition)) /
-                                 2;
+  // From 50% to 100% of the limit.
+  const double max_replay_rows =
+      get_max_replay_rows(view, partition) * (0.25 + stagger_threshold(0.5, partition));
   const std::uint64_t max_replay_positions =
       snapshot.has_index_file() ? kReplayPositions : kEmptySnapshotReplayPositions;
   // upload_limit counts every upload since the oldest snapshot, even if it is counted in a newer
-  // snapshot too. The last condition keeps that error below the headroom.
+  // snapshot too. When the limit is near, that error must stay below the headroom.
+  const std::uint64_t margin_rows = get_hot_headroom_rows(manifest) / 2;
+  const std::uint64_t upload_count = view.log.uploaded_image_count;
   return manifest::is_snapshot_outdated(manifest, snapshot) ||
          row_count + snapshot.evicted_row_count() > snapshot.row_count() + max_replay_rows ||
          view.log.position >
              snapshot.through_position() + stagger_threshold(max_replay_positions, partition) ||
-         view.log.uploaded_image_count >
-             snapshot.uploaded_image_count() + get_hot_headroom_rows(manifest) / 2;
+         (upload_count > snapshot.uploaded_image_count() + margin_rows &&
+          upload_count + 2 * margin_rows > manifest.upload_limit());
 }
 
 bool has_older_format(Tier tier, const pb::Partition& partition) {

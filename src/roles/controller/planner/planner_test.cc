@@ -348,6 +348,32 @@ TEST_F(LargePlannerTest, ReplicaThatCannotEvictGetsSnapshotsAfterALargerHandoff)
   }
 }
 
+TEST_F(LargePlannerTest, RestartedReplicaThatCannotEvictAgainGetsSnapshots) {
+  request_handoff(15'100'000);
+  run_for_seconds(60);
+  ASSERT_EQ(manifest::get_evicted_position(current), 15'100'000);
+  nodes["hot-0"].can_evict = false;
+  run_for_seconds(200);
+  for (const auto& partition : current.hot().partitions()) {
+    EXPECT_EQ(partition.segments(0).after_position(), 15'100'000);
+  }
+}
+
+TEST_F(PlannerTest, SnapshotsAreRarerOnNodesThatLinkFaster) {
+  settings.partition_max_rows = 16'000'000;
+  for (const char* name : {"hot-0", "hot-1"}) nodes[name].status.set_thread_count(8);
+  start_with_rows(12'000'000);
+  const auto get_snapshot_id = [&] { return current.hot().partitions(0).segments(0).id(); };
+  const SegmentId snapshot_id = get_snapshot_id();
+  upload_rows(700'000);
+  run_for_seconds(20);
+  EXPECT_EQ(get_snapshot_id(), snapshot_id);
+  nodes["hot-0"].status.set_thread_count(1);
+  upload_rows(310'000);
+  run_for_seconds(20);
+  EXPECT_NE(get_snapshot_id(), snapshot_id);
+}
+
 TEST_F(LargePlannerTest, SmallHandoffRewritesNoHotPartitionUntilMemoryIsShort) {
   nodes["hot-0"].can_evict = false;
   request_handoff(15'100'000);
