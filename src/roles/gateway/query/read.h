@@ -49,6 +49,12 @@ struct Image {
   CategoryId category_id;
 };
 
+// What the tiers of one read have found so far.
+struct Findings {
+  std::vector<Image> images;  // Merged.
+  std::optional<HalfVector> vector;
+};
+
 struct ReadStatistics {
   std::uint32_t partition_count = 0;  // Partitions that were read completely.
   std::uint32_t node_count = 0;

@@ -88,9 +88,12 @@ TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
   const Vector vector = {0.72F, 0, 0, 0, 0.694F};
   spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
   for (const int index : {0, 1}) get_node(kHot, index).paused_until = now.steady + 1h;
-  const Result<ReadResult> result = run_read(spec);
-  EXPECT_EQ(result->coverage.ranges[1].outcome.status, RangeStatus::kPartial);
-  EXPECT_EQ(result->images.size(), 10);
+  // The later searches find the nodes at their limit of outstanding attempts.
+  for (int index = 0; index < 8; ++index) {
+    const Result<ReadResult> result = run_read(spec);
+    EXPECT_EQ(result->coverage.ranges[1].outcome.status, RangeStatus::kPartial);
+    EXPECT_EQ(result->images.size(), 10);
+  }
 }
 
 // Nodes search catalogs whose rows obey the routing bounds, so every answer must be exact.

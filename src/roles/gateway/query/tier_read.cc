@@ -1,14 +1,13 @@
 #include "roles/gateway/query/tier_read.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "roles/gateway/query/id_directory.h"
 #include "roles/gateway/query/image_merge.h"
+#include "roles/gateway/query/read_messages.h"
 #include "roles/gateway/query/replica_selection.h"
 
 #include "cluster/manifest/time_bounds.h"
-#include "cluster/proto/packed_hit.h"
 
 namespace kestrel::query {
 namespace {
@@ -30,42 +29,6 @@ constexpr float kImprobableDistanceShare = 1.35F;
 constexpr float kFinalDistanceShare = 0.92F;
 
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
-
-Failure convert_outcome(pb::TargetOutcome outcome) {
-  switch (outcome) {
-    case pb::TARGET_OUTCOME_COMPLETE:
-      return Failure::kNone;
-    case pb::TARGET_OUTCOME_NOT_HELD:
-    case pb::TARGET_OUTCOME_POSITION_EXPIRED:
-      return Failure::kNotLoaded;
-    case pb::TARGET_OUTCOME_LAGGING:
-      return Failure::kLagging;
-    case pb::TARGET_OUTCOME_TIMEOUT:
-      return Failure::kTimeout;
-    case pb::TARGET_OUTCOME_OVERLOADED:
-      return Failure::kOverloaded;
-    case pb::TARGET_OUTCOME_CORRUPT:
-      return Failure::kCorrupt;
-    case pb::TARGET_OUTCOME_WORK_LIMIT:
-      return Failure::kWorkLimit;
-    default:
-      return Failure::kUnavailable;
-  }
-}
-
-HalfVector encode_query(const pb::SearchOperation& search) {
-  Vector vector;
-  KESTREL_CHECK(search.vector().size() == sizeof(vector), "size={}", search.vector().size());
-  std::memcpy(vector.data(), search.vector().data(), sizeof(vector));
-  return encode_half_vector(vector);
-}
-
-// Returns the ID that `request` is limited to, as a key of the IdDirectory.
-std::optional<std::uint64_t> find_id_key(const pb::ReadRequest& request) {
-  if (request.has_lookup()) return make_image_key(request.lookup().image_id());
-  if (request.list().has_product_id()) return make_product_key(request.list().product_id());
-  return std::nullopt;
-}
 
 // An attempt on a node that keeps answering later ones is probably expensive, and would be as slow
 // on another replica. Returns whether its hedge waits for that reason.
@@ -146,6 +109,8 @@ void TierRead::start_read(bool may_await_bound, Clock::time_point now) {
   probable_count_ = budget_.is_hard_limit() ? 1 : std::min(probable_count_, possible_count);
   start_round(spec_.has_parallel_partitions ? probable_count_ : route_.get_widened_count(1),
               spec_.has_parallel_partitions ? 0 : possible_count, now);
+  // No replica of the query's own partition accepts a request.
+  if (open_target_count_ == 0) continue_search(now);
 }
 
 bool TierRead::can_match() const {
@@ -283,7 +248,8 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   Attempt& attempt = attempts_[sent_count_];
   const Clock::duration remaining = std::max(cutoff_ - now, Clock::duration::zero());
   attempt.sent_at = now;
-  if (sent_count_ == 0 && request.has_search()) first_round_deadline_ = now + remaining / 2;
+  if (sent_count_ == 0 && round_count_ == 1 && request.has_search())
+    first_round_deadline_ = now + remaining / 2;
   if (attempt.kind == AttemptKind::kFirst) {
     policy_.budget.record_attempt(attempt.kind, now);
     attempt.latest_hedge_at = now + remaining / 2;
@@ -298,7 +264,9 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
     request.set_work_allowance(attempt.work_allowance);
     request.set_accepts_packed_hits(true);
     request.set_stops_at_allowance(budget_.is_hard_limit());
-    write_seeds(*request.mutable_search());
+    // A node finds its best rows more reliably without min_score, so the first round omits it.
+    write_seeds(tier_, findings_.images, round_count_ > 1 ? spec_.min_score : std::nullopt,
+                *request.mutable_search());
   }
   return sent_count_++;
 }
@@ -319,29 +287,6 @@ void TierRead::write_targets(const Attempt& attempt, pb::ReadRequest& request) c
       if (index >= unpruned_count && ranked.min_hit_distance > 0)
         target.set_max_score(1 - ranked.min_hit_distance * ranked.min_hit_distance / 2);
     }
-  }
-}
-
-// Under a merchant cap, a node's hit can displace two seeds, so only their bound is sent. The
-// first round omits min_score, because a node finds its best rows more reliably without one.
-void TierRead::write_seeds(pb::SearchOperation& search) const {
-  search.clear_seed_keys();
-  search.clear_seed_scores();
-  search.clear_min_score();
-  if (search.max_per_merchant() > 0) {
-    const std::optional<float> bound =
-        round_count_ > 1 ? find_bound() : find_score_bound(search, findings_.images);
-    if (bound) search.set_min_score(*bound);
-    return;
-  }
-  if (round_count_ > 1 && spec_.min_score) search.set_min_score(*spec_.min_score);
-  search.mutable_seed_keys()->Reserve(findings_.images.size());
-  search.mutable_seed_scores()->Reserve(findings_.images.size());
-  for (const Image& hit : findings_.images) {
-    // A row that both tiers return is a defect, which a shared key would hide.
-    const LogPosition row_key = hit.tier == tier_ ? hit.position : ~hit.position;
-    search.add_seed_keys(search.group_by_product() ? hit.product_id : row_key);
-    search.add_seed_scores(hit.score);
   }
 }
 
@@ -402,30 +347,8 @@ void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& r
     if (!is_pruned) ++searched_count_;
     if (target.pending_count > 0) --open_target_count_;
   }
-  if (has_useful_images) add_images(response);
-}
-
-void TierRead::add_images(const pb::ReadResponse& response) {
-  const std::size_t packed_count = response.packed_hits().size() / sizeof(PackedHit);
-  if (packed_count == 0 && response.images().empty()) return;
-  std::vector<Image>& images = findings_.images;
-  if (images.empty()) images.reserve(packed_count * 3 / 2 + response.images_size());
-  for (std::size_t index = 0; index < packed_count; ++index) {
-    PackedHit hit;
-    std::memcpy(&hit, &response.packed_hits()[index * sizeof(hit)], sizeof(hit));
-    images.push_back({hit.image_id, hit.product_id, hit.merchant_id, hit.position,
-                      hit.uploaded_at_ms, hit.score, /*is_delisted=*/false, tier_,
-                      static_cast<CategoryId>(hit.category_id)});
-  }
-  for (const pb::Image& image : response.images()) {
-    images.push_back({image.image_id(), image.product_id(), image.merchant_id(), image.position(),
-                      image.uploaded_at_ms(), image.score(), image.is_delisted(), tier_,
-                      static_cast<CategoryId>(image.category_id())});
-    if (image.vector().size() == sizeof(HalfVector)) {
-      std::memcpy(findings_.vector.emplace().data(), image.vector().data(), sizeof(HalfVector));
-    }
-  }
-  merge_images(spec_.request, images);
+  if (has_useful_images && append_images(tier_, response, findings_))
+    merge_images(spec_.request, findings_.images);
 }
 
 // Without a bound, too few rows pass the filters, and every partition is needed.

@@ -40,12 +40,6 @@ struct Attempt {
   }
 };
 
-// What the tiers of one read have found so far.
-struct Findings {
-  std::vector<Image> images;  // Merged.
-  std::optional<HalfVector> vector;
-};
-
 // The part of a read that goes to one tier: the partitions that it needs, and at most two attempts
 // for each. Free of I/O. Borrows every constructor argument.
 //
@@ -122,9 +116,7 @@ class TierRead {
   // Returns false if a target that could have an extra attempt did not get one.
   bool plan_extra_attempts(std::size_t attempt_index, AttemptKind kind, Clock::time_point now);
   void write_targets(const Attempt& attempt, pb::ReadRequest& request) const;
-  void write_seeds(pb::SearchOperation& search) const;
   void accept_response(const Attempt& attempt, const pb::ReadResponse& response);
-  void add_images(const pb::ReadResponse& response);
   // Starts the next round of a search, if it is due and needed.
   void continue_search(Clock::time_point now);
 
