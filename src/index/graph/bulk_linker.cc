@@ -11,7 +11,10 @@ namespace kestrel::graph {
 namespace {
 
 constexpr std::uint32_t kNeighborCount = 48;
+// The leaves of a larger layer miss more neighbors.
 constexpr std::uint32_t kLeavesPerVector = 16;
+constexpr std::uint32_t kLeavesPerVectorOfLargeLayer = 25;
+constexpr std::size_t kMinLargeLayerSize = 1'000'000;
 constexpr std::size_t kForwardDegree = 18;
 constexpr std::size_t kVerificationBeamWidth = 8;
 constexpr std::size_t kChunkSize = 256;
@@ -96,9 +99,10 @@ bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::
 void link_all_nodes(SearchGraph& graph, std::size_t thread_count) {
   for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
     Layer& layer = graph.layers[layer_index];
+    const std::uint32_t leaves_per_vector = layer.nodes.size() < kMinLargeLayerSize ? kLeavesPerVector : kLeavesPerVectorOfLargeLayer;
     const NeighborLists lists =
         build_neighbor_lists(layer.vectors.get_span(), {.neighbor_count = kNeighborCount,
-                                                        .leaves_per_vector = kLeavesPerVector,
+                                                        .leaves_per_vector = leaves_per_vector,
                                                         .thread_count = thread_count});
     add_forward_edges(layer, lists, thread_count);
     add_reverse_edges(layer, thread_count);

@@ -37,6 +37,8 @@ constexpr std::uint32_t kLimit = 10;
 constexpr double kMaxMissShare = 0.02;
 constexpr float kTieTolerance = 1e-5F;
 constexpr std::size_t kSamplesPerKind = 160;
+// A build this large takes twice as many near samples, because its searches have less recall to spare.
+constexpr std::size_t kMinDoubledRowCount = 2'000'000;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
 constexpr std::size_t kMinSampleCount = 16;
 // An exhaustive search beyond this work is reading copies of one photo, and tells nothing of the
@@ -191,8 +193,9 @@ void calibrate_index(IndexData& data, std::size_t thread_count) {
   if (data.rows.size() == 0) return;
   SamplesByKind samples;
   for (const SampleKind kind : {kStoredPhoto, kMeanOfPhotos, kRandomVector}) {
-    samples[kind].resize(kSamplesPerKind);
-    run_in_parallel(thread_count, kSamplesPerKind, 1, [&](std::size_t index, auto, auto) {
+    const bool is_doubled = kind != kRandomVector && data.rows.size() >= kMinDoubledRowCount;
+    samples[kind].resize(kSamplesPerKind * (is_doubled ? 2 : 1));
+    run_in_parallel(thread_count, samples[kind].size(), 1, [&](std::size_t index, auto, auto) {
       samples[kind][index] = measure_sample(data, {0, data.rows.size()}, index * kKindCount + kind);
     });
     data.calibration.store(select_calibration(data, samples));

@@ -57,8 +57,9 @@ NodeContent IndexData::store_members(const simd::Int8Vector& centroid,
 
 std::uint32_t IndexData::add_node(const simd::Int8Vector& centroid,
                                   std::span<const simd::FineVector> members) {
-  const NodeContent content = store_members(centroid, members);
-  return graph.layers[0].add_node(centroid, content.payload, content.radius);
+  const simd::Int8Vector base = members.size() > 1 ? simd::adjust_base(centroid, members) : centroid;
+  const NodeContent content = store_members(base, members);
+  return graph.layers[0].add_node(base, content.payload, content.radius);
 }
 
 void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <vector>
 
 #include "index/simd/kernels.h"
 
@@ -25,26 +26,91 @@ std::int16_t predict_component(std::int8_t base, std::uint8_t gain) {
   return static_cast<std::int16_t>(static_cast<std::int16_t>(base * gain) >> 3);
 }
 
-}  // namespace
+FineVector subtract_prediction(const Int8Vector& base, std::uint8_t gain, const FineVector& vector) {
+  FineVector differences;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    differences[axis] = static_cast<std::int16_t>(vector[axis] - predict_component(base[axis], gain));
+  }
+  return differences;
+}
 
-MemberCode encode_member(const Int8Vector& base, const FineVector& vector) {
+// Returns the gain next to the least-squares one that needs the fewest bits.
+MemberScale select_scale(const Int8Vector& base, const FineVector& vector) {
   std::int32_t dot_product = 0;
   std::int32_t squared_norm = 1;
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
     dot_product += base[axis] * vector[axis];
     squared_norm += base[axis] * base[axis];
   }
-  MemberCode code{};
-  code.scale.gain = std::clamp((8 * dot_product + squared_norm / 2) / squared_norm, 0, 255);
-  FineVector differences;
-  std::uint16_t magnitude_bits = 0;
-  for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    differences[axis] =
-        static_cast<std::int16_t>(vector[axis] - predict_component(base[axis], code.scale.gain));
-    magnitude_bits |= differences[axis] ^ differences[axis] >> 15;
+  const int fitted_gain = (8 * dot_product + squared_norm / 2) / squared_norm;
+  MemberScale best{.shift = kMaxMemberShift + 1};
+  for (const int step : {0, -1, 1}) {
+    const auto gain = static_cast<std::uint8_t>(std::clamp(fitted_gain + step, 0, 255));
+    std::uint16_t magnitude_bits = 0;
+    for (const std::int16_t difference : subtract_prediction(base, gain, vector)) {
+      magnitude_bits |= difference ^ difference >> 15;
+    }
+    const auto shift = static_cast<std::uint8_t>(std::bit_width(static_cast<unsigned>(magnitude_bits >> 3)));
+    if (shift < best.shift) best = {gain, shift};
   }
-  const int shift = std::bit_width(static_cast<unsigned>(magnitude_bits >> 3));
-  code.scale.shift = shift;
+  return best;
+}
+
+// The values that each component of a base may take.
+struct BaseRange {
+  Vector low;
+  Vector high;
+
+  // Keeps the bases with which `scale` can encode `vector`, unless there is none.
+  void restrict_to(const FineVector& vector, MemberScale scale) {
+    const auto max_difference = static_cast<float>((8 << scale.shift) - 2);
+    const float inverse_gain = 8.0F / std::max<int>(scale.gain, 1);
+    BaseRange range;
+    int empty_count = 0;
+    for (std::size_t axis = 0; axis < kDimension; ++axis) {
+      range.low[axis] = std::max(low[axis], (vector[axis] - max_difference) * inverse_gain + 0.5F);
+      range.high[axis] = std::min(high[axis], (vector[axis] + max_difference) * inverse_gain - 0.5F);
+      empty_count += range.low[axis] > range.high[axis];
+    }
+    if (empty_count == 0) *this = range;
+  }
+};
+
+}  // namespace
+
+Int8Vector adjust_base(const Int8Vector& base, std::span<const FineVector> members) {
+  // A component moves by at most this share of the differences that the shortest code can hold.
+  constexpr float kMaxMoveShare = 0.2F;
+  std::vector<MemberScale> scales;
+  int min_shift = kMaxMemberShift;
+  for (const FineVector& member : members) {
+    min_shift = std::min<int>(min_shift, scales.emplace_back(select_scale(base, member)).shift);
+  }
+  const float max_move = kMaxMoveShare * (8 << min_shift) / 16;
+  BaseRange range;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    range.low[axis] = std::max(base[axis] - max_move, -127.0F);
+    range.high[axis] = std::min(base[axis] + max_move, 127.0F);
+  }
+  for (std::size_t member = 0; member < members.size(); ++member) {
+    range.restrict_to(members[member], scales[member]);
+  }
+  for (std::size_t member = 0; member < members.size(); ++member) {
+    if (scales[member].shift == 0) continue;
+    --scales[member].shift;
+    range.restrict_to(members[member], scales[member]);
+  }
+  Vector adjusted;
+  for (std::size_t axis = 0; axis < kDimension; ++axis) {
+    adjusted[axis] = std::min(std::max<float>(base[axis], range.low[axis]), range.high[axis]);
+  }
+  return round_to_code(adjusted);
+}
+
+MemberCode encode_member(const Int8Vector& base, const FineVector& vector) {
+  MemberCode code{.scale = select_scale(base, vector)};
+  const FineVector differences = subtract_prediction(base, code.scale.gain, vector);
+  const int shift = code.scale.shift;
   for (std::size_t axis = 0; axis < kHalfDimension; ++axis) {
     code.head[axis] = ((differences[axis] >> shift) + 8) |
                       ((differences[axis + kHalfDimension] >> shift) + 8) << 4;

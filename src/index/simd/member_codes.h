@@ -39,6 +39,8 @@ struct MemberEstimates {
   MemberFloats axis_errors;  // The standard deviation of a component of the estimated unit vector.
 };
 
+// Moves a few components of `base` slightly, where that saves a member one bit on every axis.
+Int8Vector adjust_base(const Int8Vector& base, std::span<const FineVector> members);
 MemberCode encode_member(const Int8Vector& base, const FineVector& vector);
 // `tail` needs no alignment.
 FineVector decode_member(const Int8Vector& base, MemberScale scale, const MemberHead& head,

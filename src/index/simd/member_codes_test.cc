@@ -42,6 +42,27 @@ TEST(MemberCodesTest, DecodesExactlyAndEstimatesWithinTheStatedError) {
   }
 }
 
+TEST(MemberCodesTest, AdjustedBaseShortensTheCodesAndStaysNearTheCentroid) {
+  std::mt19937 generator;
+  constexpr int kGroupCount = 500;
+  int saved_bit_count = 0;
+  for (int group = 0; group < kGroupCount; ++group) {
+    const Vector center = add_noise({}, 1, generator);
+    const double noise_norm = 0.1 + 0.1 * group / kGroupCount;
+    std::array<FineVector, 4> members;
+    for (FineVector& member : members) {
+      member = quantize_finely(encode_half_vector(add_noise(center, noise_norm, generator)));
+    }
+    const Int8Vector base = quantize_vector(center);
+    const Int8Vector adjusted = adjust_base(base, members);
+    EXPECT_LT(std::sqrt(2 - 2 * std::min(compute_cosine(widen_to_query(base), adjusted), 1.0F)), noise_norm / 2);
+    for (const FineVector& member : members) {
+      saved_bit_count += encode_member(base, member).scale.shift - encode_member(adjusted, member).scale.shift;
+    }
+  }
+  EXPECT_GT(saved_bit_count, 0.2 * 4 * kGroupCount);
+}
+
 TEST(MemberCodesTest, EstimatesEachMemberOfABatchAsIfItWereAlone) {
   std::mt19937 generator;
   const Vector center = add_noise({}, 1, generator);
