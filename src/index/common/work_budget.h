@@ -10,7 +10,6 @@ namespace kestrel::index {
 // The cost of search work. One unit is about a nanosecond of CPU.
 using WorkUnits = std::uint64_t;
 
-inline constexpr WorkUnits kGraphDistanceCost = 25;   // One vector at a random address.
 inline constexpr WorkUnits kScannedDistanceCost = 8;  // One vector of a prefetched batch.
 inline constexpr WorkUnits kScannedCodeCost = 1;      // One resident code of a cold segment.
 inline constexpr WorkUnits kPageReadCost = 10'000;    // One disk page, verified and scored.

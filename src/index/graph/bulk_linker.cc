@@ -99,7 +99,8 @@ bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::
 void link_all_nodes(SearchGraph& graph, std::size_t thread_count) {
   for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
     Layer& layer = graph.layers[layer_index];
-    const std::uint32_t leaves_per_vector = layer.nodes.size() < kMinLargeLayerSize ? kLeavesPerVector : kLeavesPerVectorOfLargeLayer;
+    const std::uint32_t leaves_per_vector =
+        layer.nodes.size() < kMinLargeLayerSize ? kLeavesPerVector : kLeavesPerVectorOfLargeLayer;
     const NeighborLists lists =
         build_neighbor_lists(layer.vectors.get_span(), {.neighbor_count = kNeighborCount,
                                                         .leaves_per_vector = leaves_per_vector,

@@ -23,9 +23,14 @@ constexpr std::size_t kMaxUpperHopCount = 2048;
 // From this many hops on, an unread edge length counts as at most a multiple of the mean.
 constexpr std::size_t kMinEdgeSampleCount = 256;
 constexpr float kLongEdgeFactor = 1.15F;
+constexpr std::array<float, 256> kLengths = [] {
+  std::array<float, 256> lengths{};
+  for (std::size_t code = 0; code < lengths.size(); ++code) lengths[code] = decode_length(code);
+  return lengths;
+}();
 constexpr std::uint32_t kPrefetchDistance = 96;
 // Clearing one word of a bitmap takes as long as clearing the bits of this many nodes in sequence.
-constexpr std::size_t kNodesPerClearedWord = 512;
+constexpr std::size_t kNodesPerClearedWord = 64;
 // An edge length counts up to these multiples of the bound, so a far node is rejected unread.
 constexpr float kMaxBottomEdgeLength = 1;
 constexpr float kMaxUpperEdgeLength = 1.5F;
@@ -216,11 +221,13 @@ float GraphWalk::get_max_distance(const LayerState& state) const {
 }
 
 bool GraphWalk::run_layer_step(LayerState& state) {
+  // A step that is not pipelined may also take the nodes that an earlier one selected.
+  static_assert(kMaxSelectedCount >= 2 * (kMaxBatchSize + 1) * kReachedNodesPerHop);
   const std::size_t hop_count = state.expanded.size();
   const bool is_pipelined = hop_count >= kMinPipelinedHopCount && !is_descending_;
   const std::size_t selected_count = state.selected.size();
   const std::uint32_t visited_count = state.visited_count;
-  reached_.clear();
+  step_reached_count_ = 0;
   select_nodes(state, is_descending_ ? kUpperBeamWidth
                                      : std::clamp(hop_count / kHopsPerBatchSize, kMinBatchSize,
                                                   kMaxBatchSize));
@@ -273,20 +280,35 @@ void GraphWalk::reach_nodes(LayerState& state, std::size_t count) {
   const ExpansionRule rule = make_rule(state);
   const Node* const nodes = state.layer->nodes.data();
   const std::size_t previous_count = state.expanded.size();
-  for (const auto [tagged_index, distance] : std::span(state.selected).first(count)) {
+  // The lists are written without a branch, which could not be predicted.
+  std::array<ReachedNode, kMaxSelectedCount> accepted;
+  std::array<ReachedNode, kMaxSelectedCount> rejected;
+  std::size_t accepted_count = 0;
+  float squared_length_sum = state.squared_length_sum;
+  float cubed_length_sum = state.cubed_length_sum;
+  const SelectedNode* const selected = state.selected.data();
+  for (std::size_t rank = 0; rank < count; ++rank) {
+    const auto [tagged_index, distance] = selected[rank];
     const std::uint32_t index = tagged_index & ~kEntryFlag;
-    const float edge_length =
-        decode_length(nodes[index].edge_length.load(std::memory_order_relaxed));
-    state.squared_length_sum += edge_length * edge_length;
-    state.cubed_length_sum += edge_length * edge_length * edge_length;
-    const ReachedNode node{index, distance, decode_length(nodes[index].radius),
-                           edge_length * (tagged_index == index ? 1 : kEntryLengthFactor)};
-    reached_.push_back(node);
-    const bool is_in_beam = distance < state.beam.back();
-    if (is_in_beam) add_to_beam(state.beam, distance);
-    // Selecting the list avoids a branch that cannot be predicted.
-    (rule.accepts_node(node) | is_in_beam ? state.expanded : state.deferred).push_back(node);
+    const float length = kLengths[nodes[index].edge_length.load(std::memory_order_relaxed)];
+    squared_length_sum += length * length;
+    cubed_length_sum += length * length * length;
+    const ReachedNode node{index, distance, kLengths[nodes[index].radius],
+                           tagged_index == index ? length : kEntryLengthFactor * length};
+    reached_[rank] = accepted[accepted_count] = rejected[rank - accepted_count] = node;
+    if (distance < state.beam.back()) {
+      add_to_beam(state.beam, distance);
+      ++accepted_count;
+    } else {
+      accepted_count += rule.accepts_node(node) ? 1 : 0;
+    }
   }
+  state.squared_length_sum = squared_length_sum;
+  state.cubed_length_sum = cubed_length_sum;
+  state.expanded.insert(state.expanded.end(), accepted.begin(), accepted.begin() + accepted_count);
+  state.deferred.insert(state.deferred.end(), rejected.begin(),
+                        rejected.begin() + (count - accepted_count));
+  step_reached_count_ = count;
   reached_count_ += count;
   state.selected.erase(state.selected.begin(), state.selected.begin() + count);
   visit_neighbors(state, previous_count);

@@ -71,7 +71,9 @@ class GraphWalk {
   void run_steps(std::size_t max_hop_count);
 
   // The bottom layer's nodes whose Node the last step read. A search reaches a node at most once.
-  std::span<const ReachedNode> get_reached_nodes() const { return reached_; }
+  std::span<const ReachedNode> get_reached_nodes() const {
+    return {reached_.data(), step_reached_count_};
+  }
   // The bottom layer's nodes, in the order of expansion.
   std::span<const ReachedNode> get_expanded_nodes() const { return bottom_->expanded; }
   // About the cosine of the nearest node of the bottom layer that is queued.
@@ -86,6 +88,8 @@ class GraphWalk {
   std::size_t get_hop_count() const { return hop_count_; }
 
  private:
+  static constexpr std::size_t kMaxSelectedCount = 136;
+
   struct SelectedNode {
     std::uint32_t tagged_index;  // May have kEntryFlag.
     float distance;
@@ -163,7 +167,8 @@ class GraphWalk {
   LayerState* top_ = nullptr;
   const simd::WalkKernels* kernels_ = nullptr;
   simd::HugeArray<std::uint32_t> visited_words_{2 * kMaxNodeCount / 32};  // For all layers.
-  std::vector<ReachedNode> reached_;
+  std::array<ReachedNode, kMaxSelectedCount> reached_;
+  std::size_t step_reached_count_ = 0;
   float nearest_distance_ = 0;
   std::size_t distance_count_ = 0;
   std::size_t scanned_count_ = 0;

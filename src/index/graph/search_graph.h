@@ -32,7 +32,7 @@ inline float convert_to_cosine(float length) { return 1 - length * length / 2; }
 using LengthCode = std::uint8_t;
 // Rounds up, and never returns 0.
 LengthCode encode_length(float length);
-inline float decode_length(LengthCode code) {
+constexpr float decode_length(LengthCode code) {
   const std::uint32_t mask = -static_cast<std::uint32_t>(code != 0);  // Avoids a branch.
   return std::bit_cast<float>(((120U << 23) + (std::uint32_t{code} << 18)) & mask);
 }

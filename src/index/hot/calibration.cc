@@ -34,10 +34,12 @@ constexpr float kMaxNearMargin = 0.27F;
 constexpr float kMarginPerDoubling = 0.05F;
 constexpr std::uint32_t kLimit = 10;
 // Leaves room for the sampling error, for queries unlike the samples and for routing.
-constexpr double kMaxMissShare = 0.02;
+// The mean of two photos is harder than most real queries, and a stored photo is easier.
+constexpr std::array<double, kKindCount> kMaxMissShares = {0.018, 0.024, 0.02};
 constexpr float kTieTolerance = 1e-5F;
 constexpr std::size_t kSamplesPerKind = 160;
-// A build this large takes twice as many near samples, because its searches have less recall to spare.
+// A build this large takes twice as many near samples, because its searches have less recall to
+// spare.
 constexpr std::size_t kMinDoubledRowCount = 2'000'000;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
 constexpr std::size_t kMinSampleCount = 16;
@@ -133,20 +135,22 @@ CalibrationSample measure_sample(const IndexData& data, RowRange rows, std::size
 
 // Interpolates between the margins, so that sampling noise moves the result only a little. Returns
 // more than the last margin, by the excess share of misses, if none suffices.
-float select_margin(const Samples& samples, std::size_t choice) {
+float select_margin(const SamplesByKind& samples_by_kind, SampleKind kind, std::size_t choice) {
+  const Samples& samples = samples_by_kind[kind];
+  const double max_miss_share = kMaxMissShares[kind];
   const double hit_count = kLimit * std::max(samples.size(), kMinSampleCount);
   double previous_share = 0;
   for (std::size_t step = 0; step < kMargins.size(); ++step) {
     double miss_share = 0;
     for (const auto& sample : samples) miss_share += sample.miss_counts[choice][step] / hit_count;
-    if (miss_share <= kMaxMissShare) {
+    if (miss_share <= max_miss_share) {
       if (step == 0) return kMargins[0];
       return std::lerp(kMargins[step], kMargins[step - 1],
-                       (kMaxMissShare - miss_share) / (previous_share - miss_share));
+                       (max_miss_share - miss_share) / (previous_share - miss_share));
     }
     previous_share = miss_share;
   }
-  return kMargins.back() + previous_share - kMaxMissShare;
+  return kMargins.back() + previous_share - max_miss_share;
 }
 
 float find_distance_quantile(const Samples& samples, double quantile) {
@@ -166,8 +170,8 @@ Calibration select_calibration(const IndexData& data, const SamplesByKind& sampl
   Calibration best;
   double min_work = INFINITY;
   for (std::size_t choice = 0; choice < kScannedLayers.size(); ++choice) {
-    const float margin = std::max(select_margin(samples[kStoredPhoto], choice),
-                                  select_margin(samples[kMeanOfPhotos], choice));
+    const float margin = std::max(select_margin(samples, kStoredPhoto, choice),
+                                  select_margin(samples, kMeanOfPhotos, choice));
     const std::size_t scanned_count =
         choice == 0 ? 0 : data.graph.layers[kScannedLayers[choice]].nodes.size();
     const double work = graph_work * std::exp2((margin - kMargins[0]) / kMarginPerDoubling) +
@@ -180,7 +184,7 @@ Calibration select_calibration(const IndexData& data, const SamplesByKind& sampl
     best.distance_count += sample.sufficient_distance_count / samples[kStoredPhoto].size();
   }
   best.far_margin =
-      std::clamp(select_margin(samples[kRandomVector], 0), best.margin, kMargins.back());
+      std::clamp(select_margin(samples, kRandomVector, 0), best.margin, kMargins.back());
   best.near_distance = find_distance_quantile(samples[kStoredPhoto], 0.9);
   best.far_distance =
       std::max(best.near_distance, find_distance_quantile(samples[kRandomVector], 0.25));

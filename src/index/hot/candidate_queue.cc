@@ -170,7 +170,7 @@ void CandidateQueue::offer_vector(VectorId vector_id, float max_score) {
     matcher_.offer_copies(vector_id, rows);
   } else if (!matcher_.has_better_hit(row_index, max_score) &&
              matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index)) {
-    matcher_.offer_row(data_.rows.read_row(row_index));
+    matcher_.offer_row(row_index, vector_id);
   }
 }
 

@@ -241,8 +241,11 @@ bool GraphSearch::extend_walk() {
   const graph::Layer& layer = matcher_.get_data().get_bottom_layer();
   std::array<std::uint32_t, kMaxSampledHitCount * graph::kMaxDegree> neighbors;
   std::size_t count = 0;
+  float min_edge_length = limits_.bound;
   for (std::size_t sample = 0; sample < sample_count; ++sample) {
-    const std::uint32_t index = nodes[inner_count - 1 - sample * inner_count / sample_count].index;
+    const OpenedNode& node = nodes[inner_count - 1 - sample * inner_count / sample_count];
+    const std::uint32_t index = node.index;
+    min_edge_length = std::min(min_edge_length, node.edge_length);
     for (const std::uint32_t neighbor : layer.edges[index].load_slots()) {
       neighbors[count] = neighbor;
       count += neighbor != index && neighbor < unlinked_end_ ? 1 : 0;
@@ -253,6 +256,12 @@ bool GraphSearch::extend_walk() {
   std::array<float, neighbors.size()> cosines;
   simd::gather_cosines(matcher_.get_components(), layer.vectors.data(), {neighbors.data(), count},
                        cosines.data());
+  // Usually the margin has expanded enough of them, and counting is cheaper than selecting.
+  const float expanded_cosine =
+      graph::convert_to_cosine(limits_.bound + limits_.margin * min_edge_length);
+  const std::size_t expanded_count = std::ranges::count_if(
+      std::span(cosines).first(count), [=](float cosine) { return cosine > expanded_cosine; });
+  if (expanded_count > rank) return false;
   std::nth_element(cosines.begin(), cosines.begin() + rank, cosines.begin() + count,
                    std::greater());
   expanded_distance_ = graph::convert_to_length(cosines[rank]);

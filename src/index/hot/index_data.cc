@@ -57,7 +57,8 @@ NodeContent IndexData::store_members(const simd::Int8Vector& centroid,
 
 std::uint32_t IndexData::add_node(const simd::Int8Vector& centroid,
                                   std::span<const simd::FineVector> members) {
-  const simd::Int8Vector base = members.size() > 1 ? simd::adjust_base(centroid, members) : centroid;
+  const simd::Int8Vector base =
+      members.size() > 1 ? simd::adjust_base(centroid, members) : centroid;
   const NodeContent content = store_members(base, members);
   return graph.layers[0].add_node(base, content.payload, content.radius);
 }

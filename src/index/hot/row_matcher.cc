@@ -62,6 +62,17 @@ void RowMatcher::offer_row(const StoredRow& row) {
   add_hit(row, scorer_.compute_score(data_.get_fine_vector(row)));
 }
 
+void RowMatcher::offer_row(std::uint32_t row_index, VectorId vector_id) {
+  StoredRow row{};
+  row[kNodeIndex] = vector_id.node_index;
+  row[kMemberIndex] = vector_id.member_index;
+  row[kHasRefinement] = data_.rows.read_field(row_index, kHasRefinement);
+  if (row[kHasRefinement] != 0)
+    row[kRefinementIndex] = data_.rows.read_field(row_index, kRefinementIndex);
+  const float score = scorer_.compute_score(data_.get_fine_vector(row));
+  if (score >= score_bound_) add_hit(data_.rows.read_row(row_index), score);
+}
+
 void RowMatcher::add_hit(const StoredRow& row, float score) {
   if (score < score_bound_) return;
   hits_.add_hit({.image_id = row[kImageId],

@@ -44,6 +44,8 @@ class RowMatcher {
   bool passes_field_filters(std::uint32_t row_index);
   // Requires that the row passes both.
   void offer_row(const StoredRow& row);
+  // The same for a row of a known vector. Reads the other fields only if the score suffices.
+  void offer_row(std::uint32_t row_index, VectorId vector_id);
   // True if the result has a hit of the row's product whose score exceeds `max_score`.
   bool has_better_hit(std::uint32_t row_index, float max_score) const;
   // Offers those rows of a vector that pass the filters.

@@ -37,6 +37,7 @@ StoredRow RowTable::read_row(std::uint32_t row_index) const {
     if (!is_packed(row_index)) return row;
   }
   const Block& block = blocks_[row_index / kRowsPerBlock];
+#pragma GCC unroll 10
   for (std::size_t column = 0; column < kColumnCount; ++column) {
     row[column] = unpack_field(block, row_index % kRowsPerBlock, static_cast<Column>(column));
   }

@@ -21,6 +21,8 @@ struct Kernels {
   MemberEstimates (*estimate_members)(const Int16Query& query, const Int8Vector& base,
                                       const MemberScale* scales, std::size_t member_count,
                                       const MemberHead* heads);
+  void (*decode_member)(const Int8Vector& base, MemberScale scale, const MemberHead& head,
+                        const void* tail, std::int16_t* components);
   WalkKernels walk;
 };
 

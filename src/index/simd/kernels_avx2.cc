@@ -110,6 +110,8 @@ struct Avx2 {
 const Kernels kAvx2Kernels = {CosineKernel<Avx2>::compute_cosines,
                               CosineKernel<Avx2>::gather_cosines,
                               NearestColumnsKernel<Avx2>::find_nearest_columns,
-                              estimate_members_with<Avx2>, WalkKernel<Avx2>::get_functions()};
+                              estimate_members_with<Avx2>,
+                              decode_member_with<Avx2>,
+                              WalkKernel<Avx2>::get_functions()};
 
 }  // namespace kestrel::simd

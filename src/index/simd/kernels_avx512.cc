@@ -105,6 +105,8 @@ struct Avx512 {
 const Kernels kAvx512Kernels = {CosineKernel<Avx512>::compute_cosines,
                                 CosineKernel<Avx512>::gather_cosines,
                                 NearestColumnsKernel<Avx512>::find_nearest_columns,
-                                estimate_members_with<Avx512>, WalkKernel<Avx512>::get_functions()};
+                                estimate_members_with<Avx512>,
+                                decode_member_with<Avx512>,
+                                WalkKernel<Avx512>::get_functions()};
 
 }  // namespace kestrel::simd

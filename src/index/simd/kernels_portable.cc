@@ -88,9 +88,11 @@ struct Portable {
 
 }  // namespace
 
-const Kernels kPortableKernels = {
-    CosineKernel<Portable>::compute_cosines, CosineKernel<Portable>::gather_cosines,
-    NearestColumnsKernel<Portable>::find_nearest_columns, estimate_members_with<Portable>,
-    WalkKernel<Portable>::get_functions()};
+const Kernels kPortableKernels = {CosineKernel<Portable>::compute_cosines,
+                                  CosineKernel<Portable>::gather_cosines,
+                                  NearestColumnsKernel<Portable>::find_nearest_columns,
+                                  estimate_members_with<Portable>,
+                                  decode_member_with<Portable>,
+                                  WalkKernel<Portable>::get_functions()};
 
 }  // namespace kestrel::simd

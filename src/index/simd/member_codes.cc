@@ -26,10 +26,12 @@ std::int16_t predict_component(std::int8_t base, std::uint8_t gain) {
   return static_cast<std::int16_t>(static_cast<std::int16_t>(base * gain) >> 3);
 }
 
-FineVector subtract_prediction(const Int8Vector& base, std::uint8_t gain, const FineVector& vector) {
+FineVector subtract_prediction(const Int8Vector& base, std::uint8_t gain,
+                               const FineVector& vector) {
   FineVector differences;
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    differences[axis] = static_cast<std::int16_t>(vector[axis] - predict_component(base[axis], gain));
+    differences[axis] =
+        static_cast<std::int16_t>(vector[axis] - predict_component(base[axis], gain));
   }
   return differences;
 }
@@ -50,7 +52,8 @@ MemberScale select_scale(const Int8Vector& base, const FineVector& vector) {
     for (const std::int16_t difference : subtract_prediction(base, gain, vector)) {
       magnitude_bits |= difference ^ difference >> 15;
     }
-    const auto shift = static_cast<std::uint8_t>(std::bit_width(static_cast<unsigned>(magnitude_bits >> 3)));
+    const auto shift =
+        static_cast<std::uint8_t>(std::bit_width(static_cast<unsigned>(magnitude_bits >> 3)));
     if (shift < best.shift) best = {gain, shift};
   }
   return best;
@@ -69,7 +72,8 @@ struct BaseRange {
     int empty_count = 0;
     for (std::size_t axis = 0; axis < kDimension; ++axis) {
       range.low[axis] = std::max(low[axis], (vector[axis] - max_difference) * inverse_gain + 0.5F);
-      range.high[axis] = std::min(high[axis], (vector[axis] + max_difference) * inverse_gain - 0.5F);
+      range.high[axis] =
+          std::min(high[axis], (vector[axis] + max_difference) * inverse_gain - 0.5F);
       empty_count += range.low[axis] > range.high[axis];
     }
     if (empty_count == 0) *this = range;
@@ -129,25 +133,7 @@ MemberCode encode_member(const Int8Vector& base, const FineVector& vector) {
 FineVector decode_member(const Int8Vector& base, MemberScale scale, const MemberHead& head,
                          const void* tail) {
   FineVector vector;
-  for (std::size_t axis = 0; axis < kHalfDimension; ++axis) {
-    vector[axis] = static_cast<std::int16_t>((head[axis] & 15) - 8);
-    vector[axis + kHalfDimension] = static_cast<std::int16_t>((head[axis] >> 4) - 8);
-  }
-  auto parts = std::bit_cast<LaneArray>(vector);
-  for (std::size_t bit = scale.shift; bit-- > 0;) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, static_cast<const char*>(tail) + bit * sizeof(word), sizeof(word));
-    const auto bits = Lanes(Words{word, word});
-#pragma GCC unroll 8
-    for (std::size_t part = 0; part < parts.size(); ++part) {
-      parts[part] += parts[part] - Lanes((bits & get_tail_bits(part)) == get_tail_bits(part));
-    }
-  }
-  vector = std::bit_cast<FineVector>(parts);
-  for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    vector[axis] =
-        static_cast<std::int16_t>(vector[axis] + predict_component(base[axis], scale.gain));
-  }
+  get_kernels().decode_member(base, scale, head, tail, vector.data());
   return vector;
 }
 

@@ -27,12 +27,12 @@ TEST(MemberCodesTest, DecodesExactlyAndEstimatesWithinTheStatedError) {
       const FineVector member =
           quantize_finely(encode_half_vector(add_noise(center, noise_norm, generator)));
       const MemberCode code = encode_member(base, member);
-      ASSERT_EQ(decode_member(base, code.scale, code.head, code.tail.data()), member);
 
       const Int16Query query = quantize_query(add_noise({}, 1, generator));
       std::vector<MemberEstimates> estimates;
       for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
         set_instruction_set(instruction_set);
+        ASSERT_EQ(decode_member(base, code.scale, code.head, code.tail.data()), member);
         estimates.push_back(estimate_members(query, base, {&code.scale, 1}, &code.head));
         ASSERT_EQ(estimates.back().cosines[0], estimates.front().cosines[0]);
       }
@@ -55,9 +55,11 @@ TEST(MemberCodesTest, AdjustedBaseShortensTheCodesAndStaysNearTheCentroid) {
     }
     const Int8Vector base = quantize_vector(center);
     const Int8Vector adjusted = adjust_base(base, members);
-    EXPECT_LT(std::sqrt(2 - 2 * std::min(compute_cosine(widen_to_query(base), adjusted), 1.0F)), noise_norm / 2);
+    EXPECT_LT(std::sqrt(2 - 2 * std::min(compute_cosine(widen_to_query(base), adjusted), 1.0F)),
+              noise_norm / 2);
     for (const FineVector& member : members) {
-      saved_bit_count += encode_member(base, member).scale.shift - encode_member(adjusted, member).scale.shift;
+      saved_bit_count +=
+          encode_member(base, member).scale.shift - encode_member(adjusted, member).scale.shift;
     }
   }
   EXPECT_GT(saved_bit_count, 0.2 * 4 * kGroupCount);
