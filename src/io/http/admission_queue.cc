@@ -17,9 +17,9 @@ constexpr std::uint64_t kMinWaitedRoundCount = 16;
 constexpr auto kRefusalInterval = 250us;
 // Applies while requests wait only for this loop's CPU time.
 constexpr auto kSaturatedRefusalInterval = 600us;
-// A new connection costs more than a refusal. So for kFastRefusalDuration after a client
-// disconnected while it awaited a refusal, the waiting refusals are sent within kFastRefusalDelay,
-// which keeps the whole wait below a client timeout of 1 s.
+// A new connection costs more than a refusal. So once a client has disconnected while it awaited a
+// refusal, refusals are sent within kFastRefusalDelay, which keeps the whole wait below a client
+// timeout of 1 s. This ends after kFastRefusalDuration in which the usual rate was enough.
 constexpr auto kFastRefusalDuration = 10s;
 constexpr Clock::duration kFastRefusalDelay = 600ms;
 constexpr Clock::duration kMinRefusalInterval = 100us;
@@ -140,8 +140,10 @@ void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_poi
 }
 
 void AdmissionQueue::send_refusals(Clock::duration interval, Clock::time_point now) {
-  if (now < fast_refusals_until_ && !refusals_.empty())
-    interval = std::clamp(kFastRefusalDelay / std::ssize(refusals_), kMinRefusalInterval, interval);
+  if (now < fast_refusals_until_ && std::ssize(refusals_) * interval > kFastRefusalDelay) {
+    interval = std::max(kFastRefusalDelay / std::ssize(refusals_), kMinRefusalInterval);
+    fast_refusals_until_ = now + kFastRefusalDuration;
+  }
   next_refusal_at_ = std::max(next_refusal_at_, now - kMaxRefusalBurst);
   for (; !refusals_.empty() && next_refusal_at_ <= now; refusals_.pop_front()) {
     if (!refusals_.front()->is_waiting()) {
