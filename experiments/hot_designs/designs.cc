@@ -106,9 +106,7 @@ std::size_t CellIndex::search_cells(hot::RowMatcher& matcher, std::size_t cell_c
         queue.add_node(members[rank], distance);
       }
     }
-    queue.run_step(-1);
-  }
-  while (queue.run_step(-1)) {
+    queue.offer_all_rows();
   }
   return distance_count + queue.get_member_count();
 }

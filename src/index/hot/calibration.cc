@@ -34,8 +34,9 @@ constexpr float kMaxNearMargin = 0.27F;
 constexpr float kMarginPerDoubling = 0.05F;
 constexpr std::uint32_t kLimit = 10;
 // Leaves room for the sampling error, for queries unlike the samples and for routing.
-// The mean of two photos is harder than most real queries, and a stored photo is easier.
-constexpr std::array<double, kKindCount> kMaxMissShares = {0.018, 0.024, 0.02};
+// The mean of two photos is harder than most real queries, and a stored photo is easier. A far
+// query has its hits in many partitions, each of which searches under a tighter bound than here.
+constexpr std::array<double, kKindCount> kMaxMissShares = {0.018, 0.024, 0.012};
 constexpr float kTieTolerance = 1e-5F;
 constexpr std::size_t kSamplesPerKind = 160;
 // A build this large takes twice as many near samples, because its searches have less recall to

@@ -23,6 +23,11 @@ float find_max_lane(simd::MemberFloats values) {
 
 CandidateQueue::CandidateQueue(RowMatcher& matcher)
     : matcher_(matcher), data_(matcher.get_data()), buffers_(get_thread_buffers()) {
+  clear_buffers();
+}
+
+void CandidateQueue::clear_buffers() {
+  stage_begins_ = {};
   buffers_.queue.clear();
   buffers_.queued.clear();
   buffers_.started.clear();
@@ -117,6 +122,13 @@ bool CandidateQueue::run_step(float min_score) {
   matcher_.charge_work((started.size() - end) * kCandidateCost);
   stage_begins_ = {stage_begins_[1], stage_begins_[2], end};
   return true;
+}
+
+void CandidateQueue::offer_all_rows() {
+  if (buffers_.queued.empty()) return;
+  while (run_step(-1)) {
+  }
+  clear_buffers();
 }
 
 void CandidateQueue::start_candidates(float min_score) {

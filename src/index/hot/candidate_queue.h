@@ -23,6 +23,8 @@ class CandidateQueue {
   // that may score `min_score`. Returns false if there was nothing to do. The caller should do
   // other work between two steps.
   bool run_step(float min_score);
+  // Runs steps until no vector is left, and frees their slots.
+  void offer_all_rows();
 
   std::size_t get_member_count() const { return member_count_; }
 
@@ -43,6 +45,7 @@ class CandidateQueue {
   };
 
   static Buffers& get_thread_buffers();
+  void clear_buffers();
   float add_members(std::uint32_t node_index);
   bool has_row_in_range(VectorRows rows) const;
   void add_candidate(const Candidate& candidate);

@@ -45,21 +45,20 @@ class DataShapesTest : public HotIndexFixture {
   void expect_recall(std::size_t built_count) {
     SCOPED_TRACE(testing::Message() << "built_count=" << built_count);
     create_index(built_count);
-    expect_recall(index_->get_data().calibration.load());
+    EXPECT_GE(measure_graph_recall(index_->get_data().calibration.load()), 0.96);
   }
 
-  void expect_recall(const Calibration& calibration) {
+  double measure_graph_recall(const Calibration& calibration) {
     dataset::SearchResults actual;
     for (const Vector& vector : data_.queries) {
       query_.vector = vector;
       const index::Scorer scorer(vector);
       index::HitCollector hits(query_.limit, query_.group_by_product);
       RowMatcher matcher(index_->get_data(), query_, scorer, hits);
-      ASSERT_TRUE(GraphSearch(matcher, calibration).run_until(UINT64_MAX));
+      EXPECT_TRUE(GraphSearch(matcher, calibration).run_until(UINT64_MAX));
       actual.push_back(hits.get_hits());
     }
-    EXPECT_GE(dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual),
-              0.96);
+    return dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual);
   }
 
   std::mt19937 generator_;
@@ -114,8 +113,11 @@ TEST_F(DataShapesTest, FindsTheNearestRowsOfRandomVectors) {
 TEST_F(DataShapesTest, ExtendsTheWalkIfTheMarginIsTooSmallForTheQuery) {
   generate_rows(200'000);
   create_index(data_.rows.size());
-  for (Vector& query : data_.queries) query = add_noise(query, 0.4);
-  expect_recall({.margin = 0.01F, .far_margin = 0.01F});
+  for (Vector& query : data_.queries) query = add_noise(query, 0.9);
+  const Calibration calibration{.margin = 0.01F, .far_margin = 0.01F};
+  EXPECT_GE(measure_graph_recall(calibration), 0.96);
+  query_.effort = 0.5F;  // Disables the extension. GraphSearch does not scale the margin.
+  EXPECT_LT(measure_graph_recall(calibration), 0.94);
 }
 
 TEST_F(DataShapesTest, ScoresEqualThoseOfTheCanonicalVectors) {

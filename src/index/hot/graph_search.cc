@@ -31,8 +31,9 @@ constexpr std::size_t kMaxFollowingHopCount = 256;
 constexpr std::size_t kMinSampledHitCount = 4;
 constexpr std::size_t kMaxSampledHitCount = 8;
 constexpr float kMinExpandedNeighborCount = 4.75F;
+constexpr float kMinCheckedNeighborCount = 3;  // The beam alone expands about this many.
 constexpr float kMaxExtension = 0.25F;
-constexpr std::uint32_t kUnlinkedNodesPerRound = 1024;
+constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
 constexpr std::size_t kUpdateDivisor = 2;
 
@@ -150,7 +151,7 @@ bool GraphSearch::select_deferred_groups() {
 
 bool GraphSearch::add_unlinked_nodes() {
   if (unlinked_begin_ == unlinked_end_) return false;
-  const std::uint32_t end = std::min(unlinked_end_, unlinked_begin_ + kUnlinkedNodesPerRound);
+  const std::uint32_t end = std::min(unlinked_end_, unlinked_begin_ + kUnlinkedNodesPerScan);
   walk_.scan_nodes(std::exchange(unlinked_begin_, end), end);
   return true;
 }
@@ -232,7 +233,8 @@ void GraphSearch::update_weights() {
 bool GraphSearch::extend_walk() {
   std::vector<OpenedNode>& nodes = buffers_.near_nodes;
   const float min_count = kMinExpandedNeighborCount * std::min(matcher_.get_query().effort, 1.0F);
-  if (expanded_distance_ > 0 || min_count < 3 || limits_.bound == INFINITY) return false;
+  if (expanded_distance_ > 0 || min_count < kMinCheckedNeighborCount || limits_.bound == INFINITY)
+    return false;
   const auto outer_nodes = std::ranges::partition(
       nodes, [&](const OpenedNode& node) { return node.distance <= limits_.bound; });
   const std::size_t inner_count = nodes.size() - outer_nodes.size();

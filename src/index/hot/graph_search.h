@@ -2,10 +2,11 @@
 //
 // The walk passes through nodes whose rows fail the filters, and stops by graph::WalkLimits. Its
 // bound is that of the collector, so a partition that holds no near rows costs little. Its margin
-// is the index's calibrated one. The weights of a node's radius are measured during the search, on
-// the groups that it has opened: a group's gain is the distance by which its best member is nearer
-// than its centroid, as a share of its radius. It is near 0 if the query is unrelated to how the
-// photos differ, and near 1 if many sellers repost the query's photo.
+// is the index's calibrated one, and is extended if the hits have few expanded neighbors. The
+// weights of a node's radius are measured during the search, on the groups that it has opened: a
+// group's gain is the distance by which its best member is nearer than its centroid, as a share of
+// its radius. It is near 0 if the query is unrelated to how the photos differ, and near 1 if many
+// sellers repost the query's photo.
 #pragma once
 
 #include "index/graph/graph_walk.h"

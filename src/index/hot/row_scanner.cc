@@ -160,12 +160,10 @@ std::size_t scan_nodes(RowMatcher& matcher) {
       if (distance - graph::decode_length(layer.nodes[begin + offset].radius) > bound) continue;
       queue.add_node(begin + offset, distance);
     }
-    queue.run_step(-1);
+    queue.offer_all_rows();
     matcher.charge_work(count * kScannedNodeCost +
                         (queue.get_member_count() - member_count) * kMemberCost);
     begin += count;
-  }
-  while (!matcher.is_stopped() && queue.run_step(-1)) {
   }
   return begin + queue.get_member_count();
 }
