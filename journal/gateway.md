@@ -11,8 +11,7 @@ client timeouts. The decisions are in `src/roles/gateway/query`, which has no I/
 
 - `min_score` is not sent in the first round. With it, a short result could mean "nothing is
   similar" or "few rows are visible", and only the second needs every partition.
-- Each tier widens from its own hits. Using the merged hits would save cold work, but the needed
-  partitions would then depend on whether the hot tier had answered.
+- Each tier first widened from its own hits. `seeded-search.md` describes why they now share them.
 - Merging never removes a copy of an image that both tiers return, so tests can see a handoff defect.
 - simdjson's DOM parser gives no location for `NaN`, which Python's `json.dumps` emits. After a
   failure, a second pass with the On-Demand parser names the item and field.

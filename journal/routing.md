@@ -91,7 +91,7 @@ against 41 on the reference data). Then, simulating both rounds with a ratio cal
 | Also search a partition within the exact bound, less 0.9 times the centroid distance | At least 0.971 everywhere |
 | **The same with 0.7** | **At least 0.986, except 0.977 for hidden photos in the binary tree**; under 15% more partitions on the reference data |
 | Add boundary distances along a path as if orthogonal, instead of their maximum | 20% to 45% fewer partitions in the binary tree for 0.3 to 3 points. Kept, with ratios 3% larger per level, which brings hidden photos to about 0.985 (interpolated) |
-| Distance to the intersection of two half-spaces | 15% to 20% fewer of 250 flat partitions at equal recall. Not built yet: it needs the pairwise centroid distances |
+| Distance to the intersection of two half-spaces | 15% to 20% fewer of 250 flat partitions at equal recall. Built later; see below |
 
 Through real nodes (100,000 rows, 12 partitions), `brands` went from 0.742 to 0.994 with a hidden
 neighborhood, and from 0.785 to 0.990 for a buyer who sees a tenth.
@@ -102,6 +102,71 @@ instead of 0.99 with 17. Lowering the ratio for hits nearer than the sample's wo
 
 Searches limited to merchants used to read every partition without a bound. They are now routed like
 any other, so a large merchant's search stays local and the second round carries a score bound.
+
+## At the density of 300M and 3B images
+
+Earlier figures came from at most 12M rows. `routing_benchmark` generates the whole reference corpus
+once, keeps the 256 nearest products of 512 queries per tier, and runs the real router and read
+coordinator against nodes that answer exactly. All figures here are simulated in that way, or in numpy
+on the same neighbors.
+
+```sh
+routing_benchmark --cache n300
+routing_benchmark --cache n3000 --images 3000000000 --hot-partitions 63 --cold-partitions 190 \
+  --hot-nodes 24 --cold-nodes 24
+```
+
+The calibration kept 0.998 of the neighbors, where it aims at 0.9925. Partitions needed for 0.995:
+
+| Rule | 9 of 75M rows | 21 of 225M | 63 of 750M | 190 of 2.25B |
+|---|---|---|---|---|
+| Partitions that hold a hit | 1.74 | 1.99 | 2.44 | 2.83 |
+| Plane against the nearest centroid | 2.16 | 2.92 | 4.75 | 7.37 |
+| **Its intersection with a plane against one of the next 3** | 2.14 | 2.83 | 4.42 | 6.79 |
+| The same with the next 31 | 2.14 | 2.83 | 4.41 | 6.79 |
+| The same, with a threshold proportional to the squared hit distance | 2.20 | 3.24 | 5.55 | 9.81 |
+| Two planes, and border rows replicated for 10% more memory | 1.99 | 2.62 | 4.07 | 5.84 |
+| 25% more | 1.80 | 2.49 | 3.63 | 5.38 |
+| 100% more | 1.12 | 1.63 | 2.64 | 3.77 |
+
+**Replicating border rows was not built.** It saves 7% to 14% of the partitions for 10% more rows in
+each, and both tiers are within 1% of their memory limits. In 64 dimensions nearly every row is near
+some border.
+
+**Wrong guess: lower the ratio for every near hit.** The needed ratio falls with the corpus's density
+about as the hit distance does, by a fifth from the sample to 3B. Within one corpus it does not: the
+fifth row of the table is worse than a constant ratio. Nor does it fall on all data. With 32
+partitions, and a sample of 16,384 from 3M rows:
+
+| Data | Kept, sample's ratio | Kept, 0.8 of it | Trend predicted from the sample | True trend |
+|---|---|---|---|---|
+| Gaussian of rank 10 | 0.996 | 0.981 | 1.10 | 0.99 |
+| Isotropic | 0.995 | 0.983 | 1.08 | 0.97 |
+| Decaying spectrum | 0.998 | 0.992 | 0.84 | 0.85 |
+| Reference, 190 partitions of 2.25B | 0.9986 | 0.9947 | 0.74 | 0.80 |
+
+So training measures the trend, between its sample and a sixteenth of it. It uses the mean squared
+offset of neighbors along the nearest boundary's normal, because a tail quantile is too noisy to
+extrapolate. Three quarters of the trend, down to 0.8, is stored as a floor. The ratio returns to the
+sample's as the last hit gets as far as the sample's, which covers filters and a tier that shrinks. On
+the recall suite's nine generated shapes, extrapolating 61-fold, that loses 0 to 0.004 (`activations`
+0.996 to 0.992, `long-tail` 0.990 to 0.987) and saves 0% to 7% of the partitions.
+
+| Per search, nearest node first | 300M: partitions | Messages | 3B: partitions | Messages | Kept, 300M / 3B |
+|---|---|---|---|---|---|
+| Hot, before | 2.38 | 1.67 | 6.09 | 4.04 | 0.998 / 0.998 |
+| Hot, with both changes | 2.21 | 1.60 | 4.79 | 3.41 | 0.9955 / 0.996 |
+| Cold, before | 3.40 | 1.85 | 11.3 | 5.06 | 0.998 / 0.999 |
+| Cold, with both changes | 3.08 | 1.78 | 7.78 | 4.08 | 0.9955 / 0.997 |
+
+Most of that gain is bought with 0.003 of recall. Going on to 0.99 would save another 7% to 19%, but
+the indexes spend the rest of the margin. Messages assume replicas in contiguous runs, not the
+planner's placement. Planning and merging took 4 us per hot search at 300M, 9 us at 3B, and 31 us for
+both tiers at 3B; twice that on a busier machine.
+
+Through real nodes, the recall suite passed on seven generated shapes at 100,000 rows in 12 to 35
+partitions (lowest 0.969), and on `one-photo` with 300,000 rows in 160 partitions that split into over
+400 (lowest 0.970).
 
 ## Splits
 

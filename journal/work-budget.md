@@ -43,9 +43,33 @@ their charged units, so a 10 ms search stayed under the floor and counted as ord
 both, 324 of 1,471 ordinary hot searches per second completed. The floor is now 250,000 units, so the
 ratio to ordinary searches decides and the calibration matters little.
 
+## Outliers
+
+On eight real machines with 100M images, the mixed peak collapsed at 14,000 searches/s: its 2% of
+random vectors took about 110 ms of cold CPU each, on cores that only looked idle to their node. Nodes
+now give such work far less (`overload.md`), so a search that must complete has to fit its allowance,
+and seeding had lowered the 20th percentile. The gateway therefore tells the two apart. Distances at
+75M reference rows (simulated):
+
+| Signal | Ordinary queries: median, 90%, 99% | Random vectors | Verdict |
+|---|---|---|---|
+| To the nearest of 9 centroids | 0.84, 0.94, 1.02 | 0.95 to 1.05 (1% to median) | Free, but overlaps. Dropped |
+| To the best hit | 0.45, 0.61, 0.71 | Over 0.90 among 262,000 rows | **Chosen.** Known after the first round |
+
+An outlier's best hit is 1.2 times as far as the 90th percentile of the last hit. That percentile is
+kept per key, so that no key can make another's searches outliers, and per tier at the same point of
+the search, so that a sparse hot tier does not make every cold search one. A key whose ordinary work
+exceeds a tenth of a core on one loop may add a tenth to it with outliers. The others stop at a third
+of the budget. In `OutlierTest`, where an outlier costs 50 times as much per node, their work falls
+from over 4 times the ordinary work to under 0.7 times. This was not measured on real machines.
+
+A search whose best hit is near gets four budgets, which covers the 2.3 to 2.9 times that a buyer who
+sees a tenth costs. The budget also grows with `limit` (6.4 times at 100).
+
 ## Limits
 
 - Idle means idle threads of this node. Two nodes that share a core do not see each other's load.
 - Each expensive search still uses its allowance in the foreground, so a key's own flood slows that
   key's ordinary searches.
-- A hedge duplicates an expensive search until one replica answers and the other is cancelled.
+- A hedge duplicates an expensive search if its node is otherwise idle, or after half of its timeout.
+- The first hot request of an outlier gets the ordinary budget.

@@ -25,11 +25,13 @@ constexpr std::uint64_t kSmallRowCount = 1'000'000;
 constexpr double kSmallSizeFactor = 2;
 constexpr std::uint64_t kMinRowCount = 1024;
 
+// Returns the rows that all filters together are sized for.
 std::uint64_t count_rows(const query::Topology& topology) {
   std::uint64_t row_count = 0;
   for (const Tier tier : kTiers) {
     for (const pb::Partition& partition : topology.get_manifest_layout(tier).partitions()) {
-      for (const pb::Segment& segment : partition.segments()) row_count += segment.row_count();
+      for (const pb::Segment& segment : partition.segments())
+        row_count += segment.row_count() + kMinRowCount;
     }
   }
   return row_count;
@@ -52,9 +54,8 @@ void IdFetcher::fetch_stale_filters(const std::stop_token& stop_token) {
   const std::vector<Source> sources = directory_.list_stale_sources();
   if (sources.empty()) return;
   // A tenth of the memory is left for small segments, growth and the filter being replaced.
-  const double bytes_per_row =
-      std::min(kMaxBytesPerRow,
-               0.9 * memory_limit_bytes_ / (count_rows(*directory_.get_version().topology) + 1));
+  const double bytes_per_row = std::min(
+      kMaxBytesPerRow, 0.9 * memory_limit_bytes_ / count_rows(*directory_.get_version().topology));
   if (bytes_per_row < kMinBytesPerRow) return;
   failed_addresses_.clear();
   for (const Source& source : sources) {
