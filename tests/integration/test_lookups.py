@@ -23,6 +23,10 @@ def draw_images(generator, count):
     ]
 
 
+def wait_for_split(gateway, tier):
+    wait_until(lambda: gateway.get_status()["partitions"][tier] > 1, f"a {tier} split")
+
+
 def wait_for_filters(gateway):
     gateway.wait_for_builds()
     wait_for_metric(gateway, "gateway_missing_id_filters", 0)
@@ -58,6 +62,7 @@ def test_lookups_are_exact_through_splits_replacements_deletes_and_handoffs(star
     for _ in range(2):
         position = upload_images(draw_images(generator, 3 * MAX_ROWS))
         assert_exact(position)
+        wait_for_split(gateway, "hot")
         wait_for_filters(gateway)
         moved_ids = generator.sample(sorted(product_ids), 40)
         new_images = draw_images(generator, 30)
@@ -73,9 +78,9 @@ def test_lookups_are_exact_through_splits_replacements_deletes_and_handoffs(star
         assert_exact(position)
         gateway.run_handoff(position - MAX_ROWS)
         assert_exact(position)
+        wait_for_split(gateway, "cold")
         wait_for_filters(gateway)
         assert_exact(position)
-    assert min(gateway.get_status()["partitions"].values()) > 1
 
 
 @pytest.mark.parametrize("failed_tier", ["hot", "cold"])
