@@ -8,14 +8,24 @@
 namespace kestrel::load {
 namespace {
 
-// For all search threads together.
+// Per gateway, for all search threads together.
 constexpr PoolSize kTotalPoolSize{256, 2048};
+// The pools start large enough for this mean latency, because they grow slowly under load.
+constexpr double kPooledLatencySeconds = 0.05;
 // A gateway replies within the API's default timeout of 400 ms.
 constexpr auto kReplyTimeout = std::chrono::seconds(2);
 // From this rate on, a thread's requests and replies share wakeups. The measured latency includes
 // the delay, which is one interval on average.
 constexpr double kMinBatchedRatePerThread = 3000;
 constexpr auto kBatchInterval = std::chrono::microseconds(500);
+
+PoolSize select_pool_size(const BenchOptions& options, std::size_t gateway_count) {
+  const std::size_t minimum =
+      std::clamp<std::size_t>(options.search_rate * kPooledLatencySeconds / gateway_count,
+                              kTotalPoolSize.minimum, kTotalPoolSize.maximum);
+  return {minimum / options.search_thread_count,
+          kTotalPoolSize.maximum / options.search_thread_count};
+}
 
 }  // namespace
 
@@ -24,9 +34,7 @@ SearchDriver::SearchDriver(BenchContext& context, const BenchOptions& options,
     : context_(context),
       options_(options),
       generator_(context.model, watermark, options.cold_share, options.mix),
-      client_(loop_, context.access,
-              {kTotalPoolSize.minimum / options.search_thread_count,
-               kTotalPoolSize.maximum / options.search_thread_count}) {
+      client_(loop_, context.access, select_pool_size(options, context.access.addresses.size())) {
   client_.wait_for_connections();
 }
 
