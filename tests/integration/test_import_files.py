@@ -154,3 +154,20 @@ def test_pipe_is_read_like_a_file(tmp_path):
     command = [KESTREL_BINARY, "import", "--dry-run", "--jsonl", "/dev/stdin"]
     result = subprocess.run(command, input=path.read_text(), capture_output=True, text=True)
     assert result.stdout.strip() == check_files("--jsonl", path).strip()
+
+
+def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_cluster, tmp_path):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+    images = [
+        image
+        | {
+            "vector": IMAGES[0]["vector"],
+            "uploaded_at": (NOW - timedelta(seconds=image["image_id"])).isoformat(),
+        }
+        for image in IMAGES
+    ]
+    path = write_json_lines(tmp_path / "images.jsonl", images)
+    cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", timeout_s=120)
+    hot_count, cold_count = cluster.gateway.count_images()
+    assert hot_count + cold_count == len(images)
+    assert 1000 < hot_count < 2200

@@ -1,8 +1,11 @@
 #include "tools/import/import_plan.h"
 
+#include <map>
+
 #include "base/secrets.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/import_admission.h"
@@ -115,18 +118,11 @@ Result<VectorSample> divide_tiers(const DistinctRows& rows, const ClusterState& 
   return earlier;
 }
 
-}  // namespace
-
-Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
-                                      const DistinctRows& rows, const ClusterState& cluster) {
-  PreparedImport prepared{.start_time_ms = context.start_time_ms,
-                          .first_time_ms = std::min(rows.first_time_ms, context.start_time_ms),
-                          .last_time_ms = std::min(rows.last_time_ms, context.start_time_ms)};
+// Sets the plan's tiers and the roots.
+Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampled_rows,
+                   const DistinctRows& rows, const ClusterState& cluster,
+                   const planner::ImportLimits& limits, PreparedImport& prepared) {
   pb::ImportPlan& plan = prepared.plan;
-  plan.set_source_fingerprint(scan.fingerprint);
-  plan.set_row_count(rows.row_count);
-  ASSIGN_OR_RETURN(const planner::ImportLimits limits,
-                   compute_limits(context, scan, rows, cluster.manifest, plan));
   ASSIGN_OR_RETURN(VectorSample earlier,
                    divide_tiers(rows, cluster, limits.max_hot_row_count, plan));
   const std::uint64_t cold_count = plan.cold_row_count();
@@ -140,24 +136,80 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   PerTier<std::vector<VectorSample>> samples;
   samples[Tier::kCold].push_back({cold_count});
   samples[Tier::kHot].push_back({rows.row_count - cold_count});
-  ASSIGN_OR_RETURN(const std::vector<ImageRow> sampled_rows, read_sample(context, scan));
   for (const ImageRow& row : sampled_rows) {
     const bool is_hot = last_cold_key < TimeKey{row.uploaded_at_ms, row.image_id, 0};
     samples[is_hot ? Tier::kHot : Tier::kCold][0].vectors.push_back(row.vector);
   }
   samples[manifest::get_earlier_uploads_tier(plan)].push_back(std::move(earlier));
   const ImportOptions& options = context.options;
-  std::uint64_t partition_count = 0;
   for (const Tier tier : kTiers) {
     ASSIGN_OR_RETURN(
         prepared.roots[tier],
         train_root(samples[tier], limits, tier,
                    tier == Tier::kHot ? options.hot_partition_count : options.cold_partition_count,
                    options.thread_count));
-    partition_count += prepared.roots[tier].child_ids_size();
   }
+  return {};
+}
+
+// Routing cannot divide identical vectors, and a hot partition is one snapshot. Returns how many of
+// the newest rows can be hot, so that a builder can hold every partition.
+Result<std::uint64_t> count_buildable_hot_rows(std::span<const ImageRow> sample,
+                                               const ClusterState& cluster,
+                                               const PreparedImport& prepared) {
+  // A build fails above the first share of the builder's memory. The second leaves room to grow.
+  constexpr double kMaxMemoryShare = 0.85;
+  constexpr double kTargetMemoryShare = 0.6;
+  const std::uint64_t hot_count = prepared.plan.row_count() - prepared.plan.cold_row_count();
+  const double rows_per_sample = 1.0 * prepared.plan.row_count() / sample.size();
+  const double share_per_sample =
+      rows_per_sample * index::kBuildBytesPerRow[Tier::kHot] / cluster.builder_memory_bytes;
+  pb::RoutingTree tree;
+  tree.set_root_id(1);
+  if (!prepared.roots[Tier::kHot].child_ids().empty())
+    *tree.add_nodes() = prepared.roots[Tier::kHot];
+  ASSIGN_OR_RETURN(const auto router, routing::Router::create(tree));
+  std::vector<const ImageRow*> newest_rows;
+  newest_rows.reserve(sample.size());
+  for (const ImageRow& row : sample) newest_rows.push_back(&row);
+  std::ranges::sort(newest_rows, std::greater(), [](const ImageRow* row) {
+    return std::pair(row->uploaded_at_ms, row->image_id);
+  });
+  std::map<PartitionId, double> memory_shares;
+  std::uint64_t target_count = hot_count;
+  for (std::size_t rank = 0; rank < sample.size() && rank * rows_per_sample < hot_count; ++rank) {
+    const double share = memory_shares[router->assign_partition(newest_rows[rank]->vector)] +=
+        share_per_sample;
+    if (share > kTargetMemoryShare)
+      target_count = std::min<std::uint64_t>(target_count, rank * rows_per_sample);
+    if (share > kMaxMemoryShare) return target_count;
+  }
+  return hot_count;
+}
+
+}  // namespace
+
+Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
+                                      const DistinctRows& rows, const ClusterState& cluster) {
+  PreparedImport prepared{.start_time_ms = context.start_time_ms,
+                          .first_time_ms = std::min(rows.first_time_ms, context.start_time_ms),
+                          .last_time_ms = std::min(rows.last_time_ms, context.start_time_ms)};
+  pb::ImportPlan& plan = prepared.plan;
+  plan.set_source_fingerprint(scan.fingerprint);
+  plan.set_row_count(rows.row_count);
+  ASSIGN_OR_RETURN(planner::ImportLimits limits,
+                   compute_limits(context, scan, rows, cluster.manifest, plan));
+  ASSIGN_OR_RETURN(const std::vector<ImageRow> sample, read_sample(context, scan));
+  RETURN_IF_ERROR(train_tiers(context, sample, rows, cluster, limits, prepared));
+  while (context.options.hot_partition_count == 0) {
+    ASSIGN_OR_RETURN(limits.max_hot_row_count, count_buildable_hot_rows(sample, cluster, prepared));
+    if (limits.max_hot_row_count == rows.row_count - plan.cold_row_count()) break;
+    RETURN_IF_ERROR(train_tiers(context, sample, rows, cluster, limits, prepared));
+  }
+  const std::uint64_t partition_count =
+      prepared.roots[Tier::kHot].child_ids_size() + prepared.roots[Tier::kCold].child_ids_size();
   plan.set_rows_per_file(std::min(std::max(partition_count * kRowsPerSection, kMinRowsPerBatch),
-                                  options.max_rows_per_batch));
+                                  context.options.max_rows_per_batch));
   return prepared;
 }
 

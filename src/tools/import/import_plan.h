@@ -23,11 +23,12 @@ struct ClusterState {
   const pb::Manifest& manifest;
   LogPosition position = 0;  // The log's.
   RecordReader read_records;
-  TimeMs cutoff_time_ms = 0;  // That of DistinctRows::aged_row_count.
+  TimeMs cutoff_time_ms = 0;                        // That of DistinctRows::aged_row_count.
+  std::uint64_t builder_memory_bytes = UINT64_MAX;  // Of the largest builder.
 };
 
 // Aged rows go to the cold tier, and so do the next oldest if the rest would exceed the hot
-// capacity.
+// capacity, or give one hot partition more rows than a builder can hold.
 Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
                                       const DistinctRows& rows, const ClusterState& cluster);
 

@@ -50,6 +50,16 @@ bool are_files_written(const pb::Manifest& manifest) {
          (job != nullptr && job->import_plan().are_files_written());
 }
 
+// Returns the maximum value if no builder is known.
+std::uint64_t find_max_builder_memory(const pb::ClusterStatus& status) {
+  std::uint64_t memory_bytes = 0;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.role() == "builder")
+      memory_bytes = std::max(memory_bytes, node.memory_capacity_bytes());
+  }
+  return memory_bytes > 0 ? memory_bytes : UINT64_MAX;
+}
+
 bool has_hot_capacity(const pb::Manifest& manifest) { return manifest.hot_capacity_rows() > 0; }
 
 Result<pb::ManifestResponse> wait_for_manifest(log_client::LogClient& client,
@@ -201,10 +211,12 @@ class Importer {
                            const pb::Manifest& manifest, TimeMs cutoff_time_ms) {
     ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
                      client_.confirm_commit(make_deadline(kLogTimeout)));
-    ASSIGN_OR_RETURN(
-        PreparedImport prepared,
-        prepare_import(context, input.scan, input.rows,
-                       {manifest, confirmation.commit_position(), read_records_, cutoff_time_ms}));
+    ASSIGN_OR_RETURN(const pb::ClusterStatus status,
+                     client_.get_cluster_status(make_deadline(kLogTimeout)));
+    ASSIGN_OR_RETURN(PreparedImport prepared,
+                     prepare_import(context, input.scan, input.rows,
+                                    {manifest, confirmation.commit_position(), read_records_,
+                                     cutoff_time_ms, find_max_builder_memory(status)}));
     if (cluster_.cluster.settings.partition_hash_routing) {
       for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
     }
