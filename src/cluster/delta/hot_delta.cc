@@ -2,23 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include <array>
-#include <cstring>
+#include <utility>
 
-#include "base/bytes.h"
+#include "cluster/delta/framed_file.h"
 
 namespace kestrel::delta {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'K', 'S', 'T', 'D', 'E', 'L', 'T', 'A'};
-constexpr std::uint64_t kVersion = 1;
+constexpr FileFormat kFormat = {"hot delta", "KSTDELTA", 1};
 // One read of the log verifies a batch of deltas, which ends after this many rows and changes.
 constexpr std::size_t kItemsPerBatch = 100'000;
 
 struct Header {
-  std::array<char, 8> magic;
-  std::uint64_t checksum;  // Of every later byte.
-  std::uint64_t version;
   std::uint64_t index_checksum;
   RecordEnd after;
   RecordEnd through;
@@ -26,10 +21,6 @@ struct Header {
   std::uint32_t row_count;
   std::uint32_t change_count;
 };
-
-std::uint64_t compute_file_checksum(std::string_view bytes) {
-  return compute_checksum(bytes.substr(offsetof(Header, version)));
-}
 
 template <typename T>
 std::vector<T> take_array(std::string_view& bytes, std::size_t count) {
@@ -71,34 +62,20 @@ std::vector<HotDelta> read_batch(const pb::Segment& snapshot, const ChainSource&
 }  // namespace
 
 std::string encode_delta(const HotDelta& delta) {
-  Header header{kMagic,
-                0,
-                kVersion,
-                delta.index_checksum,
-                delta.after,
-                delta.through,
-                delta.evicted_position,
-                static_cast<std::uint32_t>(delta.rows.size()),
-                static_cast<std::uint32_t>(delta.changes.size())};
+  const Header header{delta.index_checksum,
+                      delta.after,
+                      delta.through,
+                      delta.evicted_position,
+                      static_cast<std::uint32_t>(delta.rows.size()),
+                      static_cast<std::uint32_t>(delta.changes.size())};
   std::string bytes(view_object_bytes(header));
   bytes.append(view_array_bytes(delta.rows)).append(view_array_bytes(delta.changes));
-  header.checksum = compute_file_checksum(bytes);
-  bytes.replace(0, sizeof(header), view_object_bytes(header));
-  return bytes;
+  return kFormat.add_frame(bytes);
 }
 
 Result<HotDelta> decode_delta(std::string_view bytes) {
   Header header{};
-  if (bytes.copy(reinterpret_cast<char*>(&header), sizeof(header)) != sizeof(header) ||
-      header.magic != kMagic || header.checksum != compute_file_checksum(bytes)) {
-    return make_error(StatusCode::kDataLoss, "invalid hot delta: size={} version={}", bytes.size(),
-                      header.version);
-  }
-  if (header.version != kVersion) {
-    return make_error(StatusCode::kUnimplemented, "unknown hot delta version={}, expected {}",
-                      header.version, kVersion);
-  }
-  bytes.remove_prefix(sizeof(header));
+  ASSIGN_OR_RETURN(bytes, kFormat.remove_frame(bytes, header));
   if (bytes.size() == header.row_count * sizeof(ImageRow) + header.change_count * sizeof(Change)) {
     HotDelta delta{header.index_checksum,
                    header.after,
