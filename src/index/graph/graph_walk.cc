@@ -196,8 +196,8 @@ inline GraphWalk::ExpansionRule GraphWalk::make_rule(const LayerState& state) co
       state.expanded.size() < kMinEdgeSampleCount
           ? max_edge_length
           : std::min(max_edge_length,
-                     std::max(kLongEdgeFactor * state.cubed_length_sum / state.squared_length_sum,
-                              kDiameterFactor * limits_.max_radius));
+                     std::max({kLongEdgeFactor * state.cubed_length_sum / state.squared_length_sum,
+                               kDiameterFactor * limits_.max_radius, limits_.long_edge_length}));
   const float expanded_distance = &state == bottom_ ? limits_.expanded_distance : 0;
   return {bound,
           limits_.margin,

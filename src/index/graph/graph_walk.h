@@ -26,7 +26,8 @@ struct WalkLimits {
   float bound = 0;
   float margin = 0;
   float radius_weight = 0;
-  float max_radius = 0;  // A larger radius may count as this one.
+  float max_radius = 0;        // A larger radius may count as this one.
+  float long_edge_length = 0;  // An edge up to this length counts in full, however rare it is.
   // The nodes of the bottom layer below this distance are expanded in any case.
   float expanded_distance = 0;
   // The nodes of the bottom layer up to this distance are reached, even if they are not expanded.

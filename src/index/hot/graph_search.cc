@@ -216,6 +216,9 @@ void GraphSearch::update_weights() {
       total_inner_count += node.distance <= bound ? 1 : 0;
       nearer_count += is_counted && node.distance <= median_distance ? 1 : 0;
       group_count += node.is_group ? 1 : 0;
+      // The nodes of a large tight cluster must not decide how far the walk goes around the others.
+      if (node.distance <= bound)
+        limits_.long_edge_length = std::max(limits_.long_edge_length, node.edge_length);
       gain_sum += node.gain;
       max_gain = std::max(max_gain, node.gain);
     }
@@ -235,9 +238,10 @@ bool GraphSearch::extend_walk() {
   const float min_count = kMinExpandedNeighborCount * std::min(matcher_.get_query().effort, 1.0F);
   if (expanded_distance_ > 0 || min_count < kMinCheckedNeighborCount || limits_.bound == INFINITY)
     return false;
-  const auto outer_nodes = std::ranges::partition(
-      nodes, [&](const OpenedNode& node) { return node.distance <= limits_.bound; });
-  const std::size_t inner_count = nodes.size() - outer_nodes.size();
+  const std::size_t inner_count =
+      std::partition(nodes.begin(), nodes.end(),
+                     [&](const OpenedNode& node) { return node.distance <= limits_.bound; }) -
+      nodes.begin();
   if (inner_count < kMinSampledHitCount) return false;
   const std::size_t sample_count = std::min(inner_count, kMaxSampledHitCount);
   const graph::Layer& layer = matcher_.get_data().get_bottom_layer();

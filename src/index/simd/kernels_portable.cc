@@ -47,7 +47,7 @@ struct Portable {
   template <typename Byte>
   static Words widen_bytes(const Byte* bytes) {
     Words words;
-    for (std::size_t lane = 0; lane < 8; ++lane) words[lane] = bytes[lane];
+    for (std::size_t lane = 0; lane < 8; ++lane) words[lane] = +bytes[lane];
     return words;
   }
 
