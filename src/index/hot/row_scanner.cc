@@ -12,7 +12,7 @@ namespace kestrel::hot {
 namespace {
 
 constexpr std::size_t kBatchSize = 128;
-constexpr index::WorkUnits kFilteredRowCost = 8;
+constexpr index::WorkUnits kFilteredRowCost = 6;
 constexpr index::WorkUnits kListedNodeCost = 25;
 // The rows of a run that are prefetched, if it is that long, besides the first.
 constexpr std::uint32_t kPrefetchedRowCount = 4;
@@ -24,26 +24,31 @@ class RowBatcher {
  public:
   explicit RowBatcher(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {}
 
-  // Returns false once the matcher is stopped.
+  // These two return false once the matcher is stopped.
   bool add_row(std::uint32_t row_index) {
     const std::uint32_t node_index = data_.rows.read_field(row_index, kNodeIndex);
-    if (++row_count_ == kRowsPerCharge) {
-      row_count_ = 0;
-      if (!matcher_.charge_work(kRowsPerCharge * kFilteredRowCost)) return false;
+    if (!extend_last_entry(row_index, node_index) && passes_filters(row_index)) {
+      add_entry(row_index, node_index);
     }
-    if (count_ > 0 && node_indexes_[count_ - 1] == node_index) {
-      RowRange& rows = row_ranges_[count_ - 1];
-      if (rows.size() < kMaxMemberCount && (row_index == rows.end || row_index + 1 == rows.begin)) {
-        rows = {std::min(rows.begin, row_index), std::max(rows.end, row_index + 1)};
-        return true;
+    return charge_row();
+  }
+
+  // Adds the rows from `first_row` on that have its value in `column`. It may add a few others,
+  // which offer_rows filters.
+  bool add_run(std::uint32_t first_row, Column column) {
+    const RowTable& rows = data_.rows;
+    const RowRange range = matcher_.get_row_range();
+    const std::uint64_t value = rows.read_field(first_row, column);
+    for (std::uint32_t row_index = std::max(first_row, range.begin); row_index < range.end;
+         ++row_index) {
+      const std::uint32_t node_index = rows.read_field(row_index, kNodeIndex);
+      if (!extend_last_entry(row_index, node_index)) {
+        if (row_index != first_row && rows.read_field(row_index, column) != value) break;
+        // A listed merchant is visible, so nearly all of its rows pass.
+        if (column == kMerchantIndex || passes_filters(row_index)) add_entry(row_index, node_index);
       }
+      if (!charge_row()) return false;
     }
-    if (!passes_filters(row_index)) return true;
-    if (count_ == kBatchSize) score_batch();
-    __builtin_prefetch(&data_.get_bottom_layer().vectors[node_index]);
-    __builtin_prefetch(&data_.get_bottom_layer().nodes[node_index]);
-    row_ranges_[count_] = {row_index, row_index + 1};
-    node_indexes_[count_++] = node_index;
     return true;
   }
 
@@ -61,8 +66,35 @@ class RowBatcher {
     return matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index);
   }
 
+  bool charge_row() {
+    if (++row_count_ < kRowsPerCharge) return true;
+    row_count_ = 0;
+    return matcher_.charge_work(kRowsPerCharge * kFilteredRowCost);
+  }
+
+  // Returns false unless the row is adjacent to the last entry's rows, and has their node.
+  bool extend_last_entry(std::uint32_t row_index, std::uint32_t node_index) {
+    if (count_ == 0 || node_indexes_[count_ - 1] != node_index) return false;
+    RowRange& rows = row_ranges_[count_ - 1];
+    if (rows.size() == kMaxMemberCount || (row_index != rows.end && row_index + 1 != rows.begin))
+      return false;
+    rows = {std::min(rows.begin, row_index), std::max(rows.end, row_index + 1)};
+    return true;
+  }
+
+  void add_entry(std::uint32_t row_index, std::uint32_t node_index) {
+    if (count_ == kBatchSize) score_batch();
+    row_ranges_[count_] = {row_index, row_index + 1};
+    node_indexes_[count_++] = node_index;
+  }
+
   void score_batch() {
     const graph::Layer& layer = data_.get_bottom_layer();
+    // Prefetches overlap their page walks only if they are close together.
+    for (const std::uint32_t node_index : std::span(node_indexes_).first(count_)) {
+      __builtin_prefetch(&layer.vectors[node_index]);
+      __builtin_prefetch(&layer.nodes[node_index]);
+    }
     std::array<float, kBatchSize> cosines;
     simd::gather_cosines(matcher_.get_components(), layer.vectors.data(),
                          {node_indexes_.data(), count_}, cosines.data());
@@ -123,18 +155,12 @@ class RowBatcher {
 // Adds the rows of the runs that start at `first_rows`.
 void add_runs(const Batch& first_rows, Column column, RowMatcher& matcher, RowBatcher& batcher) {
   const RowTable& rows = matcher.get_data().rows;
-  const RowRange range = matcher.get_row_range();
   for (const std::uint32_t first_row : first_rows) {
     rows.prefetch_row(first_row);
     rows.prefetch_row(first_row + kPrefetchedRowCount);
   }
   for (const std::uint32_t first_row : first_rows) {
-    const std::uint64_t value = rows.read_field(first_row, column);
-    // If the run ends before the range, this may add the rows of another, which is harmless.
-    for (std::uint32_t row_index = std::max(first_row, range.begin);
-         row_index < range.end && rows.read_field(row_index, column) == value; ++row_index) {
-      if (!batcher.add_row(row_index)) return;
-    }
+    if (!batcher.add_run(first_row, column)) return;
   }
 }
 
@@ -191,7 +217,7 @@ std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column
     lists.visit_runs(list_index, [&](std::uint32_t first_row) {
       if (first_row >= range.end) return true;
       data.rows.prefetch_block(first_row);
-      data.states.prefetch_row(first_row);
+      if (column != kMerchantIndex) data.states.prefetch_row(first_row);
       first_rows.push_back(first_row);
       if (first_rows.size() == kBatchSize) {
         add_runs(first_rows, column, matcher, batcher);

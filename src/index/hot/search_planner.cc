@@ -10,7 +10,7 @@ namespace {
 
 using index::WorkUnits;
 
-constexpr WorkUnits kScannedRowCost = 35;
+constexpr WorkUnits kScannedRowCost = 28;
 constexpr WorkUnits kListedMerchantCost = 4;
 // The work of an unfiltered graph search of easy data. With filters, it grows by this power of the
 // inverse share of the rows that pass.
