@@ -7,6 +7,7 @@ import pytest
 
 from tests.faults.peak_load import import_images
 from tests.harness.polling import wait_until
+from tests.harness.processes import reserve_ports
 
 IMAGE_COUNT = 20_000
 
@@ -76,6 +77,46 @@ def test_items_that_the_model_hides_fail_the_run(cluster):
 
     assert result.returncode == 1
     assert json.loads(result.stdout)["violations"]["hidden"] > 0
+
+
+def run_bench_with_worker(cluster, worker_cluster):
+    """Return the report of a run whose worker sends its searches to `worker_cluster`."""
+    with reserve_ports() as port:
+        address = f"127.0.0.1:{port}"
+        worker_command = [
+            *(str(cluster.binary), "bench-worker", f"--connect={address}"),
+            f"--gateway={worker_cluster.gateway.url}",
+            f"--key-file={worker_cluster.directory / 'admin.key'}",
+        ]
+        with subprocess.Popen(worker_command) as worker:
+            try:
+                command = [*make_command(cluster, 4), "--workers=1", f"--listen={address}"]
+                result = subprocess.run(command, capture_output=True, timeout=300, check=False)
+                assert worker.wait(timeout=60) == 0, result.stderr
+            finally:
+                worker.kill()
+    return json.loads(result.stdout)
+
+
+def test_worker_sends_and_checks_its_share_of_the_searches(cluster):
+    run_bench(cluster)
+
+    report = run_bench_with_worker(cluster, cluster)
+
+    assert report["violations"]["total"] == 0, report["violation_examples"]
+    scheduled_count = sum(report["searches"][tiers]["scheduled"] for tiers in ("hot", "all"))
+    assert scheduled_count == pytest.approx(300 * 4, rel=0.2)
+
+
+def test_violations_that_only_a_worker_sees_fail_the_run(cluster, start_cluster):
+    cluster_without_writes = start_cluster()
+    import_images(cluster_without_writes, IMAGE_COUNT)
+    run_bench(cluster)
+
+    report = run_bench_with_worker(cluster, cluster_without_writes)
+
+    assert report["violations"]["stale"] > 0
+    assert not report["passed"]
 
 
 def test_wrong_description_of_the_cluster_is_refused(cluster):

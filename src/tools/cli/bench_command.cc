@@ -6,6 +6,7 @@
 #include "tools/cli/command.h"
 #include "tools/load/benchmark.h"
 #include "tools/load/report.h"
+#include "tools/load/worker.h"
 
 namespace kestrel::cli {
 namespace {
@@ -69,10 +70,26 @@ void add_bench_command(CLI::App& app) {
              "Answers per class to compare with exact search");
   add_number("--threads", options->search_thread_count, 0, 128,
              "Threads that send searches; 0 derives it from the rate");
+  CLI::Option* worker_count =
+      add_number("--workers", options->worker_count, 0, 1000,
+                 "`kestrel bench-worker` processes that share the searches");
+  command->add_option("--listen", options->coordinator_address, "HOST:PORT that workers connect to")
+      ->needs(worker_count);
+  worker_count->needs("--listen");
   command->add_flag("--find-max-rate", options->finds_max_rate,
                     "Repeat the run to find the highest passing rate, starting at --search-rate");
   command->add_flag("--json", options->prints_json, "Print the report as JSON");
   set_action(*command, [options] { return run_bench(*options); });
+}
+
+void add_bench_worker_command(CLI::App& app) {
+  auto options = std::make_shared<load::BenchOptions>();
+  CLI::App* command = app.add_subcommand(
+      "bench-worker", "Send and check a share of the searches of `kestrel bench --workers`");
+  add_bench_gateway_options(*command, *options);
+  command->add_option("--connect", options->coordinator_address, "The --listen address of `bench`")
+      ->required();
+  set_action(*command, [options] { return load::run_worker(*options); });
 }
 
 }  // namespace kestrel::cli

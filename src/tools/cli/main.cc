@@ -50,6 +50,7 @@ int main(int argc, char** argv) {
   add_rotate_certificate_command(app);
   add_embed_command(app);
   add_bench_command(app);
+  add_bench_worker_command(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

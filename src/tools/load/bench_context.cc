@@ -82,7 +82,7 @@ Status verify_history(ClusterApi& api, const StateFile& state_file, const BenchO
 
 BenchContext::BenchContext(const GatewayAccess& gateway_access, StateFile opened_state_file,
                            ImportedCorpus corpus)
-    : access(gateway_access), api(access), state_file(std::move(opened_state_file)), model(corpus) {
+    : SearchContext(gateway_access, corpus), api(access), state_file(std::move(opened_state_file)) {
   const Clock::time_point now = Clock::now();
   for (const auto& [write, outcome] : state_file.get_writes()) {
     write_generator.observe_write(write, outcome != kOutcomeRejected);
@@ -108,6 +108,12 @@ Result<std::unique_ptr<BenchContext>> open_bench_context(const BenchOptions& opt
   ASSIGN_OR_RETURN(const ImportedCorpus corpus,
                    locate_corpus(api, state_file, options.imported_image_count));
   return std::make_unique<BenchContext>(access, std::move(state_file), corpus);
+}
+
+TrialSchedule make_schedule(const BenchOptions& options) {
+  const Clock::time_point start_time = Clock::now();
+  const Clock::time_point measurement_time = start_time + convert_seconds(options.warmup_s);
+  return {start_time, measurement_time, measurement_time + convert_seconds(options.duration_s)};
 }
 
 }  // namespace kestrel::load

@@ -8,18 +8,25 @@
 
 namespace kestrel::load {
 
+// What a process needs to send and check searches.
+struct SearchContext {
+  SearchContext(GatewayAccess gateway_access, ImportedCorpus corpus)
+      : access(std::move(gateway_access)), model(corpus) {}
+
+  GatewayAccess access;
+  CatalogModel model;
+  AnswerChecker checker{model};
+  RemovalTargetPool removal_targets;
+};
+
 // The state that every trial of one run shares.
-struct BenchContext {
+struct BenchContext : SearchContext {
   BenchContext(const GatewayAccess& gateway_access, StateFile opened_state_file,
                ImportedCorpus corpus);
 
-  GatewayAccess access;
   ClusterApi api;
   StateFile state_file;
-  CatalogModel model;
-  AnswerChecker checker{model};
   WriteGenerator write_generator{model};
-  RemovalTargetPool removal_targets;
 };
 
 // Verifies that the state file describes the cluster, resolves the writes that an earlier run left
@@ -32,5 +39,8 @@ struct TrialSchedule {
   Clock::time_point measurement_time;
   Clock::time_point end_time;
 };
+
+// Returns the schedule of a trial that starts now.
+TrialSchedule make_schedule(const BenchOptions& options);
 
 }  // namespace kestrel::load

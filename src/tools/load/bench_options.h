@@ -39,6 +39,9 @@ struct BenchOptions {
   std::size_t recall_sample_count = 1000;  // For each tier. Smaller classes get at most a quarter.
   bool finds_max_rate = false;
   std::size_t search_thread_count = 0;  // 0 derives it from search_rate.
+  // Other processes that each send an equal share of the searches, and where they connect.
+  std::size_t worker_count = 0;
+  std::string coordinator_address;
 };
 
 inline Clock::duration convert_seconds(double seconds) {

@@ -53,14 +53,14 @@ pb::RateTrial summarize_trial(const pb::LoadReport& report) {
 
 // Returns the trial with the highest passing rate, or the last trial if none passed. Its
 // violations are those of all trials, because overload is no excuse for a wrong answer.
-Result<TrialResult> find_max_rate(BenchContext& context, BenchOptions options,
+Result<TrialResult> find_max_rate(BenchContext& context, WorkerPool& workers, BenchOptions options,
                                   const std::atomic<bool>& is_interrupted) {
   TrialResult best;
   std::vector<pb::RateTrial> summaries;
   double passing_rate = 0;
   double failing_rate = 0;
   while (true) {
-    ASSIGN_OR_RETURN(TrialResult trial, run_trial(context, options, is_interrupted));
+    ASSIGN_OR_RETURN(TrialResult trial, run_trial(context, workers, options, is_interrupted));
     check_limits(options.handoff_image_count > 0, trial.report);
     summaries.push_back(summarize_trial(trial.report));
     spdlog::info("failed_checks=[{}]", fmt::join(summaries.back().failed_checks(), ","));
@@ -84,9 +84,18 @@ Result<TrialResult> find_max_rate(BenchContext& context, BenchOptions options,
 Result<pb::LoadReport> run_benchmark(const BenchOptions& options,
                                      const std::atomic<bool>& is_interrupted) {
   ASSIGN_OR_RETURN(const auto context, open_bench_context(options));
-  ASSIGN_OR_RETURN(TrialResult trial, options.finds_max_rate
-                                          ? find_max_rate(*context, options, is_interrupted)
-                                          : run_trial(*context, options, is_interrupted));
+  std::vector<WorkerLink> links;
+  if (options.worker_count > 0) {
+    spdlog::info("waiting for worker_count={} on {}", options.worker_count,
+                 options.coordinator_address);
+    ASSIGN_OR_RETURN(links,
+                     WorkerLink::accept_workers(options.coordinator_address, options.worker_count));
+  }
+  WorkerPool workers(context->model, std::move(links));
+  ASSIGN_OR_RETURN(TrialResult trial,
+                   options.finds_max_rate
+                       ? find_max_rate(*context, workers, options, is_interrupted)
+                       : run_trial(*context, workers, options, is_interrupted));
   add_recall(context->model, trial);
   check_limits(options.handoff_image_count > 0, trial.report);
   if (options.finds_max_rate && !trial.report.passed()) trial.report.set_max_passing_rate(0);

@@ -42,6 +42,7 @@ CatalogModel::CatalogModel(ImportedCorpus corpus)
 void CatalogModel::add_write(const CatalogWrite& write, LogPosition position,
                              Clock::time_point acknowledged_at) {
   const std::unique_lock lock(mutex_);
+  writes_.push_back({write, position, acknowledged_at});
   if (write.kind == WriteKind::kUpload) {
     uploads_by_last_image_id_[write.subject + write.argument - 1] = {write.subject,
                                                                      position - write.argument + 1};
@@ -51,6 +52,11 @@ void CatalogModel::add_write(const CatalogWrite& write, LogPosition position,
   if (acknowledgements_.empty() || position > acknowledgements_.back().position) {
     acknowledgements_.push_back({acknowledged_at, position});
   }
+}
+
+std::vector<AcknowledgedWrite> CatalogModel::list_writes(std::size_t skipped_count) const {
+  const std::shared_lock lock(mutex_);
+  return {writes_.begin() + skipped_count, writes_.end()};
 }
 
 ImageState CatalogModel::get_image_state(ImageId image_id, BuyerId buyer_id,

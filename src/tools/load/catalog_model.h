@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <shared_mutex>
 #include <vector>
@@ -31,6 +32,12 @@ struct ImageState {
   LogPosition position = 0;
 };
 
+struct AcknowledgedWrite {
+  CatalogWrite write;
+  LogPosition position;
+  Clock::time_point time;
+};
+
 // Returns the index of the buyer's region in synthetic::kRegions.
 std::uint64_t get_region_index(BuyerId buyer_id);
 // True if the buyer lives in the restricted region, and the merchant excludes it.
@@ -45,6 +52,8 @@ class CatalogModel {
   // `position` is that of the write's last item. Writes may be added in any order.
   void add_write(const CatalogWrite& write, LogPosition position,
                  Clock::time_point acknowledged_at);
+  // Returns the added writes in their order, without the first `skipped_count`.
+  std::vector<AcknowledgedWrite> list_writes(std::size_t skipped_count) const;
 
   ImageState get_image_state(ImageId image_id, BuyerId buyer_id, LogPosition as_of_position) const;
   // Returns the highest position that was acknowledged before `time`, or 0.
@@ -85,6 +94,7 @@ class CatalogModel {
   std::array<FlagHistories, static_cast<std::size_t>(WriteKind::kUpload)> flags_by_kind_;
   absl::btree_map<ImageId, Upload> uploads_by_last_image_id_;
   std::vector<Acknowledgement> acknowledgements_;  // Ascending in both fields.
+  std::deque<AcknowledgedWrite> writes_;
 };
 
 }  // namespace kestrel::load

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace kestrel::load {
 namespace {
@@ -51,6 +52,21 @@ pb::LatencyReport LatencyHistogram::make_report() const {
   report.set_p99_ms(get_quantile_ms(0.99));
   report.set_max_ms(max_ms_);
   return report;
+}
+
+pb::LatencyBuckets LatencyHistogram::encode() const {
+  pb::LatencyBuckets buckets;
+  buckets.mutable_counts()->Assign(bucket_counts_.begin(), bucket_counts_.end());
+  buckets.set_max_ms(max_ms_);
+  return buckets;
+}
+
+LatencyHistogram LatencyHistogram::decode(const pb::LatencyBuckets& buckets) {
+  LatencyHistogram histogram;
+  histogram.bucket_counts_.assign(buckets.counts().begin(), buckets.counts().end());
+  histogram.total_count_ = std::reduce(buckets.counts().begin(), buckets.counts().end());
+  histogram.max_ms_ = buckets.max_ms();
+  return histogram;
 }
 
 }  // namespace kestrel::load

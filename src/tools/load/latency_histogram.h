@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "cluster/proto/load_report.pb.h"
+#include "cluster/proto/load_worker.pb.h"
 
 namespace kestrel::load {
 
@@ -20,6 +20,9 @@ class LatencyHistogram {
   // Rounds up to a bucket boundary. Returns 0 if the histogram is empty.
   double get_quantile_ms(double quantile) const;
   pb::LatencyReport make_report() const;
+
+  pb::LatencyBuckets encode() const;
+  static LatencyHistogram decode(const pb::LatencyBuckets& buckets);
 
  private:
   std::vector<std::uint64_t> bucket_counts_;

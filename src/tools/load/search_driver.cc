@@ -27,9 +27,22 @@ PoolSize select_pool_size(const BenchOptions& options, std::size_t gateway_count
           kTotalPoolSize.maximum / options.search_thread_count};
 }
 
+// True if the query image is removed or hidden now, or was at the oldest position that the search
+// may read.
+bool may_lack_query_image(const CatalogModel& model, const Search& search) {
+  const auto is_invisible = [&](LogPosition position) {
+    return model.get_image_state(search.image_id, search.buyer_id, position).visibility !=
+           Visibility::kVisible;
+  };
+  const LogPosition oldest_position =
+      model.find_acknowledged_position(search.scheduled_time - kFreshnessBound);
+  return search.kind == SearchKind::kByImageId &&
+         (is_invisible(kLatestPosition) || (oldest_position > 0 && is_invisible(oldest_position)));
+}
+
 }  // namespace
 
-SearchDriver::SearchDriver(BenchContext& context, const BenchOptions& options,
+SearchDriver::SearchDriver(SearchContext& context, const BenchOptions& options,
                            LogPosition watermark)
     : context_(context),
       options_(options),
@@ -87,12 +100,7 @@ void SearchDriver::handle_reply(const GeneratedSearch& generated, const Result<H
   }
   if (search.scheduled_time < schedule_.measurement_time) return;
 
-  // A write of this run has removed or hidden the query image.
-  if (status_code == 404 && search.kind == SearchKind::kByImageId &&
-      context_.model.get_image_state(search.image_id, search.buyer_id, kLatestPosition)
-              .visibility != Visibility::kVisible) {
-    return;
-  }
+  if (status_code == 404 && may_lack_query_image(context_.model, search)) return;
 
   const auto second =
       (search.scheduled_time - schedule_.measurement_time) / std::chrono::seconds(1);

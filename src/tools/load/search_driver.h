@@ -13,7 +13,7 @@ class SearchDriver {
  public:
   // Blocks until it has connected. Borrows the first two arguments. Requires
   // options.search_thread_count > 0.
-  SearchDriver(BenchContext& context, const BenchOptions& options, LogPosition watermark);
+  SearchDriver(SearchContext& context, const BenchOptions& options, LogPosition watermark);
   ~SearchDriver() { loop_.stop(); }
 
   void start_searches(const TrialSchedule& schedule);
@@ -27,7 +27,7 @@ class SearchDriver {
   void handle_reply(const GeneratedSearch& generated, const Result<HttpReply>& reply);
   void sample_recall(const AnsweredSearch& answered, std::size_t class_index);
 
-  BenchContext& context_;
+  SearchContext& context_;
   const BenchOptions& options_;
   const SearchGenerator generator_;
   std::atomic<std::uint32_t> pending_count_ = 0;

@@ -1,6 +1,7 @@
 #include "tools/load/search_results.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::load {
 namespace {
@@ -84,6 +85,42 @@ void SearchResults::fill_report(pb::LoadReport& report) const {
     *entry.mutable_all() = get_counts(all, second);
   }
   *report.mutable_send_delay() = send_delays.make_report();
+}
+
+pb::WorkerReport SearchResults::encode() const {
+  pb::WorkerReport report;
+  for (const ClassResults& results : classes) {
+    pb::WorkerClassResults& encoded = *report.add_classes();
+    encoded.mutable_counts_by_second()->Assign(results.counts_by_second.begin(),
+                                               results.counts_by_second.end());
+    *encoded.mutable_latencies() = results.latencies.encode();
+    encoded.set_partition_count(results.total_cost.partition_count);
+    encoded.set_attempt_count(results.total_cost.attempt_count);
+    encoded.set_extra_attempt_count(results.total_cost.extra_attempt_count);
+    encoded.set_page_read_count(results.total_cost.page_read_count);
+    encoded.set_distance_count(results.total_cost.distance_count);
+  }
+  *report.mutable_send_delays() = send_delays.encode();
+  return report;
+}
+
+Result<SearchResults> SearchResults::decode(const pb::WorkerReport& report) {
+  if (std::cmp_not_equal(report.classes_size(), kSearchClasses.size())) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "a worker reported {} search classes, expected {}: run the same release",
+                      report.classes_size(), kSearchClasses.size());
+  }
+  SearchResults results;
+  for (std::size_t index = 0; index < kSearchClasses.size(); ++index) {
+    const pb::WorkerClassResults& encoded = report.classes(index);
+    results.classes[index] = {
+        {encoded.counts_by_second().begin(), encoded.counts_by_second().end()},
+        LatencyHistogram::decode(encoded.latencies()),
+        {encoded.partition_count(), encoded.attempt_count(), encoded.extra_attempt_count(),
+         encoded.page_read_count(), encoded.distance_count()}};
+  }
+  results.send_delays = LatencyHistogram::decode(report.send_delays());
+  return results;
 }
 
 }  // namespace kestrel::load

@@ -28,6 +28,9 @@ struct SearchResults {
   SearchResults& operator+=(const SearchResults& other);
   // Sets `searches`, `timeline` and `send_delay`.
   void fill_report(pb::LoadReport& report) const;
+  // The encoding omits the recall samples.
+  pb::WorkerReport encode() const;
+  static Result<SearchResults> decode(const pb::WorkerReport& report);
 
   std::array<ClassResults, kSearchClasses.size()> classes;
   LatencyHistogram send_delays;

@@ -2,17 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include <list>
 #include <thread>
 
 #include "tools/load/report.h"
-#include "tools/load/search_driver.h"
+#include "tools/load/search_group.h"
 #include "tools/load/write_driver.h"
 
 namespace kestrel::load {
 namespace {
 
-constexpr double kSearchRatePerThread = 8'000;
 constexpr auto kInterruptCheckInterval = std::chrono::milliseconds(50);
 constexpr auto kStatusInterval = std::chrono::seconds(1);
 // The share of the measured interval that precedes the handoff request.
@@ -78,29 +76,21 @@ std::vector<CatalogWrite> list_unresolved_writes(const StateFile& state_file) {
   return writes;
 }
 
-TrialSchedule make_schedule(const BenchOptions& options) {
-  const Clock::time_point start_time = Clock::now();
-  const Clock::time_point measurement_time = start_time + convert_seconds(options.warmup_s);
-  return {start_time, measurement_time, measurement_time + convert_seconds(options.duration_s)};
-}
-
 }  // namespace
 
-Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
+Result<TrialResult> run_trial(BenchContext& context, WorkerPool& workers,
+                              const BenchOptions& options,
                               const std::atomic<bool>& is_interrupted) {
-  if (options.search_thread_count == 0) {
-    options.search_thread_count = std::min<std::size_t>(
-        1 + options.search_rate / kSearchRatePerThread, std::thread::hardware_concurrency());
-  }
   ASSIGN_OR_RETURN(const ClusterStatus initial_status, context.api.get_status());
   WriteDriver write_driver(context);
-  std::list<SearchDriver> search_drivers;
-  while (search_drivers.size() < options.search_thread_count) {
-    search_drivers.emplace_back(context, options, initial_status.watermark);
-  }
+  BenchOptions share = options;
+  share.search_rate /= 1 + workers.get_worker_count();
+  SearchGroup searches(context, share, initial_status.watermark);
+  RETURN_IF_ERROR(workers.prepare_trial(share, initial_status.watermark));
+  RETURN_IF_ERROR(workers.start_searches());
   const TrialSchedule schedule = make_schedule(options);
   write_driver.start_writes(options, schedule);
-  for (SearchDriver& driver : search_drivers) driver.start_searches(schedule);
+  searches.start_searches(schedule);
   // Fault injection scripts wait for this message, so it must follow the connection setup.
   spdlog::info("running search_rate={:.0f} duration_s={}", options.search_rate, options.duration_s);
 
@@ -119,13 +109,17 @@ Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
 
   const Clock::time_point end_time = std::min(Clock::now(), schedule.end_time);
   write_driver.stop_writes(end_time);
-  for (SearchDriver& driver : search_drivers) driver.stop_searches(end_time);
+  searches.stop_searches(end_time);
+  const Status stop_status = workers.stop_searches();
   const Result<ClusterStatus> last_status = context.api.get_status(kStatusInterval);
-  for (SearchDriver& driver : search_drivers) result.searches += driver.collect_results();
+  result.searches = searches.collect_results();
   ASSIGN_OR_RETURN(*report.mutable_writes(), write_driver.collect_report());
+  RETURN_IF_ERROR(stop_status);
 
+  const std::vector<CatalogWrite> unresolved_writes = list_unresolved_writes(context.state_file);
+  context.checker.report_violations(unresolved_writes, report);
+  RETURN_IF_ERROR(workers.collect_results(unresolved_writes, result.searches, report));
   result.searches.fill_report(report);
-  context.checker.report_violations(list_unresolved_writes(context.state_file), report);
   report.set_search_rate(options.search_rate);
   report.set_duration_s(std::max(0.0, convert_to_ms(end_time - schedule.measurement_time) / 1000));
   const double complete_count = count_complete_searches(report);

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "tools/load/bench_context.h"
-#include "tools/load/search_results.h"
+#include "tools/load/worker_pool.h"
 
 namespace kestrel::load {
 
@@ -13,7 +13,7 @@ struct TrialResult {
 };
 
 // Runs the workload once at the rates of `options`. Ends early if `is_interrupted` becomes true.
-Result<TrialResult> run_trial(BenchContext& context, BenchOptions options,
-                              const std::atomic<bool>& is_interrupted);
+Result<TrialResult> run_trial(BenchContext& context, WorkerPool& workers,
+                              const BenchOptions& options, const std::atomic<bool>& is_interrupted);
 
 }  // namespace kestrel::load
