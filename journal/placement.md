@@ -38,6 +38,68 @@ The doubling factor is still 1.7, not 1.8. With three nodes per tier, one node h
 search's partitions and prunes them with one bound. With six, a search of both tiers sends 3.7
 messages instead of 2.6 and reads 32 pages instead of 26.
 
+## Co-access against balance
+
+The runs above follow a one-dimensional order, and each node overlaps only two others. Two goals pull
+apart: partitions that searches visit together should share a node, and a lost node's load should
+reach many others.
+
+`placement_benchmark` trains the real routing on the reference corpus and replays 40,000 Zipf
+searches. Its gateway is a model: it takes the replica that covers the most partitions per unit of
+load, and a message costs half a partition search. All figures are **simulated**, one seed each, with
+`--load-exponent 8` (gateways near saturation). Cells give messages per search, then the busiest
+machine over the mean: healthy / mean over losses / worst loss.
+
+| Arrangement | 18 partitions, 7 machines | 99, 42 | 148, 64 | 176, 64 |
+|---|---|---|---|---|
+| Runs, as before (a model of them) | 1.84; 1.01 / 1.54 / 1.71 | 3.98; 1.12 / 1.35 / 1.86 | 4.65; 1.23 / 1.43 / 2.16 | 4.93; 1.20 / 1.37 / 2.02 |
+| Least overlap only | 1.78; 1.00 / 1.00 / 1.00 | 4.87; 1.00 / 1.01 / 1.08 | 5.94; 1.00 / 1.01 / 1.09 | 6.49; 1.00 / 1.01 / 1.09 |
+| Co-access only | 1.46; 1.00 / 1.04 / 1.11 | 3.43; 1.13 / 1.17 / 1.47 | 4.13; 1.09 / 1.12 / 1.37 | 4.29; 1.14 / 1.18 / 1.39 |
+| **Both, overlap weight 0.25** | 1.49; 1.00 / 1.01 / 1.02 | 3.43; 1.12 / 1.16 / 1.33 | 4.10; 1.13 / 1.16 / 1.55 | 4.25; 1.14 / 1.16 / 1.27 |
+| Both, weight 1 | 1.51; 1.00 / 1.03 / 1.05 | 3.48; 1.09 / 1.12 / 1.30 | 4.09; 1.16 / 1.17 / 1.52 | 4.38; 1.14 / 1.16 / 1.30 |
+
+- The runs lose on both counts: 12% to 19% fewer messages and a far lower load after a loss come
+  together.
+- The real trade-off is against ignoring co-access. On 7 machines co-access is free. On 42 to 64 it
+  saves 30% to 35% of the messages and costs 12% to 14% on the busiest machine, or about 35% with
+  gateways that avoid load weakly (exponent 2). In the model's own units the two nearly cancel at
+  saturation: 148 partitions cost (6.93 + 2.05) x 1.13 = 10.1 against 9.9. We chose co-access because
+  messages cost gateway and network CPU too, which the model leaves out, because the saving applies at
+  every rate, and because the imbalance can be measured and corrected while messages cannot.
+- **Wrong guess:** that co-access would mirror nodes unless overlap were penalized. Counting a pair of
+  partitions once, however many nodes they share, already prevents that. The overlap weight matters
+  only on few machines; elsewhere its effect is within the noise of one seed.
+
+Co-access is estimated from centroid distances (16 neighbors, weighted by rank). Measuring it in the
+gateways was not tried. The full optimization runs only for an import, whose partitions are not yet
+loaded. Later, co-access only breaks ties between moves that balance needs anyway.
+
+### Balance by load
+
+Nodes minimize one sum of squares, of bytes per memory and of searches per thread, and a move must
+lower it by a margin. That is why rebalancing ends. Search shares are stored in the manifest and
+written only while a machine uses a third of its cores. Otherwise every night and every controller
+change would move the replicas back.
+
+| Attempt, in the planner's tests (simulated) | Result |
+|---|---|
+| Dividing a partition's searches by its target replica count | Wrong when extra replicas do not fit: the busiest node stayed at 2.0 times the mean |
+| Searches weighted 2 against bytes | Stopped at 1.5. Weight 6 gets below 1.35 |
+| Any move that lowers the sum, 32 machines | 1.51 to 1.18; 5.4% of the bytes moved, 8 downloads at once |
+| **Only from nodes above 1.25, one per 16 nodes at a time** | 1.51 to 1.18; 3.3%, 3 at once |
+
+No arrangement helps 6 hot partitions on 7 machines: 12 replicas leave 1.29 to 1.36 after the worst
+loss. More partitions would cost every search more graphs (1.8 of 6, 2.7 of 18). Memory is plentiful
+at that size, so a busy tier instead gains replicas until a node's mean load consists of four. In the
+test that gives under 1.25 after any loss, with equal division among replicas. The price is that each
+replica applies every upload of its partition, and that the copies are made under load. Measured once
+on 4 loopback hosts with 2 hot partitions: both had 4 replicas within a minute of load, and a hot
+search then sent 1.00 messages instead of 1.36.
+
+A planning step with 150 search nodes and 523 partitions takes 3.6 ms of CPU when nothing changes,
+9 ms for a lost machine, 47 ms for 10 new machines, and 280 ms once for an import (measured in the test
+fixture, on a shared Zen 5 virtual machine at a load average of 45).
+
 ## Failure detection
 
 There are two timeouts. After 3 s a node gets no new work and no commit waits for it, which is cheap
