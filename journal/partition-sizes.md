@@ -45,5 +45,6 @@ while another job's staged tree still holds the old node, and the log would then
 A join's commit now rewrites the other staged trees.
 
 The cluster simulation ran 1,500 seeds with 673 joins and no violation. Its trees have no centroids, so
-it covers only the first form. A hot join reads the log from its oldest snapshot and not the deltas,
+it covers only the first form. It also did not detect, within 400 s, a mutant that reads the log from
+the wrong snapshot, so a unit test checks that. A hot join reads the log from its oldest snapshot and not the deltas,
 and every gateway fetches its hot ID filters again afterwards.

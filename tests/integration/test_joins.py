@@ -1,5 +1,7 @@
 """Partitions that have shrunk are joined, also while nodes crash."""
 
+import json
+
 from tests.checker.assertions import assert_promises
 from tests.checker.handoffs import request_handoffs
 from tests.harness.images import make_images
@@ -42,6 +44,28 @@ def test_both_tiers_join_after_deletes_although_every_role_crashes(start_cluster
     assert gateway.count_images(position) == (400, 400)
     assert_found(gateway, kept[::10], position)
     assert_absent(gateway, deleted[::200], position)
+
+
+def test_partitions_of_an_import_join_in_groups(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS)
+    gateway = cluster.gateway
+    path = tmp_path / "images.jsonl"
+    path.write_text("".join(json.dumps(image) + "\n" for image in IMAGES[:7000]))
+    cluster.run_cli("import", "--jsonl", path, "--merchant-mode", "public")
+    assert count_partitions(gateway, "hot") == 9
+    kept = [*IMAGES[:7000:5], *IMAGES[7000:7100]]
+    deleted_ids = [image_id for image_id in range(7000) if image_id % 5 != 0]
+    gateway.upload_images(IMAGES[7000:7100])
+    for start in range(0, len(deleted_ids), 1000):
+        gateway.delete_images(deleted_ids[start : start + 1000])
+    wait_until(lambda: count_partitions(gateway, "hot") <= 5, "joins")
+    gateway.wait_for_builds()
+
+    assert count_partitions(gateway, "hot") >= 3
+    kept += IMAGES[7100:7200]
+    position = gateway.upload_images(IMAGES[7100:7200])
+    assert gateway.count_images(position) == (len(kept), 0)
+    assert_found(gateway, kept[::10], position)
 
 
 def test_joins_and_splits_under_load_keep_every_promise(start_cluster):

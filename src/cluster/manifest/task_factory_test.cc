@@ -33,5 +33,17 @@ TEST(TaskFactoryTest, HandoffMergesOnlySegmentsOfComparableSize) {
   EXPECT_EQ(count_rebuilt_rows({12'000'000, 1'000'000, 50'000}, 25'000), 1'075'000);
 }
 
+TEST(TaskFactoryTest, HotJoinReadsTheLogAfterItsOldestSnapshot) {
+  std::array<pb::Partition, 3> partitions;
+  partitions[0].add_segments()->set_through_position(300);
+  partitions[1].add_segments()->set_through_position(100);
+  partitions[2].add_segments()->set_through_position(200);
+  for (pb::Partition& partition : partitions) partition.mutable_segments(0)->add_row_sets();
+  const pb::Task task =
+      make_join_task({}, Tier::kHot, 9, {&partitions[0], &partitions[1], &partitions[2]});
+  EXPECT_EQ(task.log_after_position(), 100);
+  EXPECT_EQ(task.row_sets_size(), 3);
+}
+
 }  // namespace
 }  // namespace kestrel::manifest
