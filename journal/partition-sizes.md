@@ -23,6 +23,19 @@ Both rows predate the calibration for dense corpora. The largest is 1.02 of 6, 1
 and 1.07 of 176. Descent stops at 1.02 on the sample, so the rest is sampling error. Imports now fill
 partitions to 80% of the limit instead of 75%.
 
+Balance has a price where clusters are uneven, because boundaries then cut through the large ones.
+Measured once with `bench.recall brands clusters --rows 100000 --queries 300 --partitions 12`, for
+queries with a match on hot snapshots:
+
+| Corpus | Recall without, with | Partitions | Distances |
+|---|---|---|---|
+| `brands` | 0.994, 0.993 | 1.4, 1.5 | 3,794, 6,315 |
+| `brands`, after splits | 0.994, 0.990 | 2.4, 2.8 | 7,959, 8,919 |
+| `clusters` | 0.996, 0.996 | 7.8, 7.8 | 7,148, 6,945 |
+
+We accept it, because at the size limit such a cluster has to be cut anyway. With balancing, no class
+of either corpus was below 0.987.
+
 ## Joins
 
 After deletes or a large handoff, small partitions stayed for good.

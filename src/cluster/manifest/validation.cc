@@ -31,7 +31,7 @@ Status validate_leaves(const pb::TierLayout& layout, bool allows_joins) {
       std::vector child_ids(node->second->child_ids().begin(), node->second->child_ids().end());
       if (allows_joins) {
         std::ranges::sort(child_ids);
-        child_ids.erase(std::ranges::unique(child_ids).begin(), child_ids.end());
+        child_ids.erase(std::unique(child_ids.begin(), child_ids.end()), child_ids.end());
       }
       stack.insert(stack.end(), child_ids.begin(), child_ids.end());
     } else {

@@ -2,8 +2,6 @@
 // docs/capacity.md quotes.
 #include <gmock/gmock.h>
 
-#include <ranges>
-
 #include "roles/controller/planner/capacity.h"
 #include "support/sized_cluster_fixture.h"
 
@@ -139,7 +137,8 @@ class SharedMachineTest : public SizedClusterFixture {
       for (const std::string& machine : holders) rates[machine] += rate / holders.size();
       total_rate += rate;
     }
-    return std::ranges::max(rates | std::views::values) /
+    return std::ranges::max_element(rates, {}, [](const auto& entry) { return entry.second; })
+               ->second /
            (total_rate / (machines.size() - !lost_machine.empty()));
   }
 };
