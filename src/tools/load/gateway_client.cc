@@ -98,10 +98,8 @@ void GatewayClient::dispatch_calls() {
     }
 
     call.deadline = std::max(call.deadline, now + kMinReplyTimeout);
-    // On the most recently used connection, the request also acknowledges the last reply, which
-    // saves a packet.
-    const ConnectionPointer connection = std::move(gateway->idle_connections.back());
-    gateway->idle_connections.pop_back();
+    const ConnectionPointer connection = std::move(gateway->idle_connections.front());
+    gateway->idle_connections.pop_front();
     connection->send_request(serialize_request(call.request, gateway->address.authority, api_key_),
                              std::bind_front(&GatewayClient::finish_attempt, this,
                                              std::ref(*gateway), connection.get()));

@@ -59,7 +59,7 @@ class GatewayClient {
     Deadline next_connection_time;
     absl::flat_hash_map<ConnectionPointer, Deadline> opening_connections;
     // Used in rotation, so that the gateway closes none as idle.
-    std::vector<ConnectionPointer> idle_connections;
+    std::deque<ConnectionPointer> idle_connections;
     absl::flat_hash_map<ConnectionPointer, Call> pending_calls;
 
     std::size_t get_open_count() const { return idle_connections.size() + pending_calls.size(); }
