@@ -51,7 +51,7 @@ class DirectoryStore final : public ObjectStore {
     ASSIGN_OR_RETURN(const ObjectDigest digest, compute_file_digest(input));
     RETURN_IF_ERROR(create_parent_directory(key));
     RETURN_IF_ERROR(create_file_atomically(root_ / key, [&](const File& output) {
-      return transfer_parts(digest.size_bytes, [&](auto offset, auto size) {
+      return transfer_parts(kUploadThreadCount, digest.size_bytes, [&](auto offset, auto size) {
         const Result<std::string> bytes = read_file_range(input, offset, size);
         return bytes.ok() ? output.write_back_at(offset, *bytes) : bytes.status();
       });

@@ -6,12 +6,11 @@
 
 namespace kestrel::store {
 
-Status transfer_parts(std::uint64_t size_bytes,
+Status transfer_parts(std::size_t thread_count, std::uint64_t size_bytes,
                       const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part) {
-  constexpr std::size_t kThreadCount = 4;
   std::atomic<bool> has_failed = false;
   Status first_error;
-  run_in_parallel(kThreadCount, size_bytes, kPartBytes, [&](auto begin, auto end, auto) {
+  run_in_parallel(thread_count, size_bytes, kPartBytes, [&](auto begin, auto end, auto) {
     if (has_failed) return;
     const Status status = transfer_part(begin, end - begin);
     if (!status.ok() && !has_failed.exchange(true)) first_error = status;

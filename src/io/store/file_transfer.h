@@ -9,10 +9,13 @@ namespace kestrel::store {
 
 // S3 requires at least 5 MiB per part and allows 10,000 parts, so objects can reach 156 GiB.
 inline constexpr std::uint64_t kPartBytes = 16 << 20;
+// One S3 stream carries 10 to 50 MB/s. Search nodes download while they serve, and so use fewer
+// streams than builds and imports upload with.
+inline constexpr std::size_t kDownloadThreadCount = 4;
+inline constexpr std::size_t kUploadThreadCount = 10;
 
-// Calls transfer_part(offset, size) for each part of `size_bytes` on several threads, and stops
-// at the first error.
-Status transfer_parts(std::uint64_t size_bytes,
+// Calls transfer_part(offset, size) for each part of `size_bytes`, and stops at the first error.
+Status transfer_parts(std::size_t thread_count, std::uint64_t size_bytes,
                       const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part);
 
 Result<std::string> read_file_range(const File& file, std::uint64_t offset, std::uint64_t size);

@@ -20,18 +20,19 @@ Status ObjectStore::download_file(const std::string& key, const ObjectDigest& ex
                                   const Path& target) {
   std::atomic<bool> has_progress = false;
   return create_file_atomically(target, [&](const File& file) -> Status {
-    RETURN_IF_ERROR(transfer_parts(expected.size_bytes, [&](auto offset, auto size) {
-      Result<std::string> bytes = get_object_range(key, offset, size);
-      if (absl::IsUnavailable(bytes.status()) && has_progress) {
-        RETURN_IF_ERROR(retry_request(kResumeTimeout, [&] {
-          bytes = get_object_range(key, offset, size);
-          return AttemptResult{bytes.status()};
+    RETURN_IF_ERROR(
+        transfer_parts(kDownloadThreadCount, expected.size_bytes, [&](auto offset, auto size) {
+          Result<std::string> bytes = get_object_range(key, offset, size);
+          if (absl::IsUnavailable(bytes.status()) && has_progress) {
+            RETURN_IF_ERROR(retry_request(kResumeTimeout, [&] {
+              bytes = get_object_range(key, offset, size);
+              return AttemptResult{bytes.status()};
+            }));
+          }
+          RETURN_IF_ERROR(bytes.status());
+          has_progress = true;
+          return file.write_back_at(offset, *bytes);
         }));
-      }
-      RETURN_IF_ERROR(bytes.status());
-      has_progress = true;
-      return file.write_back_at(offset, *bytes);
-    }));
     ASSIGN_OR_RETURN(const ObjectDigest actual, compute_file_digest(file));
     if (actual == expected) return {};
     return make_error(StatusCode::kDataLoss,

@@ -172,7 +172,7 @@ class S3Store final : public ObjectStore {
       etags[index] = response.etag;
       return {};
     };
-    RETURN_IF_ERROR(transfer_parts(size_bytes, upload_part));
+    RETURN_IF_ERROR(transfer_parts(kUploadThreadCount, size_bytes, upload_part));
     const std::string part_list = format_part_list(etags);
     return request_document({"POST", full_key, {{"uploadId", upload_id}}, part_list},
                             "CompleteMultipartUploadResult")
