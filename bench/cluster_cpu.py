@@ -63,6 +63,9 @@ def measure_peak(cluster: Cluster, arguments: argparse.Namespace) -> None:
             time.sleep(WARMUP_S)
             with report_usage(cluster, f"search_rate={rate:g}"):
                 time.sleep(arguments.duration_s)
+        nodes = cluster.gateway.get_status()["nodes"]
+        for name in ("reads_total", "reads_suspended_total"):
+            print(f"  {name}={sum(node.get('metrics', {}).get(name, 0) for node in nodes):.0f}")
         if arguments.report:
             print(json.dumps(report))
 
