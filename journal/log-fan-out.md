@@ -1,5 +1,7 @@
 # Delivering the log and its visibility rules to every node
 
+[write-cost.md](write-cost.md) has since replaced the 5 ms intervals and most of the sampling below.
+
 Up to 100 processes tail the log, and an upload should be searchable within 100 ms. One message per
 record and follower would be 150,000 messages a second at the peak of 1,500 writes.
 

@@ -87,3 +87,25 @@ The mean is 0.94, and the log's capacity itself ranged from 940 to 2,100, becaus
 beside 12 busy processes. In the last row the rate under overload was 1,310 to 1,460 at 10 times, and
 1,360 to 1,930 at 3 times. So this may be the denominator's noise, but that is not shown. Next: give the
 log a steady CPU quota and measure capacity for as long as the overload.
+
+## The log with a steady CPU limit
+
+Beside 12 busy processes, the log's share of its core depended on how many of its threads were runnable. The
+benchmark now stops and continues the three replicas, so that they run for 8 of every 24 ms. It picks the
+better of 32 and 256 connections as before, and then measures capacity for half of the overload's length before
+it and half after it. The offered rates, the 4 s limit and the 0.8 are unchanged. The replicas' CPU time is 0.41
+to 0.45 cores, presumably because the signals wake every thread.
+
+Every run, measured with `--roles log --duration-s 30` on 4 cores of the shared 32-vCPU machine at load averages of 40
+to 80:
+
+| Code | Factor | Capacity | Share | Delisting, s |
+|---|---|---|---|---|
+| Before [batching](write-cost.md), 20 s | 10 | 1,479 | 1.12 | 0.21 |
+| After | 3 | 1,880, 1,730, 1,911 | 1.11, 0.81, 1.15 | 0.37, 0.31, 0.43 |
+| After | 10 | 1,453, 1,437, 1,697 | 0.93, 1.13, 1.15 | 0.37, 0.48, 0.33 |
+
+All pass. The one run of the earlier code passes too, which suggests that the misses came from the
+measurement. The shares still spread widely on this machine, and 0.81 has no margin; an idle machine was not
+measured. The only change aimed at overload is that a refusal now waits for the next heartbeat instead of starting a
+quorum round.
