@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/fair_queue.h"
 #include "roles/gateway/query/quantile_tracker.h"
@@ -21,6 +22,7 @@ class BudgetEstimator {
   }
   // Returns the distance of a cheap search's last hit.
   double get_hit_distance() const { return hit_distance_.value; }
+  bool has_hit_distance() const { return has_hit_distance_; }
 
   // `work` covers every node and round of one search.
   void add_search(std::uint64_t work, ClientId client_id, Clock::time_point now,
@@ -35,7 +37,9 @@ class BudgetEstimator {
     }
     has_sample_ = true;
     work_.add_sample(work);
-    if (hit_distance) hit_distance_.add_sample(*hit_distance);
+    if (!hit_distance) return;
+    if (!std::exchange(has_hit_distance_, true)) hit_distance_.value = *hit_distance;
+    hit_distance_.add_sample(*hit_distance);
   }
 
  private:
@@ -52,6 +56,7 @@ class BudgetEstimator {
   QuantileTracker hit_distance_{
       .quantile = kQuantile, .step = kStep, .min_value = 0.01, .max_value = 2, .value = 0.01};
   bool has_sample_ = false;
+  bool has_hit_distance_ = false;
   ClientId last_client_id_ = 0;
   Deadline shared_until_;
 };

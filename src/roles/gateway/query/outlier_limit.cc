@@ -8,10 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // An outlier's best hit is this much farther than the last hit of nine in ten searches.
-constexpr double kOutlierDistanceFactor = 1.2;
-// Below a tenth of a core of ordinary work, there is no limit.
-constexpr double kMinBusyWork = 100e6;
-constexpr double kMaxOutlierWorkShare = 0.1;
+constexpr double kOutlierDistanceFactor = 1.27;
+// About 20 ordinary searches per second.
+constexpr double kMinOrdinaryWork = 4e6;
+constexpr double kMaxOutlierWorkShare = 0.05;
 constexpr auto kDecayInterval = 10ms;
 constexpr auto kIdleDuration = 60s;
 
@@ -22,12 +22,9 @@ bool OutlierLimit::classify_search(float best_distance, float last_distance) {
   return best_distance > kOutlierDistanceFactor * last_distance_.value;
 }
 
-bool OutlierLimit::admit_outlier(double expected_work, Clock::time_point now) {
+bool OutlierLimit::is_exhausted(Clock::time_point now) {
   decay_work(now);
-  if (ordinary_work_ > kMinBusyWork && outlier_work_ > kMaxOutlierWorkShare * ordinary_work_)
-    return false;
-  outlier_work_ += expected_work;
-  return true;
+  return ordinary_work_ > kMinOrdinaryWork && outlier_work_ > kMaxOutlierWorkShare * ordinary_work_;
 }
 
 void OutlierLimit::add_ordinary_work(double work, Clock::time_point now) {

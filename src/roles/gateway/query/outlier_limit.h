@@ -6,15 +6,14 @@
 namespace kestrel::query {
 
 // An outlier is a query that resembles nothing in the corpus, and costs tens of ordinary searches.
-// While an API key keeps one event loop busy, this limits the work of its outliers in a tier to a
-// share of its other work. Work is in index::WorkUnits. Not thread-safe. See
-// journal/work-budget.md.
+// This limits the work of one API key's outliers, in one tier and event loop, to a share of its
+// other work. Work is in index::WorkUnits. Not thread-safe. See journal/work-budget.md.
 class OutlierLimit {
  public:
   // Takes the distances of a search's best and last hit so far, and learns from them.
   bool classify_search(float best_distance, float last_distance);
-  // Returns whether an outlier may run to its end, and then charges `expected_work` in advance.
-  bool admit_outlier(double expected_work, Clock::time_point now);
+  // Whether the key does enough ordinary work for a limit, and its outliers have had their share.
+  bool is_exhausted(Clock::time_point now);
   void add_ordinary_work(double work, Clock::time_point now);
   void add_outlier_work(double work, Clock::time_point now);
   // Whether it has seen no work for so long that it can be forgotten.

@@ -124,9 +124,11 @@ std::uint64_t learn_budget(
 class OutlierTest : public testing::Test, public FakeSearchCluster {
  protected:
   OutlierTest() : FakeSearchCluster(make_fake_manifest(8)) {
-    add_images = [](const pb::ReadRequest& request, pb::ReadResponse& response) {
+    add_images = [this](const pb::ReadRequest& request, pb::ReadResponse& response) {
       const bool is_outlier = request.search().buyer_id() == kOutlierBuyerId;
-      const std::uint64_t work = kOrdinaryWork * (is_outlier ? 50 : 1);
+      const bool is_restricted = request.search().buyer_id() == kRestrictedBuyerId;
+      const std::uint64_t work = kOrdinaryWork * (is_outlier ? 50 : is_restricted ? 20 : 1);
+
       const bool is_stopped = request.stops_at_allowance() && work > request.work_allowance();
       response.set_spent_work(is_stopped ? request.work_allowance() : work);
       if (is_stopped) response.set_outcomes(0, pb::TARGET_OUTCOME_WORK_LIMIT);
@@ -144,7 +146,9 @@ class OutlierTest : public testing::Test, public FakeSearchCluster {
     for (int index = 0; index < search_count; ++index) {
       ReadSpec spec = make_search();
       const bool is_outlier = index % 50 == 0;
-      spec.request.mutable_search()->set_buyer_id(is_outlier ? kOutlierBuyerId : 0);
+      spec.request.mutable_search()->set_buyer_id(is_outlier         ? kOutlierBuyerId
+                                                  : index % 100 == 1 ? kRestrictedBuyerId
+                                                                     : 0);
       start_read(spec, [&, is_outlier](const Result<ReadResult>& result) {
         const CoverageRange* range = result->coverage.find_incomplete_range();
         EXPECT_TRUE(range == nullptr ||
@@ -159,16 +163,17 @@ class OutlierTest : public testing::Test, public FakeSearchCluster {
   }
 
   static constexpr BuyerId kOutlierBuyerId = 7;
+  static constexpr BuyerId kRestrictedBuyerId = 8;  // Has near hits, and costs 20 times as much.
   std::array<double, 2> work_by_kind = {};
 };
 
 TEST_F(OutlierTest, OutliersAreCompleteUnlessTheirKeyIsBusy) {
   EXPECT_EQ(run_load(50ms, 3000), 1);
-  EXPECT_GT(work_by_kind[true], 4 * work_by_kind[false]);
+  EXPECT_GT(work_by_kind[true], 3 * work_by_kind[false]);
   run_load(200us, 5000);
   work_by_kind = {};
   EXPECT_LT(run_load(200us, 20'000), 0.1);
-  EXPECT_LT(work_by_kind[true], 0.7 * work_by_kind[false]);
+  EXPECT_LT(work_by_kind[true], 0.2 * work_by_kind[false]);
 }
 
 TEST_F(OutlierTest, AllowanceGrowsWithTheLimitAndWithNearHits) {
@@ -182,8 +187,8 @@ TEST_F(OutlierTest, AllowanceGrowsWithTheLimitAndWithNearHits) {
     const auto& requests = nodes[nodes["cold-0"].requests.empty() ? "cold-1" : "cold-0"].requests;
     return static_cast<double>(requests.at(0).work_allowance()) / kOrdinaryWork;
   };
-  EXPECT_NEAR(get_allowance(10, 0), 32, 3);
-  EXPECT_GT(get_allowance(100, 0), 6 * 30);
+  EXPECT_NEAR(get_allowance(10, 0), 64, 6);
+  EXPECT_NEAR(get_allowance(100, 0), 160, 16);
   EXPECT_LT(get_allowance(10, kOutlierBuyerId), 9);
 }
 

@@ -66,6 +66,8 @@ bool ReadCoordinator::can_start_read(ClientId client_id, Clock::time_point now) 
 std::optional<ReadId> ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback,
                                                   const Instant& now) {
   const ReadId read_id = next_id_++;
+  spec.concurrent_read_count = reads_.size();
+  if (spec.request.search().effort() > 0) spec.effort = spec.request.search().effort();
   const auto entry = reads_.try_emplace(reads_.end(), read_id);
   entry->second.spec = std::move(spec);
   entry->second.callback = std::move(callback);

@@ -29,15 +29,22 @@ class SearchBudget {
   std::uint64_t get_partition_allowance() const { return partition_allowance_; }
   // Whether the search must end at its budget.
   bool is_hard_limit() const { return kind_ == Kind::kLimitedOutlier; }
+  // Whether a search without hits should stop at its budget, so that its hits so far decide
+  // whether it ends there or is repeated with a larger one.
+  bool needs_trial() const;
+  float get_effort() const;
   // Call once. `has_ended_by_itself` is false if a failure made the work meaningless.
   void record_search(bool has_ended_by_itself, Clock::time_point now) const;
 
  private:
   enum class Kind : std::uint8_t { kUnknown, kOrdinary, kAdmittedOutlier, kLimitedOutlier };
 
+  bool is_limitable() const;
+
   const ReadSpec& spec_;
   WorkPolicy& policy_;
   Kind kind_ = Kind::kUnknown;
+  bool is_far_ = false;
   std::optional<float> last_distance_;
   std::uint64_t budget_ = 0;
   std::uint64_t partition_allowance_ = 0;

@@ -263,7 +263,9 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   if (request.has_search()) {
     request.set_work_allowance(attempt.work_allowance);
     request.set_accepts_packed_hits(true);
-    request.set_stops_at_allowance(budget_.is_hard_limit());
+    attempt.is_trial = round_count_ == 1 && !has_finished_trial_ && budget_.needs_trial();
+    request.set_stops_at_allowance(attempt.is_trial || budget_.is_hard_limit());
+    request.mutable_search()->set_effort(tier_ == kCold ? budget_.get_effort() : spec_.effort);
     // A node finds its best rows more reliably without min_score, so the first round omits it.
     write_seeds(tier_, findings_.images, round_count_ > 1 ? spec_.min_score : std::nullopt,
                 *request.mutable_search());
@@ -310,7 +312,25 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
     if (--targets_[index].pending_count == 0 && !targets_[index].is_complete) --open_target_count_;
   }
   plan_extra_attempts(attempt_index, AttemptKind::kRetry, now);
+  if (attempts_[attempt_index].is_trial) finish_trial(attempt_index, now);
   continue_search(now);
+}
+
+void TierRead::finish_trial(std::size_t attempt_index, Clock::time_point now) {
+  has_finished_trial_ = true;
+  budget_.observe_hits(findings_.images, now);
+  if (budget_.is_hard_limit()) return;
+  TargetIndexes indexes;
+  for (const std::uint32_t index : attempts_[attempt_index].target_indexes) {
+    Target& target = targets_[index];
+    if (!std::exchange(target.is_cut_short, false) || index >= needed_count_ ||
+        target.is_complete || target.pending_count > 0) {
+      continue;
+    }
+    target = {target.partition};
+    indexes.push_back(index);
+  }
+  plan_attempts(indexes, AttemptKind::kFirst, now);
 }
 
 void TierRead::accept_response(const Attempt& attempt, const pb::ReadResponse& response) {

@@ -33,6 +33,7 @@ struct Attempt {
   std::uint64_t work_allowance = 0;
   Deadline hedge_at = Deadline::max();
   Clock::time_point sent_at;
+  bool is_trial = false;     // See SearchBudget::needs_trial().
   Deadline latest_hedge_at;  // Even if the node answers other attempts.
 
   std::span<const std::uint32_t> get_needed_indexes() const {
@@ -117,6 +118,8 @@ class TierRead {
   bool plan_extra_attempts(std::size_t attempt_index, AttemptKind kind, Clock::time_point now);
   void write_targets(const Attempt& attempt, pb::ReadRequest& request) const;
   void accept_response(const Attempt& attempt, const pb::ReadResponse& response);
+  // Repeats what a trial cut short, unless its hits show an outlier that must be limited.
+  void finish_trial(std::size_t attempt_index, Clock::time_point now);
   // Starts the next round of a search, if it is due and needed.
   void continue_search(Clock::time_point now);
 
@@ -138,6 +141,7 @@ class TierRead {
   std::uint32_t round_count_ = 0;
   // When a search stops waiting for the bound of its first round.
   Deadline first_round_deadline_ = Deadline::max();
+  bool has_finished_trial_ = false;
   bool may_await_bound_ = false;
   bool is_awaiting_bound_ = false;
   absl::InlinedVector<Attempt, 4> attempts_;
