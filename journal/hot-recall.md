@@ -96,6 +96,8 @@ long tail with random 64-bit IDs 151.5.
 
 ## What remains
 
+[hot-speed.md](hot-speed.md) continues this list.
+
 - **Speed is below that of 0.1.0 at equal recall**, in alternating runs: 1.25 to 1.6 times the CPU with
   one photo per product, 1.6 to 2 times on 2M reference rows, and about 1.5 times on the dense
   partition. Distance counts are about equal. The rest is diffuse: admitting nodes to the frontier

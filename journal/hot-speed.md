@@ -108,6 +108,7 @@ partition come from products that its boundary cuts.
 No kind of sample predicts real queries. At the margin where those without a match miss 2.1% on dense
 data, stored photos miss 1.4% and means of two photos 3.0%; with one photo per product the means are
 about right. The targets are now 1.8% and 2.4% instead of 2% for both, from 320 samples in a large build.
+Random vectors at 2% reached only 0.962 through four partitions that uploads had built, so their target is 1.2%.
 
 ## Filters, far queries and memory
 
@@ -118,10 +119,28 @@ about right. The targets are now 1.8% and 2.4% instead of 2% for both, from 320 
 | Visible merchants are counted only after 192 hidden rows | 13% of a tenth-visible search | Not triggered |
 | Listed rows share their node's score, and are estimated before decoding (dense, 1 to 20 large merchants) | 2.0 ms | 1.1 ms |
 | An unread edge counts as 1.15 mean edges, not as the bound (dense, random vectors) | 134,000 nodes read, 8.7 ms | 56,000, 4.4 ms |
-| The same with the longest edge seen | | 124,000 nodes: not kept |
+| The edges of nodes inside the bound still count in full, for a hidden tight cluster among them | 4.0M work units | 4.5M |
+| Merchant lists skip the filters until a row is near, and prefetch a batch together | 2.0 to 2.5 ms in that minute | 1.6 ms |
+| Instead of the mean, the longest edge seen | | 124,000 nodes: not kept |
 | A group's base moves on a few axes where that saves a member one bit per axis | 143.9 B, and 149.5 dense | 141.8 and 147.7 |
 
 A tenth-visible search must walk as far as one for 100 products. It takes 2.1 to 2.3 times the distances
 on dense data, but 2.9 times in 9 partitions of 1M rows and 3.2 times in one of 2M, where an ordinary search
 is short. A merchant in each node would skip the groups and rows of hidden products, an estimated 30% of
 the time, for 2 B per node. It was not built.
+
+## Result
+
+On one dense snapshot with one margin, alternately, twice each at a load average of 46:
+
+| | Before | After |
+|---|---|---|
+| Unfiltered | 318 and 395 us, recall 0.992 | 207 and 210 us, 0.990 |
+| A tenth visible | 831 and 927 us, 0.994 | 519 and 546 us, 0.989 |
+
+That is about 280 ns per hop against a roofline of 120. A cached search still takes half of its time, and
+callgrind counts about 1,500 instructions per hop with AVX2, of which the distances are a third.
+
+The suite then showed a new miss on `brands` after the split: 0.953 for a buyer who sees a tenth. I
+suspected the limit on edge lengths. It was routing: three times the margin gave 0.955 in the same
+partitions.
