@@ -120,6 +120,26 @@ TEST_F(DataShapesTest, ExtendsTheWalkIfTheMarginIsTooSmallForTheQuery) {
   EXPECT_LT(measure_graph_recall(calibration), 0.94);
 }
 
+TEST_F(DataShapesTest, FindsTheOnlyRowWithinAnotherPartitionsBoundInUnstructuredData) {
+  for (const Vector& vector : draw_vectors(40'000)) add_row(vector);
+  data_.queries = draw_vectors(400);
+  create_index(data_.rows.size());
+  const dataset::SearchResults expected = dataset::search_exactly(data_, kThreadCount, 2);
+  double found_count = 0;
+  for (std::size_t rank = 0; rank < expected.size(); ++rank) {
+    index::HitCollector hits(query_.limit, true);
+    for (ProductId other = 0; other < query_.limit; ++other) {
+      hits.add_hit({.product_id = data_.rows.size() + other, .score = expected[rank][1].score});
+    }
+    query_.vector = data_.queries[rank];
+    const index::Scorer scorer(query_.vector);
+    RowMatcher matcher(index_->get_data(), query_, scorer, hits);
+    ASSERT_TRUE(GraphSearch(matcher, index_->get_data().calibration.load()).run_until(UINT64_MAX));
+    found_count += hits.get_hits()[0].product_id == expected[rank][0].product_id ? 1 : 0;
+  }
+  EXPECT_GE(found_count / expected.size(), 0.96);
+}
+
 TEST_F(DataShapesTest, ScoresEqualThoseOfTheCanonicalVectors) {
   // Copies this close often share an 8-bit code, but not a score.
   for (const Vector& design : draw_vectors(300)) {

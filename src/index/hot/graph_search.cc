@@ -20,7 +20,10 @@ constexpr std::size_t kMinHighGainCount = 3;
 constexpr std::size_t kGroupsPerHighGain = 24;
 constexpr float kGainAllowance = 0.15F;
 // The beam carries a search to the query's neighborhood when the bound is already tight.
-constexpr std::size_t kBeamWidth = 12;
+// Where a typical search is long, edges guide it poorly, and the beam is wider.
+constexpr std::size_t kMinBeamWidth = 12;
+constexpr std::size_t kMaxBeamWidth = 128;
+constexpr std::size_t kDistancesPerBeamNode = 100;
 // The mean gain of fewer groups counts for less, because only high gains make a far group near.
 constexpr float kMinGainCount = 8;
 // A search that starts with a full result stops at that bound, even if every node here is beyond
@@ -70,7 +73,11 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
   group_beam_.fill(INFINITY);
   update_weights();
   update_limits();
-  walk_.start_search(matcher.get_data().graph, 0, matcher.get_components(), kBeamWidth, limits_);
+  const auto distance_count = static_cast<std::size_t>(calibration.distance_count *
+                                                       std::min(matcher.get_query().effort, 1.0F));
+  const std::size_t beam_width =
+      std::clamp(distance_count / kDistancesPerBeamNode, kMinBeamWidth, kMaxBeamWidth);
+  walk_.start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width, limits_);
 }
 
 GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
