@@ -90,7 +90,10 @@ def test_rotation_revokes_the_operator_certificate_even_after_an_interruption(
         command.kill()
     cluster.start_nodes(*log_names)
     cluster.wait_until_ready()
+    interrupted_directory = shutil.copytree(tls_directory, tmp_path / "interrupted")
+    assert call_node(log_nodes[0], interrupted_directory, "admin") == OK
     cluster.run_cli("rotate-certificate")
+    wait_for_refusal(interrupted_directory)
     wait_for_refusal(second_directory)
     wait_for_refusal(first_directory)
     assert "admin" in cluster.run_cli("key", "list")
