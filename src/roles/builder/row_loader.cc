@@ -1,5 +1,7 @@
 #include "roles/builder/row_loader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 
 #include "base/bytes.h"
@@ -104,6 +106,8 @@ Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& 
     return add_rows({begin, delta.rows.end()});
   }));
   changes.apply_to_rows(rows);
+  if (position > context.task.log_after_position())
+    spdlog::info("merged deltas: segment_id={} position={}", snapshot.id(), position);
   return position;
 }
 

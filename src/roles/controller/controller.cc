@@ -48,6 +48,12 @@ void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
   log_jobs("ended", previous, next);
   log_jobs("started", next, previous);
   for (const Tier tier : kTiers) {
+    const int previous_count = manifest::get_layout(previous, tier).partitions_size();
+    const int count = manifest::get_layout(next, tier).partitions_size();
+    if (previous_count > 0 && count != previous_count) {
+      spdlog::info("{} partition_count={} ({:+})", get_tier_name(tier), count,
+                   count - previous_count);
+    }
     for (const pb::Partition& partition : manifest::get_layout(next, tier).partitions()) {
       const pb::Partition* before =
           manifest::find_by_id(manifest::get_layout(previous, tier).partitions(), partition.id());

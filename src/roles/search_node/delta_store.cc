@@ -39,6 +39,8 @@ Status DeltaStore::restore_deltas(HotSegment& segment, const std::stop_token& st
     return segment.restore_delta(delta);
   });
   if (!absl::IsOutOfRange(status)) RETURN_IF_ERROR(status);
+  if (end.position > snapshot.through_position())
+    spdlog::info("restored deltas: segment_id={} position={}", snapshot.id(), end.position);
   const auto submit_delta = [this, snapshot](delta::HotDelta delta) {
     pool_.try_submit([this, snapshot, delta = std::move(delta)] {
       const Status result = save_delta(snapshot, delta);

@@ -74,6 +74,7 @@ bool SegmentManager::finish_compaction(Entry& entry) {
   const std::uint64_t source_bytes = source.get_usage().memory_bytes;
   evicted_row_count_ += copy.get_evicted_row_count() - source.get_evicted_row_count();
   evicted_bytes_ += source_bytes - std::min(source_bytes, copy.get_usage().memory_bytes);
+  spdlog::info("compacted segment_id={}", entry.assignment.segment.id());
   unloaded_segments_.push_back(entry.get_segment());
   entry.load = std::move(compaction);
   have_segments_changed_ = true;
