@@ -16,11 +16,13 @@ def request_handoffs(
     interval_s: float,
     max_step: int = 2**63,
     rebuild_probability: float = 0,
+    pause_event: threading.Event | None = None,
 ) -> Iterator[None]:
     """Every `interval_s`, unless the last handoff is pending, hand off part of the hot tier.
 
     The watermark advances by at most `max_step` positions, or to the end of a product
-    replacement, and may fall inside any other write.
+    replacement, and may fall inside any other write. Nothing is requested while `pause_event`
+    is set.
     """
     stop_event = threading.Event()
 
@@ -28,6 +30,8 @@ def request_handoffs(
         generator = random.Random(0)
         target = 0
         while not stop_event.wait(interval_s):
+            if pause_event and pause_event.is_set():
+                continue
             gateway = generator.choice(gateways)
             with suppress(OSError, ApiError):
                 status = gateway.call_endpoint("GET", "/v1/status")

@@ -21,16 +21,27 @@ from tests.faults.backup_procedures import (
     create_backup,
 )
 from tests.faults.campaign import Round, run_round
+from tests.faults.export_procedures import check_exports, export_during_faults
 from tests.faults.import_procedures import check_uploaded_rows, import_files
 from tests.faults.key_procedures import create_key, revoke_keys
+from tests.faults.mechanism_counts import (
+    count_filtered_reads,
+    count_logged_events,
+    count_shared_hosts,
+    sample_id_filters,
+)
 from tests.faults.operator_session import STORE, TIMEOUT_S, OperatorSession, print_event
+from tests.faults.partition_procedures import MAX_PARTITION_ROWS, evict_and_restart, split_and_join
 from tests.faults.peak_load import WrongAnswerError, run_peak_load
 from tests.faults.store_faults import STORE_FAULTS, SwitchedStore
-from tests.harness.isolated_cluster import IsolatedCluster
+from tests.harness.isolated_cluster import IsolatedCluster, SharedHostCluster
 from tests.harness.polling import wait_until
 
 SETTINGS = {
-    "partition.max_rows": 100_000,
+    "partition.max_rows": MAX_PARTITION_ROWS,
+    "hot.delta_positions": 1000,
+    "cold.checkpoint_positions": 5000,
+    "controller.join_delay_s": 1,
     "controller.gc_delay_s": 10,
     "controller.node_timeout_s": 5,
     "log.chunk_kb": 256,
@@ -60,10 +71,20 @@ def step_clock(session: OperatorSession) -> None:
     run_round(session.cluster, Round([("clock_step", name)], 2), session.random)
 
 
+def rotate_certificate(session: OperatorSession) -> None:
+    session.count_fault("rotate_certificate")
+    with session.overlap_faults():
+        session.run_command("rotate-certificate", kill_after_s=session.random.uniform(0.01, 0.2))
+
+
 PROCEDURES: dict[str, Callable[[OperatorSession], None]] = {
     "import": import_files,
     "backup": back_up_during_faults,
+    "export": export_during_faults,
     "revoke_keys": revoke_keys,
+    "rotate_certificate": rotate_certificate,
+    "evict_and_restart": evict_and_restart,
+    "split_and_join": split_and_join,
     "store_outage": interrupt_store,
     "clock_step": step_clock,
     "replace_log_replicas": membership.replace_log_replicas,
@@ -91,7 +112,12 @@ def draw_procedures(names: Sequence[str], seed: int, duration_s: float) -> Itera
 def run_procedures(session: OperatorSession, names: Iterable[str], seed: int) -> None:
     cluster = session.cluster
     with run_peak_load(cluster, image_count=0) as load_report:
-        with request_handoffs(cluster.gateways, HANDOFF_INTERVAL_S, rebuild_probability=0.1):
+        with request_handoffs(
+            cluster.gateways,
+            HANDOFF_INTERVAL_S,
+            rebuild_probability=0.1,
+            pause_event=session.handoff_pause_event,
+        ):
             create_key(session)  # Never revoked, so every restored cluster must accept it.
             cluster.gateway.wait_for_watermark(1)
             for index, name in enumerate(names):
@@ -131,6 +157,7 @@ def run_operations_campaign(
     log_replica_count: int = 3,
     should_trim: bool = True,
     bounds: Bounds = DEFAULT_BOUNDS,
+    shares_hosts: bool = True,
 ) -> list[Report]:
     """Return the reports of the history and of each restored backup.
 
@@ -140,11 +167,13 @@ def run_operations_campaign(
     settings = SETTINGS | {"store.url": store.path, "log.trim": should_trim}
     node_counts = {"log": log_replica_count, "hot": 3, "cold": 3, "builder": 2}
     load_errors = []
-    with IsolatedCluster(directory / "cluster", settings, node_counts) as cluster:
+    cluster_type = SharedHostCluster if shares_hosts else IsolatedCluster
+    with cluster_type(directory / "cluster", settings, node_counts) as cluster:
         workload = Workload(cluster.gateways, seed, uses_new_fields=True)
         session = OperatorSession(cluster, store, workload, seed)
+        shared_host_count = count_shared_hosts(session)
         try:
-            with workload:
+            with sample_id_filters(cluster.gateways) as filter_times, workload:
                 try:
                     run_procedures(session, procedure_names, seed)
                 except WrongAnswerError as error:
@@ -157,6 +186,12 @@ def run_operations_campaign(
     reports = [check_history(workload.history, bounds, is_only_writer=False)]
     for message in load_errors:
         reports[0].add_violation(Violation.WRONG_ANSWER, None, message)
+    check_exports(session, reports[0])
+    reports[0].counts.update(
+        count_logged_events(cluster),
+        shared_hosts=shared_host_count,
+        **count_filtered_reads(workload.history, filter_times),
+    )
     print(reports[0].format_verdict())
     for backup in session.backups:
         print_event(f"restore of {backup.request_text} at {backup.response_text}")
@@ -176,6 +211,12 @@ def main() -> int:
     parser.add_argument(
         "--trim", action=argparse.BooleanOptionalAction, default=True, help="log.trim"
     )
+    parser.add_argument(
+        "--shared-hosts",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="run a hot and a cold node on each search host",
+    )
     parser.add_argument("--procedures", nargs="+", choices=PROCEDURES, default=list(PROCEDURES))
     arguments = parser.parse_args()
     reports = run_operations_campaign(
@@ -184,6 +225,7 @@ def main() -> int:
         arguments.seed,
         arguments.log_replicas,
         arguments.trim,
+        shares_hosts=arguments.shared_hosts,
     )
     has_violations = any(report.violations for report in reports)
     print_event("campaign: FAIL" if has_violations else "campaign: PASS")

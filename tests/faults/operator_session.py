@@ -79,7 +79,9 @@ class OperatorSession:
         self.backups: list[Exchange] = []
         self.api_keys: dict[str, str] = {}  # Name -> secret, revoked keys included.
         self.uploaded_rows: list[Json] = []  # Imported with --as-uploads.
+        self.exports: list[Path] = []
         self.has_import = False
+        self.handoff_pause_event = threading.Event()
         self._sequence_numbers = itertools.count()
 
     def make_name(self, prefix: str) -> str:
@@ -126,6 +128,12 @@ class OperatorSession:
 
     def wait_for_nodes(self, *names: str) -> None:
         self.cluster.wait_for_nodes(set(names), TIMEOUT_S)
+
+    @contextmanager
+    def pause_handoffs(self) -> Iterator[None]:
+        self.handoff_pause_event.set()
+        yield
+        self.handoff_pause_event.clear()
 
     def count_fault(self, kind: str, *names: str) -> None:
         """Count and print a fault that a procedure injects itself."""

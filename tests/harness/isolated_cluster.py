@@ -27,7 +27,10 @@ class IsolatedCluster(ServedCluster):
     def _create_machine(self, name: str, index: int) -> tuple[str, Path]:
         volume = Volume(self.directory.with_suffix(".volumes") / name)
         self.volumes[name] = self._resources.enter_context(volume)
-        return self.network.add_host(name), volume.mount_point / "data"
+        return self._create_host(name), volume.mount_point / "data"
+
+    def _create_host(self, name: str) -> str:
+        return self.network.add_host(name)
 
     def _spawn_node(self, node: Node) -> int:
         # sudo stops itself when its child is paused, so setsid detaches the node from it.
@@ -42,3 +45,13 @@ class IsolatedCluster(ServedCluster):
         ]
         self._spawn_process(command, self.get_log_path(node.name))
         return int(wait_until(pid_path.read_text, f"start of {node.name}", interval_s=0.005))
+
+
+class SharedHostCluster(IsolatedCluster):
+    """Each cold node runs on the host of the hot node with its number, if there is one."""
+
+    def _create_host(self, name: str) -> str:
+        hot_name = name.replace("cold-", "hot-")
+        if hot_name in self.network.hosts:
+            return self.network.share_host(name, hot_name)
+        return super()._create_host(name)

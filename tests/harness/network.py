@@ -17,6 +17,7 @@ class Network(ExitStack):
         self._prefix = f"kestrel-test{index}"
         self._subnet = f"198.18.{index}"  # RFC 2544 reserves 198.18.0.0/15 for tests.
         self.hosts: dict[str, str] = {}
+        self._owner_names: dict[str, str] = {}  # Name -> the name whose namespace it shares.
 
     def create_switch(self) -> None:
         """Create the bridge and connect the test process to it."""
@@ -44,14 +45,20 @@ class Network(ExitStack):
         self._run_ip(name, address, "link set eth0 up", "link set lo up")
         return self.hosts[name]
 
+    def share_host(self, name: str, owner_name: str) -> str:
+        """Give `name` the namespace and address of `owner_name`. Network faults then hit both."""
+        self._owner_names[name] = owner_name
+        self.hosts[name] = self.hosts[owner_name]
+        return self.hosts[name]
+
     def get_namespace(self, name: str) -> str:
-        return f"{self._prefix}-{name}"
+        return f"{self._prefix}-{self._owner_names.get(name, name)}"
 
     def drop_packets(
         self, table: str, senders: Collection[str], receivers: Collection[str]
     ) -> None:
         """Add a rule to the nftables `table` of each receiver. Senders get no error."""
-        addresses = ", ".join(self.hosts[name] for name in senders)
+        addresses = ", ".join({self.hosts[name] for name in senders})
         rules = (
             f"add table ip {table}\n"
             f"add chain ip {table} input {{ type filter hook input priority 0; }}\n"
@@ -61,7 +68,7 @@ class Network(ExitStack):
             self._run_nft(name, rules)
 
     def accept_packets(self, table: str, receivers: Collection[str]) -> None:
-        for name in receivers:
+        for name in {self._owner_names.get(name, name) for name in receivers}:
             self._run_nft(name, f"delete table ip {table}\n")
 
     def _create_namespace(self, name: str) -> None:
