@@ -81,7 +81,7 @@ Status DeltaStore::save_delta(const pb::Segment& snapshot, const delta::HotDelta
   const Upload upload{get_path(snapshot, delta.after.position),
                       delta::make_delta_key(snapshot, delta.after.position)};
   Status status = write_file(upload.path, bytes);
-  if (const Status put_status = options_.store->put_object(upload.key, bytes); !put_status.ok()) {
+  if (Status put_status = options_.store->put_object(upload.key, bytes); !put_status.ok()) {
     if (pending_uploads_.size() < kMaxPendingUploadCount) pending_uploads_.push_back(upload);
     return put_status;
   }
