@@ -96,6 +96,12 @@ replica applies every upload of its partition, and that the copies are made unde
 on 4 loopback hosts with 2 hot partitions: both had 4 replicas within a minute of load, and a hot
 search then sent 1.00 messages instead of 1.36.
 
+**Wrong guess:** that copying under load is cheap. On 8 real machines with 100M images (2 hot and 6
+cold partitions), every machine fetched several 2.7 GB cold segments at once, and throughput fell from
+50,000 to 22,000 searches/s for minutes. The cold tier now aims at two replicas per node instead of
+four, and a node that answers searches downloads at 32 MB/s in requests of 1 MB. Neither change has
+been measured on real machines.
+
 A planning step with 150 search nodes and 523 partitions takes 3.6 ms of CPU when nothing changes,
 9 ms for a lost machine, 47 ms for 10 new machines, and 280 ms once for an import (measured in the test
 fixture, on a shared Zen 5 virtual machine at a load average of 45).

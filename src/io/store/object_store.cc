@@ -18,14 +18,21 @@ constexpr std::chrono::minutes kResumeTimeout{1};
 
 Status ObjectStore::download_file(const std::string& key, const ObjectDigest& expected,
                                   const Path& target) {
+  return download_parts(key, expected, target, [&](auto offset, auto size) {
+    return get_object_range(key, offset, size);
+  });
+}
+
+Status download_parts(const std::string& key, const ObjectDigest& expected, const Path& target,
+                      const RangeReader& read_range) {
   std::atomic<bool> has_progress = false;
   return create_file_atomically(target, [&](const File& file) -> Status {
     RETURN_IF_ERROR(
         transfer_parts(kDownloadThreadCount, expected.size_bytes, [&](auto offset, auto size) {
-          Result<std::string> bytes = get_object_range(key, offset, size);
+          Result<std::string> bytes = read_range(offset, size);
           if (absl::IsUnavailable(bytes.status()) && has_progress) {
             RETURN_IF_ERROR(retry_request(kResumeTimeout, [&] {
-              bytes = get_object_range(key, offset, size);
+              bytes = read_range(offset, size);
               return AttemptResult{bytes.status()};
             }));
           }

@@ -60,7 +60,7 @@ Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
   }
   const Path path = get_path(assignment.segment);
   const bool is_downloaded = needs_download(assignment.segment);
-  if (is_downloaded) RETURN_IF_ERROR(attribute_to_object(download_file(assignment.segment)));
+  if (is_downloaded) RETURN_IF_ERROR(attribute_to_object(download_file(assignment)));
   auto segment = router ? open_hot_segment(assignment, router, path)
                         : open_cold_segment(assignment.segment, path);
   if (absl::IsUnimplemented(segment.status())) {
@@ -119,7 +119,8 @@ Path SegmentCache::get_path(const pb::Segment& segment) const {
          fmt::format("{}-{:016x}.index", segment.id(), segment.index_file().checksum());
 }
 
-Status SegmentCache::download_file(const pb::Segment& segment) const {
+Status SegmentCache::download_file(const SegmentAssignment& assignment) {
+  const pb::Segment& segment = assignment.segment;
   const pb::ObjectReference& object = segment.index_file();
   const Path path = get_path(segment);
   remove_path(path);
@@ -130,8 +131,12 @@ Status SegmentCache::download_file(const pb::Segment& segment) const {
                       "disk is full: directory={} free_bytes={} required_bytes={}",
                       options_.cache_directory.string(), free_bytes, object.size_bytes());
   }
-  return options_.store->download_file(object.key(), {object.size_bytes(), object.checksum()},
-                                       path);
+  const store::ObjectDigest digest{object.size_bytes(), object.checksum()};
+  // Searches may be waiting for a live segment.
+  if (assignment.is_live) return options_.store->download_file(object.key(), digest, path);
+  return store::download_parts(object.key(), digest, path, [&](auto offset, auto size) {
+    return pacer_.read_range(*options_.store, object.key(), offset, size);
+  });
 }
 
 Result<std::shared_ptr<const routing::Router>> SegmentCache::get_router(

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "roles/search_node/download_pacer.h"
 #include "roles/search_node/segment_assignment.h"
 #include "roles/search_node/served_segment.h"
 
@@ -24,6 +25,7 @@ class SegmentCache {
 
   // Downloads the segment unless it is cached, and opens it. Blocks.
   Result<std::shared_ptr<ServedSegment>> open_segment(const SegmentAssignment& assignment);
+  DownloadPacer& get_pacer() { return pacer_; }
   bool needs_download(const pb::Segment& segment) const;
   Path get_checkpoint_path(const pb::Segment& segment) const;
   void remove_checkpoint(const pb::Segment& segment) const;
@@ -36,11 +38,12 @@ class SegmentCache {
 
  private:
   Path get_path(const pb::Segment& segment) const;
-  Status download_file(const pb::Segment& segment) const;
+  Status download_file(const SegmentAssignment& assignment);
   // Segments with equal trees share a router, so that each upload is routed once.
   Result<std::shared_ptr<const routing::Router>> get_router(const pb::RoutingTree& tree);
 
   const NodeOptions& options_;
+  DownloadPacer pacer_;
   std::mutex mutex_;
   // Guarded by mutex_.
   std::map<std::uint64_t, std::weak_ptr<const routing::Router>> routers_by_checksum_;

@@ -251,6 +251,9 @@ void SegmentManager::publish_status() {
     ++metrics["segments_not_ready"];
     if (entry.assignment.is_live) status.set_is_ready(false);
   }
+  std::uint64_t search_count = 0;
+  for (const auto& segment : status.segments()) search_count += segment.search_count();
+  cache_.get_pacer().record_search_count(search_count, Clock::now());
   status.set_is_out_of_memory(metrics["segments_out_of_memory"] > 0);
   {
     const std::lock_guard lock(mutex_);

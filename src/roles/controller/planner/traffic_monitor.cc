@@ -13,7 +13,9 @@ constexpr double kBusyRateRatio = 2;
 constexpr double kMinBusySearchesPerSecond = 500;
 // In a busy tier, a replica is also busy if fewer than this many make up a node's mean load. With
 // few partitions, no placement of two replicas is balanced, least of all after a failure.
-constexpr double kMinReplicasPerNode = 4;
+// Cold partitions are more numerous and slower to copy, so they gain replicas only when far too
+// few.
+constexpr PerTier<double> kMinReplicasPerNode = {4, 2};
 // The share of a host's cores that its nodes use together.
 constexpr double kBusyCpuShare = 1.0 / 3;
 // An extra replica stays while the others would exceed this share of the busy rate without it.
@@ -82,7 +84,7 @@ void TrafficMonitor::update_replica_counts(const ClusterView& view, Tier tier, d
   const double base_count = std::max<std::uint64_t>(view.settings.partition_replicas, 1);
   double busy_rate = kBusyRateRatio * total_rate / layout.partitions_size() / base_count;
   if (window.is_busy[tier]) {
-    busy_rate = std::min(busy_rate, total_rate / (kMinReplicasPerNode * node_count));
+    busy_rate = std::min(busy_rate, total_rate / (kMinReplicasPerNode[tier] * node_count));
   }
   busy_rate = std::max(busy_rate, kMinBusySearchesPerSecond);
   const TimeMs now_ms = view.nodes.get_observed_time_ms();

@@ -1,0 +1,35 @@
+// Limits a node's downloads while it answers searches, whose messages share its link. Thread-safe.
+#pragma once
+
+#include <mutex>
+
+#include "base/types.h"
+#include "io/store/object_store.h"
+
+namespace kestrel::search_node {
+
+class DownloadPacer {
+ public:
+  // For all downloads together. A repair of 10 GB then takes about five minutes.
+  static constexpr double kBytesPerSecond = 32e6;
+
+  // Call it several times a second, with the sum of the segments' search counts.
+  void record_search_count(std::uint64_t search_count, Clock::time_point now);
+  // Returns when a request of `size_bytes` may start.
+  Clock::time_point reserve_bytes(std::uint64_t size_bytes, Clock::time_point now);
+  // Like ObjectStore::get_object_range, but in small, paced requests while the node is busy.
+  Result<std::string> read_range(store::ObjectStore& store, const std::string& key,
+                                 std::uint64_t offset, std::uint64_t size_bytes);
+
+ private:
+  bool is_busy(Clock::time_point now);
+
+  std::mutex mutex_;
+  // Guarded by mutex_.
+  std::uint64_t window_search_count_ = 0;
+  Clock::time_point window_start_time_;
+  Clock::time_point busy_end_time_;
+  Clock::time_point next_start_time_;
+};
+
+}  // namespace kestrel::search_node

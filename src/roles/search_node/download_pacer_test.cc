@@ -1,0 +1,40 @@
+#include "roles/search_node/download_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "base/bytes.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+
+namespace kestrel::search_node {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(DownloadPacerTest, LimitsTheRateOnlyWhileSearchesArrive) {
+  constexpr auto kSecondBytes = static_cast<std::uint64_t>(DownloadPacer::kBytesPerSecond);
+  DownloadPacer pacer;
+  const Clock::time_point start = Clock::now();
+  pacer.record_search_count(10, start);
+  pacer.reserve_bytes(kSecondBytes, start);
+  EXPECT_EQ(pacer.reserve_bytes(kSecondBytes, start), start);
+  pacer.record_search_count(1000, start + 1s);
+  EXPECT_EQ(pacer.reserve_bytes(60 * kSecondBytes, start + 1s), start + 1s);
+  EXPECT_EQ(pacer.reserve_bytes(1, start + 2s), start + 61s);
+  pacer.record_search_count(1000, start + 10s);
+  EXPECT_EQ(pacer.reserve_bytes(1, start + 10s), start + 10s);
+}
+
+TEST(DownloadPacerTest, PacedReadReturnsTheWholeRange) {
+  const TemporaryDirectory directory;
+  const auto store = store::open_object_store({.url = directory.get_path()}).value();
+  std::string bytes(3'000'000, '\0');
+  for (std::size_t index = 0; index < bytes.size(); ++index) bytes[index] = mix_bits(index);
+  ASSERT_OK(store->put_object("key", bytes));
+  DownloadPacer pacer;
+  pacer.record_search_count(1000, Clock::now() + 1h);
+  EXPECT_TRUE(pacer.read_range(*store, "key", 7, 2'500'000).value() == bytes.substr(7, 2'500'000));
+}
+
+}  // namespace
+}  // namespace kestrel::search_node
