@@ -188,11 +188,14 @@ void CodeScanner::scan_range(const NodeRange& range, float deviation_count) {
 
 void CodeScanner::remove_failing_nodes() {
   work_ += pending_nodes_.size() * kTagCost;
-  // The first pass has no unpredictable branch, so its cache misses overlap.
-  std::size_t kept_count = 0;
-  for (NodeLocation location : pending_nodes_) {
+  for (NodeLocation& location : pending_nodes_) {
     location.nearby_row =
         resident_.nodes.select_rows(location.node_index, location.nearby_row).first_row;
+    filter_.prefetch_tag(location.nearby_row);
+  }
+  // This pass has no unpredictable branch, so its cache misses overlap.
+  std::size_t kept_count = 0;
+  for (const NodeLocation location : pending_nodes_) {
     const RowTag tag = resident_.get_tag(location.nearby_row);
     pending_nodes_[kept_count] = location;
     kept_count += static_cast<int>(tag.has_older_copy) | filter_.is_visible(tag.owner_index);

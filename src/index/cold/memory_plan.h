@@ -18,7 +18,8 @@ struct SegmentCounts {
   std::size_t product_count;
   std::size_t owner_count;
   std::size_t category_count;
-  std::size_t merchant_list_bytes;
+  std::size_t coarse_list_bytes;  // Of the MerchantLists.
+  std::size_t fine_list_bytes;
 };
 
 struct MemoryPlan {
@@ -27,8 +28,10 @@ struct MemoryPlan {
   // See simd::CodeFormat.
   std::uint32_t node_fine_bytes;
   std::uint32_t member_fine_bytes;
-  std::uint32_t filter_bits_per_key;
-  bool has_merchant_lists;
+  // Of the Bloom filters, per key.
+  std::uint32_t image_filter_bits;
+  std::uint32_t product_filter_bits;
+  std::uint8_t list_chunk_bits;  // See SegmentHeader.
 };
 
 // Returns the plan with the fewest page reads that fits index::kResidentBytesPerRow, or else the

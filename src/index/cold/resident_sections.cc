@@ -12,8 +12,8 @@ void ResidentSections::derive_tables(const SegmentHeader& header) {
     const RowTag tag = get_tag(mix_bits(index) % header.row_count);
     if (!is_padding(tag)) sampled_ordinals.push_back(ordinals_by_owner[tag.owner_index]);
   }
-  if (header.has_merchant_lists == 0) return;
-  merchant_lists = MerchantLists(merchant_row_counts, header.row_count, [&](std::uint32_t row) {
+  if (header.list_chunk_bits == 0) return;
+  merchant_lists = MerchantLists(merchant_row_counts, header.row_count, header.list_chunk_bits, [&](std::uint32_t row) {
     return get_merchant_index(get_tag(row).owner_index);
   });
 }

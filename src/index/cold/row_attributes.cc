@@ -132,9 +132,13 @@ std::vector<RowTag> index_attributes(std::span<const ImageRow> rows, const RowLa
 
 MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t> node_sizes,
                      std::size_t product_count, SegmentHeader& header, ResidentSections& resident) {
-  const MerchantLists lists(resident.merchant_row_counts, tags.size(), [&](std::uint32_t row) {
-    return resident.get_merchant_index(tags[row].owner_index);
-  });
+  const auto count_list_bytes = [&](std::uint32_t chunk_bits) {
+    const auto get_merchant_index = [&](std::uint32_t row) {
+      return resident.get_merchant_index(tags[row].owner_index);
+    };
+    return MerchantLists(resident.merchant_row_counts, tags.size(), chunk_bits, get_merchant_index)
+        .get_memory_bytes();
+  };
   std::array<std::size_t, kRowsPerBlock + 1> node_counts{};
   for (const std::uint8_t size : node_sizes) ++node_counts[size];
   const MemoryPlan plan = plan_memory({.image_count = header.image_count,
@@ -145,9 +149,9 @@ MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t>
                                        .product_count = product_count,
                                        .owner_count = resident.get_owner_count(),
                                        .category_count = resident.category_ids.size(),
-                                       .merchant_list_bytes = lists.get_memory_bytes()});
+                                       .coarse_list_bytes = count_list_bytes(kCoarseChunkBits), .fine_list_bytes = count_list_bytes(kFineChunkBits)});
   header.tag_format = resident.tag_format = plan.tag_format;
-  header.has_merchant_lists = plan.has_merchant_lists ? 1 : 0;
+  header.list_chunk_bits = plan.list_chunk_bits;
   const std::uint32_t time_shift = kMaxTimeBits - plan.tag_format.time_bits;
   simd::HugeArray<TimeMs> time_bounds(resident.time_bounds.size() >> time_shift);
   for (std::size_t index = 0; index < time_bounds.size(); ++index) {

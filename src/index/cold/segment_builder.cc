@@ -65,7 +65,7 @@ class SegmentWriter {
     const MemoryPlan plan = store_attributes();
     RETURN_IF_ERROR(encode_cells(std::bind_front(&SegmentWriter::copy_vectors, this), plan,
                                  thread_count_, resident_));
-    RETURN_IF_ERROR(write_lookup_tables(plan.filter_bits_per_key));
+    RETURN_IF_ERROR(write_lookup_tables(plan));
     RETURN_IF_ERROR(write_resident_sections());
     RETURN_IF_ERROR(write_header(file_, header_));
     return file_.truncate(header_.page_count * kPageBytes);
@@ -149,7 +149,7 @@ class SegmentWriter {
     return entries;
   }
 
-  Status write_lookup_tables(std::size_t filter_bits_per_key) {
+  Status write_lookup_tables(const MemoryPlan& plan) {
     const std::vector<LookupEntry> image_entries = sort_by_image_id();
     std::array<std::vector<LookupPage>, kLookupKindCount> tables;
     run_in_parallel(thread_count_, tables.size(), 1, [&](auto kind, auto, auto) {
@@ -164,8 +164,8 @@ class SegmentWriter {
         }
         std::ranges::stable_sort(entries, {}, &LookupEntry::key);
       }
-      const bool has_filter = kind == kByImage || kind == kByProduct;
-      tables[kind] = encode_lookup_table(entries, has_filter ? filter_bits_per_key : 0,
+      const std::array<std::size_t, kLookupKindCount> filter_bits = {plan.image_filter_bits, plan.product_filter_bits};
+      tables[kind] = encode_lookup_table(entries, filter_bits[kind],
                                          resident_.lookups[kind]);
     });
     for (std::size_t kind = 0; kind < tables.size(); ++kind) {

@@ -1,5 +1,7 @@
 #include "index/cold/segment_filter.h"
 
+#include "index/cold/arrays.h"
+
 namespace kestrel::cold {
 namespace {
 
@@ -105,26 +107,25 @@ std::optional<ListPlan> SegmentFilter::plan_visibility_list() const {
 
 void SegmentFilter::list_resident_merchants(std::span<const std::uint32_t> merchant_indexes,
                                             std::vector<std::uint32_t>& rows) const {
-  constexpr std::size_t kPrefetchDistance = 8;
+  constexpr std::size_t kPrefetchDistance = 16;
   // Local copies stay in registers while `rows` grows.
   const TagFormat tag_format = resident_.tag_format;
   const std::uint8_t* const tags = resident_.tags.data();
   const std::size_t merchant_count = resident_.merchant_ids.size();
-  std::vector<std::uint32_t> chunks;
+  const std::uint32_t rows_per_chunk = resident_.merchant_lists.get_rows_per_chunk();
+  std::vector<std::uint32_t> chunks;  // The first row of each.
   std::vector<std::uint32_t> chunk_merchants;
   for (const std::uint32_t merchant : merchant_indexes) {
-    resident_.merchant_lists.append_chunks(merchant, chunks);
+    resident_.merchant_lists.append_first_rows(merchant, chunks);
     chunk_merchants.resize(chunks.size(), merchant);
   }
   for (std::size_t index = 0; index < chunks.size(); ++index) {
-    const std::size_t later_row =
-        std::size_t{chunks[std::min(index + kPrefetchDistance, chunks.size() - 1)]} * kRowsPerChunk;
-    for (const std::size_t offset : {0U, kRowsPerChunk / 2, kRowsPerChunk}) {
-      __builtin_prefetch(tags + tag_format.get_byte_offset(later_row + offset));
-    }
+    const std::size_t later_row = chunks[std::min(index + kPrefetchDistance, chunks.size() - 1)];
+    prefetch_bytes(tags + tag_format.get_byte_offset(later_row),
+                   tag_format.get_byte_offset(rows_per_chunk) + sizeof(std::uint64_t));
     const std::uint32_t merchant = chunk_merchants[index];
-    const std::uint32_t first_row = chunks[index] * kRowsPerChunk;
-    const std::uint32_t end_row = std::min(first_row + kRowsPerChunk, file_.get_row_count());
+    const std::uint32_t first_row = chunks[index];
+    const std::uint32_t end_row = std::min(first_row + rows_per_chunk, file_.get_row_count());
     for (std::uint32_t row = first_row; row < end_row; ++row) {
       const std::uint32_t owner = tag_format.read_tag(tags, row).owner_index;
       if (owner == merchant ||

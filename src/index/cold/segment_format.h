@@ -95,7 +95,7 @@ struct SegmentHeader : HeaderPrefix {
   std::uint32_t row_count;        // Padding rows included.
   std::uint32_t graph_row_count;  // Likewise.
   TagFormat tag_format;
-  std::uint8_t has_merchant_lists;  // 1 if memory suffices for MerchantLists.
+  std::uint8_t list_chunk_bits;  // Of the MerchantLists, or 0 if memory does not suffice for them.
   ScanWidths scan_widths;
   std::uint32_t unused;
   std::array<SectionExtent, kMaxSectionCount> sections;  // Unused ones are zero.

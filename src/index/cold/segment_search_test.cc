@@ -2,6 +2,7 @@
 #include <set>
 #include <thread>
 
+#include "index/cold/segment_filter.h"
 #include "support/cold_segment_fixture.h"
 
 namespace kestrel::cold {
@@ -218,6 +219,24 @@ TEST_F(SegmentSearchTest, MerchantListNeedsNoReadsPerSegment) {
             }),
             kMinRecall);
   EXPECT_LT(mean_read_count_, 22);
+}
+
+TEST_F(SegmentSearchTest, MerchantListsFitWithOnePhotoPerProductAndCategories) {
+  std::vector<ImageRow> rows = make_rows(400'000);
+  for (ImageRow& row : rows) {
+    row.vector = encode_half_vector(synthetic::embed_image(4 * row.image_id));
+    row.product_id = row.image_id;
+    row.merchant_id = mix_bits(row.image_id) % 4000;
+    row.category_id = row.image_id % 200;
+  }
+  const ColdSegment& segment = add_segment(rows);
+  EXPECT_LE(segment.get_usage().memory_bytes, 33 * rows.size());
+  const std::array<MerchantId, 3> merchant_ids = {1, 2000, 3999};
+  SearchQuery query = make_query(synthetic::embed_image(0));
+  query.merchant_ids = merchant_ids;
+  const ListPlan plan = SegmentFilter(segment, query).plan_query_list().value();
+  EXPECT_EQ(plan.merchant_indexes.size(), merchant_ids.size());
+  EXPECT_EQ(plan.page_count, 0);
 }
 
 TEST_F(SegmentSearchTest, MerchantCapKeepsRecallWithFewReads) {
