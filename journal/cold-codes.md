@@ -1,5 +1,7 @@
 # Codes and pages of cold format 2
 
+[cold-nodes.md](cold-nodes.md) continues this entry, and reverses its choice of a first stage.
+
 Figures are measured unless marked otherwise, with `cold_benchmark` on one thread of a 32-vCPU Zen 5
 virtual machine at load averages of 25 to 220. Counts and recall are exact. CPU times were up to twice
 those of a quiet machine, so only alternating runs compare. "Dense" is a 10.6M-row partition of the

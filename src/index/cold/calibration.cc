@@ -16,11 +16,15 @@ constexpr std::size_t kMaxSampleCount = 384;
 constexpr std::size_t kRowsPerSample = 4096;
 // The share of a complete scan's hits that each class of queries must find.
 constexpr double kTargetRecall = 0.985;
+// Other partitions hold only a part of the hits.
+constexpr double kSecondaryTargetRecall = 0.975;
 // The minimum protects parts of the data that are too small for the sample to represent.
 constexpr ScanWidths kMinWidths = {.cell_width = 5.5F, .border_width = 0.45F, .far_width = 2};
 constexpr ScanWidths kMaxWidths = {
-    .cell_width = 16, .border_width = 1.5F, .filtered_width = 16, .far_width = 16};
+    .cell_width = 16, .border_width = 1.5F, .filtered_width = 16, .far_width = 16, .secondary_width = 16};
 constexpr float kMinFilteredShare = 0.7F;  // Of cell_width.
+// In a smaller segment, the filtered probes would list their rows instead of testing the width.
+constexpr std::size_t kMinFilteredRowCount = 1'000'000;
 // The filtered and the far class have a probe in only one of this many samples.
 constexpr std::size_t kRareClassInterval = 3;
 constexpr int kBisectionCount = 5;
@@ -37,6 +41,7 @@ struct Probe {
   std::uint32_t limit = 10;
   float min_score = -1;
   bool is_filtered = false;
+  bool is_secondary = false;  // See search_with_widths.
   std::size_t expected_count = 0;
   float best_expected_score = 0;
   float worst_expected_score = 0;
@@ -46,8 +51,11 @@ struct Probe {
 struct Sample {
   Probe stored_row;  // With its own product excluded.
   Probe new_item;    // Distributed like the rows around it, but a copy of none.
+  // The same two, as queries of another partition.
+  Probe secondary_row;
+  Probe secondary_item;
   Probe filtered;    // The new item, for a buyer who sees kFilteredShare of the merchants.
-  Probe far_query;   // A random vector.
+  Probe far_query;   // A random vector, as a query of another partition.
   // These expect one hit, just above min_score.
   Probe nearest_neighbor;
   Probe new_photo;  // Of a stored item.
@@ -70,7 +78,11 @@ class Calibrator {
     RETURN_IF_ERROR(raise_width(&Sample::new_item, &ScanWidths::cell_width, widths));
     RETURN_IF_ERROR(raise_width(&Sample::new_photo, &ScanWidths::border_width, widths));
     RETURN_IF_ERROR(raise_width(&Sample::nearest_neighbor, &ScanWidths::border_width, widths));
-    widths.filtered_width = kMinFilteredShare * widths.cell_width;
+    widths.secondary_width = widths.cell_width;
+    RETURN_IF_ERROR(raise_width(&Sample::secondary_row, &ScanWidths::secondary_width, widths));
+    RETURN_IF_ERROR(raise_width(&Sample::secondary_item, &ScanWidths::secondary_width, widths));
+    widths.filtered_width =
+        (row_count_ >= kMinFilteredRowCount ? kMinFilteredShare : 1) * widths.cell_width;
     RETURN_IF_ERROR(
         raise_width(&Sample::filtered, &ScanWidths::filtered_width, widths, widths.cell_width));
     describe_far_queries(widths);
@@ -161,10 +173,13 @@ class Calibrator {
     add_scaled_vector(noise, 0.9F, sample.new_item.vector);
     if (normalize_in_place(sample.new_item.vector) == 0) return {};
     RETURN_IF_ERROR(find_expected_hits(sample.new_item));
+    sample.secondary_row = sample.stored_row;
+    sample.secondary_item = sample.new_item;
+    sample.secondary_row.is_secondary = sample.secondary_item.is_secondary = true;
     if (sample_index % kRareClassInterval != 0) return {};
     sample.filtered = {.vector = sample.new_item.vector, .is_filtered = true};
     RETURN_IF_ERROR(find_expected_hits(sample.filtered));
-    sample.far_query.vector = make_random_direction(sample_index);
+    sample.far_query = {.vector = make_random_direction(sample_index), .is_secondary = true};
     return find_expected_hits(sample.far_query);
   }
 
@@ -176,7 +191,7 @@ class Calibrator {
                              .min_score = probe.min_score,
                              .budget = budget};
     if (probe.excluded_product_id) query.excluded_product_ids = {&*probe.excluded_product_id, 1};
-    return search_with_widths(query, segment_, widths, hits);
+    return search_with_widths(query, segment_, widths, probe.is_secondary, hits);
   }
 
   // Returns false if the search was cut short.
@@ -221,7 +236,10 @@ class Calibrator {
       }
       return Status();
     }));
-    return expected_count > 0 && found_count >= kTargetRecall * expected_count;
+    const bool is_secondary =
+        query_class == &Sample::secondary_row || query_class == &Sample::secondary_item;
+    return expected_count > 0 &&
+           found_count >= (is_secondary ? kSecondaryTargetRecall : kTargetRecall) * expected_count;
   }
 
   Status raise_width(Probe Sample::*query_class, float ScanWidths::*width, ScanWidths& widths,

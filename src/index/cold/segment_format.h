@@ -70,6 +70,9 @@ struct ScanWidths {
   float far_distance;
   // The ResidualBasis::compute_relative_variance for which far_width is calibrated.
   float far_variance;
+  // For a query of another partition. It scans no home cell, and has few hits whose edges lead to
+  // further ones.
+  float secondary_width;
 };
 inline constexpr float kFilteredShare = 0.1F;
 
@@ -97,7 +100,6 @@ struct SegmentHeader : HeaderPrefix {
   TagFormat tag_format;
   std::uint8_t list_chunk_bits;  // Of the MerchantLists, or 0 if memory does not suffice for them.
   ScanWidths scan_widths;
-  std::uint32_t unused;
   std::array<SectionExtent, kMaxSectionCount> sections;  // Unused ones are zero.
   std::array<std::uint8_t, 2384> reserved;
 };

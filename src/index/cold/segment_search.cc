@@ -64,7 +64,7 @@ struct SegmentSearch {
                                           : get_scan_effort(query) *
                                                 choose_scan_width(widths, file.resident, frontier,
                                                                   query.vector,
-                                                                  filter.estimate_visible_share()));
+                                                                  filter.estimate_visible_share(), target.routing_gap > 0));
   }
 
   // Returns the squared distance up to which cells are scanned.
@@ -353,9 +353,10 @@ class Search {
         candidate.next_copy_count);
   }
 
-  static void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,
-                            float min_source_score) {
+  void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,
+                            float min_source_score) const {
     if (segment.is_listed || segment.is_exhaustive) return;
+    if (trial_widths_ && segment.target.routing_gap > 0) return;
     const RowFormat& format = segment.file.header.row_format;
     for (std::size_t block = 0; block < format.get_blocks_per_page(); ++block) {
       const auto cosines = std::span(scores.cosines).subspan(block * kRowsPerBlock, kRowsPerBlock);
@@ -387,9 +388,9 @@ SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarge
   return Search(query, targets, hits, std::nullopt).run_passes();
 }
 
-Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths,
+Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths, bool is_secondary,
                           index::HitCollector& hits) {
-  SearchTarget target{&segment};
+  SearchTarget target{&segment, is_secondary ? kUnboundedDistance : 0};
   Search(query, {&target, 1}, hits, widths).run_passes();
   return target.status;
 }
