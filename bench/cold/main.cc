@@ -69,13 +69,15 @@ Result<OpenTier> open_tier(std::span<const ImageRow> rows, const Options& option
     fmt::print(
         "{{\"open_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.2f}, "
         "\"disk_bytes_per_row\": {:.1f}, \"cell_width\": {:.2f}, \"border_width\": {:.2f}, "
-        "\"filtered_width\": {:.2f}, \"far_width\": {:.2f}, \"secondary_width\": {:.2f}, \"nodes_per_row\": {:.2f}, "
+        "\"filtered_width\": {:.2f}, \"far_width\": {:.2f}, \"secondary_width\": {:.2f}, "
+        "\"nodes_per_row\": {:.2f}, "
         "\"node_fine_bytes\": {}, \"member_fine_bytes\": {}}}\n",
         std::chrono::duration<double>(Clock::now() - start_time).count(),
         usage.memory_bytes / row_count, usage.disk_bytes / row_count,
         file.header.scan_widths.cell_width, file.header.scan_widths.border_width,
-        file.header.scan_widths.filtered_width, file.header.scan_widths.far_width, file.header.scan_widths.secondary_width,
-        file.resident.signs.size() / row_count, file.resident.codebook[0].nodes.format.fine_bytes,
+        file.header.scan_widths.filtered_width, file.header.scan_widths.far_width,
+        file.header.scan_widths.secondary_width, file.resident.signs.size() / row_count,
+        file.resident.codebook[0].nodes.format.fine_bytes,
         file.resident.codebook[0].members.format.fine_bytes);
   }
   return tier;

@@ -1,7 +1,5 @@
 #include "index/cold/calibration.h"
 
-#include <atomic>
-
 #include "index/cold/arrays.h"
 #include "index/cold/cell_frontier.h"
 #include "index/cold/run_tasks.h"
@@ -11,17 +9,20 @@
 namespace kestrel::cold {
 namespace {
 
-constexpr std::size_t kMinSampleCount = 96;
+constexpr std::size_t kMinSampleCount = 144;
 constexpr std::size_t kMaxSampleCount = 384;
 constexpr std::size_t kRowsPerSample = 4096;
-// The share of a complete scan's hits that each class of queries must find.
-constexpr double kTargetRecall = 0.985;
-// Other partitions hold only a part of the hits.
-constexpr double kSecondaryTargetRecall = 0.975;
+// The share of a complete scan's hits that each class of queries may miss.
+constexpr double kMaxMissRate = 0.015;
+// The third of a class with the farthest hits may miss this much more.
+constexpr double kFarthestThirdFactor = 1.3;
 // The minimum protects parts of the data that are too small for the sample to represent.
 constexpr ScanWidths kMinWidths = {.cell_width = 5.5F, .border_width = 0.45F, .far_width = 2};
-constexpr ScanWidths kMaxWidths = {
-    .cell_width = 16, .border_width = 1.5F, .filtered_width = 16, .far_width = 16, .secondary_width = 16};
+constexpr ScanWidths kMaxWidths = {.cell_width = 16,
+                                   .border_width = 1.5F,
+                                   .filtered_width = 16,
+                                   .far_width = 16,
+                                   .secondary_width = 16};
 constexpr float kMinFilteredShare = 0.7F;  // Of cell_width.
 // In a smaller segment, the filtered probes would list their rows instead of testing the width.
 constexpr std::size_t kMinFilteredRowCount = 1'000'000;
@@ -54,8 +55,8 @@ struct Sample {
   // The same two, as queries of another partition.
   Probe secondary_row;
   Probe secondary_item;
-  Probe filtered;    // The new item, for a buyer who sees kFilteredShare of the merchants.
-  Probe far_query;   // A random vector, as a query of another partition.
+  Probe filtered;   // The new item, for a buyer who sees kFilteredShare of the merchants.
+  Probe far_query;  // A random vector, as a query of another partition.
   // These expect one hit, just above min_score.
   Probe nearest_neighbor;
   Probe new_photo;  // Of a stored item.
@@ -223,23 +224,39 @@ class Calibrator {
 
   // False if no probe of the class expects a hit, because nothing is known then.
   Result<bool> reaches_target(Probe Sample::*query_class, ScanWidths widths) const {
-    std::atomic<std::size_t> expected_count = 0;
-    std::atomic<std::size_t> found_count = 0;
+    struct Outcome {
+      float worst_score;
+      std::size_t expected_count;
+      std::size_t found_count;
+    };
+    std::vector<Outcome> outcomes(samples_.size());
     RETURN_IF_ERROR(run_tasks(thread_count_, samples_.size(), [&](std::size_t index) {
       const Probe& probe = samples_[index].*query_class;
       if (probe.expected_count == 0) return Status();
       index::HitCollector hits(probe.limit, true);
       RETURN_IF_ERROR(search_probe(probe, widths, nullptr, hits));
-      expected_count += probe.expected_count;
+      outcomes[index] = {probe.worst_expected_score, probe.expected_count, 0};
       for (const index::Hit& hit : hits.get_hits()) {
-        if (hit.score >= probe.worst_expected_score) ++found_count;
+        if (hit.score >= probe.worst_expected_score) ++outcomes[index].found_count;
       }
       return Status();
     }));
-    const bool is_secondary =
-        query_class == &Sample::secondary_row || query_class == &Sample::secondary_item;
-    return expected_count > 0 &&
-           found_count >= (is_secondary ? kSecondaryTargetRecall : kTargetRecall) * expected_count;
+    std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.expected_count == 0; });
+    if (outcomes.empty()) return false;
+    std::ranges::stable_sort(outcomes, {}, &Outcome::worst_score);
+    const auto compute_miss_rate = [&](std::size_t probe_count) {
+      double expected_count = 0;
+      double found_count = 0;
+      for (const Outcome& outcome : std::span(outcomes).first(probe_count)) {
+        expected_count += outcome.expected_count;
+        found_count += outcome.found_count;
+      }
+      return 1 - found_count / expected_count;
+    };
+    // Probes among near duplicates are easy, and must not hide the misses of the others.
+    return compute_miss_rate(outcomes.size()) <= kMaxMissRate &&
+           compute_miss_rate(divide_rounding_up(outcomes.size(), 3)) <=
+               kFarthestThirdFactor * kMaxMissRate;
   }
 
   Status raise_width(Probe Sample::*query_class, float ScanWidths::*width, ScanWidths& widths,

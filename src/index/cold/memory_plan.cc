@@ -11,8 +11,9 @@ namespace {
 using Upgrade = void (*)(MemoryPlan&);
 
 // The most valuable first. Merchant lists save a search for 20 merchants 20 reads in each segment,
-// and a fine byte saves every search up to 2. Bloom filters have 31%, 9% and 3% false positives with
-// 4, 6 and 8 bits. Each upload tests the image filter, and only rarer changes the product filter.
+// and a fine byte saves every search up to 2. Bloom filters have 31%, 9% and 3% false positives
+// with 4, 6 and 8 bits. Each upload tests the image filter, and only rarer changes the product
+// filter.
 constexpr auto kUpgrades = std::to_array<Upgrade>({
     [](MemoryPlan& plan) { plan.image_filter_bits += 2; },
     [](MemoryPlan& plan) { plan.list_chunk_bits = kCoarseChunkBits; },
@@ -61,11 +62,13 @@ std::size_t count_code_bytes(const SegmentCounts& counts, const MemoryPlan& plan
 double estimate_bytes(const SegmentCounts& counts, const MemoryPlan& plan) {
   return count_code_bytes(counts, plan) + counts.duplicate_set_count * sizeof(DuplicateSet) +
          counts.row_count * (plan.tag_format.count_bits() / 8.0 + kOtherBytesPerRow) +
-         (counts.image_count * plan.image_filter_bits + counts.product_count * plan.product_filter_bits) / 8.0 +
+         (counts.image_count * plan.image_filter_bits +
+          counts.product_count * plan.product_filter_bits) /
+             8.0 +
          counts.cell_count * kBytesPerCell + counts.owner_count * kBytesPerOwner +
          counts.category_count * (sizeof(CategoryId) + sizeof(std::uint32_t)) +
          (plan.list_chunk_bits == kCoarseChunkBits ? counts.coarse_list_bytes : 0) +
- (plan.list_chunk_bits == kFineChunkBits ? counts.fine_list_bytes : 0);
+         (plan.list_chunk_bits == kFineChunkBits ? counts.fine_list_bytes : 0);
 }
 
 }  // namespace
@@ -80,7 +83,8 @@ MemoryPlan plan_memory(const SegmentCounts& counts) {
                          std::bit_width(std::max<std::size_t>(counts.category_count, 1) - 1)),
                      .time_bits = 4},
       .min_member_count = 3,
-      .image_filter_bits = 4, .product_filter_bits = 4};
+      .image_filter_bits = 4,
+      .product_filter_bits = 4};
   for (const Upgrade upgrade : kUpgrades) {
     MemoryPlan upgraded = plan;
     upgrade(upgraded);

@@ -79,7 +79,8 @@ void MerchantLists::append_first_rows(std::uint32_t merchant_index,
   std::uint32_t chunk = 0;
   for (std::uint64_t offset = 8 * (std::uint64_t{offsets_[merchant_index]} + 1);
        offset < end_offset;) {
-    const int zero_count = std::countr_zero(load_bits(bytes_.data(), offset) | 1ULL << kMaxZeroCount);
+    const int zero_count =
+        std::countr_zero(load_bits(bytes_.data(), offset) | 1ULL << kMaxZeroCount);
     offset += zero_count;
     chunk += zero_count << low_bit_count;
     if (zero_count == kMaxZeroCount || offset >= end_offset) continue;

@@ -26,7 +26,8 @@ class MerchantLists {
   MerchantLists() = default;
   // Lists the merchants that have at most get_max_listed_row_count(row_count) rows. Rows for which
   // get_merchant_index returns merchant_row_counts.size() or more have no merchant.
-  MerchantLists(std::span<const std::uint32_t> merchant_row_counts, std::uint32_t row_count, std::uint32_t chunk_bits,
+  MerchantLists(std::span<const std::uint32_t> merchant_row_counts, std::uint32_t row_count,
+                std::uint32_t chunk_bits,
                 const std::function<std::uint32_t(std::uint32_t)>& get_merchant_index);
 
   bool has_list(std::uint32_t merchant_index) const {
@@ -34,7 +35,8 @@ class MerchantLists {
   }
   std::uint32_t get_rows_per_chunk() const { return 1U << chunk_bits_; }
   // Appends the first row of each of the merchant's chunks in ascending order. Requires has_list.
-  void append_first_rows(std::uint32_t merchant_index, std::vector<std::uint32_t>& row_indexes) const;
+  void append_first_rows(std::uint32_t merchant_index,
+                         std::vector<std::uint32_t>& row_indexes) const;
   std::size_t get_memory_bytes() const {
     return offsets_.size() * sizeof(std::uint32_t) + bytes_.size();
   }

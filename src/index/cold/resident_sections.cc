@@ -13,9 +13,9 @@ void ResidentSections::derive_tables(const SegmentHeader& header) {
     if (!is_padding(tag)) sampled_ordinals.push_back(ordinals_by_owner[tag.owner_index]);
   }
   if (header.list_chunk_bits == 0) return;
-  merchant_lists = MerchantLists(merchant_row_counts, header.row_count, header.list_chunk_bits, [&](std::uint32_t row) {
-    return get_merchant_index(get_tag(row).owner_index);
-  });
+  merchant_lists = MerchantLists(
+      merchant_row_counts, header.row_count, header.list_chunk_bits,
+      [&](std::uint32_t row) { return get_merchant_index(get_tag(row).owner_index); });
 }
 
 std::uint64_t ResidentSections::get_memory_bytes() const {

@@ -149,7 +149,8 @@ MemoryPlan pack_tags(std::span<const RowTag> tags, std::span<const std::uint8_t>
                                        .product_count = product_count,
                                        .owner_count = resident.get_owner_count(),
                                        .category_count = resident.category_ids.size(),
-                                       .coarse_list_bytes = count_list_bytes(kCoarseChunkBits), .fine_list_bytes = count_list_bytes(kFineChunkBits)});
+                                       .coarse_list_bytes = count_list_bytes(kCoarseChunkBits),
+                                       .fine_list_bytes = count_list_bytes(kFineChunkBits)});
   header.tag_format = resident.tag_format = plan.tag_format;
   header.list_chunk_bits = plan.list_chunk_bits;
   const std::uint32_t time_shift = kMaxTimeBits - plan.tag_format.time_bits;

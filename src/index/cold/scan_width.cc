@@ -12,10 +12,12 @@ float measure_query_variance(const ResidentSections& resident, const CellFrontie
 }
 
 float choose_scan_width(const ScanWidths& widths, const ResidentSections& resident,
-                        const CellFrontier& frontier, const Vector& query, float visible_share, bool is_secondary) {
+                        const CellFrontier& frontier, const Vector& query, float visible_share,
+                        bool is_secondary) {
   const float secondary_factor =
- is_secondary ? std::max(widths.secondary_width / widths.cell_width, 1.0F) : 1;
-  const float near_width = secondary_factor *
+      is_secondary ? std::max(widths.secondary_width / widths.cell_width, 1.0F) : 1;
+  const float near_width =
+      secondary_factor *
       std::lerp(widths.cell_width, widths.filtered_width,
                 std::min(std::log(visible_share) / std::log(kFilteredShare), 1.0F));
   const float distance = frontier.get_centroid_distance();

@@ -13,6 +13,7 @@ float measure_query_variance(const ResidentSections& resident, const CellFrontie
 
 // `visible_share` is the share of the segment's rows whose merchants the buyer sees.
 float choose_scan_width(const ScanWidths& widths, const ResidentSections& resident,
-                        const CellFrontier& frontier, const Vector& query, float visible_share, bool is_secondary);
+                        const CellFrontier& frontier, const Vector& query, float visible_share,
+                        bool is_secondary);
 
 }  // namespace kestrel::cold

@@ -164,9 +164,9 @@ class SegmentWriter {
         }
         std::ranges::stable_sort(entries, {}, &LookupEntry::key);
       }
-      const std::array<std::size_t, kLookupKindCount> filter_bits = {plan.image_filter_bits, plan.product_filter_bits};
-      tables[kind] = encode_lookup_table(entries, filter_bits[kind],
-                                         resident_.lookups[kind]);
+      const std::array<std::size_t, kLookupKindCount> filter_bits = {plan.image_filter_bits,
+                                                                     plan.product_filter_bits};
+      tables[kind] = encode_lookup_table(entries, filter_bits[kind], resident_.lookups[kind]);
     });
     for (std::size_t kind = 0; kind < tables.size(); ++kind) {
       header_.first_lookup_pages[kind] = header_.page_count;

@@ -60,11 +60,12 @@ struct SegmentSearch {
         scanner(file, query, choose_margins(query, is_exhaustive), filter, source, pool),
         frontier(file.resident.tree, centroid_query),
         list_plan(filter.plan_query_list()) {
-    frontier.set_scan_width(is_exhaustive ? kExhaustiveScanWidth
-                                          : get_scan_effort(query) *
-                                                choose_scan_width(widths, file.resident, frontier,
-                                                                  query.vector,
-                                                                  filter.estimate_visible_share(), target.routing_gap > 0));
+    frontier.set_scan_width(
+        is_exhaustive
+            ? kExhaustiveScanWidth
+            : get_scan_effort(query) *
+                  choose_scan_width(widths, file.resident, frontier, query.vector,
+                                    filter.estimate_visible_share(), target.routing_gap > 0));
   }
 
   // Returns the squared distance up to which cells are scanned.
@@ -354,7 +355,7 @@ class Search {
   }
 
   void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,
-                            float min_source_score) const {
+                     float min_source_score) const {
     if (segment.is_listed || segment.is_exhaustive) return;
     if (trial_widths_ && segment.target.routing_gap > 0) return;
     const RowFormat& format = segment.file.header.row_format;
@@ -388,8 +389,8 @@ SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarge
   return Search(query, targets, hits, std::nullopt).run_passes();
 }
 
-Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths, bool is_secondary,
-                          index::HitCollector& hits) {
+Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths,
+                          bool is_secondary, index::HitCollector& hits) {
   SearchTarget target{&segment, is_secondary ? kUnboundedDistance : 0};
   Search(query, {&target, 1}, hits, widths).run_passes();
   return target.status;

@@ -149,6 +149,25 @@ TEST_F(SegmentSearchTest, InitialHitsSaveReads) {
   EXPECT_LT(seeded_read_count, 0.7 * unseeded_read_count);
 }
 
+TEST_F(SegmentSearchTest, QueriesOfAnotherPartitionFindTheirFewHits) {
+  const ColdSegment& segment = add_segment(make_rows(kLargeRowCount));
+  constexpr std::size_t kQueryCount = 300;
+  constexpr std::size_t kOwnHitCount = 2;
+  double found_count = 0;
+  for (std::uint64_t seed = 0; seed < kQueryCount; ++seed) {
+    const SearchQuery query = make_query(synthetic::embed_query(kLargeRowCount + 4 * seed, seed));
+    const float seed_score = search_exactly(query).at(kOwnHitCount).score;
+    index::HitCollector hits(query.limit, true);
+    for (ProductId id = 0; id < query.limit; ++id) {
+      hits.add_hit({.product_id = ~id, .score = seed_score});
+    }
+    index::SearchTarget target{&segment, /*routing_gap=*/0.3F};
+    search_segments(query, {&target, 1}, hits);
+    for (const index::Hit& hit : hits.get_hits()) found_count += hit.score > seed_score;
+  }
+  EXPECT_GE(found_count / (kOwnHitCount * kQueryCount), kMinRecall);
+}
+
 TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
   const auto make_uniform_vector = [](std::uint64_t seed) {
     std::array<double, kDimension> components{};
