@@ -75,7 +75,7 @@ The profile before the last attempt was flat: `poll` took about 4%, and `malloc`
 points more than at capacity. With the 1 s timeout the loop also sends 4,300 refusals and accepts 1,100
 connections per second. Not tried: another allocator, and pacing `accept`.
 
-**The log misses it in some runs, and no attempt has been aimed at that.**
+**The log missed it in some runs.** The next section has the later measurements.
 
 | Run length | Shares at 3 times | At 10 times |
 |---|---|---|

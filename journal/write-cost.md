@@ -74,3 +74,9 @@ One run each, with a Python client and 12 processes:
 The likely cause of the loss with 16 clients is that they are too irregular for batches of one size, and so
 wait for the 8 ms gap. One run at load average 46 had a write p99 of 296 ms, against 33 to 35 ms in two
 runs with the 25 ms limit. I did not find its cause; the disk is shared.
+
+## Checks
+
+After these changes, `simulate log` passed seeds 1 to 4,000 and `simulate cluster` seeds 1 to 3,000 (simulated), and
+every simulation mutant was detected. The simulations run the Raft changes and the deltas, but not the batcher,
+the followers or the vector filter. `pytest tests/faults` passed once, 36 tests.
