@@ -130,6 +130,10 @@ Status time_writes(CaseTimer& timer) {
 
 Status time_product_images(CaseTimer& timer) {
   if (!timer.is_selected("product images")) return {};
+  const HttpRequest rules{"PUT", fmt::format("/v1/merchants/{}/visibility", kFirstOwnId),
+                          R"({"mode":"public"})"};
+  RETURN_IF_ERROR(
+      timer.run_case({"replace merchant rules", kWriteCount, [&](std::size_t) { return rules; }}));
   const std::string path = fmt::format("/v1/products/{}/images", kFirstOwnId);
   for (const std::size_t image_count : {1, 1000}) {
     std::vector<std::string> images;
