@@ -36,6 +36,24 @@ matrix product over regenerated vectors: 0.3 s for 990 queries on 2M images.
 The generator uses about 45 us of CPU per search here, so 100,000 searches/s would need 4 to 5 cores
 (extrapolated).
 
+## 50,000 searches per second
+
+Over HTTPS the generator took 101 to 124 us per search at 4,000 to 8,000 per second on one thread. With
+the epoll loop, batches of 0.5 ms and a vectorized embedding function, it took 58 to 71 us at 6,000, which
+is about 3.3 cores at 50,000 (extrapolated). These changes were not timed apart.
+
+The recall check regenerated the corpus once per class, and scored every image. It now makes one pass, and
+tests a ball around each product's images. For 2,500 samples on 30M images with AVX-512:
+
+| Version | Core-seconds |
+|---|---|
+| One pass per class | 69 |
+| One pass with balls | 204 |
+| Also skipping products that precede a sample's tiers | 20 |
+
+The second row was my mistake: hot samples that shared a SIMD panel with cold ones looked up every near cold
+product in the model. With AVX2 the last version did not finish in 25 s on 2 busy threads, and was not timed again.
+
 ## Gaps that endpoint timing found
 
 The first run had 2M images, the second 4.6M. Medians are in milliseconds; a default search took 0.4

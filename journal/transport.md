@@ -4,7 +4,8 @@
 
 The research prototypes measured 3.5 to 10 us of CPU per saturated call for length-prefixed
 protobuf on Asio, against 28 to 105 us for gRPC 1.51. Those prototypes had no TLS, timeouts or
-pending-call table. We built the Asio design and did not measure gRPC again.
+pending-call table. We built the Asio design and did not measure gRPC again. [An epoll loop](event-loop.md)
+later replaced Asio.
 
 | Decision | Reason |
 |---|---|

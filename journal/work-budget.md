@@ -73,3 +73,20 @@ sees a tenth costs. The budget also grows with `limit` (6.4 times at 100).
   key's ordinary searches.
 - A hedge duplicates an expensive search if its node is otherwise idle, or after half of its timeout.
 - The first hot request of an outlier gets the ordinary budget.
+
+- A hedge duplicates an expensive search until one replica answers and the other is cancelled.
+
+## Idle means the machine
+
+On a real cluster the mixed peak collapsed at 14,000 searches/s (74% complete): work beyond the budget
+saw idle threads in its own node, and starved the other processes of the machine.
+
+| Option | Verdict |
+|---|---|
+| Threads under `SCHED_IDLE` | Not built. A search would have to restart to get there, could be preempted while it holds a lock, would not yield across cgroups, and would starve beside any busy process |
+| A fixed number of threads | Not built. One per node is a quarter of an 8-core machine with both tiers, yet wastes an idle one |
+| A quota from `/proc/stat` | Chosen: the idle time less 15%, at least a quarter of a core, with a burst of 2 s of quota |
+
+Simulated in `IdleQuotaTest`, background work on 8 cores settles within 10% of 6.8, 1.8 and 0.25 cores
+while other processes want 0, 5 and 8. The quota alone did not make the mixed peak pass: at 28,000/s, 14 to
+18% of searches with named merchants were still partial, because they exceeded their allowance.

@@ -130,8 +130,8 @@ Status time_writes(CaseTimer& timer) {
 
 Status time_product_images(CaseTimer& timer) {
   if (!timer.is_selected("product images")) return {};
-  const HttpRequest rules{"PUT", fmt::format("/v1/merchants/{}/visibility", kFirstOwnId),
-                          R"({"mode":"public"})"};
+  HttpRequest rules{"PUT", fmt::format("/v1/merchants/{}/visibility", kFirstOwnId),
+                    R"({"mode":"public"})"};
   RETURN_IF_ERROR(
       timer.run_case({"replace merchant rules", kWriteCount, [&](std::size_t) { return rules; }}));
   const std::string path = fmt::format("/v1/products/{}/images", kFirstOwnId);
@@ -141,15 +141,14 @@ Status time_product_images(CaseTimer& timer) {
       images.push_back(fmt::format(R"({{"image_id":{},"vector":[{}]}})", id,
                                    fmt::join(synthetic::embed_image(id), ",")));
     }
-    const HttpRequest replacement{
+    HttpRequest replacement{
         "PUT", path,
         fmt::format(R"({{"merchant_id":{},"images":[{}]}})", kFirstOwnId, fmt::join(images, ","))};
     RETURN_IF_ERROR(timer.run_case({fmt::format("replace {} product images", image_count),
                                     kWriteCount, [&](std::size_t) { return replacement; }}));
     ASSIGN_OR_RETURN(const LogPosition position, timer.get_context().api.send_write(replacement));
     RETURN_IF_ERROR(timer.wait_until_applied(position));
-    const HttpRequest listing{"GET",
-                              fmt::format("{}?limit=1000&min_log_position={}", path, position)};
+    HttpRequest listing{"GET", fmt::format("{}?limit=1000&min_log_position={}", path, position)};
     RETURN_IF_ERROR(
         timer.run_case({fmt::format("list {} product images", image_count), kReadCount,
                         [&](std::size_t) { return listing; },
