@@ -155,11 +155,11 @@ MerchantId find_largest_merchant(const load::CatalogModel& model, BuyerId buyer_
   return merchant_id;
 }
 
-// These cases use buyers above kBuyerCount, whom the evening peak workload never uses.
+// These cases use buyers above 2 * kBuyerCount, whom no workload uses.
 Status time_restricted_searches(CaseTimer& timer) {
   load::BenchContext& context = timer.get_context();
   for (const std::uint64_t percent : {50, 10, 1}) {
-    const BuyerId buyer_id = kBuyerCount + percent;
+    const BuyerId buyer_id = 3 * kBuyerCount + percent;
     LogPosition position = 0;
     for (const auto& batch : restrict_buyer(context.model, buyer_id, select_merchants(percent))) {
       ASSIGN_OR_RETURN(position, context.api.send_write(load::make_rules_request(batch)));

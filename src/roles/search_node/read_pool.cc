@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/thread_cpu_time.h"
+#include "cluster/proto/search_methods.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::size_t kBackgroundClientCount = 3;
 constexpr std::size_t kMaxClientBackgroundQueueLength = 256;
 // A search that has used up the idle quota pauses this much longer, and so less often.
 constexpr auto kMinPauseDuration = 2ms;
+constexpr auto kShortReadMemory = 100ms;
 constexpr auto kUsageHalfLife = 250ms;
 // Exceeds the longest timeout that a gateway sends.
 constexpr auto kCancellationLifetime = 4s;
@@ -75,9 +77,13 @@ bool ReadPool::expire_background_reads(Deadline deadline) {
   return has_remaining_read;
 }
 
-bool ReadPool::has_foreground_queue(ClientId client_id) const {
+bool ReadPool::admit_short_read(ClientId client_id, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
-  return foreground_queue_.count_items(client_id) > 0;
+  if (client_id != kRecallClientId) {
+    short_read_client_id_ = client_id;
+    short_read_expires_at_ = now + kShortReadMemory;
+  }
+  return foreground_queue_.count_items(client_id) == 0;
 }
 
 std::size_t ReadPool::get_queue_length() const {
@@ -160,9 +166,9 @@ bool ReadPool::enqueue_read(std::unique_ptr<Read>& read, Clock::time_point now) 
 std::unique_ptr<ReadPool::Run> ReadPool::take_run(Clock::time_point now) {
   if (is_stopping_) return nullptr;
   expire_history(now);
-  auto entry = foreground_queue_.pop_entry(now, [this](ClientId id) {
-    return has_foreground_thread(id) ? std::optional(foreground_counts_.get_count(id))
-                                     : std::nullopt;
+  auto entry = foreground_queue_.pop_entry(now, [this, now](ClientId id) {
+    return has_foreground_thread(id, now) ? std::optional(foreground_counts_.get_count(id))
+                                          : std::nullopt;
   });
   if (!entry) {
     entry = background_queue_.pop_entry(now, [this](ClientId id) {
@@ -211,7 +217,11 @@ void ReadPool::release_run(Run& run) {
   background_counts_.decrement_count(run.read->request.client_id());
 }
 
-bool ReadPool::has_foreground_thread(ClientId client_id) const {
+bool ReadPool::has_foreground_thread(ClientId client_id, Clock::time_point now) const {
+  if (client_id != short_read_client_id_ && now < short_read_expires_at_ &&
+      foreground_counts_.get_count(client_id) >= options_.core_count) {
+    return false;
+  }
   const std::size_t extra_count =
       foreground_counts_.get_count(client_id) == 0 ? kExtraForegroundCount : 0;
   return foreground_counts_.get_total() < options_.foreground_thread_count + extra_count;

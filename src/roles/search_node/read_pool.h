@@ -62,7 +62,10 @@ class ReadPool {
   // Ends queued background searches that are cancelled or due before `deadline`. Returns whether
   // any remain.
   bool expire_background_reads(Deadline deadline);
-  bool has_foreground_queue(ClientId client_id) const;
+  // Returns whether a short read of the client may run on the caller's thread, which it may not
+  // while the client has a queue here. For a while, other clients then get only one thread per
+  // core, so that their threads cannot outnumber the caller's.
+  bool admit_short_read(ClientId client_id, Clock::time_point now);
   std::size_t get_queue_length() const;
 
  private:
@@ -93,7 +96,7 @@ class ReadPool {
   void dispatch_runs(Clock::time_point now);
   void enter_background(Run& run);
   void release_run(Run& run);
-  bool has_foreground_thread(ClientId client_id) const;
+  bool has_foreground_thread(ClientId client_id, Clock::time_point now) const;
   bool has_background_thread(ClientId client_id) const;
   void update_background_permits();
   bool is_cancelled(const Read& read) const;
@@ -107,6 +110,8 @@ class ReadPool {
   FairQueue<std::unique_ptr<Read>> foreground_queue_;
   FairQueue<std::unique_ptr<Read>> background_queue_;
   ClientCounts foreground_counts_;
+  ClientId short_read_client_id_ = 0;
+  Deadline short_read_expires_at_;
   std::vector<Run*> background_runs_;
   ClientCounts background_counts_;
   IdleQuota idle_quota_;

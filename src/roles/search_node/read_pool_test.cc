@@ -165,5 +165,30 @@ TEST_F(ReadPoolTest, CancelledAndExpiredReadsLeaveTheQueueWithoutRunning) {
   EXPECT_EQ(cancelled.run_count + expired.run_count, 0);
 }
 
+TEST_F(ReadPoolTest, ClientGetsOneThreadPerCoreBesideAnotherClientsShortReads) {
+  ReadPool wide_pool(
+      {.foreground_thread_count = 4,
+       .core_count = 1,
+       .queue_limit = 16,
+       .read_idle_time = [] { return Clock::duration(); },
+       .execute_read =
+           [this](Read&, index::WorkBudget&) { wait_until([this] { return finished_count > 0; }); },
+       .finish_read = [](Read&, pb::TargetOutcome) {}});
+  const auto submit_reads = [&](ClientId client_id) {
+    for (int index = 0; index < 3; ++index) {
+      auto read = std::make_unique<Read>(Read{.deadline = make_deadline(1h)});
+      read->request.set_client_id(client_id);
+      wide_pool.submit_read(std::move(read));
+    }
+  };
+  EXPECT_TRUE(wide_pool.admit_short_read(2, make_deadline(1h)));
+  submit_reads(3);
+  EXPECT_EQ(wide_pool.get_queue_length(), 2);
+  submit_reads(2);
+  EXPECT_EQ(wide_pool.get_queue_length(), 2);
+  EXPECT_FALSE(wide_pool.admit_short_read(3, Clock::now()));
+  finished_count = 1;
+}
+
 }  // namespace
 }  // namespace kestrel::search_node

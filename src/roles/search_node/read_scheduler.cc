@@ -128,7 +128,7 @@ bool ReadScheduler::try_run_inline(std::unique_ptr<Read>& read, Clock::time_poin
   if (!(request.has_search() || request.has_lookup()) || request.search().is_exhaustive() ||
       request.search().limit() > kMaxInlineLimit ||
       (request.stops_at_allowance() && read->allowance > kMaxInlineWork) ||
-      pool_.has_foreground_queue(request.client_id())) {
+      !pool_.admit_short_read(request.client_id(), now)) {
     return false;
   }
   if (options_.tier == Tier::kHot) {
