@@ -235,13 +235,17 @@ bool ReadPool::has_background_thread(ClientId client_id) const {
 // Within a client, a search yields to one that has done a quarter of its work or less. Otherwise
 // the older goes first, because searches that advance together also miss their deadlines together.
 void ReadPool::update_background_permits() {
+  if (background_runs_.empty()) return;
   std::ranges::sort(background_runs_, {}, [this](const Run* run) {
     const auto client = clients_.find(run->read->request.client_id());
     const index::WorkUnits usage = client == clients_.end() ? 0 : client->second.background_work;
     return std::tuple(usage / kBackgroundQuantum,
                       std::bit_width(run->reported_work / kBackgroundQuantum) / 2, run->started_at);
   });
-  const std::size_t thread_count = options_.foreground_thread_count;
+  // While short reads run on their callers' threads, a thread per core leaves no idle capacity.
+  const std::size_t thread_count = Clock::now() < short_read_expires_at_
+                                       ? options_.core_count
+                                       : options_.foreground_thread_count;
   const std::size_t idle_count =
       std::min(idle_quota_.get_thread_limit(),
                thread_count - std::min(thread_count, foreground_counts_.get_total()));
