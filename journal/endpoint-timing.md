@@ -75,3 +75,10 @@ under the same external load, so that run does not show the service's capacity.
 On an idle machine with 4M images, a buyer who sees 1% took 3.7 (`hot`) and 11 ms (`all`), with p99s
 of 38 and 40 ms against 117 and 152 ms under load. Listing 1,000 images and 1,000 rule changes took
 17 ms each.
+
+## Against release 0.1.0
+
+`docs/endpoint-performance.md` has the figures. The run's time limit cut the new release's second round short,
+so most reads and all writes have one run. The restricted buyers showed a recall of about 0.1 with both
+releases: the benchmark's buyer IDs lay in the range that the model had since reserved for the mixed workload.
+With other IDs it is 0.982 to 0.998 on 100,000 images. Nothing that is slower was fixed.

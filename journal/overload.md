@@ -109,3 +109,42 @@ All pass. The one run of the earlier code passes too, which suggests that the mi
 measurement. The shares still spread widely on this machine, and 0.81 has no margin; an idle machine was not
 measured. The only change aimed at overload is that a refusal now waits for the next heartbeat instead of starting a
 quorum round.
+
+## 6,000 connections on the epoll loop
+
+Measured on a 32-vCPU virtual machine that ran several scenarios at once on disjoint cores. Capacity is
+the best of 32, 256 and 1,024 connections, so that batching cannot lower the denominator. The client is
+unchanged apart from sharing the new socket code.
+
+| Attempt | Shares with a 1 s timeout | With 10 s |
+|---|---|---|
+| The epoll loop, which sees disconnects without `poll`; batching off | 0.70, 0.78, 0.67, 0.71 | |
+| Batching on | 0.74, 0.82, 0.79, 0.73 | 0.71, 0.85 |
+| Also pooled socket buffers, a reused reply message, and refusals within 600 ms | 0.89, 0.83, 0.90, 0.93, 0.90, 0.75 | 0.81, 0.93, 0.89, 0.79, 0.75, 0.67 |
+
+The last row's changes were not timed apart, and its capacity runs were 4 s long. **Four of its 12 runs miss
+0.8.** Capacity ranged from 27,000 to 41,000 between runs, and the two worst shares had the two highest
+capacities, while complete answers stayed between 25,000 and 33,000 per second. So some of it may be the
+denominator's noise, but that is not shown.
+
+The profile before the last row: sends 30% (8 points of it waking the local clients), `malloc` and `free` 12%,
+and accepting and closing about 3%. So I did not pace `accept`, which has little to gain and delays removals.
+Not tried: a higher connection limit, which would let all 6,000 queue, as 4,000 do at shares above 1; and
+mimalloc under this load.
+
+## Fibers broke the isolation of keys
+
+Default cold searches beside another key's flood of random vectors with `limit` 100 had been 95% complete.
+Meanwhile the budget had begun to grow with `limit`, and ordinary searches had moved to the loop, where they
+were one thread against the flood's four. The first row is from the machine above, and the others are single
+8 s runs at load average 60.
+
+| Version | Complete |
+|---|---|
+| Fibers | 83%, 77% |
+| Ordinary searches go to the pool while it is full | 79% |
+| Instead, other keys get one thread per core beside short reads | 76% |
+| Also no background work while those threads are taken | 93% |
+
+Hot searches fell to 92% while the flood's searches began on the loop. With `limit` above 50 sent straight to
+the pool, they were 99.97% complete.
