@@ -110,6 +110,9 @@ void calibrate_node(std::span<const FixedPointVector> sample, std::uint64_t row_
   const auto quantile = ratios.begin() + static_cast<std::ptrdiff_t>(lost_share * ratios.size());
   std::ranges::nth_element(ratios, quantile, std::greater());
   node.set_boundary_ratio(*quantile);
+  const auto median = measurements.begin() + kQueryCount / 2;
+  std::ranges::nth_element(measurements, median, {}, &QueryMeasurement::hit_distance);
+  node.set_sample_hit_distance(median->hit_distance);
 
   if (sample.size() < kThinningFactor * kMinThinnedCount || row_count <= sample.size() ||
       alignment >= thinned_alignment) {
@@ -119,9 +122,6 @@ void calibrate_node(std::span<const FixedPointVector> sample, std::uint64_t row_
       std::log(static_cast<double>(row_count) / sample.size()) / std::log(kThinningFactor);
   node.set_min_ratio_share(std::max(kMinRatioShare, std::pow(alignment / thinned_alignment,
                                                              kExtrapolatedShare * step_count / 2)));
-  const auto median = measurements.begin() + kQueryCount / 2;
-  std::ranges::nth_element(measurements, median, {}, &QueryMeasurement::hit_distance);
-  node.set_sample_hit_distance(median->hit_distance);
 }
 
 }  // namespace kestrel::routing

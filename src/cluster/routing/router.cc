@@ -30,6 +30,10 @@ constexpr float kRatioGrowthPerLevel = 0.03F;
 // hits mean that filters removed the rows around the query, and then the bound applies, less this
 // share of that distance.
 constexpr float kBoundDiscount = 0.7F;
+// Balanced training can put a centroid beside a tight cluster, whose hits are on a far smaller
+// scale. The discount then shrinks too, but only a little, because that costs many partitions.
+constexpr float kMaxScalePerSampleHitDistance = 1.25F;
+constexpr float kMinScalePerCentroidDistance = 0.8F;
 // The first round assumes this distance to the last hit.
 constexpr float kHitDistancePerCentroidDistance = 0.6F;
 
@@ -142,10 +146,9 @@ Result<std::shared_ptr<const Router>> Router::create(const pb::RoutingTree& tree
     if (entry.mapped()->has_boundary_ratio()) {
       nodes[index].boundary_ratio = std::max(kMinBoundaryRatio, entry.mapped()->boundary_ratio());
     }
-    if (const float share = entry.mapped()->min_ratio_share(); share > 0 && share < 1) {
+    nodes[index].sample_hit_distance = std::max(0.0F, entry.mapped()->sample_hit_distance());
+    if (const float share = entry.mapped()->min_ratio_share(); share > 0 && share < 1)
       nodes[index].min_ratio_share = share;
-      nodes[index].sample_hit_distance = std::max(0.0F, entry.mapped()->sample_hit_distance());
-    }
     absl::flat_hash_map<PartitionId, std::size_t> child_indexes;
     for (const PartitionId child_id : entry.mapped()->child_ids()) {
       const auto [child, is_new] = child_indexes.emplace(child_id, nodes.size());
@@ -176,6 +179,7 @@ Route Router::route_query(const HalfVector& vector) const {
   separations[0] = {};
   absl::InlinedVector<CellDistance, kInlineNodeCount> cells;
   std::int32_t own_distance = 0;
+  float sample_hit_distance = HUGE_VALF;  // The lowest on the own path.
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
     if (node.child_indexes.empty()) continue;
@@ -186,6 +190,8 @@ Route Router::route_query(const HalfVector& vector) const {
         has_centroids ? geometries_[index].compute_distances(point, {cells.data(), cells.size()})
                       : node.select_child(vector, point);
     if (parent.gap == 0) {
+      if (node.sample_hit_distance > 0)
+        sample_hit_distance = std::min(sample_hit_distance, node.sample_hit_distance);
       own_distance =
           has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
     }
@@ -200,6 +206,9 @@ Route Router::route_query(const HalfVector& vector) const {
   }
 
   const float centroid_distance = std::sqrt(own_distance * kDistanceScale);
+  const float calibrated_scale =
+      std::clamp(kMaxScalePerSampleHitDistance * sample_hit_distance,
+                 kMinScalePerCentroidDistance * centroid_distance, centroid_distance);
   absl::InlinedVector<std::uint64_t, kInlineNodeCount> sort_keys;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
@@ -207,7 +216,7 @@ Route Router::route_query(const HalfVector& vector) const {
     const Separation& separation = separations[index];
     const float calibrated =
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
-    const float bounded = separation.boundary_distance + kBoundDiscount * centroid_distance;
+    const float bounded = separation.boundary_distance + kBoundDiscount * calibrated_scale;
     sort_keys.push_back(make_sort_key(std::min(calibrated, bounded), separation.gap == 0, index));
   }
   std::ranges::sort(sort_keys);
