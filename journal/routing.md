@@ -168,6 +168,25 @@ Through real nodes, the recall suite passed on seven generated shapes at 100,000
 partitions (lowest 0.969), and on `one-photo` with 300,000 rows in 160 partitions that split into over
 400 (lowest 0.970).
 
+## Balanced centroids beside tight clusters
+
+At 500,000 rows, `brands` then fell to 0.953 for a buyer who sees a tenth. The discount on the exact
+bound was 0.7 times the distance to the centroid, and balanced training had probably moved centroids
+off the clusters. The discount now follows the sample's hit distance, down to a floor. Measured once
+through real nodes, as recall and partitions per search:
+
+| Floor, as a share of the centroid distance | `brands`, sees a tenth | `reposts`, match | `long-tail`, match |
+|---|---|---|---|
+| 1, as before | 0.953, 6.1 | 0.997, 3.1 | 0.986, 4.3 |
+| 0.85 | 0.975, 6.3 | 0.997, 4.1 | 0.996, 6.1 |
+| **0.8** | 0.989, 6.4 | 0.998, 4.5 | 0.998, 6.9 |
+| 0.5 | 0.998, 7.2 | 0.998, 6.4 | 1.000, 11.0 |
+| 0.5, only for hits beyond 1.1 centroid distances | 0.988, 6.5; named merchants still had 1% below 0.5 | 0.997, 3.4 | 0.991, 4.9 |
+
+Corpora with near duplicates pay 45% to 60% more partitions for this, and the reference corpus nothing.
+The gateway cannot tell the two cases apart. A node could, by reporting that filters rejected its
+nearest rows. The median also misses clusters that hold under half of the rows.
+
 ## Splits
 
 Retraining flat k-means moves rows between all partitions. A tree makes a split local: one

@@ -59,6 +59,33 @@ one gateway monotonic in the common case. That is not a promise.
   attempts per second per loop, extra attempts may exceed 10%.
 - **A budget of exactly 10%** gave 10.07% over a window not aligned with its buckets. It is 1 in 11.
 
+## Fewer hedges
+
+A hedge at the 98th percentile should add 2% of the requests, but real clusters saw 5% to 6%. The
+loser of a hedge is cancelled, and only complete replies were samples, so the late ones were missing.
+
+Now every late reply is a sample. The 98th percentile only makes a silent node suspect, which costs
+nothing, and a hedge leaves at the 99.7th. It also waits while its node answers later requests, for at
+most half of the timeout, because such a search is expensive on any replica. The three changes were
+not measured separately. Extra attempts per request, at 2,500 searches/s on 4 shared cores, in two
+alternating runs: 1.1% and 0.55% before, 0.21% and 0.03% after. The later binary also batched its sends.
+
+Seeded searches made the first attempts less even, and the simulated overload reached 10.07% extra
+attempts again. The budget is now 1 in 12.
+
+`LostMachineTest` simulates one loop at 35,000 searches/s on six machines at 70% of their capacity.
+When one refuses connections or falls silent, over 99.9% of the answers stay complete and within the
+latency limits. With real processes at 2,000 searches/s and load average 100 to 120, one hot and one
+cold node of 4 + 4 were paused or killed after 4 of 15 s:
+
+| Fault | Partial of 30,000 | Extra attempts | p99 ms, hot / all |
+|---|---|---|---|
+| None | 0 | 228 | 149 / 180 |
+| Paused | 0, 0 | 109, 154 | 68 / 98, 92 / 131 |
+| Killed | 0, 0 | 124, 240 | 95 / 117, 126 / 173 |
+
+The other load decides the latencies, so they neither confirm nor refute the limits.
+
 ## Real processes
 
 Measured with `IMAGES=400000 PARTITIONS=8 bench/paused_nodes.sh NODE 9 --duration-s 10` at 2,000

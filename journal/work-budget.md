@@ -56,15 +56,21 @@ and seeding had lowered the 20th percentile. The gateway therefore tells the two
 | To the nearest of 9 centroids | 0.84, 0.94, 1.02 | 0.95 to 1.05 (1% to median) | Free, but overlaps. Dropped |
 | To the best hit | 0.45, 0.61, 0.71 | Over 0.90 among 262,000 rows | **Chosen.** Known after the first round |
 
-An outlier's best hit is 1.2 times as far as the 90th percentile of the last hit. That percentile is
+An outlier's best hit is 1.27 times as far as the 90th percentile of the last hit. That percentile is
 kept per key, so that no key can make another's searches outliers, and per tier at the same point of
-the search, so that a sparse hot tier does not make every cold search one. A key whose ordinary work
-exceeds a tenth of a core on one loop may add a tenth to it with outliers. The others stop at a third
-of the budget. In `OutlierTest`, where an outlier costs 50 times as much per node, their work falls
-from over 4 times the ordinary work to under 0.7 times. This was not measured on real machines.
+the search, so that a sparse hot tier does not make every cold search one.
 
-A search whose best hit is near gets four budgets, which covers the 2.3 to 2.9 times that a buyer who
-sees a tenth costs. The budget also grows with `limit` (6.4 times at 100).
+| Version | Result |
+|---|---|
+| Limit outliers to a tenth of a key's other work, once that exceeds a tenth of a core on one loop | Real machines: at 16,000 searches/s random vectors still took half of all CPU. Per loop and tier, the cold work probably stayed under the threshold. The first hot request, which has no hits to judge by, ran to its end. At 28,000/s, 14% to 18% of the merchant searches were partial |
+| A twentieth, whenever the loop has four other reads. The first request stops at the budget, and is repeated unless it shows an outlier | Locally, 1 ordinary search in 30,000 was taken for an outlier at a factor of 1.2 |
+| **The same with 1.27** | None in two runs of 30,000. 29% to 33% of the random vectors were cut short; in 3M rows they are barely farther than other queries |
+
+In `OutlierTest`, where an outlier costs 50 times as much per node, their work falls from over 3 times
+the ordinary work to under 0.2 times. The last two versions were not measured on real machines here.
+
+A search whose best hit is near, or that names at most 64 merchants, gets eight budgets, so that it
+does not depend on idle capacity. The budget also grows with `limit`, to at most 20 in all.
 
 ## Limits
 
@@ -72,7 +78,6 @@ sees a tenth costs. The budget also grows with `limit` (6.4 times at 100).
 - Each expensive search still uses its allowance in the foreground, so a key's own flood slows that
   key's ordinary searches.
 - A hedge duplicates an expensive search if its node is otherwise idle, or after half of its timeout.
-- The first hot request of an outlier gets the ordinary budget.
 
 - A hedge duplicates an expensive search until one replica answers and the other is cancelled.
 
