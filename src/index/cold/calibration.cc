@@ -121,7 +121,8 @@ class Calibrator {
     const float near_distance = find_quantile(near_distances, 0.95);
     const float far_distance = find_quantile(far_distances, 0.2);
     if (far_distance < 1.1F * near_distance) return;
-    widths.near_distance = near_distance;
+    // Queries of other partitions and noisy photos lie somewhat beyond the near probes.
+    widths.near_distance = (near_distance + far_distance) / 2;
     widths.far_distance = far_distance;
     widths.far_variance = std::max(find_quantile(far_variances, 0.5), 0.01F);
   }

@@ -9,7 +9,7 @@ namespace kestrel::cold {
 namespace {
 
 // The expected share of the true hits whose estimates are too low for a read.
-constexpr float kTargetMissRate = 0.0125F;
+constexpr float kTargetMissRate = 0.01F;
 constexpr float kMinDeviationCount = 0.5F;
 // The best of many estimates are too high by about this many deviations.
 constexpr float kSelectionBias = 0.7F;

@@ -248,10 +248,11 @@ void CodeScanner::score_pending_nodes() {
   const auto get_distance = [](const ScoredNode& node) { return node.estimate.distance; };
   for (std::span remaining = near_nodes_; !remaining.empty();) {
     const float max_distance = get_max_distance();
-    const auto doubtful = std::ranges::partition(
-        remaining, [&](float distance) { return distance <= max_distance; }, get_distance);
-    deferred_nodes_.insert(deferred_nodes_.end(), doubtful.begin(), doubtful.end());
-    remaining = remaining.first(remaining.size() - doubtful.size());
+    const auto first_doubtful =
+        std::partition(remaining.begin(), remaining.end(),
+                       [&](const ScoredNode& node) { return get_distance(node) <= max_distance; });
+    deferred_nodes_.insert(deferred_nodes_.end(), first_doubtful, remaining.end());
+    remaining = remaining.first(first_doubtful - remaining.begin());
     const auto batch = remaining.first(std::min(remaining.size(), kExpansionBatchSize));
     if (batch.size() < remaining.size()) {
       std::ranges::nth_element(remaining, batch.end(), {}, get_distance);
