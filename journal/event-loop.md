@@ -42,6 +42,13 @@ changes were not timed apart, but failed reads and timer calls are the loop's, a
 The log is the control without batching: halving its system calls gained nothing measurable. The gain is
 from fewer wakeups. The price is latency: the median hot search went from 0.9 to 4.4 ms.
 
+Batching alone, later, with `gateway.max_batch_interval_ms` 0 and 2 alternating in 5 s runs at 2,000/s:
+
+| Interval | Gateway, us | Its context switches | Hot, us | Hot sends | Median hot search, ms |
+|---|---|---|---|---|---|
+| 0 | 243, 230, 242 | 1.9 | 332, 301, 318 | 0.99 | 0.9 |
+| 2 ms | 164, 191, 180 | 0.67 | 270, 300, 283 | 0.77 | 3.8 |
+
 ## When to batch
 
 | Rule | Fault |

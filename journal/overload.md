@@ -123,7 +123,7 @@ unchanged apart from sharing the new socket code.
 | Also pooled socket buffers, a reused reply message, and refusals within 600 ms | 0.89, 0.83, 0.90, 0.93, 0.90, 0.75 | 0.81, 0.93, 0.89, 0.79, 0.75, 0.67 |
 
 The last row's changes were not timed apart, and its capacity runs were 4 s long. **Four of its 12 runs miss
-0.8.** Capacity ranged from 27,000 to 41,000 between runs, and the two worst shares had the two highest
+0.8.** Capacity ranged from 27,000 to 41,000 between runs, and two of the misses had the two highest
 capacities, while complete answers stayed between 25,000 and 33,000 per second. So some of it may be the
 denominator's noise, but that is not shown.
 
