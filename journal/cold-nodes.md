@@ -63,14 +63,34 @@ Allocation is 1%, so scratch space is still allocated per search.
 The filtered and random gains are partly bought with recall: 0.992 fell to 0.976 and 0.980, through
 widths that the build calibrates for each.
 
+## Secondary partitions
+
+Everything above was tuned on one partition, and the recall suite passed on one. With 10 partitions
+and seeded searches, 10 of 80 rows missed 0.96. Widths were calibrated with 16 home cells and with
+edges, and a query of another partition has neither. Larger cells and the smoothed variances had
+probably removed the slack that hid this. The runs below import 500,000 images and hand them off, with
+600 queries per class, through real nodes. Equal settings differed by up to 0.005 between runs.
+
+| `listings`, cumulative | Match | No match |
+|---|---|---|
+| At first | 0.937 | 0.928 |
+| A width calibrated without home cells and edges, for a miss rate of 2.5% | 0.947 | 0.945 |
+| The third of the probes with the farthest hits must pass too | 0.957 | 0.962 |
+| A miss rate of 1.5% | 0.959, 0.964 | 0.969, 0.970 |
+| The width for distant queries starts later; a read miss rate of 1% (in use) | 0.961 | 0.970 |
+| Not used, instead of the last row: no narrowing for distant queries | 0.967 | 0.971 |
+| Not used, likewise: each cell keeps a variance above the median | 0.967 | 0.974 |
+| The second row with `search.effort` 3, which leaves the routing loss | 0.984 | 0.997 |
+
+On the 225M partition the secondary width is 8.2 against 7.4, and the stricter calibration raised an
+unfiltered search to 40,800 codes and recall 0.984. The tables above precede these changes. The misses
+of `brands` stayed at effort 3, and were in routing. The cost of a search across several dense
+partitions was measured only on a cluster, before these changes.
+
 ## Wrong guesses and bugs
 
-- **Secondary partitions.** Everything above was tuned on one partition, and the suite passed on one.
-  With 10 partitions and seeded searches, 10 of 80 rows missed 0.96, down to 0.928. Widths were
-  calibrated with 16 home cells and with edges, and a query of another partition has neither. Larger
-  cells and the smoothed variances had removed the slack that hid this. That case now has its own width.
-- **Random vectors** were estimated to need 0.6% of a partition. They need about 20%: their hits are
-  extreme rows of unremarkable cells, and are not each other's neighbors.
+- **Random vectors** were estimated to need 0.6% of a partition. They need about 20%, probably because
+  their hits are extreme rows of unremarkable cells, and are not each other's neighbors.
 - A tuning variable named `HOME` read the home directory as 0, so the first sweeps scanned no home cell.
   The own-vector test caught it. The second and third tables are from those sweeps, but for the last row.
 
