@@ -143,8 +143,94 @@ def make_seasons(random: Generator, row_count: int) -> Corpus:
     return assemble_corpus(random, vectors, products, (stored, absent))
 
 
+def make_taxonomy(random: Generator, row_count: int) -> Corpus:
+    """Nested clusters at six scales, whose sizes and radii both vary by orders of magnitude.
+
+    A merchant specializes in a branch, so filters remove whole regions and not random rows.
+    """
+    level_sizes = np.geomspace(5, row_count // 12, 6).astype(np.int64)
+    centers = sample_directions(random, level_sizes[0])
+    radii = np.full(level_sizes[0], 0.9)
+    branches = np.arange(level_sizes[0])
+    for level, size in enumerate(level_sizes[1:], 1):
+        parents = (len(centers) * random.random(size) ** 2).astype(np.int64)
+        offsets = sample_directions(random, size, 0.7)[:, random.permutation(DIMENSION)]
+        centers = normalize_vectors(centers[parents] + radii[parents, None] * offsets)
+        radii = np.minimum(radii[parents] * random.lognormal(-0.35, 0.35, size), 1)
+        branches = np.arange(size) if level <= 2 else branches[parents]
+
+    def sample_designs(count: int) -> tuple[Vectors, Indexes]:
+        leaves = (len(centers) * random.random(count) ** 3).astype(np.int64)
+        return add_noise(random, centers[leaves], radii[leaves]), leaves
+
+    products = repeat_products(random.geometric(0.3, row_count), row_count)
+    designs, leaves = sample_designs(products.max() + 1)
+    merchants = (branches[leaves] * 17 + sample_popular(random, 17, len(leaves))) % MERCHANT_COUNT
+    vectors = add_noise(random, designs[products], 0.4 * radii[leaves[products]])
+    subjects = random.choice(products, QUERY_COUNT)
+    stored = add_noise(random, designs[subjects], 0.1 + 0.5 * radii[leaves[subjects]])
+    absent = add_noise(random, sample_designs(QUERY_COUNT)[0], 0.1)
+    return assemble_corpus(random, vectors, products, (stored, absent), merchants[products])
+
+
+def make_ternary(random: Generator, row_count: int) -> Corpus:
+    """A catalog whose embeddings were stored with the three values -1, 0 and 1 per component.
+
+    Rows lie on a lattice, so many are equal or tie. Half of the queries have full precision.
+    """
+
+    def quantize_vectors(vectors: Vectors) -> Vectors:
+        return normalize_vectors(np.sign(vectors) * (np.abs(vectors) > 0.09))
+
+    def photograph_designs(designs: Vectors) -> Vectors:
+        photos = add_noise(random, designs, 0.3)
+        return np.where(random.random((len(photos), 1)) < 0.5, photos, quantize_vectors(photos))
+
+    products = repeat_products(random.integers(1, 7, size=row_count), row_count)
+    designs = sample_directions(random, products.max() + 1, 1.2)
+    noise_norms = random.choice([0.02, 0.2], row_count)
+    vectors = quantize_vectors(add_noise(random, designs[products], noise_norms))
+    stored = photograph_designs(designs[random.choice(products, QUERY_COUNT)])
+    absent = photograph_designs(sample_directions(random, QUERY_COUNT, 1.2))
+    return assemble_corpus(random, vectors, products, (stored, absent))
+
+
+def make_turntables(random: Generator, row_count: int) -> Corpus:
+    """A product is one photo or up to 36 frames of a rotation, which trace a wide closed curve.
+
+    The view moves all products in similar directions, so a frame is nearer to other products'
+    frames from that angle than to its own back view. One row in 30 is the same placeholder photo.
+    """
+    views = sample_directions(random, 2, 0.9)
+    mixers = np.linalg.qr(random.normal(size=(2, DIMENSION, DIMENSION)))[0].astype(np.float32)
+
+    def photograph_frames(designs: Vectors, angles: Vectors, noise_norm: float) -> Vectors:
+        frames = designs.copy()
+        for view, mixer, function in zip(views, mixers, (np.cos, np.sin), strict=True):
+            frames += function(angles)[:, None] * (0.6 * view + 0.35 * designs @ mixer)
+        return add_noise(random, normalize_vectors(frames), noise_norm)
+
+    def sample_angles(count: int) -> Vectors:
+        return random.uniform(0, 2 * np.pi, count).astype(np.float32)
+
+    products = repeat_products(random.choice([1, 1, 1, 8, 36], row_count), row_count)
+    designs = sample_directions(random, products.max() + 1, 0.9)
+    frame_indexes = np.arange(row_count) - np.searchsorted(products, products)
+    angles = 2 * np.pi * frame_indexes / np.bincount(products)[products]
+    vectors = photograph_frames(designs[products], angles.astype(np.float32), 0.05)
+    vectors[random.random(row_count) < 1 / 30] = sample_directions(random, 1)
+    subjects = random.choice(products, QUERY_COUNT)
+    stored = photograph_frames(designs[subjects], sample_angles(QUERY_COUNT), 0.25)
+    unknown_designs = sample_directions(random, QUERY_COUNT, 0.9)
+    absent = photograph_frames(unknown_designs, sample_angles(QUERY_COUNT), 0.25)
+    return assemble_corpus(random, vectors, products, (stored, absent))
+
+
 HELD_OUT_SHAPES: dict[str, Shape] = {
     "activations": make_activations,
     "listings": make_listings,
     "seasons": make_seasons,
+    "taxonomy": make_taxonomy,
+    "ternary": make_ternary,
+    "turntables": make_turntables,
 }
