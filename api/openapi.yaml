@@ -255,7 +255,9 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Repeated within 24 hours, it returns the first reply and changes nothing.
+      description: >-
+        Repeated within 24 hours, it returns the first successful reply and changes nothing. With
+        another body it gets 409.
       schema: {type: string, minLength: 1, maxLength: 255}
   requestBodies:
     ProductIds:
