@@ -97,20 +97,29 @@ def wait_until_idle(cluster: Cluster) -> None:
     wait_until(is_idle, "end of the builds and evictions", 3600)
 
 
-def wait_for_release(cluster: Cluster, idle_time_s: float) -> Json:
-    """Return the status once the nodes and the store have dropped the replaced segments."""
+def list_names(directory: Path, *suffixes: str) -> list[list[str]]:
+    """Return the parts of each file's name between its hyphens."""
+    return [path.stem.split("-") for path in list_file_sizes(directory) if path.suffix in suffixes]
 
-    def get_released_status() -> Json | None:
-        status = cluster.gateway.get_status()
-        suffixes = [path.suffix for path in list_file_sizes(cluster.directory / "store")]
-        is_released = time.monotonic() > idle_time_s + RETIREMENT_DELAY_S and all(
-            node["segments"] == suffixes.count(f".{tier}")
-            for tier in ("hot", "cold")
-            for node in list_nodes(status, tier)
+
+def wait_for_release(cluster: Cluster, idle_time_s: float) -> None:
+    """Wait until the nodes and the store have dropped the replaced segments."""
+    nodes = [node for node in cluster.nodes.values() if node.role in ("hot", "cold")]
+
+    def is_released() -> bool:
+        cached_ids = {
+            name[0] for node in nodes for name in list_names(node.data_directory, ".index")
+        }
+        stored = list_names(cluster.directory / "store", ".hot", ".cold")
+        # The store keeps all files of a build, such as a split, while one of them is in use.
+        used_build_ids = {build_id for build_id, segment_id in stored if segment_id in cached_ids}
+        return (
+            time.monotonic() > idle_time_s + RETIREMENT_DELAY_S
+            and cached_ids <= {segment_id for _, segment_id in stored}
+            and used_build_ids == {build_id for build_id, _ in stored}
         )
-        return status if is_released else None
 
-    return wait_until(get_released_status, "release of the replaced segments", 600, 0.5)
+    wait_until(is_released, "release of the replaced segments", 600, 0.5)
 
 
 class YearRun:
@@ -155,7 +164,8 @@ class YearRun:
         hot_usage = read_usage(cluster, "hot") - hot_usage
         options = ("--json", "--cpu-percent=100", f"--timeout-s={self.scale.recall_timeout_s}")
         recall = json.loads(cluster.run_cli("recall", *options))
-        status = wait_for_release(cluster, idle_time_s)
+        wait_for_release(cluster, idle_time_s)
+        status = cluster.gateway.get_status()
         counts = dict(zip(("hot", "cold"), cluster.gateway.count_images(), strict=True))
         expected_count = self.image_count - len(self.deleted_ids)
         if sum(counts.values()) != expected_count:
