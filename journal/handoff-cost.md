@@ -22,6 +22,8 @@ positions, stay in memory until the next snapshot. Eviction in place and increme
 not built, so a weekly handoff still rewrites the hot tier. Each build also still replays the log's
 IDs by itself.
 
+[eviction.md](eviction.md) replaces that trade.
+
 Only a single shuffle task can replace a damaged row file from the log, because the log has the rows
 of all partitions. A divided shuffle that fails twice is therefore repeated as one task.
 
