@@ -82,10 +82,15 @@ probably removed the slack that hid this. The runs below import 500,000 images a
 | Not used, likewise: each cell keeps a variance above the median | 0.967 | 0.974 |
 | The second row with `search.effort` 3, which leaves the routing loss | 0.984 | 0.997 |
 
-On the 225M partition the secondary width is 8.2 against 7.4, and the stricter calibration raised an
-unfiltered search to 40,800 codes and recall 0.984. The tables above precede these changes. The misses
+On the 225M partition the secondary width is 8.1 against 7.2, and an unfiltered search ends at
+37,900 codes, 17.0 reads and recall 0.983. The tables above precede these changes. The misses
 of `brands` stayed at effort 3, and were in routing. The cost of a search across several dense
 partitions was measured only on a cluster, before these changes.
+
+The lowest class of each shape at the end: `listings` 0.961, `reference` 0.964, `one-photo` 0.969,
+`long-tail` 0.973, `isotropic` 0.974, `activations` 0.976, `clusters` 0.977, `brands` 0.980 and `seasons`
+0.993. Before a routing fix of the same hour, `long-tail` had 0.956. The dense corpora and `photos` were
+not run through nodes.
 
 ## Wrong guesses and bugs
 
@@ -115,4 +120,5 @@ cores, with 2 degrees each, and none finished in 25 minutes; the 16M index did n
 The builds should run one after another. All that it yielded: at 2M rows and degree 32, DiskANN needs a
 list of 53 for recall 0.95 with one photo per product, and reaches 0.95 on reposts with no list up to
 500. Kestrel needs 14.5 reads for 0.949 there, and took about 18.4 before, mostly because an effort below 1
-now narrows the reads more than the scan. The targets at 16M are unmeasured.
+now narrows the reads more than the scan. The targets at 16M are unmeasured. One round at 40,000 rows
+showed that the new benchmark runs, with ratios of 1.7 for reads and 1.6 for CPU time at recall 0.95.
