@@ -187,6 +187,10 @@ Corpora with near duplicates pay 45% to 60% more partitions for this, and the re
 The gateway cannot tell the two cases apart. A node could, by reporting that filters rejected its
 nearest rows. The median also misses clusters that hold under half of the rows.
 
+With 0.8, the whole suite on `brands` (`--rows 500000 --queries 600`) still misses one of 32 rows: in
+the cold stage, 1.0% of the searches with named merchants are below 0.5. With 0.65 it misses none, and
+`reposts` and `long-tail` search 5.6 and 9.7 partitions.
+
 ## Splits
 
 Retraining flat k-means moves rows between all partitions. A tree makes a split local: one
