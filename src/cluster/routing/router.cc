@@ -33,7 +33,7 @@ constexpr float kBoundDiscount = 0.7F;
 // Balanced training can put a centroid beside a tight cluster, whose hits are on a far smaller
 // scale. The discount then shrinks too, but only a little, because that costs many partitions.
 constexpr float kMaxScalePerSampleHitDistance = 1.25F;
-constexpr float kMinScalePerCentroidDistance = 0.8F;
+constexpr float kMinScalePerCentroidDistance = 0.65F;
 // The first round assumes this distance to the last hit.
 constexpr float kHitDistancePerCentroidDistance = 0.6F;
 
