@@ -141,6 +141,21 @@ On one dense snapshot with one margin, alternately, twice each at a load average
 That is about 280 ns per hop against a roofline of 120. A cached search still takes half of its time, and
 callgrind counts about 1,500 instructions per hop with AVX2, of which the distances are a third.
 
-The suite then showed a new miss on `brands` after the split: 0.953 for a buyer who sees a tenth. I
-suspected the limit on edge lengths. It was routing: three times the margin gave 0.955 in the same
-partitions.
+## Two misses that the suite found
+
+**Isotropic data in 12 partitions fell to 0.886.** My own runs used four. A secondary partition holds
+under one hit, and its walk ended with the beam of 12 before it came near any node within the shared
+bound. The planner had hidden that weakness by scanning, until the cheaper walk converged within its
+trial. With the graph forced:
+
+| Variant | Recall / distances |
+|---|---|
+| Beam of 12 | 0.888 / 78,000 |
+| The bound raised to the nearest node again | 0.960 / 181,000 |
+| A beam of 1/128 of the calibrated distance count | 0.975 / 97,000 |
+| Both | 0.983 / 195,000 |
+
+The beam is now 1/100 of that count, from 12 to 128.
+
+**`brands` after the split: 0.953 for a buyer who sees a tenth.** I suspected the limit on edge lengths.
+It was routing: three times the margin gave 0.955 in the same partitions.
