@@ -158,4 +158,5 @@ trial. With the graph forced:
 The beam is now 1/100 of that count, from 12 to 128.
 
 **`brands` after the split: 0.953 for a buyer who sees a tenth.** I suspected the limit on edge lengths.
-It was routing: three times the margin gave 0.955 in the same partitions.
+It was routing: three times the margin gave 0.955 in the same partitions. A change to the router then
+raised it to 0.989.

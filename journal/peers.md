@@ -55,3 +55,23 @@ The same idle machine ran both alternately, three times. Microseconds per search
 The later changes gain nothing measurable at recall 0.95, although each looked like a gain on the loaded
 machine, where caches are shared. At 0.98 they gain 1.5 times, which matches the distances that the
 refinement bits save.
+
+## The reworked comparison
+
+Each point is now the cheapest setting that reaches the recall, timed for 5 s. `docs/index-performance.md`
+has the results. The target of twice the fastest peer at recall 0.95 is missed: 1.1 to 1.3 times on the
+reference data and 1.5 to 1.6 with one photo per product, at 2M rows with AVX2. Reposts are three times
+slower than SVS, because the calibration makes every search scan an upper layer. Scanning it only for far
+queries is the next thing to try.
+
+At recall 0.95 a reference search visits only 800 nodes. Callgrind counts 223,000 instructions with AVX2, of
+which the walk's two kernels are 41,000; groups and rows take about 80,000.
+[hot-speed.md](hot-speed.md) has the attempts and the roofline.
+
+One round at 1M reference rows on the loaded Zen 5 machine, in us at recall 0.95 / 0.98: Kestrel 35 / 47
+with AVX-512 and 38 / 51 with AVX2; SVS int8 51, 61 and 67 / never at degrees 24, 32 and 64; SVS float16
+76 / 124, 74 / 100 and 66 / 85. So other degrees may narrow the published gap.
+
+My first run on the idle machine was to compare SVS and Glass at two degrees, and measured neither: the driver
+asked for AVX-512, which that machine lacks. The time that remained allowed one degree of SVS at 2M, and no
+16M run.

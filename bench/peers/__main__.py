@@ -35,9 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--skip-build", action="store_true", help="of Kestrel's cached snapshot")
     parser.add_argument("--hot-peers", nargs="*", choices=PEERS, default=list(PEERS))
     parser.add_argument("--degrees", nargs="+", type=int, default=[32, 48, 64], help="of the peers")
-    parser.add_argument(
-        "--instruction-sets", nargs="+", default=["avx512", "avx2"], help="of Kestrel"
-    )
+    parser.add_argument("--instruction-sets", nargs="+", default=["avx2"], help="of Kestrel")
     parser.add_argument(
         "--glassppy-python", type=Path, default=Path("build/glassppy-venv/bin/python")
     )
