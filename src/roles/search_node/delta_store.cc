@@ -53,6 +53,13 @@ Status DeltaStore::restore_deltas(HotSegment& segment, const std::stop_token& st
   return {};
 }
 
+void DeltaStore::remove_deltas(const pb::Segment& snapshot) {
+  pool_.try_submit([directory = cache_.get_delta_directory(snapshot)] {
+    std::error_code error;  // The next start removes what remains.
+    std::filesystem::remove_all(directory, error);
+  });
+}
+
 Result<delta::HotDelta> DeltaStore::read_delta(const pb::Segment& snapshot,
                                                LogPosition after_position) const {
   const Path path = get_path(snapshot, after_position);

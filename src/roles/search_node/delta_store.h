@@ -19,6 +19,9 @@ class DeltaStore {
 
   // Advances a newly opened segment by the saved deltas, and makes it record later ones. Blocks.
   Status restore_deltas(HotSegment& segment, const std::stop_token& stop_token);
+  // Removes the local deltas of an unloaded segment after the queued saves, which would otherwise
+  // create their directory again.
+  void remove_deltas(const pb::Segment& snapshot);
 
  private:
   struct Upload {

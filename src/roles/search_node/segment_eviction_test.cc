@@ -200,6 +200,15 @@ TEST_F(DeltaTest, DeltasOfALostLogSuffixAreIgnored) {
   expect_restart_from(kRowCount);
 }
 
+TEST_F(DeltaTest, ReleasedSegmentLeavesNoFileAlthoughItsSavesWereQueued) {
+  start_node();
+  while (state.position < kRowCount + 2000) append_write("");
+  get_layout().mutable_partitions(0)->clear_replicas();
+  commit_manifest();
+  ASSERT_TRUE(wait_until([&] { return read_stored_delta(kRowCount + 1990).ok(); }));
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::is_empty(options.cache_directory); }));
+}
+
 TEST_F(DeltaTest, ChainContinuesThroughACompactionAndKeepsItsWatermark) {
   start_node();
   commit_watermark(200);

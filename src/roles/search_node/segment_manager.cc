@@ -115,6 +115,7 @@ bool SegmentManager::advance_entry(Entry& entry) {
   if (!entry.retirement_time || Clock::now() < *entry.retirement_time) return false;
   unload_segment(entry);
   cache_.remove_file(entry.assignment.segment);
+  if (options_.tier == Tier::kHot) delta_store_.remove_deltas(entry.assignment.segment);
   spdlog::info("released segment_id={}", entry.assignment.segment.id());
   return true;
 }
