@@ -35,6 +35,19 @@ def is_replacement_accepted(cluster: Cluster) -> bool:
     return True
 
 
+def list_new_read_statuses(cluster: Cluster) -> list[int]:
+    """Return the HTTP status of each read that a search node of 0.1.0 would answer wrongly."""
+    search = {"vector": make_images([1])[0]["vector"], "buyer": {"id": "1"}}
+    return [
+        cluster.gateway.send_request(*request).status
+        for request in (
+            ("POST", "/v1/search", search | {"category_ids": [1]}),
+            ("POST", "/v1/search", search | {"max_per_merchant": 1}),
+            ("GET", "/v1/products/1/images"),
+        )
+    ]
+
+
 def check_upgrade(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     cluster.gateway.change_visibility([1], mode="public")
     cluster.gateway.upload_images(make_images(range(100)))
@@ -48,10 +61,12 @@ def check_upgrade(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     time.sleep(OBSERVATION_S)
     assert get_feature_level(cluster) == 0
     assert not is_replacement_accepted(cluster)
+    assert list_new_read_statuses(cluster) == [409] * 3
 
     restart_with(cluster, KESTREL_BINARY, last_name)
     cluster.wait_until_ready()
     wait_until(lambda: is_replacement_accepted(cluster), "accepted replacement")
+    wait_until(lambda: list_new_read_statuses(cluster) == [200] * 3, "answered reads")
 
     restart_with(cluster, old_binary, last_name)
     time.sleep(OBSERVATION_S)

@@ -16,8 +16,11 @@ const char* find_level_1_field(const pb::Write& write) {
 }  // namespace
 
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level) {
-  const char* field = feature_level < 1 ? find_level_1_field(write) : nullptr;
-  if (field == nullptr) return {};
+  return check_level_1_field(find_level_1_field(write), feature_level);
+}
+
+Status check_level_1_field(const char* field, std::uint32_t feature_level) {
+  if (field == nullptr || feature_level >= 1) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "{} is unavailable until the upgrade is finished: restart every node that "
                     "`kestrel status` shows with release 0.1.0, and start a controller "

@@ -23,6 +23,10 @@ inline constexpr std::uint32_t kContactReportLevel =
     1;                                          // Replicas set ReadRecordsResponse.is_current.
 inline constexpr std::uint32_t kJoinLevel = 1;  // A routing node may repeat a child.
 
+// Returns kFailedPrecondition if `field`, which release 0.1.0 lacks, is not null and the level is
+// 0.
+Status check_level_1_field(const char* field, std::uint32_t feature_level);
+
 // Returns kFailedPrecondition, which names the field, if `write` needs more than `feature_level`.
 // The client checks this as well as the leader, which may be of an earlier release.
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level);

@@ -8,7 +8,7 @@
 namespace kestrel::builder {
 
 // Writes the rows of a committed `segment` as a new row set of the attempt. Rows in intact files
-// keep their vectors; the others get the index's 8-bit vectors. Fails if the index file
+// keep their vectors; the others get the index's quantized vectors. Fails if the index file
 // is damaged too.
 Result<pb::RowSet> recover_segment_rows(const TaskContext& context, Tier tier,
                                         const pb::Segment& segment);
