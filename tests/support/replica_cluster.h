@@ -1,6 +1,7 @@
 // Replicas of a list of strings, in one process, with real sockets and files.
 #pragma once
 
+#include <arpa/inet.h>
 #include <netinet/in.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <thread>
 
 #include "roles/log/replica/replica.h"
+#include "support/loopback_host.h"
 #include "support/temporary_directory.h"
 #include "support/test_credentials.h"
 #include "support/wait_until.h"
@@ -134,17 +136,17 @@ class ReplicaCluster {
   ReplicaOptions options;
 
  private:
-  // A socket that is bound but does not listen keeps the port from other tests across restarts.
+  // A socket that is bound but does not listen keeps the port from the other replicas.
   std::string reserve_address() {
     const int descriptor = reserved_sockets_.emplace_back(::socket(AF_INET, SOCK_STREAM, 0));
     const int enabled = 1;
     ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-    sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    sockaddr_in address{AF_INET, 0, {::inet_addr(get_loopback_host().c_str())}};
     auto* generic_address = reinterpret_cast<sockaddr*>(&address);
     socklen_t size = sizeof(address);
     KESTREL_CHECK(::bind(descriptor, generic_address, size) == 0, "errno={}", errno);
     ::getsockname(descriptor, generic_address, &size);
-    return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+    return fmt::format("{}:{}", get_loopback_host(), ntohs(address.sin_port));
   }
 
   TemporaryDirectory directory_;

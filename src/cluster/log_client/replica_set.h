@@ -40,7 +40,8 @@ class ReplicaSet {
         if (finish_attempt(attempt, response.status())) done(std::move(response));
       });
     };
-    loop_.post([this, call, deadline] { start_call(call, deadline); });
+    // The call gets a timer, so only the loop may hold its last reference.
+    loop_.post([this, call = std::move(call), deadline] { start_call(call, deadline); });
   }
 
   template <typename M>

@@ -7,6 +7,7 @@
 #include <latch>
 
 #include "io/rpc/server.h"
+#include "support/loopback_host.h"
 #include "support/status_assertions.h"
 #include "support/wait_until.h"
 
@@ -38,7 +39,7 @@ class ChannelTest : public testing::Test {
     server->add_handler(kEcho, [](Bytes request, auto respond) { respond(std::move(request)); });
     server->add_handler(kFail, [](Bytes, auto respond) { respond(absl::NotFoundError("id=7")); });
     server->add_handler(kIgnore, [](Bytes, auto) {});
-    return fmt::format("127.0.0.1:{}", server->listen(listen_address).value());
+    return fmt::format("{}:{}", get_loopback_host(), server->listen(listen_address).value());
   }
 
   static Status call_method(Channel& target, const Method<Bytes, Bytes>& method,
@@ -52,7 +53,7 @@ class ChannelTest : public testing::Test {
   Identity authority = create_certificate_authority("ca").value();
   Credentials credentials = issue_credentials(authority);
   std::unique_ptr<Server> server;
-  std::string address = start_server("127.0.0.1:0");
+  std::string address = start_server(get_loopback_host() + ":0");
   Channel channel{client_loop, credentials, address};
 };
 
