@@ -169,7 +169,7 @@ PartitionId Router::assign_partition(const HalfVector& vector) const {
   return node->id;
 }
 
-Route Router::route_query(const HalfVector& vector) const {
+Route Router::route_query(const HalfVector& vector, bool is_exact) const {
   std::call_once(geometries_flag_, [this] {
     for (const Node& node : nodes_) geometries_.emplace_back(node.centroids);
   });
@@ -217,7 +217,9 @@ Route Router::route_query(const HalfVector& vector) const {
     const float calibrated =
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
     const float bounded = separation.boundary_distance + kBoundDiscount * calibrated_scale;
-    sort_keys.push_back(make_sort_key(std::min(calibrated, bounded), separation.gap == 0, index));
+    const float min_hit_distance =
+        is_exact ? separation.boundary_distance : std::min(calibrated, bounded);
+    sort_keys.push_back(make_sort_key(min_hit_distance, separation.gap == 0, index));
   }
   std::ranges::sort(sort_keys);
   Route route{.expected_hit_distance = kHitDistancePerCentroidDistance * centroid_distance};

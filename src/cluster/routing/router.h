@@ -54,7 +54,9 @@ class Router {
 
   // An exact integer function of `vector`, with ties to the lowest centroid index.
   PartitionId assign_partition(const HalfVector& vector) const;
-  Route route_query(const HalfVector& vector) const;
+  // The calibration describes all rows. A search of a subset with a distribution of its own, such
+  // as a few merchants' rows, sets `is_exact` to need every partition that can hold a better hit.
+  Route route_query(const HalfVector& vector, bool is_exact = false) const;
   const std::vector<PartitionId>& get_partition_ids() const { return partition_ids_; }
 
  private:

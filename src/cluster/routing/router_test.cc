@@ -28,7 +28,7 @@ std::vector<Vector> make_queries(std::size_t query_count = 200) {
 }
 
 RouteQuality measure_routes(const Router& router, const std::vector<Vector>& queries,
-                            const std::vector<HalfVector>& visible_vectors) {
+                            const std::vector<HalfVector>& visible_vectors, bool is_exact = false) {
   double covered_count = 0;
   double partition_count = 0;
   for (const Vector& query : queries) {
@@ -38,7 +38,7 @@ RouteQuality measure_routes(const Router& router, const std::vector<Vector>& que
       scores.emplace_back(compute_dot_product(query, decode_half_vector(vector)), &vector);
     }
     std::ranges::partial_sort(scores, scores.begin() + 10, std::greater());
-    Route route = router.route_query(encode_half_vector(query));
+    Route route = router.route_query(encode_half_vector(query), is_exact);
     route.partitions.resize(route.get_widened_count(scores[9].first));
     partition_count += route.partitions.size();
     for (const auto& [score, vector] : std::span(scores).first(10)) {
@@ -116,6 +116,16 @@ TEST_F(RouterTest, QueryAtItsCentroidReachesFarNeighborsIfTheRowsThereAreHidden)
   router = Router::create(tree).value();
   EXPECT_GE(measure_routes(*router, queries, vectors).covered_share, 0.985);
   EXPECT_EQ(measure_routes(*router, queries, sample).partition_count, 1);
+}
+
+TEST_F(RouterTest, OnlyAnExactRouteCoversTheNeighborsInEverySubset) {
+  const std::vector<Vector> queries = make_queries();
+  std::vector<HalfVector> subset;
+  std::ranges::copy_if(vectors, std::back_inserter(subset), [&](const HalfVector& vector) {
+    return router->assign_partition(vector) == 2;
+  });
+  EXPECT_LT(measure_routes(*router, queries, subset).covered_share, 1);
+  EXPECT_EQ(measure_routes(*router, queries, subset, /*is_exact=*/true).covered_share, 1);
 }
 
 TEST_F(RouterTest, NoVectorIsNearerThanTheBoundaryOfItsPartition) {

@@ -66,7 +66,9 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
       hedge_delay_(&policy.broadcast_delay) {
   if (!can_match()) return;
   if (spec.request.has_search()) {
-    route_ = topology.layouts[tier].router->route_query(encode_query(spec.request.search()));
+    const pb::SearchOperation& search = spec.request.search();
+    route_ = topology.layouts[tier].router->route_query(
+        encode_query(search), /*is_exact=*/!search.merchant_ids().empty());
     hedge_delay_ = &policy.routed_delay;
   } else {
     list_partitions(min_position);
