@@ -191,6 +191,12 @@ With 0.8, the whole suite on `brands` (`--rows 500000 --queries 600`) still miss
 the cold stage, 1.0% of the searches with named merchants are below 0.5. With 0.65 it misses none, and
 `reposts` and `long-tail` search 5.6 and 9.7 partitions.
 
+Splits differ from run to run, and the next run with 0.65 missed that row again. Three times the effort
+changed nothing, so the cause was routing: the named merchant's cluster lay far from the query, wholly
+beyond boundaries that the calibration on all rows judged too far. No constant fixes that. A search that
+names merchants now uses the exact bound. At 100M images it asks all 4 hot partitions instead of 3.3,
+and 9.9 of 10 in both tiers instead of 7.5. Its cost at 3B is not measured.
+
 ## Splits
 
 Retraining flat k-means moves rows between all partitions. A tree makes a split local: one
