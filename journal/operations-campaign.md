@@ -96,3 +96,77 @@ to itself for 370 s, in which 84% of 740,134 searches were complete, 9% partial,
 unanswered. These are no availability figures, since a fault is active most of the time.
 
 No run of all 12 procedures was made after the last fix.
+
+## Second check, after the work on speed and scale
+
+Written by another helper, which wrote none of the server except the two fixes below and four log
+lines. It read the changes since `ea75189` for violations of I1 to I10, and extended the campaign,
+whose settings had reached few of the new mechanisms.
+
+| Promise | Check |
+|---|---|
+| Eviction by compaction and restarts from deltas lose and revive nothing (I5, I6) | `evict_and_restart`; deltas of 1,000 positions throughout |
+| Splits and joins lose nothing while vectors are filtered per node (I4) | `split_and_join`; partitions of 30,000 rows |
+| ID filters never shorten a lookup or a product's list | The existing checks; the verdict counts the reads sent while a gateway had every filter |
+| A replacement shows the old or the new set | A fifth of the workload's writes |
+| An export is the state at its position | `export`: images and delistings are compared with the model. Vectors and rules are not |
+| The same holds on shared hosts | Hot and cold nodes share a namespace, so network faults hit both |
+| A rotation of the operator's certificate can be killed and repeated | `rotate_certificate` |
+
+Not exercised: replicas added for load, paced downloads of large files, S3, and memory limits.
+
+### Findings
+
+| # | Finding | Cause | State |
+|---|---|---|---|
+| 6 | The certificate that an interrupted `rotate-certificate` had installed stayed valid | The repetition revoked only the one before it | Fixed in `91144f7` |
+| 7 | A released hot segment could leave its deltas on the disk until the next start | A queued save created the directory again | Fixed in `aeae8ee` |
+| 8 | Seed 13: 198 of 2,193 uploads were not searchable within 5 s, which fails the p95 | Every hot node lost power during a burst of 60,000 uploads. A segment serves only after linking every replayed row, which took 70 s at a load average of 160. A restart with 120,000 similar rows takes 12 s on quieter cores (155 us of CPU per row) | **Open.** A segment could serve by scanning its unlinked rows while no other replica serves. The cost in latency is not measured |
+| 9 | Seed 14: a log replica needed about 185 s to recover from corruption, over the limit of 180 s | The fault damages 8 bytes of every file, and an untrimmed log has many. The repair fetches one damaged range and then loads the log again, snapshot included: 659 times, at about 0.25 s each. The other four replicas served meanwhile | **Open.** One pass should repair every range |
+
+An emptied partition whose siblings are over half full is never joined. That follows the policy, and
+costs little.
+
+Wrong guesses in the new procedure: it first used image IDs of the benchmark's range and deleted by
+merchant, and the checkers rightly reported both. It then required a cold join, so the first runs of
+seeds 11 to 13 ended with a timeout after 118 to 139 faults. Their histories had no violation but the
+missing read-back. The procedure now counts cold joins without requiring one, and the seeds were kept.
+
+### Runs
+
+Measured with `python3 -m tests.faults.operations_campaign DIRECTORY`, three at a time on 4 or 5 cores
+each of a 32-vCPU virtual machine, beside the CI run. The server of `aeae8ee` and `f2053a0` differs
+only in the feature gate of reads. Later commits to `src/` were not part of any run.
+
+| Server | Options | Load average | Faults | Compactions | Loads, builds from deltas | Splits, joins (hot; cold) | Replacements | Filtered reads | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `aeae8ee` | `--seed 11 --duration 480` | 73 to 180 | 159 | 62 | 108, 164 | 13, 15; 21, 1 | 2,157 | 2,478 | Pass |
+| `aeae8ee` | `--seed 12 --duration 480 --log-replicas 5` | 67 to 181 | 171 | 45 | 98, 147 | 11, 11; 31, 0 | 2,376 | 3,039 | Pass |
+| `aeae8ee` | `--seed 13 --duration 480 --no-trim` | 52 to 175 | 158 | 30 | 79, 138 | 13, 11; 32, 2 | 2,507 | 2,593 | **Fail:** finding 8 |
+| `f2053a0` | `--seed 14 --duration 420 --log-replicas 5 --no-trim` | 38 to 115 | 147 | | | | | | **Fail:** finding 9; ended before the read-back |
+| `f2053a0` | `--seed 15 --duration 420` | 38 to 115 | 188 | 47 | 93, 129 | 10, 15; 24, 3 | 2,218 | 3,007 | Pass |
+| `f2053a0` | `--seed 16 --duration 360 --no-shared-hosts` | 58 to 115 | 166 | 42 | 92, 125 | 9, 10; 17, 3 | 1,868 | 2,442 | Pass |
+
+An import's commit counts as one split or join. No run had a lost write, a removed or hidden hit,
+overstated coverage, a wrong answer or a crash. Neither run without trimming passed, and neither was
+repeated.
+
+Further runs on 2 cores, at `819d3ac` or `48b752a`, without a violation:
+
+- Partitions of 120 rows and deltas of 20 positions, 64 rounds of faults and exact counts: 80 hot
+  splits, 78 hot joins, 416 compactions and 115 loads from deltas.
+- Hot nodes with 12 MB and 1,200 uploads per second, with restarts. 19% of the answers were partial,
+  because both replicas unloaded segments for newer snapshots.
+- `tests.upgrade.rolling_upgrade --images 60000`, and 2,502 product lists through ID filters on
+  segments of 0.1.0.
+
+### Second reading of changed tests
+
+| Test | Verdict |
+|---|---|
+| `test_product_images.py`, `min_log_position` | As strict. The position is that of the setup, so reads still race with every replacement. Without it, a read could validly precede the first set |
+| `test_resource_limits.py`, `test_lookups.py` | As strict: they wait for the state that they asserted |
+| `test_certificates.py`, `test_check.py`, the checker, `campaign.py` | Stricter |
+| `test_handoff.py`, `rolling_upgrade.py`, `mutants.py` | Equivalent |
+| `test_year.py` | Was weaker: 3 months instead of 5, and no assertion of a cold split. Restored, with a partition size at which that split happens |
+| The simulation's mutant of joins | Added and then removed; a unit test checks the same line |
