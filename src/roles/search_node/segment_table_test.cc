@@ -10,12 +10,19 @@ namespace {
 using testing::ElementsAre;
 using Runs = std::vector<index::RowChangeRun>;
 
+// Avoids parse_text, whose first use on two threads ThreadSanitizer reports as a race.
+pb::Segment make_segment(SegmentId segment_id) {
+  pb::Segment segment;
+  segment.set_id(segment_id);
+  return segment;
+}
+
 // Passes the row changes of each batch to a callback.
 class ObservedSegment final : public ServedSegment {
  public:
   ObservedSegment(SegmentId segment_id, std::function<void(const Runs&)> on_batch,
                   std::optional<PartitionId> partition_id = {})
-      : ServedSegment(parse_text<pb::Segment>(fmt::format("id: {}", segment_id)), nullptr),
+      : ServedSegment(make_segment(segment_id), nullptr),
         on_batch_(std::move(on_batch)),
         partition_id_(partition_id) {}
 
