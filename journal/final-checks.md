@@ -53,3 +53,7 @@ exact routing for merchants; the log's code is the same.
   planner does not join a partition whose siblings are over half full. Its check of deleted images is unconditional.
 - Wasted: 12 core-hours on Python tests that were newer than the binary, and 20 on a cluster that ran
   an old binary. That cluster supplied the `ea75189` rows of [shared-machines-100m.md](shared-machines-100m.md).
+- Repeats of the Python tests then found that a search could read up to 200 ms behind a count that had just
+  waited for a write. The contract allows that, but the example and many tests use a count as a barrier. A
+  complete count now raises the position that the gateway's searches prefer. That one change follows
+  `3ae95f9`, and only `make test` ran on it.

@@ -12,6 +12,7 @@ from kestrel_search import Client
 from photo_search import pipeline
 from photo_search.fashion_mnist import CREDIT, read_labels, read_photos
 from photo_search.report import render_page
+from tests.integration.scenarios import wait_for_freshness_bound
 
 PHOTO_COUNT = 2000
 
@@ -30,6 +31,7 @@ def client(module_cluster):
 def reduction_path(client, tmp_path_factory):
     path = tmp_path_factory.mktemp("example") / "reduction.npz"
     pipeline.upload_catalog(client, encode_pixels, path, PHOTO_COUNT)
+    wait_for_freshness_bound()
     return path
 
 
