@@ -3,29 +3,51 @@
 namespace kestrel::manifest {
 namespace {
 
-// Names a field of `write` that release 0.1.0 would ignore. Returns null if there is none.
-const char* find_level_1_field(const pb::Write& write) {
-  if (!write.upload_images().category_ids().empty()) return "category_id";
-  if (write.upload_images().replaces_product()) return "replacing a product's images";
-  if (write.change_visibility().requires_no_mode()) return "requires_no_mode";
-  if (write.update_manifest().may_follow_uploads()) return "may_follow_uploads";
-  if (write.update_manifest().has_delta()) return "delta";
-  return nullptr;
+struct FieldRequirement {
+  std::string_view name;  // As the caller of the API knows the field.
+  std::uint32_t level;
+  bool is_used;
+};
+
+Status check_fields(std::initializer_list<FieldRequirement> fields, std::uint32_t feature_level) {
+  for (const FieldRequirement& field : fields) {
+    if (field.is_used) RETURN_IF_ERROR(check_feature(field.name, field.level, feature_level));
+  }
+  return {};
 }
 
 }  // namespace
 
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level) {
-  return check_level_1_field(find_level_1_field(write), feature_level);
+  return check_fields(
+      {
+          {"category_id", 1, !write.upload_images().category_ids().empty()},
+          {"replacing a product's images", 1, write.upload_images().replaces_product()},
+          {"requires_no_mode", 1, write.change_visibility().requires_no_mode()},
+          {"may_follow_uploads", 1, write.update_manifest().may_follow_uploads()},
+          {"delta", 1, write.update_manifest().has_delta()},
+      },
+      feature_level);
 }
 
-Status check_level_1_field(const char* field, std::uint32_t feature_level) {
-  if (field == nullptr || feature_level >= 1) return {};
+Status check_read_features(const pb::ReadRequest& request, std::uint32_t feature_level) {
+  return check_fields(
+      {
+          {"category_ids", 1, !request.search().category_ids().empty()},
+          {"max_per_merchant", 1, request.search().max_per_merchant() > 0},
+          {"listing a product's images", 1, request.list().has_product_id()},
+      },
+      feature_level);
+}
+
+Status check_feature(std::string_view name, std::uint32_t required_level,
+                     std::uint32_t feature_level) {
+  if (feature_level >= required_level) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "{} is unavailable until the upgrade is finished: restart every node that "
-                    "`kestrel status` shows with release 0.1.0, and start a controller "
-                    "(feature_level={}, required 1)",
-                    field, feature_level);
+                    "`kestrel status` shows with the previous release, and start a controller "
+                    "(feature_level={}, required {})",
+                    name, feature_level, required_level);
 }
 
 }  // namespace kestrel::manifest

@@ -7,13 +7,6 @@ namespace {
 
 constexpr auto kPositionPollInterval = std::chrono::milliseconds(2);
 
-// Names a field of `request` that a search node of release 0.1.0 would ignore, or returns null.
-const char* find_level_1_field(const pb::ReadRequest& request) {
-  if (!request.search().category_ids().empty()) return "category_ids";
-  if (request.search().max_per_merchant() > 0) return "max_per_merchant";
-  return request.list().has_product_id() ? "listing a product's images" : nullptr;
-}
-
 }  // namespace
 
 http::Response make_unauthenticated_response(std::string_view message) {
@@ -32,9 +25,8 @@ void Call::start_read(query::ReadSpec spec,
                       std::function<void(const query::ReadResult&)> done) const {
   spec.request.set_client_id(client_id);
   ReadDriver& reads = worker->reads;
-  const Status feature_status = manifest::check_level_1_field(
-      find_level_1_field(spec.request),
-      reads.get_coordinator().get_topology()->manifest.feature_level());
+  const Status feature_status = manifest::check_read_features(
+      spec.request, reads.get_coordinator().get_topology()->manifest.feature_level());
   if (!feature_status.ok()) return send_error(409, "conflict", get_message(feature_status));
   const auto read_id = reads.start_read(
       std::move(spec),

@@ -18,10 +18,12 @@ std::uint32_t find_supported_feature_level(const pb::ClusterStatus& cluster,
                                            const pb::Manifest& manifest) {
   if (manifest.feature_level() >= manifest::kFeatureLevel) return manifest.feature_level();
   // Before the first manifest no node serves clients, so none needs time to report.
-  const bool may_miss_nodes = manifest.version() > 0 && cluster.leader_age_ms() < kMinLeaderAgeMs;
+  const bool is_cluster_new = manifest.version() == 0;
+  const bool may_miss_nodes = !is_cluster_new && cluster.leader_age_ms() < kMinLeaderAgeMs;
   std::uint32_t level = may_miss_nodes ? 0 : manifest::kFeatureLevel;
   for (const pb::LogMember& member : cluster.members()) {
-    level = std::min(level, member.feature_level());
+    const bool is_silent = member.feature_level() == 0;
+    if (!is_cluster_new || !is_silent) level = std::min(level, member.feature_level());
   }
   for (const pb::NodeStatus& node : cluster.nodes()) {
     if (node.age_ms() <= kMaxSilenceMs) level = std::min(level, node.feature_level());

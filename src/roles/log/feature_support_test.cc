@@ -62,6 +62,12 @@ TEST_F(SupportedLevelTest, NewLeaderWaitsForHeartbeatsExceptInANewCluster) {
   EXPECT_EQ(find_level(), kFeatureLevel);
 }
 
+TEST_F(SupportedLevelTest, NewClusterStartsAtTheCurrentLevelWhileAReplicaIsDown) {
+  manifest.set_version(0);
+  cluster.mutable_members(2)->clear_feature_level();
+  EXPECT_EQ(find_level(), kFeatureLevel);
+}
+
 class FeatureLevelTest : public testing::Test, public LogCluster {
  protected:
   FeatureLevelTest() { start_and_allow_uploads(); }
