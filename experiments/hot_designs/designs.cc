@@ -1,5 +1,6 @@
 #include "designs.h"
 
+#include "base/lease.h"
 #include "index/graph/bulk_linker.h"
 #include "index/graph/graph_walk.h"
 #include "index/hot/calibration.h"
@@ -11,19 +12,19 @@ namespace {
 // `get_limits` is called before each step.
 template <typename GetLimits>
 std::size_t walk_graph(hot::RowMatcher& matcher, std::size_t beam_width, GetLimits get_limits) {
-  graph::GraphWalk& walk = graph::GraphWalk::get_thread_instance();
+  const Lease<graph::GraphWalk> walk;
   hot::CandidateQueue queue(matcher);
-  walk.start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width,
-                    get_limits());
+  walk->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width,
+                     get_limits());
   for (bool is_active = true; is_active;) {
-    is_active = walk.run_step();
-    for (const graph::ReachedNode& node : walk.get_reached_nodes()) {
+    is_active = walk->run_step();
+    for (const graph::ReachedNode& node : walk->get_reached_nodes()) {
       queue.add_node(node.index, node.distance);
     }
-    is_active = queue.run_step(-1) || is_active || walk.resume_search();
-    walk.set_limits(get_limits());
+    is_active = queue.run_step(-1) || is_active || walk->resume_search();
+    walk->set_limits(get_limits());
   }
-  return walk.get_distance_count() + queue.get_member_count();
+  return walk->get_distance_count() + queue.get_member_count();
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "index/graph/bulk_linker.h"
 
+#include "base/lease.h"
 #include "base/parallel.h"
 #include "index/graph/graph_walk.h"
 #include "index/graph/neighbor_lists.h"
@@ -84,14 +85,14 @@ void promote_nodes(SearchGraph& graph, std::size_t layer_index, const NeighborLi
 }
 
 bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::uint32_t index) {
-  GraphWalk& walk = GraphWalk::get_thread_instance();
-  walk.start_search(graph, layer_index,
-                    simd::widen_to_query(graph.layers[layer_index].vectors[index]),
-                    kVerificationBeamWidth, {});
-  while (!walk.is_visited(index) && walk.get_hop_count() < kMaxVerificationHopCount &&
-         (walk.run_step() || walk.resume_search())) {
+  const Lease<GraphWalk> walk;
+  walk->start_search(graph, layer_index,
+                     simd::widen_to_query(graph.layers[layer_index].vectors[index]),
+                     kVerificationBeamWidth, {});
+  while (!walk->is_visited(index) && walk->get_hop_count() < kMaxVerificationHopCount &&
+         (walk->run_step() || walk->resume_search())) {
   }
-  return walk.is_visited(index);
+  return walk->is_visited(index);
 }
 
 }  // namespace

@@ -55,11 +55,6 @@ void add_to_beam(std::span<float> beam, float distance) {
   beam[0] = std::min(beam[0], distance);
 }
 
-GraphWalk& GraphWalk::get_thread_instance() {
-  thread_local GraphWalk instance;
-  return instance;
-}
-
 void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
                              const simd::Int16Query& query, std::size_t beam_width,
                              const WalkLimits& limits) {

@@ -42,12 +42,9 @@ struct ReachedNode {
   float edge_length;
 };
 
-// Holds the buffers of one search at a time. Not thread-safe.
+// Holds the buffers of one search at a time. Obtain it through a Lease. Not thread-safe.
 class GraphWalk {
  public:
-  // Returns the calling thread's instance.
-  static GraphWalk& get_thread_instance();
-
   // Descends to layer `bottom_index`. Besides the nodes within the limits, the walk expands every
   // node there that is nearer than the `beam_width` nearest expanded ones. `graph` must outlive the
   // search.
@@ -137,8 +134,6 @@ class GraphWalk {
 
     bool accepts_node(const ReachedNode& node) const;
   };
-
-  GraphWalk() = default;
 
   ExpansionRule make_rule(const LayerState& state) const;
   bool run_layer_step(LayerState& state);

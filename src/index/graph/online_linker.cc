@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/lease.h"
 #include "index/graph/graph_walk.h"
 #include "index/graph/promotion.h"
 #include "index/graph/pruning.h"
@@ -70,18 +71,18 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
   Layer& layer = graph_.layers[layer_index];
   const std::uint32_t first_concurrent_index = std::clamp(
       layer.linked_count.load(), index - std::min(index, kMaxConcurrentNodeCount), index);
-  GraphWalk& walk = GraphWalk::get_thread_instance();
-  walk.start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth,
-                    kLimits);
+  const Lease<GraphWalk> walk;
+  walk->start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth,
+                     kLimits);
   // In a large cluster next to the node's own, the bottom layer would not converge in time.
-  walk.expand_upper_layers(kMaxUpperHopCount);
-  walk.run_steps(walk.get_hop_count() + kMaxHopCount);
-  walk.scan_nodes(first_concurrent_index, index);
-  walk.run_steps(walk.get_hop_count() + kBeamWidth);
+  walk->expand_upper_layers(kMaxUpperHopCount);
+  walk->run_steps(walk->get_hop_count() + kMaxHopCount);
+  walk->scan_nodes(first_concurrent_index, index);
+  walk->run_steps(walk->get_hop_count() + kBeamWidth);
 
   std::vector<ScoredNode> neighbors;
   std::vector<std::uint32_t> candidates;
-  for (const ReachedNode& node : walk.get_expanded_nodes()) {
+  for (const ReachedNode& node : walk->get_expanded_nodes()) {
     if (node.index == index) continue;
     neighbors.push_back({node.index, 1 - convert_to_cosine(node.distance)});
     candidates.push_back(node.index);

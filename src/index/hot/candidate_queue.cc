@@ -21,21 +21,15 @@ float find_max_lane(simd::MemberFloats values) {
 
 }  // namespace
 
-CandidateQueue::CandidateQueue(RowMatcher& matcher)
-    : matcher_(matcher), data_(matcher.get_data()), buffers_(get_thread_buffers()) {
+CandidateQueue::CandidateQueue(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {
   clear_buffers();
 }
 
 void CandidateQueue::clear_buffers() {
   stage_begins_ = {};
-  buffers_.queue.clear();
-  buffers_.queued.clear();
-  buffers_.started.clear();
-}
-
-CandidateQueue::Buffers& CandidateQueue::get_thread_buffers() {
-  thread_local Buffers buffers;
-  return buffers;
+  buffers_->queue.clear();
+  buffers_->queued.clear();
+  buffers_->started.clear();
 }
 
 void CandidateQueue::prefetch_node(std::uint32_t node_index) const {
@@ -101,12 +95,12 @@ inline bool CandidateQueue::has_row_in_range(VectorRows rows) const {
 }
 
 inline void CandidateQueue::add_candidate(const Candidate& candidate) {
-  buffers_.queued.push_back(candidate);
-  buffers_.queue.push_slots({&candidate.max_score, 1});
+  buffers_->queued.push_back(candidate);
+  buffers_->queue.push_slots({&candidate.max_score, 1});
 }
 
 bool CandidateQueue::run_step(float min_score) {
-  std::vector<Candidate>& started = buffers_.started;
+  std::vector<Candidate>& started = buffers_->started;
   const std::uint32_t end = started.size();
   start_candidates(min_score);
   if (stage_begins_[0] == started.size()) return false;
@@ -125,7 +119,7 @@ bool CandidateQueue::run_step(float min_score) {
 }
 
 void CandidateQueue::offer_all_rows() {
-  if (buffers_.queued.empty()) return;
+  if (buffers_->queued.empty()) return;
   while (run_step(-1)) {
   }
   clear_buffers();
@@ -135,13 +129,13 @@ void CandidateQueue::start_candidates(float min_score) {
   const float score_bound = matcher_.get_score_bound();
   const std::uint32_t max_bucket = graph::BucketQueue::get_bucket(std::max(min_score, score_bound));
   for (std::size_t count = 0; count < kMaxStartedCount;) {
-    const std::uint32_t slot = buffers_.queue.pop_slot(max_bucket);
+    const std::uint32_t slot = buffers_->queue.pop_slot(max_bucket);
     if (slot == graph::BucketQueue::kNoSlot) break;
-    const Candidate& candidate = buffers_.queued[slot];
+    const Candidate& candidate = buffers_->queued[slot];
     if (candidate.max_score < score_bound) continue;
     data_.rows.prefetch_block(candidate.best_row);
     data_.states.prefetch_row(candidate.best_row);
-    buffers_.started.push_back(candidate);
+    buffers_->started.push_back(candidate);
     ++count;
   }
 }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/lease.h"
 #include "index/graph/bucket_queue.h"
 #include "index/hot/row_matcher.h"
 
@@ -9,8 +10,7 @@ namespace kestrel::hot {
 
 // Takes graph nodes to their rows. A vector waits in a priority queue until the caller expects few
 // better ones, because most early candidates are displaced before anything needs their rows. It
-// then passes a pipeline with one stage for each dependent cache miss. Borrows the matcher and the
-// calling thread's buffers.
+// then passes a pipeline with one stage for each dependent cache miss. Borrows the matcher.
 class CandidateQueue {
  public:
   explicit CandidateQueue(RowMatcher& matcher);
@@ -44,7 +44,6 @@ class CandidateQueue {
     std::vector<Candidate> started;
   };
 
-  static Buffers& get_thread_buffers();
   void clear_buffers();
   float add_members(std::uint32_t node_index);
   bool has_row_in_range(VectorRows rows) const;
@@ -56,7 +55,7 @@ class CandidateQueue {
 
   RowMatcher& matcher_;
   const IndexData& data_;
-  Buffers& buffers_;
+  Lease<Buffers> buffers_;
   // The indexes in Buffers::started at which the last three steps began to add, oldest first.
   std::array<std::uint32_t, 3> stage_begins_{};
   std::size_t member_count_ = 0;

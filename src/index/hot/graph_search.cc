@@ -58,8 +58,6 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
 GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
                          HashChains::ChainPrefetcher prefetcher)
     : matcher_(matcher),
-      walk_(graph::GraphWalk::get_thread_instance()),
-      buffers_(get_thread_buffers()),
       queue_(matcher),
       prefetcher_(prefetcher),
       calibration_(calibration),
@@ -67,9 +65,9 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
                     matcher.get_query().limit >= kFullMarginNodeCount),
       unlinked_begin_(matcher.get_data().get_bottom_layer().linked_count),
       unlinked_end_(matcher.get_data().get_bottom_layer().nodes.size()) {
-  buffers_.prefetched_groups.clear();
-  buffers_.deferred_groups.clear();
-  buffers_.near_nodes.clear();
+  buffers_->prefetched_groups.clear();
+  buffers_->deferred_groups.clear();
+  buffers_->near_nodes.clear();
   group_beam_.fill(INFINITY);
   update_weights();
   update_limits();
@@ -77,12 +75,7 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
                                                        std::min(matcher.get_query().effort, 1.0F));
   const std::size_t beam_width =
       std::clamp(distance_count / kDistancesPerBeamNode, kMinBeamWidth, kMaxBeamWidth);
-  walk_.start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width, limits_);
-}
-
-GraphSearch::Buffers& GraphSearch::get_thread_buffers() {
-  thread_local Buffers buffers;
-  return buffers;
+  walk_->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width, limits_);
 }
 
 bool GraphSearch::run_until(index::WorkUnits max_work) {
@@ -90,26 +83,26 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
   while (!has_converged && !matcher_.is_stopped() && matcher_.get_spent_work() < max_work) {
     has_converged = !run_step() && !resume_search();
     const index::WorkUnits work =
-        walk_.get_distance_count() * kVisitedNodeCost +
-        walk_.get_reached_count() * kReachedNodeCost + walk_.get_hop_count() * kHopCost +
-        walk_.get_scanned_count() * kScannedNodeCost + queue_.get_member_count() * kMemberCost;
+        walk_->get_distance_count() * kVisitedNodeCost +
+        walk_->get_reached_count() * kReachedNodeCost + walk_->get_hop_count() * kHopCost +
+        walk_->get_scanned_count() * kScannedNodeCost + queue_.get_member_count() * kMemberCost;
     matcher_.charge_work(work - std::exchange(charged_work_, work));
   }
   return has_converged;
 }
 
 bool GraphSearch::run_step() {
-  const bool has_walked = walk_.run_step();
-  std::vector<graph::ReachedNode>& groups = buffers_.prefetched_groups;
+  const bool has_walked = walk_->run_step();
+  std::vector<graph::ReachedNode>& groups = buffers_->prefetched_groups;
   const std::size_t group_count = groups.size();
-  for (const graph::ReachedNode& node : walk_.get_reached_nodes()) add_reached_node(node);
+  for (const graph::ReachedNode& node : walk_->get_reached_nodes()) add_reached_node(node);
   for (const graph::ReachedNode& group : std::span(groups).first(group_count)) open_group(group);
   groups.erase(groups.begin(), groups.begin() + group_count);
   prefetcher_.prefetch_next_link();
-  const bool has_read_rows = queue_.run_step(has_walked ? walk_.get_front_cosine() : -1);
-  if (walk_.get_reached_count() > weighted_node_count_ + weighted_node_count_ / kUpdateDivisor ||
+  const bool has_read_rows = queue_.run_step(has_walked ? walk_->get_front_cosine() : -1);
+  if (walk_->get_reached_count() > weighted_node_count_ + weighted_node_count_ / kUpdateDivisor ||
       (limits_.bound == INFINITY && matcher_.get_distance_bound() < INFINITY)) {
-    weighted_node_count_ = walk_.get_reached_count();
+    weighted_node_count_ = walk_->get_reached_count();
     update_weights();
   }
   update_limits();
@@ -119,7 +112,7 @@ bool GraphSearch::run_step() {
 bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
-  return select_deferred_groups() || run_step() || walk_.resume_search() || add_unlinked_nodes() ||
+  return select_deferred_groups() || run_step() || walk_->resume_search() || add_unlinked_nodes() ||
          scan_upper_layer() || extend_walk();
 }
 
@@ -132,9 +125,9 @@ void GraphSearch::add_reached_node(const graph::ReachedNode& node) {
   max_reached_radius_ = std::max(max_reached_radius_, node.radius);
   if (may_hold_hit(node)) {
     queue_.prefetch_node(node.index);
-    buffers_.prefetched_groups.push_back(node);
+    buffers_->prefetched_groups.push_back(node);
   } else {
-    buffers_.deferred_groups.push_back(node);
+    buffers_->deferred_groups.push_back(node);
     min_deferring_gain_ = std::min(min_deferring_gain_, high_gain_);
   }
 }
@@ -147,25 +140,25 @@ bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
 bool GraphSearch::select_deferred_groups() {
   if (high_gain_ <= min_deferring_gain_) return false;
   min_deferring_gain_ = high_gain_;
-  std::erase_if(buffers_.deferred_groups, [&](const graph::ReachedNode& group) {
+  std::erase_if(buffers_->deferred_groups, [&](const graph::ReachedNode& group) {
     if (!may_hold_hit(group)) return false;
     queue_.prefetch_node(group.index);
-    buffers_.prefetched_groups.push_back(group);
+    buffers_->prefetched_groups.push_back(group);
     return true;
   });
-  return !buffers_.prefetched_groups.empty();
+  return !buffers_->prefetched_groups.empty();
 }
 
 bool GraphSearch::add_unlinked_nodes() {
   if (unlinked_begin_ == unlinked_end_) return false;
   const std::uint32_t end = std::min(unlinked_end_, unlinked_begin_ + kUnlinkedNodesPerScan);
-  walk_.scan_nodes(std::exchange(unlinked_begin_, end), end);
+  walk_->scan_nodes(std::exchange(unlinked_begin_, end), end);
   return true;
 }
 
 bool GraphSearch::scan_upper_layer() {
   if (calibration_.scanned_layer >= graph::kLayerCount) return false;
-  walk_.scan_upper_layer(std::exchange(calibration_.scanned_layer, graph::kLayerCount));
+  walk_->scan_upper_layer(std::exchange(calibration_.scanned_layer, graph::kLayerCount));
   return true;
 }
 
@@ -178,7 +171,7 @@ void GraphSearch::open_group(const graph::ReachedNode& group) {
 }
 
 void GraphSearch::add_near_node(const OpenedNode& node) {
-  if (node.distance <= limits_.bound * (1 + margin_)) buffers_.near_nodes.push_back(node);
+  if (node.distance <= limits_.bound * (1 + margin_)) buffers_->near_nodes.push_back(node);
 }
 
 float GraphSearch::get_high_gain() const {
@@ -193,7 +186,7 @@ float GraphSearch::get_high_gain() const {
 // which would shorten the walk. This restores the difference if the index's own nodes are nearly as
 // good, and fades out as they get too far to be likely hits.
 float GraphSearch::compute_shared_bound_margin() const {
-  std::vector<OpenedNode>& nodes = buffers_.near_nodes;
+  std::vector<OpenedNode>& nodes = buffers_->near_nodes;
   const auto rank = static_cast<std::size_t>(kFullMarginNodeCount) - 1;
   if (nodes.size() <= rank) return 0;
   std::ranges::nth_element(nodes, nodes.begin() + rank, {}, &OpenedNode::distance);
@@ -207,7 +200,7 @@ void GraphSearch::update_weights() {
   high_gain_ = get_high_gain();
   limits_ = {.bound = bound, .margin = margin_};
   if (std::isfinite(bound)) {
-    std::erase_if(buffers_.near_nodes,
+    std::erase_if(buffers_->near_nodes,
                   [&](const OpenedNode& node) { return node.distance > bound * (1 + margin_); });
     float inner_count = 0;
     float total_inner_count = 0;
@@ -217,7 +210,7 @@ void GraphSearch::update_weights() {
     float group_count = 0;
     float gain_sum = 0;
     float max_gain = 0;
-    for (const OpenedNode& node : buffers_.near_nodes) {
+    for (const OpenedNode& node : buffers_->near_nodes) {
       const bool is_counted = node.edge_length > kMinCountedEdgeLength * bound;
       inner_count += is_counted && node.distance <= bound ? 1 : 0;
       total_inner_count += node.distance <= bound ? 1 : 0;
@@ -241,7 +234,7 @@ void GraphSearch::update_weights() {
 // expanded neighbors of the hits that were found predicts that, on every data set alike. It is low
 // for a query unlike the calibration's samples, such as one at the center of a cluster.
 bool GraphSearch::extend_walk() {
-  std::vector<OpenedNode>& nodes = buffers_.near_nodes;
+  std::vector<OpenedNode>& nodes = buffers_->near_nodes;
   const float min_count = kMinExpandedNeighborCount * std::min(matcher_.get_query().effort, 1.0F);
   if (expanded_distance_ > 0 || min_count < kMinCheckedNeighborCount || limits_.bound == INFINITY)
     return false;
@@ -279,7 +272,7 @@ bool GraphSearch::extend_walk() {
                    std::greater());
   expanded_distance_ = graph::convert_to_length(cosines[rank]);
   update_limits();
-  return run_step() || walk_.resume_search();
+  return run_step() || walk_->resume_search();
 }
 
 void GraphSearch::update_limits() {
@@ -288,12 +281,12 @@ void GraphSearch::update_limits() {
   limits_.bound = bound;
   limits_.expanded_distance = std::min(expanded_distance_, bound * (1 + kMaxExtension));
   limits_.follows_nearest_node = !is_secondary_ || (bound > calibration_.near_distance &&
-                                                    walk_.get_hop_count() < kMaxFollowingHopCount);
+                                                    walk_->get_hop_count() < kMaxFollowingHopCount);
   // The largest radius of the index is usually an outlier.
   limits_.max_radius = group_beam_.back() == INFINITY ? max_radius : max_reached_radius_;
   limits_.reached_distance = std::max(bound + high_gain_ * limits_.max_radius,
                                       std::min(bound + max_radius, group_beam_.back()));
-  walk_.set_limits(limits_);
+  walk_->set_limits(limits_);
 }
 
 }  // namespace kestrel::hot

@@ -9,12 +9,13 @@
 // sellers repost the query's photo.
 #pragma once
 
+#include "base/lease.h"
 #include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
 
 namespace kestrel::hot {
 
-// Borrows its arguments, and the calling thread's GraphWalk and buffers.
+// Borrows its arguments.
 class GraphSearch {
  public:
   // The search advances `prefetcher`, whose cache misses then cost no time.
@@ -26,11 +27,11 @@ class GraphSearch {
   bool run_until(index::WorkUnits max_work);
 
   std::size_t get_distance_count() const {
-    return walk_.get_distance_count() + walk_.get_scanned_count() + queue_.get_member_count();
+    return walk_->get_distance_count() + walk_->get_scanned_count() + queue_.get_member_count();
   }
   // The part of that which a scan would not have: without members and scanned nodes.
-  std::size_t get_visited_count() const { return walk_.get_distance_count(); }
-  std::size_t get_hop_count() const { return walk_.get_hop_count(); }
+  std::size_t get_visited_count() const { return walk_->get_distance_count(); }
+  std::size_t get_hop_count() const { return walk_->get_hop_count(); }
 
  private:
   static constexpr std::size_t kGainBinCount = 64;
@@ -48,7 +49,6 @@ class GraphSearch {
     std::vector<OpenedNode> near_nodes;
   };
 
-  static Buffers& get_thread_buffers();
   // Returns false if every stage is idle.
   bool run_step();
   void add_reached_node(const graph::ReachedNode& node);
@@ -69,8 +69,8 @@ class GraphSearch {
   void update_limits();
 
   RowMatcher& matcher_;
-  graph::GraphWalk& walk_;
-  Buffers& buffers_;
+  Lease<graph::GraphWalk> walk_;
+  Lease<Buffers> buffers_;
   CandidateQueue queue_;
   HashChains::ChainPrefetcher prefetcher_;
   Calibration calibration_;  // scanned_layer is reset by the scan.
