@@ -114,5 +114,5 @@ The first fix waited for the generator's start message instead. It still gave 1,
 (the other 18 limits were met, at a load average of 30 to 40, with a worst p99 of 20 / 24 ms). The
 message came 2.2 to 2.7 s before the report's start time, because the generator printed it before
 opening its TLS connections. It now follows them. No limit was changed, and the next run met all 19:
-see [single-machine-performance.md](../docs/single-machine-performance.md). The campaigns and the
+see [release-0.1.0.md](release-0.1.0.md#availability-during-single-faults). The campaigns and the
 fault tests share this harness, so their first seconds had no peak load before the fix.

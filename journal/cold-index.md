@@ -6,7 +6,7 @@ This entry describes format 1. [cold-codes.md](cold-codes.md) and
 Figures are measured unless marked otherwise, on one thread of a 32-vCPU AMD EPYC (Zen 5) virtual
 machine with a load average between 20 and 200. Counts and recall are exact; CPU times vary by about
 20% between runs, so smaller differences mean nothing. Tuning used 1,000 to 1,500 queries other than
-those behind [the current figures](../docs/index-performance.md). Recall is by product, at 10.
+those behind [the published figures](release-0.1.0.md#the-cold-index-against-diskann). Recall is by product, at 10.
 
 ## Problem
 

@@ -21,7 +21,8 @@ replicas' links after a power loss. Each build read the log's whole range again.
 
 So this is not eviction in place, and it is linear in the partition. It needs the swap reserve, as a
 snapshot does. The threshold of a thousandth bounds its cost per evicted row. At a daily handoff of
-1/150 that is about 130 us, three times the cost of inserting the row.
+1/150 that is about 130 us, three times the cost of inserting the row. The daily handoff was an assumption:
+with default settings, one is due every 7.5 days.
 
 `eviction_benchmark --rows 1020000 --window-rows 1000000 --step-rows 6666`, alternating, 6 steps each:
 
@@ -106,7 +107,24 @@ log. Mask checkpoints have the answer, but by index row, which row files do not 
 
 ## The simulated year
 
-[The table](../docs/background-work.md#a-simulated-year) is the last run. Nothing grows. Cold recall is
+[The last run](../docs/background-work.md#a-simulated-year), in bytes per image and replica:
+
+| Month | Partitions, hot / cold | Segments per cold partition | Memory, hot / cold | Disk, hot / cold | Store | Builder CPU, us | Builder writes, kB | Recall, hot / cold |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 3 / 7 | 1.9 | 157 / 33 | 170 / 213 | 398 | 222 | 6 | 0.994 / 0.989 |
+| 2 | 3 / 7 | 1.9 | 156 / 33 | 169 / 213 | 432 | 390 | 11 | 0.994 / 0.988 |
+| 3 | 3 / 7 | 2.0 | 156 / 33 | 163 / 213 | 379 | 502 | 17 | 0.993 / 0.985 |
+| 4 | 3 / 7 | 2.0 | 155 / 33 | 168 / 213 | 381 | 311 | 10 | 0.992 / 0.984 |
+| 5 | 3 / 7 | 2.0 | 155 / 33 | 159 / 213 | 379 | 515 | 15 | 0.993 / 0.989 |
+| 6 | 3 / 10 | 1.5 | 155 / 32 | 165 / 213 | 380 | 787 | 21 | 0.994 / 0.984 |
+| 7 | 3 / 14 | 1.9 | 155 / 32 | 168 / 213 | 381 | 643 | 15 | 0.992 / 0.978 |
+| 8 | 3 / 14 | 1.9 | 155 / 33 | 164 / 214 | 403 | 389 | 12 | 0.993 / 0.979 |
+| 9 | 3 / 14 | 1.9 | 155 / 33 | 161 / 213 | 423 | 490 | 16 | 0.993 / 0.982 |
+| 10 | 3 / 14 | 1.8 | 155 / 32 | 165 / 213 | 382 | 362 | 15 | 0.991 / 0.983 |
+| 11 | 3 / 14 | 1.9 | 155 / 33 | 170 / 213 | 384 | 303 | 10 | 0.995 / 0.977 |
+| 12 | 3 / 14 | 1.9 | 155 / 33 | 161 / 213 | 382 | 508 | 17 | 0.993 / 0.984 |
+
+Nothing grows. Cold recall is
 0.984 to 0.989 in 7 partitions and 0.977 to 0.984 in 14. I did not separate routing from sampling noise.
 
 - The first run, with the fixed snapshot threshold, wrote 20.0 kB per upload, and the last 13.8. That

@@ -4,7 +4,7 @@
 
 The promises concern what clients see while nodes fail. A test of them must not share the server's
 assumptions, must work beside 300 million images that it did not write, and must be able to fail.
-The checker was written from the brief and `docs/api.md` before its author read any of the
+The checker was written from the requirements and `docs/api.md`, without reading the
 server's implementation, and before the server first ran.
 
 ## Design
@@ -61,7 +61,7 @@ holding a query image to the time bound, and waiting for that bound in the setup
 
 ## Campaigns
 
-`docs/testing.md` has the totals: 703 faults and 258 handoffs at 2,000 searches/s and 1,500
+[release-0.1.0.md](release-0.1.0.md#fault-campaigns) has the totals: 703 faults and 258 handoffs at 2,000 searches/s and 1,500
 images/s, with no violation from either checker. Each run began with 100,000 images on 3 hot and 3
 cold nodes, so it exercises many splits and handoffs but no large segment.
 

@@ -35,7 +35,7 @@ one run) but cannot meet the memory target.
 A node is expanded if `distance - weight * radius - margin * edge_length < bound`.
 
 - **The weight** is measured within each search, on the groups that it opens. It is near 0 on the
-  reference data and near 1 on reposts, which took `near_duplicates.py` from 0.07 to 0.996. Groups just
+  reference data and near 1 on reposts, which took recall on near-duplicates from 0.07 to 0.996. Groups just
   beyond the rule are opened without following their edges.
 - I expected that last step to save half of the dense search. It gained under 0.01 of recall: the
   missing nodes are never seen at all. On dense data, 0.97 needs about 7,500 distances.

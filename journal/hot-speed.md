@@ -24,6 +24,9 @@ records, 2 of the visited bitmap and 1.2 of groups. That is 120 ns per hop, and 
 of a dense search. Stalls fall on the prefetch instructions themselves, which suggests that the host
 maps guest memory with small pages.
 
+**A later run did not reproduce the second row**: it measured 18 to 32 ns in a 2 GB array. See
+[hot-alternatives.md](hot-alternatives.md), which also builds the scan that this section dismisses.
+
 ## The walk
 
 | Step | One photo, 2M rows, effort 1 | Kept |
@@ -160,3 +163,20 @@ The beam is now 1/100 of that count, from 12 to 128.
 **`brands` after the split: 0.953 for a buyer who sees a tenth.** I suspected the limit on edge lengths.
 It was routing: three times the margin gave 0.955 in the same partitions. A change to the router then
 raised it to 0.989.
+
+## Filters, at the end of this work
+
+One partition of 750M reference images holds 10.3M, in 148 B each, and builds in 25 core-us per image.
+These searches ran on a loaded Zen 5 machine, where times vary by half, at a margin of 0.189. That is
+slightly above the calibrated one. Their driver is not in the repository, and takes an
+exhaustive search as the truth. `hot_benchmark` has similar cases: `--visible-share`, `--merchant-id`,
+`--time-share`, `--limit` and `--delisted-neighbors`.
+
+| Search | Recall | Distances | CPU us |
+|---|---|---|---|
+| Unfiltered | 0.990 | 11,200 | 210 |
+| 10% of merchants visible | 0.989 | 23,800 | 520 to 550 |
+| 1 to 20 merchants, large ones more often | 0.996 | 30,200 | 1,570 |
+| Limit 100 | 0.987 | 21,400 | 890 |
+| The query's own 100 nearest products excluded | 0.995 | 43,800 | 1,290 |
+| A random vector | 0.977 | 141,000 | 5,200 |

@@ -23,6 +23,6 @@ has timeouts of 2 to 5 s, so commands first wait for the lookups of a majority o
 
 ## Result
 
-Measured once each with the review's `dns_delay.py` (5 s per lookup, 3 cores, load average about 15): the
+Measured once each with a delayed resolver (5 s per lookup, 3 cores, load average about 15): the
 restarted leader was ready after 6 s, and so were all three replicas with a hot and a cold node restarted
-together. The review had observed no rejoin within 60 s.
+together. Before, none rejoined within 60 s.

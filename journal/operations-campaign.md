@@ -1,7 +1,5 @@
 # An independent check of the promises during operator procedures
 
-Written by a helper that wrote none of the server and did not edit `src/`.
-
 ## Problem
 
 Release 0.1.0 passed 703 random faults and still lost uploads, restored deleted images and accepted
@@ -12,22 +10,22 @@ touched the store, and its last read-back came from running search nodes, whose 
 
 "Before" is the checker and campaign at `05ac4ef`.
 
-| Promise | Source | Before | Now |
-|---|---|---|---|
-| An acknowledged write is never lost | Brief, I1 | Read back from running nodes | Also after erasing every disk but the log's, and from a restored backup, which reads each record |
-| ... through trimming, replacement, wipes and lost files | I3, replicated-log.md | Without load or other faults | Procedures, half of the wipes during a store outage |
-| Searchable in 5 s at p95; absent in 5 s; visibility; 4 s freshness | Brief, I6, I7 | Checked | Also during procedures |
-| Exactly one tier; coverage claims no more than it has | I5, I8 | Checked | Also for imported rows, and `allow_partial=false` |
-| Upload times are kept and never decrease | I1, import.md | Order only | Constant over time, equal in hits, equal to the file's; time filters |
-| A catalog read reflects its gateway's own writes | api.md | No | Checked |
-| An import undoes no write after its first attempt began; a live upload wins; an earlier delete affects nothing | I6, import.md | No | Modelled per row |
-| A repeated import changes nothing; a later one is refused, or sent as uploads | import.md | No | Checked |
-| A backup is the state at one position, after every earlier write, keys included | backup.md | No | Each backup is restored and compared |
-| A key change takes effect in 4 s on every gateway | I7 | No | Checked on paused and cut-off gateways |
-| A failed `node add` blocks no restart; 5 voters may become 4, 3 stay 3; readmission with any disk | I2, replicated-log.md | Without load | Procedures |
-| Node commands can be killed and repeated | operations.md | No | Half of the first attempts are killed |
-| A store outage or failed mount only costs time, and shows in the status | object-store.md | No | Fault in a fifth of the rounds, and a procedure |
-| `category_id`, `category_ids`, `max_per_merchant` | API.md | No | Checked |
+| Promise | Before | Now |
+|---|---|---|
+| An acknowledged write is never lost | Read back from running nodes | Also after erasing every disk but the log's, and from a restored backup, which reads each record |
+| ... through trimming, replacement, wipes and lost files | Without load or other faults | Procedures, half of the wipes during a store outage |
+| Searchable in 5 s at p95; absent in 5 s; visibility; 4 s freshness | Checked | Also during procedures |
+| Exactly one tier; coverage claims no more than it has | Checked | Also for imported rows, and `allow_partial=false` |
+| Upload times are kept and never decrease | Order only | Constant over time, equal in hits, equal to the file's; time filters |
+| A catalog read reflects its gateway's own writes | No | Checked |
+| An import undoes no write after its first attempt began; a live upload wins; an earlier delete affects nothing | No | Modelled per row |
+| A repeated import changes nothing; a later one is refused, or sent as uploads | No | Checked |
+| A backup is the state at one position, after every earlier write, keys included | No | Each backup is restored and compared |
+| A key change takes effect in 4 s on every gateway | No | Checked on paused and cut-off gateways |
+| A failed `node add` blocks no restart; 5 voters may become 4, 3 stay 3; readmission with any disk | Without load | Procedures |
+| Node commands can be killed and repeated | No | Half of the first attempts are killed |
+| A store outage or failed mount only costs time, and shows in the status | No | Fault in a fifth of the rounds, and a procedure |
+| `category_id`, `category_ids`, `max_per_merchant` | No | Checked |
 
 Not checked by this campaign, and left to the named tests: the 400 ms bound (late answers are only
 counted; `test_coverage.py`), S3 (the store is a directory; `test_s3_access.py`), certificate roles
@@ -99,14 +97,13 @@ No run of all 12 procedures was made after the last fix.
 
 ## Second check, after the work on speed and scale
 
-Written by another helper, which wrote none of the server except the two fixes below and four log
-lines. It read the changes since `ea75189` for violations of I1 to I10, and extended the campaign,
-whose settings had reached few of the new mechanisms.
+The changes since `ea75189` were read for violations of the guarantees, and the campaign was extended,
+because its settings had reached few of the new mechanisms.
 
 | Promise | Check |
 |---|---|
-| Eviction by compaction and restarts from deltas lose and revive nothing (I5, I6) | `evict_and_restart`; deltas of 1,000 positions throughout |
-| Splits and joins lose nothing while vectors are filtered per node (I4) | `split_and_join`; partitions of 30,000 rows |
+| Eviction by compaction and restarts from deltas lose and revive nothing | `evict_and_restart`; deltas of 1,000 positions throughout |
+| Splits and joins lose nothing while vectors are filtered per node | `split_and_join`; partitions of 30,000 rows |
 | ID filters never shorten a lookup or a product's list | The existing checks; the verdict counts the reads sent while a gateway had every filter |
 | A replacement shows the old or the new set | A fifth of the workload's writes |
 | An export is the state at its position | `export`: images and delistings are compared with the model. Vectors and rules are not |

@@ -1,7 +1,7 @@
 # Comparing the hot index with published libraries
 
 The targets, at 16M rows and equal recall by product, were 4 times hnswlib and twice the fastest of
-Faiss HNSW-SQ, USearch, Intel SVS and Glass. `docs/index-performance.md` has the results. The first
+Faiss HNSW-SQ, USearch, Intel SVS and Glass. [release-0.1.0.md](release-0.1.0.md) has the results. The first
 target is met. The second is not established: the median against SVS is 2.0 at recall 0.95, one of three
 rounds gave 1.5, and the other three libraries were measured only at 4M, where each is at least twice
 as far behind as SVS. The authors' AVX-512 Glass wheel, which was close to SVS at 2M, ran in neither.

@@ -55,63 +55,63 @@ limits rose from 0.95 to 0.96.
 
 ## Faults and their tests
 
-Names with `test_` are pytest tests. "Script" means that the row's reproduction also passed, run once
+Names with `test_` are pytest tests. "Script" means that an ad hoc reproduction also passed, run once
 at 7132b77.
 
-| Row | Case | Tests | Script |
+| Fault | Case | Tests | Script |
 |---|---|---|---|
-| A1 | Replacement, wipes, lost `*.log` files; hot restart and backup | `test_unarchived_records_survive_the_loss_of_each_replica_in_turn` (5 cases) | All 3 modes |
+| Lost log records | Replacement, wipes, lost `*.log` files; hot restart and backup | `test_unarchived_records_survive_the_loss_of_each_replica_in_turn` (5 cases) | All 3 modes |
 | | A metric shows a gap | `test_gap_in_the_archive_is_reported_and_never_covered` | |
-| A2 | Upload before the import, or after an abort; deletes; `uploaded_at` | `test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write`, `ImportAfterUploadsUndoesNoWrite` | Yes |
+| Import after uploads | Upload before the import, or after an abort; deletes; `uploaded_at` | `test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write`, `ImportAfterUploadsUndoesNoWrite` | Yes |
 | | Upload while the files are read | `ImportAfterUploadsUndoesNoWrite` (between the start and the reservation) | |
 | | No fallback | `test_later_import_needs_as_uploads` | |
-| A3 | Every scope, key creation, a waiting search | `test_resumed_gateway_does_nothing_for_a_revoked_key`, `test_waiting_search_fails_if_its_key_is_revoked_meanwhile` | Yes |
-| A4 | | `test_cluster_leaves_the_store_of_another_cluster_unchanged`, `OwnedStoreTest` | Yes |
-| A5 | Roles; revocation | `test_no_node_certificate_alone_creates_keys`; `test_removal_revokes_the_certificate_on_every_server_permanently` | |
-| A6 | Simulated page cache | `EntriesThatARestartFindsAfterAFailedSyncAreDurable` | |
-| A7 | Gzip members | `EveryGzipMemberIsRead`, `DamagedGzipIsRejected` | |
+| Revoked keys | Every scope, key creation, a waiting search | `test_resumed_gateway_does_nothing_for_a_revoked_key`, `test_waiting_search_fails_if_its_key_is_revoked_meanwhile` | Yes |
+| Another cluster's store | | `test_cluster_leaves_the_store_of_another_cluster_unchanged`, `OwnedStoreTest` | Yes |
+| Certificates | Roles; revocation | `test_no_node_certificate_alone_creates_keys`; `test_removal_revokes_the_certificate_on_every_server_permanently` | |
+| Failed sync | Simulated page cache | `EntriesThatARestartFindsAfterAFailedSyncAreDurable` | |
+| Import files | Gzip members | `EveryGzipMemberIsRead`, `DamagedGzipIsRejected` | |
 | | `202601311900` | `CsvErrorsNameFileRowAndField` | |
 | | No merchant mode | `test_merchants_without_a_mode_stop_the_import_and_later_deletes_hold` | |
 | | `listed` column | `StateThatWouldBeIgnoredIsRejected` | |
-| A8 | | `request_json_test.cc` ("tiers=auto requires match_score"), `test_auto_tiers_send_the_match_score` | |
-| A9 | Dead and removed nodes | `test_dead_nodes_stay_listed_after_the_log_restarts_until_they_are_removed` | |
+| `tiers=auto` | | `request_json_test.cc` ("tiers=auto requires match_score"), `test_auto_tiers_send_the_match_score` | |
+| Health | Dead and removed nodes | `test_dead_nodes_stay_listed_after_the_log_restarts_until_they_are_removed` | |
 | | No store; console | `test_empty_mount_point_is_reported_and_stays_empty`; `test_console_lists_problems_and_explains_a_log_outage` | |
-| A10 | `init` without a shared store | `SeveralMachinesNeedASharedStoreAndReachableAddresses` | |
+| Setup | `init` without a shared store | `SeveralMachinesNeedASharedStoreAndReachableAddresses` | |
 | | Future `before_time` | `test_handoff_before_a_future_time_is_refused` | |
 | | Container limits | `CgroupLimitsTest` (parsing only) | |
 | | `local --set node.memory_mb` | `test_cluster_wide_memory_setting_overrides_the_shares_of_roles` | |
 | | `node add` and `data_dir` | `AddedNodeStoresItsDataBesideOtherNodes` | |
-| B1 | | `OneWriteCostsItsSize`, `ListsAreAppliedOutsideApplyEntryAndModesAtOnce`, `test_burst_is_accepted_and_does_not_delay_a_removal` | Yes |
-| B2 | | `OverloadedHotTierKeepsItsGoodput` and its cold twin (simulated nodes), `ReadThatIsNotAdmittedGets429WhileOtherClassesAreServed` | |
-| B3 | | `test_abandoned_searches_release_their_connections`, `test_search_key_that_fills_every_connection_excludes_nobody` | Yes |
-| B4 | Timed-out `node add` | `test_timed_out_addition_leaves_no_member`, `test_killed_addition_blocks_no_restart_and_leaves_no_member` | `learner` |
+| Rule changes | | `OneWriteCostsItsSize`, `ListsAreAppliedOutsideApplyEntryAndModesAtOnce`, `test_burst_is_accepted_and_does_not_delay_a_removal` | Yes |
+| Overload | | `OverloadedHotTierKeepsItsGoodput` and its cold twin (simulated nodes), `ReadThatIsNotAdmittedGets429WhileOtherClassesAreServed` | |
+| Connections | | `test_abandoned_searches_release_their_connections`, `test_search_key_that_fills_every_connection_excludes_nobody` | Yes |
+| Log membership | Timed-out `node add` | `test_timed_out_addition_leaves_no_member`, `test_killed_addition_blocks_no_restart_and_leaves_no_member` | `learner` |
 | | 4 of 5 | `test_four_of_five_replicas_restart_and_readmit_the_fifth` | |
-| B5 | Slow lookups; a log line | `LookupMayTakeLongerThanTheSetupTimeout`; `FailedLookupNamesTheHostAndIsRepeated`, `test_waiting_log_reports_the_silent_member_and_the_cause` | |
-| B6 | Backup; import | `test_backup_and_restore_outlast_throttling`; `test_import_builds_and_loads_finish_while_requests_are_throttled` | |
-| B7 | After a handoff | `SmallRecordsReachASegmentAsOneBatch`, `SlowCatchUpDoesNotHoldUpTheLiveStream` | |
+| Name lookups | Slow lookups; a log line | `LookupMayTakeLongerThanTheSetupTimeout`; `FailedLookupNamesTheHostAndIsRepeated`, `test_waiting_log_reports_the_silent_member_and_the_cause` | |
+| Store throttling | Backup; import | `test_backup_and_restore_outlast_throttling`; `test_import_builds_and_loads_finish_while_requests_are_throttled` | |
+| Applying the log | After a handoff | `SmallRecordsReachASegmentAsOneBatch`, `SlowCatchUpDoesNotHoldUpTheLiveStream` | |
 | | Delisting; merchant delete | The bursts `delistings` and `merchant_deletes`; `MerchantMaskNeedsNoReadAndNoMemoryPerRow` | |
-| B8 | | `BurstRunsAtTheSpeedOfTheNodesWithBoundedLag`, the burst `uploads` | |
-| B9 | Single approvals | `SingleApprovalsCostTheSameOnALongList` | |
+| Write bursts | | `BurstRunsAtTheSpeedOfTheNodesWithBoundedLag`, the burst `uploads` | |
+| Huge owners | Single approvals | `SingleApprovalsCostTheSameOnALongList` | |
 | | Build CPU of a product with 100,000 images | **None** | Yes: 2.0 s against 2.2 s |
 | | One ID 75,000 times | `RepeatedUploadsOfOneImageLeaveTheLastCopy` (result only), the burst `one_image_id` | |
-| B10 | `ENOMEM` | `RingErrorsDoNotAffectResults`, `MemoryShortageFailsOneReadWithoutDataLoss` | |
-| | Audit: an upload before the reservation | As A2 | |
+| Other outages | `ENOMEM` | `RingErrorsDoNotAffectResults`, `MemoryShortageFailsOneReadWithoutDataLoss` | |
+| | Audit: an upload before the reservation | As for the import after uploads | |
 | | Audit: an import displaces live partitions | `ImportDisplacesLiveSnapshotsIfBothDoNotFit` | |
 | | Audit: the live range's first time | `UploadsDuringAPendingImportStartAtItsStartTime` | |
 | | Audit: identical vectors | `test_more_identical_vectors_than_a_builder_can_hold_reach_the_cold_tier` | |
-| | Bug 5 | `RejectsTreesThatNoRouterAccepts` | |
-| | Bug 7 | `FileOfALaterVersionIsKeptAndNotReportedCorrupt`, `UnknownVersionIsRefusedBeforeAnyOtherCheck` | |
-| B11 | | `WaitingReaderDoesNotSkipTheRecordsOfAnInstalledSnapshot` waits for the reply | |
+| | Invalid routing trees | `RejectsTreesThatNoRouterAccepts` | |
+| | Files of a later version | `FileOfALaterVersionIsKeptAndNotReportedCorrupt`, `UnknownVersionIsRefusedBeforeAnyOtherCheck` | |
+| Snapshot reader | | `WaitingReaderDoesNotSkipTheRecordsOfAnInstalledSnapshot` waits for the reply | |
 
 Gaps that remain:
 
-- **B9, build CPU.** No test would notice a return of this cost. The builder exposes no count of its
+- **Huge owners, build CPU.** No test would notice a return of this cost. The builder exposes no count of its
   work, and a timed test is not allowed.
-- **B9, one ID.** The unit test would still pass if the work were quadratic. The burst has 8,000 copies.
-- **B2.** Goodput of a saturated gateway is checked only by `bench.overload`.
-- **B6.** The tests fail five requests, not minutes of them. The 30-minute timeout was only read.
+- **Huge owners, one ID.** The unit test would still pass if the work were quadratic. The burst has 8,000 copies.
+- **Overload.** Goodput of a saturated gateway is checked only by `bench.overload`.
+- **Store throttling.** The tests fail five requests, not minutes of them. The 30-minute timeout was only read.
   (Since closed: `RetryTest` in simulated time, and a real command under a 500-fold clock.)
-- **A10.** No test starts a node under a cgroup limit.
+- **Setup.** No test starts a node under a cgroup limit.
 - **Alerts.** Their metric names are checked, but no test evaluates a rule. (Since closed:
   `test_alert_rules.py` runs promtool on each. No rule was wrong.)
 

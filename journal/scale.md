@@ -1,6 +1,6 @@
 # Scale on separate machines
 
-`docs/performance.md` describes the machines and has the current figures. Unless stated otherwise,
+[release-0.1.0.md](release-0.1.0.md#clusters) describes the machines and has the results. Unless stated otherwise,
 each figure here is one run. Host speed and network latency drift within minutes: 30M images passed a
 lower rate than 300M did twenty minutes later.
 

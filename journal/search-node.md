@@ -47,7 +47,7 @@ timed out.
 
 The node now sheds a read that has waited a quarter of its timeout, but only after the queue has
 been slow for 250 ms. Shedding at once would turn a 200 ms disk stall, which the timeout absorbs,
-into partial answers. `bench/cold_overload.sh` runs this experiment at a higher rate.
+into partial answers.
 
 ## Bulk listing changes
 

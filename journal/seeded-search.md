@@ -21,7 +21,7 @@ grew with the number of nodes. The first round guessed its partitions, and sent 
 | `max_per_merchant` | One row can displace two seeds | Only the bound, as `min_score`, as second rounds already did |
 | An almost empty hot tier | Ask every partition | Wait up to a tenth of the timeout for the cold bound. With `tiers=hot` it still asks all |
 
-I4 says that the needed partitions never depend on node health. They now depend on the merged bound,
+The design required that the needed partitions never depend on node health. They now depend on the merged bound,
 which a failed hot node weakens. That can only add partitions to those of the complete answer.
 
 `ExactSearchTest` compares 3,000 searches with a full scan: grouping, caps, ties, limits of 1 to 100,

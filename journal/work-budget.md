@@ -24,8 +24,8 @@ costs nothing on a cluster with spare capacity, which is what lets it be approxi
 
 ## What failed
 
-`expensive_searches_starve_cold_tier.py` reports the share of ordinary searches that are partial. It
-passes at 0.1 or less.
+An ad hoc script flooded the cold tier with expensive searches, and reported the share of ordinary
+searches that were partial. The limit was 0.1.
 
 | Version | Share |
 |---|---|
@@ -74,12 +74,10 @@ does not depend on idle capacity. The budget also grows with `limit`, to at most
 
 ## Limits
 
-- Idle means idle threads of this node. Two nodes that share a core do not see each other's load.
 - Each expensive search still uses its allowance in the foreground, so a key's own flood slows that
   key's ordinary searches.
-- A hedge duplicates an expensive search if its node is otherwise idle, or after half of its timeout.
-
-- A hedge duplicates an expensive search until one replica answers and the other is cancelled.
+- A hedge duplicates an expensive search if its node is otherwise idle, or after half of its timeout,
+  until one replica answers and the other is cancelled.
 
 ## Idle means the machine
 

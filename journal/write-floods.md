@@ -95,7 +95,7 @@ during about 1,700 written items per second. The largest cold lag was 759 positi
 searches were incomplete, and the slowest removal took 0.15 s. The rows repeat 5,000 vectors and the
 builds took seconds, so new segments had far less to replay than after a production handoff.
 
-The review's `cold_apply_lag.py --cold-partitions 400` does not hang. Its import builds about six
+The [lag experiment](write-pacing.md) with 400 cold partitions does not hang. Its import builds about six
 partitions per second on 3 cores, so the run takes 99 s, of which 20 are the measurement. That setup is
 the likely cause of the earlier timeouts. The result is a lag of 588 positions and no partial answer.
 

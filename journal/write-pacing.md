@@ -11,7 +11,7 @@ never did. A node now passes each fetch, up to 4,096 positions, to a segment as 
 one thread per 512 lookups, and every thread for a merchant delete. A write's repeated IDs are
 dropped first. A joining segment makes one pass without the writer's lock, and one batch with it.
 
-The review's `cold_apply_lag.py`, with 108 segments per cold node. The new figures include the cold
+An ad hoc script measured the lag of cold nodes under a stream of writes, with 108 segments per cold node. The new figures include the cold
 index's batched lookups, which were not measured separately.
 
 | Offered requests per second | 0.1.0: lag in positions, partial answers | Now |
