@@ -7,12 +7,12 @@
 #include <array>
 #include <atomic>
 #include <future>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "io/rpc/descriptor.h"
 
@@ -62,7 +62,7 @@ class EventLoop::State {
   }
 
   void post_remote_task(Task task) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     remote_tasks_.push_back(std::move(task));
     // Under the lock, because the task may let another thread destroy the loop.
     if (std::exchange(is_waiting_, false)) ::eventfd_write(wakeup_.get_value(), 1);
@@ -120,7 +120,7 @@ class EventLoop::State {
   Clock::duration begin_waiting() {
     if (has_local_task()) return {};
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       is_waiting_ = remote_tasks_.empty();
       if (!is_waiting_) return {};
     }
@@ -136,7 +136,7 @@ class EventLoop::State {
     KESTREL_CHECK(count >= 0 || errno == EINTR,
                   "epoll_pwait2 failed, and needs Linux 5.11 or later: errno={}", errno);
     unhandled_events_ = std::span(events_).first(std::max(count, 0));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_waiting_ = false;
   }
 
@@ -160,7 +160,7 @@ class EventLoop::State {
   }
 
   void take_remote_tasks() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (Task& task : remote_tasks_) posted_tasks.push_back(std::move(task));
     remote_tasks_.clear();
   }
@@ -187,9 +187,9 @@ class EventLoop::State {
   std::vector<Task> running_tasks_;
   std::atomic<bool> is_stopping_ = false;
 
-  std::mutex mutex_;  // Guards the fields below.
-  std::vector<Task> remote_tasks_;
-  bool is_waiting_ = false;
+  Mutex mutex_;
+  std::vector<Task> remote_tasks_ ABSL_GUARDED_BY(mutex_);
+  bool is_waiting_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
