@@ -256,8 +256,8 @@ components:
       name: Idempotency-Key
       in: header
       description: >-
-        Repeated within 24 hours, it returns the first successful reply and changes nothing. With
-        another body it gets 409.
+        Repeated within 24 hours with the same API key, it returns the first successful reply and
+        changes nothing. With another body it gets 409.
       schema: {type: string, minLength: 1, maxLength: 255}
   requestBodies:
     ProductIds:

@@ -119,7 +119,7 @@ Not exercised: replicas added for load, paced downloads of large files, S3, and 
 | 6 | The certificate that an interrupted `rotate-certificate` had installed stayed valid | The repetition revoked only the one before it | Fixed in `91144f7` |
 | 7 | A released hot segment could leave its deltas on the disk until the next start | A queued save created the directory again | Fixed in `aeae8ee` |
 | 8 | Seed 13: 198 of 2,193 uploads were not searchable within 5 s, which fails the p95 | Every hot node lost power during a burst of 60,000 uploads. A segment serves only after linking every replayed row, which took 70 s at a load average of 160. A restart with 120,000 similar rows takes 12 s on quieter cores (155 us of CPU per row) | **Open.** A segment could serve by scanning its unlinked rows while no other replica serves. The cost in latency is not measured |
-| 9 | Seed 14: a log replica needed about 185 s to recover from corruption, over the limit of 180 s | The fault damages 8 bytes of every file, and an untrimmed log has many. The repair fetches one damaged range and then loads the log again, snapshot included: 659 times, at about 0.25 s each. The other four replicas served meanwhile | **Open.** One pass should repair every range |
+| 9 | Seed 14: a log replica needed about 185 s to recover from corruption, over the limit of 180 s | The fault damages 8 bytes of every file, and an untrimmed log has many. The repair fetches one damaged range and then loads the log again, snapshot included: 659 times, at about 0.25 s each. The other four replicas served meanwhile | Fixed: one scan lists every range, and each is located by reading from the previous one. The campaign was not repeated |
 
 An emptied partition whose siblings are over half full is never joined. That follows the policy, and
 costs little.

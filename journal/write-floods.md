@@ -106,3 +106,19 @@ not run with 8 workers on a quiet machine. A burst now ends after 200 s, before 
 images run out. The smallest margin is in the paused-tier test: a node stops counting after 1.25 s of
 silence and an upload waits 1.5 s. The leader tests capacity before the timeout, so a late timer does
 no harm; only a heartbeat that arrives 250 ms after the pause would.
+
+## Retries
+
+Release 0.2.0 never finished 300 retried relistings with a client timeout of 2 s: 280 were unacknowledged
+after 60 s on an idle cluster. Four causes added up.
+
+| Cause | Change |
+|---|---|
+| Any request that named a product made its next relisting a toggle, so every retry was one, and refused attempts renewed the mark | A toggle needs an admitted relisting and an admitted delisting after it |
+| Four unapplied toggles were a limit for the whole cluster | The limit is per product. First relistings were never limited, so the bound on history is the same |
+| The leader paced before it looked up the idempotency key | A write that would wait is looked up first, and a retry joins an attempt that still waits |
+| Under overload, first-in-first-out admits only writes that have waited the whole 1.5 or 2.5 s, whose clients have left | After a refusal, the newest of equal size goes first for 3 s |
+
+Looking up every write first was rejected without a measurement: the table belongs to the consensus
+thread, and a lookup reads up to 280 generations. Merging identical writes without a key was rejected
+because two clients would get one position.

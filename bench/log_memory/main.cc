@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/bytes.h"
+#include "cluster/manifest/feature_level.h"
 #include "roles/log/deduplication.h"
 #include "roles/log/product_set.h"
 
@@ -40,9 +41,12 @@ void measure_products(std::string_view name, ProductId id_limit) {
 // 1,500 keys per second, each looked up before it is added.
 void measure_keys() {
   KeyTable keys;
+  pb::AppendIdentity identity;
+  identity.set_key_owner(1);
   measure_items("idempotency keys", [&](std::uint64_t number) {
-    const std::string hash(view_object_bytes(Hash128{mix_bits(number), number}));
-    if (!keys.find_write(hash)) keys.add_key(hash, {number, number}, number * 2 / 3);
+    identity.set_key_hash(std::string(view_object_bytes(Hash128{mix_bits(number), number})));
+    if (!keys.find_write(identity))
+      keys.add_key(identity, number, number * 2 / 3, manifest::kFeatureLevel);
   });
 }
 

@@ -4,6 +4,7 @@ from tests.faults.injectors import FAKETIME_LIBRARY
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
+from tests.integration.test_backup import prepare_restored_cluster
 
 
 def restart_with_clock_offset(cluster, offset):
@@ -31,3 +32,22 @@ def test_cluster_works_after_every_clock_steps_forward_and_back(cluster):
     assert gateway.count_images(position) == (50, 148)
     assert_absent(gateway, images[:2], position)
     assert_found(gateway, images[2:], position)
+
+
+def test_backup_with_records_from_the_future_serves_reads_and_writes(cluster, tmp_path):
+    images = make_images(range(300))
+    restart_with_clock_offset(cluster, "+1h")
+    fill_tiers(cluster, [], images[:100])
+    restart_with_clock_offset(cluster, "+0")
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    cluster.stop_cluster()
+
+    with prepare_restored_cluster(tmp_path / "new", "--input", tmp_path / "backup") as restored:
+        gateway = restored.gateway
+        assert_found(gateway, images[:10])
+        gateway.delete_images([0])
+        position = fill_tiers(restored, images[100:200], images[200:])
+        assert gateway.count_images(position) == (100, 199)
+        assert_absent(gateway, images[:1], position)
+        assert_found(gateway, images[1::10], position)
+        restored.run_cli("backup", "--output", tmp_path / "second-backup")

@@ -23,9 +23,8 @@ pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& op
   identity.set_request_id(bytes.data(), kIdBytes);
   if (!options.idempotency_key.empty()) {
     identity.set_key_hash(compute_sha256(options.idempotency_key).substr(0, kIdBytes));
-    identity.set_fingerprint(options.fingerprint != 0
-                                 ? options.fingerprint
-                                 : compute_checksum(write.SerializeAsString()));
+    identity.set_key_owner(options.key_owner);
+    identity.set_fingerprint(compute_checksum(write.SerializeAsString()));
   }
   return identity;
 }

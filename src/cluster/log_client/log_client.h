@@ -29,8 +29,7 @@ struct AppendOptions {
   // The user's key, which the log remembers for 24 hours after an accepted write. Leave it empty
   // if there is none: the client's own retries are deduplicated regardless.
   std::string idempotency_key = {};
-  // Identifies the body that belongs to the key. If 0, a hash of the write is used.
-  std::uint64_t fingerprint = 0;
+  std::uint64_t key_owner = 0;  // See pb::AppendIdentity.
   // The log does not accept the write after this time, whatever the local wall clock says.
   Deadline deadline = make_deadline(std::chrono::seconds(10));
   // Runs on the client's thread before the write is sent, and again after the log has found it

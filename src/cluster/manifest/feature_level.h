@@ -22,8 +22,9 @@ inline constexpr std::uint32_t kFeatureLevel = 2;
 inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
 inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are deltas.
 inline constexpr std::uint32_t kContactReportLevel =
-    1;                                          // Replicas set ReadRecordsResponse.is_current.
-inline constexpr std::uint32_t kJoinLevel = 1;  // A routing node may repeat a child.
+    1;                                              // Replicas set ReadRecordsResponse.is_current.
+inline constexpr std::uint32_t kJoinLevel = 1;      // A routing node may repeat a child.
+inline constexpr std::uint32_t kKeyOwnerLevel = 2;  // Idempotency keys belong to an API key.
 
 // Returns kFailedPrecondition, which names the feature, if `feature_level` is below
 // `required_level`.

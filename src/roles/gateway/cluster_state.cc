@@ -28,6 +28,7 @@ void ClusterState::add_log_state(const log_client::LogState& state,
 
   std::unique_lock lock(mutex_);
   if (topology) topology_.swap(topology);
+  freshness_.observe_log_time(state.time_ms);  // Readiness then follows the rule of reads.
   history_.add_record({state.position, state.time_ms, Clock::now()});
   const LogPosition oldest_position = history_.round_up(0).position;
   ++version_;

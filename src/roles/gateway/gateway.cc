@@ -57,8 +57,8 @@ void confirm_commit_position(log_client::LogClient& log, ClusterState& cluster) 
   const auto confirmation =
       log.confirm_commit_with_heartbeat(asked_at.steady + kConfirmationTimeout);
   if (confirmation.ok()) {
-    cluster.add_confirmation(
-        {confirmation->commit_position(), confirmation->log_time_ms(), asked_at});
+    cluster.add_confirmation({confirmation->commit_position(), confirmation->log_time_ms(),
+                              asked_at, confirmation->record_time_ms()});
   }
   std::this_thread::sleep_until(asked_at.steady + kConfirmationInterval);
 }

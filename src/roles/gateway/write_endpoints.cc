@@ -67,10 +67,10 @@ void append_write(const Call& call,
   call.worker->appends.append(
       std::move(write),
       {.idempotency_key = key.value_or(""),
+       .key_owner = call.client_id,
        .deadline = make_deadline(kWriteTimeout),
        .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
                                     call.client_id)},
-
       [call, image_count, is_replacement](const Result<pb::AppendResponse>& response) {
         send_append_result(call, image_count, is_replacement, response);
       });

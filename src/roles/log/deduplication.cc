@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "cluster/manifest/feature_level.h"
+
 namespace kestrel::log {
 namespace {
 
@@ -17,6 +19,13 @@ Hash128 load_hash(const std::string& bytes) {
   Hash128 hash{};
   std::memcpy(hash.data(), bytes.data(), std::min(bytes.size(), sizeof(hash)));
   return hash;
+}
+
+// The first half selects the bucket, so the keys of all owners share cache lines.
+Hash128 load_key(const pb::AppendIdentity& identity, std::uint64_t owner) {
+  Hash128 key = load_hash(identity.key_hash());
+  key[1] ^= owner;
+  return key;
 }
 
 }  // namespace
@@ -49,20 +58,25 @@ SnapshotPart RequestTable::capture_snapshot() const {
       requests_, 10'000, [](const auto& request, auto& block) { *block.add_requests() = request; });
 }
 
-std::optional<AcceptedWrite> KeyTable::find_write(const std::string& key_hash) const {
-  const Hash128 key = load_hash(key_hash);
+std::optional<AcceptedWrite> KeyTable::find_write(const pb::AppendIdentity& identity) const {
+  const Hash128 shared_key = load_key(identity, 0);
+  const Hash128 owned_key = load_key(identity, identity.key_owner());
   for (const auto& generation : generations_) {
-    if (const auto write = generation.keys->find_write(key)) return write;
+    if (const auto write = generation.keys->find_write(owned_key)) return write;
+    if (const auto write = generation.keys->find_write(shared_key)) return write;
   }
   return std::nullopt;
 }
 
-void KeyTable::add_key(const std::string& key_hash, AcceptedWrite write, TimeMs time_ms) {
+void KeyTable::add_key(const pb::AppendIdentity& identity, LogPosition last_position,
+                       TimeMs time_ms, std::uint32_t feature_level) {
   if (generations_.empty() || generations_.back().keys->get_size() >= kMaxGenerationSize ||
       time_ms - generations_.back().first_time_ms >= kHourMs) {
     add_generation({}, time_ms, time_ms);
   }
-  generations_.back().keys->add_key(load_hash(key_hash), write);
+  const std::uint64_t owner = feature_level >= manifest::kKeyOwnerLevel ? identity.key_owner() : 0;
+  generations_.back().keys->add_key(load_key(identity, owner),
+                                    {identity.fingerprint(), last_position});
   generations_.back().last_time_ms = time_ms;
   ++size_;
 }

@@ -82,6 +82,7 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
         response.set_commit_position(state.position);
         response.set_log_time_ms(confirmation.time_ms);
         response.set_entry_index(confirmation.index);
+        response.set_record_time_ms(state.time_ms);
         response.set_leader_name(name_);
         response.set_feature_level(state.manifest->feature_level());
         respond(std::move(response));
@@ -145,24 +146,39 @@ void LeaderService::append_write(pb::AppendRequest request,
           summary, request.write(), replica_.get_status().is_disk_low, get_supported_level)) {
     return refuse_write(request.identity(), *rejection, respond);
   }
-  const WriteCost cost = pacer_.estimate_cost(request.write(), Clock::now());
+  respond = pending_writes_.add_attempt(request.identity(), std::move(respond));
+  if (!respond) return;
+  const WriteCost cost = estimate_write_cost(request.write());
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();
   *command.mutable_write() = std::move(*request.mutable_write());
-  auto decide = [this, cost, identity = request.identity(), bytes = command.SerializeAsString(),
+  std::string bytes = command.SerializeAsString();
+  if (pacer_.try_admit_write(cost, Clock::now()))
+    return propose_write(std::move(bytes), request.identity(), cost, std::move(respond));
+  replica_loop_.post([this, cost, identity = request.identity(), bytes = std::move(bytes),
+                      respond = std::move(respond)]() mutable {
+    queue_write(std::move(bytes), identity, cost, std::move(respond));
+  });
+}
+
+void LeaderService::queue_write(std::string command, const pb::AppendIdentity& identity,
+                                const WriteCost& cost, rpc::Callback<pb::AppendResponse> respond) {
+  const pb::AppendResponse rejection = make_rejection(
+      pb::APPEND_OUTCOME_UPLOAD_LIMIT, "the nodes are still applying earlier writes");
+  // The retry of a decided write costs the nodes nothing, so it does not wait for them.
+  if (state_machine_.find_earlier_response(identity))
+    return respond_without_entry(identity, rejection, /*may_wait=*/false, respond);
+  auto decide = [this, cost, identity, rejection, bytes = std::move(command),
                  respond = std::move(respond)](bool is_admitted) mutable {
     if (is_admitted) return propose_write(std::move(bytes), identity, cost, std::move(respond));
-    refuse_write(identity,
-                 make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
-                                "the nodes are still applying earlier writes"),
-                 respond);
+    refuse_write(identity, rejection, respond);
   };
   pacer_.submit_write(cost, std::move(decide), Clock::now());
   schedule_pacing();
 }
 
 void LeaderService::schedule_pacing() {
-  if (!pacer_.has_waiting_writes() || is_pacing_scheduled_.exchange(true)) return;
+  if (!pacer_.has_waiting_writes() || std::exchange(is_pacing_scheduled_, true)) return;
   replica_loop_.post_after(kPacingInterval, [this] {
     pacer_.decide_waiting_writes(Clock::now());
     is_pacing_scheduled_ = false;
@@ -171,7 +187,8 @@ void LeaderService::schedule_pacing() {
 }
 
 void LeaderService::propose_write(std::string command, const pb::AppendIdentity& identity,
-                                  WriteCost cost, rpc::Callback<pb::AppendResponse> respond) {
+                                  const WriteCost& cost,
+                                  rpc::Callback<pb::AppendResponse> respond) {
   auto finish_append = [this, identity, cost,
                         respond = std::move(respond)](const Result<std::string>& result) {
     pacer_.finish_write(cost, state_machine_.get_summary().state.position, Clock::now());
@@ -189,21 +206,27 @@ void LeaderService::propose_write(std::string command, const pb::AppendIdentity&
   batcher_.add_proposal(std::move(command), std::move(finish_append), /*is_urgent=*/cost.work == 0);
 }
 
-// Writes nothing, so retries cannot use up the space that deletes need. The quorum round ensures
-// that a repeat of an acknowledged write gets that write's response instead.
+// Writes nothing, so retries cannot use up the space that deletes need.
 void LeaderService::refuse_write(const pb::AppendIdentity& identity,
                                  const pb::AppendResponse& rejection,
                                  const rpc::Callback<pb::AppendResponse>& respond) {
+  // These come in floods, which must not add rounds.
+  const bool may_wait = rejection.outcome() == pb::APPEND_OUTCOME_UPLOAD_LIMIT;
+  respond_without_entry(identity, rejection, may_wait, respond);
+}
+
+// The quorum round ensures that a repeat of an acknowledged write gets that write's response.
+void LeaderService::respond_without_entry(const pb::AppendIdentity& identity,
+                                          const pb::AppendResponse& fallback, bool may_wait,
+                                          const rpc::Callback<pb::AppendResponse>& respond) {
   auto finish_read = [=, this](const Result<ReadConfirmation>& confirmation) {
     if (!confirmation.ok()) return respond(confirmation.status());
     std::optional<pb::AppendResponse> response = state_machine_.find_earlier_response(identity);
-    if (!response) return respond(rejection);
+    if (!response) return respond(fallback);
     response->set_log_time_ms(confirmation->time_ms);
     response->set_entry_index(confirmation->index);
     respond(*std::move(response));
   };
-  // These come in floods, which must not add rounds.
-  const bool may_wait = rejection.outcome() == pb::APPEND_OUTCOME_UPLOAD_LIMIT;
   replica_.confirm_read(std::move(finish_read), may_wait);
 }
 

@@ -2,6 +2,7 @@
 
 #include "roles/log/log_state_machine.h"
 #include "roles/log/node_table.h"
+#include "roles/log/pending_writes.h"
 #include "roles/log/proposal_batcher.h"
 #include "roles/log/record_reader.h"
 #include "roles/log/request_pool.h"
@@ -23,12 +24,18 @@ class LeaderService {
   template <typename M, typename Handler>
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
+  // Requires the replica's loop.
+  void queue_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
+                   rpc::Callback<pb::AppendResponse> respond);
   void schedule_pacing();
   void schedule_idle_command();
-  void propose_write(std::string command, const pb::AppendIdentity& identity, WriteCost cost,
+  void propose_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
                      rpc::Callback<pb::AppendResponse> respond);
   void refuse_write(const pb::AppendIdentity& identity, const pb::AppendResponse& rejection,
                     const rpc::Callback<pb::AppendResponse>& respond);
+  // Responds with the outcome that the log remembers for `identity`, or else with `fallback`.
+  void respond_without_entry(const pb::AppendIdentity& identity, const pb::AppendResponse& fallback,
+                             bool may_wait, const rpc::Callback<pb::AppendResponse>& respond);
   pb::ClusterStatus collect_cluster_status(const LogState& state);
   pb::ReplicaDescription describe_replica() const;
 
@@ -39,7 +46,8 @@ class LeaderService {
   const RecordReader reader_;
   ProposalBatcher batcher_;
   WritePacer pacer_;
-  std::atomic<bool> is_pacing_scheduled_ = false;
+  PendingWrites pending_writes_;
+  bool is_pacing_scheduled_ = false;  // Used only on the replica's loop.
   NodeTable nodes_;
   RequestPool workers_{1};
   RequestPool manifest_workers_{1};  // Copying a large manifest would delay consensus.

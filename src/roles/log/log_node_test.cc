@@ -3,8 +3,10 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <numeric>
 
+#include "base/sleep.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "support/log_cluster.h"
@@ -192,6 +194,51 @@ TEST_F(LogNodeTest, FollowerStopsIfAForcedRecoveryLosesItsRecords) {
   }
   EXPECT_LE(commit_write(make_delete_write(2)), 3);
   EXPECT_TRUE(wait_until([&] { return has_diverged.load(); }));
+}
+
+TEST_F(LogNodeTest, RetriesDoNotWaitBehindABacklog) {
+  const auto make_options = [](const char* key) {
+    return log_client::AppendOptions{.idempotency_key = key, .deadline = get_deadline()};
+  };
+  const pb::Write upload = make_upload_write(1, 1);
+  ASSERT_EQ(get_client().append(upload, make_options("saved")).value().last_position(), 3);
+  // A hot node with too many unlinked rows stops all uploads.
+  std::atomic<bool> is_node_full = true;
+  const std::jthread node([&](const std::stop_token& token) {
+    pb::NodeStatus status;
+    status.set_name("hot-0");
+    status.set_role("hot");
+    status.add_segments()->set_is_ready(true);
+    do {
+      status.set_applied_position(status.applied_position() + 1);
+      (*status.mutable_metrics())["unlinked_rows"] = is_node_full ? 1e6 : 0;
+      get_client().send_heartbeat(status, get_deadline());
+    } while (sleep_unless_stopped(token, 20ms));
+  });
+  ASSERT_TRUE(wait_until([&] {
+    return get_client().append(upload, {.deadline = get_deadline()}).value().outcome() ==
+           pb::APPEND_OUTCOME_UPLOAD_LIMIT;
+  }));
+  EXPECT_EQ(get_client().append(upload, make_options("saved")).value().last_position(), 3);
+  EXPECT_EQ(get_client().append(make_upload_write(2, 1), make_options("saved")).value().outcome(),
+            pb::APPEND_OUTCOME_KEY_CONFLICT);
+
+  // The retries of a waiting write share its entry.
+  const pb::CommitConfirmation before = get_client().confirm_commit(get_deadline()).value();
+  std::vector<std::future<pb::AppendResponse>> attempts(10);
+  for (auto& attempt : attempts) {
+    attempt = std::async(std::launch::async,
+                         [&] { return get_client().append(upload, make_options("new")).value(); });
+  }
+  EXPECT_EQ(attempts[0].wait_for(300ms), std::future_status::timeout);
+  const auto start_time = Clock::now();
+  EXPECT_EQ(get_client().append(upload, make_options("saved")).value().last_position(), 3);
+  EXPECT_LT(Clock::now() - start_time, 1s);  // A paced upload waits for 1.5 s.
+  is_node_full = false;
+  for (auto& attempt : attempts)
+    EXPECT_EQ(attempt.get().last_position(), before.commit_position() + 1);
+  EXPECT_EQ(get_client().confirm_commit(get_deadline()).value().entry_index(),
+            before.entry_index() + 1);
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
     const pb::AppendIdentity& identity) const {
   if (const auto* response = requests_.find_response(identity)) return *response;
   if (identity.key_hash().empty()) return std::nullopt;
-  const std::optional<AcceptedWrite> accepted = keys_.find_write(identity.key_hash());
+  const std::optional<AcceptedWrite> accepted = keys_.find_write(identity);
   if (!accepted) return std::nullopt;
   if (accepted->fingerprint == identity.fingerprint())
     return make_acceptance(accepted->last_position);
@@ -99,7 +99,7 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
   }
   pb::AppendResponse response = apply_write(std::move(*command.mutable_write()), time_ms);
   if (has_key && response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
-    keys_.add_key(identity.key_hash(), {identity.fingerprint(), response.last_position()}, time_ms);
+    keys_.add_key(identity, response.last_position(), time_ms, get_required_feature_level());
   }
   return response;
 }

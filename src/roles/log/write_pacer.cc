@@ -25,6 +25,8 @@ constexpr auto kRemovalTimeout = 2500ms;
 // A write of medium priority waits this long before it uses the capacity above the window, so that
 // it does not starve smaller uploads.
 constexpr auto kPromotionDelay = 1500ms;
+// A queue counts as overloaded for this long after a refusal. It exceeds both timeouts.
+constexpr auto kOverloadDuration = 3s;
 // Writes of low priority and the others each have this limit, beyond which their largest is
 // refused. It allows 10,000 writes, or about 300 MB.
 constexpr std::uint64_t kMaxQueueCharge = 500'000;
@@ -55,24 +57,21 @@ bool has_short_timeout(const WriteCost& cost) {
   return cost.priority == Priority::kLow || cost.rule_priority == Priority::kLow;
 }
 
-// Returns the cost with the priority that applies after waiting for `wait_duration`.
-WriteCost apply_promotion_delay(WriteCost cost, Clock::duration wait_duration) {
-  if (cost.priority == Priority::kMedium && !has_short_timeout(cost) &&
-      wait_duration < kPromotionDelay) {
-    cost.priority = Priority::kLow;
-  }
-  return cost;
+// Returns the priority that applies after waiting for `wait_duration`.
+Priority get_priority(const WriteCost& cost, Clock::duration wait_duration, bool is_overloaded) {
+  const bool is_delayed = cost.priority == Priority::kMedium && !has_short_timeout(cost) &&
+                          wait_duration < kPromotionDelay && !is_overloaded;
+  return is_delayed ? Priority::kLow : cost.priority;
 }
 
 // Equal for writes that need the same capacity.
-auto get_capacity_key(const WriteCost& cost) {
-  return std::tuple(cost.priority, cost.is_upload, cost.is_toggle, cost.rule_work > 0,
-                    cost.rule_priority);
+auto get_capacity_key(const WriteCost& cost, Priority priority) {
+  return std::tuple(priority, cost.is_upload, cost.rule_work > 0, cost.rule_priority);
 }
 
 }  // namespace
 
-WriteCost WritePacer::estimate_cost(const pb::Write& write, Clock::time_point now) {
+WriteCost estimate_write_cost(const pb::Write& write) {
   if (write.has_update_manifest()) return {};
   const std::uint64_t item_count = count_list_items(write.change_visibility());
   const std::uint64_t work =
@@ -85,9 +84,9 @@ WriteCost WritePacer::estimate_cost(const pb::Write& write, Clock::time_point no
     cost.priority = Priority::kLow;
   } else if (write.has_relist_products()) {
     if (work > kMaxSmallWriteWork) cost.priority = Priority::kLow;
-    const auto& product_ids = write.relist_products().ids();
-    const std::lock_guard lock(mutex_);
-    cost.is_toggle = relistings_.add_products(std::span(product_ids.data(), work), now);
+    cost.relisted_products = std::make_shared<pb::IdList>(write.relist_products());
+  } else if (write.has_delist_products()) {
+    cost.delisted_products = std::make_shared<pb::IdList>(write.delist_products());
   } else if (write.has_change_visibility()) {
     cost.rule_work =
         1 + (item_count + kListItemsPerChange * count_positions(write)) / kListItemsPerWork;
@@ -96,33 +95,50 @@ WriteCost WritePacer::estimate_cost(const pb::Write& write, Clock::time_point no
   return cost;
 }
 
-bool WritePacer::has_capacity(const WriteCost& cost, Clock::time_point now) const {
-  return backlog_.has_capacity(cost.priority, cost.is_upload, now) &&
-         (cost.rule_work == 0 || rule_backlog_.has_capacity(cost.rule_priority, false, now)) &&
-         (!cost.is_toggle || backlog_.has_history_capacity(toggle_totals_.front(), now));
+bool WritePacer::is_overloaded(const WriteCost& cost, Clock::time_point now) const {
+  return now - last_refusal_times_[get_queue_index(cost)] < kOverloadDuration;
+}
+
+bool WritePacer::has_capacity(const WriteCost& cost, Priority priority,
+                              Clock::time_point now) const {
+  return backlog_.has_capacity(priority, cost.is_upload, now) &&
+         (cost.rule_work == 0 || rule_backlog_.has_capacity(cost.rule_priority, false, now));
+}
+
+std::optional<std::uint64_t> WritePacer::check_toggle(const WriteCost& cost,
+                                                      Clock::time_point now) {
+  if (!cost.relisted_products) return std::nullopt;
+  const auto awaited_work = toggles_.find_awaited_work(*cost.relisted_products, now);
+  return awaited_work && backlog_.has_history_capacity(*awaited_work, now) ? std::nullopt
+                                                                           : awaited_work;
 }
 
 void WritePacer::record_admission(const WriteCost& cost) {
   const std::uint64_t total_work = backlog_.record_admission(cost.work);
   rule_backlog_.record_admission(std::min(cost.rule_work, ApplyBacklog::kMinWindow));
-  if (!cost.is_toggle) return;
-  std::shift_left(toggle_totals_.begin(), toggle_totals_.end(), 1);
-  toggle_totals_.back() = total_work;
+  if (cost.relisted_products) toggles_.record_relisting(*cost.relisted_products, total_work);
+  if (cost.delisted_products) toggles_.record_delisting(*cost.delisted_products);
 }
 
-void WritePacer::submit_write(WriteCost cost, Decision decide, Clock::time_point now) {
-  std::unique_lock lock(mutex_);
-  const bool is_smallest =
-      waiting_writes_.empty() || get_size(cost) < waiting_writes_.begin()->first;
-  const bool is_urgent = cost.priority == Priority::kHigh && !cost.is_toggle;
-  const bool is_admitted = cost.work == 0 || ((is_smallest || is_urgent) &&
-                                              has_capacity(apply_promotion_delay(cost, 0s), now));
-  if (is_admitted) {
-    record_admission(cost);
-    lock.unlock();
-    return decide(true);
+bool WritePacer::try_admit_write(const WriteCost& cost, Clock::time_point now) {
+  if (cost.work == 0) return true;
+  const std::lock_guard lock(mutex_);
+  const bool is_next = cost.priority == Priority::kHigh || waiting_writes_.empty() ||
+                       get_size(cost) < waiting_writes_.begin()->first;
+  if (!is_next || !has_capacity(cost, get_priority(cost, 0s, is_overloaded(cost, now)), now) ||
+      check_toggle(cost, now)) {
+    return false;
   }
-  waiting_writes_.emplace(get_size(cost), WaitingWrite{cost, now, std::move(decide)});
+  record_admission(cost);
+  return true;
+}
+
+void WritePacer::submit_write(const WriteCost& cost, Decision decide, Clock::time_point now) {
+  if (try_admit_write(cost, now)) return decide(true);
+  std::unique_lock lock(mutex_);
+  const auto [first_equal, first_larger] = waiting_writes_.equal_range(get_size(cost));
+  waiting_writes_.emplace_hint(is_overloaded(cost, now) ? first_equal : first_larger,
+                               get_size(cost), WaitingWrite{cost, now, std::move(decide)});
   std::uint64_t& charge = waiting_charges_[get_queue_index(cost)];
   charge += get_queue_charge(cost);
   std::vector<Decision> refusals;
@@ -130,6 +146,7 @@ void WritePacer::submit_write(WriteCost cost, Decision decide, Clock::time_point
     WaitingWrite& largest = (--entry)->second;
     if (get_queue_index(largest.cost) != get_queue_index(cost)) continue;
     charge -= get_queue_charge(largest.cost);
+    last_refusal_times_[get_queue_index(cost)] = now;
     refusals.push_back(std::move(largest.decide));
     entry = waiting_writes_.erase(entry);
   }
@@ -137,7 +154,7 @@ void WritePacer::submit_write(WriteCost cost, Decision decide, Clock::time_point
   for (const Decision& refuse : refusals) refuse(false);
 }
 
-void WritePacer::finish_write(WriteCost cost, LogPosition position, Clock::time_point now) {
+void WritePacer::finish_write(const WriteCost& cost, LogPosition position, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
   backlog_.record_completion(cost.work, position, now);
   if (cost.rule_work == 0) return;
@@ -161,19 +178,35 @@ bool WritePacer::has_waiting_writes() const {
 void WritePacer::decide_waiting_writes(Clock::time_point now) {
   std::vector<std::pair<Decision, bool>> decisions;
   std::unique_lock lock(mutex_);
-  absl::flat_hash_set<decltype(get_capacity_key({}))> full_keys;
+  // Both spare the checks of writes that need no less than one that must wait.
+  absl::flat_hash_set<decltype(get_capacity_key({}, {}))> full_keys;
+  std::uint64_t min_blocked_work = UINT64_MAX;
+  const auto may_admit = [&](WaitingWrite& write, Priority priority) {
+    const auto key = get_capacity_key(write.cost, priority);
+    if (full_keys.contains(key) || write.awaited_work >= min_blocked_work) return false;
+    if (!has_capacity(write.cost, priority, now)) {
+      full_keys.insert(key);
+      return false;
+    }
+    write.awaited_work = check_toggle(write.cost, now);
+    min_blocked_work = std::min(min_blocked_work, write.awaited_work.value_or(UINT64_MAX));
+    return !write.awaited_work;
+  };
   for (auto entry = waiting_writes_.begin(); entry != waiting_writes_.end();) {
     WaitingWrite& write = entry->second;
     const Clock::duration wait_duration = now - write.submitted_at;
-    const WriteCost cost = apply_promotion_delay(write.cost, wait_duration);
-    const bool is_admitted = !full_keys.contains(get_capacity_key(cost)) && has_capacity(cost, now);
-    if (!is_admitted) full_keys.insert(get_capacity_key(cost));
+    const bool is_admitted =
+        may_admit(write, get_priority(write.cost, wait_duration, is_overloaded(write.cost, now)));
     const auto timeout = has_short_timeout(write.cost) ? kLowPriorityTimeout : kRemovalTimeout;
     if (!is_admitted && wait_duration < timeout) {
       ++entry;
       continue;
     }
-    if (is_admitted) record_admission(cost);
+    if (is_admitted) {
+      record_admission(write.cost);
+    } else if (!write.awaited_work) {
+      last_refusal_times_[get_queue_index(write.cost)] = now;
+    }
     waiting_charges_[get_queue_index(write.cost)] -= get_queue_charge(write.cost);
     decisions.emplace_back(std::move(write.decide), is_admitted);
     entry = waiting_writes_.erase(entry);

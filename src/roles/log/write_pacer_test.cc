@@ -10,11 +10,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kStep = 10ms;
-constexpr WriteCost kUpload{1000, Priority::kLow, /*is_upload=*/true};
-constexpr WriteCost kBulkEdit{.work = 4000,
-                              .priority = Priority::kMedium,
-                              .rule_work = 20'000,
-                              .rule_priority = Priority::kLow};
+const WriteCost kUpload{1000, Priority::kLow, /*is_upload=*/true};
+const WriteCost kBulkEdit{.work = 4000,
+                          .priority = Priority::kMedium,
+                          .rule_work = 20'000,
+                          .rule_priority = Priority::kLow};
 
 // A log that commits at once, with one position per unit of work, and nodes of a fixed speed.
 class WritePacerTest : public testing::Test {
@@ -34,11 +34,13 @@ class WritePacerTest : public testing::Test {
     bool is_waiting = false;
     std::size_t admitted_count = 0;
     std::size_t refused_count = 0;
+    std::size_t prompt_count = 0;  // Admitted within 500 ms.
   };
 
   void submit_write(Client& client) {
     client.is_waiting = true;
-    const auto decide = [this, &client](bool is_admitted) {
+    const auto decide = [this, &client, start_time = now_](bool is_admitted) {
+      client.prompt_count += is_admitted && now_ - start_time <= 500ms;
       client.is_waiting = false;
       ++(is_admitted ? client.admitted_count : client.refused_count);
       if (is_admitted) pacer_.finish_write(client.cost, position_ += client.cost.work, now_);
@@ -76,6 +78,13 @@ class WritePacerTest : public testing::Test {
       }
       max_backlog_ = std::max(max_backlog_, position_ - nodes_[0].position);
     }
+  }
+
+  bool try_listing_write(ProductId product_id, bool is_listed) {
+    const WriteCost cost = estimate_write_cost(make_listing_write(product_id, is_listed));
+    if (!pacer_.try_admit_write(cost, now_)) return false;
+    pacer_.finish_write(cost, ++position_, now_);
+    return true;
   }
 
   std::size_t count_refusals() const {
@@ -228,13 +237,15 @@ TEST_F(WritePacerTest, CheapWritesDoNotWidenTheWindowOfBulkEdits) {
 
 TEST_F(WritePacerTest, TogglesWaitForEarlierOnesAndForHistoryToExpire) {
   nodes_ = {{"hot", 1'000'000}, {"cold", 0}};
-  clients_ = {{{.work = 1, .is_toggle = true}}, {{.work = 1}}};
+  clients_ = {{estimate_write_cost(make_listing_write(1, true))},
+              {estimate_write_cost(make_listing_write(1, false))}};
+  constexpr std::size_t kExpectedCount = 1 + ToggleTracker::kMaxUnappliedToggleCount;
   run_clients(6s);
-  EXPECT_EQ(clients_[0].admitted_count, WritePacer::kMaxUnappliedToggleCount);
+  EXPECT_EQ(clients_[0].admitted_count, kExpectedCount);
   nodes_[1].work_per_s = 1'000'000;
   nodes_[1].retained_row_change_count = ApplyBacklog::kMaxRetainedRowChangeCount;
   run_clients(6s);
-  EXPECT_EQ(clients_[0].admitted_count, WritePacer::kMaxUnappliedToggleCount);
+  EXPECT_EQ(clients_[0].admitted_count, kExpectedCount);
   EXPECT_GT(clients_[0].refused_count, 0);
   nodes_[1].retained_row_change_count = 0;
   run_clients(2s);
@@ -242,44 +253,70 @@ TEST_F(WritePacerTest, TogglesWaitForEarlierOnesAndForHistoryToExpire) {
   EXPECT_EQ(clients_[1].admitted_count, 14s / kStep);
 }
 
-TEST_F(WritePacerTest, OnlyARecentlyRelistedProductMakesAToggle) {
-  const auto is_toggle = [&](std::initializer_list<ProductId> product_ids, Clock::duration time) {
-    pb::Write write;
-    write.mutable_relist_products()->mutable_ids()->Assign(product_ids.begin(), product_ids.end());
-    return pacer_.estimate_cost(write, now_ + time).is_toggle;
-  };
-  EXPECT_FALSE(is_toggle({1, 1}, 0s));
-  EXPECT_FALSE(is_toggle({2}, 9s));
-  EXPECT_TRUE(is_toggle({3, 2}, 19s));
-  EXPECT_FALSE(is_toggle({1}, 29s));
-  EXPECT_FALSE(is_toggle({1}, 49s));
+TEST_F(WritePacerTest, OnlyARelistingAfterARecentRelistingAndADelistingIsAToggle) {
+  nodes_ = {{.role = "hot",
+             .work_per_s = 1000,
+             .retained_row_change_count = ApplyBacklog::kMaxRetainedRowChangeCount}};
+  run_clients(1s);
+  EXPECT_TRUE(try_listing_write(1, false));
+  for (int attempt = 0; attempt < 10; ++attempt) EXPECT_TRUE(try_listing_write(1, true));
+  EXPECT_TRUE(try_listing_write(1, false));
+  EXPECT_TRUE(try_listing_write(2, true));
+  // Refused attempts do not extend the period.
+  for (int second = 0; second < 20; ++second) {
+    EXPECT_FALSE(try_listing_write(1, true)) << second;
+    run_clients(1s);
+  }
+  EXPECT_TRUE(try_listing_write(1, true));
+}
+
+TEST_F(WritePacerTest, TogglesOfDifferentProductsDoNotWaitForEachOther) {
+  nodes_ = {{"hot", 0}};
+  run_clients(1s);
+  for (ProductId product_id = 0; product_id < 300; ++product_id) {
+    for (const bool is_listed : {true, false, true})
+      ASSERT_TRUE(try_listing_write(product_id, is_listed)) << product_id;
+  }
+}
+
+TEST_F(WritePacerTest, OverloadAdmitsWritesBeforeAShortClientTimeout) {
+  nodes_ = {{"hot", 10'000}};
+  for (const WriteCost& cost : {kUpload, WriteCost{1000, Priority::kMedium}}) {
+    std::deque<Client> attempts;  // Five times the capacity, as from clients that time out.
+    for (int step = 0; step < 200; ++step) {
+      for (int index = 0; index < 5; ++index) submit_write(attempts.emplace_back(Client{cost}));
+      run_clients(100ms);
+    }
+    run_clients(5s);
+    std::size_t prompt_count = 0;
+    for (std::size_t index = 500; index < 1000; ++index)
+      prompt_count += attempts[index].prompt_count;
+    EXPECT_GE(prompt_count, 90);  // The node applies 100 writes in these 10 s.
+  }
 }
 
 TEST_F(WritePacerTest, RemovalsAndRuleChangesOutrankUploadsAndRelistings) {
-  const auto estimate_cost = [&](const pb::Write& write) {
-    return pacer_.estimate_cost(write, now_);
-  };
-  EXPECT_EQ(estimate_cost(make_upload_write(1, 1)).priority, Priority::kLow);
-  EXPECT_EQ(estimate_cost(make_delete_write(1)).priority, Priority::kHigh);
+  EXPECT_EQ(estimate_write_cost(make_upload_write(1, 1)).priority, Priority::kLow);
+  EXPECT_EQ(estimate_write_cost(make_delete_write(1)).priority, Priority::kHigh);
   pb::Write write;
   for (const auto get_list :
        {&pb::Write::mutable_delete_images, &pb::Write::mutable_delete_products,
         &pb::Write::mutable_delete_merchants, &pb::Write::mutable_delist_products,
         &pb::Write::mutable_relist_products}) {
     (write.*get_list)()->mutable_ids()->Resize(1000, 1);
-    EXPECT_EQ(estimate_cost(write).priority,
+    EXPECT_EQ(estimate_write_cost(write).priority,
               write.has_relist_products() ? Priority::kLow : Priority::kMedium);
   }
   auto& blocked_ids = *write.mutable_change_visibility()->add_changes()->mutable_block_buyers();
   blocked_ids.Resize(499, 1);
-  EXPECT_EQ(estimate_cost(write).rule_priority, Priority::kHigh);
+  EXPECT_EQ(estimate_write_cost(write).rule_priority, Priority::kHigh);
   blocked_ids.Resize(10'000, 1);
-  EXPECT_EQ(estimate_cost(write).rule_priority, Priority::kMedium);
+  EXPECT_EQ(estimate_write_cost(write).rule_priority, Priority::kMedium);
   blocked_ids.Add(1);
-  EXPECT_EQ(estimate_cost(write).rule_priority, Priority::kLow);
-  EXPECT_EQ(estimate_cost(write).priority, Priority::kMedium);
+  EXPECT_EQ(estimate_write_cost(write).rule_priority, Priority::kLow);
+  EXPECT_EQ(estimate_write_cost(write).priority, Priority::kMedium);
   write.mutable_update_manifest();
-  EXPECT_EQ(estimate_cost(write).work, 0);
+  EXPECT_EQ(estimate_write_cost(write).work, 0);
 }
 
 }  // namespace

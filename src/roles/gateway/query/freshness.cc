@@ -64,9 +64,11 @@ const Confirmation* FreshnessTracker::find_confirmation(LogPosition read_positio
 
 std::int64_t FreshnessTracker::get_age_ms(const Confirmation& confirmation,
                                           const Instant& now) const {
+  // The time that a record committed during the round would have had.
+  const TimeMs record_time_ms = std::max(confirmation.log_time_ms, confirmation.record_time_ms);
   return std::max({now.boot_ms - confirmation.asked_at.boot_ms,
                    now.wall_ms - confirmation.asked_at.wall_ms,
-                   latest_log_time_ms_ - confirmation.log_time_ms});
+                   latest_log_time_ms_ - record_time_ms});
 }
 
 }  // namespace kestrel::query

@@ -25,10 +25,11 @@ struct Confirmation {
   LogPosition commit_position = 0;
   TimeMs log_time_ms = 0;  // The log's clock during the round.
   Instant asked_at;
+  TimeMs record_time_ms = 0;  // See pb::CommitConfirmation.
 };
 
-// The age of a confirmation is the largest of the elapsed boot time, wall time and log time. Log
-// time exposes a virtual machine that was frozen together with its clocks.
+// The age of a confirmation is the largest of the elapsed boot time, wall time and record time.
+// Record time exposes a virtual machine that was frozen together with its clocks.
 class FreshnessTracker {
  public:
   // Ignores a confirmation that was not requested after the newest one.

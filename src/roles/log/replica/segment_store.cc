@@ -79,8 +79,10 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
     RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
     return std::nullopt;
   }
-  if (scan.gap) return LogGap{scan.gap->first_index, scan.gap->next_known_entry, scan.last_entry};
-  if (precedes_snapshot) return LogGap{scan.end.index, snapshot_entry, scan.last_entry};
+  auto& ranges = scan.damaged_ranges;
+  if (precedes_snapshot) ranges.push_back({scan.end.index, snapshot_entry});
+  if (!ranges.empty())
+    return LogGap{ranges[0], {ranges.begin() + 1, ranges.end()}, scan.last_entry};
   RETURN_IF_ERROR(rewrite_segment(scan.end));
   RETURN_IF_ERROR(set_end(scan.end));
   return std::nullopt;
@@ -118,13 +120,14 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     // A misplaced block can hold the next entry at the wrong offset.
     const bool follows_gap =
         id.index > scan.end.index || offset != (segment == scan.end.segment ? scan.end.offset : 0);
-    if (follows_gap && !scan.gap) scan.gap = LogGap{scan.end.index, id};
-    if (id.index > scan.snapshot_entry.index && !scan.gap && !scan.contradicts_snapshot) {
+    auto& ranges = scan.damaged_ranges;
+    if (follows_gap) ranges.push_back({scan.end.index, id});
+    if (id.index > scan.snapshot_entry.index && ranges.empty() && !scan.contradicts_snapshot) {
       raft::extend_summary(scan.summary, entry);
     }
     scan.last_entry = std::max(scan.last_entry, id);
     scan.end = {id.index + 1, segment, reader.get_offset()};
-    if (scan.gap && scan.gap->first_index == id.index) continue;
+    if (!ranges.empty() && ranges[0].first_index == id.index) continue;
     const std::lock_guard lock(mutex_);
     if (follows_gap) checkpoints_[id.index] = offset;
     add_checkpoint({id.index, segment, offset});
@@ -157,8 +160,30 @@ Status SegmentStore::append_entries(const raft::Entries& entries) {
 }
 
 Status SegmentStore::overwrite_entries(const raft::Entries& entries) {
+  ASSIGN_OR_RETURN(const Location location, locate_entry(entries.front()->index()));
+  return overwrite_entries_at(location, entries);
+}
+
+// Checkpoints after a gap may be those of a misplaced block, so locations are verified by reading.
+Status SegmentStore::fill_later_ranges(
+    const LogGap& gap, absl::FunctionRef<Result<raft::Entries>(const DamagedRange&)> fetch) {
+  Result<Location> location = locate_entry(gap.first_index);
+  for (const DamagedRange& range : gap.later_ranges) {
+    const Index segment = find_segment(range.first_index);
+    if (!location.ok() || location->segment != segment) location = Location{segment, segment, 0};
+    location = skip_entries(*location, range.first_index);
+    // A misplaced block can also hide intact entries from the scan.
+    if (!location.ok() || skip_entries(*location, range.first_index + 1).ok()) break;
+    const Result<raft::Entries> entries = fetch(range);
+    if (!entries.ok()) break;
+    RETURN_IF_ERROR(overwrite_entries_at(*location, *entries));
+  }
+  return {};
+}
+
+Status SegmentStore::overwrite_entries_at(Location location, const raft::Entries& entries) {
   for (auto entry = entries.begin(); entry != entries.end();) {
-    ASSIGN_OR_RETURN(const Location location, locate_entry((*entry)->index()));
+    if (entry != entries.begin()) location = {(*entry)->index(), (*entry)->index(), 0};
     std::string bytes;
     do {
       append_frame(format_, {(*entry)->index(), (*entry)->SerializeAsString()}, bytes);
@@ -296,8 +321,12 @@ Result<SegmentStore::Location> SegmentStore::locate_entry(Index index) {
     return make_error(StatusCode::kOutOfRange, "log entry is trimmed: index={}", index);
   }
   std::unique_lock lock(mutex_);
-  Location location = find_checkpoint(index);
+  const Location location = find_checkpoint(index);
   lock.unlock();
+  return skip_entries(location, index);
+}
+
+Result<SegmentStore::Location> SegmentStore::skip_entries(Location location, Index index) const {
   if (location.index == index) return location;
   ASSIGN_OR_RETURN(FrameReader reader, open_reader(location.segment, location.offset));
   for (; location.index < index; ++location.index) {

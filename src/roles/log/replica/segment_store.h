@@ -4,6 +4,8 @@
 // hold no lock during I/O, so readers never delay an append.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -16,10 +18,15 @@
 namespace kestrel::replica {
 
 // Unreadable entries that are followed by a known one, so they are not a torn tail.
-struct LogGap {
+struct DamagedRange {
   raft::Index first_index = 0;
   // A log that holds this entry also holds the missing ones.
   raft::EntryId next_known_entry;
+};
+
+// The first damaged range of a log.
+struct LogGap : DamagedRange {
+  std::vector<DamagedRange> later_ranges;
   // The most up-to-date one of the snapshot's entry and the readable entries.
   raft::EntryId last_known_entry;
 };
@@ -30,9 +37,9 @@ class SegmentStore {
 
   // Verifies the segments from the snapshot described by `summary` on, and that the earlier ones
   // are consecutive. Extends `summary` with the later entries, removes a torn tail and makes the
-  // rest durable. If it returns a gap, only reads, overwrite_entries, truncate_suffix and
-  // reset_entries are allowed until a later call returns none. The entries below
-  // `first_required_index` may be discarded.
+  // rest durable. If it returns a gap, only reads, overwrite_entries, fill_later_ranges,
+  // truncate_suffix and reset_entries are allowed until a later call returns none. The entries
+  // below `first_required_index` may be discarded.
   Result<std::optional<LogGap>> scan_entries(raft::wire::LogSummary& summary,
                                              raft::Index first_required_index = 1);
 
@@ -41,6 +48,10 @@ class SegmentStore {
   Status append_entries(const raft::Entries& entries);
   // Rewrites damaged entries in place. `entries` must equal those first stored at their indexes.
   Status overwrite_entries(const raft::Entries& entries);
+  // Rewrites gap.later_ranges in order, once the gap's first range is rewritten. Stops without an
+  // error where it cannot read or fetch: the next scan reports that range.
+  Status fill_later_ranges(const LogGap& gap,
+                           absl::FunctionRef<Result<raft::Entries>(const DamagedRange&)> fetch);
   // Removes the entries from `first_index` on.
   Status truncate_suffix(raft::Index first_index);
   // Removes every entry. The next one will have `next_index`.
@@ -79,7 +90,7 @@ class SegmentStore {
     raft::wire::LogSummary& summary;
     // Follows the last valid entry.
     Location end;
-    std::optional<LogGap> gap;
+    std::vector<DamagedRange> damaged_ranges;
     // True after a crash between installing a snapshot and removing the log that it replaces.
     bool contradicts_snapshot = false;
     raft::EntryId last_entry = snapshot_entry;
@@ -92,6 +103,10 @@ class SegmentStore {
   // Requires mutex_.
   void add_checkpoint(const Location& location);
   Result<Location> locate_entry(raft::Index index);
+  // Verifies the entries from `location` to just before `index`, which is in the same segment.
+  Result<Location> skip_entries(Location location, raft::Index index) const;
+  // `location` is that of the first entry.
+  Status overwrite_entries_at(Location location, const raft::Entries& entries);
   Result<raft::Entries> read_from_checkpoint(raft::Index first_index, raft::Index last_index,
                                              std::size_t max_bytes, Location& location);
   Result<FrameReader> open_reader(raft::Index segment, std::uint64_t offset) const;

@@ -56,11 +56,26 @@ void StartupRepair::observe_request(const wire::DeliverRequest& request) {
 Status StartupRepair::fill_gap(const LoadedState& loaded, const std::vector<std::string>& addresses,
                                bool may_discard) {
   const LogGap& gap = *loaded.gap;
-  const auto entries =
-      context_.fetcher.fetch_entries(addresses, gap.first_index, gap.next_known_entry);
-  spdlog::error("log entries are corrupt: first_index={} next_known_index={} fetch_status={}",
-                gap.first_index, gap.next_known_entry.index, entries.status().ToString());
-  if (entries.ok()) return context_.storage.get_segments().overwrite_entries(*entries);
+  std::vector<std::string> peers = addresses;
+  // The peer that answered last is asked first, so a dead one does not cost a timeout per range.
+  const auto fetch_range = [&](const DamagedRange& range) {
+    Result<raft::Entries> entries = absl::UnavailableError("no peer is known");
+    for (std::size_t attempt = 0; attempt < peers.size() && !entries.ok(); ++attempt) {
+      entries =
+          context_.fetcher.fetch_entries({peers[0]}, range.first_index, range.next_known_entry);
+      if (!entries.ok()) std::ranges::rotate(peers, peers.begin() + 1);
+    }
+    return entries;
+  };
+  const auto entries = fetch_range(gap);
+  spdlog::error(
+      "log entries are corrupt: first_index={} next_known_index={} range_count={} fetch_status={}",
+      gap.first_index, gap.next_known_entry.index, 1 + gap.later_ranges.size(),
+      entries.status().ToString());
+  if (entries.ok()) {
+    RETURN_IF_ERROR(context_.storage.get_segments().overwrite_entries(*entries));
+    return context_.storage.get_segments().fill_later_ranges(gap, fetch_range);
+  }
   if (may_discard) return context_.storage.discard_gap(gap, loaded.state.snapshot_index);
   return absl::UnavailableError(entries.status().message());
 }

@@ -136,6 +136,36 @@ TEST_F(StorageTest, EntryAtWrongOffsetIsAGap) {
   EXPECT_EQ(read_command(2).value(), 2);
 }
 
+TEST_F(StorageTest, OneScanSufficesToRepairEveryDamagedRange) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 40, 1)}));
+  write_snapshot({1, 40});
+  const std::string expected_bytes = read_file(get_segment_path(11)).value();
+  fs::resize_file(get_segment_path(1), 3 * kFrameBytes);
+  flip_file_byte(get_segment_path(6), kFrameBytes);
+  flip_file_byte(get_segment_path(6), 3 * kFrameBytes);
+  // Entry 13 lies at a wrong offset, from which entry 14 must not be located.
+  std::string bytes = expected_bytes;
+  bytes.replace(kFrameBytes + 9, kFrameBytes, expected_bytes, 2 * kFrameBytes, kFrameBytes);
+  bytes[3 * kFrameBytes] ^= 1;
+  ASSERT_OK(write_file_atomically(get_segment_path(11), bytes));
+  fs::remove(get_segment_path(21));
+  flip_file_byte(get_segment_path(31), 0);
+  fs::resize_file(get_segment_path(36), 2 * kFrameBytes);
+
+  const LogGap gap = reopen_and_get_gap();
+  std::vector<Index> fetched_indexes;
+  const auto fetch_range = [&](const DamagedRange& range) {
+    fetched_indexes.push_back(range.first_index);
+    return make_entries(range.first_index, range.next_known_entry.index, 1);
+  };
+  ASSERT_OK(storage_->get_segments().overwrite_entries(fetch_range(gap)));
+  ASSERT_OK(storage_->get_segments().fill_later_ranges(gap, fetch_range));
+  EXPECT_EQ(fetched_indexes, (std::vector<Index>{4, 7, 9, 12, 14, 21, 31, 38}));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 40}));
+  EXPECT_EQ(read_file(get_segment_path(11)).value(), expected_bytes);
+  for (Index index = 1; index <= 40; ++index) EXPECT_EQ(read_command(index).value(), index);
+}
+
 TEST_F(StorageTest, DiscardingGapKeepsPrefix) {
   write_three_segments();
   flip_file_byte(get_segment_path(6), kFrameBytes);

@@ -1,0 +1,34 @@
+#include "roles/log/deduplication.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::log {
+namespace {
+
+pb::AppendIdentity make_identity(const std::string& key_hash, std::uint64_t owner) {
+  pb::AppendIdentity identity;
+  identity.set_key_hash(key_hash);
+  identity.set_key_owner(owner);
+  return identity;
+}
+
+TEST(KeyTableTest, KeyBelongsToItsOwnerFromLevel2AndEarlierKeysStayValid) {
+  KeyTable keys;
+  keys.add_key(make_identity("stored by 0.2.0", 0), 10, 0, /*feature_level=*/1);
+  keys.add_key(make_identity("during upgrade", 7), 11, 0, /*feature_level=*/1);
+  keys.add_key(make_identity("owned", 7), 12, 0, /*feature_level=*/2);
+  // Two hours later, which packs the earlier keys.
+  keys.add_key(make_identity("owned", 8), 13, 7'200'000, /*feature_level=*/2);
+  const auto find_position = [&](const std::string& key_hash, std::uint64_t owner) {
+    return keys.find_write(make_identity(key_hash, owner)).value_or(AcceptedWrite{}).last_position;
+  };
+  EXPECT_EQ(find_position("stored by 0.2.0", 7), 10);
+  EXPECT_EQ(find_position("during upgrade", 7), 11);
+  EXPECT_EQ(find_position("during upgrade", 0), 11);  // Through a gateway of 0.2.0.
+  EXPECT_EQ(find_position("owned", 7), 12);
+  EXPECT_EQ(find_position("owned", 8), 13);
+  EXPECT_EQ(find_position("owned", 9), 0);
+}
+
+}  // namespace
+}  // namespace kestrel::log
