@@ -36,10 +36,9 @@ def assert_promises(
     bounds: Bounds = DEFAULT_BOUNDS,
     is_only_writer: bool = True,
     seed: int = 0,
-    uses_new_fields: bool = True,
 ) -> Iterator[CheckedRun]:
     """Record a history before, during and after the block, and fail on any violation."""
-    with Workload(cluster.gateways, seed, uses_new_fields=uses_new_fields) as workload:
+    with Workload(cluster.gateways, seed) as workload:
         run = CheckedRun(workload)
         run.wait_for_writes()
         yield run

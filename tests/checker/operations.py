@@ -39,13 +39,9 @@ class Merchant:
 
 
 class RequestGenerator:
-    """Not thread-safe: each client has its own.
+    """Not thread-safe: each client has its own."""
 
-    `uses_new_fields` adds the request fields and endpoints that the previous release refuses.
-    """
-
-    def __init__(self, seed: str, uses_new_fields: bool = False) -> None:
-        self._uses_new_fields = uses_new_fields
+    def __init__(self, seed: str) -> None:
         self.random = random.Random(seed)
 
     def make_registration(self, merchant: Merchant) -> Request:
@@ -61,8 +57,7 @@ class RequestGenerator:
             )
             for image_id in image_ids or self._sample_ids(merchant, IMAGES_PER_MERCHANT, 6)
         ]
-        if self._uses_new_fields:
-            images = [image | {"category_id": self.random.choice(CATEGORY_IDS)} for image in images]
+        images = [image | {"category_id": self.random.choice(CATEGORY_IDS)} for image in images]
         merchant.vectors += [image["vector"] for image in images]
         return Request("POST", "/v1/images", {"images": images})
 
@@ -78,7 +73,7 @@ class RequestGenerator:
         return Request("PUT", self._choose_product_path(merchant), body)
 
     def make_write(self, merchant: Merchant) -> Request:
-        if self._uses_new_fields and self.random.random() < 0.2:
+        if self.random.random() < 0.2:
             return self.make_replacement(merchant)
         if self.random.random() < 0.45:
             return self.make_upload(merchant)
@@ -100,7 +95,7 @@ class RequestGenerator:
         return request
 
     def make_read(self, merchant: Merchant) -> Request:
-        if self._uses_new_fields and self.random.random() < 0.1:
+        if self.random.random() < 0.1:
             return Request("GET", self._choose_product_path(merchant))
         image_id = merchant.id + self.random.randrange(IMAGES_PER_MERCHANT)
         if self.random.random() < 0.8:
@@ -169,9 +164,9 @@ class RequestGenerator:
         if search["tiers"] == "auto":
             search["match_score"] = 0.9
         search["group_by"] = self.random.choice(("none", "none", "product"))
-        if self._uses_new_fields and self.random.random() < 0.2:
+        if self.random.random() < 0.2:
             search["category_ids"] = self.random.sample(CATEGORY_IDS, self.random.randint(0, 3))
-        if self._uses_new_fields and self.random.random() < 0.1:
+        if self.random.random() < 0.1:
             search["max_per_merchant"] = self.random.randint(1, 10)
         if self.random.random() < 0.1:
             search["min_log_position"] = merchant.last_position

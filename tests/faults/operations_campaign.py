@@ -169,7 +169,7 @@ def run_operations_campaign(
     load_errors = []
     cluster_type = SharedHostCluster if shares_hosts else IsolatedCluster
     with cluster_type(directory / "cluster", settings, node_counts) as cluster:
-        workload = Workload(cluster.gateways, seed, uses_new_fields=True)
+        workload = Workload(cluster.gateways, seed)
         session = OperatorSession(cluster, store, workload, seed)
         shared_host_count = count_shared_hosts(session)
         try:

@@ -1,9 +1,6 @@
 """A node's certificate grants only its role's calls, and only until the node is removed."""
 
 import shutil
-import socket
-import ssl
-import struct
 import subprocess
 from contextlib import ExitStack
 
@@ -11,30 +8,10 @@ import pytest
 
 from tests.harness.polling import wait_until
 from tests.harness.processes import run_command
+from tests.harness.rpc import OK, PERMISSION_DENIED, UNAUTHENTICATED, call_method, connect_to_node
 from tests.harness.served_cluster import ServedCluster
 
-FRAME_HEADER = struct.Struct("<IIQ")
-OK, PERMISSION_DENIED, UNAUTHENTICATED = 0, 7, 16
 METHOD_NAMES = {"log": "log.Describe", "hot": "search.Probe", "cold": "search.Probe"}
-
-
-def connect_to_node(node, tls_directory, identity_name):
-    context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
-    context.load_cert_chain(*(tls_directory / f"{identity_name}.{end}" for end in ("crt", "key")))
-    host, port = node.address.split(":")
-    return context.wrap_socket(socket.create_connection((host, port), 60), server_hostname=host)
-
-
-def call_method(connection, method_name):
-    """Send an empty request, and return the response's status code."""
-    method_id = 2166136261
-    for byte in method_name.encode():
-        method_id = (method_id ^ byte) * 16777619 % 2**32
-    connection.sendall(FRAME_HEADER.pack(0, method_id, 1))
-    with connection.makefile("rb") as reader:
-        payload_size, code, _ = FRAME_HEADER.unpack(reader.read(FRAME_HEADER.size))
-        reader.read(payload_size)
-    return code
 
 
 def list_servers(cluster):

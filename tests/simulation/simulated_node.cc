@@ -1,5 +1,6 @@
 #include "simulation/simulated_node.h"
 
+#include "base/version.h"
 #include "cluster/manifest/update.h"
 #include "roles/log/log_state_machine.h"
 
@@ -66,6 +67,7 @@ SimulatedNode::SimulatedNode(SimulatedCluster& cluster, const std::string& role,
     : cluster_(cluster) {
   status_.set_name(fmt::format("{}-{}", role, ordinal));
   status_.set_role(role);
+  status_.set_feature_level(kFeatureLevel);
   status_.set_address(get_name());
   status_.set_machine(get_name());
   status_.set_incarnation(cluster.scheduler.draw_bits());

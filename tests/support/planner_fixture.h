@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "base/version.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/tasks.h"
@@ -38,6 +39,7 @@ class PlannerFixture : public testing::Test {
       pb::NodeStatus& status = node->second.status;
       status.set_name(node->first);
       status.set_role(role);
+      status.set_feature_level(kFeatureLevel);
       status.set_machine(node->first);
       status.set_incarnation(nodes.size());
       status.set_memory_capacity_bytes(32ULL << 30);

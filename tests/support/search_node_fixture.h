@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/bytes.h"
+#include "cluster/proto/packed_hit.h"
 #include "index/cold/segment_builder.h"
 #include "index/hot/snapshot_builder.h"
 #include "roles/search_node/search_node.h"
@@ -21,6 +22,20 @@ Message parse_text(const std::string& text) {
   Message message;
   KESTREL_CHECK(google::protobuf::TextFormat::ParseFromString(text, &message), "text={}", text);
   return message;
+}
+
+// Copies the packed hits to `images`, so that tests read every response alike.
+inline void unpack_hits(pb::ReadResponse& response) {
+  std::vector<PackedHit> hits(response.packed_hits().size() / sizeof(PackedHit));
+  std::ranges::copy(response.packed_hits(), reinterpret_cast<char*>(hits.data()));
+  for (const PackedHit& hit : hits) {
+    pb::Image& image = *response.add_images();
+    image.set_image_id(hit.image_id);
+    image.set_product_id(hit.product_id);
+    image.set_merchant_id(hit.merchant_id);
+    image.set_position(hit.position);
+    image.set_score(hit.score);
+  }
 }
 
 // A node named "node" whose manifest assigns it segment 1. The segment holds images [0, kRowCount)
@@ -183,8 +198,10 @@ class SearchNodeFixture : public testing::Test {
   std::future<Result<pb::ReadResponse>> submit_read(const pb::ReadRequest& request) const {
     const auto promise = std::make_shared<std::promise<Result<pb::ReadResponse>>>();
     auto future = promise->get_future();
-    node->submit_read(request,
-                      [promise](auto response) { promise->set_value(std::move(response)); });
+    node->submit_read(request, [promise](auto response) {
+      if (response.ok()) unpack_hits(*response);
+      promise->set_value(std::move(response));
+    });
     return future;
   }
 

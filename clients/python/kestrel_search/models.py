@@ -60,7 +60,7 @@ class _ImageSummary:
 
 def _parse_summary(body: Json) -> Json:
     return {name: int(body[name]) for name in ("image_id", "product_id", "merchant_id")} | {
-        "category_id": body.get("category_id", 0),  # Absent during an upgrade from 0.1.0.
+        "category_id": body["category_id"],
         "tier": body["tier"],
         "uploaded_at": datetime.fromisoformat(body["uploaded_at"]),
     }

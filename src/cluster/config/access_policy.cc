@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/rpc/failure_log.h"
+
 namespace kestrel::config {
 namespace {
 
@@ -51,11 +53,31 @@ bool is_role_allowed(RoleSet MethodRule::*allowed_roles, std::string_view role,
   return node_role.ok() && (rule->*allowed_roles & make_role_set(*node_role)) != 0;
 }
 
+Status check_older_peer(const rpc::Principal& peer, std::string_view method_name,
+                        std::uint32_t min_level) {
+  // Release 0.2.0 offers no level in the handshake. Servers tell it from 0.1.0 by its requests.
+  if (min_level <= kPreviousFeatureLevel) return {};
+  // These let a refused node find the leader and appear in the cluster's status.
+  if (method_name == "log.Describe" || method_name == "log.Heartbeat") return {};
+  return refuse_older_peer(peer, min_level);
+}
+
 }  // namespace
+
+Status refuse_older_peer(const rpc::Principal& peer, std::uint32_t min_level) {
+  const std::string message = fmt::format(
+      "{} is refused, because its release is below feature_level={}: restart it with release {}. "
+      "A cluster of release 0.1.0 needs a full restart",
+      peer.name, min_level, get_version());
+  rpc::log_repeated_warning(message);
+  return peer.role == kOperatorName ? absl::PermissionDeniedError(message)
+                                    : absl::FailedPreconditionError(message);
+}
 
 rpc::AccessPolicy make_access_policy(const ClusterConfig& cluster) {
   rpc::AccessPolicy policy{.may_call = std::bind_front(is_role_allowed, &MethodRule::callers),
-                           .may_serve = std::bind_front(is_role_allowed, &MethodRule::servers)};
+                           .may_serve = std::bind_front(is_role_allowed, &MethodRule::servers),
+                           .check_older_peer = check_older_peer};
   policy.default_roles.emplace(kOperatorName, kOperatorName);
   for (const NodeConfig& node : cluster.nodes) {
     policy.default_roles.emplace(node.name, get_role_name(node.role));

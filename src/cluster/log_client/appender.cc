@@ -60,6 +60,8 @@ void Appender::confirm_commit(const pb::ConfirmRequest& request, Deadline deadli
                           if (response.ok()) {
                             clock_sample_ = {response->log_time_ms(), response->entry_index()};
                             feature_level_ = response->feature_level();
+                            replicas_.get_credentials()->raise_min_peer_level(
+                                manifest::get_min_peer_level(feature_level_));
                           }
                           done(std::move(response));
                         });

@@ -22,8 +22,7 @@ constexpr auto kConfirmationTimeout = 2s;
 // After this long without a response, the follower reads its last record again and compares it.
 constexpr auto kMaxUnverifiedGap = 500ms;
 
-// Samples the commit position, because a replica of release 0.1.0 does not say whether it lags, and
-// no replica can tell that the log has lost records.
+// Samples the commit position, because no replica can tell that the log has lost records.
 class CommitMonitor {
  public:
   explicit CommitMonitor(LogClient& client) : client_(client) {}
@@ -65,6 +64,11 @@ Status verify_last_record(const pb::Record& record, const LogState& state) {
   return make_error(StatusCode::kDataLoss, "the record at position={} has changed", state.position);
 }
 
+void restrict_peers(const pb::Manifest& manifest, const rpc::Credentials& credentials) {
+  credentials->raise_min_peer_level(manifest::get_min_peer_level(manifest.feature_level()));
+  apply_revocations(manifest, credentials);
+}
+
 }  // namespace
 
 Follower::Follower(LogClient& client, FollowerOptions options)
@@ -88,7 +92,7 @@ void Follower::follow_log(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     spdlog::info("waiting for the log: {}", get_message(state.status()));
   }
-  apply_revocations(*state->manifest, client_.replicas_->get_credentials());
+  restrict_peers(*state->manifest, client_.replicas_->get_credentials());
   if (options_.on_bootstrap) options_.on_bootstrap(*state);
   publish_state(*state);
 
@@ -125,11 +129,7 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
     const bool is_suspect = batch->records.empty() && !is_replica_trusted;
     if (is_suspect) RETURN_IF_ERROR(monitor.sample_commit_position(state.position, 0s));
     const bool is_replica_lagging = batch->applied_position < monitor.get_commit_position();
-    const bool is_contact_reported =
-        state.manifest->feature_level() >= manifest::kContactReportLevel;
-    if (is_replica_lagging || (is_suspect && !batch->is_current && is_contact_reported)) {
-      fetcher.switch_replica();
-    }
+    if (is_replica_lagging || (is_suspect && !batch->is_current)) fetcher.switch_replica();
     if (batch->applied_position < state.position) continue;
 
     std::span<const pb::Record* const> records = batch->records;
@@ -143,7 +143,7 @@ Status Follower::tail_records(LogState state, const std::stop_token& stop_token)
     for (const pb::Record* record : records) {
       RETURN_IF_ERROR(state.apply_record(*record));
       if (record->write().has_update_manifest()) {
-        apply_revocations(*state.manifest, client_.replicas_->get_credentials());
+        restrict_peers(*state.manifest, client_.replicas_->get_credentials());
       }
       if (options_.on_record) options_.on_record(*record, state);
       publish_state(state);

@@ -2,7 +2,7 @@
 //
 // Manifest.feature_level selects what the log may contain and how it is applied. A controller
 // raises it, which the log leader admits only once every log replica and every running node has
-// reported that level. From then on the log serves no replica or reader with a lower one. Whatever
+// reported that level. From then on every process refuses peers with a lower one. Whatever
 // an earlier release would apply differently must depend on the level.
 #pragma once
 
@@ -10,21 +10,25 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "base/version.h"
 #include "cluster/proto/record.pb.h"
 #include "cluster/proto/search.pb.h"
 
 namespace kestrel::manifest {
 
-// The level of this release. Release 0.2.0 has level 1, and 0.1.0 has level 0.
-inline constexpr std::uint32_t kFeatureLevel = 2;
+using kestrel::kFeatureLevel;
 
 // The level that each change needs.
 inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
 inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are deltas.
-inline constexpr std::uint32_t kContactReportLevel =
-    1;                                              // Replicas set ReadRecordsResponse.is_current.
 inline constexpr std::uint32_t kJoinLevel = 1;      // A routing node may repeat a child.
 inline constexpr std::uint32_t kKeyOwnerLevel = 2;  // Idempotency keys belong to an API key.
+
+// The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
+// that is behind the previous release has had a full restart, so it has no older process.
+constexpr std::uint32_t get_min_peer_level(std::uint32_t feature_level) {
+  return feature_level < kPreviousFeatureLevel ? kFeatureLevel : feature_level;
+}
 
 // Returns kFailedPrecondition, which names the feature, if `feature_level` is below
 // `required_level`.

@@ -31,9 +31,12 @@ std::vector<pb::NodeStatus> list_nodes(const pb::ClusterStatus& cluster,
                                        const pb::Manifest& manifest,
                                        const config::ClusterConfig& config) {
   std::map<std::string, pb::NodeStatus> nodes_by_name;
-  for (const pb::NodeStatus& node : cluster.nodes()) {
-    pb::NodeStatus& copy = nodes_by_name[node.name()] = node;
-    if (copy.version().empty()) copy.set_version("0.1.0");
+  for (const auto* nodes : {&cluster.nodes(), &cluster.refused_nodes()}) {
+    for (const pb::NodeStatus& node : *nodes) {
+      pb::NodeStatus& copy = nodes_by_name[node.name()] = node;
+      copy.set_is_ready(is_node_ready(node));
+      if (copy.version().empty()) copy.set_version("0.1.0");
+    }
   }
   const auto add_if_absent = [&](const std::string& name, std::string_view role,
                                  const std::string& address) {
@@ -84,15 +87,20 @@ void add_corruption_problems(const pb::NodeStatus& node, std::vector<Problem>& p
   }
 }
 
+std::string describe_unready_node(const pb::NodeStatus& node) {
+  if (is_node_silent(node)) return "silent";
+  if (!node.is_refused()) return "not ready";
+  return fmt::format("refused, because release {} is too old for this cluster", node.version());
+}
+
 void add_node_problems(const std::vector<pb::NodeStatus>& nodes, std::vector<Problem>& problems) {
   std::map<std::string, std::vector<std::string>> node_names_by_store_error;
   for (const pb::NodeStatus& node : nodes) {
-    const bool is_silent = is_node_silent(node);
     if (!is_node_ready(node)) {
       problems.push_back({kNodeNotReady, fmt::format("{} node {} is {}", node.role(), node.name(),
-                                                     is_silent ? "silent" : "not ready")});
+                                                     describe_unready_node(node))});
     }
-    if (is_silent) continue;
+    if (is_node_silent(node)) continue;
     if (!node.store_error().empty()) {
       node_names_by_store_error[node.store_error()].push_back(node.name());
     }

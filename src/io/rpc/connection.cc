@@ -6,6 +6,7 @@
 
 #include "io/rpc/address.h"
 #include "io/rpc/failure_log.h"
+#include "io/rpc/level_negotiation.h"
 #include "io/rpc/method.h"
 
 namespace kestrel::rpc {
@@ -91,6 +92,7 @@ void Connection::handle_established() {
   configure_socket(stream_.get_descriptor());
   const AccessPolicy& policy = credentials_->policy;
   peer_ = read_principal(*SSL_get0_peer_certificate(stream_.get_session()));
+  peer_.feature_level = get_agreed_feature_level(*stream_.get_session());
   const auto default_role = policy.default_roles.find(peer_.name);
   if (peer_.role.empty() && default_role != policy.default_roles.end()) {
     peer_.role = default_role->second;
@@ -98,9 +100,21 @@ void Connection::handle_established() {
   checked_revocation_count_ = 0;
   if (!is_client()) return;
   used_addresses_ = {stream_.get_endpoint().address()};
-  Status status = check_revocation();
+  Status status = check_server();
   status.Update(check_role(policy.may_serve, served_method_name_));
   if (!status.ok()) handle_failure(get_message(status));
+}
+
+Status Connection::check_server() {
+  RETURN_IF_ERROR(check_revocation());
+  const bool is_established = !peer_.name.empty();
+  return is_established ? check_feature_level("") : Status();
+}
+
+Status Connection::check_feature_level(std::string_view method_name) const {
+  const std::uint32_t min_level = credentials_->min_peer_level;
+  if (peer_.feature_level >= min_level) return {};
+  return credentials_->policy.check_older_peer(peer_, method_name, min_level);
 }
 
 Status Connection::check_revocation() {
@@ -141,7 +155,7 @@ void Connection::handle_input(std::size_t byte_count) {
 void Connection::send_frame(std::string_view frame) {
   if (is_closed_) return;
   if (stream_.get_queued_byte_count() > kMaxQueuedBytes) return post_failure("send queue is full");
-  if (const Status status = is_client() ? check_revocation() : Status(); !status.ok()) {
+  if (const Status status = is_client() ? check_server() : Status(); !status.ok()) {
     return post_failure(get_message(status));
   }
   stream_.write_bytes(frame);

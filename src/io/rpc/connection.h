@@ -26,7 +26,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
 
   // The matching one of the next two starts the connection. The handlers never run inside a call to
   // this class, or after close(). A client fails unless its peer may serve `method_name`, and once
-  // the peer's certificate is revoked.
+  // the peer's certificate is revoked or its feature level is too low.
   void start_client(const std::string& address, std::string_view method_name, FrameHandler on_frame,
                     FailureHandler on_failure);
   void start_server(FrameHandler on_frame, FailureHandler on_failure);
@@ -47,12 +47,15 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   const Principal& get_peer() const { return peer_; }
   // Returns kUnauthenticated if the peer's certificate is revoked.
   Status check_revocation();
+  // Applies AccessPolicy::check_older_peer, if the peer is below the lowest accepted level.
+  Status check_feature_level(std::string_view method_name) const;
   // Returns kPermissionDenied unless `is_allowed` holds for the peer's role.
   Status check_role(const AccessPolicy::Predicate& is_allowed, std::string_view method_name) const;
 
  private:
   void handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port);
   bool is_client() const { return !served_method_name_.empty(); }
+  Status check_server();
   void start_setup_timer();
   void post_failure(std::string reason);
 

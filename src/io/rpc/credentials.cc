@@ -8,6 +8,8 @@
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ssl/context.hpp>
 
+#include "io/rpc/level_negotiation.h"
+
 namespace kestrel::rpc {
 namespace {
 
@@ -144,6 +146,12 @@ Result<Principal> parse_principal(const std::string& certificate_pem) {
   return read_principal(*certificate);
 }
 
+void SecurityContext::raise_min_peer_level(std::uint32_t level) {
+  std::uint32_t current = min_peer_level;
+  while (current < level && !min_peer_level.compare_exchange_weak(current, level)) {
+  }
+}
+
 Result<Credentials> make_credentials(const std::string& authority_certificate_pem,
                                      const Identity& identity, AccessPolicy policy) {
   try {
@@ -154,6 +162,7 @@ Result<Credentials> make_credentials(const std::string& authority_certificate_pe
     context->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
     SSL_CTX_set_num_tickets(context->native_handle(), 0);
     SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");
+    offer_feature_levels(*context->native_handle());
     // A wrong wall clock must not disconnect a node, so peers ignore validity periods.
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context->native_handle()),
                                 X509_V_FLAG_NO_CHECK_TIME);

@@ -2,6 +2,7 @@
 // the cluster's authority that is not revoked, and may call or serve only its role's methods.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/version.h"
 #include "io/rpc/revocation_list.h"
 
 struct x509_st;
@@ -29,6 +31,9 @@ struct Principal {
   std::string name;
   std::string role;
   std::uint64_t serial = 0;
+  // Of a peer: the highest level that both ends offered in the handshake. 0 if it offered none,
+  // like releases before 0.3.0.
+  std::uint32_t feature_level = 0;
 };
 
 struct AccessPolicy {
@@ -38,6 +43,11 @@ struct AccessPolicy {
   std::map<std::string, std::string> default_roles = {};
   Predicate may_call = [](std::string_view, std::string_view) { return true; };
   Predicate may_serve = [](std::string_view, std::string_view) { return true; };
+  // Decides on each call from or to a peer whose feature_level is below `min_level`. `method_name`
+  // is empty if the peer is the server.
+  std::function<Status(const Principal& peer, std::string_view method_name,
+                       std::uint32_t min_level)>
+      check_older_peer = [](const Principal&, std::string_view, std::uint32_t) { return Status(); };
 };
 
 Result<Identity> create_certificate_authority(const std::string& name);
@@ -55,6 +65,10 @@ struct SecurityContext {
   std::shared_ptr<boost::asio::ssl::context> tls_context;
   AccessPolicy policy;
   RevocationList revocations;
+  std::atomic<std::uint32_t> min_peer_level = kPreviousFeatureLevel;
+
+  // Never lowers it. Open connections check it on their next call.
+  void raise_min_peer_level(std::uint32_t level);
 };
 using Credentials = std::shared_ptr<SecurityContext>;
 

@@ -10,14 +10,13 @@
 
 namespace kestrel::rpc {
 
-void log_unreachable_peer(std::string_view address, std::string_view reason) {
+void log_repeated_warning(const std::string& message) {
   constexpr std::chrono::seconds kRepeatInterval(30);
   constexpr std::size_t kMaxMessageCount = 1000;
   static std::mutex mutex;
   // Never destroyed, because event loops may still run during exit.
   static auto& expiry_times = *new std::map<std::string, Deadline>();
 
-  const std::string message = fmt::format("cannot reach address={}: {}", address, reason);
   {
     const std::lock_guard lock(mutex);
     const Deadline now = Clock::now();
@@ -28,6 +27,10 @@ void log_unreachable_peer(std::string_view address, std::string_view reason) {
     expiry_times[message] = now + kRepeatInterval;
   }
   spdlog::warn("{}", message);
+}
+
+void log_unreachable_peer(std::string_view address, std::string_view reason) {
+  log_repeated_warning(fmt::format("cannot reach address={}: {}", address, reason));
 }
 
 }  // namespace kestrel::rpc

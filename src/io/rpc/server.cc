@@ -139,6 +139,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     }
     RETURN_IF_ERROR(
         connection.check_role(credentials_->policy.may_call, route->second.method_name));
+    RETURN_IF_ERROR(connection.check_feature_level(route->second.method_name));
     return &route->second;
   }
 

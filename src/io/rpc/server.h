@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <concepts>
 #include <memory>
 #include <string>
 #include <vector>
@@ -14,8 +15,12 @@ namespace kestrel::rpc {
 
 class Connection;
 
+// Expires when the connection of a request closes.
+using ConnectionHandle = std::weak_ptr<const void>;
+
 // Accepts connections and assigns them to `loops` in rotation. Refuses each call of a peer
-// whose certificate is revoked, or whose role may not call the method.
+// whose certificate is revoked, whose role may not call the method, or whose feature level is too
+// low.
 class Server {
  public:
   Server(std::vector<EventLoop*> loops, Credentials credentials);
@@ -26,6 +31,7 @@ class Server {
 
   // Registers handler(Request request, Callback<Response> respond) before listen(). The handler
   // runs on the connection's loop. Call `respond` at most once, from any thread, at any time.
+  // A handler with a third parameter also gets a ConnectionHandle.
   template <typename M, typename Handler>
   void add_handler(const M& method, Handler handler) {
     add_payload_handler(
@@ -38,10 +44,18 @@ class Server {
           if (const Status status = check_request(request); !status.ok()) {
             return call.send_error(status);
           }
-          Callback<typename M::Response> respond = [call = std::move(call)](auto response) {
-            response.ok() ? call.send_response(*response) : call.send_error(response.status());
+          using Responder = Callback<typename M::Response>;
+          const auto make_responder = [&]() -> Responder {
+            return [call = std::move(call)](auto response) {
+              response.ok() ? call.send_response(*response) : call.send_error(response.status());
+            };
           };
-          handler(std::move(request), std::move(respond));
+          if constexpr (std::invocable<Handler, typename M::Request, Responder, ConnectionHandle>) {
+            const ConnectionHandle connection = call.connection;
+            handler(std::move(request), make_responder(), connection);
+          } else {
+            handler(std::move(request), make_responder());
+          }
         });
   }
 

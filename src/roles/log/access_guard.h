@@ -5,12 +5,14 @@
 #include "cluster/config/node_context.h"
 #include "io/rpc/server.h"
 #include "roles/log/log_state_machine.h"
+#include "roles/log/release_guard.h"
 
 namespace kestrel::log {
 
 // Checks a log replica's requests against their sender's certificate: the writes of its role, and
-// heartbeats and Raft messages only under its own name. Also applies the manifest's revocations, on
-// a thread of its own, so that neither consensus nor the object store delays the other.
+// heartbeats and Raft messages only under its own name. Also applies the manifest's revocations and
+// feature level, on a thread of its own, so that neither consensus nor the object store delays the
+// other.
 class AccessGuard {
  public:
   // `server` must not listen yet. `state_machine` must outlive the server and the guard.
@@ -18,6 +20,7 @@ class AccessGuard {
               const LogStateMachine& state_machine);
 
  private:
+  ReleaseGuard releases_;
   std::jthread revocation_thread_;
 };
 

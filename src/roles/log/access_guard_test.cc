@@ -3,8 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <boost/asio/ssl/context.hpp>
+
 #include "cluster/config/access_policy.h"
 #include "cluster/config/provisioning.h"
+#include "cluster/manifest/update.h"
 #include "cluster/proto/log_methods.h"
 #include "io/rpc/channel.h"
 #include "roles/log/replica/methods.h"
@@ -153,6 +156,111 @@ TEST_F(AccessGuardTest, RevocationEndsOpenConnectionsAndPrecedesRecovery) {
   start_log();
   EXPECT_EQ(call_log(credentials, log_methods::kDescribe).code(), StatusCode::kUnauthenticated);
   EXPECT_OK(call_log(open_context("hot-0").credentials, log_methods::kDescribe));
+}
+
+// Processes before release 0.3.0, which offer no feature level in the handshake.
+class OlderReleaseTest : public AccessGuardTest {
+ protected:
+  OlderReleaseTest() { set_level(kPreviousFeatureLevel); }
+
+  static rpc::Credentials omit_level(rpc::Credentials credentials) {
+    SSL_CTX_set_alpn_protos(credentials->tls_context->native_handle(), nullptr, 0);
+    SSL_CTX_set_alpn_select_cb(credentials->tls_context->native_handle(), nullptr, nullptr);
+    return credentials;
+  }
+
+  void set_level(std::uint32_t level) {
+    const auto edit = [level](pb::ManifestUpdate& update) {
+      update.mutable_manifest()->set_feature_level(level);
+      return Status();
+    };
+    ASSERT_TRUE(
+        wait_until([&] { return operator_client->update_manifest(edit, get_deadline()).ok(); }));
+  }
+
+  pb::ClusterStatus send_heartbeat(std::uint32_t level) {
+    pb::NodeStatus node;
+    node.set_name("gateway-0");
+    node.set_role("gateway");
+    node.set_is_ready(true);
+    node.set_feature_level(level);
+    EXPECT_OK(gateway.call_and_wait(log_methods::kHeartbeat, node, get_deadline()));
+    return operator_client->get_cluster_status(get_deadline()).value();
+  }
+
+  Status send_delete(const rpc::Credentials& credentials) {
+    pb::AppendRequest request;
+    *request.mutable_write() = make_delete_write(1);
+    return call_log(credentials, log_methods::kAppend, request);
+  }
+
+  static void expect_refusal(const Status& status) {
+    EXPECT_THAT(get_message(status), testing::HasSubstr("is refused, because its release"));
+  }
+
+  static void expect_refused_gateway(const pb::ClusterStatus& status) {
+    EXPECT_EQ(std::ranges::count(status.nodes(), "gateway-0", &pb::NodeStatus::name), 0);
+    ASSERT_EQ(status.refused_nodes_size(), 1);
+    EXPECT_FALSE(status.refused_nodes(0).is_ready());
+  }
+
+  const rpc::Credentials gateway_credentials = omit_level(open_context("gateway-0").credentials);
+  const rpc::Credentials operator_credentials =
+      omit_level(config::open_cluster_context(config_path)->credentials);
+  rpc::Channel gateway{loop, gateway_credentials, address};
+};
+
+TEST_F(OlderReleaseTest, FirstReleaseIsRefusedBeforeTheLevelRises) {
+  EXPECT_EQ(send_delete(gateway_credentials).code(), StatusCode::kUnavailable);
+  expect_refused_gateway(send_heartbeat(0));
+  expect_refusal(send_delete(gateway_credentials));
+  expect_refusal(send_delete(operator_credentials));
+  expect_refusal(call_log(gateway_credentials, log_methods::kConfirm));
+  expect_refusal(call_log(gateway_credentials, log_methods::kGetManifest));
+  expect_refusal(call_log(gateway_credentials, log_methods::kGetStatus));
+  expect_refusal(call_log(gateway_credentials, log_methods::kReadRecords));
+  expect_refusal(call_log(gateway_credentials, log_methods::kGetStatePage));
+  expect_refusal(call_log(omit_level(open_context("log-0").credentials), replica::kDeliverMethod));
+}
+
+TEST_F(OlderReleaseTest, PreviousReleaseIsAcceptedUntilTheLevelRises) {
+  EXPECT_EQ(send_heartbeat(kPreviousFeatureLevel).refused_nodes_size(), 0);
+  EXPECT_OK(send_delete(gateway_credentials));
+  EXPECT_OK(call_log(gateway_credentials, log_methods::kConfirm));
+  const pb::Manifest current = operator_client->get_manifest(get_deadline())->manifest();
+  pb::AppendRequest update;
+  *update.mutable_write()->mutable_update_manifest() = manifest::make_update(current, current);
+  EXPECT_OK(call_log(operator_credentials, log_methods::kAppend, update));
+
+  send_heartbeat(kFeatureLevel);
+  set_level(kFeatureLevel);
+  expect_refused_gateway(send_heartbeat(kPreviousFeatureLevel));
+  expect_refusal(send_delete(gateway_credentials));
+  // The connection was open before the level rose.
+  EXPECT_TRUE(wait_until(
+      [&] { return !gateway.call_and_wait(log_methods::kConfirm, {}, get_deadline()).ok(); }));
+  expect_refusal(call_log(gateway_credentials, log_methods::kGetStatus));
+  expect_refusal(
+      call_log(omit_level(open_context("log-0").credentials), replica::kFetchEntriesMethod));
+  EXPECT_EQ(call_log(operator_credentials, log_methods::kRemoveMember).code(),
+            StatusCode::kPermissionDenied);
+  EXPECT_OK(send_delete(open_context("gateway-0").credentials));
+}
+
+TEST_F(OlderReleaseTest, ClientSendsNothingToAnOlderServerOnceTheLevelHasRisen) {
+  rpc::Server server({&loop}, omit_level(open_context("log-0").credentials));
+  server.add_handler(log_methods::kDescribe,
+                     [](const auto&, const auto& respond) { respond(pb::ReplicaDescription()); });
+  const rpc::Credentials credentials = open_context("hot-0").credentials;
+  rpc::Channel channel(loop, credentials,
+                       fmt::format("127.0.0.1:{}", *server.listen("127.0.0.1:0")));
+  const auto call_describe = [&] {
+    return channel.call_and_wait(log_methods::kDescribe, {}, get_deadline()).status();
+  };
+  EXPECT_OK(call_describe());
+  credentials->raise_min_peer_level(kFeatureLevel);
+  expect_refusal(call_describe());
+  expect_refusal(call_describe());  // On a new connection.
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 
 // Every running node has sent a new leader several heartbeats by then.
 constexpr std::uint64_t kMinLeaderAgeMs = 2000;
-// A node that returns after this long with an earlier release gets no records.
+// A node that returns after this long with an earlier release is refused.
 constexpr std::uint64_t kMaxSilenceMs = 30'000;
 
 }  // namespace
@@ -28,9 +28,18 @@ std::uint32_t find_supported_feature_level(const pb::ClusterStatus& cluster,
   for (const pb::NodeStatus& node : cluster.nodes()) {
     if (node.age_ms() <= kMaxSilenceMs) level = std::min(level, node.feature_level());
   }
+  const auto find_status = [&](const std::string& name) {
+    return std::ranges::find(cluster.nodes(), name, &pb::NodeStatus::name);
+  };
   for (const pb::SearchNode& node : manifest.nodes()) {
-    const auto status = std::ranges::find(cluster.nodes(), node.name(), &pb::NodeStatus::name);
+    const auto status = find_status(node.name());
     level = std::min(level, status != cluster.nodes().end() ? status->feature_level() : 0);
+  }
+  // A new leader cannot tell how long a node without a heartbeat has been silent.
+  for (const pb::Member& member : manifest.members()) {
+    const bool is_unknown =
+        !member.is_removed() && find_status(member.name()) == cluster.nodes().end();
+    if (is_unknown && cluster.leader_age_ms() <= kMaxSilenceMs) level = 0;
   }
   return std::max(level, manifest.feature_level());
 }

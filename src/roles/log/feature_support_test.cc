@@ -62,6 +62,17 @@ TEST_F(SupportedLevelTest, NewLeaderWaitsForHeartbeatsExceptInANewCluster) {
   EXPECT_EQ(find_level(), kFeatureLevel);
 }
 
+TEST_F(SupportedLevelTest, ElectionDoesNotShortenTheWaitForAPausedMember) {
+  manifest.add_members()->set_name("gateway-1");
+  cluster.set_leader_age_ms(29'000);
+  EXPECT_EQ(find_level(), 0);
+  manifest.mutable_members(0)->set_is_removed(true);
+  EXPECT_EQ(find_level(), kFeatureLevel);
+  manifest.mutable_members(0)->set_is_removed(false);
+  cluster.set_leader_age_ms(31'000);
+  EXPECT_EQ(find_level(), kFeatureLevel);
+}
+
 TEST_F(SupportedLevelTest, NewClusterStartsAtTheCurrentLevelWhileAReplicaIsDown) {
   manifest.set_version(0);
   cluster.mutable_members(2)->clear_feature_level();
@@ -80,7 +91,7 @@ class FeatureLevelTest : public testing::Test, public LogCluster {
     return get_client().update_manifest(edit, get_deadline()).status();
   }
 
-  // Calls the leader as release 0.1.0 does, without the client's checks or its level.
+  // Calls the leader without the client's checks or its level.
   template <typename M>
   Result<typename M::Response> call_leader(const M& method, const typename M::Request& request) {
     rpc::Channel channel(loop, context.credentials, get_node_config(find_leader()).address);
@@ -106,7 +117,7 @@ class FeatureLevelTest : public testing::Test, public LogCluster {
 
 TEST_F(FeatureLevelTest, NewFieldIsRefusedUntilEveryNodeSupportsIt) {
   ASSERT_TRUE(wait_until([&] {
-    report_gateway(0);
+    report_gateway(kPreviousFeatureLevel);
     return get_client().get_cluster_status(get_deadline()).value().leader_age_ms() > 2000;
   }));
   EXPECT_EQ(set_level(kFeatureLevel).code(), StatusCode::kFailedPrecondition);

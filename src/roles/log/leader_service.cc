@@ -35,16 +35,24 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
   server.add_handler(log_methods::kAppend, [this](auto request, auto respond) {
     append_write(std::move(request), std::move(respond));
   });
-  server.add_handler(log_methods::kHeartbeat, [this](pb::NodeStatus node, const auto& respond) {
-    const replica::ReplicaStatus status = replica_.get_status();
-    if (!status.is_leader) return respond(absl::FailedPreconditionError("not the leader"));
-    pacer_.record_heartbeat(node, Clock::now());
-    nodes_.record_heartbeat(status.term, std::move(node), Clock::now());
-    respond(pb::EmptyMessage());
-  });
+  server.add_handler(
+      log_methods::kHeartbeat, [this](auto node, const auto& respond, auto connection) {
+        make_status_responder(respond)(record_heartbeat(std::move(node), std::move(connection)));
+      });
   add_confirmed_handlers(server);
   add_membership_handlers(server);
   schedule_idle_command();
+}
+
+Status LeaderService::record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection) {
+  const replica::ReplicaStatus status = replica_.get_status();
+  if (!status.is_leader) return absl::FailedPreconditionError("not the leader");
+  const std::uint32_t min_level =
+      std::max(kPreviousFeatureLevel, state_machine_.get_summary().state.manifest->feature_level());
+  node.set_is_refused(node.feature_level() < min_level);
+  if (!node.is_refused()) pacer_.record_heartbeat(node, Clock::now());
+  nodes_.record_heartbeat(status.term, std::move(node), std::move(connection), Clock::now());
+  return {};
 }
 
 // Lets idempotency keys age while nothing is written. Opening an open log changes nothing.

@@ -23,6 +23,7 @@ class LeaderService {
   // Registers handler(request, confirmation, state, respond), which runs after a quorum round.
   template <typename M, typename Handler>
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
+  Status record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
   // Requires the replica's loop.
   void queue_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,

@@ -19,11 +19,12 @@ void NodeTable::enter_term(std::uint64_t term, Clock::time_point now) {
   heartbeats_.clear();
 }
 
-void NodeTable::record_heartbeat(std::uint64_t term, pb::NodeStatus status, Clock::time_point now) {
+void NodeTable::record_heartbeat(std::uint64_t term, pb::NodeStatus status,
+                                 rpc::ConnectionHandle connection, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
   enter_term(term, now);
   Heartbeat& heartbeat = heartbeats_[status.name()];
-  heartbeat = {std::move(status), now};
+  heartbeat = {std::move(status), std::move(connection), now};
 }
 
 void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status) {
@@ -34,9 +35,12 @@ void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::Clust
   });
   status.set_leader_age_ms(get_age_ms(term_started_at_, now));
   for (const auto& [name, heartbeat] : heartbeats_) {
-    pb::NodeStatus& node = *status.add_nodes();
+    pb::NodeStatus& node =
+        heartbeat.status.is_refused() ? *status.add_refused_nodes() : *status.add_nodes();
     node = heartbeat.status;
     node.set_age_ms(get_age_ms(heartbeat.received_at, now));
+    node.set_is_disconnected(heartbeat.connection.expired());
+    if (node.is_disconnected() || node.is_refused()) node.set_is_ready(false);
   }
 }
 

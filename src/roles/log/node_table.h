@@ -5,19 +5,22 @@
 
 #include "base/types.h"
 #include "cluster/proto/log.pb.h"
+#include "io/rpc/server.h"
 
 namespace kestrel::log {
 
 // The latest heartbeat of each node during one term of leadership. Thread-safe.
 class NodeTable {
  public:
-  void record_heartbeat(std::uint64_t term, pb::NodeStatus status, Clock::time_point now);
-  // Sets status.nodes and status.leader_age_ms.
+  void record_heartbeat(std::uint64_t term, pb::NodeStatus status, rpc::ConnectionHandle connection,
+                        Clock::time_point now);
+  // Sets status.nodes, status.refused_nodes and status.leader_age_ms.
   void fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status);
 
  private:
   struct Heartbeat {
     pb::NodeStatus status;
+    rpc::ConnectionHandle connection;
     Clock::time_point received_at;
   };
 

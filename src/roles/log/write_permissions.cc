@@ -138,7 +138,6 @@ Status check_api_key(const rpc::Principal& caller, const pb::AppendRequest& requ
   const pb::Write& write = request.write();
   // An update of an earlier version cannot take effect, and may repeat one that revoked its key.
   if (!has_role(caller, Role::kGateway) || !write.has_update_manifest() ||
-      current.feature_level() == 0 ||
       write.update_manifest().expected_version() < current.version()) {
     return {};
   }

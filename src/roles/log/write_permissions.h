@@ -19,8 +19,7 @@ Status check_write_permission(const rpc::Principal& caller, const pb::Write& wri
                               const pb::Manifest& current, const std::string& admin_key_sha256);
 
 // Returns kPermissionDenied for a gateway's manifest update without an admin API key, so that its
-// certificate alone creates no key. Gateways of release 0.1.0 send none, and are exempt until the
-// upgrade is complete.
+// certificate alone creates no key.
 Status check_api_key(const rpc::Principal& caller, const pb::AppendRequest& request,
                      const pb::Manifest& current);
 

@@ -87,8 +87,6 @@ TEST_F(WritePermissionsTest, GatewayChangesTheManifestOnlyWithAnAdminKeyAfterThe
     request.set_api_key(api_key);
     return check_api_key({"gateway-0", "gateway"}, request, current).ok();
   };
-  EXPECT_TRUE(is_permitted(""));
-  current.set_feature_level(1);
   EXPECT_TRUE(is_permitted("admin secret"));
   EXPECT_FALSE(is_permitted(""));
   EXPECT_FALSE(is_permitted("write secret"));

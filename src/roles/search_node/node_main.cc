@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "cluster/config/access_policy.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/proto/search_methods.h"
@@ -46,6 +47,14 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   for (rpc::EventLoop& loop : loops) loop_pointers.push_back(&loop);
   rpc::Server server(loop_pointers, context.credentials);
   server.enable_loop_scaling();
+  // A gateway of release 0.1.0 would take packed hits for an empty answer.
+  server.add_interceptor(
+      kReadMethod, [](const rpc::Principal& caller, const pb::ReadRequest& request) {
+        const bool is_too_old =
+            request.has_search() && !request.search().is_exhaustive() &&
+            std::max(caller.feature_level, request.feature_level()) < kPreviousFeatureLevel;
+        return is_too_old ? config::refuse_older_peer(caller, kPreviousFeatureLevel) : Status();
+      });
   server.add_handler(kReadMethod, std::bind_front(&SearchNode::submit_read, &node));
   server.add_handler(kCancelReadMethod, [&](const auto& request, const auto& respond) {
     node.cancel_reads(request.read_id());

@@ -104,7 +104,7 @@ class ReadExecution {
       remaining = {end, remaining.end()};
     }
 
-    add_hits(hits.list_candidates(), request.accepts_packed_hits());
+    add_hits(hits.list_candidates(), /*is_packed=*/!search.is_exhaustive());
     response_.set_spent_work(budget.get_spent_work());
   }
 

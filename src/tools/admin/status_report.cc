@@ -36,6 +36,8 @@ std::string format_node_state(const pb::NodeStatus& node, const pb::ClusterStatu
     state = "silent";
   } else if (summary::is_node_silent(node)) {
     state = fmt::format("silent {} s", node.age_ms() / 1000);
+  } else if (node.is_refused()) {
+    state = "refused";
   }
   const auto member = std::ranges::find(cluster.members(), node.name(), &pb::LogMember::name);
   if (member != cluster.members().end() && !member->is_voter()) state += ", not voting";

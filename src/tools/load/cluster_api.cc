@@ -14,11 +14,8 @@ LogPosition read_log_position(simdjson::dom::element root) { return read_id(root
 
 ClusterStatus read_status(simdjson::dom::element root) {
   ClusterStatus status{.commit_position = read_id(root["commit_position"]),
-                       .watermark = read_id(root["watermark"])};
-  // A gateway of release 0.1.0 does not report it.
-  if (root["evicted_position"].error() == simdjson::SUCCESS) {
-    status.evicted_position = read_id(root["evicted_position"]);
-  }
+                       .watermark = read_id(root["watermark"]),
+                       .evicted_position = read_id(root["evicted_position"])};
   for (const simdjson::dom::element node : simdjson::dom::array(root["nodes"])) {
     status.nodes_by_name.emplace(
         std::string_view(node["name"]),

@@ -191,6 +191,20 @@ TEST_F(PlannerTest, NodeSwapsOneLargePartitionAtATime) {
   EXPECT_EQ(manifest::count_pending_builds(current), 0);
 }
 
+TEST_F(PlannerTest, BuilderOfThePreviousReleaseGetsNoTask) {
+  start_with_rows(1000);
+  for (const char* name : {"builder-0", "builder-1"}) {
+    nodes[name].status.set_feature_level(kPreviousFeatureLevel);
+  }
+  request_handoff(500);
+  run_for_seconds(30);
+  ASSERT_EQ(current.jobs_size(), 1);
+  EXPECT_EQ(current.jobs(0).tasks(0).builder(), "");
+  nodes["builder-1"].status.set_feature_level(kFeatureLevel);
+  run_for_seconds(30);
+  EXPECT_EQ(current.watermark(), 500);
+}
+
 TEST_F(PlannerTest, SilentBuilderLosesItsAttempt) {
   start_with_rows(1000);
   request_handoff(500);

@@ -1,5 +1,6 @@
 #include "roles/controller/planner/task_assigner.h"
 
+#include "base/version.h"
 #include "cluster/manifest/tasks.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/job_policy.h"
@@ -114,7 +115,9 @@ bool TaskAssigner::is_backing_off(const ClusterView& view, const pb::Job& job, i
 void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest) {
   BuilderQueues queues;
   for (const auto* node : view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs)) {
-    if (!manifest::contains_name(manifest.draining_nodes(), node->name())) {
+    // A builder of an earlier release could misread a task.
+    if (node->feature_level() >= kFeatureLevel &&
+        !manifest::contains_name(manifest.draining_nodes(), node->name())) {
       queues[node->name()].status = node;
     }
   }

@@ -7,6 +7,7 @@
 #include "roles/gateway/query/read_messages.h"
 #include "roles/gateway/query/replica_selection.h"
 
+#include "base/version.h"
 #include "cluster/manifest/time_bounds.h"
 
 namespace kestrel::query {
@@ -264,7 +265,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining - margin).count());
   if (request.has_search()) {
     request.set_work_allowance(attempt.work_allowance);
-    request.set_accepts_packed_hits(true);
+    request.set_feature_level(kFeatureLevel);
     attempt.is_trial = round_count_ == 1 && !has_finished_trial_ && budget_.needs_trial();
     request.set_stops_at_allowance(attempt.is_trial || budget_.is_hard_limit());
     request.mutable_search()->set_effort(tier_ == kCold ? budget_.get_effort() : spec_.effort);

@@ -15,10 +15,7 @@ void PeerTable::observe_request(const wire::DeliverRequest& request) {
   if (message.sender() == options_.name) return;
   peers_[message.sender()] = {request.sender_address(), true, request.is_disk_low(),
                               request.feature_level()};
-  // Release 0.1.0 reports its first index only in log slices.
-  max_first_index_ = std::max({max_first_index_, request.first_stored_index(),
-                               message.append_request().slice().first_stored_index(),
-                               message.copy_response().slice().first_stored_index()});
+  max_first_index_ = std::max(max_first_index_, request.first_stored_index());
 }
 
 void PeerTable::observe_configurations(const raft::Log& log) {
