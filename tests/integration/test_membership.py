@@ -10,6 +10,7 @@ from tests.checker.handoffs import request_handoffs
 from tests.checker.report import Bounds
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
+from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.harness.served_cluster import DEFAULT_NODE_COUNTS, ServedCluster
 from tests.integration.scenarios import assert_found, fill_tiers
 
@@ -135,3 +136,46 @@ def test_rolling_restart_loses_no_write_and_gives_no_wrong_answer(cluster):
                 cluster.start_nodes(name)
                 cluster.wait_until_ready()
                 run.wait_for_writes(20)
+
+
+def test_name_of_a_search_machine_stands_for_both_of_its_nodes(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    fill_tiers(cluster, IMAGES[:100], IMAGES[100:200])
+
+    def join_pair(name, *command):
+        address, _ = cluster.provision_node(f"{name}-hot", "hot")
+        cluster.provision_node(f"{name}-cold", "cold")
+        with ThreadPoolExecutor() as executor:
+            result = executor.submit(cluster.run_cli, "node", *command, "--address", address)
+            wait_until(
+                lambda: result.done() or f"{name}-cold" in cluster.config_path.read_text(),
+                "configuration",
+            )
+            cluster.start_nodes(f"{name}-hot", f"{name}-cold")
+            result.result()
+        assert len(cluster.run_cli("node", "wait", name).split()) == 2
+
+    join_pair("first", "add", "first", "--role=search")
+    join_pair("second", "replace", "first", "second")
+    assert "first-" not in cluster.config_path.read_text()
+
+    cluster.run_cli("node", "drain", "cold-0")
+    with pytest.raises(RuntimeError, match="without second-cold"):
+        cluster.run_cli("node", "remove", "second")
+    assert "draining" not in cluster.run_cli("status").split("second-hot")[1].splitlines()[0]
+    cluster.run_cli("node", "drain", "--cancel", "cold-0")
+    cluster.run_cli("node", "remove", "second")
+    assert "second-" not in cluster.config_path.read_text()
+    assert cluster.gateway.count_images() == (100, 100)
+
+
+def test_init_lists_the_credentials_file_among_the_files_to_copy(tmp_path):
+    output = run_command(
+        KESTREL_BINARY,
+        "init",
+        f"--directory={tmp_path}",
+        "--node=log-0=log@127.0.0.1:1",
+        "--set=store.url=https://127.0.0.1:1/bucket",
+        "--set=store.credentials_file=s3.key",
+    )
+    assert "Copy cluster.toml, s3.key, tls/ca.crt and tls/NODE.*" in output

@@ -1,7 +1,6 @@
 #include "cluster/summary/cluster_summary.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "cluster/manifest/layout.h"
 
@@ -10,11 +9,19 @@ namespace {
 
 constexpr std::uint64_t kMaxHeartbeatAgeMs = 3000;
 
-// Returns nothing unless the node has every segment of the partition ready.
+}  // namespace
+
+bool is_node_ready(const pb::NodeStatus& node) {
+  return node.is_ready() && node.age_ms() <= kMaxHeartbeatAgeMs;
+}
+
+bool is_node_silent(const pb::NodeStatus& node) {
+  return node.incarnation() == 0 || node.is_disconnected() || node.age_ms() > kMaxHeartbeatAgeMs;
+}
+
 std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
                                                const pb::Partition& partition) {
-  if (node.age_ms() > kMaxHeartbeatAgeMs ||
-      !manifest::contains_name(partition.replicas(), node.name()))
+  if (is_node_silent(node) || !manifest::contains_name(partition.replicas(), node.name()))
     return std::nullopt;
   std::uint64_t row_count = 0;
   for (const pb::Segment& segment : partition.segments()) {
@@ -24,16 +31,6 @@ std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
     row_count += status->row_count() - std::min(status->row_count(), status->masked_row_count());
   }
   return row_count;
-}
-
-}  // namespace
-
-bool is_node_ready(const pb::NodeStatus& node) {
-  return node.is_ready() && node.age_ms() <= kMaxHeartbeatAgeMs;
-}
-
-bool is_node_silent(const pb::NodeStatus& node) {
-  return node.incarnation() == 0 || node.age_ms() > kMaxHeartbeatAgeMs;
 }
 
 std::string find_task_error(const pb::Job& job) {

@@ -1,6 +1,7 @@
 // Figures derived from the manifest and the heartbeats, for /v1/status and /metrics.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cluster/proto/log.pb.h"
@@ -18,8 +19,12 @@ struct TierSummary {
 // Whether the node reported readiness in a recent heartbeat.
 bool is_node_ready(const pb::NodeStatus& node);
 
-// Whether the node has sent no recent heartbeat.
+// Whether the node has sent no recent heartbeat, or has closed the connection of its last one.
 bool is_node_silent(const pb::NodeStatus& node);
+
+// Returns nothing unless the node is a replica of the partition and has every segment of it ready.
+std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
+                                               const pb::Partition& partition);
 
 // Returns the last error of an unfinished task of `job`, or "".
 std::string find_task_error(const pb::Job& job);

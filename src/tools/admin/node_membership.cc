@@ -6,6 +6,7 @@
 #include "cluster/manifest/requests.h"
 #include "cluster/summary/cluster_summary.h"
 #include "tools/admin/certificates.h"
+#include "tools/admin/text_format.h"
 
 namespace kestrel::admin {
 namespace {
@@ -104,9 +105,10 @@ Status NodeMembership::write_node_config(const config::NodeDefinition& node) {
 Status NodeMembership::add_node(const config::NodeDefinition& node) {
   RETURN_IF_ERROR(write_node_config(node));
   fmt::print(stderr,
-             "Copy {0}, tls/ca.crt and tls/{1}.* to the node's machine, and run there:\n"
-             "  kestrel serve --config {0} --node {1}\n",
-             config_path_.filename().string(), node.name);
+             "Copy {} to the node's machine, and run there:\n"
+             "  kestrel serve --config {} --node {}\n",
+             format_node_files(cluster_, config_path_, node.name), config_path_.filename().string(),
+             node.name);
   if (node.role == Role::kLog) RETURN_IF_ERROR(add_log_member(node.name, node.address));
   ASSIGN_OR_RETURN(const config::NodeConfig added_node, cluster_.find_node(node.name));
   const auto record_addition = [&](pb::ManifestUpdate& update) {

@@ -21,6 +21,9 @@ class NodeMembership {
 
   // Writes the node's configuration and certificate. For a log replica, waits until it votes.
   Status add_node(const config::NodeDefinition& node);
+  // Returns kFailedPrecondition if the other nodes could not take over from `node`, which is not a
+  // log replica.
+  Status check_remaining_nodes(const config::NodeConfig& node);
   // Waits until the node holds no partition, task or controller role.
   Status drain_node(const std::string& name);
   Status cancel_drain(const std::string& name);
@@ -35,8 +38,6 @@ class NodeMembership {
 
   Status wait_until(const std::string& description, const Condition& condition);
   Status set_draining(const std::string& name, bool is_draining);
-  // Returns kFailedPrecondition if the other nodes could not take over from `node`.
-  Status check_remaining_nodes(const config::NodeConfig& node);
   // The serial of the node's certificate file, and that of its last heartbeat. Not empty.
   Result<std::set<std::uint64_t>> find_certificate_serials(const std::string& name);
   Status write_node_config(const config::NodeDefinition& node);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
+#include <set>
 
 namespace kestrel::admin {
 
@@ -26,6 +27,20 @@ std::string format_table(const Table& table) {
 
 std::string format_time(TimeMs time_ms) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
+}
+
+std::string format_node_files(const config::ClusterConfig& cluster, const Path& config_path,
+                              std::string_view node_name) {
+  std::set<std::string> credential_files;
+  for (const config::NodeConfig& node : cluster.nodes) {
+    const bool is_selected = node.name == node_name || !cluster.find_node(node_name).ok();
+    const Path path = node.settings.store_credentials_file;
+    if (is_selected && !path.empty())
+      credential_files.insert(path.lexically_proximate(cluster.directory));
+  }
+  std::string text = config_path.filename();
+  for (const std::string& file : credential_files) text += ", " + file;
+  return fmt::format("{}, tls/ca.crt and tls/{}.*", text, node_name);
 }
 
 }  // namespace kestrel::admin

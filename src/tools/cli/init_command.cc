@@ -1,4 +1,5 @@
 #include "cluster/config/provisioning.h"
+#include "tools/admin/text_format.h"
 #include "tools/cli/command.h"
 
 namespace kestrel::cli {
@@ -19,11 +20,12 @@ Status initialize_cluster(const InitOptions& options) {
   ASSIGN_OR_RETURN(const auto cluster, config::create_cluster(options.directory, change));
   fmt::print(
       "Created cluster {0} in {1}.\n"
-      "Copy {2}, tls/ca.crt and tls/NODE.* to each node's machine, and run there:\n"
+      "Copy {4} to each node's machine, and run there:\n"
       "  kestrel serve --config {2} --node NODE\n"
       "Keep {3}, tls/admin.key and tls/ca.key on the operator's machine.\n",
       cluster.cluster_id, cluster.directory.string(), config::kConfigFileName,
-      config::kAdminKeyFileName);
+      config::kAdminKeyFileName,
+      admin::format_node_files(cluster, config::kConfigFileName, "NODE"));
   return {};
 }
 
