@@ -18,6 +18,17 @@
 namespace kestrel::builder {
 namespace {
 
+// Every later build would copy a repeated row, so it must never be committed.
+Status check_positions(const TaskContext& context, std::span<const ImageRow> rows) {
+  std::vector<LogPosition> positions(rows.size());
+  std::ranges::transform(rows, positions.begin(), &ImageRow::position);
+  std::ranges::sort(positions);
+  const auto repeated = std::ranges::adjacent_find(positions);
+  if (repeated == positions.end()) return {};
+  return make_error(StatusCode::kInternal, "the input of partition_id={} repeats position={}",
+                    context.task.build().partition_id(), *repeated);
+}
+
 Result<std::unique_ptr<index::SegmentIndex>> build_and_open_index(const TaskContext& context,
                                                                   std::span<const ImageRow> rows,
                                                                   const Path& path) {
@@ -99,6 +110,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   segment.set_uploaded_image_count(context.state.uploaded_image_count);
   segment.set_row_count(rows.size());
   if (rows.empty()) return segment;
+  RETURN_IF_ERROR(check_positions(context, rows));
 
   const std::string key_prefix =
       fmt::format("{}{}", manifest::make_build_prefix(task.attempt_id()), segment_id);

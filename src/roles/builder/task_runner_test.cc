@@ -448,6 +448,19 @@ TEST_F(TaskRunnerTest, CorruptRowFileIsReplacedFromTheLog) {
   EXPECT_THAT(read_image_ids(commit_snapshot()), ElementsAre(0, 2));
 }
 
+TEST_F(TaskRunnerTest, BuildOfEitherTierRejectsARepeatedPosition) {
+  upload_images(0, 3);
+  commit_snapshot();
+  for (pb::Task task :
+       {manifest::make_rewrite_task(current, Tier::kHot, current.hot().partitions(0), false),
+        manifest::make_handoff_build_task(current.cold().partitions(0),
+                                          shuffle_rows(3).partitions(0).segments(0))}) {
+    ASSERT_OK(run_attempt(task));
+    *task.add_row_sets() = pb::RowSet(task.row_sets(0));
+    EXPECT_THAT(get_message(run_attempt(task).status()), testing::HasSubstr("repeats position=1"));
+  }
+}
+
 TEST_F(TaskRunnerTest, BuildAboveTheMemoryBudgetFails) {
   upload_images(0, 100);
   memory_budget_bytes = 100 * sizeof(ImageRow);
