@@ -18,18 +18,20 @@ from tests.harness.gateway import Gateway
 from tests.harness.images import compute_cosine, get_hit_ids, make_image
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
-from tests.harness.transport import Json
+from tests.harness.transport import Json, Response
 
-# Small limits, so that the archive, log snapshots, mask checkpoints and splits all occur.
+# Small limits, so that the archive, log snapshots, mask checkpoints, deltas and splits all occur.
 SETTINGS = {
     "log.trim": True,
     "log.chunk_kb": 4,
     "partition.max_rows": 600,
     "cold.checkpoint_positions": 100,
     "controller.gc_delay_s": 1,
+    "hot.delta_positions": 100,
 }
 DAY_MS = 86_400_000
 MERCHANT_COUNT = 6
+CATEGORY_COUNT = 5
 PUBLIC, APPROVING, BLOCKING, EXCLUDING, SUSPENDED, DELETED = range(1, MERCHANT_COUNT + 1)
 IMPORTED_IDS, HANDED_OFF_IDS, LATEST_IDS = range(1600), range(1600, 2000), range(2000, 2300)
 DELETED_IDS = (range(0, 2000, 17), range(5, 2300, 19))  # Before and after the handoff.
@@ -37,6 +39,8 @@ DELETED_PRODUCT_IDS = range(7, 575, 29)
 DELISTED_PRODUCT_IDS = range(3, 575, 13)
 RELISTED_PRODUCT_IDS = DELISTED_PRODUCT_IDS[::3]
 REPLACED_IDS = range(1, 2000, 23)
+REPLACED_PRODUCT_IMAGE_IDS = range(2016, 2020)
+KEYED_ID = 60_000
 # Each buyer, and the merchants that it sees.
 BUYERS: list[tuple[Json, set[int]]] = [
     ({"id": 7, "region": "DE"}, {PUBLIC, APPROVING, EXCLUDING}),
@@ -48,6 +52,7 @@ def make_catalog_images(image_ids: Iterable[int], version: int = 0) -> list[Json
     return [
         make_image(index + version * 10_000, product_id=index // 4)
         | {"image_id": index, "merchant_id": 1 + index // 4 % MERCHANT_COUNT}
+        | {"category_id": index // 4 % CATEGORY_COUNT}
         for index in image_ids
     ]
 
@@ -77,6 +82,11 @@ def list_records(gateway: Gateway) -> dict[int, Json]:
     return {int(record["image_id"]): record for page in pages for record in page["images"]}
 
 
+def send_keyed_write(gateway: Gateway, key: str, image_id: int) -> Response:
+    body = {"image_ids": [image_id]}
+    return gateway.send_request("POST", "/v1/images/delete", body, {"Idempotency-Key": key})
+
+
 def write_catalog(cluster: Cluster) -> Json:
     """Return the values that only the cluster chose: keys, upload times and tiers."""
     gateway = cluster.gateway
@@ -100,11 +110,18 @@ def write_catalog(cluster: Cluster) -> Json:
     gateway.delist_products(DELISTED_PRODUCT_IDS)
     gateway.run_handoff(handoff_position)
     gateway.wait_for_builds()
+    # The first key ends up in a snapshot of the log, and the second in an entry after it.
+    key_positions = {"early": send_keyed_write(gateway, "early", KEYED_ID).body["log_position"]}
     for unknown_id in range(50_000, 55_000):  # The log is trimmed in blocks of many entries.
         gateway.delete_images([unknown_id])
 
     gateway.upload_images(make_catalog_images(REPLACED_IDS, version=1))
     gateway.upload_images(make_catalog_images(LATEST_IDS))
+    # Replaces a product that has an extra image with the images that it is expected to have.
+    product_images = make_catalog_images(REPLACED_PRODUCT_IMAGE_IDS)
+    gateway.upload_images([product_images[0] | {"image_id": 70_000}])
+    first_image = product_images[0]
+    gateway.replace_product(first_image["product_id"], product_images, first_image["merchant_id"])
     gateway.delete_images(DELETED_IDS[1])
     gateway.write_items("/v1/products/delete", "product_ids", DELETED_PRODUCT_IDS)
     gateway.write_items("/v1/merchants/delete", "merchant_ids", [DELETED])
@@ -114,7 +131,9 @@ def write_catalog(cluster: Cluster) -> Json:
         for name in ("valid", "revoked")
     }
     gateway.call_endpoint("DELETE", "/v1/admin/keys/revoked")
+    key_positions["late"] = send_keyed_write(gateway, "late", KEYED_ID).body["log_position"]
     return {
+        "idempotency_keys": key_positions,
         "keys": {name: reply["key"] for name, reply in keys.items()},
         "records": list(list_records(gateway).values()),
     }
@@ -123,6 +142,7 @@ def write_catalog(cluster: Cluster) -> Json:
 def assert_catalog(gateway: Gateway, recorded: Json, tier: str | None = None) -> None:
     """`recorded` is the result of write_catalog. `tier` overrides the recorded tiers."""
     expected_images = get_expected_images()
+    has_categories = "category_id" in recorded["records"][0]
     assert sum(gateway.count_images()) == len(expected_images)
     records = list_records(gateway)
     assert records.keys() == expected_images.keys()
@@ -135,6 +155,7 @@ def assert_catalog(gateway: Gateway, recorded: Json, tier: str | None = None) ->
         assert compute_cosine(record["vector"], image["vector"]) > 0.9999
         assert int(record["product_id"]) == image["product_id"]
         assert record["listed"] == is_listed(image)
+        assert record["category_id"] == (image["category_id"] if has_categories else 0)
     for original in make_catalog_images(range(0, LATEST_IDS.stop, 3)):
         image = expected_images.get(original["image_id"], original)
         for buyer, merchant_ids in BUYERS:
@@ -147,10 +168,24 @@ def assert_catalog(gateway: Gateway, recorded: Json, tier: str | None = None) ->
                 assert hit["merchant_id"] in merchant_ids
                 assert is_listed(hit)
 
+    for category_id in range(CATEGORY_COUNT if has_categories else 0):
+        answer = gateway.search_until_complete(
+            make_image(0)["vector"], buyer=BUYERS[0][0], category_ids=[category_id]
+        )
+        category_ids = [expected_images[hit_id]["category_id"] for hit_id in get_hit_ids(answer)]
+        assert category_ids == [category_id] * 10
+
     query = {"vector": make_image(0)["vector"], "buyer": BUYERS[0][0]}
     for name, expected_status in (("valid", 200), ("revoked", 401)):
         client = Gateway(gateway.url, recorded["keys"][name])
         assert client.send_request("POST", "/v1/search", query).status == expected_status
+
+
+def assert_idempotency_keys(gateway: Gateway, recorded: Json) -> None:
+    """A backup has none, and neither has the cluster of release 0.1.0."""
+    for key, position in recorded.get("idempotency_keys", {}).items():
+        assert send_keyed_write(gateway, key, KEYED_ID).body["log_position"] == position
+        assert send_keyed_write(gateway, key, KEYED_ID + 1).status == 409
 
 
 def store_cluster(binary: Path, output_path: Path) -> None:
@@ -161,6 +196,9 @@ def store_cluster(binary: Path, output_path: Path) -> None:
             assert_catalog(cluster.gateway, recorded)
             first_segment = cluster.directory / f"nodes/log-0/replica/{1:020}.log"
             wait_until(lambda: not first_segment.exists(), "a trimmed log")
+            assert_idempotency_keys(cluster.gateway, recorded)
+            for pattern in ("store/**/*.delta", "nodes/cold-0/**/*.masks"):
+                assert any(cluster.directory.glob(pattern)), pattern
             cluster.run_cli("backup", "--output", directory / "backup")
         shutil.rmtree(directory / "cluster/logs")
         (directory / "cluster/processes.json").unlink(missing_ok=True)

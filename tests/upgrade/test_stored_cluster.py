@@ -10,13 +10,18 @@ import pytest
 from tests.harness.images import get_hit_ids, make_image
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.processes import run_command
-from tests.upgrade.stored_cluster import assert_catalog, get_expected_images
+from tests.harness.rpc import FEATURE_LEVEL
+from tests.upgrade.stored_cluster import (
+    assert_catalog,
+    assert_idempotency_keys,
+    get_expected_images,
+)
 
 # No stored image ever becomes old enough for a handoff.
 SETTINGS = {"handoff.age_days": 20_000}
 
 
-@pytest.fixture(params=["0.1.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0"])
 def recorded(request, tmp_path):
     archive_path = Path(__file__).parents[1] / f"data/cluster-{request.param}.tar.xz"
     run_command("tar", "--extract", "--file", archive_path, "--directory", tmp_path)
@@ -39,7 +44,10 @@ def assert_catalog_through_builds(cluster, recorded):
 
 def test_stored_cluster_opens_and_rebuilds(recorded, tmp_path):
     with LocalCluster(tmp_path / "cluster", SETTINGS) as cluster:
+        assert_idempotency_keys(cluster.gateway, recorded)
         assert_catalog_through_builds(cluster, recorded)
+        manifest = json.loads(cluster.run_cli("status", "--json"))["manifest"]
+        assert manifest["feature_level"] == FEATURE_LEVEL
 
 
 @pytest.mark.parametrize("keeps_caches", [True, False])
