@@ -1,92 +1,106 @@
-"""Upgrades in the wrong order, and checks that the feature level waits for the last old node."""
+"""Checks that the feature level waits for the last old node, and that no old node returns."""
 
 import argparse
 import json
 import time
 from pathlib import Path
 
+from tests.checker.assertions import assert_promises
 from tests.harness.cluster import Cluster
+from tests.harness.gateway import Gateway
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY
+from tests.harness.rpc import FEATURE_LEVEL
 from tests.harness.served_cluster import ServedCluster
-from tests.harness.transport import ApiError
+from tests.harness.transport import Json
+from tests.upgrade.rolling_upgrade import restart_node, upgrade_nodes
 
 # Longer than a new leader and a controller need to raise the level.
 OBSERVATION_S = 4
 
 
-def restart_with(cluster: Cluster, binary: Path, name: str) -> None:
-    cluster.nodes[name].command[0] = str(binary)
-    cluster.restart_nodes(name)
+def get_status(cluster: Cluster) -> Json:
+    return dict(json.loads(cluster.run_cli("status", "--json")))
 
 
 def get_feature_level(cluster: Cluster) -> int:
-    return int(json.loads(cluster.run_cli("status", "--json"))["manifest"].get("feature_level", 0))
+    return int(get_status(cluster)["manifest"]["feature_level"])
 
 
-def is_replacement_accepted(cluster: Cluster) -> bool:
-    try:
-        cluster.gateway.replace_product(1, make_images([1]))
-    except ApiError as error:
-        if error.response.status != 409 or "upgrade" not in error.response.text:
-            raise
-        return False
-    return True
+def wait_for_refusal(cluster: Cluster, name: str) -> None:
+    def is_refused() -> bool:
+        nodes = get_status(cluster)["cluster"]["nodes"]
+        return any(node["name"] == name and node["is_refused"] for node in nodes)
+
+    wait_until(is_refused, f"refusal of {name}")
 
 
-def list_new_read_statuses(cluster: Cluster) -> list[int]:
-    """Return the HTTP status of each read that a search node of 0.1.0 would answer wrongly."""
-    search = {"vector": make_images([1])[0]["vector"], "buyer": {"id": "1"}}
-    return [
-        cluster.gateway.send_request(*request).status
-        for request in (
-            ("POST", "/v1/search", search | {"category_ids": [1]}),
-            ("POST", "/v1/search", search | {"max_per_merchant": 1}),
-            ("GET", "/v1/products/1/images"),
-        )
-    ]
-
-
-def check_upgrade(cluster: Cluster, old_binary: Path, last_name: str) -> None:
-    cluster.gateway.change_visibility([1], mode="public")
-    cluster.gateway.upload_images(make_images(range(100)))
+def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     cluster.binary = KESTREL_BINARY
-    for role in ("controller", "gateway", "builder", "log", "cold", "hot"):
-        for name in cluster.get_node_names(role):
-            if name != last_name:
-                restart_with(cluster, KESTREL_BINARY, name)
-                cluster.wait_until_ready()
-                assert get_feature_level(cluster) == 0, f"the level rose after {name}"
-    time.sleep(OBSERVATION_S)
-    assert get_feature_level(cluster) == 0
-    assert not is_replacement_accepted(cluster)
-    assert list_new_read_statuses(cluster) == [409] * 3
+    with assert_promises(cluster):
+        for role in ("controller", "gateway", "builder", "log", "cold", "hot"):
+            for name in cluster.get_node_names(role):
+                if name != last_name:
+                    restart_node(cluster, name, KESTREL_BINARY)
+                    assert get_feature_level(cluster) == FEATURE_LEVEL - 1, f"rose after {name}"
+        time.sleep(OBSERVATION_S)
+        assert get_feature_level(cluster) == FEATURE_LEVEL - 1
 
-    restart_with(cluster, KESTREL_BINARY, last_name)
-    cluster.wait_until_ready()
-    wait_until(lambda: is_replacement_accepted(cluster), "accepted replacement")
-    wait_until(lambda: list_new_read_statuses(cluster) == [200] * 3, "answered reads")
+        restart_node(cluster, last_name, KESTREL_BINARY)
+        wait_until(lambda: get_feature_level(cluster) == FEATURE_LEVEL, "the new level")
 
-    restart_with(cluster, old_binary, last_name)
-    time.sleep(OBSERVATION_S)
-    nodes = wait_until(cluster.gateway.get_status, "status")["nodes"]
-    assert not any(node["ready"] for node in nodes if node["name"] == last_name)
-    restart_with(cluster, KESTREL_BINARY, last_name)
-    cluster.wait_until_ready()
+        cluster.nodes[last_name].command[0] = str(old_binary)
+        cluster.restart_nodes(last_name)
+        wait_for_refusal(cluster, last_name)
+        cluster.gateway.request_handoff(cluster.gateway.delete_images([1]))
+        time.sleep(OBSERVATION_S)
+        restart_node(cluster, last_name, KESTREL_BINARY)
+        cluster.gateway.wait_for_builds()
+
+
+def check_paused_gateway(cluster: Cluster) -> None:
+    """The gateway misses the whole upgrade, and then the revocation of a key."""
+    gateway = cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    gateway.upload_images(make_images([1]))
+    reply = gateway.call_endpoint("POST", "/v1/admin/keys", {"name": "old", "scopes": ["write"]})
+    old_gateway = Gateway(cluster.gateways[1].url, reply["key"])
+    wait_until(lambda: old_gateway.delete_images([2]), "the key on gateway-1")
+    cluster.pause_nodes("gateway-1")
+    paused_at = time.monotonic()
+    paused_node = cluster.nodes.pop("gateway-1")
+    try:
+        upgrade_nodes(cluster, interval_s=0)
+        wait_until(lambda: get_feature_level(cluster) == FEATURE_LEVEL, "the new level", 90)
+        assert time.monotonic() - paused_at > 30
+    finally:
+        cluster.nodes["gateway-1"] = paused_node
+    gateway.call_endpoint("DELETE", "/v1/admin/keys/old")
+    cluster.resume_nodes("gateway-1")
+    status = old_gateway.send_request("POST", "/v1/images/delete", {"image_ids": [1]}).status
+    assert status in (401, 503), status
+    wait_for_refusal(cluster, "gateway-1")
+    assert not old_gateway.is_ready()
+    assert gateway.count_images(int(gateway.get_status()["commit_position"])) == (1, 0)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary", type=Path, help="`kestrel` of the previous release")
     parser.add_argument("directory", type=Path, help="new directory for the clusters")
-    parser.add_argument("--last", nargs="+", default=["log-2", "hot-1", "builder-0"])
+    parser.add_argument(
+        "--last", nargs="*", default=["log-2", "hot-1", "builder-0", "controller-1"]
+    )
     arguments = parser.parse_args()
-    old_binary = arguments.old_binary.resolve()
+    old_binary, directory = arguments.old_binary.resolve(), arguments.directory.resolve()
     for name in arguments.last:
-        with ServedCluster(arguments.directory.resolve() / name, binary=old_binary) as cluster:
-            check_upgrade(cluster, old_binary, name)
+        with ServedCluster(directory / name, binary=old_binary) as cluster:
+            check_reverse_order(cluster, old_binary, name)
         print(f"passed with {name} last", flush=True)
+    with ServedCluster(directory / "paused", binary=old_binary) as cluster:
+        check_paused_gateway(cluster)
+    print("passed with a paused gateway")
 
 
 if __name__ == "__main__":

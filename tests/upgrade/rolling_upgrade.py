@@ -17,21 +17,24 @@ STOPPED_ROLES = ("builder", "controller")
 RESTARTED_ROLES = ("hot", "cold", "log", "gateway")
 
 
-def upgrade_nodes(cluster: Cluster, binary: Path, interval_s: float) -> None:
+def restart_node(cluster: Cluster, name: str, binary: Path) -> None:
+    cluster.nodes[name].command[0] = str(binary)
+    cluster.restart_nodes(name)
+    cluster.run_cli("node", "wait", name, "--timeout=90")
+
+
+def upgrade_nodes(cluster: Cluster, interval_s: float) -> None:
     """Run each combination of old and new nodes for `interval_s`."""
     stopped_names = [name for role in STOPPED_ROLES for name in cluster.get_node_names(role)]
     cluster.kill_nodes(*stopped_names)
-    for node in cluster.nodes.values():
-        node.command[0] = str(binary)
+    cluster.binary = KESTREL_BINARY
     for role in RESTARTED_ROLES:
         for name in cluster.get_node_names(role):
             print(f"{time.strftime('%T')} upgrading {name}", flush=True)
-            cluster.restart_nodes(name)
-            cluster.wait_until_ready()
+            restart_node(cluster, name, KESTREL_BINARY)
             time.sleep(interval_s)
-    cluster.start_nodes(*stopped_names)
-    cluster.binary = binary
-    cluster.wait_until_ready()
+    for name in stopped_names:
+        restart_node(cluster, name, KESTREL_BINARY)
 
 
 def main() -> None:
@@ -56,7 +59,7 @@ def main() -> None:
             # The upgrade interrupts whatever builds these handoffs have started.
             with request_handoffs(cluster.gateways, 2):
                 time.sleep(2 * arguments.interval)
-            upgrade_nodes(cluster, KESTREL_BINARY, arguments.interval)
+            upgrade_nodes(cluster, arguments.interval)
             cluster.gateway.run_handoff(int(cluster.gateway.get_status()["commit_position"]))
             cluster.gateway.wait_for_builds()
     print("kestrel bench:", json.dumps({key: load_report[key] for key in ("searches", "writes")}))
