@@ -569,8 +569,8 @@ components:
       required: [code, message]
       properties:
         code:
-          enum: [role_unavailable, partition_unavailable, store_error, corruption, build_failing,
-            node_not_ready, replicas_missing]
+          enum: [role_unavailable, partition_unavailable, store_error, corruption,
+            descriptor_limit, build_failing, node_not_ready, replicas_missing]
         message: {type: string}
     TierStatus:
       type: object
@@ -644,7 +644,7 @@ components:
       properties:
         code: {enum: [invalid_argument, unauthenticated, permission_denied, not_found,
           method_not_allowed, request_timeout, conflict, body_too_large, headers_too_large,
-          unsupported_encoding,
+          unsupported_encoding, precondition_failed,
           overloaded, visibility_unconfirmed, position_not_reached, incomplete_coverage,
           log_unavailable, insufficient_storage]}
         message: {type: string}

@@ -36,7 +36,7 @@ def create_search_client(gateway):
 def make_waiting_search(key):
     fields = {"min_log_position": 10**12, "timeout_ms": 60_000}
     body = json.dumps({"vector": IMAGES[0]["vector"], "buyer": DEFAULT_BUYER, **fields})
-    headers = f"Authorization: Bearer {key}\r\nContent-Length: {len(body)}"
+    headers = f"Host: a\r\nAuthorization: Bearer {key}\r\nContent-Length: {len(body)}"
     return f"POST /v1/search HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode()
 
 

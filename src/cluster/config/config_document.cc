@@ -19,6 +19,9 @@ constexpr std::string_view kPositiveSettingKeys[] = {
     "controller.node_timeout_s", "gateway.max_connections", "log.chunk_kb",
     "partition.replicas",        "search.effort",           "search.queue_limit"};
 
+// Settings of the previous release, which shares its file with this one during an upgrade.
+constexpr std::string_view kIgnoredSettingKeys[] = {"gateway.max_batch_interval_ms"};
+
 Status make_field_error(std::string_view field, std::string_view problem) {
   return make_error(StatusCode::kInvalidArgument, "'{}' {}", field, problem);
 }
@@ -65,6 +68,7 @@ Status read_settings(NodeView node, const std::string& key, Settings& settings) 
     }
     return {};
   }
+  if (std::ranges::count(kIgnoredSettingKeys, key) > 0) return {};
   std::optional<Status> status;
   std::vector<std::string_view> valid_keys;
   settings.visit_fields([&](std::string_view field_key, auto& field) {
@@ -90,9 +94,6 @@ Status resolve_settings(const Path& directory, Settings& settings) {
     }
   });
   if (settings.partition_max_rows < 2) return make_field_error("partition.max_rows", "must be > 1");
-  if (!(settings.gateway_max_batch_interval_ms >= 0 &&
-        settings.gateway_max_batch_interval_ms <= 10))
-    return make_field_error("gateway.max_batch_interval_ms", "must be >= 0 and <= 10");
   if (!(settings.gateway_idle_timeout_s > 0 && settings.gateway_idle_timeout_s <= 1e6))
     return make_field_error("gateway.idle_timeout_s", "must be > 0 and <= 1000000");
   Status status;

@@ -99,6 +99,10 @@ TEST_F(ProvisioningTest, UnusableValueIsNamed) {
   }
 }
 
+TEST_F(ProvisioningTest, RemovedSettingOfThePreviousReleaseIsIgnored) {
+  ASSERT_OK(create_with_settings({"gateway.max_batch_interval_ms=0"}));
+}
+
 // 192.0.2.0/24 is reserved for documentation.
 TEST_F(ProvisioningTest, SeveralMachinesNeedASharedStoreAndReachableAddresses) {
   const NodeDefinition remote_node{"hot-1", Role::kHot, "192.0.2.201:1"};

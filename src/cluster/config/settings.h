@@ -58,7 +58,6 @@ struct Settings {
   bool search_parallel_partitions = false;
   double recall_cpu_percent = 0.5;
   std::uint64_t gateway_threads = 0;
-  double gateway_max_batch_interval_ms = 2;
   double gateway_id_filter_memory_percent = 40;
   std::uint64_t gateway_max_connections = 4096;
   double gateway_idle_timeout_s = 650;
@@ -105,7 +104,6 @@ struct Settings {
     visit("search.parallel_partitions", search_parallel_partitions);
     visit("recall.cpu_percent", recall_cpu_percent);
     visit("gateway.threads", gateway_threads);
-    visit("gateway.max_batch_interval_ms", gateway_max_batch_interval_ms);
     visit("gateway.id_filter_memory_percent", gateway_id_filter_memory_percent);
     visit("gateway.max_connections", gateway_max_connections);
     visit("gateway.idle_timeout_s", gateway_idle_timeout_s);

@@ -9,6 +9,7 @@
 
 #include "base/version.h"
 #include "cluster/manifest/feature_level.h"
+#include "io/rpc/descriptor_limit.h"
 
 namespace kestrel::log_client {
 namespace {
@@ -75,6 +76,8 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_feature_level(manifest::kFeatureLevel);
   status.set_store_error(context_.store->get_current_error());
   fill_status_(status);
+  if (rpc::has_descriptor_shortage())
+    status.set_exhausted_descriptor_limit(rpc::get_descriptor_limit());
   *context_.is_ready = status.is_ready();
   return status;
 }

@@ -104,6 +104,11 @@ void add_node_problems(const std::vector<pb::NodeStatus>& nodes, std::vector<Pro
     if (!node.store_error().empty()) {
       node_names_by_store_error[node.store_error()].push_back(node.name());
     }
+    if (node.exhausted_descriptor_limit() > 0) {
+      problems.push_back(
+          {kDescriptorLimit, fmt::format("{} refuses connections: raise its limit of {} open files",
+                                         node.name(), node.exhausted_descriptor_limit())});
+    }
     add_corruption_problems(node, problems);
   }
   for (const auto& [error, names] : node_names_by_store_error) {

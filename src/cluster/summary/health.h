@@ -17,13 +17,14 @@ enum class ProblemKind {
   kPartitionUnavailable,
   kStoreError,
   kCorruption,
+  kDescriptorLimit,
   kBuildFailing,
   kNodeNotReady,
   kReplicasMissing
 };
-inline constexpr std::array<std::string_view, 7> kProblemCodes = {
-    "role_unavailable", "partition_unavailable", "store_error",     "corruption",
-    "build_failing",    "node_not_ready",        "replicas_missing"};
+inline constexpr std::array<std::string_view, 8> kProblemCodes = {
+    "role_unavailable", "partition_unavailable", "store_error",    "corruption",
+    "descriptor_limit", "build_failing",         "node_not_ready", "replicas_missing"};
 
 struct Problem {
   ProblemKind kind;

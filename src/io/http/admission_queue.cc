@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Below this many requests of a class in progress, a new one skips the empty queue.
-constexpr std::size_t kMaxDirectStartCount = 32;
 constexpr auto kClassTimeSlice = 500us;
 constexpr auto kTickInterval = 1ms;
 // A request expires only after this many rounds have passed it over, so a pause of the process
@@ -38,10 +36,6 @@ std::size_t get_charged_bytes(const Connection& connection) {
 void AdmissionQueue::add_request(std::shared_ptr<Connection> connection) {
   const Flow flow = connection->get_flow();
   ClassState& state = get_state(flow.request_class);
-  if (!is_round_scheduled_ && state.waiting.is_empty() &&
-      state.in_progress.get_total() < kMaxDirectStartCount && can_start(flow)) {
-    return start_request(*connection);
-  }
   const Clock::time_point now = connection->get_request().received_at;
   state.waiting.push_item(flow.client_id, {std::move(connection), round_number_}, now);
   if (can_start(flow) || !is_tick_scheduled_) schedule_round();
@@ -57,11 +51,6 @@ void AdmissionQueue::finish_request(const Connection& connection) {
   state.in_progress.decrement_count(connection.get_flow().client_id);
   state.in_progress_bytes -= get_charged_bytes(connection);
   if (!state.waiting.is_empty()) schedule_round();
-}
-
-bool AdmissionQueue::has_request_in_progress() const {
-  return std::ranges::any_of(classes_,
-                             [](const auto& state) { return state.in_progress.get_total() > 0; });
 }
 
 void AdmissionQueue::close() {

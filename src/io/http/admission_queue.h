@@ -26,7 +26,6 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   void add_refusal(std::shared_ptr<Connection> connection);
   // Call it once for each start_handler(), while the connection still holds the request.
   void finish_request(const Connection& connection);
-  bool has_request_in_progress() const;
   // The handler is not used after this.
   void close();
 

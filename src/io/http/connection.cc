@@ -1,9 +1,6 @@
 #include "io/http/connection.h"
 
-#include <absl/time/time.h>
-#include <fmt/compile.h>
 #include <simdjson.h>
-#include <boost/beast/http/status.hpp>
 
 #include "io/rpc/buffer_pool.h"
 
@@ -13,22 +10,15 @@ namespace {
 namespace beast_http = boost::beast::http;
 using boost::system::error_code;
 using InputBuffers = rpc::BufferPool<boost::beast::flat_buffer>;
-using namespace std::string_view_literals;
 
 constexpr std::size_t kHeaderReadBytes = 4 << 10;
 constexpr std::size_t kBodyReadBytes = 64 << 10;
+constexpr std::size_t kDrainReadBytes = 16 << 10;
+// After this many reads without a key, a connection waits for its turn. The largest headers and a
+// small body need fewer, unless they arrive in small segments.
+constexpr int kMaxKeylessReadCount = 8;
 // A client that shuts down its sending side still gets an answer that takes less than this.
 constexpr auto kMinCancelledReadAge = std::chrono::milliseconds(100);
-
-const std::string& get_date_header() {
-  thread_local std::time_t formatted_time = 0;
-  thread_local std::string header;
-  if (const std::time_t now = std::time(nullptr); now != std::exchange(formatted_time, now)) {
-    header = absl::FormatTime("Date: %a, %d %b %Y %H:%M:%S GMT\r\n", absl::FromTimeT(now),
-                              absl::UTCTimeZone());
-  }
-  return header;
-}
 
 // RFC 9112 section 2.2: some clients send a CRLF after a body.
 void skip_empty_lines(boost::beast::flat_buffer& input) {
@@ -40,6 +30,11 @@ void skip_empty_lines(boost::beast::flat_buffer& input) {
 
 const Request& Exchange::get_request() const { return connection_->get_request(); }
 
+bool Exchange::reserve_response_memory(std::size_t byte_count,
+                                       const SharedObject& shared_object) const {
+  return connection_->reserve_response_memory(byte_count, shared_object);
+}
+
 void Exchange::send_response(const Response& response) const {
   connection_->send_response(response);
 }
@@ -48,16 +43,9 @@ void Exchange::set_cancel_handler(std::function<void()> cancel) const {
   connection_->set_cancel_handler(std::move(cancel));
 }
 
-Connection::Connection(DetachedConnection detached, Shard& shard, SharedResources& resources)
-    : stream_(std::move(detached.stream)),
-      number_(detached.number),
-      shard_(shard),
-      resources_(resources),
-      limits_(resources.limits),
-      has_slot_(detached.has_slot) {}
-
 void Connection::start() {
-  has_slot_ = shard_.connections.add_connection(shared_from_this(), has_slot_);
+  shard_.connections.add_connection(shared_from_this());
+  if (is_closed_) return;
   stream_->attach_listener(*shard_.loop, weak_from_this());
   begin_request();
 }
@@ -66,17 +54,10 @@ void Connection::begin_request() {
   RequestParser& parser = parser_.emplace(request_);
   parser.header_limit(limits_.max_header_bytes);
   parser.body_limit(limits_.max_body_bytes);
-  enter_phase(Phase::kIdle, has_slot_ ? limits_.idle_timeout : limits_.header_timeout);
+  flow_ = {};
+  enter_phase(Phase::kIdle, has_slot() ? limits_.idle_timeout : limits_.header_timeout);
   parse_input();
-}
-
-void Connection::leave_loop() {
-  is_closed_ = true;
-  stream_->detach_listener();
-  shard_.connections.remove_connection(*this, /*keeps_slot=*/true);
-  shard_.loop->defer([self = shared_from_this(), start = resources_.start_connection] {
-    start({std::move(self->stream_), self->number_, /*has_slot=*/true});
-  });
+  if (input_.size() == 0) InputBuffers::release_storage(input_);
 }
 
 void Connection::parse_input() {
@@ -95,9 +76,11 @@ void Connection::parse_input() {
     }
     if (error) return refuse_malformed_request(error);
     if (phase_ == Phase::kHeaders && parser.is_header_done() && !begin_body(parser)) return;
-    const bool is_large_chunked_body =
-        reserved_body_bytes_ == 0 && request_.body.size() > limits_.small_body_bytes;
-    if (is_large_chunked_body && !reserve_large_body(limits_.max_body_bytes)) return;
+    // A chunked body's reservation grows with it.
+    if (request_.body.size() > std::max(reserved_body_bytes_, limits_.small_body_bytes) &&
+        !reserve_large_body(2 * request_.body.size())) {
+      return;
+    }
   }
   keeps_alive_ = parser.keep_alive();
   submit_request();
@@ -106,14 +89,11 @@ void Connection::parse_input() {
 void Connection::submit_request() {
   phase_ = Phase::kWaiting;
   deadline_ = Deadline::max();
-  const Clock::time_point previous_time = std::exchange(request_.received_at, Clock::now());
-  if (previous_time != Clock::time_point()) {
-    shard_.pacer.record_request(request_.received_at - previous_time,
-                                shard_.admission->has_request_in_progress());
-  }
-  if (has_slot_ || flow_.request_class == RequestClass::kPublic ||
-      flow_.request_class == RequestClass::kControl) {
-    keeps_alive_ &= has_slot_;  // Without a slot, the idle timeout is shorter than clients expect.
+  request_.received_at = Clock::now();
+  keyless_read_count_ = 0;
+  const bool holds_slot = has_slot();
+  if (holds_slot || is_public() || flow_.request_class == RequestClass::kControl) {
+    keeps_alive_ &= holds_slot;  // Without a slot, the idle timeout is shorter than clients expect.
     return shard_.admission->add_request(shared_from_this());
   }
   shard_.admission->add_refusal(shared_from_this());
@@ -126,15 +106,15 @@ void Connection::start_handler() {
 
 void Connection::shed_request() {
   shard_.handler->record_shed_request(request_);
-  send_response(make_error_response(
-      429, "overloaded",
-      has_slot_ ? "the request was not admitted within its queue timeout"
-                : fmt::format("the limit of {} connections is reached", limits_.max_connections)));
+  send_response(make_error_response(429, "overloaded",
+                                    has_slot()
+                                        ? "the request was not admitted within its queue timeout"
+                                        : "the limit of connections is reached"));
 }
 
 void Connection::evict() {
   if (phase_ != Phase::kWaiting && phase_ != Phase::kHandling) return close();
-  has_slot_ = keeps_alive_ = false;
+  keeps_alive_ = false;
   cancel_handler();
   shed_request();
 }
@@ -145,15 +125,12 @@ void Connection::cancel_handler() {
 
 bool Connection::begin_body(const RequestParser& parser) {
   enter_phase(Phase::kBody, limits_.body_timeout);
-  if (parser.has_content_coding()) {
-    Response response = make_error_response(415, "unsupported_encoding",
-                                            "Content-Encoding: send the body uncompressed");
-    response.headers = "Accept-Encoding: identity\r\n";
-    refuse_request(response);
+  if (const std::optional<Response> refusal = parser.check_fields()) {
+    refuse_request(*refusal);
     return false;
   }
   flow_ = shard_.handler->classify_request(request_);
-  has_slot_ = shard_.connections.assign_flow(*this, flow_);
+  shard_.connections.assign_flow(*this, flow_);
   const std::size_t body_bytes = parser.content_length().value_or(0);
   if (body_bytes > limits_.small_body_bytes && !reserve_large_body(body_bytes)) return false;
   // With this padding, simdjson parses the body without copying it.
@@ -165,23 +142,35 @@ bool Connection::begin_body(const RequestParser& parser) {
 
 bool Connection::reserve_large_body(std::size_t byte_count) {
   std::optional<Response> refusal = shard_.handler->check_headers(request_);
-  if (!refusal) {
+  if (!refusal && is_public()) {
+    refusal =
+        make_error_response(413, "body_too_large",
+                            fmt::format("the body of a request without a key exceeds {} bytes",
+                                        limits_.small_body_bytes));
+  } else if (!refusal) {
+    body_reservation_.reset();
+    body_reservation_ = shard_.memory.reserve_bytes(flow_, byte_count);
     reserved_body_bytes_ = byte_count;
-    if ((get_large_body_bytes() += byte_count) <= limits_.max_large_body_total_bytes) return true;
+    if (body_reservation_) return true;
+    request_.received_at = Clock::now();
+    shard_.handler->record_shed_request(request_);
     refusal = make_error_response(429, "overloaded", "too many large requests are in progress");
   }
   refuse_request(*refusal);
   return false;
 }
 
-std::atomic<std::size_t>& Connection::get_large_body_bytes() const {
-  return resources_.large_body_bytes[static_cast<std::size_t>(flow_.request_class)];
+void Connection::release_large_body() {
+  body_reservation_.reset();
+  reserved_body_bytes_ = 0;
+  if (request_.body.capacity() > limits_.small_body_bytes) std::string().swap(request_.body);
 }
 
-void Connection::release_large_body() {
-  if (reserved_body_bytes_ == 0) return;
-  get_large_body_bytes() -= std::exchange(reserved_body_bytes_, 0);
-  std::string().swap(request_.body);
+bool Connection::reserve_response_memory(std::size_t byte_count,
+                                         const SharedObject& shared_object) {
+  if (is_closed_ || response_reservation_) return true;
+  response_reservation_ = shard_.memory.reserve_bytes(flow_, byte_count, shared_object);
+  return response_reservation_ != nullptr;
 }
 
 void Connection::refuse_malformed_request(const error_code& error) {
@@ -208,30 +197,40 @@ void Connection::send_response(const Response& response) {
   cancel_ = nullptr;
   if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
-  const std::string_view reason = obsolete_reason(static_cast<beast_http::status>(response.status));
-  fmt::memory_buffer head;
-  fmt::format_to(fmt::appender(head),
-                 FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n{}{}"),
-                 response.status, reason, response.content_type, response.body.size(),
-                 response.headers, get_date_header());
-  if (!keeps_alive_) {
-    head.append("Connection: close\r\n"sv);
-  } else if (parser_ && parser_->is_version_1_0()) {
-    head.append("Connection: keep-alive\r\n"sv);
-  }
-  head.append("\r\n"sv);
-  stream_->write_bytes({head.data(), head.size()});
-  if (!parser_ || !parser_->is_head()) stream_->write_bytes(response.body);
   enter_phase(Phase::kWriting, limits_.body_timeout);
+  if (!parser_) return;
+  response_ = ResponseWriter(response, {.is_head = parser_->is_head(),
+                                        .is_version_1_0 = parser_->is_version_1_0(),
+                                        .keeps_alive = keeps_alive_});
+  keeps_alive_ = response_.keeps_alive();
+  if (is_public() || response_.has_body_source()) return queue_transfer();
+  response_.write_part(*stream_);
+}
+
+void Connection::queue_transfer() {
+  if (queued_at_) return;
+  queued_at_ = Clock::now();
+  shard_.transfers->add_connection(shared_from_this());
+}
+
+void Connection::continue_transfer() {
+  const Clock::time_point now = Clock::now();
+  const Clock::duration waited_time = now - std::exchange(queued_at_, {}).value_or(now);
+  if (is_closed_) return;
+  keyless_read_count_ = 0;
+  if (response_.is_finished()) return stream_->set_input_paused(false);
+  deadline_ += waited_time;  // The timeout limits only the client's delays.
+  response_.write_part(*stream_);
+  // Sending now keeps the system call within the queue's time slice.
+  if (stream_->send_output() && !stream_->has_unsent_output() && !response_.is_finished())
+    queue_transfer();
 }
 
 void Connection::handle_output_sent() {
   if (phase_ != Phase::kWriting) return;
-  if (keeps_alive_) {
-    const bool can_move = has_slot_ && input_.size() == 0 && !has_input_ended_;
-    return can_move && resources_.select_loop(number_) != shard_.index ? leave_loop()
-                                                                       : begin_request();
-  }
+  if (!response_.is_finished()) return queue_transfer();
+  response_reservation_.reset();
+  if (keeps_alive_) return begin_request();
   // Closing a socket with unread input resets the connection, and the client may lose the response.
   enter_phase(Phase::kDraining, limits_.header_timeout);
   stream_->end_output();
@@ -244,7 +243,7 @@ void Connection::check_timeout(Clock::time_point now) {
       stream_->has_peer_closed() && now - request_.received_at >= kMinCancelledReadAge) {
     return close();
   }
-  if (now < deadline_) return;
+  if (now < deadline_ || (queued_at_ && phase_ == Phase::kWriting)) return;
   if (phase_ != Phase::kHeaders && phase_ != Phase::kBody) return close();
   refuse_request(make_error_response(408, "request_timeout", "the request was sent too slowly"));
 }
@@ -255,9 +254,15 @@ void Connection::close() {
   cancel_handler();
   if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
-  stream_->send_output();
+  response_reservation_.reset();
+  // RFC 9112 section 9.8: close_notify tells a client that no response was cut off.
+  if (stream_->send_output() && !stream_->has_unsent_output() && response_.is_finished())
+    stream_->end_output();
   stream_->close();
-  shard_.connections.remove_connection(*this, /*keeps_slot=*/false);
+  response_ = {};
+  InputBuffers::release_storage(input_);
+  shard_.connections.remove_connection(*this);
+  --shard_.connection_count;
 }
 
 void Connection::enter_phase(Phase phase, Clock::duration timeout) {
@@ -268,17 +273,29 @@ void Connection::enter_phase(Phase phase, Clock::duration timeout) {
 void Connection::wait_for_input() { has_input_ended_ ? close() : stream_->set_input_paused(false); }
 
 std::span<char> Connection::get_input_space() {
+  thread_local std::array<char, kDrainReadBytes> discarded_bytes;
+  if (phase_ == Phase::kDraining) return discarded_bytes;
   InputBuffers::acquire_storage(input_);
-  const auto space = input_.prepare(phase_ == Phase::kBody ? kBodyReadBytes : kHeaderReadBytes);
+  // Reading no further than the body's end keeps pipelined requests in the kernel's buffer.
+  std::size_t byte_count = kHeaderReadBytes;
+  if (phase_ == Phase::kBody && reserved_body_bytes_ > request_.body.size())
+    byte_count =
+        std::clamp(reserved_body_bytes_ - request_.body.size(), byte_count, kBodyReadBytes);
+  const auto space = input_.prepare(byte_count);
   return {static_cast<char*>(space.data()), space.size()};
 }
 
 // Input is paused only once a pipelined request arrives, which saves two system calls per request.
 void Connection::handle_input(std::size_t byte_count) {
-  if (phase_ == Phase::kDraining) return;
-  input_.commit(byte_count);
-  is_reading() ? parse_input() : stream_->set_input_paused(true);
-  if (input_.size() == 0) InputBuffers::release_storage(input_);
+  if (phase_ != Phase::kDraining) {
+    input_.commit(byte_count);
+    is_reading() ? parse_input() : stream_->set_input_paused(true);
+    if (input_.size() == 0) InputBuffers::release_storage(input_);
+  }
+  if (!is_closed_ && is_public() && ++keyless_read_count_ >= kMaxKeylessReadCount) {
+    stream_->set_input_paused(true);
+    queue_transfer();
+  }
 }
 
 void Connection::handle_input_end() {

@@ -4,35 +4,36 @@
 
 namespace kestrel::http {
 
-bool ConnectionTable::add_connection(const std::shared_ptr<Connection>& connection,
-                                     bool brings_slot) {
-  const bool has_slot = brings_slot || take_free_slot();
-  if (!has_slot && overflow_connections_.size() >= max_overflow_count_) {
-    const auto oldest = std::ranges::find_if(
-        overflow_connections_, [](const auto& entry) { return entry.second->is_evictable(); });
-    if (oldest != overflow_connections_.end()) oldest->second->close();
+void ConnectionTable::set_limits(std::size_t max_slot_count, std::size_t max_overflow_count) {
+  max_slot_count_ = max_slot_count;
+  max_overflow_count_ = max_overflow_count;
+  while (get_slot_count() > max_slot_count_ && free_slot(0)) {
   }
-  index_entry(entries_[connection.get()] = {connection, ++use_count_, Flow(), has_slot});
-  return has_slot;
+  close_excess_overflow();
 }
 
-void ConnectionTable::remove_connection(Connection& connection, bool keeps_slot) {
-  const auto handle = entries_.extract(&connection);
-  unindex_entry(handle.mapped());
-  if (handle.mapped().has_slot && !keeps_slot) ++free_slot_count_;
+void ConnectionTable::add_connection(const std::shared_ptr<Connection>& connection) {
+  const Entry entry{connection, ++use_count_, Flow(), has_free_slot()};
+  index_entry(entries_[connection.get()] = entry);
+  close_excess_overflow();
 }
 
-bool ConnectionTable::assign_flow(Connection& connection, const Flow& flow) {
-  const bool has_slot =
-      entries_.at(&connection).has_slot || take_free_slot() || take_slot_of_largest_flow(flow);
+void ConnectionTable::remove_connection(Connection& connection) {
+  unindex_entry(entries_.extract(&connection).mapped());
+}
+
+void ConnectionTable::assign_flow(Connection& connection, const Flow& flow) {
   Entry& entry = entries_.at(&connection);
-  const bool is_reindexed = !entry.has_slot || entry.flow != flow;
-  if (is_reindexed) unindex_entry(entry);
+  bool has_slot = entry.has_slot || has_free_slot();
+  if (!has_slot && flow.request_class != RequestClass::kPublic) {
+    const auto own = slot_connections_.find(flow);
+    has_slot = free_slot(own == slot_connections_.end() ? 1 : own->second.size() + 1);
+  }
+  unindex_entry(entry);
   entry.use_number = ++use_count_;
   entry.flow = flow;
   entry.has_slot = has_slot;
-  if (is_reindexed) index_entry(entry);
-  return has_slot;
+  index_entry(entry);
 }
 
 std::vector<std::shared_ptr<Connection>> ConnectionTable::list_connections() const {
@@ -42,47 +43,51 @@ std::vector<std::shared_ptr<Connection>> ConnectionTable::list_connections() con
   return connections;
 }
 
-bool ConnectionTable::take_free_slot() {
-  std::size_t count = free_slot_count_;
-  while (count > 0 && !free_slot_count_.compare_exchange_weak(count, count - 1)) {
-  }
-  return count > 0;
+Connection* ConnectionTable::find_oldest_evictable(const ConnectionList& connections) {
+  const auto oldest = std::ranges::find_if(
+      connections, [](const auto& entry) { return entry.second->is_evictable(); });
+  return oldest == connections.end() ? nullptr : oldest->second;
 }
 
-bool ConnectionTable::take_slot_of_largest_flow(const Flow& flow) {
-  const auto largest =
-      std::ranges::max_element(slot_counts_, {}, [](const auto& count) { return count.second; });
-  const auto own = slot_counts_.find(flow);
-  const std::size_t own_count = own == slot_counts_.end() ? 0 : own->second;
-  if (largest == slot_counts_.end() || largest->second <= own_count + 1) return false;
-  Entry* oldest = nullptr;
-  for (auto& [connection, entry] : entries_) {
-    if (!entry.has_slot || entry.flow != largest->first) continue;
-    if (oldest != nullptr && oldest->use_number < entry.use_number) continue;
-    if (connection->is_evictable()) oldest = &entry;
-  }
+bool ConnectionTable::free_slot(std::size_t max_kept_count) {
+  const auto is_public = [](const auto& list) {
+    return list.first.request_class == RequestClass::kPublic;
+  };
+  const auto largest = std::ranges::max_element(slot_connections_, {}, [&](const auto& list) {
+    return std::pair(is_public(list), list.second.size());
+  });
+  if (largest == slot_connections_.end()) return false;
+  // Requests without a key are served without a slot.
+  const bool needs_slot = !is_public(*largest);
+  if (needs_slot && largest->second.size() <= max_kept_count) return false;
+  Connection* oldest =
+      needs_slot ? find_oldest_evictable(largest->second) : largest->second.begin()->second;
   if (oldest == nullptr) return false;
-  unindex_entry(*oldest);
-  oldest->has_slot = false;
-  index_entry(*oldest);
-  oldest->connection->evict();
+  Entry& entry = entries_.at(oldest);
+  unindex_entry(entry);
+  entry.has_slot = false;
+  index_entry(entry);
+  if (needs_slot) oldest->evict();
   return true;
 }
 
-void ConnectionTable::index_entry(const Entry& entry) {
-  if (entry.has_slot) {
-    ++slot_counts_[entry.flow];
-  } else {
-    overflow_connections_[entry.use_number] = entry.connection.get();
+void ConnectionTable::close_excess_overflow() {
+  while (overflow_connections_.size() > max_overflow_count_) {
+    Connection* oldest = find_oldest_evictable(overflow_connections_);
+    if (oldest == nullptr) return;
+    oldest->close();
   }
 }
 
+void ConnectionTable::index_entry(const Entry& entry) {
+  ConnectionList& list = entry.has_slot ? slot_connections_[entry.flow] : overflow_connections_;
+  list.emplace_hint(list.end(), entry.use_number, entry.connection.get());
+}
+
 void ConnectionTable::unindex_entry(const Entry& entry) {
-  if (!entry.has_slot) {
-    overflow_connections_.erase(entry.use_number);
-  } else if (--slot_counts_[entry.flow] == 0) {
-    slot_counts_.erase(entry.flow);
-  }
+  ConnectionList& list = entry.has_slot ? slot_connections_[entry.flow] : overflow_connections_;
+  list.erase(entry.use_number);
+  if (entry.has_slot && list.empty()) slot_connections_.erase(entry.flow);
 }
 
 }  // namespace kestrel::http

@@ -13,6 +13,8 @@ namespace dom = simdjson::dom;
 namespace ondemand = simdjson::ondemand;
 
 constexpr std::size_t kMaxReportedKeyBytes = 64;
+// A parser needs up to 13 times the size of its document, and keeps that memory.
+constexpr std::size_t kMaxReusedDocumentBytes = 2 << 20;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 std::string append_key(const std::string& path, std::string_view key) {
@@ -211,13 +213,12 @@ Status JsonReader::read_document(const std::string& text, JsonVisitor visit) {
   const std::size_t offset = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   const bool needs_copy = text.capacity() - text.size() < simdjson::SIMDJSON_PADDING;
   dom::element root;
-  if (const auto error =
-          parser_.parse(text.data() + offset, text.size() - offset, needs_copy).get(root)) {
-    return describe_parse_error(text.substr(offset), error);
-  }
   Status status;
-  visit(JsonValue(root, status));
-  return status;
+  const auto error =
+      parser_.parse(text.data() + offset, text.size() - offset, needs_copy).get(root);
+  if (!error) visit(JsonValue(root, status));
+  if (text.size() > kMaxReusedDocumentBytes) *this = JsonReader();
+  return error ? describe_parse_error(text.substr(offset), error) : status;
 }
 
 }  // namespace kestrel::http

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/types.h"
 
@@ -44,9 +45,11 @@ class JsonWriter {
     return end_token(std::to_chars(cursor, cursor + kMaxNumberBytes, value).ptr, true);
   }
 
+  std::size_t get_size() const { return size_; }
+  // Further output continues the same document.
   std::string take_text() {
-    text_.resize(size_);
-    return std::move(text_);
+    text_.resize(std::exchange(size_, 0));
+    return std::exchange(text_, {});
   }
 
  private:

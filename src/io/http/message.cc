@@ -4,6 +4,15 @@
 
 namespace kestrel::http {
 
+BodySource make_body_source(std::shared_ptr<const std::string> body) {
+  const std::size_t byte_count = body->size();
+  return {[body = std::move(body), offset = std::size_t{0}](std::string& output) mutable {
+            output.append(*body, offset, kResponsePartBytes);
+            return (offset += kResponsePartBytes) < body->size();
+          },
+          byte_count};
+}
+
 Response make_error_response(int status, std::string_view code, std::string_view message) {
   JsonWriter writer;
   writer.begin_object().add_key("error").begin_object();

@@ -13,20 +13,39 @@
 
 namespace kestrel::http {
 
+// The value of If-Match or If-None-Match.
+enum class TagCondition : std::uint8_t { kAbsent, kAny, kListedTags };
+
 struct Request {
   std::string method;  // HEAD is reported as GET; the server then omits the response body.
   std::string target;  // Percent-encoded letters, digits and "-._~" are decoded.
   std::string authorization;
   std::optional<std::string> idempotency_key;
+  TagCondition if_match = TagCondition::kAbsent;
+  TagCondition if_none_match = TagCondition::kAbsent;
   std::string body;
   Clock::time_point received_at;  // When the last byte was read.
 };
+
+// A response with a larger body needs Exchange::reserve_response_memory().
+inline constexpr std::size_t kSmallResponseBytes = 8 << 10;
+inline constexpr std::size_t kResponsePartBytes = 16 << 10;
+
+// Produces a body in parts, as fast as the client reads them. Runs on the connection's loop.
+struct BodySource {
+  // Appends up to about kResponsePartBytes, and returns false with the last part.
+  std::function<bool(std::string& output)> append_part;
+  std::optional<std::size_t> byte_count;  // If it is unknown, the response is chunked.
+};
+
+BodySource make_body_source(std::shared_ptr<const std::string> body);
 
 struct Response {
   int status = 200;
   std::string body;
   std::string_view content_type = "application/json";  // Must have static storage.
   std::string headers;  // Further header lines, each ending in CRLF. Never users' text.
+  BodySource source;    // If it is set, `body` must be empty.
 };
 
 // Returns {"error": {"code", "message"}}, with Retry-After if `status` is 429.
@@ -55,6 +74,7 @@ struct Flow {
 };
 
 class Connection;
+using SharedObject = std::shared_ptr<const void>;
 
 // One request that awaits its response. Copies refer to the same request.
 class Exchange {
@@ -63,6 +83,11 @@ class Exchange {
 
   // Valid until send_response().
   const Request& get_request() const;
+  // Counts `byte_count` against the server's memory until the response is sent, unless the request
+  // has a reservation already. Requests that retain the same `shared_object` count once. Returns
+  // false if the flow holds too much; the response should then be a 429.
+  [[nodiscard]] bool reserve_response_memory(std::size_t byte_count,
+                                             const SharedObject& shared_object = {}) const;
   // Call it exactly once, on the connection's loop.
   void send_response(const Response& response) const;
   // Allows the server to end the request when its client disconnects or its connection is evicted.
@@ -80,7 +105,7 @@ class Handler {
   // Runs before the body is read.
   virtual Flow classify_request(const Request& /*request*/) { return {}; }
   // Runs before a large body is read. A returned response refuses the request.
-  virtual std::optional<Response> check_headers(const Request& request) = 0;
+  virtual std::optional<Response> check_headers(const Request& /*request*/) { return {}; }
   // While this is false, the client's requests of class kRead wait.
   virtual bool can_start_read(ClientId /*client_id*/) { return true; }
   virtual void handle_request(Exchange exchange) = 0;

@@ -20,7 +20,7 @@ class OverloadTest : public HttpServerTest {
   static std::string make_request(std::string_view path, std::string_view key,
                                   std::string_view body = "") {
     return fmt::format(
-        "POST {} HTTP/1.1\r\nAuthorization: {}\r\nConnection: close\r\nContent-Length: "
+        "POST {} HTTP/1.1\r\nHost: a\r\nAuthorization: {}\r\nConnection: close\r\nContent-Length: "
         "{}\r\n\r\n{}",
         path, key, body.size(), body);
   }

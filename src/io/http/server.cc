@@ -1,13 +1,15 @@
 #include "io/http/server.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
 
 #include "io/http/connection.h"
+#include "io/http/connection_capacity.h"
 #include "io/http/handshake_thread.h"
 #include "io/rpc/acceptor.h"
-#include "io/rpc/loop_scaler.h"
+#include "io/rpc/descriptor_limit.h"
 
 namespace kestrel::http {
 namespace {
@@ -19,26 +21,16 @@ constexpr auto kSweepInterval = 100ms;
 constexpr auto kCertificateCheckInterval = 1s;
 // Accepting pauses while about this many connections are on their way to a loop.
 constexpr std::size_t kMaxUnstartedCount = 512;
-
-std::vector<rpc::EventLoop*> list_loops(const std::vector<LoopHandler>& handlers) {
-  std::vector<rpc::EventLoop*> loops(handlers.size());
-  std::ranges::transform(handlers, loops.begin(), &LoopHandler::loop);
-  return loops;
-}
+// The kernel would otherwise buffer megabytes for each client that does not read.
+constexpr int kMaxUnsentKernelBytes = 2 * kResponsePartBytes;
 
 }  // namespace
 
 class Server::State : public std::enable_shared_from_this<State> {
  public:
   State(rpc::EventLoop& accept_loop, const Limits& limits, const std::vector<LoopHandler>& handlers)
-      : accept_loop_(accept_loop),
-        resources_{limits},
-        max_overflow_count_(std::max(limits.max_connections, limits.min_overflow_count)),
-        busy_meter_(list_loops(handlers)) {
-    for (const LoopHandler& handler : handlers) {
-      shards_.emplace_back(handler, shards_.size(), resources_,
-                           1 + max_overflow_count_ / handlers.size());
-    }
+      : accept_loop_(accept_loop), limits_(limits), memory_(limits.buffer_memory_bytes) {
+    for (const LoopHandler& handler : handlers) shards_.emplace_back(handler, limits_, memory_);
   }
 
   Status listen(const ServerOptions& options) {
@@ -46,10 +38,13 @@ class Server::State : public std::enable_shared_from_this<State> {
     if (options.always_use_tls || !endpoint.address().is_loopback()) {
       RETURN_IF_ERROR(start_tls(options));
     }
-    resources_.start_connection = [weak_self = weak_from_this()](DetachedConnection detached) {
-      if (const auto self = weak_self.lock()) self->start_connection(std::move(detached));
-    };
-    for (Shard& shard : shards_) schedule_sweep(shard);
+    if (const std::size_t count = compute_capacity().slot_count; count < limits_.max_connections) {
+      spdlog::warn("address={} serves {} instead of {} connections, because {} is too low",
+                   options.address, count, limits_.max_connections,
+                   compute_capacity().is_limited_by_descriptors ? "RLIMIT_NOFILE" : "memory");
+    }
+    for (std::size_t index = 0; index < shards_.size(); ++index)
+      shards_[index].loop->post([self = shared_from_this(), index] { self->run_sweep(index); });
     accept_loop_.post([self = shared_from_this()] {
       self->acceptor_.start_accepting(std::bind_front(&State::handle_socket, self.get()));
     });
@@ -82,7 +77,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     const std::size_t thread_count = (shards_.size() + 1) / 2;
     while (handshake_threads_.size() < thread_count) {
       handshake_threads_.emplace_back(source, options.limits.header_timeout,
-                                      1 + max_overflow_count_ / thread_count,
+                                      1 + compute_capacity().overflow_count / thread_count,
                                       std::bind_front(&State::add_stream, this));
     }
     schedule_certificate_check(source, {});
@@ -101,52 +96,50 @@ class Server::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  void schedule_sweep(Shard& shard) {
+  // Follows changes of the descriptor limit. Thread-safe.
+  ConnectionCapacity compute_capacity() const {
+    return compute_connection_capacity(limits_, rpc::get_descriptor_limit(),
+                                       certificate.has_value());
+  }
+
+  void run_sweep(std::size_t shard_index) {
+    if (is_closed_) return;
+    Shard& shard = shards_[shard_index];
+    const ConnectionCapacity capacity = compute_capacity();
+    shard.connections.set_limits(
+        (capacity.slot_count + shards_.size() - 1 - shard_index) / shards_.size(),
+        1 + capacity.overflow_count / shards_.size());
+    if (capacity.is_limited_by_descriptors && !shard.connections.has_free_slot())
+      rpc::record_descriptor_shortage();
+    const Clock::time_point now = Clock::now();
+    for (const auto& connection : shard.connections.list_connections())
+      connection->check_timeout(now);
     shard.loop->post_after(
-        kSweepInterval, [self = shared_from_this(), &shard, start_time = Clock::now()] {
-          if (self->is_closed_) return;
-          const Clock::time_point now = Clock::now();
-          for (const auto& connection : shard.connections.list_connections())
-            connection->check_timeout(now);
-          shard.loop->set_batch_interval(shard.pacer.finish_window(now - start_time));
-          if (shard.index == 0) self->scale_loops();
-          self->schedule_sweep(shard);
-        });
-  }
-
-  void scale_loops() {
-    const std::size_t needed_count = scaler_.finish_window(busy_meter_.measure_shares());
-    resources_.active_loop_count = are_slots_scarce() ? shards_.size() : needed_count;
-  }
-
-  // A connection can take a slot only from another on its loop. So before the slots run out, every
-  // loop must get some.
-  bool are_slots_scarce() const {
-    return resources_.free_slot_count <= resources_.limits.max_connections / 4;
+        kSweepInterval, [self = shared_from_this(), shard_index] { self->run_sweep(shard_index); });
   }
 
   void handle_socket(rpc::Descriptor socket) {
+    ::setsockopt(socket.get_value(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentKernelBytes,
+                 sizeof(kMaxUnsentKernelBytes));
     if (handshake_threads_.empty()) {
       add_stream(std::make_unique<rpc::Stream>(std::move(socket), nullptr));
     } else {
       handshake_threads_[handshake_count_++ % handshake_threads_.size()].add_handshake(
           std::move(socket));
     }
-    if (unstarted_count_ >= kMaxUnstartedCount) acceptor_.pause_accepting(kAcceptPauseDuration);
+    // A loop must be able to read a connection's request before later ones displace it.
+    if (unstarted_count_ >= std::min(kMaxUnstartedCount, 1 + compute_capacity().overflow_count / 2))
+      acceptor_.pause_accepting(kAcceptPauseDuration);
   }
 
   // Thread-safe.
   void add_stream(std::unique_ptr<rpc::Stream> stream) {
-    if (are_slots_scarce()) resources_.active_loop_count = shards_.size();
-    start_connection({std::move(stream), connection_count_++});
-  }
-
-  // Thread-safe.
-  void start_connection(DetachedConnection detached) {
     if (is_closed_) return;
-    Shard& shard = shards_[resources_.select_loop(detached.number)];
+    Shard& shard = *std::ranges::min_element(
+        shards_, {}, [](const Shard& candidate) { return candidate.connection_count.load(); });
+    ++shard.connection_count;
     ++unstarted_count_;
-    auto connection = std::make_shared<Connection>(std::move(detached), shard, resources_);
+    auto connection = std::make_shared<Connection>(std::move(stream), shard);
     shard.loop->post([self = shared_from_this(), connection = std::move(connection)] {
       --self->unstarted_count_;
       if (!self->is_closed_) connection->start();
@@ -154,17 +147,12 @@ class Server::State : public std::enable_shared_from_this<State> {
   }
 
   rpc::EventLoop& accept_loop_;
-  SharedResources resources_;
-  const std::size_t max_overflow_count_;
+  const Limits limits_;
+  MemoryBudget memory_;
   std::deque<Shard> shards_;
   rpc::Acceptor acceptor_{accept_loop_};
   std::deque<HandshakeThread> handshake_threads_;  // Empty for plain HTTP.
   std::size_t handshake_count_ = 0;
-  std::atomic<std::uint64_t> connection_count_ = 0;
-  // Used on the first loop.
-  rpc::LoopScaler scaler_;
-  rpc::BusyMeter busy_meter_;
-
   std::atomic<std::size_t> unstarted_count_ = 0;
   std::atomic<bool> is_closed_ = false;
 };

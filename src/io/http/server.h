@@ -13,10 +13,11 @@ namespace kestrel::http {
 struct Limits {
   std::size_t max_header_bytes = 16 << 10;
   std::size_t max_body_bytes = 8 << 20;
-  // A larger body must pass Handler::check_headers, and counts toward its class's
-  // max_large_body_total_bytes until its response is sent.
-  std::size_t small_body_bytes = 64 << 10;
-  std::size_t max_large_body_total_bytes = 256 << 20;
+  // A larger body needs a key, must pass Handler::check_headers, and counts toward
+  // buffer_memory_bytes until its response begins.
+  std::size_t small_body_bytes = 8 << 10;
+  // For large request bodies and large responses.
+  std::size_t buffer_memory_bytes = 512 << 20;
   // The bodies of class kWrite, and those of class kControl, that one loop handles at a time.
   std::size_t write_window_bytes = 4 << 20;
   // A request that has waited this long for admission gets 429.
@@ -26,11 +27,13 @@ struct Limits {
   // Connections beyond the limit, and pending TLS handshakes, are each limited to max_connections
   // or to this, if it is more.
   std::size_t min_overflow_count = 512;
+  // All these counts are lower if the connections would need more memory than this, or more than
+  // this share of the process's descriptor limit.
+  std::size_t connection_memory_bytes = SIZE_MAX;
+  double descriptor_share = 0.5;
   Clock::duration header_timeout = std::chrono::seconds(5);  // Also for the TLS handshake.
   Clock::duration body_timeout = std::chrono::seconds(30);   // Also for writing a response.
   Clock::duration idle_timeout = std::chrono::seconds(650);
-  // The longest that a busy loop sleeps to gather events.
-  Clock::duration max_batch_interval = std::chrono::milliseconds(2);
 };
 
 struct ServerOptions {
@@ -50,8 +53,7 @@ struct LoopHandler {
 
 class Server {
  public:
-  // Uses as few of the loops as the load needs, and moves connections between their requests. Loops
-  // and handlers must outlive the server.
+  // Spreads connections evenly over the loops. Loops and handlers must outlive the server.
   static Result<std::unique_ptr<Server>> start(const ServerOptions& options,
                                                const std::vector<LoopHandler>& handlers);
   // Closes every connection. No handler is called after this returns.

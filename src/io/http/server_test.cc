@@ -27,7 +27,8 @@ using testing::StartsWith;
 using namespace std::chrono_literals;
 
 std::string make_headers(std::size_t body_bytes, std::string_view extra = "Connection: close\r\n") {
-  return fmt::format("POST / HTTP/1.1\r\nContent-Length: {}\r\n{}\r\n", body_bytes, extra);
+  return fmt::format("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n{}\r\n", body_bytes,
+                     extra);
 }
 
 std::string request_continue(tcp::socket& socket, std::size_t body_bytes) {
@@ -62,9 +63,10 @@ TEST_F(HttpServerTest, CompressedBodyGets415) {
 
 TEST_F(HttpServerTest, ChunkedBodyIsJoined) {
   EXPECT_THAT(
-      exchange_text(open_connection(),
-                    "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
-                    "2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n"),
+      exchange_text(
+          open_connection(),
+          "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
+          "2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n"),
       EndsWith("\r\n\r\nabcde"));
 }
 
@@ -108,19 +110,61 @@ TEST_F(HttpServerTest, HandlerRefusesALargeBodyBeforeItIsSent) {
               StartsWith("HTTP/1.1 401"));
 }
 
-TEST_F(HttpServerTest, LargeBodiesShareABudgetThatSmallOnesAndOtherClassesDoNotNeed) {
+TEST_F(HttpServerTest, LargeBodiesShareABudgetThatSmallOnesAndOtherFlowsDoNotNeed) {
   options.limits.small_body_bytes = 4;
-  options.limits.max_large_body_total_bytes = 9;
+  options.limits.buffer_memory_bytes = 20;
   tcp::socket first = open_connection();
+  tcp::socket second = open_connection();
   EXPECT_EQ(request_continue(first, 5), "HTTP/1.1 100 Continue\r\n\r\n");
+  EXPECT_EQ(request_continue(second, 5), "HTTP/1.1 100 Continue\r\n\r\n");
   EXPECT_THAT(exchange_text(open_connection(), make_headers(5) + "large"),
               StartsWith("HTTP/1.1 429"));
   EXPECT_THAT(exchange_text(open_connection(), make_headers(2) + "ab"), EndsWith("ab"));
   EXPECT_THAT(
       exchange_text(open_connection(), "POST /remove" + make_headers(5).substr(6) + "large"),
       EndsWith("large"));
+  EXPECT_THAT(exchange_text(open_connection(),
+                            make_headers(5, "Authorization: b\r\nConnection: close\r\n") + "large"),
+              EndsWith("large"));
   EXPECT_THAT(exchange_text(first, "first"), EndsWith("first"));
   EXPECT_THAT(exchange_text(open_connection(), make_headers(5) + "large"), EndsWith("large"));
+}
+
+TEST_F(HttpServerTest, LargeBodyWithoutAKeyGets413) {
+  EXPECT_THAT(exchange_text(open_connection(), "GET /probe" + make_headers(1 << 20).substr(6)),
+              StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, HostMustBePresentOnceAndValid) {
+  const auto get_response = [this](const std::string& version, const std::string& fields) {
+    return exchange_text(open_connection(),
+                         "GET / HTTP/" + version + "\r\n" + fields + "Connection: close\r\n\r\n");
+  };
+  for (const std::string host : {"a", "a.b-c:80", "a:", "[::1]", "[::1]:80", "127.0.0.1", ""})
+    EXPECT_THAT(get_response("1.1", "Host: " + host + "\r\n"), StartsWith("HTTP/1.1 200")) << host;
+  for (const std::string host : {"a b", "a/b", "u@a", "a:b", "a:1:2", "[::1", "a\r\nhost: a"}) {
+    EXPECT_THAT(get_response("1.1", "Host: " + host + "\r\n"), StartsWith("HTTP/1.1 400")) << host;
+    EXPECT_THAT(get_response("1.0", "Host: " + host + "\r\n"), StartsWith("HTTP/1.1 400")) << host;
+  }
+  EXPECT_THAT(get_response("1.1", ""), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(get_response("1.0", ""), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, AmbiguousRequestGets400AndEndsItsConnection) {
+  for (const std::string head :
+       {"POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked",
+        "POST / HTTP/1.1\r\nContent-Length: 5\r\nTransfer-Encoding: chunked",
+        "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nContent-Length: 5",
+        "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
+        "POST / HTTP/1.1\r\nContent-Length: 5\r\nContent-Length: 4",
+        "POST / HTTP/1.1\r\nContent-Length: +5", "POST / HTTP/1.1\r\nContent-Length : 5",
+        "POST / HTTP/1.1\r\nX: a\rb", "POST / HTTP/1.1\r\nAuthorization: a\r\nAuthorization: b",
+        "POST / HTTP/1.1\r\nIdempotency-Key: a\r\nidempotency-key: b",
+        "PUT / HTTP/1.1\r\nContent-Length: 5\r\nContent-Range: bytes 0-4/9"}) {
+    EXPECT_THAT(exchange_text(open_connection(), head + "\r\nHost: a\r\n\r\n0\r\n\r\n"),
+                AllOf(StartsWith("HTTP/1.1 400"), HasSubstr("Connection: close")))
+        << head;
+  }
 }
 
 TEST_F(HttpServerTest, ConnectionOverTheLimitGets429) {
@@ -223,37 +267,29 @@ TEST_F(HttpsServerTest, ServesPipelinedAndLargeRequests) {
                   .ends_with(body));
 }
 
-// Answers with the index of its loop, and keeps the loop busy for a body of "slow".
-class LoopChangeTest : public HttpsServerTest {
+// exchange_text() expects the end of the stream, which TLS reports only after close_notify.
+TEST_F(HttpsServerTest, IdleConnectionEndsWithCloseNotify) {
+  options.limits.idle_timeout = 100ms;
+  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0, "")),
+              StartsWith("HTTP/1.1 200"));
+}
+
+// Answers with the index of its loop.
+class LoopChoiceTest : public HttpServerTest {
  protected:
   void handle_request(Exchange exchange) override {
-    if (exchange.get_request().body == "slow") std::this_thread::sleep_for(20ms);
-    exchange.send_response({.body = loops[0].is_current_thread() ? "0$" : "1$"});
-  }
-
-  static char get_loop_index(asio::ssl::stream<tcp::socket>& stream, const std::string& body) {
-    asio::write(stream, asio::buffer(make_headers(body.size(), "") + body));
-    std::string response;
-    asio::read_until(stream, asio::dynamic_buffer(response), '$');
-    return response[response.size() - 2];
+    exchange.send_response({.body = loops[0].is_current_thread() ? "0" : "1"});
   }
 };
 
-TEST_F(LoopChangeTest, ConnectionMovesToASecondLoopUnderLoadAndKeepsItsSlot) {
-  options.limits.max_connections = 4;
-  auto first = open_tls_connection();
-  EXPECT_EQ(get_loop_index(first, ""), '0');
-  auto second = open_tls_connection();
-  EXPECT_TRUE(wait_until([&] {
-    EXPECT_EQ(get_loop_index(first, "slow"), '0');
-    return get_loop_index(second, "slow") == '1';
-  }));
-  EXPECT_TRUE(wait_until([&] { return get_loop_index(second, "") == '0'; }));
-  auto third = open_tls_connection();
-  auto fourth = open_tls_connection();
-  get_loop_index(third, "");
-  get_loop_index(fourth, "");
-  EXPECT_THAT(exchange_text(open_tls_connection(), make_headers(0)), StartsWith("HTTP/1.1 429"));
+TEST_F(LoopChoiceTest, ConnectionsAreSpreadEvenly) {
+  std::vector<tcp::socket> sockets;
+  while (sockets.size() < 6) {
+    request_continue(sockets.emplace_back(open_connection()), 1);
+  }
+  std::string loop_indexes;
+  for (tcp::socket& socket : sockets) loop_indexes += exchange_text(socket, "a").back();
+  EXPECT_EQ(loop_indexes, "010101");
 }
 
 TEST_F(HttpServerTest, NonLoopbackAddressNeedsACertificate) {
@@ -264,8 +300,9 @@ TEST_F(HttpServerTest, NonLoopbackAddressNeedsACertificate) {
 
 TEST_F(HttpServerTest, TransferCodingOtherThanChunkedGets400) {
   for (const std::string coding : {"gzip", "chunked, gzip", "gzip, chunked"}) {
-    EXPECT_THAT(exchange_text(open_connection(), "POST / HTTP/1.1\r\nTransfer-Encoding: " + coding +
-                                                     "\r\nConnection: close\r\n\r\n0\r\n\r\n"),
+    EXPECT_THAT(exchange_text(open_connection(),
+                              "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: " + coding +
+                                  "\r\nConnection: close\r\n\r\n0\r\n\r\n"),
                 StartsWith("HTTP/1.1 400"));
   }
 }
@@ -273,6 +310,8 @@ TEST_F(HttpServerTest, TransferCodingOtherThanChunkedGets400) {
 TEST(RequestParserTest, TargetIsNormalized) {
   for (const auto& [target, expected] : {std::pair("http://host:80/a?b=c", "/a?b=c"),
                                          {"https://host", "/"},
+                                         {"HTTP://host/a", "/a"},
+                                         {"http://host?a=/b", "/"},
                                          {"/%761/%31%2e?a=%5F", "/v1/1.?a=_"},
                                          {"/a%2Fb%3f%2531%00%zz%+1%3", "/a%2Fb%3f%2531%00%zz%+1%3"},
                                          {"/a?b=http://c/d", "/a?b=http://c/d"}}) {

@@ -5,6 +5,8 @@
 
 #include <system_error>
 
+#include "io/rpc/descriptor_limit.h"
+
 namespace kestrel::rpc {
 namespace {
 
@@ -53,7 +55,10 @@ void Acceptor::watch_socket() {
 
 void Acceptor::accept_connection() {
   Descriptor socket(::accept4(socket_.get_value(), nullptr, nullptr, kSocketFlags));
-  if (socket.is_open()) return handler_(std::move(socket));
+  if (socket.is_open()) {
+    return is_reserved_descriptor(socket) ? record_descriptor_shortage()
+                                          : handler_(std::move(socket));
+  }
   if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting(kRetryDelay);
 }
 

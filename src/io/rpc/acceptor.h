@@ -9,6 +9,7 @@
 namespace kestrel::rpc {
 
 // A listening TCP socket. Any thread may call listen(). After that, use it only on its loop.
+// It closes a new connection at once rather than use the reserve of descriptor_limit.h.
 class Acceptor {
  public:
   // Receives a non-blocking socket.

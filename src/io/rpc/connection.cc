@@ -180,6 +180,12 @@ void Connection::close() {
   stream_.close();
 }
 
+bool Connection::abort_handshake() {
+  if (!peer_.name.empty() || is_closed_) return false;
+  handle_failure("too many handshakes are in progress");
+  return true;
+}
+
 void Connection::handle_failure(const std::string& reason) {
   if (is_closed_) return;
   close();

@@ -34,6 +34,8 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   // Fails the connection if the peer has left too many bytes unread.
   void send_frame(std::string_view frame);
   void close();
+  // Fails the connection, and returns true, unless its handshake has ended.
+  bool abort_handshake();
 
   // Continues on `loop`, unless the handshake is unfinished. Must not run inside a handler.
   void move_to_loop(EventLoop& loop);

@@ -3,16 +3,21 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "io/rpc/acceptor.h"
 #include "io/rpc/connection.h"
+#include "io/rpc/descriptor_limit.h"
 #include "io/rpc/loop_scaler.h"
 
 namespace kestrel::rpc {
 namespace {
 
 constexpr auto kScalingInterval = std::chrono::milliseconds(100);
+
+// Anyone can start a handshake, and each takes a descriptor and about 50 KB.
+constexpr std::size_t kMaxHandshakeCount = 512;
 
 void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string frame) {
   std::shared_ptr<Connection> connection = weak_connection.lock();
@@ -73,9 +78,23 @@ class Server::State : public std::enable_shared_from_this<State> {
   void assign_socket(Descriptor socket) {
     EventLoop& loop = *loops_[accepted_count_++ % loops_.size()];
     auto connection = std::make_shared<Connection>(loop, credentials_, std::move(socket));
-    loop.post([self = shared_from_this(), connection = std::move(connection)] {
+    loop.post([self = shared_from_this(), connection] {
       if (!self->is_closed_) self->serve_connection(connection);
     });
+    recent_connections_.push_back(connection);
+    abort_oldest_handshakes();
+  }
+
+  void abort_oldest_handshakes() {
+    const std::size_t max_count = std::min(kMaxHandshakeCount, get_descriptor_limit() / 4);
+    for (; recent_connections_.size() > max_count; recent_connections_.pop_front()) {
+      const std::shared_ptr<Connection> connection = recent_connections_.front().lock();
+      if (!connection) continue;
+      connection->get_loop().post([self = shared_from_this(), connection, max_count] {
+        if (!self->is_closed_ && connection->abort_handshake() && max_count < kMaxHandshakeCount)
+          record_descriptor_shortage();
+      });
+    }
   }
 
   void serve_connection(const std::shared_ptr<Connection>& connection) {
@@ -162,6 +181,7 @@ class Server::State : public std::enable_shared_from_this<State> {
   // Used on the first loop.
   Acceptor acceptor_;
   std::size_t accepted_count_ = 0;
+  std::deque<std::weak_ptr<Connection>> recent_connections_;
   BusyMeter busy_meter_;
   LoopScaler scaler_;
 

@@ -101,6 +101,9 @@ void Stream::detach_listener() {
 void Stream::close() {
   detach_listener();
   socket_ = {};
+  Buffers::release_storage(output_);
+  Buffers::release_storage(wire_output_);
+  output_offset_ = wire_offset_ = 0;
 }
 
 void Stream::watch_socket() {
@@ -130,7 +133,7 @@ void Stream::write_bytes(std::string_view bytes) {
 }
 
 void Stream::end_output() {
-  if (session_) SSL_shutdown(session_.get());
+  if (session_ && failure_.empty()) SSL_shutdown(session_.get());
   send_output();
   ::shutdown(get_descriptor(), SHUT_WR);
 }
@@ -178,7 +181,7 @@ void Stream::handle_events(std::uint32_t events) {
 void Stream::flush_output(Listener& listener) {
   if (!send_output()) return listener.handle_failure(failure_);
   update_watch();
-  if (output_.empty() && wire_output_.empty() && std::exchange(has_unreported_output_, false))
+  if (!has_unsent_output() && std::exchange(has_unreported_output_, false))
     listener.handle_output_sent();
 }
 

@@ -75,6 +75,7 @@ class Stream {
   void set_input_paused(bool is_paused);
 
   std::size_t get_queued_byte_count() const { return output_.size() - output_offset_; }
+  bool has_unsent_output() const { return !output_.empty() || !wire_output_.empty(); }
   // Also true if input is paused, or some of it is unread.
   bool has_peer_closed() const { return has_peer_closed_; }
   int get_descriptor() const { return socket_.get_value(); }

@@ -139,23 +139,24 @@ void handle_request_rebuild(const Call& call) {
   edit_manifest(call, edit, {202, "{}"});
 }
 
-void handle_list_keys(const Call& call) {
-  const auto finish = call.bind_to_loop([call](const Result<pb::ManifestResponse>& response) {
-    if (!response.ok()) return send_admin_error(call, response.status());
-    const Status key_status = check_key_exists(response->manifest(), call.client_id);
-    if (!key_status.ok()) return send_admin_error(call, key_status);
-    http::JsonWriter writer;
-    writer.begin_object().add_key("keys").begin_array();
-    for (const pb::ApiKey& key : response->manifest().api_keys()) {
-      write_key_fields(key, writer.begin_object());
-      writer.end_object();
-    }
-    call.send_json(writer.end_array().end_object());
-  });
-  const Services& services = call.worker->services;
-  services.admin_loop.post([&log = services.log, deadline = make_deadline(kAdminTimeout), finish] {
-    finish(log.get_manifest(deadline));
-  });
+void handle_list_keys(const Call& call) { call.worker->reports.keys.add_call(call); }
+
+http::Response render_keys(const Services& services, Deadline deadline) {
+  const Result<pb::CommitConfirmation> confirmation = services.log.confirm_commit(deadline);
+  if (!confirmation.ok())
+    return http::make_error_response(503, "log_unavailable", get_message(confirmation.status()));
+  if (!services.cluster.wait_for_position(confirmation->commit_position(), deadline)) {
+    return http::make_error_response(503, "log_unavailable",
+                                     "the gateway cannot confirm its list of keys with the log");
+  }
+  const auto topology = services.cluster.get_topology();
+  http::JsonWriter writer;
+  writer.begin_object().add_key("keys").begin_array();
+  for (const pb::ApiKey& key : topology->manifest.api_keys()) {
+    write_key_fields(key, writer.begin_object());
+    writer.end_object();
+  }
+  return {.body = writer.end_array().end_object().take_text()};
 }
 
 void handle_create_key(const Call& call) {

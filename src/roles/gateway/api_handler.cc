@@ -5,19 +5,27 @@
 
 #include "base/secrets.h"
 #include "cluster/manifest/scopes.h"
+#include "roles/gateway/endpoints.h"
+#include "roles/gateway/preconditions.h"
 
 namespace kestrel::gateway {
 namespace {
 
-// The flow of requests that are refused, apart from that of probes.
+// Without a key, probes take turns with refusals, and with metrics and the console.
 constexpr http::Flow kRefusedFlow{http::RequestClass::kPublic, 1};
+constexpr http::Flow kDocumentFlow{http::RequestClass::kPublic, 2};
+constexpr http::Flow kProbeFlow{http::RequestClass::kPublic, 3};
 
 }  // namespace
 
 http::Flow ApiHandler::classify_request(const http::Request& request) {
   const RouteMatch match = match_route(request.method, request.target);
   const Access access = check_access(request, match);
-  return access.refusal ? kRefusedFlow : http::Flow{match.route->request_class, access.client_id};
+  if (access.refusal) return kRefusedFlow;
+  const Route& route = *match.route;
+  if (!route.scope.empty()) return {route.request_class, access.client_id};
+  const bool is_probe = route.handle == handle_get_liveness || route.handle == handle_get_readiness;
+  return is_probe ? kProbeFlow : kDocumentFlow;
 }
 
 std::optional<http::Response> ApiHandler::check_headers(const http::Request& request) {
@@ -41,13 +49,13 @@ void ApiHandler::handle_request(http::Exchange exchange) {
   }
   Call call{.worker = &worker_,
             .exchange = std::move(exchange),
-            .endpoint_name = match.route->name,
+            .route = match.route,
             .path_parameter = match.path_parameter,
             .client_id = access.client_id,
             .manifest_version = key_manifest_version_};
   const Status status = parse_parameters(match, call.parameters);
   if (!status.ok()) return call.send_error(400, "invalid_argument", get_message(status));
-  match.route->handle(call);
+  handle_conditionally(*match.route, call);
 }
 
 void ApiHandler::record_shed_request(const http::Request& request) {

@@ -9,8 +9,9 @@ namespace kestrel::gateway {
 // Routes and authorizes the requests of one event loop. Destroy it after the loop has stopped.
 class ApiHandler final : public http::Handler {
  public:
-  ApiHandler(const Services& services, rpc::EventLoop& loop, RequestMetrics& metrics)
-      : worker_{services, loop, metrics} {}
+  ApiHandler(const Services& services, Reports& reports, rpc::EventLoop& loop,
+             RequestMetrics& metrics)
+      : worker_{services, reports, loop, metrics} {}
 
   http::Flow classify_request(const http::Request& request) override;
   std::optional<http::Response> check_headers(const http::Request& request) override;

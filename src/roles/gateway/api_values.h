@@ -30,7 +30,7 @@ void write_image_fields(const query::Image& image, http::JsonWriter& writer);
 void write_mode_field(const visibility::MerchantRule& rule, http::JsonWriter& writer);
 // Writes up to `max_count` items of each list, from `first_index` on.
 void write_rule_lists(const visibility::MerchantRule& rule, http::JsonWriter& writer,
-                      std::size_t first_index = 0, std::size_t max_count = SIZE_MAX);
+                      std::size_t first_index, std::size_t max_count);
 void write_range_bounds(const query::CoverageRange& range, http::JsonWriter& writer);
 void write_coverage_fields(const query::Coverage& coverage, http::JsonWriter& writer);
 

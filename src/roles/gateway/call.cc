@@ -1,13 +1,9 @@
 #include "roles/gateway/call.h"
 
 #include "cluster/manifest/feature_level.h"
+#include "roles/gateway/preconditions.h"
 
 namespace kestrel::gateway {
-namespace {
-
-constexpr auto kPositionPollInterval = std::chrono::milliseconds(2);
-
-}  // namespace
 
 http::Response make_unauthenticated_response(std::string_view message) {
   http::Response response = http::make_error_response(401, "unauthenticated", message);
@@ -45,8 +41,23 @@ bool Call::check_key() const {
   return status.ok();
 }
 
+bool Call::reserve_memory(std::size_t byte_count, const http::SharedObject& shared_object) const {
+  if (exchange.reserve_response_memory(byte_count, shared_object)) return true;
+  send_error(429, "overloaded", "too many large responses are in progress");
+  return false;
+}
+
 void Call::send_response(const http::Response& response) const {
-  worker->metrics.record_response(endpoint_name, response.status,
+  if (response.status == 200 && route->method == "GET") {
+    if (const auto replacement = check_preconditions(get_request(), /*resource_exists=*/true))
+      return send_response(*replacement);
+  }
+  const bool is_repeatable =
+      route->request_class == http::RequestClass::kRead || route->method == "GET";
+  const std::size_t body_bytes = response.body.size();
+  if (body_bytes > http::kSmallResponseBytes && is_repeatable && !reserve_memory(body_bytes))
+    return;
+  worker->metrics.record_response(route->name, response.status,
                                   Clock::now() - get_request().received_at);
   exchange.send_response(response);
 }

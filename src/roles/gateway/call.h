@@ -10,6 +10,7 @@
 #include "roles/gateway/recall/recent_queries.h"
 #include "roles/gateway/request_metrics.h"
 #include "roles/gateway/routes.h"
+#include "roles/gateway/shared_report.h"
 
 namespace kestrel::gateway {
 
@@ -24,9 +25,16 @@ struct Services {
   recall::RecentQueries& recent_queries;
 };
 
+struct Reports {
+  SharedReport status;
+  SharedReport metrics;
+  SharedReport keys;
+};
+
 // The state of one event loop. Used only on its thread.
 struct Worker {
   const Services& services;
+  Reports& reports;
   rpc::EventLoop& loop;
   RequestMetrics& metrics;
   ReadDriver reads{loop, services.context.credentials, services.cluster};
@@ -51,6 +59,12 @@ struct Call {
   // Returns false, after sending a 401, if the gateway's manifest no longer holds the key.
   [[nodiscard]] bool check_key() const;
 
+  // Returns false, after sending a 429, unless Exchange::reserve_response_memory() succeeds.
+  [[nodiscard]] bool reserve_memory(std::size_t byte_count,
+                                    const http::SharedObject& shared_object = {}) const;
+
+  // Unless the request has changed something, a 429 can replace a large response, and a 304 or 412
+  // that of a conditional GET.
   void send_response(const http::Response& response) const;
   void send_json(http::JsonWriter& writer, int status = 200) const;
   void send_error(int status, std::string_view code, std::string_view message) const;
@@ -73,7 +87,7 @@ struct Call {
 
   Worker* worker;
   http::Exchange exchange;
-  std::string_view endpoint_name;
+  const Route* route;
   std::string_view path_parameter;  // Borrowed from the request.
   Parameters parameters;
   ClientId client_id = 0;

@@ -1,10 +1,13 @@
 #include "roles/gateway/api_values.h"
 #include "roles/gateway/endpoints.h"
+#include "roles/gateway/rule_body.h"
 
 namespace kestrel::gateway {
 namespace {
 
 constexpr auto kCatalogReadTimeout = std::chrono::seconds(2);
+// An image of a list, while the replies of nodes are merged and then as JSON.
+constexpr std::size_t kListedImageBytes = 384;
 
 query::ReadSpec make_catalog_spec(const Call& call) {
   return {.min_position = call.parameters.min_log_position,
@@ -60,6 +63,8 @@ void start_list(const Call& call, pb::ListOperation list) {
     return call.send_error(400, "invalid_argument",
                            fmt::format("limit: expected an integer from 1 to {}", kMaxItemCount));
   }
+  const std::size_t page_bytes = call.parameters.limit * kListedImageBytes;
+  if (page_bytes > http::kSmallResponseBytes && !call.reserve_memory(page_bytes)) return;
   query::ReadSpec spec = make_catalog_spec(call);
   list.set_min_image_id(call.parameters.cursor);
   list.set_limit(call.parameters.limit + 1);
@@ -70,16 +75,17 @@ void start_list(const Call& call, pb::ListOperation list) {
 // The read only waits for fresh rules. The newest ones are at least as recent.
 void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
   const auto rules = call.worker->services.cluster.get_newest_rules();
-  const visibility::MerchantRule* rule = rules->find_rule(call.parameters.id);
-  if (rule == nullptr) {
+  const auto entry = rules->get_entries().find_item({call.parameters.id});
+  if (!entry) {
     return call.send_error(404, "not_found",
                            fmt::format("merchant {} has no visibility rules", call.parameters.id));
   }
-  http::JsonWriter writer;
-  writer.begin_object().add_key("merchant_id").add_id(call.parameters.id);
-  write_mode_field(*rule, writer);
-  write_rule_lists(*rule, writer);
-  call.send_json(writer.end_object());
+  http::Response response;
+  if (make_rule_body(call.parameters.id, entry->rule).append_part(response.body)) {
+    if (!call.reserve_memory(estimate_rule_bytes(*entry->rule), entry->rule)) return;
+    response = {.source = make_rule_body(call.parameters.id, entry->rule)};
+  }
+  call.send_response(response);
 }
 
 void send_counts(const Call& call, const query::ReadResult& result) {

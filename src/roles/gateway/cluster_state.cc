@@ -1,6 +1,7 @@
 #include "roles/gateway/cluster_state.h"
 
 #include <ctime>
+#include <thread>
 
 namespace kestrel::gateway {
 
@@ -68,6 +69,26 @@ Result<TimeMs> ClusterState::authorize_write(ClientId client_id) const {
 LogPosition ClusterState::get_applied_position() const {
   const std::lock_guard lock(mutex_);
   return history_.is_empty() ? 0 : history_.get_newest().position;
+}
+
+bool ClusterState::wait_for_position(LogPosition position, Deadline deadline) const {
+  poll_schedule->request_position(position);
+  while (get_applied_position() < position) {
+    if (Clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kPositionPollInterval);
+  }
+  return true;
+}
+
+query::PositionHistory ClusterState::copy_history() const {
+  const std::lock_guard lock(mutex_);
+  return history_;
+}
+
+std::int64_t ClusterState::get_staleness_ms() const {
+  const LogPosition position = get_applied_position();
+  const std::lock_guard lock(mutex_);
+  return freshness_.get_staleness_ms(position, read_clocks());
 }
 
 std::shared_ptr<const query::Topology> ClusterState::get_topology() const {

@@ -12,6 +12,8 @@
 
 namespace kestrel::gateway {
 
+inline constexpr auto kPositionPollInterval = std::chrono::milliseconds(2);
+
 query::Instant read_clocks();
 
 // The maximum of the positions given to it. Thread-safe.
@@ -43,6 +45,11 @@ class ClusterState {
   // the freshness bound of a state that holds the key, however long this process pauses.
   Result<TimeMs> authorize_write(ClientId client_id) const;
   LogPosition get_applied_position() const;
+  // Blocks until `position` is applied. Returns false at `deadline`.
+  bool wait_for_position(LogPosition position, Deadline deadline) const;
+  query::PositionHistory copy_history() const;
+  // See query::FreshnessTracker::get_staleness_ms.
+  std::int64_t get_staleness_ms() const;
   // Null before the first manifest.
   std::shared_ptr<const query::Topology> get_topology() const;
   // Null before the first log state.

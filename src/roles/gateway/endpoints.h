@@ -30,11 +30,13 @@ void handle_count_images(const Call& call);
 void handle_request_handoff(const Call& call);
 void handle_request_rebuild(const Call& call);
 void handle_list_keys(const Call& call);
+http::Response render_keys(const Services& services, Deadline deadline);
 void handle_create_key(const Call& call);
 void handle_delete_key(const Call& call);
 
 // status_endpoints.cc
 void handle_get_status(const Call& call);
+http::Response render_status(const Services& services, Deadline deadline);
 void handle_get_liveness(const Call& call);
 void handle_get_readiness(const Call& call);
 
@@ -43,5 +45,6 @@ void handle_get_console_file(const Call& call);
 
 // metrics_endpoint.cc
 void handle_get_metrics(const Call& call);
+http::Response render_metrics(const Services& services, Deadline deadline);
 
 }  // namespace kestrel::gateway

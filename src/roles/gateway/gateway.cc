@@ -11,6 +11,7 @@
 #include "cluster/record/decoding.h"
 #include "io/http/server.h"
 #include "roles/gateway/api_handler.h"
+#include "roles/gateway/endpoints.h"
 #include "roles/gateway/id_fetcher.h"
 #include "roles/gateway/recall_monitor.h"
 
@@ -32,8 +33,9 @@ Result<http::ServerOptions> make_server_options(const config::NodeContext& conte
   options.limits.max_connections = settings.gateway_max_connections;
   options.limits.idle_timeout = std::chrono::duration_cast<Clock::duration>(
       std::chrono::duration<double>(settings.gateway_idle_timeout_s));
-  options.limits.max_batch_interval = std::chrono::duration_cast<Clock::duration>(
-      std::chrono::duration<double, std::milli>(settings.gateway_max_batch_interval_ms));
+  // By default, ID filters take up to 40%. The rest is for rules, the manifest and parsing.
+  options.limits.connection_memory_bytes = (settings.node_memory_mb << 20) / 3;
+  options.limits.buffer_memory_bytes = (settings.node_memory_mb << 20) / 8;
   if (settings.gateway_certificate_file.empty() != settings.gateway_private_key_file.empty()) {
     return absl::InvalidArgumentError(
         "gateway.certificate_file and gateway.private_key_file must be set together");
@@ -90,13 +92,16 @@ Status run_gateway(const config::NodeContext& context) {
   recall::RecentQueries recent_queries;
   const Services services{context,      log,         cluster,       admin_loop,
                           loop_metrics, log_monitor, recent_queries};
+  Reports reports{{services, render_status, std::chrono::seconds(3)},
+                  {services, render_metrics, std::chrono::seconds(1)},
+                  {services, render_keys, std::chrono::seconds(5)}};
   std::deque<ApiHandler> handlers;
   const absl::Cleanup stop_loops = [&] { std::ranges::for_each(loops, &rpc::EventLoop::stop); };
   std::vector<http::LoopHandler> loop_handlers;
   loop_handlers.reserve(loops.size());
   for (rpc::EventLoop& loop : loops) {
     loop_handlers.push_back(
-        {&loop, &handlers.emplace_back(services, loop, loop_metrics.emplace_back())});
+        {&loop, &handlers.emplace_back(services, reports, loop, loop_metrics.emplace_back())});
   }
 
   const log_client::Follower follower(

@@ -13,8 +13,6 @@ namespace {
 using prometheus::MetricFamily;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-constexpr auto kHeartbeatTableTimeout = std::chrono::seconds(1);
-
 struct Exposition {
   // A name that ends in "_total" is a counter, and any other a gauge.
   void add_sample(const std::string& name, double value, const std::string& help,
@@ -32,12 +30,9 @@ struct Exposition {
   std::vector<MetricFamily> families;
 };
 
-void add_gateway_samples(query::ReadCoordinator& coordinator, Exposition& output) {
-  const query::Instant now = read_clocks();
-  const query::PositionHistory& history = coordinator.get_history();
-  const LogPosition position = history.is_empty() ? 0 : history.get_newest().position;
-  const std::int64_t staleness_ms = coordinator.get_freshness().get_staleness_ms(position, now);
-  output.add_sample("gateway_ready", coordinator.is_ready(now),
+void add_gateway_samples(const ClusterState& state, Exposition& output) {
+  const std::int64_t staleness_ms = state.get_staleness_ms();
+  output.add_sample("gateway_ready", state.is_ready(),
                     "1 if this gateway can confirm its visibility state.");
   output.add_sample("gateway_staleness_seconds",
                     staleness_ms == INT64_MAX ? INFINITY : staleness_ms / 1000.0,
@@ -132,9 +127,11 @@ void add_recall_samples(const summary::RecallSummary& summary, const Labels& lab
 }
 
 // Returns true if the cluster is healthy.
-bool add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinator& coordinator,
-                         const config::ClusterConfig& config, Exposition& output) {
-  const query::Topology& topology = *coordinator.get_topology();
+bool add_cluster_samples(const pb::ClusterStatus& cluster, const query::Topology& topology,
+                         const Services& services, Exposition& output) {
+  const config::ClusterConfig& config = services.context.cluster;
+  const query::PositionHistory history = services.cluster.copy_history();
+  const Clock::time_point now = Clock::now();
   const std::uint64_t replica_count = config.settings.partition_replicas;
   const summary::ClusterHealth health = summary::assess_health(cluster, topology.manifest, config);
   add_health_samples(health, output);
@@ -156,9 +153,8 @@ bool add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinato
     add_node_samples(node, output);
     if (node.applied_position() == 0 || node.role() == "builder" || node.role() == "controller")
       continue;
-    const auto reported_at = Clock::now() - std::chrono::milliseconds(node.age_ms());
-    const std::chrono::duration<double> lag =
-        coordinator.get_history().get_lag(node.applied_position(), reported_at);
+    const auto reported_at = now - std::chrono::milliseconds(node.age_ms());
+    const std::chrono::duration<double> lag = history.get_lag(node.applied_position(), reported_at);
     output.add_sample("node_lag_seconds", std::max(lag.count(), 0.0),
                       "Time by which the node trailed this gateway; a lower bound above 4.",
                       {{"node", node.name()}, {"role", node.role()}});
@@ -166,33 +162,26 @@ bool add_cluster_samples(const pb::ClusterStatus& cluster, query::ReadCoordinato
   return health.problems.empty();
 }
 
-void send_metrics(const Call& call, const Result<pb::ClusterStatus>& cluster) {
-  const Services& services = call.worker->services;
-  query::ReadCoordinator& coordinator = call.worker->reads.get_coordinator();
+}  // namespace
+
+void handle_get_metrics(const Call& call) { call.worker->reports.metrics.add_call(call); }
+
+http::Response render_metrics(const Services& services, Deadline deadline) {
+  const Result<pb::ClusterStatus> cluster = services.log.get_cluster_status(deadline);
   Exposition output{RequestMetrics::collect_families(services.loop_metrics)};
-  add_gateway_samples(coordinator, output);
+  add_gateway_samples(services.cluster, output);
   add_id_filter_samples(services.cluster.id_directory.get_usage(), output);
   output.add_sample("log_reachable", cluster.ok(),
                     "1 if a log leader answered during this scrape.");
   if (!cluster.ok()) add_log_survey_samples(services.log_monitor.get_survey(), output);
   bool is_healthy = false;
-  if (const query::Topology* topology = coordinator.get_topology()) {
+  if (const auto topology = services.cluster.get_topology()) {
     add_manifest_samples(topology->manifest, services.cluster.get_uploaded_image_count(), output);
-    is_healthy = cluster.ok() &&
-                 add_cluster_samples(*cluster, coordinator, services.context.cluster, output);
+    is_healthy = cluster.ok() && add_cluster_samples(*cluster, *topology, services, output);
   }
   output.add_sample("healthy", is_healthy, "1 if /v1/status lists no problem.");
-  call.send_response({.body = prometheus::TextSerializer().Serialize(output.families),
-                      .content_type = "text/plain; version=0.0.4; charset=utf-8"});
-}
-
-}  // namespace
-
-void handle_get_metrics(const Call& call) {
-  call.worker->services.log.get_cluster_status(
-      make_deadline(kHeartbeatTableTimeout),
-      call.bind_to_loop(
-          [call](const Result<pb::ClusterStatus>& cluster) { send_metrics(call, cluster); }));
+  return {.body = prometheus::TextSerializer().Serialize(output.families),
+          .content_type = "text/plain; version=0.0.4; charset=utf-8"};
 }
 
 }  // namespace kestrel::gateway

@@ -98,7 +98,7 @@ RouteMatch match_route(std::string_view method, std::string_view target) {
     has_literal_match = parameter->empty();
     if (route.method == method) return {&route, *parameter, match.query};
     if (!match.allowed_methods.empty()) match.allowed_methods += ", ";
-    match.allowed_methods += route.method;
+    match.allowed_methods += route.method == "GET" ? "GET, HEAD" : route.method;
   }
   return match;
 }
@@ -116,8 +116,8 @@ Status parse_parameters(const RouteMatch& match, Parameters& parameters) {
     const auto parameter = std::ranges::find(route.query_parameters, name, &QueryParameter::name);
     const std::size_t index = parameter - route.query_parameters.begin();
     if (parameter == route.query_parameters.end() || seen_bits[index]) {
-      return make_error(StatusCode::kInvalidArgument, "{}: unknown or duplicate query parameter",
-                        name);
+      return make_error(StatusCode::kInvalidArgument,
+                        "{:.64}: unknown or duplicate query parameter", name);
     }
     seen_bits.set(index);
     if (name == "cursor" && value.empty()) continue;  // The first page.

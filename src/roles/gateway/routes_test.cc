@@ -26,7 +26,7 @@ TEST(RoutesTest, RejectsInvalidParameters) {
 }
 
 TEST(RoutesTest, ListsTheMethodsOfAKnownPath) {
-  EXPECT_EQ(match_route("POST", "/v1/merchants/1/visibility").allowed_methods, "PUT, GET");
+  EXPECT_EQ(match_route("POST", "/v1/merchants/1/visibility").allowed_methods, "PUT, GET, HEAD");
   EXPECT_EQ(match_route("GET", "/v1/images/delete").allowed_methods, "POST");
 }
 

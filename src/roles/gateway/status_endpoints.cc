@@ -12,8 +12,6 @@
 namespace kestrel::gateway {
 namespace {
 
-constexpr auto kStatusTimeout = std::chrono::seconds(3);
-
 void write_node(const pb::NodeStatus& node, http::JsonWriter& writer) {
   const pb::SegmentStatus total = summary::sum_segments(node);
   writer.begin_object();
@@ -65,11 +63,12 @@ void write_problems(const summary::ClusterHealth& health, http::JsonWriter& writ
   writer.end_array();
 }
 
-void send_log_error(const Call& call, const Status& error) {
-  const summary::LogSurvey survey = call.worker->services.log_monitor.get_survey();
-  call.send_error(503, "log_unavailable",
-                  survey.replicas.empty() ? get_message(error)
-                                          : "the log has no leader: " + survey.format_summary());
+http::Response make_log_error(const LogMonitor& log_monitor, const Status& error) {
+  const summary::LogSurvey survey = log_monitor.get_survey();
+  return http::make_error_response(503, "log_unavailable",
+                                   survey.replicas.empty()
+                                       ? get_message(error)
+                                       : "the log has no leader: " + survey.format_summary());
 }
 
 void write_recall(const summary::RecallSummary& summary, http::JsonWriter& writer) {
@@ -105,9 +104,8 @@ void write_tiers(const query::Topology& topology, const pb::ClusterStatus& clust
   writer.end_object();
 }
 
-void send_status(const Call& call, const pb::ClusterStatus& cluster) {
-  const Services& services = call.worker->services;
-  const query::Topology& topology = *call.worker->reads.get_coordinator().get_topology();
+std::string format_status(const Services& services, const query::Topology& topology,
+                          const pb::ClusterStatus& cluster) {
   const pb::Manifest& manifest = topology.manifest;
   const summary::ClusterHealth health =
       summary::assess_health(cluster, manifest, services.context.cluster);
@@ -129,26 +127,24 @@ void send_status(const Call& call, const pb::ClusterStatus& cluster) {
   writer.add_key("name").add_string(services.context.node.name);
   writer.add_key("ready").add_bool(services.cluster.is_ready());
   writer.add_key("applied_position").add_id(services.cluster.get_applied_position());
-  call.send_json(writer.end_object().end_object());
+  return writer.end_object().end_object().take_text();
 }
 
 }  // namespace
 
+void handle_get_status(const Call& call) { call.worker->reports.status.add_call(call); }
+
 // Waits for the leader's commit position, so that pending_builds counts a request that another
 // gateway has acknowledged.
-void handle_get_status(const Call& call) {
-  const Deadline deadline = make_deadline(kStatusTimeout);
-  const auto on_status = [call, deadline](const Result<pb::ClusterStatus>& cluster) {
-    if (!cluster.ok()) return send_log_error(call, cluster.status());
-    call.wait_for_position(cluster->commit_position(), deadline, [call, cluster](bool is_applied) {
-      if (!call.check_key()) return;
-      if (is_applied) return send_status(call, *cluster);
-      call.send_error(503, "position_not_reached",
-                      fmt::format("the gateway has not applied commit_position={}",
-                                  cluster->commit_position()));
-    });
-  };
-  call.worker->services.log.get_cluster_status(deadline, call.bind_to_loop(on_status));
+http::Response render_status(const Services& services, Deadline deadline) {
+  const Result<pb::ClusterStatus> cluster = services.log.get_cluster_status(deadline);
+  if (!cluster.ok()) return make_log_error(services.log_monitor, cluster.status());
+  if (!services.cluster.wait_for_position(cluster->commit_position(), deadline)) {
+    return http::make_error_response(
+        503, "position_not_reached",
+        fmt::format("the gateway has not applied commit_position={}", cluster->commit_position()));
+  }
+  return {.body = format_status(services, *services.cluster.get_topology(), *cluster)};
 }
 
 void handle_get_liveness(const Call& call) { call.send_response({.body = R"({"live":true})"}); }

@@ -4,6 +4,8 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kMaxConnectionCount = 64;
+// The role's own port needs most of the descriptors.
+constexpr double kDescriptorShare = 0.125;
 
 http::Response make_not_found_response() {
   return http::make_error_response(404, "not_found", "expected GET /livez or GET /readyz");
@@ -24,13 +26,10 @@ Status ProbeServer::start_serving() {
   http::ServerOptions options{context_.node.settings.node_probe_address,
                               context_.cluster.get_certificate_path(context_.node.name),
                               context_.cluster.get_private_key_path(context_.node.name)};
-  options.limits.max_connections = kMaxConnectionCount;
+  options.limits.max_connections = options.limits.min_overflow_count = kMaxConnectionCount;
+  options.limits.descriptor_share = kDescriptorShare;
   ASSIGN_OR_RETURN(server_, http::Server::start(options, {{&loop_, this}}));
   return {};
-}
-
-std::optional<http::Response> ProbeServer::check_headers(const http::Request& /*request*/) {
-  return make_not_found_response();
 }
 
 void ProbeServer::handle_request(http::Exchange exchange) {

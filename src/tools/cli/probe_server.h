@@ -14,7 +14,6 @@ class ProbeServer final : private http::Handler {
   Status start_serving();
 
  private:
-  std::optional<http::Response> check_headers(const http::Request& request) override;
   void handle_request(http::Exchange exchange) override;
 
   const config::NodeContext& context_;

@@ -1,0 +1,28 @@
+#include "io/http/connection_capacity.h"
+
+#include <algorithm>
+
+namespace kestrel::http {
+namespace {
+
+// Headers, a small body, pipelined input, one part of a response, and TLS state and buffers.
+constexpr std::size_t kMaxConnectionBytes = 80 << 10;
+constexpr std::size_t kMinConnectionCount = 16;
+
+}  // namespace
+
+ConnectionCapacity compute_connection_capacity(const Limits& limits, std::size_t descriptor_limit,
+                                               bool uses_tls) {
+  const std::size_t memory_count = limits.connection_memory_bytes / kMaxConnectionBytes;
+  const auto descriptor_count =
+      static_cast<std::size_t>(descriptor_limit * limits.descriptor_share);
+  const std::size_t total_count =
+      std::max(std::min(memory_count, descriptor_count), kMinConnectionCount);
+  const std::size_t slot_count = std::min(limits.max_connections, total_count / 4 * 3);
+  return {slot_count,
+          std::min(std::max(slot_count, limits.min_overflow_count),
+                   (total_count - slot_count) / (uses_tls ? 2 : 1)),
+          slot_count < limits.max_connections && descriptor_count < memory_count};
+}
+
+}  // namespace kestrel::http
