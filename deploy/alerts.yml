@@ -9,6 +9,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} does not answer."
+      # Gateways export every other metric, so no other critical alert can fire without one.
+      - alert: KestrelAllGatewaysDown
+        expr: absent(up{job="kestrel"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway answers, or Prometheus scrapes none under the job name kestrel."
       - alert: KestrelLogUnavailable
         expr: max(kestrel_log_reachable) == 0
         for: 15s
@@ -85,6 +92,43 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 0.1% of answers are partial."
+      - alert: KestrelSearchesRejected
+        expr: >-
+          sum by (endpoint)
+          (rate(kestrel_http_responses_total{endpoint="search",status="429"}[5m]))
+          / sum by (endpoint) (rate(kestrel_http_responses_total[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of searches get 429. Add capacity, or find the key that overloads."
+      - alert: KestrelSearchesFailing
+        expr: >-
+          sum by (endpoint)
+          (rate(kestrel_http_responses_total{endpoint="search",status=~"5.."}[5m]))
+          / sum by (endpoint) (rate(kestrel_http_responses_total[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of searches get a 5xx status."
+      # The next two wait longer than their window, so one reply of a rarely used endpoint is ignored.
+      - alert: KestrelRequestsRejected
+        expr: >-
+          sum by (endpoint)
+          (rate(kestrel_http_responses_total{endpoint!~"search|get_readiness",status="429"}[5m]))
+          / sum by (endpoint) (rate(kestrel_http_responses_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10% of {{ $labels.endpoint }} requests get 429."
+      - alert: KestrelRequestsFailing
+        expr: >-
+          sum by (endpoint)
+          (rate(kestrel_http_responses_total{endpoint!~"search|get_readiness",status=~"5.."}[5m]))
+          / sum by (endpoint) (rate(kestrel_http_responses_total[5m])) > 0.01
+        for: 6m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of {{ $labels.endpoint }} requests get a 5xx status."
       - alert: KestrelHotSearchSlow
         expr: >-
           histogram_quantile(0.99,

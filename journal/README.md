@@ -78,6 +78,7 @@ are single runs on a loaded machine, and show only large effects.
 
 - [certificates](certificates.md): Certificate roles and revocation
 - [store-ownership](store-ownership.md): Store ownership and retries
+- [store-access](store-access.md): Access policies for each role, and colons in secret keys
 - [cluster-health](cluster-health.md): Which nodes a cluster should have
 - [feature-level](feature-level.md): Gating what an older release would apply differently
 - [external-assumptions](external-assumptions.md): Assumptions about S3, files, io_uring, OpenSSL and HTTP

@@ -18,7 +18,8 @@ mapfile -t libraries < <(ldd "$binary" |
 cp --dereference "${libraries[@]}" "$root/lib"
 dpkg-query --search "${libraries[@]/#/*}" | cut --delimiter=: --fields=1 | sort --unique |
   xargs -I {} cp /usr/share/doc/{}/copyright "$root/licenses/{}"
-cp -r "$repository"/{CHANGELOG.md,api,deploy,docs} "$root"
+cp -r "$repository"/{CHANGELOG.md,api,deploy,docs,pyproject.toml} "$root"
+tar --create --exclude=__pycache__ --directory "$repository" clients | tar --extract --directory "$root"
 cp "$repository/scripts/package-readme.md" "$root/README.md"
 tar --create --gzip --owner=0 --group=0 --file "$output_directory/$name.tar.gz" \
   --directory "$staging_directory" "$name"

@@ -1,16 +1,18 @@
 """A MinIO server with one bucket, on loopback."""
 
 import hashlib
+import json
 import os
 import secrets
 import subprocess
 from pathlib import Path
+from urllib.parse import urlencode
 from xml.etree import ElementTree
 
 from tests.harness.cluster import Settings
 from tests.harness.polling import wait_until
 from tests.harness.processes import run_command
-from tests.harness.transport import HttpClient
+from tests.harness.transport import HttpClient, Json
 
 BUCKET = "kestrel"
 
@@ -22,10 +24,14 @@ class MinioServer:
         self._directory = directory
         self.address = f"127.0.0.1:{port}"
         self._credentials_path = directory / "credentials"
-        self.secret_key = secrets.token_hex(16)
         (directory / "data" / BUCKET).mkdir(parents=True)
         self._credentials_path.touch(mode=0o600)
-        self._credentials_path.write_text(f"tester:{self.secret_key}\n")
+        self.set_secret_key(secrets.token_hex(16))
+
+    def set_secret_key(self, secret_key: str) -> None:
+        """The server takes it at its next start."""
+        self.secret_key = secret_key
+        self._credentials_path.write_text(f"tester:{secret_key}\n")
 
     def get_settings(self) -> Settings:
         url = f"http://{self.address}/{BUCKET}"
@@ -70,11 +76,14 @@ class MinioServer:
             input_text=f"user = tester:{self.secret_key}",
         )
 
-    def create_temporary_credentials(self) -> str:
+    def create_temporary_credentials(self, policy: Json | None = None) -> str:
         """Return ACCESS_KEY:SECRET_KEY:SESSION_TOKEN from the server's token service."""
+        form = {"Action": "AssumeRole", "Version": "2011-06-15"}
+        if policy:
+            form["Policy"] = json.dumps(policy)
         reply = run_command(
             *("curl", "--fail", "--silent", "--show-error", "--noproxy", "127.0.0.1"),
-            *("--data", "Action=AssumeRole&Version=2011-06-15"),
+            *("--data", urlencode(form)),
             *("--aws-sigv4", "aws:amz:us-east-1:sts", "--config", "-"),
             f"http://{self.address}/",
             input_text=f"user = tester:{self.secret_key}",
@@ -83,6 +92,19 @@ class MinioServer:
         return ":".join(
             ElementTree.fromstring(reply).findtext(f".//{{*}}{name}", "") for name in names
         )
+
+    def send_request(self, credentials: str, method: str, key: str) -> int:
+        """Send an empty request with temporary `credentials`, and return its HTTP status."""
+        user, _, token = credentials.rpartition(":")
+        status = run_command(
+            *("curl", "--silent", "--show-error", "--noproxy", "127.0.0.1", "--request", method),
+            *("--output", os.devnull, "--write-out", "%{http_code}", "--data", ""),
+            *("--header", f"x-amz-content-sha256: {hashlib.sha256().hexdigest()}"),
+            *("--aws-sigv4", "aws:amz:us-east-1:s3", "--config", "-"),
+            f"http://{self.address}/{BUCKET}/{key}",
+            input_text=f'user = {user}\nheader = "x-amz-security-token: {token}"',
+        )
+        return int(status)
 
     def list_keys(self) -> set[str]:
         """MinIO stores each object as a directory with a file xl.meta."""

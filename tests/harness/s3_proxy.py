@@ -53,9 +53,14 @@ class S3Proxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.upstream_address = upstream_address
         self.choose_fault: Callable[[ProxyHandler], int | None] = lambda _: None
-        if tls_context:
-            self.socket = tls_context.wrap_socket(self.socket, server_side=True)
+        self.tls_context = tls_context
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def get_request(self) -> tuple[socket.socket, object]:
+        connection, address = super().get_request()
+        if self.tls_context:
+            connection = self.tls_context.wrap_socket(connection, server_side=True)
+        return connection, address
 
     def __exit__(self, *_: object) -> None:
         self.shutdown()

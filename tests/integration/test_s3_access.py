@@ -114,6 +114,14 @@ def test_session_token_is_signed(source, minio, proxy, tmp_path):
     assert "backup" in minio.list_keys()
 
 
+def test_secret_key_may_contain_colons(source, minio):
+    minio.kill_server()
+    minio.set_secret_key("first:second:third:")
+    minio.start_server()
+    run_backup(source, minio, f"http://{minio.address}/{BUCKET}")
+    assert "backup" in minio.list_keys()
+
+
 def test_virtual_host_addressing(source, minio, proxy):
     # libcurl resolves every name under localhost to loopback itself.
     run_backup(source, minio, f"http://{BUCKET}.localhost:{proxy.server_port}/a", "--virtual-host")
@@ -133,6 +141,29 @@ def test_private_authority(source, minio, monkeypatch):
         monkeypatch.setenv("AWS_CA_BUNDLE", str(tls_directory / "ca.crt"))
         run_backup(source, minio, f"{url}/b")
     assert {"a/backup", "b/backup"} <= minio.list_keys()
+
+
+def test_running_nodes_trust_an_authority_that_is_added(source, start_cluster, minio, tmp_path):
+    old_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    new_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    old_directory, new_directory = source.directory / "tls", tmp_path / "other/tls"
+    run_command(source.binary, "local", "--init-only", "--data-dir", new_directory.parent)
+    for context, directory in ((old_context, old_directory), (new_context, new_directory)):
+        context.load_cert_chain(directory / "gateway-0.crt", directory / "gateway-0.key")
+    ca_path = tmp_path / "authorities.pem"
+    ca_path.write_text((old_directory / "ca.crt").read_text())
+    with S3Proxy(minio.address, old_context) as proxy:
+        url = f"https://127.0.0.1:{proxy.server_port}/{BUCKET}"
+        cluster = start_cluster(minio.get_settings() | {"store.url": url, "store.ca_file": ca_path})
+        fill_tiers(cluster, IMAGES[:100], [])
+        with ca_path.open("a") as file:
+            file.write((new_directory / "ca.crt").read_text())
+        proxy.tls_context = new_context
+        proxy.choose_fault = lambda request: (
+            CONNECTION_RESET if request.connection.context is old_context else None
+        )
+        fill_tiers(cluster, IMAGES[100:], [])
+        assert cluster.gateway.count_images() == (0, 200)
 
 
 def test_first_start_names_the_store_error_and_takes_a_corrected_key(minio, tmp_path):

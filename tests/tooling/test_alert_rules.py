@@ -1,4 +1,4 @@
-"""deploy/alerts.yml, evaluated by Prometheus's own rule tester.
+"""deploy/alerts.yml and the dashboard's queries, evaluated by Prometheus's own rule tester.
 
 Each rule must be silent on healthy series, and on faulty ones until its duration has passed.
 """
@@ -45,6 +45,17 @@ def make_gateway_views(name, labels, healthy, faulty):
     }
 
 
+def make_replies(endpoint, status, healthy_percent):
+    """With the fault, every reply has `status`. Another endpoint is busy and healthy throughout."""
+    name = "kestrel_http_responses_total"
+    return {
+        f'{name}{{endpoint="{endpoint}",status="200"}}': make_counter(100 - healthy_percent, 0),
+        f'{name}{{endpoint="{endpoint}",status="{status}"}}': make_counter(healthy_percent, 100),
+        f'{name}{{endpoint="get_image",status="200"}}': make_counter(10**6, 10**6),
+        f'{name}{{endpoint="get_readiness",status="503"}}': make_counter(1, 1),
+    }
+
+
 # Alert -> (seconds from the fault to the alert, its labels besides the severity, the series).
 CASES = {
     "GatewayDown": (
@@ -55,6 +66,11 @@ CASES = {
             'up{job="other",instance="a"}': make_gauge(0, 0),
         },
     ),
+    "AllGatewaysDown": (30, "", make_gateway_views("up", 'job="kestrel"', 1, 0)),
+    "SearchesRejected": (120, 'endpoint="search"', make_replies("search", 429, 0.5)),
+    "SearchesFailing": (120, 'endpoint="search"', make_replies("search", 503, 0.5)),
+    "RequestsRejected": (600, 'endpoint="upload_images"', make_replies("upload_images", 429, 9)),
+    "RequestsFailing": (360, 'endpoint="upload_images"', make_replies("upload_images", 507, 0.5)),
     "LogUnavailable": (15, "", make_gateway_views("kestrel_log_reachable", "", 1, 0)),
     "LogWaitsForMember": (
         15,
@@ -161,25 +177,9 @@ CASES = {
 }
 
 
-def test_every_rule_has_a_case():
-    assert set(re.findall(r"alert: Kestrel(\w+)", RULES_PATH.read_text())) == set(CASES)
-
-
-@pytest.mark.skipif(not shutil.which("promtool"), reason="see scripts/install-promtool.sh")
-@pytest.mark.parametrize("name", CASES)
-def test_alert_fires_when_its_duration_has_passed(name, tmp_path):
-    delay_s, labels, series = CASES[name]
-    firing = f'ALERTS{{alertname="Kestrel{name}",alertstate="firing"}}'
-    alert_time_s = FAULT_START_S + delay_s
-    expression = f"sum without (alertname, alertstate, severity) ({firing})"
-    checks = [
-        {"expr": f"count_over_time({firing}[1d])", "eval_time": f"{alert_time_s - INTERVAL_S}s"},
-        {
-            "expr": expression,
-            "eval_time": f"{alert_time_s}s",
-            "exp_samples": [{"labels": f"{{{labels}}}", "value": 1}],
-        },
-    ]
+def evaluate_checks(series, checks, directory):
+    if not shutil.which("promtool"):
+        pytest.skip("promtool is not on PATH; see scripts/install-promtool.sh")
     test = {
         "interval": f"{INTERVAL_S}s",
         "input_series": [{"series": key, "values": values} for key, values in series.items()],
@@ -190,5 +190,81 @@ def test_alert_fires_when_its_duration_has_passed(name, tmp_path):
         "evaluation_interval": f"{INTERVAL_S}s",
         "tests": [test],
     }
-    (tmp_path / "test.yml").write_text(json.dumps(document))
-    assert "SUCCESS" in run_command("promtool", "test", "rules", tmp_path / "test.yml")
+    (directory / "test.yml").write_text(json.dumps(document))
+    return run_command("promtool", "test", "rules", directory / "test.yml")
+
+
+def make_check(expression, time_s, values_by_labels):
+    samples = [{"labels": f"{{{key}}}", "value": value} for key, value in values_by_labels.items()]
+    return {"expr": expression, "eval_time": f"{time_s}s", "exp_samples": samples}
+
+
+def get_panel_query(title, target_index=0):
+    panels = json.loads((REPOSITORY_ROOT / "deploy/grafana.json").read_text())["panels"]
+    (panel,) = (panel for panel in panels if panel["title"] == title)
+    return panel["targets"][target_index]["expr"].replace("$__rate_interval", "1m")
+
+
+def test_every_rule_has_a_case():
+    assert set(re.findall(r"alert: Kestrel(\w+)", RULES_PATH.read_text())) == set(CASES)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_alert_fires_when_its_duration_has_passed(name, tmp_path):
+    delay_s, labels, series = CASES[name]
+    firing = f'ALERTS{{alertname="Kestrel{name}",alertstate="firing"}}'
+    alert_time_s = FAULT_START_S + delay_s
+    expression = f"sum without (alertname, alertstate, severity) ({firing})"
+    checks = [
+        make_check(f"count_over_time({firing}[1d])", alert_time_s - INTERVAL_S, {}),
+        make_check(expression, alert_time_s, {labels: 1}),
+    ]
+    assert "SUCCESS" in evaluate_checks(series, checks, tmp_path)
+
+
+GATEWAY_UP = 'up{job="kestrel",instance="a"}'
+ENDING_SERIES = f"1x{SAMPLE_COUNT - 1} stale"
+# Outage -> (its critical alert, the series, the index and labels of its availability query).
+OUTAGES = {
+    "gateway": ("AllGatewaysDown", {GATEWAY_UP: make_gauge(1, 0)}, 0, ""),
+    "scrape target": ("AllGatewaysDown", {GATEWAY_UP: ENDING_SERIES}, 0, ""),
+    "log": ("LogUnavailable", {"kestrel_log_reachable": make_gauge(1, 0)}, 1, ""),
+} | {
+    role: (
+        "RoleUnavailable",
+        {f'kestrel_role_ready_nodes{{role="{role}"}}': make_gauge(1, 0)},
+        2,
+        f'role="{role}"',
+    )
+    for role in ("hot", "cold", "controller", "builder")
+}
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_total_outage_is_critical_and_shows_on_the_dashboard(outage, tmp_path):
+    name, series, target_index, labels = OUTAGES[outage]
+    series = {GATEWAY_UP: make_gauge(1, 1), "kestrel_healthy": ENDING_SERIES} | series
+    critical = 'count by (alertname) (ALERTS{alertstate="firing",severity="critical"})'
+    availability = get_panel_query("Availability by role", target_index)
+    before_s, after_s = FAULT_START_S - INTERVAL_S, FAULT_START_S + 60
+    checks = [
+        make_check(critical, before_s, {}),
+        make_check(critical, after_s, {f'alertname="Kestrel{name}"': 1}),
+        make_check(availability, before_s, {labels: 1}),
+        make_check(availability, after_s, {labels: 0}),
+        make_check(get_panel_query("Health"), before_s, {"": 1}),
+        make_check(get_panel_query("Health"), after_s, {"": 0}),
+    ]
+    assert "SUCCESS" in evaluate_checks(series, checks, tmp_path)
+
+
+def test_dashboard_shows_the_shares_of_429_and_5xx_replies(tmp_path):
+    series = {
+        f'kestrel_http_responses_total{{endpoint="search",status="{status}"}}': f"0+{step}x20"
+        for status, step in ((200, 15), (400, 15), (429, 60), (500, 15), (503, 15))
+    }
+    checks = [
+        make_check(get_panel_query("Share of 429 replies"), 300, {'endpoint="search"': 0.5}),
+        make_check(get_panel_query("Share of 5xx replies"), 300, {'endpoint="search"': 0.25}),
+    ]
+    assert "SUCCESS" in evaluate_checks(series, checks, tmp_path)

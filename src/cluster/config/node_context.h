@@ -14,7 +14,7 @@ namespace kestrel::config {
 struct ClusterContext {
   ClusterConfig cluster;
   rpc::Credentials credentials;
-  std::shared_ptr<ownership::OwnedStore> store;
+  std::shared_ptr<ownership::OwnedStore> store;  // Null in a gateway, which needs no credentials.
 };
 
 // The argument of each role's `Status run_ROLE(const NodeContext&)`, which returns only on a

@@ -74,7 +74,7 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   status.set_version(std::string(get_version()));
   status.set_feature_level(manifest::kFeatureLevel);
-  status.set_store_error(context_.store->get_current_error());
+  if (context_.store) status.set_store_error(context_.store->get_current_error());
   fill_status_(status);
   if (rpc::has_descriptor_shortage())
     status.set_exhausted_descriptor_limit(rpc::get_descriptor_limit());

@@ -143,6 +143,7 @@ Result<bool> OwnedStore::has_creation_marker() {
 }
 
 void OwnedStore::record_outcome(Operation operation, const Status& status) {
+  if (operation == kWrite && writes_ == Writes::kOptional) return;
   // Callers report a missing or corrupt object, which they alone can tell from an obsolete one.
   const bool is_object_error = absl::IsNotFound(status) || absl::IsDataLoss(status);
   const std::lock_guard lock(mutex_);

@@ -15,9 +15,14 @@ namespace kestrel::ownership {
 
 class OwnedStore final : public store::ObjectStore {
  public:
+  // kOptional is for a process that writes only what its readers can recompute from the log.
+  // get_current_error then omits failed writes, so the process may have read-only access.
+  enum class Writes { kRequired, kOptional };
+
   // `owner` is a cluster ID, or the result of format_backup_owner.
-  OwnedStore(std::shared_ptr<store::ObjectStore> store, std::string owner)
-      : store_(std::move(store)), owner_(std::move(owner)) {}
+  OwnedStore(std::shared_ptr<store::ObjectStore> store, std::string owner,
+             Writes writes = Writes::kRequired)
+      : store_(std::move(store)), owner_(std::move(owner)), writes_(writes) {}
 
   // Takes ownership of an unused store. Of two concurrent owners only one succeeds. Idempotent.
   // Returns kFailedPrecondition if the store has another owner or holds Kestrel's objects.
@@ -59,6 +64,7 @@ class OwnedStore final : public store::ObjectStore {
 
   const std::shared_ptr<store::ObjectStore> store_;
   const std::string owner_;
+  const Writes writes_;
   mutable std::mutex mutex_;  // Guards the fields below. Never held during I/O.
   std::array<Outcome, kOperationCount> outcomes_;
   // When the oldest check began that no finished check has followed.

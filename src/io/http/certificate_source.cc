@@ -1,5 +1,7 @@
 #include "io/http/certificate_source.h"
 
+#include "io/rpc/credentials.h"
+
 namespace kestrel::http {
 
 namespace ssl = boost::asio::ssl;
@@ -18,12 +20,8 @@ Result<bool> CertificateSource::load_files() {
 
   ssl::context context(ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  boost::system::error_code error;
-  context.use_certificate_chain(boost::asio::buffer(*chain), error);
-  if (!error) context.use_private_key(boost::asio::buffer(*key), ssl::context::pem, error);
-  if (error) return make_load_error(error.message());
-  if (SSL_CTX_check_private_key(context.native_handle()) != 1)
-    return make_load_error("the key does not match");
+  const Status status = rpc::set_identity({*chain, *key}, context);
+  if (!status.ok()) return make_load_error(get_message(status));
   loaded_text_ = *chain + *key;
   const std::lock_guard lock(mutex_);
   context_ = std::move(context);

@@ -49,6 +49,21 @@ Certificate parse_certificate(const std::string& pem) {
   return Certificate(PEM_read_bio_X509(open_text(pem).get(), nullptr, nullptr, nullptr));
 }
 
+// Without a callback, OpenSSL would block to read a passphrase from the terminal or standard input.
+Result<Key> parse_private_key(const std::string& pem) {
+  bool is_encrypted = false;
+  const auto refuse_passphrase = [](char* /*buffer*/, int /*size*/, int /*is_write*/, void* flag) {
+    *static_cast<bool*>(flag) = true;
+    return -1;
+  };
+  Key key(PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, refuse_passphrase, &is_encrypted));
+  if (key) return key;
+  ERR_clear_error();
+  return absl::InvalidArgumentError(
+      is_encrypted ? "the private key is encrypted: remove its passphrase with `openssl pkey`"
+                   : "the private key is not in PEM format");
+}
+
 bool add_subject_field(X509* certificate, int field_id, const std::string& value) {
   return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field_id, MBSTRING_UTF8,
                                     reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1,
@@ -116,9 +131,8 @@ Result<Identity> create_certificate_authority(const std::string& name) {
 Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
                                    const std::vector<std::string>& hosts, std::string_view role) {
   const Certificate issuer = parse_certificate(authority.certificate_pem);
-  const Key issuer_key(PEM_read_bio_PrivateKey(open_text(authority.private_key_pem).get(), nullptr,
-                                               nullptr, nullptr));
-  if (!issuer || !issuer_key) return make_openssl_error("parse the certificate authority");
+  if (!issuer) return make_openssl_error("parse the certificate authority");
+  ASSIGN_OR_RETURN(const Key issuer_key, parse_private_key(authority.private_key_pem));
 
   ExtensionValues extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                 {NID_key_usage, "critical,digitalSignature"},
@@ -152,13 +166,27 @@ void SecurityContext::raise_min_peer_level(std::uint32_t level) {
   }
 }
 
+Status set_identity(const Identity& identity, asio::ssl::context& context) {
+  ASSIGN_OR_RETURN(const Key key, parse_private_key(identity.private_key_pem));
+  boost::system::error_code error;
+  context.use_certificate_chain(asio::buffer(identity.certificate_pem), error);
+  if (error) {
+    return make_error(StatusCode::kInvalidArgument, "invalid certificate: {}", error.message());
+  }
+  if (SSL_CTX_use_PrivateKey(context.native_handle(), key.get()) == 1 &&
+      SSL_CTX_check_private_key(context.native_handle()) == 1) {
+    return {};
+  }
+  ERR_clear_error();
+  return absl::InvalidArgumentError("the private key does not match the certificate");
+}
+
 Result<Credentials> make_credentials(const std::string& authority_certificate_pem,
                                      const Identity& identity, AccessPolicy policy) {
   try {
     auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tlsv13);
     context->add_certificate_authority(asio::buffer(authority_certificate_pem));
-    context->use_certificate_chain(asio::buffer(identity.certificate_pem));
-    context->use_private_key(asio::buffer(identity.private_key_pem), asio::ssl::context::pem);
+    RETURN_IF_ERROR(set_identity(identity, *context));
     context->set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
     SSL_CTX_set_num_tickets(context->native_handle(), 0);
     SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");

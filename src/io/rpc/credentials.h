@@ -60,6 +60,9 @@ Result<Identity> issue_certificate(const Identity& authority, const std::string&
 Principal read_principal(const x509_st& certificate);
 Result<Principal> parse_principal(const std::string& certificate_pem);
 
+// Makes `context` present `identity`. Fails for an encrypted key, and never asks for a passphrase.
+Status set_identity(const Identity& identity, boost::asio::ssl::context& context);
+
 // A process's own identity, and whom it trusts. Thread-safe.
 struct SecurityContext {
   std::shared_ptr<boost::asio::ssl::context> tls_context;

@@ -220,6 +220,8 @@ AttemptResult S3Client::send_attempt(void* handle, const S3Request& request, S3R
   if (!options_.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    // Each new connection reads the file. By default libcurl keeps its contents for 24 hours.
+    curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
   }
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_to_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);

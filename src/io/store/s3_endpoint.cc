@@ -12,6 +12,9 @@
 namespace kestrel::store {
 namespace {
 
+// A secret key may contain colons. A session token has none, and has hundreds of characters.
+constexpr std::size_t kMinTokenLength = 100;
+
 // The packaged libcurl knows only the first path.
 constexpr const char* kSystemCaBundles[] = {
     "/etc/ssl/certs/ca-certificates.crt",  // Debian, Ubuntu, Arch.
@@ -37,7 +40,21 @@ bool can_start_with_bucket(const std::string& host) {
 }
 
 bool is_valid_credential(const std::string& text) {
-  return !text.empty() && std::ranges::all_of(text, absl::ascii_isprint);
+  return !text.empty() && std::ranges::none_of(text, absl::ascii_iscntrl);
+}
+
+S3Credentials parse_credentials(const std::string& line) {
+  const auto strip_field = [](const std::string& field) {
+    return std::string(absl::StripAsciiWhitespace(field));
+  };
+  const std::size_t first_colon = line.find(':');
+  if (first_colon == std::string::npos) return {};
+  const std::size_t last_colon = line.rfind(':');
+  const bool has_token = last_colon > first_colon && line.size() - last_colon > kMinTokenLength;
+  const std::size_t secret_end = has_token ? last_colon : line.size();
+  return {strip_field(line.substr(0, first_colon)),
+          strip_field(line.substr(first_colon + 1, secret_end - first_colon - 1)),
+          has_token ? strip_field(line.substr(last_colon + 1)) : ""};
 }
 
 }  // namespace
@@ -67,19 +84,18 @@ Result<S3Location> parse_s3_location(const StoreOptions& options) {
 }
 
 Result<S3Credentials> read_s3_credentials(const Path& path) {
-  std::vector<std::string> fields;
+  S3Credentials credentials;
   if (path.empty()) {
-    fields = {get_environment_variable("AWS_ACCESS_KEY_ID"),
-              get_environment_variable("AWS_SECRET_ACCESS_KEY"),
-              get_environment_variable("AWS_SESSION_TOKEN")};
+    credentials = {get_environment_variable("AWS_ACCESS_KEY_ID"),
+                   get_environment_variable("AWS_SECRET_ACCESS_KEY"),
+                   get_environment_variable("AWS_SESSION_TOKEN")};
   } else {
     ASSIGN_OR_RETURN(const std::string text, read_secret_file(path));
-    fields = absl::StrSplit(text, absl::MaxSplits(':', 2));
-    fields.resize(3);
+    if (is_valid_credential(text)) credentials = parse_credentials(text);
   }
-  if (is_valid_credential(fields[0]) && is_valid_credential(fields[1]) &&
-      (fields[2].empty() || is_valid_credential(fields[2]))) {
-    return S3Credentials{fields[0], fields[1], fields[2]};
+  if (is_valid_credential(credentials.access_key) && is_valid_credential(credentials.secret_key) &&
+      (credentials.session_token.empty() || is_valid_credential(credentials.session_token))) {
+    return credentials;
   }
   if (path.empty()) {
     return absl::InvalidArgumentError(

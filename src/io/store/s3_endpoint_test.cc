@@ -8,6 +8,7 @@
 namespace kestrel::store {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 std::string describe_location(const std::string& url, bool is_virtual_host = false) {
@@ -38,10 +39,36 @@ TEST(S3EndpointTest, UrlWithoutABucketOrWithExtraPartsIsRefused) {
   }
 }
 
+std::vector<std::string> read_credential_fields(const std::string& text) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "key";
+  EXPECT_OK(write_file_atomically(path, text));
+  const S3Credentials credentials = read_s3_credentials(path).value_or(S3Credentials());
+  return {credentials.access_key, credentials.secret_key, credentials.session_token};
+}
+
+TEST(S3EndpointTest, SecretMayContainAnyPrintableCharacter) {
+  const std::string token(100, 't');
+  for (const std::string& secret :
+       std::vector<std::string>{"plain", "a:b", "a:b:c", ":a", "a:", "a b", "a/+=", "gr\xC3\xBCn",
+                                "a:" + std::string(99, 'b'), std::string(200, 'a')}) {
+    EXPECT_THAT(read_credential_fields("key:" + secret), ElementsAre("key", secret, ""));
+    EXPECT_THAT(read_credential_fields(fmt::format("key:{}:{}\n", secret, token)),
+                ElementsAre("key", secret, token));
+  }
+}
+
+TEST(S3EndpointTest, SpacesAroundCredentialsAreIgnored) {
+  const std::string token(100, 't');
+  EXPECT_THAT(read_credential_fields("\xEF\xBB\xBFkey : secret : " + token + " \r\n"),
+              ElementsAre("key", "secret", token));
+}
+
 TEST(S3EndpointTest, CredentialsAreOneLine) {
   const TemporaryDirectory directory;
   const Path path = directory.get_path() / "key";
-  for (const char* text : {"", "key", "key:", "key:secret\r\nHeader: value"}) {
+  for (const char* text : {"", "key", "key:", "key:secret\r\nHeader: value", "# Keys\nkey:secret",
+                           "key:\nsecret", ":secret"}) {
     ASSERT_OK(write_file_atomically(path, text));
     EXPECT_THAT(get_message(read_s3_credentials(path).status()), HasSubstr("ACCESS_KEY:"));
   }

@@ -173,11 +173,12 @@ TEST_F(S3ErrorsTest, CompletionWithALostResponseRepeatsTheUpload) {
 }
 
 TEST_F(S3ErrorsTest, UploadCarriesAChecksumAndTheCurrentCredentials) {
-  ASSERT_OK(write_file_atomically(directory.get_path() / "credentials", "next:secret:to/ken="));
+  const std::string token = std::string(300, 't') + "o/ken=";
+  ASSERT_OK(write_file_atomically(directory.get_path() / "credentials", "next:secret:" + token));
   add_response({}, 2);
   ASSERT_OK(store->put_object("key", "abc"));
   EXPECT_EQ(get_last_header("Content-MD5"), "kAFQmDzST7DWlj99KOF/cg==");
-  EXPECT_EQ(get_last_header("x-amz-security-token"), "to/ken=");
+  EXPECT_EQ(get_last_header("x-amz-security-token"), token);
   ASSERT_OK(write_file_atomically(directory.get_path() / "credentials", ""));
   ASSERT_OK(store->put_object("key", "abc"));
   EXPECT_THAT(get_last_header("Authorization"), HasSubstr("Credential=next/"));

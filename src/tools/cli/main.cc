@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -12,8 +13,15 @@
 
 namespace {
 
+// The exit status is the one that a shell reports for a process that the signal killed.
+void exit_on_signal(int signal) { ::_exit(128 + signal); }
+
 void configure_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  // The kernel applies no default action to process 1 of a PID namespace, as in a container.
+  if (::getpid() == 1) {
+    for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, exit_on_signal);
+  }
   // By default glibc raises this threshold to 32 MB, and each thread's arena then keeps freed
   // blocks below it, which malloc_trim does not release.
   ::mallopt(M_MMAP_THRESHOLD, 1 << 20);

@@ -6,6 +6,7 @@
 #include "base/version.h"
 #include "cluster/config/host_sharing.h"
 #include "cluster/config/node_context.h"
+#include "cluster/log_client/log_client.h"
 #include "roles/builder/builder.h"
 #include "roles/controller/controller.h"
 #include "roles/gateway/gateway.h"
@@ -45,15 +46,19 @@ Status run_role(const config::NodeContext& context) {
   return absl::InternalError("role has no entry point");
 }
 
-// Keeps the store error in the node's heartbeats current while the role does not use the store.
-[[noreturn]] void check_store_periodically(const std::shared_ptr<ownership::OwnedStore>& store) {
-  // The store of a new cluster has no marker until its log opens.
-  const Deadline startup_deadline = make_deadline(kStoreCheckInterval);
-  while (!store->check_owner().ok() && Clock::now() < startup_deadline) {
+void wait_until_log_is_open(const config::NodeContext& context) {
+  log_client::LogClient client(context);
+  while (!client.confirm_commit(make_deadline(kStoreCheckInterval)).ok()) {
     std::this_thread::sleep_for(kStartupCheckInterval);
   }
+}
+
+// Keeps the store error in the node's heartbeats current while the role does not use the store.
+[[noreturn]] void check_store_periodically(const config::NodeContext& context) {
+  // The store of a new cluster has no marker until its log opens.
+  wait_until_log_is_open(context);
   for (Status previous;; std::this_thread::sleep_for(kStoreCheckInterval)) {
-    const Status status = store->check_owner();
+    const Status status = context.store->check_owner();
     if (status.ok() && !previous.ok()) spdlog::info("the object store is available again");
     if (!status.ok() && previous.ok()) spdlog::error("{}", get_message(status));
     previous = status;
@@ -75,9 +80,7 @@ Status serve_node(const ServeOptions& options) {
   ProbeServer probe_server(context);
   if (!node.settings.node_probe_address.empty()) RETURN_IF_ERROR(probe_server.start_serving());
   // Detached, because a fatal error must end the process even while the store hangs.
-  if (node.role != config::Role::kGateway) {
-    std::thread(check_store_periodically, context.store).detach();
-  }
+  if (context.store) std::thread(check_store_periodically, context).detach();
   return run_role(context);
 }
 
