@@ -39,3 +39,44 @@ a builder last, and then returns that node to 0.1.0. All three passed, run once,
 
 Not covered: a replica that is restarted with 0.1.0 in the milliseconds between its report and the rise
 is fenced only once the rise is applied. A dead log replica blocks the rise until it is removed.
+
+## Release 0.3.0: a fence on every connection
+
+The fence above covered only records and Raft messages. Two reproductions passed it. A gateway of 0.1.0 that
+was paused through the upgrade still appended, with a key that had been revoked since. And a new controller
+gave a builder of 0.1.0 a task that it misread, which duplicated rows for good. The first was easy to reach,
+because each election emptied the table of heartbeats and so ended the 30 s wait for a silent node.
+
+| Option | Verdict |
+|---|---|
+| A level field in every request | Each new method must remember it, which is how appends were missed. It does not protect a client from an old server |
+| A greeting as the first call | One more round trip and state per connection, and calls must queue behind it |
+| The level in the certificate | Certificates outlive releases |
+| **The level as an ALPN protocol** | Chosen. OpenSSL negotiates it, 0.2.0 ignores it, and a call costs one comparison on either side |
+
+Wrong guesses:
+
+- **That the handshake could tell 0.1.0 from 0.2.0.** Their TLS settings are identical, and so are their
+  appends. While the level is 1, the log therefore goes by the level in the sender's last heartbeat.
+- **That this could be kept per connection.** A gateway of 0.2.0 appends on other connections than it sends
+  heartbeats on. It is kept per certificate. After an election, such a gateway's writes wait for its next
+  heartbeat, at most 500 ms.
+- **That only 0.1.0 needs unpacked hits.** The recall monitor of 0.2.0 reads them for exhaustive searches, and
+  would have measured against an empty reference. The form now depends on the kind of search.
+- **That a replica should refuse Raft messages of 0.1.0 at the server.** With the real binary, the leader
+  then never learned that the peer's level had fallen, and kept sending to it. The replica drops them instead.
+
+Not covered: until the level is 2, a `kestrel` command of 0.1.0 can still read the status and change the
+log's members, because those requests equal those of 0.2.0. It cannot append.
+
+## Telling that a restarted node serves
+
+`kestrel status` trusted a heartbeat for 3 s, longer than a restart takes, so the documented procedure
+stopped both replicas of a partition: 15% to 18% of searches failed.
+
+| Option | Verdict |
+|---|---|
+| A last heartbeat at exit | Misses a killed process |
+| A shorter limit | Nodes would flap under load, and some restart is always faster |
+| **The leader notes that the heartbeat's connection has closed** | Chosen for every status view. 0 of 434 searches failed in the same script (measured once) |
+| **Accept only a heartbeat that arrived after the command began** | Chosen for `kestrel node wait`. It also covers a power loss, and a leader of 0.2.0, which is what search nodes report to during their upgrade |

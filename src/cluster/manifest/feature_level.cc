@@ -21,23 +21,15 @@ Status check_fields(std::initializer_list<FieldRequirement> fields, std::uint32_
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level) {
   return check_fields(
       {
-          {"category_id", 1, !write.upload_images().category_ids().empty()},
-          {"replacing a product's images", 1, write.upload_images().replaces_product()},
           {"requires_no_mode", 1, write.change_visibility().requires_no_mode()},
           {"may_follow_uploads", 1, write.update_manifest().may_follow_uploads()},
-          {"delta", 1, write.update_manifest().has_delta()},
       },
       feature_level);
 }
 
-Status check_read_features(const pb::ReadRequest& request, std::uint32_t feature_level) {
-  return check_fields(
-      {
-          {"category_ids", 1, !request.search().category_ids().empty()},
-          {"max_per_merchant", 1, request.search().max_per_merchant() > 0},
-          {"listing a product's images", 1, request.list().has_product_id()},
-      },
-      feature_level);
+Status check_read_features(const pb::ReadRequest& /*request*/, std::uint32_t feature_level) {
+  // Search nodes of the previous release answer every read of this one correctly.
+  return check_fields({}, feature_level);
 }
 
 Status check_feature(std::string_view name, std::uint32_t required_level,

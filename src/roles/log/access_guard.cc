@@ -26,7 +26,8 @@ Status check_sender(const rpc::Principal& caller, std::string_view name, std::st
 
 Status intercept_delivery(const rpc::Principal& caller,
                           const replica::wire::DeliverRequest& request) {
-  RETURN_IF_ERROR(ReleaseGuard::check_stated_level(caller, request.feature_level()));
+  // Only logs. The replica drops the message itself, and must see its level to withhold entries.
+  ReleaseGuard::check_stated_level(caller, request.feature_level()).IgnoreError();
   return check_sender(caller, request.message().sender(),
                       config::get_role_name(config::Role::kLog));
 }

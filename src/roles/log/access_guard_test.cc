@@ -220,7 +220,6 @@ TEST_F(OlderReleaseTest, FirstReleaseIsRefusedBeforeTheLevelRises) {
   expect_refusal(call_log(gateway_credentials, log_methods::kGetStatus));
   expect_refusal(call_log(gateway_credentials, log_methods::kReadRecords));
   expect_refusal(call_log(gateway_credentials, log_methods::kGetStatePage));
-  expect_refusal(call_log(omit_level(open_context("log-0").credentials), replica::kDeliverMethod));
 }
 
 TEST_F(OlderReleaseTest, PreviousReleaseIsAcceptedUntilTheLevelRises) {

@@ -106,9 +106,10 @@ class FeatureLevelTest : public testing::Test, public LogCluster {
     ASSERT_TRUE(wait_until([&] { return call_leader(log_methods::kHeartbeat, node).ok(); }));
   }
 
-  static pb::Write make_categorized_upload() {
-    pb::Write write = make_upload_write(1, 1);
-    write.mutable_upload_images()->add_category_ids(5);
+  static pb::Write make_gated_write() {
+    pb::Write write = make_mode_write();
+    write.mutable_change_visibility()->set_requires_no_mode(true);
+    write.mutable_change_visibility()->mutable_changes(0)->set_merchant_id(77);
     return write;
   }
 
@@ -121,14 +122,13 @@ TEST_F(FeatureLevelTest, NewFieldIsRefusedUntilEveryNodeSupportsIt) {
     return get_client().get_cluster_status(get_deadline()).value().leader_age_ms() > 2000;
   }));
   EXPECT_EQ(set_level(kFeatureLevel).code(), StatusCode::kFailedPrecondition);
-  const auto response =
-      get_client().append(make_categorized_upload(), {.deadline = get_deadline()});
+  const auto response = get_client().append(make_gated_write(), {.deadline = get_deadline()});
   EXPECT_EQ(response.value().outcome(), pb::APPEND_OUTCOME_UPGRADE_PENDING);
-  EXPECT_THAT(response->message(), HasSubstr("category_id is unavailable until the upgrade"));
+  EXPECT_THAT(response->message(), HasSubstr("requires_no_mode is unavailable until the upgrade"));
 
   report_gateway(kFeatureLevel);
   ASSERT_TRUE(wait_until([&] { return set_level(kFeatureLevel).ok(); }));
-  EXPECT_EQ(commit_write(make_categorized_upload()), 4);
+  EXPECT_EQ(commit_write(make_gated_write()), 4);
   EXPECT_EQ(set_level(0).code(), StatusCode::kInvalidArgument);
 }
 

@@ -26,6 +26,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   options.cluster_id = context.cluster.cluster_id;
   options.name = context.node.name;
   options.feature_level = manifest::kFeatureLevel;
+  options.min_peer_feature_level = kPreviousFeatureLevel;
   options.address = context.node.address;
   for (const config::NodeConfig& node : context.cluster.nodes) {
     if (node.role == config::Role::kLog) options.configured_addresses[node.name] = node.address;

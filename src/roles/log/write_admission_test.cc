@@ -73,11 +73,9 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfAMillionRegionsMustBeSplit) {
 }
 
 TEST(WriteAdmissionTest, FieldsThatTheLastReleaseIgnoresNeedTheFeatureLevel) {
-  std::vector<pb::Write> writes(4);
-  writes[0].mutable_upload_images()->add_category_ids(1);
-  writes[1].mutable_change_visibility()->set_requires_no_mode(true);
-  writes[2].mutable_update_manifest()->set_may_follow_uploads(true);
-  writes[3].mutable_upload_images()->set_replaces_product(true);
+  std::vector<pb::Write> writes(2);
+  writes[0].mutable_change_visibility()->set_requires_no_mode(true);
+  writes[1].mutable_update_manifest()->set_may_follow_uploads(true);
   for (const pb::Write& write : writes) {
     const auto rejection = check_admission({}, write, /*is_disk_low=*/false, [] { return 1; });
     EXPECT_EQ(rejection.value_or(pb::AppendResponse()).outcome(),

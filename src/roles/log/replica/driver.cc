@@ -121,8 +121,8 @@ ReplicaStatus Driver::get_status() const {
 void Driver::handle_delivery(wire::DeliverRequest request) {
   run_task([&] {
     context_.peers.observe_request(request);
-    if (!consensus_) return repair_.observe_request(request);
     if (is_peer_outdated(request.message().sender())) return;
+    if (!consensus_) return repair_.observe_request(request);
     consensus_->handle_message(std::move(*request.mutable_message()));
   });
 }
@@ -241,7 +241,9 @@ void Driver::process_output() {
 }
 
 bool Driver::is_peer_outdated(const std::string& name) const {
-  return context_.peers.get_feature_level(name) < state_machine_.get_required_feature_level();
+  return context_.peers.get_feature_level(name) <
+         std::max(context_.options.min_peer_feature_level,
+                  state_machine_.get_required_feature_level());
 }
 
 void Driver::send_message(raft::wire::Message message) {

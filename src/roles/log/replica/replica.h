@@ -37,6 +37,8 @@ struct ReplicaOptions {
   std::string address;
   // Reported to the peers. See StateMachine::get_required_feature_level.
   std::uint32_t feature_level = 0;
+  // A peer needs this level even while the state machine requires less.
+  std::uint32_t min_peer_feature_level = 0;
   // Used while the local log is empty. A replica that is not listed waits for add_member.
   std::vector<Member> initial_members;
   // Addresses by member name. These, and those in `initial_members`, override the ones in the log.

@@ -315,5 +315,16 @@ TEST_F(ReplicaTest, ReplicaBelowTheRequiredLevelGetsNoEntriesUntilItIsUpgraded) 
   expect_recovered({2});
 }
 
+TEST_F(ReplicaTest, ReplicaBelowTheMinimumLevelGetsNoEntriesEvenIfNoLevelIsRequired) {
+  options.feature_level = options.min_peer_feature_level = 1;
+  start_with_commands(1);
+  stop_replicas({2});
+  append_commands(1);
+  options.feature_level = options.min_peer_feature_level = 0;
+  start_replicas({2});
+  EXPECT_TRUE(stays_recovering(2));
+  EXPECT_LT(get_process(2).state.get_commands().size(), expected_commands_.size());
+}
+
 }  // namespace
 }  // namespace kestrel::replica
