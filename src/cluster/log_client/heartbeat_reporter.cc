@@ -8,7 +8,6 @@
 #include <random>
 
 #include "base/version.h"
-#include "cluster/manifest/feature_level.h"
 #include "io/rpc/descriptor_limit.h"
 
 namespace kestrel::log_client {
@@ -73,7 +72,6 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_shares_memory(context_.node.shares_memory);
   status.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   status.set_version(std::string(get_version()));
-  status.set_feature_level(manifest::kFeatureLevel);
   if (context_.store) status.set_store_error(context_.store->get_current_error());
   fill_status_(status);
   if (rpc::has_descriptor_shortage())

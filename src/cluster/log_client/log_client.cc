@@ -78,6 +78,7 @@ Result<pb::ClusterStatus> LogClient::get_cluster_status(Deadline deadline) {
 }
 
 void LogClient::send_heartbeat(pb::NodeStatus status, Deadline deadline) {
+  status.set_feature_level(manifest::kFeatureLevel);
   replicas_->call_leader(log_methods::kHeartbeat,
                          std::make_shared<pb::NodeStatus>(std::move(status)), deadline,
                          [](const auto&) {});
