@@ -22,6 +22,7 @@ pytestmark = pytest.mark.xdist_group("large_replies")
 
 MEMORY_MB = 256
 CONNECTION_COUNT = 700
+SILENT_NODE_COUNT = 500
 FIRST_ID = 10**19
 IMAGES = make_images(range(1000), product_id=FIRST_ID, merchant_id=FIRST_ID)
 BUYERS = [str(FIRST_ID + index) for index in range(600_000)]
@@ -50,6 +51,14 @@ def read_memory_bytes(pid, field):
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("replies") / "cluster"
     with LocalCluster(directory, {"gateway:node.memory_mb": MEMORY_MB}) as cluster:
+        # Status and metrics list these nodes as silent. Nothing connects to a builder.
+        with cluster.config_path.open("a") as config:
+            for index in range(SILENT_NODE_COUNT):
+                address = f"127.0.{1 + index // 250}.{1 + index % 250}:{cluster.first_port + 99}"
+                config.write(f'\n[nodes.silent-{index}]\nrole = "builder"\n')
+                config.write(f'address = "{address}"\ndata_dir = "silent-{index}"\n')
+        cluster.restart_nodes("gateway-0")
+        cluster.wait_until_ready()
         pid = cluster.nodes["gateway-0"].pid
         # Allocations beyond this limit fail. Its allowance is for stacks, which are mostly unused.
         unused_bytes = read_memory_bytes(pid, "VmData") - read_memory_bytes(pid, "RssAnon")
@@ -102,6 +111,14 @@ def test_long_lists_arrive_whole_as_of_the_request(cluster):
             "blocked_buyers": BUYERS[:64],
             "excluded_regions": REGIONS,
         }
+
+
+def test_status_and_metrics_of_a_large_cluster_arrive_whole(cluster):
+    node_count = len(cluster.nodes) + SILENT_NODE_COUNT
+    assert len(cluster.gateway.get_status()["nodes"]) == node_count
+    metrics = cluster.gateway.send_request("GET", "/metrics").text
+    assert metrics.count("\nkestrel_node_ready{") == node_count
+    assert metrics.endswith("\nkestrel_healthy 0\n")
 
 
 @pytest.mark.parametrize(

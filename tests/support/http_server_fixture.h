@@ -42,6 +42,7 @@ class HttpServerTest : public testing::Test, public Handler {
   Flow classify_request(const Request& request) override {
     const std::map<std::string, RequestClass> classes = {{"/probe", RequestClass::kPublic},
                                                          {"/remove", RequestClass::kControl},
+                                                         {"/list", RequestClass::kList},
                                                          {"/write", RequestClass::kWrite}};
     const auto entry = classes.find(request.target);
     ++classified_count;

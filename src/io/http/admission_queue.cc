@@ -23,12 +23,13 @@ constexpr Clock::duration kFastRefusalDelay = 600ms;
 constexpr Clock::duration kMinRefusalInterval = 100us;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
-// A client may always have this many control requests in progress, so that its delisting need not
-// wait for its large visibility write.
-constexpr std::size_t kMinControlCount = 8;
+// Except for uploads, a client may always have this many requests in progress, so that its
+// delisting need not wait for its large visibility write.
+constexpr std::size_t kMinClientRequestCount = 8;
 
 std::size_t get_charged_bytes(const Connection& connection) {
-  return std::max(connection.get_request().body.size(), kMinRequestBytes);
+  return std::max(connection.get_request().body.size(), kMinRequestBytes) +
+         connection.get_reserved_response_bytes();
 }
 
 }  // namespace
@@ -44,6 +45,11 @@ void AdmissionQueue::add_request(std::shared_ptr<Connection> connection) {
 void AdmissionQueue::add_refusal(std::shared_ptr<Connection> connection) {
   refusals_.push_back(std::move(connection));
   if (!is_tick_scheduled_) schedule_round();
+}
+
+void AdmissionQueue::record_reservation(const Connection& connection) {
+  get_state(connection.get_flow().request_class).in_progress_bytes +=
+      connection.get_reserved_response_bytes();
 }
 
 void AdmissionQueue::finish_request(const Connection& connection) {
@@ -65,10 +71,12 @@ AdmissionQueue::ClassState& AdmissionQueue::get_state(RequestClass request_class
 
 bool AdmissionQueue::can_start(const Flow& flow) {
   if (flow.request_class == RequestClass::kPublic) return true;
-  if (flow.request_class == RequestClass::kRead) return handler_.can_start_read(flow.client_id);
+  if (is_read(flow.request_class) && !handler_.can_start_read(flow.client_id)) return false;
+  if (flow.request_class == RequestClass::kRead) return true;
   const ClassState& state = get_state(flow.request_class);
-  const std::size_t min_count = flow.request_class == RequestClass::kControl ? kMinControlCount : 1;
-  return state.in_progress_bytes < limits_.write_window_bytes ||
+  const std::size_t min_count =
+      flow.request_class == RequestClass::kWrite ? 1 : kMinClientRequestCount;
+  return state.in_progress_bytes < limits_.window_bytes ||
          state.in_progress.get_count(flow.client_id) < min_count;
 }
 
@@ -117,9 +125,8 @@ bool AdmissionQueue::start_requests(RequestClass request_class) {
 }
 
 void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_point now) {
-  const Clock::duration timeout = request_class == RequestClass::kRead
-                                      ? limits_.read_queue_timeout
-                                      : limits_.write_queue_timeout;
+  const Clock::duration timeout =
+      is_read(request_class) ? limits_.read_queue_timeout : limits_.write_queue_timeout;
   get_state(request_class).waiting.take_oldest_entries([&](auto& entry) {
     const bool is_expired = now - entry.enqueued_at > timeout &&
                             round_number_ - entry.item.round_number >= kMinWaitedRoundCount;

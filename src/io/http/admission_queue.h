@@ -24,6 +24,8 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // connection stops waiting first.
   void add_request(std::shared_ptr<Connection> connection);
   void add_refusal(std::shared_ptr<Connection> connection);
+  // Call it when a request in progress has reserved its response.
+  void record_reservation(const Connection& connection);
   // Call it once for each start_handler(), while the connection still holds the request.
   void finish_request(const Connection& connection);
   // The handler is not used after this.

@@ -90,7 +90,6 @@ void Connection::submit_request() {
   phase_ = Phase::kWaiting;
   deadline_ = Deadline::max();
   request_.received_at = Clock::now();
-  keyless_read_count_ = 0;
   const bool holds_slot = has_slot();
   if (holds_slot || is_public() || flow_.request_class == RequestClass::kControl) {
     keeps_alive_ &= holds_slot;  // Without a slot, the idle timeout is shorter than clients expect.
@@ -131,6 +130,7 @@ bool Connection::begin_body(const RequestParser& parser) {
   }
   flow_ = shard_.handler->classify_request(request_);
   shard_.connections.assign_flow(*this, flow_);
+  if (!is_public()) keyless_read_count_ = 0;
   const std::size_t body_bytes = parser.content_length().value_or(0);
   if (body_bytes > limits_.small_body_bytes && !reserve_large_body(body_bytes)) return false;
   // With this padding, simdjson parses the body without copying it.
@@ -170,7 +170,10 @@ bool Connection::reserve_response_memory(std::size_t byte_count,
                                          const SharedObject& shared_object) {
   if (is_closed_ || response_reservation_) return true;
   response_reservation_ = shard_.memory.reserve_bytes(flow_, byte_count, shared_object);
-  return response_reservation_ != nullptr;
+  if (!response_reservation_) return false;
+  reserved_response_bytes_ = byte_count;
+  shard_.admission->record_reservation(*this);
+  return true;
 }
 
 void Connection::refuse_malformed_request(const error_code& error) {
@@ -213,23 +216,27 @@ void Connection::queue_transfer() {
   shard_.transfers->add_connection(shared_from_this());
 }
 
-void Connection::continue_transfer() {
+int Connection::continue_transfer() {
   const Clock::time_point now = Clock::now();
   const Clock::duration waited_time = now - std::exchange(queued_at_, {}).value_or(now);
-  if (is_closed_) return;
-  keyless_read_count_ = 0;
-  if (response_.is_finished()) return stream_->set_input_paused(false);
-  deadline_ += waited_time;  // The timeout limits only the client's delays.
-  response_.write_part(*stream_);
-  // Sending now keeps the system call within the queue's time slice.
-  if (stream_->send_output() && !stream_->has_unsent_output() && !response_.is_finished())
-    queue_transfer();
+  if (is_closed_) return keyless_read_count_;
+  if (response_.is_finished()) {
+    stream_->set_input_paused(false);
+  } else {
+    deadline_ += waited_time;  // The timeout limits only the client's delays.
+    response_.write_part(*stream_);
+    // Sending now keeps the system call within the queue's time slice.
+    if (stream_->send_output() && !stream_->has_unsent_output() && !response_.is_finished())
+      queue_transfer();
+  }
+  return std::exchange(keyless_read_count_, 0);
 }
 
 void Connection::handle_output_sent() {
   if (phase_ != Phase::kWriting) return;
   if (!response_.is_finished()) return queue_transfer();
   response_reservation_.reset();
+  reserved_response_bytes_ = 0;
   if (keeps_alive_) return begin_request();
   // Closing a socket with unread input resets the connection, and the client may lose the response.
   enter_phase(Phase::kDraining, limits_.header_timeout);
@@ -239,8 +246,8 @@ void Connection::handle_output_sent() {
 
 void Connection::check_timeout(Clock::time_point now) {
   if (is_closed_) return;
-  if (flow_.request_class == RequestClass::kRead && (is_waiting() || cancel_) &&
-      stream_->has_peer_closed() && now - request_.received_at >= kMinCancelledReadAge) {
+  if (is_read(flow_.request_class) && (is_waiting() || cancel_) && stream_->has_peer_closed() &&
+      now - request_.received_at >= kMinCancelledReadAge) {
     return close();
   }
   if (now < deadline_ || (queued_at_ && phase_ == Phase::kWriting)) return;

@@ -44,6 +44,7 @@ class Connection final : public rpc::Stream::Listener,
   const Request& get_request() const { return request_; }
   const Flow& get_flow() const { return flow_; }
   bool reserve_response_memory(std::size_t byte_count, const SharedObject& shared_object);
+  std::size_t get_reserved_response_bytes() const { return reserved_response_bytes_; }
   void send_response(const Response& response);
   void set_cancel_handler(std::function<void()> cancel) { cancel_ = std::move(cancel); }
   // Called periodically, so that a request needs no timer of its own.
@@ -57,8 +58,9 @@ class Connection final : public rpc::Stream::Listener,
   // Responds with 429.
   void shed_request();
 
-  // Sends the next part of the response, or else resumes reading.
-  void continue_transfer();
+  // Sends the next part of the response, or else resumes reading. Returns the number of reads
+  // without a key since the last call.
+  int continue_transfer();
 
   // False while the handler runs a request that cannot be cancelled, such as a write.
   bool is_evictable() const { return phase_ != Phase::kHandling || cancel_; }
@@ -104,9 +106,9 @@ class Connection final : public rpc::Stream::Listener,
   MemoryBudget::ReservationPointer body_reservation_;
   std::size_t reserved_body_bytes_ = 0;
   MemoryBudget::ReservationPointer response_reservation_;
+  std::size_t reserved_response_bytes_ = 0;
   // Since when it awaits continue_transfer().
   std::optional<Clock::time_point> queued_at_;
-  // Since the last complete request or turn in the transfer queue.
   int keyless_read_count_ = 0;
   Phase phase_ = Phase::kIdle;
   Deadline deadline_ = Deadline::max();

@@ -56,10 +56,15 @@ enum class RequestClass : std::uint8_t {
   kPublic,   // Needs no key, or is refused at once. Served even without a free connection slot.
   kControl,  // Removals and administration. Served even without a free connection slot.
   kWrite,
-  kRead,  // Dropped if the client disconnects.
+  kRead,
+  kList,  // A read that reserves the memory of its response when it starts.
 };
 inline constexpr std::array kRequestClasses = {RequestClass::kPublic, RequestClass::kControl,
-                                               RequestClass::kWrite, RequestClass::kRead};
+                                               RequestClass::kWrite, RequestClass::kRead,
+                                               RequestClass::kList};
+
+// A read is dropped if its client disconnects.
+inline bool is_read(RequestClass request_class) { return request_class >= RequestClass::kRead; }
 
 // The unit of fairness under overload.
 struct Flow {
@@ -106,7 +111,7 @@ class Handler {
   virtual Flow classify_request(const Request& /*request*/) { return {}; }
   // Runs before a large body is read. A returned response refuses the request.
   virtual std::optional<Response> check_headers(const Request& /*request*/) { return {}; }
-  // While this is false, the client's requests of class kRead wait.
+  // While this is false, the client's reads wait.
   virtual bool can_start_read(ClientId /*client_id*/) { return true; }
   virtual void handle_request(Exchange exchange) = 0;
   // Reports a 429 that the server sent itself.

@@ -50,6 +50,9 @@ class OverloadTest : public HttpServerTest {
     const Request& request = exchange.get_request();
     started_keys.push_back(request.authorization);
     if (request.body != "hold") return exchange.send_response({});
+    if (request.target == "/list") {
+      EXPECT_TRUE(exchange.reserve_response_memory(1 << 20));
+    }
     if (request.target == "/read") {
       exchange.set_cancel_handler([this] { ++cancelled_count; });
     } else {
@@ -91,7 +94,7 @@ TEST_F(OverloadTest, ClientWithABacklogDoesNotDelayAnother) {
 }
 
 TEST_F(OverloadTest, FullWriteWindowDelaysUploadsOfItsClientOnly) {
-  options.limits.write_window_bytes = 1;
+  options.limits.window_bytes = 1;
   options.limits.write_queue_timeout = 1h;
   const tcp::socket first = send_text(make_request("/write", "a", "hold"));
   tcp::socket second = send_text(make_request("/write", "a"));
@@ -101,6 +104,41 @@ TEST_F(OverloadTest, FullWriteWindowDelaysUploadsOfItsClientOnly) {
   EXPECT_EQ(second.available(), 0);
   release_writes();
   EXPECT_THAT(exchange_text(second, ""), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(OverloadTest, LargeListsFillTheirWindowAndDelayNoOtherRead) {
+  options.limits.read_queue_timeout = 1h;
+  auto lists = send_copies(9, make_request("/list", "a", "hold"));
+  expect_status("/read", "a", 200);
+  expect_status("/list", "bb", 200);
+  EXPECT_EQ(held_count, 8);
+  release_writes();
+  EXPECT_TRUE(wait_until([&] { return held_count == 9; }));
+  release_writes();
+}
+
+TEST_F(OverloadTest, ConnectionWithoutAKeyTakesNoSlotAndGivesUpItsOwn) {
+  options.limits.max_connections = 4;
+  auto probes = send_copies(1, make_request("/probe", "", "hold"));
+  const auto readers = send_copies(4, make_request("/read", "a", "hold"));
+  probes.push_back(send_text(make_request("/probe", "", "hold")));
+  ASSERT_TRUE(wait_until([&] { return held_count == 6; }));
+  EXPECT_EQ(cancelled_count, 0);
+  release_writes();
+  for (tcp::socket& probe : probes)
+    EXPECT_THAT(exchange_text(probe, ""), StartsWith("HTTP/1.1 200"));
+}
+
+// Each bound is a minimum duration, so a slow machine cannot fail it.
+TEST_F(OverloadTest, RequestsAndInputWithoutAKeyArePaced) {
+  std::string requests;
+  for (int index = 0; index < 1000; ++index) requests += "GET /probe HTTP/1.1\r\nHost: a\r\n\r\n";
+  for (const std::string& prefix : {requests, std::string(1000 * 4096, '\n')}) {
+    const Clock::time_point start_time = Clock::now();
+    EXPECT_THAT(exchange_text(open_connection(), prefix + make_request("/probe", "")),
+                StartsWith("HTTP/1.1 200"));
+    EXPECT_GT(Clock::now() - start_time, 120ms);
+  }
 }
 
 TEST_F(OverloadTest, ReadsOfDisconnectedClientsAreCancelledAndFreeTheirSlots) {

@@ -18,8 +18,8 @@ struct Limits {
   std::size_t small_body_bytes = 8 << 10;
   // For large request bodies and large responses.
   std::size_t buffer_memory_bytes = 512 << 20;
-  // The bodies of class kWrite, and those of class kControl, that one loop handles at a time.
-  std::size_t write_window_bytes = 4 << 20;
+  // The bodies and reserved responses of one class that a loop handles at a time, except for kRead.
+  std::size_t window_bytes = 4 << 20;
   // A request that has waited this long for admission gets 429.
   Clock::duration read_queue_timeout = std::chrono::milliseconds(200);
   Clock::duration write_queue_timeout = std::chrono::seconds(2);  // For every other class.

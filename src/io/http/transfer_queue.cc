@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kKeyedTimeSlice = 250us;
-// A step takes about 20 us, with the request that follows it.
+// For a step with one read, which together take about 25 us.
 constexpr auto kPublicStepInterval = 125us;
 constexpr auto kPublicTickInterval = 1ms;
 
@@ -24,10 +24,11 @@ void TransferQueue::add_connection(const std::shared_ptr<Connection>& connection
   });
 }
 
-void TransferQueue::run_next_step(Queue& queue) {
+int TransferQueue::run_next_step(Queue& queue) {
   while (const auto entry = queue.pop_entry({}, [](ClientId) { return 0; })) {
     if (const auto connection = entry->item.lock()) return connection->continue_transfer();
   }
+  return 0;
 }
 
 void TransferQueue::run_keyed_steps() {
@@ -42,10 +43,8 @@ void TransferQueue::run_keyed_steps() {
 void TransferQueue::run_public_steps() {
   const Clock::time_point now = Clock::now();
   next_public_step_at_ = std::max(next_public_step_at_, now - 2 * kPublicTickInterval);
-  for (; !public_queue_.is_empty() && next_public_step_at_ <= now;
-       next_public_step_at_ += kPublicStepInterval) {
-    run_next_step(public_queue_);
-  }
+  while (!public_queue_.is_empty() && next_public_step_at_ <= now)
+    next_public_step_at_ += std::max(run_next_step(public_queue_), 1) * kPublicStepInterval;
   is_public_run_scheduled_ = !public_queue_.is_empty();
   if (!is_public_run_scheduled_) return;
   loop_.post_after(kPublicTickInterval, [self = shared_from_this()] { self->run_public_steps(); });

@@ -10,7 +10,7 @@ namespace kestrel::http {
 // advances in short steps, and clients take turns. Used only on that loop.
 //
 // - The parts of large responses get a time slice in each iteration of the loop.
-// - Connections without a key get a fixed rate of steps, so they never keep a core busy.
+// - Connections without a key get a fixed rate of steps and reads, so they never keep a core busy.
 class TransferQueue : public std::enable_shared_from_this<TransferQueue> {
  public:
   explicit TransferQueue(rpc::EventLoop& loop) : loop_(loop) {}
@@ -21,7 +21,8 @@ class TransferQueue : public std::enable_shared_from_this<TransferQueue> {
  private:
   using Queue = FairQueue<std::weak_ptr<Connection>>;
 
-  static void run_next_step(Queue& queue);
+  // Returns the result of Connection::continue_transfer().
+  static int run_next_step(Queue& queue);
   void run_keyed_steps();
   void run_public_steps();
 

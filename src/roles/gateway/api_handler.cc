@@ -66,8 +66,7 @@ void ApiHandler::record_shed_request(const http::Request& request) {
 void ApiHandler::record_refusal(const RouteMatch& match, int status, Clock::duration latency) {
   worker_.metrics.record_response(match.route != nullptr ? match.route->name : "unknown", status,
                                   latency);
-  if (status == 503 && match.route->request_class == http::RequestClass::kRead)
-    worker_.metrics.record_refused_read();
+  if (status == 503 && is_read(match.route->request_class)) worker_.metrics.record_refused_read();
 }
 
 ApiHandler::Access ApiHandler::check_access(const http::Request& request, const RouteMatch& match) {
@@ -98,9 +97,9 @@ ApiHandler::Access ApiHandler::check_key(const std::string& authorization, const
   if (key == nullptr) {
     if (coordinator.is_ready(read_clocks()))
       return {make_unauthenticated_response("the key is unknown or revoked")};
-    const bool is_read = route.request_class == http::RequestClass::kRead;
-    return {http::make_error_response(503, is_read ? "visibility_unconfirmed" : "log_unavailable",
-                                      "the gateway cannot confirm its list of keys with the log")};
+    return {http::make_error_response(
+        503, is_read(route.request_class) ? "visibility_unconfirmed" : "log_unavailable",
+        "the gateway cannot confirm its list of keys with the log")};
   }
   for (const std::string& scope : key->scopes()) {
     if (scope == route.scope || scope == manifest::kAdminScope)

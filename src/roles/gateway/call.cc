@@ -52,8 +52,7 @@ void Call::send_response(const http::Response& response) const {
     if (const auto replacement = check_preconditions(get_request(), /*resource_exists=*/true))
       return send_response(*replacement);
   }
-  const bool is_repeatable =
-      route->request_class == http::RequestClass::kRead || route->method == "GET";
+  const bool is_repeatable = is_read(route->request_class) || route->method == "GET";
   const std::size_t body_bytes = response.body.size();
   if (body_bytes > http::kSmallResponseBytes && is_repeatable && !reserve_memory(body_bytes))
     return;
