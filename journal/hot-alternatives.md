@@ -101,6 +101,21 @@ Both prototypes ran on one partition of 10.7M rows, without filters, tuned on 1,
 
 Both are rejected. The scan's fixed blocks would suit the cold index, which took 22 ns per code.
 
+### The code in `experiments/cell_scan`
+
+The prototypes above ran on the hot index's own nodes, rows and edges. The committed version has the same
+codes and scan, but groups photos, selects edges and finds entry nodes itself, so that the hot index can
+change without it. It omits SOAR and the automatic tuning of margins, and its times are not those above.
+
+`cell_scan_benchmark --rows 2000000 --efforts 0.6,0.8,1 [--edges 32]` on reference images, one run each on a
+Zen 5 machine at load average 59. The counts and recall are exact, and the times only indicative.
+
+| Design | Recall | Codes | Scored nodes | CPU us | Bytes of codes per image |
+|---|---|---|---|---|---|
+| Cells, effort 0.8; 1 | 0.932; 0.971 | 5,900; 9,200 | 470; 910 | 35; 49 | 4.3 |
+| Edge codes, effort 0.6; 0.8 | 0.962; 0.990 | 3,100; 4,400 | 110; 230 | 46; 62 | 109 |
+| `hot_benchmark`, effort 0.8; 1 | 0.978; 0.988 | | 1,400; 1,800 distances | 60; 59 | |
+
 ## Memory
 
 Gaussian noise of 0.0005, 0.001 and 0.002 per axis, as a simulation of coarser codes, caps recall at 0.983,
