@@ -122,6 +122,13 @@ std::pair<double, double> compute_worst_recalls(const dataset::Dataset& data,
   return {dataset::compute_recall(data, unmatched, actual), low_count / expected.size()};
 }
 
+// Returns the share of the answers that lack the best match.
+double compute_missing_best_share(const dataset::Dataset& data, dataset::SearchResults expected,
+                                  const dataset::SearchResults& actual) {
+  for (std::vector<index::Hit>& hits : expected) hits.resize(std::min<std::size_t>(hits.size(), 1));
+  return 1 - dataset::compute_recall(data, expected, actual);
+}
+
 // The counts are means per search.
 struct Pass {
   dataset::SearchResults results;
@@ -181,11 +188,13 @@ void measure_searches(const dataset::Dataset& data, const dataset::SearchResults
   fmt::print(
       "{{\"instruction_set\": \"{}\", \"effort\": {}, \"recall\": {:.4f}, \"unmatched_recall\": "
       "{:.3f}, "
-      "\"share_below_half\": {:.3f}, \"cpu_us\": {:.2f}, \"slowest_pass_cpu_us\": {:.2f}, "
+      "\"share_below_half\": {:.3f}, \"missing_best_share\": {:.3f}, \"cpu_us\": {:.2f}, "
+      "\"slowest_pass_cpu_us\": {:.2f}, "
       "\"distances\": {:.0f}, \"hops\": {:.1f}}}\n",
       simd::get_instruction_set_name(simd::get_instruction_set()), query.effort,
       dataset::compute_recall(data, expected, pass.results), unmatched_recall, low_share,
-      total_us / pass_count, slowest_us, pass.distance_count, pass.hop_count);
+      compute_missing_best_share(data, expected, pass.results), total_us / pass_count, slowest_us,
+      pass.distance_count, pass.hop_count);
 }
 
 Status run_benchmark(const Options& options) {

@@ -8,6 +8,6 @@ namespace kestrel::index {
 
 // The versions of the index files that this release writes. It serves older files as they are,
 // and the controller has them rebuilt in the background.
-inline constexpr PerTier<std::uint32_t> kFormatVersion = {2, 2};
+inline constexpr PerTier<std::uint32_t> kFormatVersion = {3, 2};
 
 }  // namespace kestrel::index

@@ -28,7 +28,7 @@ bool contains_index(std::span<const std::uint32_t> indexes, std::uint32_t index)
 
 }  // namespace
 
-std::optional<std::vector<ScoredNode>> OnlineLinker::link_next_node() {
+std::optional<LinkedNode> OnlineLinker::link_next_node() {
   const std::optional<std::uint32_t> index = take_pending_node(0);
   if (!index) return std::nullopt;
   std::vector<ScoredNode> expanded = link_node(0, *index);
@@ -38,7 +38,7 @@ std::optional<std::vector<ScoredNode>> OnlineLinker::link_next_node() {
       mark_linked(layer_index, *upper_index, link_node(layer_index, *upper_index));
     }
   }
-  return expanded;
+  return LinkedNode{*index, std::move(expanded)};
 }
 
 std::size_t OnlineLinker::get_pending_count() const {

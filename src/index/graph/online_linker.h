@@ -10,6 +10,11 @@
 
 namespace kestrel::graph {
 
+struct LinkedNode {
+  std::uint32_t index;
+  std::vector<ScoredNode> neighbors;  // The nodes that its search expanded, nearest first.
+};
+
 // Thread-safe. A graph has at most one linker at a time, and must outlive it. No method holds two
 // mutexes at once.
 class OnlineLinker {
@@ -17,8 +22,8 @@ class OnlineLinker {
   explicit OnlineLinker(SearchGraph& graph) : graph_(graph) {}
 
   // Links the first node of layer 0 that no call has taken, and any upper nodes that become due.
-  // Returns the nodes that its search expanded, or nothing if no node was pending.
-  std::optional<std::vector<ScoredNode>> link_next_node();
+  // Returns nothing if no node was pending.
+  std::optional<LinkedNode> link_next_node();
   // Counts the nodes of layer 0 that no call has taken.
   std::size_t get_pending_count() const;
 

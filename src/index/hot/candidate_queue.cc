@@ -41,13 +41,11 @@ float CandidateQueue::add_node(std::uint32_t node_index, float distance) {
   if (data_.is_group(node_index)) return add_members(node_index);
   if (distance <= matcher_.get_distance_bound()) {
     const float max_score = get_max_refined_cosine(graph::convert_to_cosine(distance));
-    const VectorRows rows = data_.get_vector_rows({node_index, 0});
+    const VectorId id = data_.get_single_vector(node_index);
+    const VectorRows rows = data_.get_vector_rows(id);
     if (has_row_in_range(rows)) {
-      add_candidate({simd::MemberFloats{max_score, kNoScore, kNoScore, kNoScore},
-                     {node_index, 0},
-                     0,
-                     rows.newest_row,
-                     max_score});
+      add_candidate({simd::MemberFloats{max_score, kNoScore, kNoScore, kNoScore}, id, 0,
+                     rows.newest_row, max_score});
     }
   }
   return distance;

@@ -27,7 +27,7 @@ class Compaction {
           1U << source_.rows.read_field(row_index, kMemberIndex);
     });
     for (std::uint32_t index = 0; index < member_masks_.size(); ++index) {
-      if (member_masks_[index] != 0) new_indexes_[index] = copy_node(index);
+      new_indexes_[index] = member_masks_[index] != 0 ? copy_node(index) : copy_alias(index);
     }
     if (stop_token.stop_requested()) return;
     graph::copy_edges(source_.graph, new_indexes_, target_.graph);
@@ -50,6 +50,22 @@ class Compaction {
     for (std::uint32_t offset = 0; offset < selection_.range.size(); ++offset) {
       if (selection_.are_kept[offset]) visit(selection_.range.begin + offset);
     }
+  }
+
+  VectorId get_new_id(VectorId id) const {
+    const unsigned earlier_members = member_masks_[id.node_index] & ((1U << id.member_index) - 1);
+    return {new_indexes_[id.node_index],
+            static_cast<std::uint32_t>(std::popcount(earlier_members))};
+  }
+
+  // Returns kRemovedIndex unless the node is an alias of a member that stays in a group.
+  std::uint32_t copy_alias(std::uint32_t index) {
+    if (!source_.is_alias(index)) return graph::kRemovedIndex;
+    const VectorId id = source_.get_single_vector(index);
+    const MemberMask mask = member_masks_[id.node_index];
+    if ((mask >> id.member_index & 1) == 0 || std::has_single_bit(mask))
+      return graph::kRemovedIndex;
+    return target_.add_alias_node(get_new_id(id));
   }
 
   std::uint32_t copy_node(std::uint32_t index) {
@@ -88,11 +104,9 @@ class Compaction {
       __builtin_prefetch(&member_masks_[index]);
     }
     for (std::size_t rank = 0; rank < row_indexes.size(); ++rank) {
-      const auto [index, member] = get_vector_id(stored_rows[rank]);
+      const std::uint32_t index = stored_rows[rank][kNodeIndex];
       source_.merchants.prefetch_key(stored_rows[rank][kMerchantIndex]);
-      const unsigned earlier_members = member_masks_[index] & ((1U << member) - 1);
-      vector_ids[rank] = {new_indexes_[index],
-                          static_cast<std::uint32_t>(std::popcount(earlier_members))};
+      vector_ids[rank] = get_new_id(get_vector_id(stored_rows[rank]));
       if (source_.is_group(index)) source_.groups.prefetch_group(source_layer.nodes[index].payload);
       __builtin_prefetch(&target_layer.vectors[new_indexes_[index]]);
       __builtin_prefetch(&target_layer.nodes[new_indexes_[index]]);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "index/common/scorer.h"
+#include "index/hot/compaction.h"
 #include "index/hot/graph_search.h"
 #include "support/hot_index_fixture.h"
 
@@ -48,16 +49,18 @@ class DataShapesTest : public HotIndexFixture {
     EXPECT_GE(measure_graph_recall(index_->get_data().calibration.load()), 0.96);
   }
 
+  std::vector<index::Hit> search_graph(const Vector& vector, const Calibration& calibration) {
+    query_.vector = vector;
+    const index::Scorer scorer(vector);
+    index::HitCollector hits(query_.limit, query_.group_by_product);
+    RowMatcher matcher(index_->get_data(), query_, scorer, hits);
+    EXPECT_TRUE(GraphSearch(matcher, calibration).run_until(UINT64_MAX));
+    return hits.get_hits();
+  }
+
   double measure_graph_recall(const Calibration& calibration) {
     dataset::SearchResults actual;
-    for (const Vector& vector : data_.queries) {
-      query_.vector = vector;
-      const index::Scorer scorer(vector);
-      index::HitCollector hits(query_.limit, query_.group_by_product);
-      RowMatcher matcher(index_->get_data(), query_, scorer, hits);
-      EXPECT_TRUE(GraphSearch(matcher, calibration).run_until(UINT64_MAX));
-      actual.push_back(hits.get_hits());
-    }
+    for (const Vector& vector : data_.queries) actual.push_back(search_graph(vector, calibration));
     return dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount), actual);
   }
 
@@ -94,6 +97,62 @@ TEST_F(DataShapesTest, FindsRepostsOfOnePhotoInsideGroups) {
   }
   expect_recall(data_.rows.size());
   expect_recall(40'000);
+}
+
+// Each original has four photos, of which other products show edited copies of the first.
+class OriginalsTest : public DataShapesTest {
+ protected:
+  static constexpr std::size_t kOrdinaryRowCount = 40'000;
+
+  void add_product(const std::vector<Vector>& photos, double noise_norm = 0) {
+    for (const Vector& photo : photos)
+      add_row(add_noise(photo, noise_norm), &photo != photos.data());
+  }
+
+  void add_catalog(bool is_original_first) {
+    while (data_.rows.size() < kOrdinaryRowCount)
+      add_product(draw_vectors(4, add_noise({}, 1), 0.25));
+    for (int item = 0; item < 24; ++item) {
+      const std::vector<Vector> photos = draw_vectors(4, add_noise({}, 1), 0.25);
+      if (is_original_first) add_product(photos);
+      for (int seller = 0; seller < 200; ++seller) {
+        const bool copies_all = item % 3 == 0 && seller < 50;
+        add_product(copies_all ? photos : std::vector{photos[0]}, item % 2 == 0 ? 0.1 : 0.2);
+      }
+      if (!is_original_first) add_product(photos);
+      data_.queries.push_back(add_noise(photos[0], 0.03));
+    }
+    query_.limit = 1;
+  }
+
+  double measure_best_match_share() {
+    dataset::SearchResults actual;
+    for (const Vector& vector : data_.queries)
+      actual.push_back(search_graph(vector, index_->get_data().calibration.load()));
+    return dataset::compute_recall(data_, dataset::search_exactly(data_, kThreadCount, 1), actual);
+  }
+};
+
+TEST_F(OriginalsTest, FindsTheOriginalWhetherItIsBuiltOrUploadedBeforeOrAfterItsCopies) {
+  for (const bool is_original_first : {true, false}) {
+    data_ = {};
+    add_catalog(is_original_first);
+    for (const std::size_t built_count : {data_.rows.size(), kOrdinaryRowCount}) {
+      create_index(built_count);
+      EXPECT_EQ(measure_best_match_share(), 1) << is_original_first << " " << built_count;
+      // Only the copied products lose their groups.
+      EXPECT_LT(index_->get_data().get_bottom_layer().nodes.size(), 1.05 * (10'000 + 24 * 272));
+    }
+  }
+}
+
+TEST_F(OriginalsTest, FindsTheOriginalAfterEarlierRowsAreEvicted) {
+  add_catalog(true);
+  create_index(kOrdinaryRowCount);
+  const RowSelection selection = select_rows(*index_, {.after_position = 5000});
+  index_ = compact_index(*index_, selection, {}).value();
+  index_->link_pending_rows(SIZE_MAX);
+  EXPECT_EQ(measure_best_match_share(), 1);
 }
 
 TEST_F(DataShapesTest, RanksNearDuplicatesOfSeparateProducts) {

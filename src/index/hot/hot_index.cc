@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "index/common/page_widening.h"
 #include "index/common/row_filter.h"
 #include "index/hot/calibration.h"
 #include "index/hot/change_applier.h"
+#include "index/hot/crowded_groups.h"
 #include "index/hot/index_data.h"
 #include "index/hot/photo_grouping.h"
 #include "index/hot/search_planner.h"
@@ -41,14 +43,14 @@ VectorIds add_vectors(std::span<const ImageRow> rows, std::span<const simd::Fine
   const PhotoGroups groups = group_photos(photos, data.neighbor_distance);
   std::vector<simd::FineVector> members;
   for (std::size_t group = 0; group < groups.size(); ++group) {
-    const std::uint32_t node_index = data.get_bottom_layer().nodes.size();
+    const std::span<const std::uint32_t> photo_indexes = groups.get_members(group);
     members.clear();
-    for (const std::uint32_t photo : groups.get_members(group)) {
-      vector_ids.at(view_array_bytes(new_codes[photo])) = {
-          node_index, static_cast<std::uint32_t>(members.size())};
-      members.push_back(vectors[first_rows[photo]]);
+    for (const std::uint32_t photo : photo_indexes) members.push_back(vectors[first_rows[photo]]);
+    const std::uint32_t node_index =
+        data.add_node(compute_node_vector(photos, photo_indexes), members);
+    for (std::uint32_t member = 0; member < photo_indexes.size(); ++member) {
+      vector_ids.at(view_array_bytes(new_codes[photo_indexes[member]])) = {node_index, member};
     }
-    data.add_node(compute_node_vector(photos, groups.get_members(group)), members);
   }
   return vector_ids;
 }
@@ -109,7 +111,6 @@ HotIndex::HotIndex(std::unique_ptr<IndexData> data)
 HotIndex::~HotIndex() = default;
 
 Status HotIndex::append_rows(std::span<const ImageRow> rows) {
-  RETURN_IF_ERROR(validate_row_count(data_->rows.size() + rows.size()));
   std::vector<simd::FineVector> vectors(rows.size());
   std::vector<simd::Int8Vector> codes(rows.size());
   for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -117,7 +118,12 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
     codes[index] = simd::get_coarse_code(vectors[index]);
     data_->prefetch_buckets(rows[index], hash_vector(codes[index]));
   }
+  std::unique_lock lock(data_->node_mutex);
+  RETURN_IF_ERROR(validate_row_count(
+      std::max<std::size_t>(data_->rows.size(), data_->get_bottom_layer().nodes.size()) +
+      rows.size()));
   const VectorIds vector_ids = add_vectors(rows, vectors, codes, *data_);
+  lock.unlock();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     data_->add_row(rows[index], vector_ids.at(view_array_bytes(codes[index])), vectors[index]);
   }
@@ -127,10 +133,14 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
 std::size_t HotIndex::link_pending_rows(std::size_t max_row_count) {
   std::size_t linked_count = 0;
   for (; linked_count < max_row_count; ++linked_count) {
-    const auto nearby_nodes = data_->linker.link_next_node();
-    if (!nearby_nodes) break;
-    // Concurrent callers may overwrite each other's step, which only slows the estimate.
-    data_->neighbor_distance = update_neighbor_distance(data_->neighbor_distance, *nearby_nodes);
+    const std::optional<graph::LinkedNode> linked = data_->linker.link_next_node();
+    if (!linked) break;
+    add_aliases_for_crowded_groups(*linked, *data_);
+    if (!data_->is_alias(linked->index)) {
+      // Concurrent callers may overwrite each other's step, which only slows the estimate.
+      data_->neighbor_distance =
+          update_neighbor_distance(data_->neighbor_distance, linked->neighbors);
+    }
     calibrator_->update_calibration();
   }
   return linked_count;
@@ -223,11 +233,13 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
                                        std::span<index::SearchTarget> targets,
                                        index::HitCollector& hits) {
   index::SearchStatistics statistics;
+  const float effort =
+      query.effort * index::compute_page_widening(query.excluded_product_ids.size());
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     Calibration calibration = data.calibration.load();
-    calibration.margin *= query.effort;
-    calibration.far_margin *= query.effort;
+    calibration.margin *= effort;
+    calibration.far_margin *= effort;
     target.status = search_index(data, query, calibration, hits, statistics);
   }
   return statistics;

@@ -63,6 +63,27 @@ std::uint32_t IndexData::add_node(const simd::Int8Vector& centroid,
   return graph.layers[0].add_node(base, content.payload, content.radius);
 }
 
+void IndexData::add_alias_nodes(std::uint32_t group_index) {
+  const std::lock_guard lock(node_mutex);
+  if (aliased_groups.contains(group_index) ||
+      get_bottom_layer().nodes.size() + kMaxMemberCount > graph::kMaxNodeCount)
+    return;
+  for (std::uint32_t member = 0; member < get_group(group_index).get_scales().size(); ++member) {
+    add_alias_node({group_index, member});
+  }
+}
+
+bool IndexData::has_alias_nodes(std::uint32_t group_index) const {
+  const std::lock_guard lock(node_mutex);
+  return aliased_groups.contains(group_index);
+}
+
+std::uint32_t IndexData::add_alias_node(VectorId member) {
+  aliased_groups.insert(std::uint32_t{member.node_index});
+  return graph.layers[0].add_node(get_code(member), std::bit_cast<std::uint32_t>(AliasPayload{
+                                                        member.node_index, member.member_index}));
+}
+
 void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector) {
   const std::uint32_t row_index = rows.size();
   const StoredRow previous = row_index == 0 ? StoredRow() : rows.read_row(row_index - 1);

@@ -3,11 +3,15 @@
 // There are three levels. A row is one uploaded image. Rows with equal 8-bit codes share one
 // vector. Similar vectors of one product form a group and share one graph node, whose own vector is
 // their centroid. Any other vector is a node of its own. Every row's simd::FineVector can be
-// restored exactly: it is the group's member, unless the row has a refinement of its own.
+// restored exactly: it is the group's member, unless the row has a refinement of its own. An alias
+// is a node that repeats one member of a group (see crowded_groups.h). Snapshots have none.
 //
 // One writer at a time calls the non-const methods, and readers take no lock.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <mutex>
 #include <optional>
 
 #include "base/image_row.h"
@@ -44,6 +48,14 @@ struct VectorRows {
   std::uint32_t has_copies : 1 = 0;
   // The rows differ in their refinements, or an older one has a later upload time.
   std::uint32_t is_irregular : 1 = 0;
+};
+
+// The payload of an alias. A VectorRows never has its flag, because kNoRow has fewer bits.
+struct AliasPayload {
+  std::uint32_t node_index : graph::kIndexBits;
+  std::uint32_t member_index : 3;
+  std::uint32_t is_alias : 1 = 1;
+  std::uint32_t unused : 2 = 0;
 };
 
 // Returns kResourceExhausted if an index cannot hold `row_count` rows.
@@ -107,6 +119,11 @@ struct IndexData {
   // `centroid` is the code of a single member.
   std::uint32_t add_node(const simd::Int8Vector& centroid,
                          std::span<const simd::FineVector> members);
+  // Adds an unlinked alias for each member of a group, unless it has them. These two may be called
+  // by any thread.
+  void add_alias_nodes(std::uint32_t group_index);
+  bool has_alias_nodes(std::uint32_t group_index) const;
+  std::uint32_t add_alias_node(VectorId member);
   // Requires that the position exceeds all others. `vector` replaces row.vector, and has the code
   // of `vector_id`.
   void add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector);
@@ -122,6 +139,16 @@ struct IndexData {
   }
   GroupView get_group(std::uint32_t node_index) const {
     return groups.get_group(get_bottom_layer().nodes[node_index].payload);
+  }
+  // Returns the vector that a node without a radius stands for.
+  VectorId get_single_vector(std::uint32_t node_index) const {
+    const auto alias =
+        std::bit_cast<AliasPayload>(get_bottom_layer().nodes[node_index].payload.load());
+    return alias.is_alias != 0 ? VectorId{alias.node_index, alias.member_index}
+                               : VectorId{node_index, 0};
+  }
+  bool is_alias(std::uint32_t node_index) const {
+    return !is_group(node_index) && get_single_vector(node_index).node_index != node_index;
   }
   std::optional<VectorId> find_vector(const simd::Int8Vector& code) const;
   VectorRows get_vector_rows(VectorId id) const;
@@ -161,7 +188,8 @@ struct IndexData {
     categories.visit_arrays(visit);
   }
 
-  // The payload of a node with a radius is the offset of its group, and otherwise its VectorRows.
+  // The payload of a node with a radius is the offset of its group, and otherwise its VectorRows
+  // or an AliasPayload.
   graph::SearchGraph graph;
   graph::OnlineLinker linker{graph};
   GroupStore groups{kMaxRowCount};
@@ -178,6 +206,11 @@ struct IndexData {
 
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.
   SharedCalibration calibration;
+
+  // Once the index is linked online, this serializes additions to layer 0 and guards the next
+  // field.
+  mutable std::mutex node_mutex;
+  absl::flat_hash_set<std::uint32_t> aliased_groups;
 };
 
 }  // namespace kestrel::hot

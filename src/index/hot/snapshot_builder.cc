@@ -8,6 +8,7 @@
 #include "index/graph/clustering.h"
 #include "index/graph/duplicate_groups.h"
 #include "index/hot/calibration.h"
+#include "index/hot/crowded_groups.h"
 #include "index/hot/index_data.h"
 #include "index/hot/photo_grouping.h"
 #include "index/hot/snapshot_file.h"
@@ -30,7 +31,8 @@ std::vector<VectorId> add_nodes(const Photos& photos, std::span<const ImageRow> 
                                 std::span<const std::uint32_t> first_rows, std::size_t thread_count,
                                 IndexData& data) {
   data.neighbor_distance = measure_neighbor_distance(photos, thread_count);
-  const PhotoGroups groups = group_photos(photos, data.neighbor_distance);
+  const PhotoGroups groups =
+      split_crowded_groups(photos, group_photos(photos, data.neighbor_distance), thread_count);
   simd::HugeArray<simd::Int8Vector> centroids(groups.size());
   run_in_parallel(thread_count, groups.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t group = begin; group < end; ++group) {

@@ -64,8 +64,8 @@ Status read_snapshot_file(const Path& path, IndexData& data) {
   Header header{};
   RETURN_IF_ERROR(stream.read_bytes(&header, sizeof(header)));
   data.neighbor_distance = header.neighbor_distance;
-  RETURN_IF_ERROR(header.version == kVersion ? read_arrays(stream, data)
-                                             : convert_v1_arrays(stream, data));
+  RETURN_IF_ERROR(header.version == 1 ? convert_v1_arrays(stream, data)
+                                      : read_arrays(stream, data));
   data.finish_load();
 
   simd::GrowingArray<std::uint32_t> delisted_rows(data.rows.size());

@@ -48,7 +48,7 @@ TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
 
 TEST_F(SnapshotTest, UnknownVersionIsRefusedBeforeAnyOtherCheck) {
   const File file = *File::open(snapshot_path_, O_WRONLY | O_CREAT);
-  ASSERT_OK(file.write_at(0, std::string_view("KSTRLHOT\3\0\0\0", 12)));
+  ASSERT_OK(file.write_at(0, std::string_view("KSTRLHOT\4\0\0\0", 12)));
   EXPECT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kUnimplemented);
 }
 
@@ -57,7 +57,8 @@ class GoldenSnapshotTest : public HotIndexFixture,
 
 INSTANTIATE_TEST_SUITE_P(, GoldenSnapshotTest,
                          testing::Values(std::pair("hot_snapshot_v1.bin", 120),
-                                         std::pair("hot_snapshot_v2.bin", 520)));
+                                         std::pair("hot_snapshot_v2.bin", 520),
+                                         std::pair("hot_snapshot_v3.bin", 520)));
 
 TEST_P(GoldenSnapshotTest, ServesAndAcceptsRows) {
   const auto [name, stored_count] = GetParam();
