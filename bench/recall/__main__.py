@@ -7,13 +7,18 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .query_classes import make_query_classes
 from .sources import CORPUS_NAMES, create_corpus
 from .suite import measure_corpus
 
-HEADER = "| Corpus | Stage | Class | Recall | Below 0.5 | CPU us | Distances | Reads | Partitions |"
+HEADER = (
+    "| Corpus | Stage | Class | Recall | Below 0.5 | Best missing | CPU us | Distances | Reads "
+    "| Partitions |"
+)
 ROW_FORMAT = (
-    "| {corpus} | {stage} | {query_class} | {recall:.3f} | {low_recall_share:.1%} | {cpu_us:,.0f} "
-    "| {distances:,.0f} | {page_reads:.1f} | {partitions:.1f} |"
+    "| {corpus} | {stage} | {query_class} | {recall:.3f} | {low_recall_share:.1%} "
+    "| {missing_best_share:.1%} | {cpu_us:,.0f} | {distances:,.0f} | {page_reads:.1f} "
+    "| {partitions:.1f} |"
 )
 
 
@@ -25,6 +30,7 @@ def main() -> int:
     parser.add_argument("--queries", type=int, default=1000, help="of the largest classes")
     parser.add_argument("--partitions", type=int, default=4, help="before the split")
     parser.add_argument("--threads", type=int, default=4, help="of each node")
+    parser.add_argument("--classes", nargs="+", help="names of query classes; default: all")
     parser.add_argument("--json", action="store_true", help="print JSON Lines")
     arguments = parser.parse_args()
 
@@ -33,11 +39,16 @@ def main() -> int:
     miss_count = 0
     for name in arguments.corpora:
         corpus = create_corpus(name, arguments.rows, arguments.data_directory / name)
+        query_classes = [
+            query_class
+            for query_class in make_query_classes(corpus, arguments.queries)
+            if not arguments.classes or query_class.name in arguments.classes
+        ]
         with tempfile.TemporaryDirectory() as directory:
             for measurement in measure_corpus(
                 corpus,
                 Path(directory) / "cluster",
-                arguments.queries,
+                query_classes,
                 arguments.partitions,
                 arguments.threads,
             ):

@@ -1,6 +1,6 @@
 """A data set in memory, and as the directory that bench/dataset/directory.h describes."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 DIMENSION = 64
 QUERY_COUNT = 10_000
+CATEGORY_COUNT = 24
 
 Vectors = NDArray[np.float32]
 Ids = NDArray[np.uint64]
@@ -18,6 +19,7 @@ FILE_NAMES = {
     "queries": "queries.fbin",
     "image_ids": "image_ids.u64bin",
     "product_ids": "products.u64bin",
+    "category_ids": "categories.u64bin",
     "merchant_ids": "merchants.u64bin",
 }
 
@@ -53,19 +55,27 @@ class Corpus:
     image_ids: Ids
     product_ids: Ids
     merchant_ids: Ids
+    # If empty, a category is the region around one row, so its filter depends on the vector.
+    category_ids: Ids = field(default_factory=lambda: np.zeros(0, np.uint64))
+
+    def __post_init__(self) -> None:
+        if len(self.category_ids) == 0:
+            centers = self.vectors[:: len(self.vectors) // CATEGORY_COUNT][:CATEGORY_COUNT]
+            self.category_ids = np.argmax(self.vectors @ centers.T, axis=1).astype(np.uint64)
 
     def save_files(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
-        for field, name in FILE_NAMES.items():
-            write_matrix(directory / name, getattr(self, field))
+        for attribute, name in FILE_NAMES.items():
+            write_matrix(directory / name, getattr(self, attribute))
 
 
 def load_corpus(directory: Path) -> Corpus:
     return Corpus(
         **{
-            field: read_matrix(directory / name, np.float32)
+            attribute: read_matrix(directory / name, np.float32)
             if name.endswith(".fbin")
             else read_matrix(directory / name, np.uint64)[:, 0]
-            for field, name in FILE_NAMES.items()
+            for attribute, name in FILE_NAMES.items()
+            if (directory / name).exists()
         }
     )

@@ -20,6 +20,10 @@ class Truth:
 
     ranked_rows: NDArray[np.int64]  # The best row of each, nearest first.
     tied_product_ids: Ids  # Those products, and all that tie with the last.
+    best_product_ids: Ids  # All that tie with the first.
+
+    def lacks_best_match(self, product_ids: Ids) -> bool:
+        return len(self.ranked_rows) > 0 and not np.isin(product_ids, self.best_product_ids).any()
 
     def compute_recall(self, product_ids: Ids) -> float:
         if len(self.ranked_rows) == 0:
@@ -48,5 +52,9 @@ def find_nearest_products(corpus: Corpus, scores: Scores, limit: int) -> Truth:
         if len(ranked_rows) == limit or is_exhaustive:
             break
         rank *= 4
-    bound = scores[ranked_rows[-1]] - TIE_TOLERANCE if len(ranked_rows) else np.inf
-    return Truth(ranked_rows, np.unique(corpus.product_ids[scores >= bound]))
+
+    def find_tied_products(rank: int) -> Ids:
+        bound = scores[ranked_rows[rank]] - TIE_TOLERANCE if len(ranked_rows) else np.inf
+        return np.unique(corpus.product_ids[scores >= bound])
+
+    return Truth(ranked_rows, find_tied_products(-1), find_tied_products(0))

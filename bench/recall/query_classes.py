@@ -18,6 +18,7 @@ Restriction = Callable[[int, Scores], tuple[Json, RowMask | None]]
 BUYER = {"id": 0, "region": "DE"}
 RESTRICTED_REGION = "XR"
 NEIGHBORHOOD_SIZE = 100
+PAGE_SIZE = 100
 
 
 @dataclass
@@ -29,6 +30,8 @@ class QueryClass:
     visibility_changes: list[Json] = field(default_factory=list)
     # Delisted only while this class runs.
     delisted_product_ids: list[int] = field(default_factory=list)
+    # Each page excludes the products of the earlier ones. Only the last page is graded.
+    page_count: int = 1
 
     def add_searches(self, corpus: Corpus, queries: Vectors, restrict: Restriction) -> "QueryClass":
         for index, scores in enumerate(compute_scores(corpus, queries)):
@@ -96,6 +99,25 @@ def make_delisted_class(corpus: Corpus, queries: Vectors) -> QueryClass:
     return query_class.add_searches(corpus, queries, lambda *_: ({}, is_delisted))
 
 
+def make_category_class(corpus: Corpus, queries: Vectors) -> QueryClass:
+    """A search omits the category of its best match, or names one other category."""
+    all_ids = np.unique(corpus.category_ids)
+
+    def select_categories(index: int, scores: Scores) -> tuple[Json, RowMask]:
+        category_ids = all_ids[all_ids != corpus.category_ids[np.argmax(scores)]]
+        if index % 2 == 1:
+            category_ids = category_ids[[index // 2 % len(category_ids)]]
+        return {"category_ids": category_ids.tolist()}, ~np.isin(corpus.category_ids, category_ids)
+
+    return QueryClass("other categories").add_searches(corpus, queries, select_categories)
+
+
+def make_page_class(queries: Vectors) -> QueryClass:
+    """The truths depend on the earlier pages, so the measurement computes them."""
+    requests = [{"vector": query.tolist(), "buyer": BUYER, "limit": PAGE_SIZE} for query in queries]
+    return QueryClass("fifth page", requests, page_count=5)
+
+
 def make_query_classes(corpus: Corpus, query_count: int) -> Iterator[QueryClass]:
     """Use the corpus's last queries, because indexes are tuned on its first."""
     is_stored = has_match(len(corpus.queries))
@@ -112,6 +134,8 @@ def make_query_classes(corpus: Corpus, query_count: int) -> Iterator[QueryClass]
     yield QueryClass("limit 100").add_searches(corpus, mixed, lambda *_: ({"limit": 100}, None))
     yield make_tenth_class(corpus, mixed)
     yield make_merchant_class(corpus, mixed)
+    yield make_category_class(corpus, mixed)
+    yield make_page_class(mixed[: len(mixed) // 3])
     yield make_hidden_class(corpus, mixed)
     # At most about a fifth of the rows are delisted.
     yield make_delisted_class(corpus, mixed[: max(len(corpus.vectors) // 1000, 20)])

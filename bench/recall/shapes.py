@@ -132,8 +132,83 @@ def make_reposts(random: Generator, row_count: int) -> Corpus:
     )
 
 
+def make_originals(random: Generator, row_count: int) -> Corpus:
+    """Ordinary products of 2 to 6 photos, a few of which up to thousands of sellers copy.
+
+    The copies of one original show its first photo, all photos or some, and each is exact or
+    edited. They are listed before and after it. A query is nearer to the original than to them.
+    """
+    max_photo_count = 6
+    max_copy_count = row_count // 200
+    copy_counts = random.choice(np.geomspace(10, max_copy_count, 12).astype(np.int64), row_count)
+    copy_counts = copy_counts[np.cumsum(copy_counts) < row_count // 16]
+    original_count, item_count = len(copy_counts), row_count // 4
+    styles = sample_directions(random, 200, 0.5)
+    items = add_noise(random, random.choice(styles, item_count), 0.7)
+    photos = add_noise(random, items.repeat(max_photo_count, axis=0), 0.25)
+    photos = photos.reshape(item_count, max_photo_count, DIMENSION)
+    has_photo = np.arange(max_photo_count) < random.integers(2, 7, size=(item_count, 1))
+
+    sources = np.repeat(np.arange(original_count), copy_counts)
+    # The probability that a copy shows each further photo. With -1, each copy draws 0 or 1.
+    shares = random.choice([0, 1, 0.5, -1], original_count)[sources]
+    shares = np.where(shares < 0, random.integers(2, size=len(sources)), shares)
+    is_copied = has_photo[sources] & (random.random(has_photo[sources].shape) < shares[:, None])
+    is_copied[:, 0] = True
+    edit_noise = random.choice([0.03, 0.1, 0.2], original_count)[sources]
+    edit_noise *= (
+        random.random(len(sources)) >= random.choice([0, 0, 0.02], original_count)[sources]
+    )
+
+    order = random.permutation(item_count + len(sources))
+    is_shown = np.concatenate([has_photo, is_copied])[order]
+    excess_rows = np.cumsum((is_shown.sum(axis=1) * (order >= original_count))[::-1])[::-1]
+    is_shown[(excess_rows <= is_shown.sum() - row_count) & (order >= original_count)] = False
+    products, photo_indexes = np.nonzero(is_shown)
+    listings = order[products]
+    originals = photos[np.r_[np.arange(item_count), sources][listings], photo_indexes]
+    noise_norms = np.r_[np.zeros(item_count), edit_noise][listings]
+    vectors = np.where(
+        noise_norms[:, None] > 0, add_noise(random, originals, noise_norms), originals
+    )
+
+    subjects = random.integers(original_count, size=QUERY_COUNT)
+    query_photos = photos[subjects, random.choice([0, 0, 0, 1], QUERY_COUNT)]
+    stored = add_noise(random, query_photos, random.choice([0.01, 0.03, 0.1, 0.3], QUERY_COUNT))
+    absent = add_noise(random, random.choice(styles, QUERY_COUNT), 0.75)
+    return assemble_corpus(random, vectors, products, (stored, absent))
+
+
+def make_drift(random: Generator, row_count: int) -> Corpus:
+    """30 overlapping categories that move with upload time, each its own way and all together.
+
+    The rows of the first months do not describe the later ones, which the queries resemble.
+    """
+    category_count, decay = 30, 1.3
+    centers = sample_directions(random, category_count, decay)
+    velocities = sample_directions(random, category_count, decay) + sample_directions(random, 1)
+
+    def sample_designs(times: NDArray[Any]) -> tuple[Vectors, Indexes]:
+        categories = random.integers(category_count, size=len(times))
+        offsets = times[:, None] * velocities[categories]
+        offsets += 0.5 * sample_directions(random, len(times), decay)
+        return normalize_vectors(centers[categories] + offsets), categories
+
+    products = repeat_products(random.integers(2, 7, size=row_count), row_count)
+    designs, categories = sample_designs(np.linspace(0, 1, products.max() + 1))
+    recent_products = random.integers(len(designs) * 4 // 5, len(designs), QUERY_COUNT)
+    stored = add_noise(random, designs[recent_products], 0.15)
+    absent = add_noise(random, sample_designs(random.uniform(0.8, 1, QUERY_COUNT))[0], 0.15)
+    vectors = add_noise(random, designs[products], 0.15)
+    corpus = assemble_corpus(random, vectors, products, (stored, absent))
+    corpus.category_ids = categories[products].astype(np.uint64)
+    return corpus
+
+
 SHAPES: dict[str, Shape] = {
     "reposts": make_reposts,
+    "originals": make_originals,
+    "drift": make_drift,
     "clusters": make_clusters,
     "brands": make_brands,
     "isotropic": make_isotropic,

@@ -12,8 +12,9 @@ from tests.harness.gateway import MAX_WRITE_ITEMS
 from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
 
-from .corpus import Corpus
-from .query_classes import QueryClass, make_query_classes
+from .corpus import Corpus, Ids
+from .exact import Truth, find_nearest_products
+from .query_classes import Json, QueryClass
 
 MIN_RECALL = 0.96
 LOW_RECALL = 0.5
@@ -32,6 +33,7 @@ class Measurement:
     query_count: int
     recall: float
     low_recall_share: float
+    missing_best_share: float  # Of the answers that lack the best match.
     cpu_us: float
     distances: float
     page_reads: float
@@ -53,54 +55,89 @@ def write_in_batches(write_batch: Callable[[list[int]], int], ids: list[int]) ->
         wait_until(partial(write_batch, ids[start : start + MAX_WRITE_ITEMS]), "an accepted write")
 
 
-def measure_class(cluster: Cluster, stage: str, query_class: QueryClass) -> Measurement:
+def get_product_ids(answer: Json) -> Ids:
+    return np.array([int(hit["product_id"]) for hit in answer["hits"]], np.uint64)
+
+
+def find_page_truth(corpus: Corpus, request: Json) -> Truth:
+    scores = corpus.vectors @ np.array(request["vector"], np.float32)
+    excluded_ids = np.array(request["exclude_product_ids"], np.uint64)
+    scores[np.isin(corpus.product_ids, excluded_ids)] = -np.inf
+    return find_nearest_products(corpus, scores, request["limit"])
+
+
+def measure_class(
+    cluster: Cluster, corpus: Corpus, stage: str, query_class: QueryClass
+) -> Measurement:
     gateway = cluster.gateway
     write_in_batches(gateway.delist_products, query_class.delisted_product_ids)
     position = int(gateway.get_status()["commit_position"])
     gateway.count_images(position)
+
+    def send_search(request: Json) -> Json:
+        return gateway.search_until_complete(**request, timeout_ms=3000, min_log_position=position)
+
+    def request_next_page(request: Json) -> Json:
+        excluded_ids = get_product_ids(send_search(request)).tolist()
+        return request | {
+            "exclude_product_ids": request.get("exclude_product_ids", []) + excluded_ids
+        }
+
+    requests = query_class.requests
+    for _ in range(query_class.page_count - 1):
+        requests = list(map(request_next_page, requests))
     start_cpu_us = read_search_cpu_us(cluster)
-    answers = [
-        gateway.search_until_complete(**request, timeout_ms=3000, min_log_position=position)
-        for request in query_class.requests
-    ]
+    answers = list(map(send_search, requests))
     cpu_us = (read_search_cpu_us(cluster) - start_cpu_us) / len(answers)
     write_in_batches(gateway.relist_products, query_class.delisted_product_ids)
-    recalls = np.array(
-        [
-            truth.compute_recall(
-                np.array([int(hit["product_id"]) for hit in answer["hits"]], np.uint64)
-            )
-            for truth, answer in zip(query_class.truths, answers, strict=True)
-        ]
-    )
-    costs = [
+
+    truths = query_class.truths or [find_page_truth(corpus, request) for request in requests]
+    results = list(zip(truths, map(get_product_ids, answers), strict=True))
+    recalls = np.array([truth.compute_recall(product_ids) for truth, product_ids in results])
+    lacks_best = [truth.lacks_best_match(product_ids) for truth, product_ids in results]
+    distances, page_reads, partitions = (
         float(np.mean([answer["stats"][name] for answer in answers]))
         for name in ("distances", "page_reads", "partitions_searched")
-    ]
-    recall, low_share = float(recalls.mean()), float((recalls < LOW_RECALL).mean())
-    return Measurement(stage, query_class.name, len(answers), recall, low_share, cpu_us, *costs)
+    )
+    return Measurement(
+        stage=stage,
+        query_class=query_class.name,
+        query_count=len(answers),
+        recall=float(recalls.mean()),
+        low_recall_share=float((recalls < LOW_RECALL).mean()),
+        missing_best_share=float(np.mean(lacks_best)),
+        cpu_us=cpu_us,
+        distances=distances,
+        page_reads=page_reads,
+        partitions=partitions,
+    )
+
+
+def get_id_columns(corpus: Corpus) -> dict[str, Ids]:
+    return {
+        "image_id": corpus.image_ids,
+        "product_id": corpus.product_ids,
+        "merchant_id": corpus.merchant_ids,
+        "category_id": corpus.category_ids,
+    }
 
 
 def import_rows(cluster: Cluster, corpus: Corpus, row_count: int, partition_count: int) -> None:
     vector_path, csv_path = (cluster.directory / name for name in ("rows.npy", "rows.csv"))
     np.save(vector_path, corpus.vectors[:row_count])
-    ids = np.column_stack([corpus.image_ids, corpus.product_ids, corpus.merchant_ids])[:row_count]
-    np.savetxt(csv_path, ids, "%d", ",", header="image_id,product_id,merchant_id", comments="")
+    columns = get_id_columns(corpus)
+    ids = np.column_stack(list(columns.values()))[:row_count]
+    np.savetxt(csv_path, ids, "%d", ",", header=",".join(columns), comments="")
     arguments = ["--vectors", vector_path, "--csv", csv_path, "--hot-partitions", partition_count]
     cluster.run_cli("import", *arguments, timeout_s=BUILD_TIMEOUT_S)
     vector_path.unlink()
 
 
 def upload_rows(cluster: Cluster, corpus: Corpus, first_row: int) -> None:
+    columns = get_id_columns(corpus) | {"vector": corpus.vectors}
     for start in range(first_row, len(corpus.vectors), MAX_WRITE_ITEMS):
-        columns = (corpus.image_ids, corpus.product_ids, corpus.merchant_ids, corpus.vectors)
-        images = [
-            dict(zip(("image_id", "product_id", "merchant_id", "vector"), row, strict=True))
-            for row in zip(
-                *(column[start : start + MAX_WRITE_ITEMS].tolist() for column in columns),
-                strict=True,
-            )
-        ]
+        values = (column[start : start + MAX_WRITE_ITEMS].tolist() for column in columns.values())
+        images = [dict(zip(columns, row, strict=True)) for row in zip(*values, strict=True)]
         wait_until(partial(cluster.gateway.upload_images, images), "an accepted upload")
 
 
@@ -143,14 +180,17 @@ def advance_stages(cluster: Cluster, corpus: Corpus, partition_count: int) -> It
 
 
 def measure_corpus(
-    corpus: Corpus, directory: Path, query_count: int, partition_count: int, thread_count: int = 2
+    corpus: Corpus,
+    directory: Path,
+    query_classes: list[QueryClass],
+    partition_count: int,
+    thread_count: int = 2,
 ) -> Iterator[Measurement]:
     """Run a cluster in `directory`. Only its thread count and partition size are not defaults."""
-    query_classes = list(make_query_classes(corpus, query_count))
     with LocalCluster(directory, {"node.threads": thread_count}) as cluster:
         cluster.gateway.change_visibility(np.unique(corpus.merchant_ids).tolist(), mode="public")
-        changes = [change for item in query_classes for change in item.visibility_changes]
-        cluster.gateway.write_items("/v1/merchants/visibility", "changes", changes)
+        if changes := [change for item in query_classes for change in item.visibility_changes]:
+            cluster.gateway.write_items("/v1/merchants/visibility", "changes", changes)
         for stage in advance_stages(cluster, corpus, partition_count):
             for query_class in query_classes:
-                yield measure_class(cluster, stage, query_class)
+                yield measure_class(cluster, corpus, stage, query_class)

@@ -1,8 +1,11 @@
 """A small run of the recall suite, bench/recall."""
 
+from contextlib import closing
+
 import numpy as np
 import pytest
 
+from bench.recall.query_classes import make_category_class, make_page_class, make_query_classes
 from bench.recall.sources import GENERATED_SHAPES
 from bench.recall.suite import MAX_LOW_RECALL_SHARE, MIN_RECALL, measure_corpus
 
@@ -14,11 +17,39 @@ MIN_STAGE_RECALL = 0.93
 def test_recall_holds_in_every_class_and_stage(name, tmp_path):
     corpus = GENERATED_SHAPES[name](np.random.default_rng(2), 40_000)
 
-    measurements = list(measure_corpus(corpus, tmp_path / "cluster", 200, partition_count=3))
+    query_classes = list(make_query_classes(corpus, 200))
 
-    assert len(measurements) == 4 * 8
+    measurements = list(measure_corpus(corpus, tmp_path / "cluster", query_classes, 3))
+
+    assert len(measurements) == 4 * 10
     assert [row for row in measurements if row.recall < MIN_STAGE_RECALL] == []
     for query_class in {row.query_class for row in measurements}:
         stages = [row for row in measurements if row.query_class == query_class]
         assert np.mean([row.recall for row in stages]) >= MIN_RECALL, stages
+    if name in ("originals", "drift"):
+        assert np.mean([row.missing_best_share for row in measurements]) < 0.01
     assert np.mean([row.low_recall_share for row in measurements]) < MAX_LOW_RECALL_SHARE
+
+
+def measure_first_stage(corpus, query_class, directory):
+    with closing(measure_corpus(corpus, directory, [query_class], partition_count=32)) as stages:
+        return next(stages)
+
+
+def test_later_pages_keep_their_best_match_in_many_partitions(tmp_path):
+    corpus = GENERATED_SHAPES["one-photo"](np.random.default_rng(2), 100_000)
+    query_class = make_page_class(corpus.queries[:200])
+
+    measurement = measure_first_stage(corpus, query_class, tmp_path / "cluster")
+
+    assert measurement.recall >= 0.99
+    assert measurement.missing_best_share <= 0.01
+
+
+def test_category_filters_keep_their_recall_in_many_partitions(tmp_path):
+    corpus = GENERATED_SHAPES["drift"](np.random.default_rng(2), 100_000)
+    query_class = make_category_class(corpus, corpus.queries[:600])
+
+    measurement = measure_first_stage(corpus, query_class, tmp_path / "cluster")
+
+    assert measurement.recall >= 0.985

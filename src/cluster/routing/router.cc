@@ -169,7 +169,7 @@ PartitionId Router::assign_partition(const HalfVector& vector) const {
   return node->id;
 }
 
-Route Router::route_query(const HalfVector& vector, bool is_exact) const {
+Route Router::route_query(const HalfVector& vector, float widening) const {
   std::call_once(geometries_flag_, [this] {
     for (const Node& node : nodes_) geometries_.emplace_back(node.centroids);
   });
@@ -218,7 +218,7 @@ Route Router::route_query(const HalfVector& vector, bool is_exact) const {
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
     const float bounded = separation.boundary_distance + kBoundDiscount * calibrated_scale;
     const float min_hit_distance =
-        is_exact ? separation.boundary_distance : std::min(calibrated, bounded);
+        std::clamp(calibrated / widening, separation.boundary_distance, bounded);
     sort_keys.push_back(make_sort_key(min_hit_distance, separation.gap == 0, index));
   }
   std::ranges::sort(sort_keys);

@@ -54,9 +54,9 @@ class Router {
 
   // An exact integer function of `vector`, with ties to the lowest centroid index.
   PartitionId assign_partition(const HalfVector& vector) const;
-  // The calibration describes all rows. A search of a subset with a distribution of its own, such
-  // as a few merchants' rows, sets `is_exact` to need every partition that can hold a better hit.
-  Route route_query(const HalfVector& vector, bool is_exact = false) const;
+  // The calibration describes the nearest of all rows. `widening` multiplies its ratios, up to the
+  // exact bound, under which a search needs every partition that can hold a better hit.
+  Route route_query(const HalfVector& vector, float widening = 1) const;
   const std::vector<PartitionId>& get_partition_ids() const { return partition_ids_; }
 
  private:

@@ -38,7 +38,7 @@ RouteQuality measure_routes(const Router& router, const std::vector<Vector>& que
       scores.emplace_back(compute_dot_product(query, decode_half_vector(vector)), &vector);
     }
     std::ranges::partial_sort(scores, scores.begin() + 10, std::greater());
-    Route route = router.route_query(encode_half_vector(query), is_exact);
+    Route route = router.route_query(encode_half_vector(query), is_exact ? HUGE_VALF : 1);
     route.partitions.resize(route.get_widened_count(scores[9].first));
     partition_count += route.partitions.size();
     for (const auto& [score, vector] : std::span(scores).first(10)) {

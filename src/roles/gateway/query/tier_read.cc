@@ -9,6 +9,7 @@
 
 #include "base/version.h"
 #include "cluster/manifest/time_bounds.h"
+#include "roles/gateway/query/route_widening.h"
 
 namespace kestrel::query {
 namespace {
@@ -68,8 +69,8 @@ TierRead::TierRead(Tier tier, const ReadSpec& spec, const Topology& topology,
   if (!can_match()) return;
   if (spec.request.has_search()) {
     const pb::SearchOperation& search = spec.request.search();
-    route_ = topology.layouts[tier].router->route_query(
-        encode_query(search), /*is_exact=*/!search.merchant_ids().empty());
+    route_ = topology.layouts[tier].router->route_query(encode_query(search),
+                                                        compute_route_widening(search));
     hedge_delay_ = &policy.routed_delay;
   } else {
     list_partitions(min_position);

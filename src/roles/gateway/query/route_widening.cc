@@ -1,0 +1,16 @@
+#include "roles/gateway/query/route_widening.h"
+
+#include "index/common/page_widening.h"
+
+namespace kestrel::query {
+
+float compute_route_widening(const pb::SearchOperation& search) {
+  // A category is a region, so the offsets to its nearest rows have a common direction.
+  constexpr float kCategoryWidening = 2;
+  // A merchant's rows may all lie far beyond one boundary.
+  if (!search.merchant_ids().empty()) return HUGE_VALF;
+  return index::compute_page_widening(search.excluded_product_ids_size()) *
+         (search.category_ids().empty() ? 1 : kCategoryWidening);
+}
+
+}  // namespace kestrel::query
