@@ -6,6 +6,7 @@ import re
 import resource
 import socket
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -166,6 +167,17 @@ def test_bodies_in_progress_count_against_memory(cluster, other_client):
             connection.sendall(f"{head}Content-Length: {len(body) + 1}\r\n\r\n".encode() + body)
         assert peek_status(connection) == 429
         other_client.upload_images(IMAGES)
+    assert read_memory_bytes(cluster.nodes["gateway-0"].pid, "VmHWM") < MEMORY_MB << 20
+
+
+def test_bodies_with_the_most_values_are_parsed_within_memory(cluster):
+    body = b'{"image_ids":[' + b"1," * 4_190_000 + b"1]}"
+
+    def get_status(_):
+        return cluster.gateway.send_request("POST", "/v1/images/delete", body).status
+
+    with ThreadPoolExecutor(2) as pool:
+        assert set(pool.map(get_status, range(12))) - {429} == {400}
     assert read_memory_bytes(cluster.nodes["gateway-0"].pid, "VmHWM") < MEMORY_MB << 20
 
 

@@ -5,15 +5,17 @@
 namespace kestrel::http {
 namespace {
 
-// Headers, a small body, pipelined input, one part of a response, and TLS state and buffers.
+// Headers, a small body, pipelined input, and one part of a response.
 constexpr std::size_t kMaxConnectionBytes = 80 << 10;
+constexpr std::size_t kTlsSessionBytes = 32 << 10;
 constexpr std::size_t kMinConnectionCount = 16;
 
 }  // namespace
 
 ConnectionCapacity compute_connection_capacity(const Limits& limits, std::size_t descriptor_limit,
                                                bool uses_tls) {
-  const std::size_t memory_count = limits.connection_memory_bytes / kMaxConnectionBytes;
+  const std::size_t memory_count =
+      limits.connection_memory_bytes / (kMaxConnectionBytes + (uses_tls ? kTlsSessionBytes : 0));
   const auto descriptor_count =
       static_cast<std::size_t>(descriptor_limit * limits.descriptor_share);
   const std::size_t total_count =

@@ -13,8 +13,6 @@ namespace dom = simdjson::dom;
 namespace ondemand = simdjson::ondemand;
 
 constexpr std::size_t kMaxReportedKeyBytes = 64;
-// A parser needs up to 13 times the size of its document, and keeps that memory.
-constexpr std::size_t kMaxReusedDocumentBytes = 2 << 20;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 std::string append_key(const std::string& path, std::string_view key) {

@@ -72,6 +72,8 @@ struct JsonField {
 class JsonReader {
  public:
   static constexpr std::size_t kMaxDepth = 8;
+  // Parsing needs up to 13 times the size of a document. That of a larger one is freed afterwards.
+  static constexpr std::size_t kMaxReusedDocumentBytes = 2 << 20;
 
   JsonReader();
   // Returns kInvalidArgument for malformed JSON or the first reported error. An empty text counts

@@ -12,7 +12,13 @@ http::Response make_unauthenticated_response(std::string_view message) {
 }
 
 bool Call::read_body(http::JsonVisitor visit) const {
+  const bool is_large = get_request().body.size() > http::JsonReader::kMaxReusedDocumentBytes;
+  if (is_large && !worker->services.parse_permits.try_acquire()) {
+    send_error(429, "overloaded", "too many large requests are in progress");
+    return false;
+  }
   const Status status = worker->json.read_document(get_request().body, visit);
+  if (is_large) worker->services.parse_permits.release();
   if (!status.ok()) send_error(400, "invalid_argument", get_message(status));
   return status.ok();
 }

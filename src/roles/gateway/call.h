@@ -1,6 +1,8 @@
 // What an endpoint receives: the request, and the services of the event loop that runs it.
 #pragma once
 
+#include <semaphore>
+
 #include "cluster/log_client/log_client.h"
 #include "io/http/json_reader.h"
 #include "io/http/json_writer.h"
@@ -23,6 +25,7 @@ struct Services {
   const std::deque<RequestMetrics>& loop_metrics;
   const LogMonitor& log_monitor;
   recall::RecentQueries& recent_queries;
+  std::counting_semaphore<>& parse_permits;  // For large bodies.
 };
 
 struct Reports {
@@ -51,7 +54,7 @@ http::Response make_unauthenticated_response(std::string_view message);
 // Exactly one send_* call, on the worker's loop, ends it. Copyable.
 struct Call {
   const http::Request& get_request() const { return exchange.get_request(); }
-  // Returns false, after sending a 400, if the body is invalid.
+  // Returns false, after sending a 400 or 429, if the body is invalid or memory is short.
   [[nodiscard]] bool read_body(http::JsonVisitor visit) const;
 
   // Calls `done` with a fresh result, unless it sends an error or the client disconnects.

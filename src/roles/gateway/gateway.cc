@@ -24,6 +24,8 @@ constexpr auto kConfirmationTimeout = std::chrono::seconds(1);
 constexpr auto kMaxListenDelay = std::chrono::seconds(2);
 // One loop serves tens of thousands of searches per second, and each loop probes every node.
 constexpr std::uint64_t kMaxDefaultLoopCount = 4;
+// Parsing the largest body takes a tenth of this.
+constexpr std::uint64_t kMemoryMbPerLargeParse = 1000;
 
 Result<http::ServerOptions> make_server_options(const config::NodeContext& context) {
   const config::Settings& settings = context.node.settings;
@@ -34,7 +36,7 @@ Result<http::ServerOptions> make_server_options(const config::NodeContext& conte
   options.limits.idle_timeout = std::chrono::duration_cast<Clock::duration>(
       std::chrono::duration<double>(settings.gateway_idle_timeout_s));
   // By default, ID filters take up to 40%. The rest is for rules, the manifest and parsing.
-  options.limits.connection_memory_bytes = (settings.node_memory_mb << 20) / 3;
+  options.limits.connection_memory_bytes = (settings.node_memory_mb << 20) / 4;
   options.limits.buffer_memory_bytes = (settings.node_memory_mb << 20) / 8;
   if (settings.gateway_certificate_file.empty() != settings.gateway_private_key_file.empty()) {
     return absl::InvalidArgumentError(
@@ -90,8 +92,10 @@ Status run_gateway(const config::NodeContext& context) {
   std::deque<RequestMetrics> loop_metrics;
   const LogMonitor log_monitor(log, context.cluster, cluster);
   recall::RecentQueries recent_queries;
-  const Services services{context,      log,         cluster,       admin_loop,
-                          loop_metrics, log_monitor, recent_queries};
+  std::counting_semaphore<> parse_permits(
+      std::max<std::ptrdiff_t>(1, context.node.settings.node_memory_mb / kMemoryMbPerLargeParse));
+  const Services services{context,      log,         cluster,        admin_loop,
+                          loop_metrics, log_monitor, recent_queries, parse_permits};
   Reports reports{{services, render_status, std::chrono::seconds(3)},
                   {services, render_metrics, std::chrono::seconds(1)},
                   {services, render_keys, std::chrono::seconds(5)}};
