@@ -1,12 +1,42 @@
 """Memory, disk use and restart work follow the live data, and a full hot tier rejects uploads."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.harness.images import get_hit_ids, make_images
 from tests.harness.polling import wait_until
 from tests.harness.processes import list_file_sizes
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
+
+
+def read_peak_memory_mb(node):
+    status_text = Path(f"/proc/{node.pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status_text)[1]) / 1024
+
+
+def test_hot_nodes_and_a_builder_stay_within_their_memory_and_keep_serving(start_cluster):
+    """The rules take a third of a hot node's memory, and the first split falls due late."""
+    limits_mb = {"hot": 200, "builder": 160}
+    cluster = start_cluster({f"{role}:node.memory_mb": mb for role, mb in limits_mb.items()})
+    gateway = cluster.gateway
+    cluster.pause_nodes("builder-0")
+    with ThreadPoolExecutor() as executor:
+        upload = executor.submit(cluster.run_cli, "import", "--synthetic=0:300000", "--as-uploads")
+        wait_until(lambda: gateway.get_status()["tiers"]["hot"]["rows"] > 220_000, "uploads", 120)
+        cluster.resume_nodes("builder-0")
+
+        def has_finished():
+            status = gateway.get_status()
+            assert not gateway.call_endpoint("POST", "/v1/count", {"timeout_ms": 10_000})["partial"]
+            return upload.done() and status["pending_builds"] == 0
+
+        wait_until(has_finished, "end of the uploads and builds", 240)
+        upload.result()
+    assert sum(gateway.count_images()) == 300_000
+    for role, limit_mb in limits_mb.items():
+        for name in cluster.get_node_names(role):
+            assert read_peak_memory_mb(cluster.nodes[name]) < limit_mb, name
 
 
 def test_full_hot_tier_rejects_uploads_until_a_stalled_build_finishes(start_cluster):
@@ -57,8 +87,7 @@ def test_repeated_builds_stay_within_the_memory_budget_and_leave_no_files(start_
     cluster.restart_nodes(builder.name)
     for _ in range(5):
         gateway.run_rebuild()
-    peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{builder.pid}/status").read_text())[1])
-    assert peak_kb < memory_mb * 1024
+    assert read_peak_memory_mb(builder) < memory_mb
     wait_until(lambda: sum(list_file_sizes(builder.data_directory).values()) < 4096, "cleanup")
     assert sum(gateway.count_images()) == 200_000
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr FileFormat kFormat = {"hot delta", "KSTDELTA", 1};
 // One read of the log verifies a batch of deltas, which ends after this many rows and changes.
-constexpr std::size_t kItemsPerBatch = 100'000;
+constexpr std::size_t kItemsPerBatch = 16'384;
 
 struct Header {
   std::uint64_t index_checksum;

@@ -88,7 +88,7 @@ void Follower::publish_state(const LogState& state) {
 
 void Follower::follow_log(const std::stop_token& stop_token) {
   Result<LogState> state;
-  while (!(state = client_.get_state(make_deadline(kBootstrapTimeout))).ok()) {
+  while (!(state = client_.get_state(make_deadline(kBootstrapTimeout), options_.with_rules)).ok()) {
     if (stop_token.stop_requested()) return;
     spdlog::info("waiting for the log: {}", get_message(state.status()));
   }

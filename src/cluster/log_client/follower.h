@@ -13,6 +13,7 @@ namespace kestrel::log_client {
 // The callbacks are optional. They run on the follower's thread, and may block to slow it down.
 struct FollowerOptions {
   bool with_vectors = false;
+  bool with_rules = true;  // Otherwise LogState::rules is null.
   // Runs once, before any record, with a state that reflects every write acknowledged before the
   // follower was constructed.
   std::function<void(const LogState& state)> on_bootstrap = {};

@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include <ctime>
-#include <fstream>
 #include <random>
 
+#include "base/resident_memory.h"
 #include "base/version.h"
 #include "io/rpc/descriptor_limit.h"
 
@@ -16,13 +16,6 @@ namespace {
 std::uint64_t make_incarnation() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>(1)(device);
-}
-
-std::uint64_t get_resident_bytes() {
-  std::uint64_t virtual_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * ::sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace
@@ -60,7 +53,7 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_incarnation(incarnation_);
   status.set_thread_count(context_.node.settings.node_threads);
   status.set_memory_capacity_bytes(context_.node.settings.node_memory_mb << 20);
-  status.set_resident_bytes(get_resident_bytes());
+  status.set_resident_bytes(measure_resident_bytes());
   std::error_code error;
   const auto space = std::filesystem::space(context_.node.data_directory, error);
   status.set_disk_free_bytes(error ? 0 : space.available);

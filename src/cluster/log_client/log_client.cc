@@ -13,7 +13,8 @@ namespace {
 constexpr std::chrono::seconds kBulkReadTimeout{1};
 
 Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
-                             LogPosition min_position, Clock::duration page_timeout) {
+                             LogPosition min_position, Clock::duration page_timeout,
+                             bool with_rules) {
   LogState state;
   pb::StatePageRequest request;
   request.set_min_position(min_position);
@@ -25,7 +26,8 @@ Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
     state.import_page(page);
     request.set_position(page.position());
     request.set_cursor(page.next_cursor());
-  } while (request.cursor() != 0);
+  } while (with_rules && request.cursor() != 0);
+  if (!with_rules) state.rules = nullptr;
   return state;
 }
 
@@ -88,11 +90,12 @@ Result<pb::ManifestResponse> LogClient::get_manifest(Deadline deadline) {
   return replicas_->call_leader_and_wait(log_methods::kGetManifest, {}, deadline);
 }
 
-Result<LogState> LogClient::get_state(Deadline deadline) {
+Result<LogState> LogClient::get_state(Deadline deadline, bool with_rules) {
   ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation, confirm_commit(deadline));
   for (Clock::duration page_timeout = kBulkReadTimeout;;) {
     const std::string address = replicas_->get_read_address();
-    auto state = fetch_state(*replicas_, address, confirmation.commit_position(), page_timeout);
+    auto state =
+        fetch_state(*replicas_, address, confirmation.commit_position(), page_timeout, with_rules);
     if (state.ok()) return state;
     replicas_->skip_read_address(address);
     if (Clock::now() >= deadline) return absl::UnavailableError(state.status().message());

@@ -81,7 +81,7 @@ class LogClient {
 
   // Both reflect every write acknowledged before the call.
   Result<pb::ManifestResponse> get_manifest(Deadline deadline);
-  Result<LogState> get_state(Deadline deadline);
+  Result<LogState> get_state(Deadline deadline, bool with_rules = true);
   // Returns the next delisted products from `min_id` on, or none at the end. Each page has its own
   // position, which is at least `min_position`.
   Result<pb::IdList> list_delisted_products(ProductId min_id, LogPosition min_position,

@@ -29,7 +29,8 @@ Status LogState::apply_record(const pb::Record& record) {
     return manifest::replay_update(manifest, update, record.first_position());
   }));
   const pb::Write& write = record.write();
-  if (write.has_change_visibility()) rules = rules->apply_changes(write.change_visibility());
+  if (rules && write.has_change_visibility())
+    rules = rules->apply_changes(write.change_visibility());
   return {};
 }
 

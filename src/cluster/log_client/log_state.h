@@ -9,7 +9,7 @@
 namespace kestrel::log_client {
 
 // The manifest and the rules after the record that ends at `position`. Cheap to copy. The pointers
-// are never null, and change only when a record changes what they point to.
+// change only when a record changes what they point to. `rules` is null if it was not requested.
 struct LogState {
   LogPosition position = 0;
   TimeMs time_ms = 0;

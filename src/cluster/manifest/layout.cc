@@ -100,6 +100,18 @@ PartitionId get_source_partition_id(const pb::Job& job) {
   return job.joined_partition_ids().empty() ? job.partition_id() : job.joined_partition_ids(0);
 }
 
+const pb::Job* find_superseding_job(const pb::Manifest& manifest, PartitionId partition_id) {
+  const auto has_segments = [](const auto& partition) { return !partition.segments().empty(); };
+  for (const pb::Job& job : manifest.jobs()) {
+    if ((job.kind() == pb::JOB_KIND_IMPORT || get_source_partition_id(job) == partition_id) &&
+        std::ranges::any_of(job.staged_hot().partitions(), has_segments) &&
+        find_by_id(manifest.hot().partitions(), partition_id) != nullptr) {
+      return &job;
+    }
+  }
+  return nullptr;
+}
+
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind) {
   for (const auto& job : manifest.jobs()) {
     if (job.kind() == kind) return &job;

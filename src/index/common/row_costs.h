@@ -2,6 +2,7 @@
 // are reached when no two rows belong to the same product.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/tier.h"
@@ -15,7 +16,14 @@ inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
 inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {820, 480};
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 
-// The share of node.memory_mb that indexes may use. The rest is for rules, buffers and the kernel.
+// The largest share of node.memory_mb that indexes may use.
 inline constexpr double kIndexMemoryShare = 0.92;
+
+// `reserved_bytes` is what the process needs besides its indexes. If that leaves under an eighth,
+// the limit cannot be kept, and partitions would be split without end.
+inline double compute_index_memory_limit(double memory_bytes, double reserved_bytes) {
+  return std::clamp(memory_bytes - reserved_bytes, memory_bytes / 8,
+                    memory_bytes * kIndexMemoryShare);
+}
 
 }  // namespace kestrel::index

@@ -28,6 +28,10 @@ class GrowingArray {
   // Publishes the elements below `new_size`. The writer may assign them beforehand.
   void resize(std::size_t new_size) {
     KESTREL_CHECK(new_size <= capacity(), "new_size={} capacity={}", new_size, capacity());
+    const std::size_t page_count = new_size * sizeof(T) / kHugePageBytes;
+    if (page_count > size() * sizeof(T) / kHugePageBytes) {
+      advise_huge_pages(data(), page_count * kHugePageBytes);
+    }
     size_.store(new_size, std::memory_order_release);
   }
 
@@ -39,7 +43,9 @@ class GrowingArray {
   }
 
  private:
-  static constexpr std::size_t kSmallPageBytes = 1 << 20;
+  static constexpr std::size_t kHugePageBytes = 2 << 20;
+  // A huge page is resident as a whole, so below this size only the full ones are advised.
+  static constexpr std::size_t kSmallPageBytes = 16 * kHugePageBytes;
 
   HugeArray<T> elements_;
   std::atomic<std::size_t> size_ = 0;

@@ -17,11 +17,14 @@ void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes) {
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   KESTREL_CHECK(address != MAP_FAILED, "mmap failed: byte_count={} errno={}", byte_count, errno);
   const std::size_t offset = small_page_bytes / kPageBytes * kPageBytes;
-  // The advice affects only speed, so a kernel without transparent huge pages is not an error.
-  if (offset < byte_count) {
-    ::madvise(static_cast<char*>(address) + offset, byte_count - offset, MADV_HUGEPAGE);
-  }
+  if (offset < byte_count)
+    advise_huge_pages(static_cast<char*>(address) + offset, byte_count - offset);
   return address;
+}
+
+// The advice affects only speed, so a kernel without transparent huge pages is not an error.
+void advise_huge_pages(void* address, std::size_t byte_count) {
+  ::madvise(address, byte_count, MADV_HUGEPAGE);
 }
 
 }  // namespace kestrel::simd

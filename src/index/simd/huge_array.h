@@ -18,6 +18,9 @@ struct MappingDeleter {
 // first `small_page_bytes` use 4 KiB pages, which keeps a mostly unused reservation small.
 void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes);
 
+// Lets the kernel use huge pages within the first `byte_count` bytes of a mapping.
+void advise_huge_pages(void* address, std::size_t byte_count);
+
 // Move-only. Converts implicitly to std::span.
 template <typename T>
 class HugeArray {

@@ -7,10 +7,11 @@
 namespace kestrel::store {
 
 Status transfer_parts(std::size_t thread_count, std::uint64_t size_bytes,
-                      const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part) {
+                      const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part,
+                      std::uint64_t part_bytes) {
   std::atomic<bool> has_failed = false;
   Status first_error;
-  run_in_parallel(thread_count, size_bytes, kPartBytes, [&](auto begin, auto end, auto) {
+  run_in_parallel(thread_count, size_bytes, part_bytes, [&](auto begin, auto end, auto) {
     if (has_failed) return;
     const Status status = transfer_part(begin, end - begin);
     if (!status.ok() && !has_failed.exchange(true)) first_error = status;

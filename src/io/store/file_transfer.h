@@ -16,12 +16,13 @@ inline constexpr std::size_t kUploadThreadCount = 10;
 
 // Calls transfer_part(offset, size) for each part of `size_bytes`, and stops at the first error.
 Status transfer_parts(std::size_t thread_count, std::uint64_t size_bytes,
-                      const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part);
+                      const std::function<Status(std::uint64_t, std::uint64_t)>& transfer_part,
+                      std::uint64_t part_bytes = kPartBytes);
 
 using RangeReader = std::function<Result<std::string>(std::uint64_t offset, std::uint64_t size)>;
 // ObjectStore::download_file, with each part read by `read_range`.
 Status download_parts(const std::string& key, const ObjectDigest& expected, const Path& target,
-                      const RangeReader& read_range);
+                      const RangeReader& read_range, std::uint64_t part_bytes = kPartBytes);
 
 Result<std::string> read_file_range(const File& file, std::uint64_t offset, std::uint64_t size);
 Result<ObjectDigest> compute_file_digest(const File& file);

@@ -24,22 +24,23 @@ Status ObjectStore::download_file(const std::string& key, const ObjectDigest& ex
 }
 
 Status download_parts(const std::string& key, const ObjectDigest& expected, const Path& target,
-                      const RangeReader& read_range) {
+                      const RangeReader& read_range, std::uint64_t part_bytes) {
   std::atomic<bool> has_progress = false;
   return create_file_atomically(target, [&](const File& file) -> Status {
-    RETURN_IF_ERROR(
-        transfer_parts(kDownloadThreadCount, expected.size_bytes, [&](auto offset, auto size) {
-          Result<std::string> bytes = read_range(offset, size);
-          if (absl::IsUnavailable(bytes.status()) && has_progress) {
-            RETURN_IF_ERROR(retry_request(kResumeTimeout, [&] {
-              bytes = read_range(offset, size);
-              return AttemptResult{bytes.status()};
-            }));
-          }
-          RETURN_IF_ERROR(bytes.status());
-          has_progress = true;
-          return file.write_back_at(offset, *bytes);
+    const auto download_part = [&](std::uint64_t offset, std::uint64_t size) -> Status {
+      Result<std::string> bytes = read_range(offset, size);
+      if (absl::IsUnavailable(bytes.status()) && has_progress) {
+        RETURN_IF_ERROR(retry_request(kResumeTimeout, [&] {
+          bytes = read_range(offset, size);
+          return AttemptResult{bytes.status()};
         }));
+      }
+      RETURN_IF_ERROR(bytes.status());
+      has_progress = true;
+      return file.write_back_at(offset, *bytes);
+    };
+    RETURN_IF_ERROR(
+        transfer_parts(kDownloadThreadCount, expected.size_bytes, download_part, part_bytes));
     ASSIGN_OR_RETURN(const ObjectDigest actual, compute_file_digest(file));
     if (actual == expected) return {};
     return make_error(StatusCode::kDataLoss,

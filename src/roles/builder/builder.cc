@@ -70,8 +70,9 @@ class Builder {
         client_(context),
         result_reporter_(context.node.name, client_, follower_),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
-        follower_(client_,
-                  {.on_batch_end = [this](const auto& state, bool) { set_state(state); }}) {}
+        follower_(client_, {.with_rules = false, .on_batch_end = [this](const auto& state, bool) {
+                              set_state(state);
+                            }}) {}
 
   [[noreturn]] void run_workers(const Path& temporary_directory) {
     std::vector<std::jthread> threads;
@@ -125,8 +126,11 @@ class Builder {
   }
 
   std::uint64_t get_memory_bytes() const { return context_.node.settings.node_memory_mb << 20; }
-  // Leaves an eighth for the rules, the manifest, the change cache and buffers.
-  std::uint64_t get_memory_budget_bytes() const { return get_memory_bytes() / 8 * 7; }
+  // Leaves room for the code, the manifest, the change cache and log buffers.
+  std::uint64_t get_memory_budget_bytes() const {
+    const std::uint64_t memory_bytes = get_memory_bytes();
+    return memory_bytes - std::clamp<std::uint64_t>(64 << 20, memory_bytes / 8, memory_bytes / 4);
+  }
 
   // The next three methods require mutex_.
   std::size_t count_running_tasks() const {

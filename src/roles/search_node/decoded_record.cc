@@ -52,7 +52,7 @@ void DecodedRecord::append_runs(LogPosition after_position,
 std::vector<ImageRow> DecodedRecord::select_rows(
     const std::shared_ptr<const routing::Router>& router, PartitionId partition_id,
     LogPosition after_position) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (rows_.empty()) {
     Result<std::vector<ImageRow>> decoded = record::decode_rows(record_);
     KESTREL_CHECK(decoded.ok(), "{}", get_message(decoded.status()));

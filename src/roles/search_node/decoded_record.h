@@ -3,10 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "base/mutex.h"
 #include "cluster/proto/record.pb.h"
 #include "cluster/routing/router.h"
 #include "index/common/segment_index.h"
@@ -37,10 +37,10 @@ class DecodedRecord {
   // Omits the repeats of an ID that a write other than an upload names, which have no effect.
   std::vector<index::RowChangeRun> runs_;
 
-  mutable std::mutex mutex_;  // Guards the fields below, which are filled on first use.
-  mutable std::vector<ImageRow> rows_;
+  mutable Mutex mutex_;  // The fields below are filled on first use.
+  mutable std::vector<ImageRow> rows_ ABSL_GUARDED_BY(mutex_);
   mutable absl::flat_hash_map<std::shared_ptr<const routing::Router>, std::vector<PartitionId>>
-      partition_ids_by_router_;
+      partition_ids_by_router_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Consecutive records.

@@ -13,13 +13,16 @@ DeltaRecorder::DeltaRecorder(std::uint64_t index_checksum, delta::RecordEnd star
 void DeltaRecorder::add_record(delta::RecordEnd end, std::span<const ImageRow> rows,
                                std::span<const delta::Change> changes,
                                LogPosition evicted_position) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (end.position <= open_delta_.through.position) return;
   open_delta_.through = end;
   open_delta_.evicted_position = std::max(open_delta_.evicted_position, evicted_position);
   open_delta_.rows.insert(open_delta_.rows.end(), rows.begin(), rows.end());
   open_delta_.changes.insert(open_delta_.changes.end(), changes.begin(), changes.end());
-  if (end.position / interval_ == open_delta_.after.position / interval_) return;
+  if (end.position / interval_ == open_delta_.after.position / interval_ &&
+      open_delta_.rows.size() < kMaxRowCount) {
+    return;
+  }
   delta::HotDelta next{.index_checksum = open_delta_.index_checksum, .after = end, .through = end};
   save_delta_(std::exchange(open_delta_, std::move(next)));
 }

@@ -1,16 +1,18 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "cluster/delta/hot_delta.h"
 
 namespace kestrel::search_node {
 
 // Collects what the log does to one hot segment, and cuts it into deltas. A delta ends with the
-// first record that reaches the next multiple of the interval, so all replicas cut alike. A segment
-// and its compacted copy share one recorder. Thread-safe.
+// first record that reaches the next multiple of the interval or kMaxRowCount, so all replicas cut
+// alike. A segment and its compacted copy share one recorder. Thread-safe.
 class DeltaRecorder {
  public:
+  // 1.4 MB of rows, which is what a node buffers for each segment.
+  static constexpr std::size_t kMaxRowCount = 8192;
+
   using DeltaSink = std::function<void(delta::HotDelta)>;
 
   // `start` is the end of the snapshot or of its last restored delta.
@@ -25,8 +27,8 @@ class DeltaRecorder {
  private:
   const LogPosition interval_;
   const DeltaSink save_delta_;
-  std::mutex mutex_;
-  delta::HotDelta open_delta_;  // Guarded by mutex_.
+  Mutex mutex_;
+  delta::HotDelta open_delta_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace kestrel::search_node

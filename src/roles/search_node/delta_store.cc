@@ -21,7 +21,8 @@ DeltaStore::DeltaStore(const NodeOptions& options, const SegmentCache& cache,
     : options_(options),
       cache_(cache),
       table_(table),
-      pool_("delta-save", options.tier == Tier::kHot ? 1 : 0, kQueueLimit) {}
+      upload_pool_("delta-upload", 1, kMaxPendingUploadCount),
+      save_pool_("delta-save", 1, kQueueLimit) {}
 
 Status DeltaStore::restore_deltas(HotSegment& segment, const std::stop_token& stop_token) {
   const pb::Segment snapshot = segment.get_descriptor();
@@ -42,7 +43,7 @@ Status DeltaStore::restore_deltas(HotSegment& segment, const std::stop_token& st
   if (end.position > snapshot.through_position())
     spdlog::info("restored deltas: segment_id={} position={}", snapshot.id(), end.position);
   const auto submit_delta = [this, snapshot](delta::HotDelta delta) {
-    pool_.try_submit([this, snapshot, delta = std::move(delta)] {
+    save_pool_.try_submit([this, snapshot, delta = std::move(delta)] {
       const Status result = save_delta(snapshot, delta);
       if (result.ok()) return;
       spdlog::warn("cannot save a delta: segment_id={}: {}", snapshot.id(), get_message(result));
@@ -54,7 +55,7 @@ Status DeltaStore::restore_deltas(HotSegment& segment, const std::stop_token& st
 }
 
 void DeltaStore::remove_deltas(const pb::Segment& snapshot) {
-  pool_.try_submit([directory = cache_.get_delta_directory(snapshot)] {
+  save_pool_.try_submit([directory = cache_.get_delta_directory(snapshot)] {
     std::error_code error;  // The next start removes what remains.
     std::filesystem::remove_all(directory, error);
   });
@@ -87,17 +88,27 @@ Status DeltaStore::save_delta(const pb::Segment& snapshot, const delta::HotDelta
   const std::string bytes = delta::encode_delta(delta);
   const Upload upload{get_path(snapshot, delta.after.position),
                       delta::make_delta_key(snapshot, delta.after.position)};
-  Status status = write_file(upload.path, bytes);
-  if (Status put_status = options_.store->put_object(upload.key, bytes); !put_status.ok()) {
-    if (pending_uploads_.size() < kMaxPendingUploadCount) pending_uploads_.push_back(upload);
-    return put_status;
+  if (Status status = write_file(upload.path, bytes); !status.ok()) {
+    // A full disk must not end the chain.
+    options_.store->put_object(upload.key, bytes).IgnoreError();
+    return status;
   }
+  upload_pool_.try_submit([this, upload] {
+    const Status status = upload_files(upload);
+    if (!status.ok()) spdlog::warn("cannot upload a delta: {}", get_message(status));
+  });
+  return {};
+}
+
+Status DeltaStore::upload_files(Upload newest) {
+  if (pending_uploads_.size() < kMaxPendingUploadCount)
+    pending_uploads_.push_back(std::move(newest));
   for (; !pending_uploads_.empty(); pending_uploads_.pop_front()) {
-    const Result<std::string> pending_bytes = read_file(pending_uploads_.front().path);
-    if (!pending_bytes.ok()) continue;  // The segment was released.
-    RETURN_IF_ERROR(options_.store->put_object(pending_uploads_.front().key, *pending_bytes));
+    const Result<std::string> bytes = read_file(pending_uploads_.front().path);
+    if (!bytes.ok()) continue;  // The segment was released.
+    RETURN_IF_ERROR(options_.store->put_object(pending_uploads_.front().key, *bytes));
   }
-  return status;
+  return {};
 }
 
 }  // namespace kestrel::search_node

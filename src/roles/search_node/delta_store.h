@@ -9,8 +9,9 @@
 
 namespace kestrel::search_node {
 
-// Bounds the log replay of a hot segment, whose snapshot may be weeks old. Its own thread saves
-// each delta to the local cache and to the object store. Thread-safe.
+// Bounds the log replay of a hot segment, whose snapshot may be weeks old. One thread saves
+// each delta to the local cache, and another uploads the file, so a slow store takes no memory.
+// Thread-safe.
 // A segment that it has restored must apply no record after its destruction.
 class DeltaStore {
  public:
@@ -33,12 +34,14 @@ class DeltaStore {
   Path get_path(const pb::Segment& snapshot, LogPosition after_position) const;
   Status write_file(const Path& path, std::string_view bytes) const;
   Status save_delta(const pb::Segment& snapshot, const delta::HotDelta& delta);
+  Status upload_files(Upload newest);
 
   const NodeOptions& options_;
   const SegmentCache& cache_;
   const SegmentTable& table_;
-  std::deque<Upload> pending_uploads_;  // Only the pool's thread uses it.
-  WorkerPool pool_;
+  std::deque<Upload> pending_uploads_;  // Only upload_pool_ uses it.
+  WorkerPool upload_pool_;
+  WorkerPool save_pool_;
 };
 
 }  // namespace kestrel::search_node

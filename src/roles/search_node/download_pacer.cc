@@ -15,7 +15,7 @@ constexpr std::uint64_t kRequestBytes = 1 << 20;
 }  // namespace
 
 void DownloadPacer::record_search_count(std::uint64_t search_count, Clock::time_point now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (now < window_start_time_ + kWindow) return;
   if (search_count >= window_search_count_ + kMinBusySearchesPerWindow) {
     busy_end_time_ = now + kBusyPeriod;
@@ -25,13 +25,13 @@ void DownloadPacer::record_search_count(std::uint64_t search_count, Clock::time_
 }
 
 bool DownloadPacer::is_busy(Clock::time_point now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return now < busy_end_time_;
 }
 
 Clock::time_point DownloadPacer::reserve_bytes(std::uint64_t size_bytes, Clock::time_point now) {
   if (!is_busy(now)) return now;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Clock::time_point start_time = std::max(now, next_start_time_);
   next_start_time_ = start_time + std::chrono::duration_cast<Clock::duration>(
                                       std::chrono::duration<double>(size_bytes / kBytesPerSecond));

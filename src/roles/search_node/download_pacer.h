@@ -1,8 +1,7 @@
 // Limits a node's downloads while it answers searches, whose messages share its link. Thread-safe.
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/types.h"
 #include "io/store/object_store.h"
 
@@ -24,12 +23,11 @@ class DownloadPacer {
  private:
   bool is_busy(Clock::time_point now);
 
-  std::mutex mutex_;
-  // Guarded by mutex_.
-  std::uint64_t window_search_count_ = 0;
-  Clock::time_point window_start_time_;
-  Clock::time_point busy_end_time_;
-  Clock::time_point next_start_time_;
+  Mutex mutex_;
+  std::uint64_t window_search_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Clock::time_point window_start_time_ ABSL_GUARDED_BY(mutex_);
+  Clock::time_point busy_end_time_ ABSL_GUARDED_BY(mutex_);
+  Clock::time_point next_start_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace kestrel::search_node

@@ -7,6 +7,9 @@ namespace kestrel::search_node {
 namespace {
 
 constexpr std::size_t kLinkBatchSize = 32;
+// An index learns which photos to group from the first nodes that it links. Until then each photo
+// is a node, which takes half as much memory again, and up to four times as long to link.
+constexpr std::uint64_t kFirstLinkedRowCount = 12'288;
 // A compaction copies at most this many rows for each one that it removes. Handoffs come in batches
 // and are awaited, whereas deletes are continuous.
 constexpr std::uint64_t kMaxRowsPerHandedOffRow = 1024;
@@ -32,6 +35,7 @@ Status HotSegment::restore_delta(const delta::HotDelta& delta) {
     RETURN_IF_ERROR(index_.apply_changes(change.change, {&change.id, 1}, change.position));
   }
   RETURN_IF_ERROR(index_.append_rows(rows));
+  link_first_rows();
   index_.expire_history(delta.through.position);
   set_initial_position(delta.through.position);
   raise_after_position(delta.evicted_position);
@@ -64,9 +68,13 @@ Result<std::shared_ptr<HotSegment>> HotSegment::make_compacted_copy(
   return copy;
 }
 
-void HotSegment::link_rows() {
-  while (index_.link_pending_rows(kLinkBatchSize) > 0) {
+void HotSegment::link_rows(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested() && index_.link_pending_rows(kLinkBatchSize) > 0) {
   }
+}
+
+void HotSegment::link_first_rows() {
+  if (index_.get_usage().row_count <= kFirstLinkedRowCount) link_rows({});
 }
 
 Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full) {

@@ -31,12 +31,12 @@ class HotSegment final : public ServedSegment {
   Result<std::shared_ptr<HotSegment>> make_compacted_copy(index::ReadView view,
                                                           const SegmentTable& table,
                                                           const std::stop_token& stop_token) const;
-  // The rows that compactions have removed since the snapshot was loaded.
-  std::uint64_t get_evicted_row_count() const { return evicted_row_count_; }
 
   std::optional<PartitionId> get_appended_partition() const override { return partition_id_; }
   std::size_t get_unlinked_row_count() const override { return index_.get_pending_row_count(); }
-  void link_rows() override;
+  void link_rows(const std::stop_token& stop_token) override;
+  void link_first_rows() override;
+  std::uint64_t get_evicted_row_count() const override { return evicted_row_count_; }
 
  private:
   Status update_index(const RecordBatch& records, bool is_memory_full) override;

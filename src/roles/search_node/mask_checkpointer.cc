@@ -35,11 +35,10 @@ std::map<SegmentId, LogPosition> update_saved_positions(
 
 MaskCheckpointer::MaskCheckpointer(const NodeOptions& options, const SegmentCache& cache,
                                    const SegmentTable& table)
-    : options_(options), cache_(cache), table_(table) {
-  if (options.tier == Tier::kHot) return;
-  thread_ =
-      std::jthread([this](const std::stop_token& stop_token) { save_checkpoints(stop_token); });
-}
+    : options_(options),
+      cache_(cache),
+      table_(table),
+      thread_([this](const std::stop_token& stop_token) { save_checkpoints(stop_token); }) {}
 
 void MaskCheckpointer::restore_masks(ServedSegment& segment) const {
   if (segment.get_checkpoint_target() == nullptr ||

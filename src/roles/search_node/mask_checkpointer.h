@@ -10,7 +10,7 @@ namespace kestrel::search_node {
 // Bounds the log replay of a cold segment, which may be months old. Its own thread saves each
 // served segment's flags to the local cache and to the object store, beside the segment's file.
 // A checkpoint only saves time: the log keeps every record that a segment needs without one.
-// Does nothing in the hot tier. Thread-safe.
+// Thread-safe.
 class MaskCheckpointer {
  public:
   // Borrows every argument.

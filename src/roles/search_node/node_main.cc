@@ -4,11 +4,11 @@
 
 #include <optional>
 
+#include "base/resident_memory.h"
 #include "cluster/config/access_policy.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/proto/search_methods.h"
-#include "index/common/row_costs.h"
 #include "io/rpc/server.h"
 #include "roles/search_node/search_node.h"
 
@@ -25,8 +25,8 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
           .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
           .thread_count = settings.node_threads,
           .queue_limit = settings.search_queue_limit,
-          .index_memory_limit_bytes = static_cast<std::uint64_t>(index::kIndexMemoryShare *
-                                                                 (settings.node_memory_mb << 20)),
+          .memory_limit_bytes = settings.node_memory_mb << 20,
+          .measure_resident_bytes = measure_resident_bytes,
           .checkpoint_interval = settings.cold_checkpoint_positions,
           .delta_interval = settings.hot_delta_positions};
 }

@@ -31,17 +31,19 @@ struct NodeOptions {
 
   std::size_t thread_count = 1;
   std::size_t queue_limit = 4096;
-  // The limit on the total memory of hot indexes.
-  std::uint64_t index_memory_limit_bytes = UINT64_MAX;
+  std::uint64_t memory_limit_bytes = UINT64_MAX;  // node.memory_mb
+  std::function<std::uint64_t()> measure_resident_bytes = [] { return 0; };
   // The positions between mask checkpoints of a cold segment.
   LogPosition checkpoint_interval = 250'000;
-  // The positions in each delta of a hot segment.
+  // The most positions in each delta of a hot segment.
   LogPosition delta_interval = 250'000;
   // How long a position stays readable after the node has applied a later one.
   Clock::duration history_duration = std::chrono::seconds(10);
   // How long a segment is served after it leaves the manifest, and a row after its handoff. It
   // exceeds the 4 s by which a gateway's manifest can be stale.
   Clock::duration retirement_delay = std::chrono::seconds(5);
+  // How long the controller has to commit a staged segment whose readiness the node withdraws.
+  Clock::duration withdrawal_delay = std::chrono::seconds(2);
 };
 
 }  // namespace kestrel::search_node

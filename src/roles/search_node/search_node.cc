@@ -72,12 +72,13 @@ void SearchNode::schedule_linking(const ServingState& state) {
     rounding_row_count = kRowsPerLinkTask - 1;
   }
   for (const auto& entry : *state.segments) {
+    if (entry.second->has_link_backlog()) continue;
     const std::size_t task_count =
         std::min((entry.second->get_unlinked_row_count() + rounding_row_count) / kRowsPerLinkTask,
                  get_link_thread_count(options_));
     for (std::size_t index = 0; index < task_count; ++index) {
       // The rows of a refused task are submitted again after the next batch.
-      link_pool_.try_submit([segment = entry.second] { segment->link_rows(); });
+      link_pool_.try_submit([segment = entry.second] { segment->link_rows({}); });
     }
   }
 }
@@ -88,7 +89,7 @@ pb::ProbeResponse SearchNode::answer_probe() const {
   response.set_applied_position(state.applied_position);
   response.set_applied_time_ms(state.applied_time_ms);
   for (const auto& [segment_id, segment] : *state.segments) {
-    if (segment->is_healthy()) response.add_ready_segment_ids(segment_id);
+    if (segment->is_ready()) response.add_ready_segment_ids(segment_id);
   }
   return response;
 }
@@ -102,7 +103,8 @@ void SearchNode::fill_status(pb::NodeStatus& status) const {
   (*status.mutable_metrics())["retained_row_changes"] = index::count_retained_row_changes();
   double& unlinked_row_count = (*status.mutable_metrics())["unlinked_rows"];
   for (const auto& [segment_id, segment] : *state.segments) {
-    unlinked_row_count += segment->get_unlinked_row_count();
+    // The log leader refuses uploads while this count is high, which a restart must not cause.
+    if (!segment->has_link_backlog()) unlinked_row_count += segment->get_unlinked_row_count();
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "roles/search_node/hot_segment.h"
 #include "roles/search_node/read_executor.h"
 #include "support/search_node_fixture.h"
 
@@ -39,13 +40,6 @@ INSTANTIATE_TEST_SUITE_P(, BothTiersTest, testing::Values(Tier::kHot, Tier::kCol
 class HotNodeTest : public SearchNodeFixture {
  protected:
   HotNodeTest() : SearchNodeFixture(Tier::kHot) {}
-
-  void start_with_memory_for_one_segment() {
-    start_node();
-    ASSERT_TRUE(wait_until([&] { return get_status().is_ready(); }));
-    options.index_memory_limit_bytes = get_status().segments(0).memory_bytes() * 3 / 2;
-    start_node();
-  }
 };
 
 class ColdNodeTest : public SearchNodeFixture {
@@ -392,6 +386,36 @@ TEST_F(HotNodeTest, SnapshotThatEndsInsideRecordGetsItsRemainingRows) {
   EXPECT_EQ(get_status().segments(0).row_count(), kRowCount + 3);
 }
 
+TEST_F(HotNodeTest, RestartedSegmentAnswersCompletelyBeforeItsReplayedRowsAreLinked) {
+  std::vector<ImageId> image_ids(16'000);
+  std::iota(image_ids.begin(), image_ids.end(), kRowCount);
+  append_upload(image_ids);
+  append_write("change_visibility { changes { merchant_id: 2000 mode: MERCHANT_MODE_PUBLIC } }");
+  SegmentTable table(options);
+  table.bootstrap(state);
+  const auto segment = std::make_shared<HotSegment>(
+      parse_text<pb::Segment>(fmt::format("id: 1 reflected_position: {}", kRowCount)), 1,
+      routing::Router::create(get_layout().routing()).value(), hot::HotIndex::create_empty());
+  ASSERT_OK(table.join_segment(segment, {}));
+  const auto expect_exact_hit = [&] {
+    index::WorkBudget budget;
+    pb::ReadResponse response = execute_read(Tier::kHot, table, table.get_state(),
+                                             make_search(8001, state.position), budget);
+    unpack_hits(response);
+    EXPECT_THAT(response.outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
+    ASSERT_GT(response.images_size(), 0);
+    EXPECT_EQ(response.images(0).image_id(), 8001);
+  };
+  EXPECT_GE(segment->get_unlinked_row_count(), 2000);
+  EXPECT_FALSE(segment->is_ready()) << "gateways must prefer another replica";
+  expect_exact_hit();
+
+  table.link_backlog(*segment, {});
+  EXPECT_EQ(segment->get_unlinked_row_count(), 0);
+  EXPECT_TRUE(segment->is_ready());
+  expect_exact_hit();
+}
+
 TEST_F(HotNodeTest, StagedSplitDividesUploadsWhileParentGetsAll) {
   start_node();
   *manifest.add_jobs() = parse_text<pb::Job>(fmt::format(R"(staged_hot {{
@@ -408,58 +432,6 @@ TEST_F(HotNodeTest, StagedSplitDividesUploadsWhileParentGetsAll) {
   EXPECT_EQ(count_images(position, 1), kRowCount + 100);
   EXPECT_EQ(count_images(position, 2) + count_images(position, 3), 100);
   EXPECT_NEAR(count_images(position, 2), 50, 25);
-}
-
-TEST_F(HotNodeTest, FullNodeKeepsMaskingAndDoesNotCoverUnindexedRows) {
-  SegmentTable table(options);
-  table.bootstrap(state);
-  const SegmentAssignment assignment =
-      list_assignments(std::make_shared<pb::Manifest>(manifest), Tier::kHot, "node").at(0);
-  ASSERT_OK(table.join_segment(SegmentCache(options).open_segment(assignment).value(), {}));
-  const LogPosition indexed_position = state.position;
-  table.set_memory_full(true);
-  append_upload({1});
-  table.add_record(records.back(), state);
-  table.apply_pending_batch();
-
-  const auto count_at = [&](LogPosition position) {
-    index::WorkBudget budget;
-    return execute_read(Tier::kHot, table, table.get_state(), make_request("count {}", position),
-                        budget);
-  };
-  EXPECT_THAT(count_at(indexed_position).outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
-  EXPECT_THAT(count_at(state.position).outcomes(), ElementsAre(pb::TARGET_OUTCOME_LAGGING));
-  EXPECT_THAT(count_at(state.position).image_counts(), ElementsAre(kRowCount - 1));
-}
-
-TEST_F(HotNodeTest, NewerSnapshotDisplacesOlderOneIfBothDoNotFit) {
-  start_with_memory_for_one_segment();
-  stage_segment(2);
-  EXPECT_TRUE(wait_until(
-      [&] { return testing::Value(node->answer_probe().ready_segment_ids(), ElementsAre(2)); }));
-}
-
-TEST_F(HotNodeTest, ImportDisplacesLiveSnapshotsIfBothDoNotFit) {
-  start_with_memory_for_one_segment();
-  pb::Job& job = *manifest.add_jobs() = parse_text<pb::Job>(R"(kind: JOB_KIND_IMPORT staged_hot {
-      routing { root_id: 5 } partitions { id: 5 replicas: "node" } })");
-  pb::Segment& staged = *job.mutable_staged_hot()->mutable_partitions(0)->add_segments() =
-      get_layout().partitions(0).segments(0);
-  staged.set_id(2);
-  commit_manifest();
-  EXPECT_TRUE(wait_until_served(2));
-}
-
-TEST_F(HotNodeTest, SplitDisplacesItsParentIfBothDoNotFit) {
-  start_with_memory_for_one_segment();
-  pb::Job& job = *manifest.add_jobs() = parse_text<pb::Job>(R"(partition_id: 1 staged_hot {
-      routing { root_id: 1 nodes { id: 1 child_ids: [2, 3] } }
-      partitions { id: 2 replicas: "node" } })");
-  pb::Segment& child = *job.mutable_staged_hot()->mutable_partitions(0)->add_segments() =
-      get_layout().partitions(0).segments(0);
-  child.set_id(2);
-  commit_manifest();
-  EXPECT_TRUE(wait_until_served(2));
 }
 
 }  // namespace

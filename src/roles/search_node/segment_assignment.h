@@ -13,12 +13,12 @@ namespace kestrel::search_node {
 struct SegmentAssignment {
   pb::Segment segment;
   PartitionId partition_id = 0;
-  // The partition that a staged segment replaces. Differs from partition_id in a split.
-  PartitionId replaced_partition_id = 0;
-  // True for a staged segment of a bulk import, which replaces every partition of the tier.
-  bool replaces_tier = false;
   // False while the segment is staged or the node is a pending replica.
   bool is_live = false;
+  // A job has staged segments that will replace this live hot one.
+  bool is_superseded = false;
+  // The controller has chosen this replica to make room for them.
+  bool is_unloaded = false;
   // A tree in which partition_id is a leaf.
   std::shared_ptr<const pb::RoutingTree> routing;
 };

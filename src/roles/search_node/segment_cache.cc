@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <set>
 
-#include "base/bytes.h"
 #include "io/store/file_transfer.h"
 #include "roles/search_node/disk_space.h"
-#include "roles/search_node/tier_segments.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -47,30 +46,16 @@ bool has_unknown_version(const Status& error) {
   return error.GetPayload(kUnknownVersionPayload).has_value();
 }
 
-Result<std::shared_ptr<ServedSegment>> SegmentCache::open_segment(
-    const SegmentAssignment& assignment) {
-  std::shared_ptr<const routing::Router> router;
-  if (options_.tier == Tier::kHot) {
-    ASSIGN_OR_RETURN(router, get_router(*assignment.routing));
-    if (std::ranges::count(router->get_partition_ids(), assignment.partition_id) == 0) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "partition_id={} is not a leaf of its routing tree",
-                        assignment.partition_id);
-    }
-  }
+Status SegmentCache::open_file(const SegmentAssignment& assignment,
+                               const std::function<Status(const Path&)>& open) {
   const Path path = get_path(assignment.segment);
   const bool is_downloaded = needs_download(assignment.segment);
   if (is_downloaded) RETURN_IF_ERROR(attribute_to_object(download_file(assignment)));
-  auto segment = router ? open_hot_segment(assignment, router, path)
-                        : open_cold_segment(assignment.segment, path);
-  if (absl::IsUnimplemented(segment.status())) {
-    RETURN_IF_ERROR(verify_file(path, assignment.segment.index_file()));
-    Status status = segment.status();
-    status.SetPayload(kUnknownVersionPayload, {});
-    return status;
-  }
-  if (segment.ok() || !is_downloaded) return segment;
-  return attribute_to_object(segment.status());
+  Status status = open(path);
+  if (!absl::IsUnimplemented(status)) return is_downloaded ? attribute_to_object(status) : status;
+  RETURN_IF_ERROR(verify_file(path, assignment.segment.index_file()));
+  status.SetPayload(kUnknownVersionPayload, {});
+  return status;
 }
 
 bool SegmentCache::needs_download(const pb::Segment& segment) const {
@@ -132,24 +117,15 @@ Status SegmentCache::download_file(const SegmentAssignment& assignment) {
                       options_.cache_directory.string(), free_bytes, object.size_bytes());
   }
   const store::ObjectDigest digest{object.size_bytes(), object.checksum()};
-  // Searches may be waiting for a live segment.
-  if (assignment.is_live) return options_.store->download_file(object.key(), digest, path);
-  return store::download_parts(object.key(), digest, path, [&](auto offset, auto size) {
-    return pacer_.read_range(*options_.store, object.key(), offset, size);
-  });
-}
-
-Result<std::shared_ptr<const routing::Router>> SegmentCache::get_router(
-    const pb::RoutingTree& tree) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(routers_by_checksum_, [](const auto& entry) { return entry.second.expired(); });
-  auto& cached_router = routers_by_checksum_[compute_checksum(tree.SerializeAsString())];
-  std::shared_ptr<const routing::Router> router = cached_router.lock();
-  if (!router) {
-    ASSIGN_OR_RETURN(router, routing::Router::create(tree));
-    cached_router = router;
-  }
-  return router;
+  // Eight loads with four streams each then buffer at most 1/32 of the node's memory.
+  const std::uint64_t part_bytes = std::clamp<std::uint64_t>(
+      std::bit_floor(options_.memory_limit_bytes / 1024), 64 << 10, store::kPartBytes);
+  const auto read_range = [&](std::uint64_t offset, std::uint64_t size) {
+    // Searches may be waiting for a live segment.
+    return assignment.is_live ? options_.store->get_object_range(object.key(), offset, size)
+                              : pacer_.read_range(*options_.store, object.key(), offset, size);
+  };
+  return store::download_parts(object.key(), digest, path, read_range, part_bytes);
 }
 
 }  // namespace kestrel::search_node

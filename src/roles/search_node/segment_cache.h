@@ -1,19 +1,17 @@
 #pragma once
 
-#include <map>
-#include <mutex>
+#include <functional>
 #include <span>
 
 #include "roles/search_node/download_pacer.h"
 #include "roles/search_node/segment_assignment.h"
-#include "roles/search_node/served_segment.h"
 
 namespace kestrel::search_node {
 
-// True if SegmentCache::open_segment failed because the store's copy is missing, is corrupt,
+// True if SegmentCache::open_file failed because the store's copy is missing, is corrupt,
 // or cannot be opened, so that only a rebuild helps.
 bool is_object_corrupt(const Status& error);
-// True if open_segment failed on an intact file whose format version this release cannot read.
+// True if open_file failed on an intact file whose format version this release cannot read.
 bool has_unknown_version(const Status& error);
 
 // The node's local copies of index files. They survive a restart, and can all be downloaded again.
@@ -23,8 +21,10 @@ class SegmentCache {
   // Borrows `options`.
   explicit SegmentCache(const NodeOptions& options) : options_(options) {}
 
-  // Downloads the segment unless it is cached, and opens it. Blocks.
-  Result<std::shared_ptr<ServedSegment>> open_segment(const SegmentAssignment& assignment);
+  // Downloads the segment's index file, unless it is cached or there is none, and passes its path
+  // to `open`, which returns kUnimplemented for an unknown format version. Blocks.
+  Status open_file(const SegmentAssignment& assignment,
+                   const std::function<Status(const Path&)>& open);
   DownloadPacer& get_pacer() { return pacer_; }
   bool needs_download(const pb::Segment& segment) const;
   Path get_checkpoint_path(const pb::Segment& segment) const;
@@ -39,14 +39,9 @@ class SegmentCache {
  private:
   Path get_path(const pb::Segment& segment) const;
   Status download_file(const SegmentAssignment& assignment);
-  // Segments with equal trees share a router, so that each upload is routed once.
-  Result<std::shared_ptr<const routing::Router>> get_router(const pb::RoutingTree& tree);
 
   const NodeOptions& options_;
   DownloadPacer pacer_;
-  std::mutex mutex_;
-  // Guarded by mutex_.
-  std::map<std::uint64_t, std::weak_ptr<const routing::Router>> routers_by_checksum_;
 };
 
 }  // namespace kestrel::search_node

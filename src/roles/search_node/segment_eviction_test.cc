@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/delta/hot_delta.h"
+#include "roles/search_node/delta_recorder.h"
 #include "support/search_node_fixture.h"
 
 namespace kestrel::search_node {
@@ -99,12 +100,24 @@ TEST_F(EvictionTest, WritesDuringCompactionsAreAllApplied) {
 TEST_F(EvictionTest, NodeWithoutMemoryForACopyReportsIt) {
   start_node();
   ASSERT_TRUE(wait_until([&] { return get_segment_status().is_ready(); }));
-  options.index_memory_limit_bytes = get_segment_status().memory_bytes() * 3 / 2;
+  options.memory_limit_bytes = get_segment_status().memory_bytes() * 3 / 2;
   start_node();
   commit_watermark(200);
   EXPECT_TRUE(wait_until([&] { return get_segment_status().is_eviction_blocked(); }));
   EXPECT_EQ(get_segment_status().evicted_position(), 0);
   EXPECT_EQ(count_hot_images(), kRowCount - 200);
+}
+
+TEST(DeltaRecorderTest, DeltaEndsAtTheRowLimitAndStillAtTheInterval) {
+  std::vector<LogPosition> end_positions;
+  DeltaRecorder recorder(1, {}, 20'000, [&](const delta::HotDelta& delta) {
+    end_positions.push_back(delta.through.position);
+  });
+  const std::vector<ImageRow> rows(1000);
+  for (LogPosition position = 1000; position <= 30'000; position += 1000) {
+    recorder.add_record({position}, rows, {}, 0);
+  }
+  EXPECT_THAT(end_positions, testing::ElementsAre(9000, 18'000, 20'000, 29'000));
 }
 
 class DeltaTest : public EvictionTest {

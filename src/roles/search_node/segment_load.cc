@@ -13,27 +13,30 @@ constexpr int kNiceIncrement = 5;
 
 }  // namespace
 
-SegmentLoad::SegmentLoad(SegmentTable& table, Steps steps) : table_(table) {
-  thread_ = std::jthread([this, steps = std::move(steps)](const std::stop_token& stop_token) {
+SegmentLoad::SegmentLoad(SegmentTable& table, OpenFunction open_segment,
+                         std::function<void()> on_progress)
+    : table_(table) {
+  thread_ = std::jthread([this, open_segment = std::move(open_segment),
+                          on_progress = std::move(on_progress)](const std::stop_token& stop_token) {
     ::pthread_setname_np(::pthread_self(), "segment-load");
     std::ignore = ::nice(kNiceIncrement);
-    const Status status = load_segment(steps, stop_token);
+    const Status status = load_segment(open_segment, stop_token);
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       result_ = status;
     }
-    steps.on_finished();
+    on_progress();
+    if (!status.ok() || !get_segment()->has_link_backlog()) return;
+    table_.link_backlog(*get_segment(), stop_token);
+    on_progress();
   });
 }
 
-Status SegmentLoad::load_segment(const Steps& steps, const std::stop_token& stop_token) {
+Status SegmentLoad::load_segment(const OpenFunction& open_segment,
+                                 const std::stop_token& stop_token) {
   const spdlog::stopwatch stopwatch;
-  ASSIGN_OR_RETURN(const auto segment, steps.open_segment(stop_token));
-  {
-    const std::lock_guard lock(mutex_);
-    segment_ = segment;
-  }
-  if (steps.restore_segment) RETURN_IF_ERROR(steps.restore_segment(*segment, stop_token));
+  RETURN_IF_ERROR(open_segment(*this, stop_token));
+  const std::shared_ptr<ServedSegment> segment = get_segment();
   const double open_s = stopwatch.elapsed().count();
   RETURN_IF_ERROR(table_.join_segment(segment, stop_token));
   spdlog::info("serving segment_id={} after_position={} row_count={} open_s={:.2f} replay_s={:.2f}",
@@ -42,13 +45,18 @@ Status SegmentLoad::load_segment(const Steps& steps, const std::stop_token& stop
   return {};
 }
 
+void SegmentLoad::set_segment(std::shared_ptr<ServedSegment> segment) {
+  const MutexLock lock(mutex_);
+  segment_ = std::move(segment);
+}
+
 std::shared_ptr<ServedSegment> SegmentLoad::get_segment() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return segment_;
 }
 
 std::optional<Status> SegmentLoad::get_result() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return result_;
 }
 

@@ -1,315 +1,148 @@
 #include "roles/search_node/segment_manager.h"
 
 #include <malloc.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "index/common/row_costs.h"
 #include "roles/search_node/disk_space.h"
 
 namespace kestrel::search_node {
 namespace {
 
-constexpr auto kReconciliationInterval = std::chrono::milliseconds(100);
-constexpr auto kFirstRetryDelay = std::chrono::milliseconds(100);
-constexpr std::uint32_t kMaxRetryDoublings = 5;
-constexpr std::ptrdiff_t kMaxConcurrentLoads = 8;
-// A segment that stopped indexing is reloaded when memory falls below this share of the limit.
-constexpr double kReloadMemoryShare = 0.95;
+constexpr Clock::duration kReconciliationInterval = std::chrono::milliseconds(100);
+constexpr PerTier<decltype(&make_hot_policy)> kPolicyFactories = {make_hot_policy,
+                                                                  make_cold_policy};
 
 }  // namespace
 
-std::uint64_t SegmentManager::Entry::estimate_memory_bytes(Tier tier) const {
-  if (const auto segment = get_segment()) return segment->get_usage().memory_bytes;
-  return tier == Tier::kHot ? assignment.segment.index_file().size_bytes()
-                            : assignment.segment.row_count() * index::kResidentBytesPerRow[tier];
-}
-
 SegmentManager::SegmentManager(const NodeOptions& options, SegmentTable& table)
     : options_(options),
-      table_(table),
       cache_(options),
-      checkpointer_(options, cache_, table),
-      delta_store_(options, cache_, table),
-      horizon_(options.retirement_delay),
+      memory_(options.memory_limit_bytes),
+      slots_(table),
+      policy_(kPolicyFactories[options.tier](make_context(table))),
+      loader_(make_context(table), *policy_),
       thread_([this](const std::stop_token& stop_token) { run_reconciliations(stop_token); }) {}
 
+// The loads borrow the policy, so they end first.
+SegmentManager::~SegmentManager() {
+  thread_ = {};
+  slots_.get_slots().clear();
+}
+
+SegmentPolicy::Context SegmentManager::make_context(SegmentTable& table) {
+  return {options_, table, cache_, slots_, memory_, [this] { request_reconciliation(); }};
+}
+
 void SegmentManager::set_manifest(std::shared_ptr<const pb::Manifest> manifest) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   new_manifest_ = std::move(manifest);
   condition_.notify_one();
 }
 
 void SegmentManager::fill_status(pb::NodeStatus& status) const {
   status.set_cached_bytes(measure_directory_bytes(options_.cache_directory));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   status.MergeFrom(status_);
   status.set_is_ready(status_.is_ready());
 }
 
 void SegmentManager::request_reconciliation() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_reconciliation_requested_ = true;
   condition_.notify_one();
 }
 
-void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
-  while (!stop_token.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, stop_token, kReconciliationInterval,
-                        [&] { return is_reconciliation_requested_ || new_manifest_; });
-    is_reconciliation_requested_ = false;
-    const auto manifest = std::exchange(new_manifest_, nullptr);
-    lock.unlock();
+std::shared_ptr<const pb::Manifest> SegmentManager::wait_for_request(
+    const std::stop_token& stop_token, Clock::duration interval) {
+  const MutexLock lock(mutex_);
+  condition_.wait_for(mutex_, stop_token, interval, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return is_reconciliation_requested_ || new_manifest_;
+  });
+  is_reconciliation_requested_ = false;
+  return std::exchange(new_manifest_, nullptr);
+}
 
-    if (manifest) update_assignments(manifest);
-    for (auto entry = entries_.begin(); entry != entries_.end();) {
-      entry = advance_entry(entry->second) ? entries_.erase(entry) : std::next(entry);
-    }
-    const auto is_unused = [](const auto& segment) { return segment.use_count() == 1; };
-    if (std::erase_if(unloaded_segments_, is_unused) > 0 || have_segments_changed_)
-      ::malloc_trim(0);
-    if (options_.tier == Tier::kHot) enforce_memory_limit();
-    if (options_.tier == Tier::kHot) release_disk_space();
-    start_loads();
-    if (options_.tier == Tier::kHot && has_manifest_) advance_evictions();
-    publish_status();
+void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
+  for (Clock::duration interval = kReconciliationInterval; !stop_token.stop_requested();) {
+    if (const auto manifest = wait_for_request(stop_token, interval)) apply_manifest(manifest);
+    loader_.advance_slots();
+    if (slots_.free_unloaded_segments()) ::malloc_trim(0);
+    // A load that opens its segment in between must not make the sample look exact.
+    const bool is_estimate = slots_.has_estimated_bytes();
+    const std::uint64_t resident_bytes = options_.measure_resident_bytes();
+    memory_.add_sample(Clock::now(), resident_bytes, slots_.count_total_bytes(), is_estimate);
+    loader_.start_loads();
+    if (has_manifest_) interval = std::min(kReconciliationInterval, policy_->maintain_segments());
+    if (!publish_status()) continue;
+    options_.request_heartbeat();
+    ::malloc_trim(0);  // A load leaves free memory in the arena of its thread.
   }
 }
 
-void SegmentManager::update_assignments(const std::shared_ptr<const pb::Manifest>& manifest) {
-  watermark_ = manifest->watermark();
+void SegmentManager::apply_manifest(const std::shared_ptr<const pb::Manifest>& manifest) {
   const auto assignments = list_assignments(manifest, options_.tier, options_.name);
   if (!std::exchange(has_manifest_, true)) cache_.remove_unassigned_files(assignments);
-  disk_reserve_bytes_ = compute_disk_reserve_bytes(*manifest);
-  memory_limit_bytes_ = options_.index_memory_limit_bytes;
-  for (const pb::SearchNode& node : manifest->nodes()) {
-    if (node.name() != options_.name || node.memory_limit_bytes() == 0) continue;
-    memory_limit_bytes_ = std::min(memory_limit_bytes_, node.memory_limit_bytes());
-  }
-  for (auto& [segment_id, entry] : entries_) {
-    if (!entry.retirement_time) entry.retirement_time = make_deadline(options_.retirement_delay);
-  }
-  for (const SegmentAssignment& assignment : assignments) {
-    Entry& entry = entries_[assignment.segment.id()];
-    entry.assignment = assignment;
-    entry.retirement_time.reset();
-  }
+  const auto node = std::ranges::find(manifest->nodes(), options_.name, &pb::SearchNode::name);
+  const bool has_pool_limit = node != manifest->nodes().end() && node->memory_limit_bytes() > 0;
+  memory_.set_pool_limit(has_pool_limit ? node->memory_limit_bytes() : UINT64_MAX);
+  policy_->set_manifest(*manifest);
+  loader_.update_assignments(assignments);
 }
 
-bool SegmentManager::advance_entry(Entry& entry) {
-  if (entry.compaction && !finish_compaction(entry)) return false;
-  if (entry.load && !entry.is_served) {
-    if (entry.retirement_time) entry.load->request_stop();
-    const std::optional<Status> result = entry.load->get_result();
-    if (!result) return false;
-    finish_load(entry, *result);
-  }
-  if (entry.is_served && entry.get_segment()->is_corrupt()) {
-    ++corrupt_segment_count_;
-    unload_segment(entry);
-    cache_.remove_file(entry.assignment.segment);
-  }
-  if (!entry.retirement_time || Clock::now() < *entry.retirement_time) return false;
-  unload_segment(entry);
-  cache_.remove_file(entry.assignment.segment);
-  if (options_.tier == Tier::kHot) delta_store_.remove_deltas(entry.assignment.segment);
-  spdlog::info("released segment_id={}", entry.assignment.segment.id());
-  return true;
+void SegmentManager::fill_segment_status(const SegmentSlot& slot, pb::SegmentStatus& status) const {
+  status.set_segment_id(slot.assignment.segment.id());
+  status.set_partition_id(slot.assignment.partition_id);
+  status.set_is_ready(slot.is_ready());
+  status.set_is_object_corrupt(slot.is_object_corrupt);
+  const std::shared_ptr<ServedSegment> segment = slot.get_segment();
+  status.set_is_out_of_memory(segment ? segment->has_stopped_indexing()
+                                      : loader_.lacks_memory_for(slot));
+  if (!segment) return;
+  const index::IndexUsage usage = segment->get_usage();
+  status.set_row_count(usage.row_count);
+  status.set_masked_row_count(usage.masked_row_count);
+  status.set_memory_bytes(usage.memory_bytes);
+  status.set_disk_bytes(slot.assignment.segment.index_file().size_bytes());
+  status.set_search_count(segment->get_search_count());
+  if (!slot.is_served) return;
+  status.set_evicted_position(slot.evicted_position);
+  status.set_evicted_row_count(segment->get_evicted_row_count());
+  status.set_is_eviction_blocked(slot.is_eviction_blocked);
 }
 
-void SegmentManager::finish_load(Entry& entry, const Status& result) {
-  entry.is_object_corrupt = is_object_corrupt(result);
-  if (result.ok()) {
-    entry.is_served = true;
-    entry.failure_count = 0;
-    have_segments_changed_ = true;
-    return;
-  }
-  unload_segment(entry);
-  if (absl::IsCancelled(result)) return;
-  if (has_unknown_version(result)) {
-    spdlog::error("segment_id={} needs a later release of this node: {}",
-                  entry.assignment.segment.id(), get_message(result));
-    entry.has_unknown_version = true;
-    return;
-  }
-  spdlog::warn("load failed and will be retried: segment_id={}: {}", entry.assignment.segment.id(),
-               get_message(result));
-  ++failed_load_count_;
-  if (absl::IsDataLoss(result)) ++corrupt_segment_count_;
-  // An outage of the log or a shortage says nothing against the cached file.
-  if (!absl::IsUnavailable(result) && !absl::IsResourceExhausted(result)) {
-    cache_.remove_file(entry.assignment.segment);
-  }
-  entry.next_load_time =
-      make_deadline(kFirstRetryDelay * (1 << std::min(entry.failure_count++, kMaxRetryDoublings)));
-}
-
-void SegmentManager::unload_segment(Entry& entry) {
-  if (std::exchange(entry.is_served, false)) {
-    table_.remove_segment(entry.assignment.segment.id());
-    have_segments_changed_ = true;
-  }
-  if (auto segment = entry.get_segment()) unloaded_segments_.push_back(std::move(segment));
-  entry.load.reset();
-}
-
-void SegmentManager::enforce_memory_limit() {
-  const std::uint64_t limit_bytes = memory_limit_bytes_;
-  std::uint64_t waiting_bytes = 0;
-  for (auto& [segment_id, entry] : entries_) {
-    entry.is_displaced = entry.is_displaced && is_superseded(entry);
-    if (is_load_due(entry))
-      waiting_bytes = std::max(waiting_bytes, entry.estimate_memory_bytes(options_.tier));
-  }
-  std::uint64_t used_bytes = sum_memory_bytes(/*includes_retired=*/false);
-  for (auto& [segment_id, entry] : entries_) {
-    if (!entry.is_served || entry.retirement_time || entry.compaction) continue;
-    if (used_bytes + waiting_bytes > limit_bytes && is_superseded(entry)) {
-      spdlog::warn("unloading segment_id={} for a newer snapshot: used_bytes={} limit_bytes={}",
-                   segment_id, used_bytes, limit_bytes);
-      used_bytes -= std::min(used_bytes, entry.estimate_memory_bytes(options_.tier));
-      entry.is_displaced = true;
-      unload_segment(entry);
-    } else if (entry.get_segment()->has_stopped_indexing() &&
-               used_bytes < kReloadMemoryShare * limit_bytes) {
-      unload_segment(entry);
-    }
-  }
-  table_.set_memory_full(used_bytes > limit_bytes);
-}
-
-void SegmentManager::release_disk_space() {
-  for (const auto& [segment_id, entry] : entries_) {
-    if (measure_free_bytes(options_.cache_directory) >= disk_reserve_bytes_) return;
-    if (entry.get_segment()) cache_.remove_index_file(entry.assignment.segment);
-  }
-}
-
-void SegmentManager::start_loads() {
-  auto load_count = std::ranges::count_if(
-      entries_, [](const auto& entry) { return entry.second.load && !entry.second.is_served; });
-  for (const bool is_live : {true, false}) {
-    for (auto& [segment_id, entry] : entries_) {
-      if (load_count >= kMaxConcurrentLoads) return;
-      if (entry.assignment.is_live != is_live || !is_load_due(entry)) continue;
-      if (!has_memory_for(entry) || !has_disk_for(entry)) continue;
-      entry.load = std::make_unique<SegmentLoad>(table_, make_load_steps(entry.assignment));
-      ++load_count;
-    }
-  }
-}
-
-SegmentLoad::Steps SegmentManager::make_load_steps(const SegmentAssignment& assignment) {
-  return {
-      .open_segment = [this, assignment](const auto&) { return cache_.open_segment(assignment); },
-      .restore_segment =
-          [this](ServedSegment& segment, const std::stop_token& stop_token) {
-            checkpointer_.restore_masks(segment);
-            if (options_.tier == Tier::kCold) return Status();
-            return delta_store_.restore_deltas(static_cast<HotSegment&>(segment), stop_token);
-          },
-      .on_finished = [this] { request_reconciliation(); }};
-}
-
-void SegmentManager::publish_status() {
+bool SegmentManager::publish_status() {
   pb::NodeStatus status;
   status.set_is_ready(has_manifest_);
+  status.set_reserved_memory_bytes(memory_.get_reserved_bytes());
+  loader_.fill_metrics(status);
+  policy_->fill_metrics(status);
   auto& metrics = *status.mutable_metrics();
-  metrics["segment_load_failures_total"] = failed_load_count_;
-  metrics["corrupt_segments_total"] = corrupt_segment_count_;
-  metrics["evicted_rows_total"] = evicted_row_count_;
-  metrics["evicted_bytes_total"] = evicted_bytes_;
+  metrics["index_memory_limit_bytes"] = memory_.get_index_limit_bytes();
+  metrics["reserved_memory_bytes"] = memory_.get_reserved_bytes();
   metrics["segments_not_ready"] = 0;
-  metrics["segments_out_of_memory"] = 0;
-  metrics["segments_with_unknown_version"] = std::ranges::count_if(
-      entries_, [](const auto& entry) { return entry.second.has_unknown_version; });
-  // A load that waits for a compaction's memory gets it within seconds.
-  const bool is_compacting = std::ranges::any_of(
-      entries_, [](const auto& entry) { return entry.second.compaction != nullptr; });
-  for (const auto& [segment_id, entry] : entries_) {
-    pb::SegmentStatus& segment_status = *status.add_segments();
-    segment_status.set_segment_id(segment_id);
-    segment_status.set_partition_id(entry.assignment.partition_id);
-    segment_status.set_is_object_corrupt(entry.is_object_corrupt);
-    if (const auto segment = entry.get_segment()) {
-      const index::IndexUsage usage = segment->get_usage();
-      segment_status.set_is_ready(entry.is_served && segment->is_healthy());
-      segment_status.set_row_count(usage.row_count);
-      segment_status.set_masked_row_count(usage.masked_row_count);
-      segment_status.set_memory_bytes(usage.memory_bytes);
-      segment_status.set_disk_bytes(entry.assignment.segment.index_file().size_bytes());
-      segment_status.set_search_count(segment->get_search_count());
-      if (segment->has_stopped_indexing()) ++metrics["segments_out_of_memory"];
-    }
-    if (options_.tier == Tier::kHot) fill_eviction_status(entry, segment_status);
-    if (!is_compacting && is_load_due(entry) && !has_memory_for(entry))
-      ++metrics["segments_out_of_memory"];
-    if (entry.retirement_time || segment_status.is_ready()) continue;
-    ++metrics["segments_not_ready"];
-    if (entry.assignment.is_live) status.set_is_ready(false);
-  }
   std::uint64_t search_count = 0;
-  for (const auto& segment : status.segments()) search_count += segment.search_count();
-  cache_.get_pacer().record_search_count(search_count, Clock::now());
+  decltype(reported_segments_) segments;
+  for (const auto& [segment_id, slot] : slots_.get_slots()) {
+    pb::SegmentStatus& segment = *status.add_segments();
+    fill_segment_status(slot, segment);
+    segments.emplace_back(segment_id, segment.is_ready(), segment.evicted_row_count());
+    search_count += segment.search_count();
+    if (slot.retirement_time || segment.is_ready()) continue;
+    ++metrics["segments_not_ready"];
+    if (slot.assignment.is_live) status.set_is_ready(false);
+  }
+  metrics["segments_with_unknown_version"] = std::ranges::count_if(
+      slots_.get_slots(), [](const auto& entry) { return entry.second.has_unknown_version; });
+  metrics["segments_out_of_memory"] =
+      std::ranges::count_if(status.segments(), &pb::SegmentStatus::is_out_of_memory);
   status.set_is_out_of_memory(metrics["segments_out_of_memory"] > 0);
-  {
-    const std::lock_guard lock(mutex_);
-    status_ = std::move(status);
-  }
-  if (std::exchange(have_segments_changed_, false)) options_.request_heartbeat();
-}
-
-bool SegmentManager::is_load_due(const Entry& entry) const {
-  return !entry.load && !entry.retirement_time && !entry.is_displaced &&
-         !entry.has_unknown_version && Clock::now() >= entry.next_load_time;
-}
-
-bool SegmentManager::is_superseded(const Entry& entry) const {
-  return entry.assignment.is_live && std::ranges::any_of(entries_, [&](const auto& other) {
-           const SegmentAssignment& assignment = other.second.assignment;
-           return !other.second.retirement_time && !assignment.is_live &&
-                  (assignment.replaces_tier ||
-                   assignment.replaced_partition_id == entry.assignment.partition_id);
-         });
-}
-
-bool SegmentManager::has_memory_for(const Entry& entry) const {
-  // A cold segment does not grow, so one that is live has fitted before.
-  if (options_.tier == Tier::kCold && entry.assignment.is_live) return true;
-  return sum_memory_bytes(/*includes_retired=*/true) + entry.estimate_memory_bytes(options_.tier) <=
-         memory_limit_bytes_;
-}
-
-// Downloads that do not fit together would all fail. One by itself starts, and reports a full disk.
-bool SegmentManager::has_disk_for(const Entry& entry) const {
-  std::uint64_t loading_bytes = 0;
-  for (const auto& [segment_id, other] : entries_) {
-    if (!other.load || other.get_segment()) continue;
-    loading_bytes += other.assignment.segment.index_file().size_bytes();
-  }
-  const pb::Segment& segment = entry.assignment.segment;
-  return loading_bytes == 0 || !cache_.needs_download(segment) ||
-         loading_bytes + segment.index_file().size_bytes() <=
-             measure_free_bytes(options_.cache_directory);
-}
-
-std::uint64_t SegmentManager::sum_memory_bytes(bool includes_retired) const {
-  std::uint64_t total_bytes = 0;
-  for (const auto& [segment_id, entry] : entries_) {
-    if (entry.load && (includes_retired || !entry.retirement_time)) {
-      total_bytes += entry.estimate_memory_bytes(options_.tier);
-    }
-    if (entry.compaction && includes_retired)
-      total_bytes += entry.estimate_memory_bytes(options_.tier);
-  }
-  if (includes_retired) {
-    for (const auto& segment : unloaded_segments_) total_bytes += segment->get_usage().memory_bytes;
-  }
-  return total_bytes;
+  cache_.get_pacer().record_search_count(search_count, Clock::now());
+  const bool has_changed = std::exchange(reported_segments_, segments) != segments;
+  const MutexLock lock(mutex_);
+  status_ = std::move(status);
+  return has_changed;
 }
 
 }  // namespace kestrel::search_node

@@ -17,11 +17,11 @@ constexpr std::size_t kRowsPerLinkThread = 1'024;
 // The ID lookups that pay for waking a thread. In the cold tier about one in 100 reads the disk.
 constexpr std::size_t kWorkPerThread = 4096;
 // Cold segments mostly wait for reads.
-constexpr std::size_t kColdApplyThreadsPerCore = 4;
+constexpr PerTier<std::size_t> kApplyThreadsPerCore = {1, 4};
 constexpr auto kExpiryInterval = std::chrono::milliseconds(250);
 
 std::size_t get_apply_thread_count(const NodeOptions& options) {
-  return options.thread_count * (options.tier == Tier::kCold ? kColdApplyThreadsPerCore : 1);
+  return options.thread_count * kApplyThreadsPerCore[options.tier];
 }
 
 Status make_cancellation_error() { return absl::CancelledError("the load was cancelled"); }
@@ -40,7 +40,7 @@ SegmentTable::SegmentTable(const NodeOptions& options)
 
 void SegmentTable::bootstrap(const log_client::LogState& state) {
   filter_resolver_.add_version(state.position, state.rules);
-  const std::lock_guard lock(writer_mutex_);
+  const MutexLock lock(writer_mutex_);
   oldest_readable_position_ = state.position;
   publish_position(state.position, state.time_ms);
 }
@@ -55,7 +55,7 @@ bool SegmentTable::add_record(const pb::Record& record, const log_client::LogSta
 void SegmentTable::apply_pending_batch() {
   if (pending_records_.empty()) return;
   const RecordBatch records = std::exchange(pending_records_, {});
-  const std::lock_guard lock(writer_mutex_);
+  const MutexLock lock(writer_mutex_);
   apply_to_segments(records);
   publish_position(records.back()->get_last_position(), pending_time_ms_);
   retain_records(records);
@@ -63,7 +63,7 @@ void SegmentTable::apply_pending_batch() {
 
 void SegmentTable::expire_history(Clock::time_point now) {
   if (!position_samples_.empty() && now - position_samples_.back().time < kExpiryInterval) return;
-  const std::lock_guard lock(writer_mutex_);
+  const MutexLock lock(writer_mutex_);
   position_samples_.push_back({now, state_.applied_position});
   while (now - position_samples_.front().time > options_.history_duration) {
     oldest_readable_position_ = position_samples_.front().position;
@@ -77,7 +77,7 @@ void SegmentTable::expire_history(Clock::time_point now) {
 
 std::vector<PartitionId> SegmentTable::select_partitions() {
   KESTREL_CHECK(pending_records_.empty(), "pending_record_count={}", pending_records_.size());
-  const std::lock_guard lock(writer_mutex_);
+  const MutexLock lock(writer_mutex_);
   std::vector<PartitionId> served_ids;
   for (const auto& [segment_id, segment] : *state_.segments) {
     if (const auto id = segment->get_appended_partition()) served_ids.push_back(*id);
@@ -90,35 +90,42 @@ Status SegmentTable::join_segment(const std::shared_ptr<ServedSegment>& segment,
                                   const std::stop_token& stop_token) {
   const std::optional<PartitionId> partition_id = segment->get_appended_partition();
   if (!partition_id) return catch_up_and_publish(segment, stop_token);
-  std::unique_lock lock(writer_mutex_);
-  subscription_.add_joining_partition(*partition_id);
-  subscription_changed_.wait(lock, stop_token, [&] {
-    return subscription_.find_start_position(*partition_id).has_value();
-  });
-  lock.unlock();
+  {
+    const MutexLock lock(writer_mutex_);
+    subscription_.add_joining_partition(*partition_id);
+    subscription_changed_.wait(
+        writer_mutex_, stop_token, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_) {
+          return subscription_.find_start_position(*partition_id).has_value();
+        });
+  }
   Status status = catch_up_and_publish(segment, stop_token);
-  lock.lock();
+  const MutexLock lock(writer_mutex_);
   subscription_.remove_joining_partition(*partition_id);
   return status;
 }
 
 Status SegmentTable::catch_up_and_publish(const std::shared_ptr<ServedSegment>& segment,
                                           const std::stop_token& stop_token) {
+  // A replacement must be as fast as the segment that serves meanwhile.
+  const bool is_replacement = get_state().segments->contains(segment->get_descriptor().id());
   // The first pass never blocks the live stream, so the last one has little left to apply.
   for (bool may_block = false; !stop_token.stop_requested();) {
-    run_in_parallel(options_.thread_count, segment->get_unlinked_row_count(), kRowsPerLinkThread,
-                    [&](std::size_t, std::size_t, std::size_t) { segment->link_rows(); });
-
-    std::unique_lock lock(writer_mutex_);
-    const LogPosition live_position = state_.applied_position;
-    const std::optional<RecordBatch> records = find_unapplied_records(*segment);
-    if (records && may_block &&
-        live_position <= segment->get_applied_position() + kMaxBlockingPositionCount) {
-      RETURN_IF_ERROR(replay_batch(*segment, *records));
-      publish_segment(segment->get_descriptor().id(), segment);
-      return {};
+    if (is_replacement) link_rows(*segment, stop_token);
+    LogPosition live_position = 0;
+    std::optional<RecordBatch> records;
+    {
+      const MutexLock lock(writer_mutex_);
+      live_position = state_.applied_position;
+      records = find_unapplied_records(*segment);
+      if (records && may_block &&
+          live_position <= segment->get_applied_position() + kMaxBlockingPositionCount) {
+        RETURN_IF_ERROR(replay_batch(*segment, *records));
+        segment->set_link_backlog(!is_replacement &&
+                                  segment->get_unlinked_row_count() > kRowsPerLinkThread);
+        publish_segment(segment->get_descriptor().id(), segment);
+        return {};
+      }
     }
-    lock.unlock();
     RETURN_IF_ERROR(records ? replay_batch(*segment, *records)
                             : replay_from_log(*segment, live_position, stop_token));
     may_block = records.has_value();
@@ -126,13 +133,34 @@ Status SegmentTable::catch_up_and_publish(const std::shared_ptr<ServedSegment>& 
   return make_cancellation_error();
 }
 
+void SegmentTable::link_rows(ServedSegment& segment, const std::stop_token& stop_token) const {
+  run_in_parallel(options_.thread_count, segment.get_unlinked_row_count(), kRowsPerLinkThread,
+                  [&](std::size_t, std::size_t, std::size_t) { segment.link_rows(stop_token); });
+}
+
+void SegmentTable::link_backlog(ServedSegment& segment, const std::stop_token& stop_token) {
+  {
+    const MutexLock lock(backlog_mutex_);
+    const auto is_idle = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(backlog_mutex_) {
+      return !is_linking_backlog_;
+    };
+    if (!backlog_linked_.wait(backlog_mutex_, stop_token, is_idle)) return;
+    is_linking_backlog_ = true;
+  }
+  link_rows(segment, stop_token);
+  if (!stop_token.stop_requested()) segment.set_link_backlog(false);
+  const MutexLock lock(backlog_mutex_);
+  is_linking_backlog_ = false;
+  backlog_linked_.notify_all();
+}
+
 void SegmentTable::remove_segment(SegmentId segment_id) {
-  const std::lock_guard lock(writer_mutex_);
+  const MutexLock lock(writer_mutex_);
   publish_segment(segment_id, nullptr);
 }
 
 ServingState SegmentTable::get_state() const {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   return state_;
 }
 
@@ -154,12 +182,15 @@ Status SegmentTable::replay_from_log(ServedSegment& segment, LogPosition through
                                      const std::stop_token& stop_token) {
   const log_client::RecordRange range{.after_position = segment.get_applied_position(),
                                       .through_position = through_position,
-                                      .with_vectors = options_.tier == Tier::kHot};
+                                      .with_vectors = segment.get_appended_partition().has_value()};
   RecordBatch records;
   RETURN_IF_ERROR(options_.read_records(range, [&](const pb::Record& record) {
     if (stop_token.stop_requested()) return make_cancellation_error();
     records.push_back(std::make_shared<DecodedRecord>(record));
-    return is_batch_full(records) ? replay_batch(segment, std::exchange(records, {})) : Status();
+    if (!is_batch_full(records)) return Status();
+    RETURN_IF_ERROR(replay_batch(segment, std::exchange(records, {})));
+    segment.link_first_rows();
+    return Status();
   }));
   return replay_batch(segment, records);
 }
@@ -190,7 +221,7 @@ void SegmentTable::apply_to_segments(const RecordBatch& records) {
 }
 
 void SegmentTable::publish_position(LogPosition position, TimeMs time_ms) {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   state_.applied_position = position;
   state_.applied_time_ms = time_ms;
 }
@@ -202,7 +233,7 @@ void SegmentTable::publish_segment(SegmentId segment_id, std::shared_ptr<ServedS
   } else {
     segments->erase(segment_id);
   }
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   state_.segments = std::move(segments);
 }
 

@@ -6,9 +6,9 @@
 #include <condition_variable>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 
+#include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "cluster/visibility/filter_resolver.h"
 #include "roles/search_node/node_options.h"
@@ -45,9 +45,13 @@ class SegmentTable {
   std::vector<PartitionId> select_partitions();
 
   // Replays the log into `segment` on the calling thread, and then serves it, instead of any
-  // segment with its ID. Delays the live stream only while it applies one last batch.
+  // segment with its ID. Delays the live stream only while it applies one last batch. A
+  // segment that replaces none may be left with a link backlog.
   Status join_segment(const std::shared_ptr<ServedSegment>& segment,
                       const std::stop_token& stop_token);
+  // Ends the segment's link backlog, unless it is stopped. Segments take turns, so that their
+  // threads do not starve the loads that are still replaying.
+  void link_backlog(ServedSegment& segment, const std::stop_token& stop_token);
   // Running reads keep their references to the segment.
   void remove_segment(SegmentId segment_id);
   void set_memory_full(bool is_full) { is_memory_full_ = is_full; }
@@ -69,17 +73,20 @@ class SegmentTable {
 
   Status catch_up_and_publish(const std::shared_ptr<ServedSegment>& segment,
                               const std::stop_token& stop_token);
+  void link_rows(ServedSegment& segment, const std::stop_token& stop_token) const;
   Status replay_batch(ServedSegment& segment, const RecordBatch& records);
   Status replay_from_log(ServedSegment& segment, LogPosition through_position,
                          const std::stop_token& stop_token);
-  // The next five methods require writer_mutex_.
-  void apply_to_segments(const RecordBatch& records);
-  void publish_position(LogPosition position, TimeMs time_ms);
+  void apply_to_segments(const RecordBatch& records) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
+  void publish_position(LogPosition position, TimeMs time_ms)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   // Removes the entry if `segment` is null.
-  void publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment);
-  void retain_records(const RecordBatch& records);
+  void publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
+  void retain_records(const RecordBatch& records) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   // Returns nothing if recent_records_ lacks a record or a vector that `segment` has yet to apply.
-  std::optional<RecordBatch> find_unapplied_records(const ServedSegment& segment) const;
+  std::optional<RecordBatch> find_unapplied_records(const ServedSegment& segment) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
 
   const NodeOptions& options_;
   visibility::FilterResolver filter_resolver_;
@@ -92,13 +99,17 @@ class SegmentTable {
   RecordBatch pending_records_;
   TimeMs pending_time_ms_ = 0;  // Of the last pending record.
 
-  std::mutex writer_mutex_;  // Serializes writes to served segments, and guards the next three.
-  VectorSubscription subscription_;
+  Mutex writer_mutex_;  // Serializes writes to served segments.
+  VectorSubscription subscription_ ABSL_GUARDED_BY(writer_mutex_);
   std::condition_variable_any subscription_changed_;
   // Consecutive, and ending at the applied position.
-  std::deque<RecordBatch::value_type> recent_records_;
+  std::deque<RecordBatch::value_type> recent_records_ ABSL_GUARDED_BY(writer_mutex_);
 
-  mutable std::mutex state_mutex_;
+  Mutex backlog_mutex_;
+  bool is_linking_backlog_ ABSL_GUARDED_BY(backlog_mutex_) = false;
+  std::condition_variable_any backlog_linked_;
+
+  mutable Mutex state_mutex_;
   ServingState state_;  // Written under both mutexes, read under either.
 };
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "cluster/proto/manifest.pb.h"
 #include "roles/search_node/decoded_record.h"
@@ -24,7 +25,7 @@ class CheckpointTarget {
 };
 
 // An open segment that follows the log. This class alone serves a cold segment without rows;
-// tier_segments.h opens the others.
+// hot_segment.h and cold_segment.h have the others.
 //
 // One writer at a time calls apply_batch and expire_history: its loader, and then the table. The
 // other methods are thread-safe.
@@ -49,7 +50,15 @@ class ServedSegment {
   virtual std::optional<PartitionId> get_appended_partition() const { return std::nullopt; }
   virtual std::size_t get_unlinked_row_count() const { return 0; }
   // Inserts appended rows into the graph until none is left.
-  virtual void link_rows() {}
+  virtual void link_rows(const std::stop_token& /*stop_token*/) {}
+  // A load calls it after each batch that it reads from the log. Other rows are linked last.
+  virtual void link_first_rows() {}
+  // True while its load links the rows that it replayed. Searches scan those, so they are complete
+  // but slow.
+  bool has_link_backlog() const { return has_link_backlog_; }
+  void set_link_backlog(bool has_backlog) { has_link_backlog_ = has_backlog; }
+  // The rows that compactions have removed since the snapshot was loaded.
+  virtual std::uint64_t get_evicted_row_count() const { return 0; }
 
   // The last position whose rows are all present, or the maximum value if none was refused.
   LogPosition get_index_limit() const { return index_limit_; }
@@ -57,6 +66,8 @@ class ServedSegment {
   void mark_corrupt(const Status& error);
   bool is_corrupt() const { return is_corrupt_; }
   bool is_healthy() const { return !is_corrupt() && !has_stopped_indexing(); }
+  // Gateways read a segment that is not ready only if they have no better replica.
+  bool is_ready() const { return is_healthy() && !has_link_backlog(); }
 
   void count_search() { search_count_.fetch_add(1, std::memory_order_relaxed); }
   std::uint64_t get_search_count() const { return search_count_; }
@@ -84,6 +95,7 @@ class ServedSegment {
   LogPosition initial_position_;
   std::atomic<LogPosition> index_limit_ = kNoIndexLimit;
   std::atomic<bool> is_corrupt_ = false;
+  std::atomic<bool> has_link_backlog_ = false;
   alignas(64) std::atomic<LogPosition> applied_position_;
   std::atomic<std::uint64_t> search_count_ = 0;
 };

@@ -10,6 +10,7 @@
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/eviction.h"
 #include "roles/controller/planner/handoff_shuffle.h"
+#include "roles/controller/planner/replica_unloading.h"
 
 namespace kestrel::planner {
 namespace {
@@ -180,10 +181,11 @@ void request_handoff_by_memory(const ClusterView& view, pb::Manifest& manifest) 
 }
 
 // A hot partition is one snapshot. If identical vectors keep it from being split and no builder can
-// hold it, only a handoff makes it smaller.
+// hold it, or its only replica cannot hold it twice, only a handoff makes it smaller.
 void request_handoff_for_oversized_partition(const ClusterView& view, pb::Manifest& manifest) {
   const std::uint64_t limit_rows = get_build_limit_rows(view, manifest, Tier::kHot);
-  if (std::ranges::none_of(manifest.jobs(), [&](const pb::Job& job) {
+  if (!needs_handoff_for_swap(view, manifest) &&
+      std::ranges::none_of(manifest.jobs(), [&](const pb::Job& job) {
         const pb::Task& task = job.tasks(0);
         return task.build().is_hot() && task.has_exceeded_memory() &&
                task.after_position() == manifest.watermark() &&

@@ -113,10 +113,17 @@ bool is_blocking_eviction(const ClusterView& view, const pb::Manifest& manifest,
   if (job.partition_id() == 0 || job.tasks(0).after_position() >= manifest.watermark()) {
     return false;
   }
+  const auto is_out_of_memory = [&](const std::string& name) {
+    return view.nodes.is_out_of_memory(name);
+  };
+  // A replica that has made room is about to finish the job.
+  const pb::Partition* source =
+      manifest::find_by_id(manifest.hot().partitions(), job.partition_id());
+  if (source != nullptr && !source->unloaded_replica().empty()) {
+    return is_out_of_memory(source->unloaded_replica());
+  }
   return std::ranges::any_of(job.staged_hot().partitions(), [&](const pb::Partition& partition) {
-    return std::ranges::any_of(partition.replicas(), [&](const std::string& name) {
-      return view.nodes.is_out_of_memory(name);
-    });
+    return std::ranges::any_of(partition.replicas(), is_out_of_memory);
   });
 }
 
@@ -138,7 +145,9 @@ bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Manifest&
     for (const auto& name : output.replicas()) {
       const bool is_ready = view.nodes.is_partition_ready(name, output);
       is_available |= is_ready;
-      is_any_replica_loading |= !is_ready && view.nodes.is_responsive(name);
+      // Such a replica gets the memory when the commit retires what the job replaces.
+      const bool is_blocked = job.has_staged_hot() && view.nodes.lacks_memory_for(name, output);
+      is_any_replica_loading |= !is_ready && !is_blocked && view.nodes.is_responsive(name);
     }
     if (!is_available) {
       available_times_ms_.erase(job.id());

@@ -124,6 +124,13 @@ bool NodeTable::has_corrupt_object(const pb::Partition& partition) const {
   return false;
 }
 
+bool NodeTable::lacks_memory_for(const std::string& name, const pb::Partition& partition) const {
+  return std::ranges::any_of(partition.segments(), [&](const pb::Segment& segment) {
+    const pb::SegmentStatus* status = find_segment(name, segment.id());
+    return status != nullptr && status->is_out_of_memory();
+  });
+}
+
 bool NodeTable::is_out_of_memory(const std::string& name) const {
   const pb::NodeStatus* status = find_status(name);
   return status != nullptr && status->is_out_of_memory();

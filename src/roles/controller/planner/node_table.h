@@ -55,6 +55,8 @@ class NodeTable {
   bool has_corrupt_object(const pb::Partition& partition) const;
   // True if the node has a segment that it cannot load or extend for lack of memory.
   bool is_out_of_memory(const std::string& name) const;
+  // True if that segment is one of `partition`.
+  bool lacks_memory_for(const std::string& name, const pb::Partition& partition) const;
 
  private:
   struct Entry {

@@ -5,6 +5,7 @@
 #include "roles/controller/planner/eviction.h"
 #include "roles/controller/planner/job_policy.h"
 #include "roles/controller/planner/placement.h"
+#include "roles/controller/planner/replica_unloading.h"
 
 namespace kestrel::planner {
 
@@ -50,6 +51,7 @@ std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& curr
   record_evictions(view, next);
   traffic_monitor_.update_partitions(view, next);
   update_placement(view, next);
+  update_unloaded_replicas(view, next);
   update_limits(view, next);
   start_jobs(view, next.watermark() != current.watermark(), next);
   partition_joiner_.update_joins(view, next);

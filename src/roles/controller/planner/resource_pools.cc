@@ -87,7 +87,15 @@ ResourcePools::ResourcePools(const ClusterView& view, const pb::Manifest& manife
     }
   }
   subtract_other_nodes(view);
-  for (auto& [name, pool] : memory_pools_) pool.capacity_bytes *= index::kIndexMemoryShare;
+  std::map<const ResourcePool*, double> reserved_bytes;
+  for (const auto& [name, node] : nodes_) {
+    if (!view.is_node_dead(name))
+      reserved_bytes[node.memory] += node.status->reserved_memory_bytes();
+  }
+  for (auto& [name, pool] : memory_pools_) {
+    pool.capacity_bytes =
+        index::compute_index_memory_limit(pool.capacity_bytes, reserved_bytes[&pool]);
+  }
   // Nodes measure a disk at different times, so the most free space goes with their files.
   std::map<ResourcePool*, double> free_bytes;
   for (const auto& [name, node] : nodes_) {

@@ -1,7 +1,6 @@
-#include "roles/search_node/tier_segments.h"
+#include "roles/search_node/cold_segment.h"
 
 #include "index/cold/cold_segment.h"
-#include "roles/search_node/hot_segment.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -48,19 +47,6 @@ class ColdServedSegment final : public ServedSegment, public CheckpointTarget {
 };
 
 }  // namespace
-
-Result<std::shared_ptr<ServedSegment>> open_hot_segment(
-    const SegmentAssignment& assignment, std::shared_ptr<const routing::Router> router,
-    const Path& path) {
-  std::unique_ptr<hot::HotIndex> index;
-  if (assignment.segment.has_index_file()) {
-    ASSIGN_OR_RETURN(index, hot::HotIndex::load_snapshot(path));
-  } else {
-    index = hot::HotIndex::create_empty();
-  }
-  return std::make_shared<HotSegment>(assignment.segment, assignment.partition_id,
-                                      std::move(router), std::move(index));
-}
 
 Result<std::shared_ptr<ServedSegment>> open_cold_segment(const pb::Segment& descriptor,
                                                          const Path& path) {

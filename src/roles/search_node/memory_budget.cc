@@ -1,0 +1,51 @@
+#include "roles/search_node/memory_budget.h"
+
+#include <algorithm>
+
+#include "index/common/row_costs.h"
+
+namespace kestrel::search_node {
+namespace {
+
+constexpr int kMarginCount = 4;
+constexpr auto kPeakWindow = std::chrono::minutes(5);
+
+}  // namespace
+
+void MemoryBudget::add_sample(Clock::time_point now, std::uint64_t resident_bytes,
+                              std::uint64_t index_bytes, bool is_estimate) {
+  overhead_bytes_ = std::max(resident_bytes - std::min(resident_bytes, index_bytes),
+                             is_estimate ? overhead_bytes_ : 0);
+  if (now >= window_end_time_) {
+    peak_overhead_bytes_ = {0, peak_overhead_bytes_[0]};
+    window_end_time_ = now + kPeakWindow;
+  }
+  peak_overhead_bytes_[0] = std::max(peak_overhead_bytes_[0], overhead_bytes_);
+}
+
+std::uint64_t MemoryBudget::get_index_limit_bytes(int margin_count) const {
+  return compute_limit_bytes(overhead_bytes_) + margin_count * get_margin_bytes();
+}
+
+std::uint64_t MemoryBudget::get_reserved_bytes() const {
+  return std::ranges::max(peak_overhead_bytes_) + kMarginCount * get_margin_bytes();
+}
+
+std::uint64_t MemoryBudget::get_staging_limit_bytes() const {
+  return compute_limit_bytes(std::ranges::max(peak_overhead_bytes_));
+}
+
+std::uint64_t MemoryBudget::compute_limit_bytes(std::uint64_t overhead_bytes) const {
+  return std::min<std::uint64_t>(
+      pool_limit_bytes_,
+      index::compute_index_memory_limit(process_limit_bytes_,
+                                        overhead_bytes + kMarginCount * get_margin_bytes()));
+}
+
+// 9 MB of 256 MB and 136 MB of 32 GB. The fixed part holds two seconds of the fastest uploads.
+std::uint64_t MemoryBudget::get_margin_bytes() const {
+  const std::uint64_t limit_bytes = std::min(process_limit_bytes_, pool_limit_bytes_);
+  return limit_bytes / 256 + std::min<std::uint64_t>(limit_bytes / 32, 8 << 20);
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace kestrel::search_node {
+
+// Divides a search node's memory between its indexes and everything else, which it measures: rules,
+// log records, buffers, thread stacks, code and allocator overhead. Not thread-safe.
+//
+// Four equal margins lie between the index limit and the process's limit, because hot indexes grow
+// after they are admitted. The hot policy takes a stronger measure at each of the first three.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(std::uint64_t process_limit_bytes)
+      : process_limit_bytes_(process_limit_bytes) {}
+
+  // The controller's limit on the indexes of a node that shares its machine's memory.
+  void set_pool_limit(std::uint64_t limit_bytes) { pool_limit_bytes_ = limit_bytes; }
+  // `is_estimate` means that `index_bytes` includes indexes that are not resident yet.
+  void add_sample(Clock::time_point now, std::uint64_t resident_bytes, std::uint64_t index_bytes,
+                  bool is_estimate);
+
+  // The limit on the total memory of indexes, plus `margin_count` margins.
+  std::uint64_t get_index_limit_bytes(int margin_count = 0) const;
+  // The next two follow the peak of the last 5 to 10 minutes, so that neither the controller's
+  // limits nor the admission of a staged segment changes with each burst.
+  std::uint64_t get_reserved_bytes() const;  // pb::NodeStatus::reserved_memory_bytes
+  std::uint64_t get_staging_limit_bytes() const;
+
+ private:
+  std::uint64_t compute_limit_bytes(std::uint64_t overhead_bytes) const;
+  std::uint64_t get_margin_bytes() const;
+
+  const std::uint64_t process_limit_bytes_;
+  std::uint64_t pool_limit_bytes_ = UINT64_MAX;
+  std::uint64_t overhead_bytes_ = 0;
+  std::array<std::uint64_t, 2> peak_overhead_bytes_ = {};  // In this window and the previous one.
+  Clock::time_point window_end_time_;
+};
+
+}  // namespace kestrel::search_node
