@@ -42,6 +42,7 @@ are single runs on a loaded machine, and show only large effects.
 - [work-budget](work-budget.md): Bounding expensive searches
 - [cold-fibers](cold-fibers.md): Cold searches as fibers
 - [event-loop](event-loop.md): The event loop, batching and loop scaling
+- [bounded-replies](bounded-replies.md): Large replies, gateway memory, descriptors, and the end of the batch timer
 - [transport](transport.md): RPC and the object store client
 - [name-lookups](name-lookups.md): Slow name servers
 
