@@ -13,8 +13,8 @@ ListFrontier::ListFrontier(const cold::CentroidTree& tree, const simd::CentroidQ
   simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
   next_group_key_ = simd::find_next_key(group_keys_, 0);
   group_origin_ = simd::get_key_distance(next_group_key_);
-  for (std::size_t count = 0; count < cold::kHomeGroupCount && simd::is_valid_key(next_group_key_);
-       ++count)
+  for (std::size_t count = 0;
+       count < cold::kNearestGroupCount && simd::is_valid_key(next_group_key_); ++count)
     open_next_group();
   if (!open_groups_.empty()) cell_origin_ = get_next_cell_gap();
 }

@@ -90,6 +90,12 @@ void MerchantFilter::restrict_to(std::span<const MerchantId> merchant_ids) {
   *this = MerchantFilter(std::move(words));
 }
 
+void MerchantFilter::remove_merchant(MerchantId merchant_id) {
+  const MerchantOrdinal ordinal = assign_merchant_ordinal(merchant_id);
+  words_.resize(std::max<std::size_t>(words_.size(), ordinal / 64 + 2), words_.back());
+  words_[ordinal / 64] &= ~(std::uint64_t{1} << (ordinal % 64));
+}
+
 bool MerchantFilter::is_visible(MerchantId merchant_id) const {
   return contains(find_merchant_ordinal(merchant_id).value_or(~MerchantOrdinal{0}));
 }

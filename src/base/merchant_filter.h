@@ -37,6 +37,7 @@ class MerchantFilter {
 
   // Removes the merchants that are not in `merchant_ids`.
   void restrict_to(std::span<const MerchantId> merchant_ids);
+  void remove_merchant(MerchantId merchant_id);
 
   // Branch-free, and defined for every value of `ordinal`.
   bool contains(MerchantOrdinal ordinal) const {
@@ -65,11 +66,8 @@ class MerchantFilter {
     }
   }
 
-  // For vector kernels. Never empty. The last word stands for itself and every later word.
-  std::span<const std::uint64_t> get_words() const { return words_; }
-
  private:
-  std::vector<std::uint64_t> words_;
+  std::vector<std::uint64_t> words_;  // The last word stands for itself and every later word.
 };
 
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 
 #include "index/cold/segment_builder.h"
 #include "index/cold/segment_search.h"
+#include "index/common/capped_search.h"
 #include "index/common/row_filter.h"
 #include "index/common/scorer.h"
 #include "support/status_assertions.h"
@@ -74,7 +75,7 @@ class ColdSegmentFixture : public testing::Test {
     for (const auto& segment : segments_) targets_.push_back({segment.get()});
     index::HitCollector hits(query.limit, query.group_by_product, max_per_merchant_);
     for (const index::Hit& hit : initial_hits) hits.add_hit(hit);
-    statistics_ = search_segments(query, targets_, hits);
+    statistics_ = index::search_under_cap(search_segments, query, targets_, hits);
     return hits.get_hits();
   }
 

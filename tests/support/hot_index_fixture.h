@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "dataset/ground_truth.h"
+#include "index/common/capped_search.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/snapshot_builder.h"
 #include "support/status_assertions.h"
@@ -41,9 +42,10 @@ class HotIndexFixture : public testing::Test {
                                         index::SearchStatistics* statistics = nullptr) const {
     index::SearchQuery query = query_;
     query.vector = vector;
-    index::HitCollector hits(query.limit, query.group_by_product);
+    index::HitCollector hits(query.limit, query.group_by_product, max_per_merchant_);
     index::SearchTarget target{.index = index_.get()};
-    const index::SearchStatistics result = search_indexes(query, {&target, 1}, hits);
+    const index::SearchStatistics result =
+        index::search_under_cap(search_indexes, query, {&target, 1}, hits);
     EXPECT_OK(target.status);
     if (statistics != nullptr) *statistics = result;
     return hits.get_hits();
@@ -58,6 +60,7 @@ class HotIndexFixture : public testing::Test {
   dataset::Dataset data_;
   std::unique_ptr<HotIndex> index_ = HotIndex::create_empty();
   dataset::SampledMerchantFilter visibility_;
+  std::uint32_t max_per_merchant_ = 0;
   index::SearchQuery query_{.visibility = &visibility_};
 };
 

@@ -31,7 +31,7 @@ float compute_tail_probability(float value) { return std::erfc(value * 0.7071F) 
 
 }  // namespace
 
-CandidatePool::CandidatePool(const index::SearchQuery& query, const index::HitCollector& hits)
+CandidatePool::CandidatePool(const index::SearchQuery& query, index::HitCollector& hits)
     : query_(query),
       hits_(hits),
       provisional_limit_(query.limit + query.limit / 4 + 2 +
@@ -49,8 +49,8 @@ float CandidatePool::predict_score_bound() const {
 bool CandidatePool::is_superseded(const Candidate& candidate) const {
   // A row that older copies follow stands for them too.
   if (candidate.next_copy_count > 0) return false;
-  if (has_merchant_cap() && get_upper_bound(candidate, kMerchantDeviationCount) <
-                                hits_.get_score_bound(candidate.merchant_id)) {
+  if (has_merchant_cap() && hits_.reject_row(candidate.merchant_id,
+                                             get_upper_bound(candidate, kMerchantDeviationCount))) {
     return true;
   }
   if (taken_pages_.empty()) return false;

@@ -39,7 +39,7 @@ class CandidatePool {
   // The same for a row that can only improve the score of its product.
   static constexpr float kImprovementDeviationCount = 1.5F;
 
-  CandidatePool(const index::SearchQuery& query, const index::HitCollector& hits);
+  CandidatePool(const index::SearchQuery& query, index::HitCollector& hits);
 
   // The score that a row must reach. It is provisional, and slightly below predict_score_bound().
   float get_admission_bound() const { return admission_bound_; }
@@ -80,7 +80,7 @@ class CandidatePool {
   float choose_deviation_count(float predicted_bound, float deviation) const;
 
   const index::SearchQuery& query_;
-  const index::HitCollector& hits_;
+  index::HitCollector& hits_;
   std::uint32_t provisional_limit_;
   index::HitCollector provisional_hits_;  // The hits, and the best candidates.
   float admission_bound_ = kLowestScore;

@@ -11,7 +11,7 @@ constexpr float kRemovedDistance = 2 * kUnboundedDistance;
 constexpr float kGroupWidthFactor = 1.75F;
 // A query that was rounded differently from the stored vector may rank its cell lower. The
 // further cells are also a cheap minimum for data that the extents describe poorly.
-constexpr std::size_t kScannedHomeCellCount = 2 * kHomeCellCount;
+constexpr std::size_t kScannedNearestCellCount = 2 * kNearestCellCount;
 // The error of a centroid's distance, from the 8-bit query: 4 standard deviations, and a bound.
 constexpr float kLikelyDistanceError = 0.003F;
 constexpr float kMaxDistanceError = 0.032F;
@@ -26,15 +26,15 @@ CellFrontier::CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& 
   simd::compute_centroid_keys(query, tree.group_tiles, 0, group_keys_.data());
   prefetch_array(std::span(tree.group_extents));
   std::size_t tile_count = 0;
-  for (simd::CentroidKey key = 0; home_groups_.size() < kHomeGroupCount; ++key) {
+  for (simd::CentroidKey key = 0; nearest_groups_.size() < kNearestGroupCount; ++key) {
     key = simd::find_next_key(group_keys_, key);
     if (!simd::is_valid_key(key)) break;
-    const auto tiles = tree_.get_cell_tiles(home_groups_.emplace_back(simd::get_key_index(key)));
+    const auto tiles = tree_.get_cell_tiles(nearest_groups_.emplace_back(simd::get_key_index(key)));
     prefetch_array(tiles);
     tile_count += tiles.size();
   }
   cell_keys_.reserve(tile_count * simd::kCentroidsPerTile);
-  for (const std::uint32_t group : home_groups_) {
+  for (const std::uint32_t group : nearest_groups_) {
     prefetch_array(tree_.get_cell_extents(group));
     score_cells(group);
   }
@@ -46,7 +46,7 @@ float CellFrontier::get_centroid_distance() const {
 }
 
 Vector CellFrontier::unpack_nearest_centroid() const {
-  const auto [group, index] = locate_home_key(simd::get_key_index(nearest_key_));
+  const auto [group, index] = locate_nearest_key(simd::get_key_index(nearest_key_));
   return simd::undo_rotation(simd::unpack_centroid(tree_.get_cell_tiles(group), index));
 }
 
@@ -59,7 +59,7 @@ void CellFrontier::set_scan_width(float scan_width) {
                                group_distances_.data());
   cell_distances_.resize(cell_keys_.size());
   std::size_t index = 0;
-  for (const std::uint32_t group : home_groups_) {
+  for (const std::uint32_t group : nearest_groups_) {
     group_distances_[group] = kRemovedDistance;
     const auto extents = tree_.get_cell_extents(group);
     simd::estimate_min_distances(cell_keys_.data() + index, extents, scan_width, distance_error_,
@@ -67,7 +67,7 @@ void CellFrontier::set_scan_width(float scan_width) {
     index += extents.size() * simd::kCentroidsPerTile;
   }
   if (!simd::is_valid_key(nearest_key_)) return;
-  home_distance_ =
+  nearest_distance_ =
       std::clamp(cell_distances_[simd::get_key_index(nearest_key_)], 0.0F, get_centroid_distance());
 }
 
@@ -79,21 +79,22 @@ void CellFrontier::score_cells(std::uint32_t group) {
   scored_centroid_count_ += tiles.size() * simd::kCentroidsPerTile;
 }
 
-std::pair<std::uint32_t, std::uint32_t> CellFrontier::locate_home_key(std::uint32_t index) const {
-  for (const std::uint32_t* group = home_groups_.data();; ++group) {
+std::pair<std::uint32_t, std::uint32_t> CellFrontier::locate_nearest_key(
+    std::uint32_t index) const {
+  for (const std::uint32_t* group = nearest_groups_.data();; ++group) {
     const std::size_t slot_count = tree_.get_cell_tiles(*group).size() * simd::kCentroidsPerTile;
     if (index < slot_count) return {*group, index};
     index -= slot_count;
   }
 }
 
-std::span<const std::uint32_t> CellFrontier::pop_home_cells() {
-  popped_cells_.reserve(kScannedHomeCellCount);
+std::span<const std::uint32_t> CellFrontier::pop_nearest_cells() {
+  popped_cells_.reserve(kScannedNearestCellCount);
   for (auto key = nearest_key_;
-       simd::is_valid_key(key) && popped_cells_.size() < kScannedHomeCellCount;
+       simd::is_valid_key(key) && popped_cells_.size() < kScannedNearestCellCount;
        key = simd::find_next_key(cell_keys_, key + 1)) {
     cell_distances_[simd::get_key_index(key)] = kRemovedDistance;
-    const auto [group, index] = locate_home_key(simd::get_key_index(key));
+    const auto [group, index] = locate_nearest_key(simd::get_key_index(key));
     popped_cells_.push_back(tree_.groups[group].first_cell + index);
   }
   return popped_cells_;
@@ -116,7 +117,7 @@ void CellFrontier::queue_range(std::span<const float> distances, std::uint32_t f
 void CellFrontier::queue_clusters(float max_distance) {
   queue_range(group_distances_, kGroupFlag, max_distance);
   std::span<const float> distances = cell_distances_;
-  for (const std::uint32_t group : home_groups_) {
+  for (const std::uint32_t group : nearest_groups_) {
     const std::size_t slot_count = tree_.get_cell_tiles(group).size() * simd::kCentroidsPerTile;
     queue_range(distances.first(slot_count), tree_.groups[group].first_cell, max_distance);
     distances = distances.subspan(slot_count);

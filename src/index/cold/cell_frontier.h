@@ -21,7 +21,7 @@ class CellFrontier {
  public:
   CellFrontier(const CentroidTree& tree, const simd::CentroidQuery& query);
 
-  // The distance of the nearest home cell's centroid, or 0 if there is no cell.
+  // The distance of the nearest cell's centroid, or 0 if there is no cell.
   float get_centroid_distance() const;
   // Returns that centroid. Requires a cell.
   Vector unpack_nearest_centroid() const;
@@ -29,7 +29,7 @@ class CellFrontier {
   // Must precede the other methods below. See simd::estimate_min_distances.
   void set_scan_width(float scan_width);
   // Removes the cells that may hold a row with the query's own vector.
-  std::span<const std::uint32_t> pop_home_cells();
+  std::span<const std::uint32_t> pop_nearest_cells();
   // Discards the cells and groups beyond `max_distance`, and queues the others. Must precede the
   // next two methods.
   void queue_clusters(float max_distance);
@@ -41,15 +41,15 @@ class CellFrontier {
   std::span<const std::uint32_t> pop_cells(std::size_t max_count, float distance,
                                            float max_distance);
 
-  // The estimate for the nearest home cell.
-  float get_home_distance() const { return home_distance_; }
+  // The estimate for the nearest cell.
+  float get_nearest_distance() const { return nearest_distance_; }
   std::size_t get_scored_centroid_count() const { return scored_centroid_count_; }
 
  private:
   // Appends the keys of the group's cells.
   void score_cells(std::uint32_t group);
-  // Returns the group, and the cell's index within it, for an index into the home groups' keys.
-  std::pair<std::uint32_t, std::uint32_t> locate_home_key(std::uint32_t index) const;
+  // Returns the group, and the cell's index within it, for an index into the nearest groups' keys.
+  std::pair<std::uint32_t, std::uint32_t> locate_nearest_key(std::uint32_t index) const;
   void open_groups(float max_distance);
   void queue_range(std::span<const float> distances, std::uint32_t first_id, float max_distance);
 
@@ -59,16 +59,16 @@ class CellFrontier {
   float distance_error_ = 0;
   std::vector<simd::CentroidKey> group_keys_;
   std::vector<float> group_distances_;
-  absl::InlinedVector<std::uint32_t, kHomeGroupCount> home_groups_;
+  absl::InlinedVector<std::uint32_t, kNearestGroupCount> nearest_groups_;
   simd::CentroidKey nearest_key_;
-  // Of the home groups' cells at first, and later of the group that was opened last.
+  // Of the nearest groups' cells at first, and later of the group that was opened last.
   std::vector<simd::CentroidKey> cell_keys_;
   std::vector<float> cell_distances_;
   DistanceQueue queue_;  // Of cell indexes, and of group indexes with kGroupFlag.
   std::vector<std::uint32_t> near_indexes_;
   std::vector<std::uint32_t> popped_cells_;
   absl::InlinedVector<std::uint32_t, 16> popped_groups_;
-  float home_distance_ = 0;
+  float nearest_distance_ = 0;
   std::size_t scored_centroid_count_ = 0;
 };
 

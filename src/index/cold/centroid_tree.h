@@ -1,8 +1,8 @@
 // The two levels of centroids that lead from a vector to its nearest cells.
 //
-// Invariant: a row lies in one of the kHomeCellCount cells nearest to its vector among those of the
-// kHomeGroupCount nearest groups. A search scans these cells, so a row is found by its own vector
-// whatever edges it has.
+// Invariant: a row lies in one of the kNearestCellCount cells nearest to its vector among those of
+// the kNearestGroupCount nearest groups. A search scans these cells, so a row is found by its own
+// vector whatever edges it has.
 #pragma once
 
 #include <span>
@@ -13,9 +13,9 @@
 
 namespace kestrel::cold {
 
-inline constexpr std::size_t kHomeGroupCount = 8;
-inline constexpr std::size_t kHomeCellCount = 8;
-inline constexpr std::size_t kMaxCellsPerGroup = simd::kMaxKeyCount / kHomeGroupCount;
+inline constexpr std::size_t kNearestGroupCount = 8;
+inline constexpr std::size_t kNearestCellCount = 8;
+inline constexpr std::size_t kMaxCellsPerGroup = simd::kMaxKeyCount / kNearestGroupCount;
 
 struct CentroidTree {
   std::span<const simd::CentroidTile> get_cell_tiles(std::size_t group) const {

@@ -25,8 +25,8 @@ constexpr std::size_t kMaxJointVectorCount = 16;
 
 // The cells that may hold one vector, nearest first. Missing entries repeat the last cell.
 struct NearestCells {
-  std::array<std::uint32_t, kHomeCellCount> cells;
-  std::array<float, kHomeCellCount> distances;
+  std::array<std::uint32_t, kNearestCellCount> cells;
+  std::array<float, kNearestCellCount> distances;
 };
 
 void append_keys(const simd::CentroidQuery& query, std::span<const CentroidTile> tiles,
@@ -127,21 +127,21 @@ NearestCells find_nearest_cells(const CentroidTree& tree, const Int8Vector& vect
   const simd::CentroidQuery query(vector);
   keys.clear();
   append_keys(query, tree.group_tiles, keys);
-  absl::InlinedVector<std::uint32_t, kHomeGroupCount> groups;
-  for (CentroidKey key = 0; groups.size() < kHomeGroupCount; ++key) {
+  absl::InlinedVector<std::uint32_t, kNearestGroupCount> groups;
+  for (CentroidKey key = 0; groups.size() < kNearestGroupCount; ++key) {
     key = simd::find_next_key(keys, key);
     if (!simd::is_valid_key(key)) break;
     groups.push_back(simd::get_key_index(key));
   }
   keys.clear();
-  absl::InlinedVector<std::uint32_t, kHomeGroupCount> first_indexes;
+  absl::InlinedVector<std::uint32_t, kNearestGroupCount> first_indexes;
   for (const std::uint32_t group : groups) {
     first_indexes.push_back(keys.size());
     append_keys(query, tree.get_cell_tiles(group), keys);
   }
   NearestCells nearest{};
   CentroidKey key = simd::find_next_key(keys, 0);
-  for (std::size_t rank = 0; rank < kHomeCellCount; ++rank) {
+  for (std::size_t rank = 0; rank < kNearestCellCount; ++rank) {
     if (rank > 0) {
       const CentroidKey next_key = simd::find_next_key(keys, key + 1);
       if (simd::is_valid_key(next_key)) key = next_key;
@@ -179,7 +179,8 @@ std::uint32_t choose_common_cell(std::span<const std::uint32_t> members,
     for (const std::uint32_t member : members) {
       const NearestCells& nearest = nearest_cells[member];
       const std::size_t rank = std::ranges::find(nearest.cells, cell) - nearest.cells.begin();
-      if (rank < kHomeCellCount) score = {score.first + 1, score.second - nearest.distances[rank]};
+      if (rank < kNearestCellCount)
+        score = {score.first + 1, score.second - nearest.distances[rank]};
     }
     if (score > best_score) {
       best_score = score;
@@ -232,11 +233,11 @@ Clustering cluster_vectors(Vectors vectors, std::span<const ProductId> product_i
   Clustering clustering;
   CentroidTree& tree = clustering.tree;
   // This group count minimizes the centroids scored per vector: all groups, then the cells of
-  // kHomeGroupCount of them.
+  // kNearestGroupCount of them.
   const std::size_t cell_count = divide_rounding_up(vectors.size(), mean_cell_size);
   const auto group_count =
       std::min<std::size_t>(divide_rounding_up(cell_count, simd::kCentroidsPerTile),
-                            std::sqrt(cell_count * kHomeGroupCount));
+                            std::sqrt(cell_count * kNearestGroupCount));
   const std::vector<Vector> group_centroids = train_centroids(vectors, group_count, thread_count);
   tree.group_tiles = copy_to_huge_array(simd::pack_centroids(group_centroids));
   const Buckets groups(assign_nearest(vectors, group_centroids, thread_count), group_count);

@@ -113,7 +113,7 @@ bool CodeScanner::widen_estimate(DistanceEstimate& estimate, float max_distance)
   return estimate.distance - CandidatePool::kMaxDeviationCount * estimate.deviation <= max_distance;
 }
 
-void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool are_home_cells) {
+void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool are_nearest_cells) {
   for (const std::uint32_t cell_index : cell_indexes) {
     prefetch_bytes(&resident_.cells[cell_index], sizeof(Cell));
   }
@@ -134,7 +134,7 @@ void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool 
     for (std::uint32_t offset = 0; offset < cell.node_count; offset += kMaxRangeNodeCount) {
       ranges_.push_back({cell.first_node + offset,
                          std::min(kMaxRangeNodeCount, cell.node_count - offset), cell_index,
-                         are_home_cells});
+                         are_nearest_cells});
     }
   }
 }
@@ -159,7 +159,7 @@ void CodeScanner::scan_range(const NodeRange& range, float deviation_count) {
   const Cell& cell = resident_.cells[range.cell_index];
   SignBounds bounds{.max_distance = get_max_distance(), .deviation_count = deviation_count};
   bounds.node_excess = compute_max_node_distance(cell, bounds.max_distance) - bounds.max_distance;
-  if (range.is_home_cell) bounds.own_row_offset = get_max_member_offset(cell);
+  if (range.is_nearest_cell) bounds.own_row_offset = get_max_member_offset(cell);
   const simd::SignTest test = codebook_.nodes.make_sign_test(
       rotated_query_, resident_.centroids[range.cell_index], cell.norm_scale, bounds);
   std::array<std::uint32_t, kMaxRangeNodeCount + simd::kCodePaddingCount> matches;

@@ -13,7 +13,7 @@
 namespace kestrel::cold {
 
 // Returns the squared distance between unit vectors with this cosine.
-inline float convert_to_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
+inline float convert_to_squared_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
 
 // Multiply the usual margins.
 struct MarginFactors {
@@ -27,8 +27,8 @@ class CodeScanner {
   CodeScanner(const SegmentFile& file, const index::SearchQuery& query, MarginFactors margins,
               const SegmentFilter& filter, CandidateSource& source, const CandidatePool& pool);
 
-  // Home cells get a margin that a row with the query's own vector always passes.
-  void queue_cells(std::span<const std::uint32_t> cell_indexes, bool are_home_cells);
+  // The nearest cells get a margin that a row with the query's own vector always passes.
+  void queue_cells(std::span<const std::uint32_t> cell_indexes, bool are_nearest_cells);
   bool has_queued_cells() const { return next_range_index_ < ranges_.size(); }
   // Scans a bounded number of their nodes, however large the cells are.
   void scan_queued_cells();
@@ -53,7 +53,7 @@ class CodeScanner {
     std::uint32_t first_node;
     std::uint32_t node_count;
     std::uint32_t cell_index;
-    bool is_home_cell;
+    bool is_nearest_cell;
   };
 
   struct NodeLocation {
@@ -73,7 +73,7 @@ class CodeScanner {
   simd::CodeLocation locate_code(const NodeLocation& location) const;
   // The squared distance of the admission bound. Finite, but above every estimate without a bound.
   float get_max_distance() const {
-    return std::min(convert_to_distance(pool_.get_admission_bound()), 16.0F);
+    return std::min(convert_to_squared_distance(pool_.get_admission_bound()), 16.0F);
   }
   // Returns the squared distance up to which a node of the cell can have a row within max_distance.
   float compute_max_node_distance(const Cell& cell, float max_distance) const;

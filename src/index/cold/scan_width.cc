@@ -3,6 +3,13 @@
 #include "index/cold/arrays.h"
 
 namespace kestrel::cold {
+namespace {
+
+// far_width is calibrated for a segment's own best rows. The hits of a far query are spread over
+// all segments, so only each one's most extreme rows count, and a scan misses those most often.
+constexpr float kSharedFarWidthFactor = 1.25F;
+
+}  // namespace
 
 float measure_query_variance(const ResidentSections& resident, const CellFrontier& frontier,
                              const Vector& query) {
@@ -13,7 +20,7 @@ float measure_query_variance(const ResidentSections& resident, const CellFrontie
 
 float choose_scan_width(const ScanWidths& widths, const ResidentSections& resident,
                         const CellFrontier& frontier, const Vector& query, float visible_share,
-                        bool is_secondary) {
+                        bool is_secondary, bool shares_bound) {
   const float secondary_factor =
       is_secondary ? std::max(widths.secondary_width / widths.cell_width, 1.0F) : 1;
   const float near_width =
@@ -31,7 +38,8 @@ float choose_scan_width(const ScanWidths& widths, const ResidentSections& reside
                                      std::max(widths.far_width, near_width));
   const float far_share =
       (distance - widths.near_distance) / (widths.far_distance - widths.near_distance);
-  return std::lerp(near_width, far_width, std::min(far_share, 1.0F));
+  return std::lerp(near_width, (shares_bound ? kSharedFarWidthFactor : 1) * far_width,
+                   std::min(far_share, 1.0F));
 }
 
 }  // namespace kestrel::cold

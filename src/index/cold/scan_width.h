@@ -11,9 +11,10 @@ namespace kestrel::cold {
 float measure_query_variance(const ResidentSections& resident, const CellFrontier& frontier,
                              const Vector& query);
 
-// `visible_share` is the share of the segment's rows whose merchants the buyer sees.
+// `visible_share` is the share of the segment's rows whose merchants the buyer sees. `shares_bound`
+// is true if hits of other segments set the search's bound too.
 float choose_scan_width(const ScanWidths& widths, const ResidentSections& resident,
                         const CellFrontier& frontier, const Vector& query, float visible_share,
-                        bool is_secondary);
+                        bool is_secondary, bool shares_bound);
 
 }  // namespace kestrel::cold

@@ -70,8 +70,8 @@ struct ScanWidths {
   float far_distance;
   // The ResidualBasis::compute_relative_variance for which far_width is calibrated.
   float far_variance;
-  // For a query of another partition. It scans no home cell, and has few hits whose edges lead to
-  // further ones.
+  // For a query of another partition. It skips the nearest cells, and has few hits whose edges lead
+  // to further ones.
   float secondary_width;
 };
 inline constexpr float kFilteredShare = 0.1F;

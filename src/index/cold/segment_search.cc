@@ -48,7 +48,7 @@ MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive) {
 struct SegmentSearch {
   SegmentSearch(const SearchQuery& query, const simd::CentroidQuery& centroid_query,
                 SearchTarget& target, std::uint32_t target_index,
-                std::optional<ScanWidths> trial_widths, CandidatePool& pool)
+                std::optional<ScanWidths> trial_widths, bool shares_bound, CandidatePool& pool)
       : target(target),
         pool(pool),
         index(*static_cast<const ColdSegment*>(target.index)),
@@ -61,11 +61,11 @@ struct SegmentSearch {
         frontier(file.resident.tree, centroid_query),
         list_plan(filter.plan_query_list()) {
     frontier.set_scan_width(
-        is_exhaustive
-            ? kExhaustiveScanWidth
-            : get_scan_effort(query) *
-                  choose_scan_width(widths, file.resident, frontier, query.vector,
-                                    filter.estimate_visible_share(), target.routing_gap > 0));
+        is_exhaustive ? kExhaustiveScanWidth
+                      : get_scan_effort(query) *
+                            choose_scan_width(widths, file.resident, frontier, query.vector,
+                                              filter.estimate_visible_share(),
+                                              target.routing_gap > 0, shares_bound));
   }
 
   // Returns the squared distance up to which cells are scanned.
@@ -77,13 +77,15 @@ struct SegmentSearch {
   float compute_scan_distance(float score_bound) const {
     const bool is_bounded = pool.is_bounded_by_min_score();
     const float slack = is_bounded ? kMinScoreSlack : 1;
-    const float distance = std::min(slack * convert_to_distance(score_bound), kUnboundedDistance);
+    const float distance =
+        std::min(slack * convert_to_squared_distance(score_bound), kUnboundedDistance);
     const float hit_share =
         is_bounded ? 0 : static_cast<float>(pool.count_likely_hits()) / kUsualHitCount;
     const float border_width =
         std::lerp(widths.border_width, kUsualBorderWidth, std::min(hit_share, 1.0F));
-    const float home = frontier.get_home_distance();
-    const float border = home - target.routing_gap + border_width * std::sqrt(home * distance);
+    const float nearest = frontier.get_nearest_distance();
+    const float border =
+        nearest - target.routing_gap + border_width * std::sqrt(nearest * distance);
     return std::max(distance, border);
   }
 
@@ -147,7 +149,7 @@ class Search {
       if (!charge_budget()) return;
       if (!target.status.ok()) continue;
       start_segment(segments_.emplace_back(query_, centroid_query_, target, segments_.size(),
-                                           trial_widths_, pool_));
+                                           trial_widths_, shares_bound_, pool_));
     }
     while (true) {
       while (charge_budget() && !pool_.needs_early_read() && scan_next_cells()) {
@@ -178,7 +180,7 @@ class Search {
   void start_segment(SegmentSearch& segment) {
     if (segment.target.routing_gap <= 0) {
       if (should_list_rows(segment)) return list_rows(segment);
-      segment.scanner.queue_cells(segment.frontier.pop_home_cells(), /*are_home_cells=*/true);
+      segment.scanner.queue_cells(segment.frontier.pop_nearest_cells(), /*are_nearest_cells=*/true);
       segment.scanner.scan_queued_cells();
     }
     segment.frontier.queue_clusters(segment.compute_scan_distance(pool_.get_admission_bound()));
@@ -247,7 +249,7 @@ class Search {
       nearest->scanner.queue_cells(
           nearest->frontier.pop_cells(kCellsPerStep, nearest->compute_scan_distance(score_bound),
                                       nearest->compute_scan_distance(pool_.get_admission_bound())),
-          /*are_home_cells=*/false);
+          /*are_nearest_cells=*/false);
       nearest->scanner.scan_queued_cells();
     }
     return true;
@@ -372,6 +374,7 @@ class Search {
   const index::Scorer scorer_;
   const simd::CentroidQuery centroid_query_;
   index::HitCollector& hits_;
+  const bool shares_bound_ = hits_.is_full() || targets_.size() > 1;
   CandidatePool pool_;
   std::deque<SegmentSearch> segments_;
   SearchStatistics statistics_;

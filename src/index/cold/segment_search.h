@@ -24,8 +24,8 @@ index::SearchStatistics search_segments(const index::SearchQuery& query,
                                         index::HitCollector& hits);
 
 // For calibration: searches with other widths than the segment's, and ignores the edges of
-// excluded products, which would lead straight to their neighbors. If `is_secondary`, uses no home
-// cell and no edge.
+// excluded products, which would lead straight to their neighbors. If `is_secondary`, skips the
+// nearest cells and the edges.
 Status search_with_widths(const index::SearchQuery& query, const ColdSegment& segment,
                           ScanWidths widths, bool is_secondary, index::HitCollector& hits);
 

@@ -2,6 +2,7 @@
 #include <set>
 #include <thread>
 
+#include "index/cold/scan_width.h"
 #include "index/cold/segment_filter.h"
 #include "support/cold_segment_fixture.h"
 
@@ -279,6 +280,38 @@ TEST_F(SegmentSearchTest, MerchantCapKeepsRecallWithFewReads) {
       EXPECT_LT(mean_read_count_, 60);
     }
   }
+}
+
+TEST_F(SegmentSearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  for (ImageRow& row : rows)
+    row.merchant_id = row.product_id == rows[0].product_id    ? 1
+                      : row.product_id == rows[99].product_id ? 2
+                                                              : 0;
+  add_segment(rows);
+  max_per_merchant_ = 2;
+  const std::array<MerchantId, 3> merchant_ids = {0, 1, 2};
+  for (const std::size_t merchant_count : {0, 2, 3}) {
+    index::WorkBudget budget;
+    EXPECT_GE(measure_recall([&](SearchQuery& query, auto) {
+                query.merchant_ids = std::span(merchant_ids).first(merchant_count);
+                query.budget = &budget;
+              }),
+              kMinRecall);
+    EXPECT_LT(budget.get_spent_work() / 100, 2'000'000) << merchant_count;
+  }
+}
+
+TEST_F(SegmentSearchTest, FarQueryScansWiderUnderABoundOfOtherSegments) {
+  const ResidentSections& resident = add_segment(make_rows(1000)).get_file().resident;
+  const Vector vector = {1};
+  const simd::CentroidQuery query(simd::quantize_vector(encode_half_vector(vector)));
+  const CellFrontier frontier(resident.tree, query);
+  ScanWidths widths{.cell_width = 4, .far_width = 4, .far_distance = 0.1F, .far_variance = 1};
+  EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, false), 4);
+  EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, true), 5);
+  widths.near_distance = 4;
+  EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, true), 4);
 }
 
 TEST_F(SegmentSearchTest, WorkLimitInterruptsAnOversizedCell) {

@@ -4,17 +4,35 @@ namespace kestrel::index {
 
 float HitCollector::get_score_bound(MerchantId merchant_id) const {
   const auto entry = candidates_.find(merchant_id);
-  if (entry == candidates_.end() || entry->second.size() < candidates_per_merchant_)
-    return get_score_bound();
-  return std::max(get_score_bound(), entry->second.back().score);
+  return entry == candidates_.end() ? get_score_bound()
+                                    : std::max(get_score_bound(), entry->second.score_bound);
+}
+
+bool HitCollector::reject_row(MerchantId merchant_id, float max_score) {
+  if (max_score < get_score_bound()) return true;
+  const auto entry = candidates_.find(merchant_id);
+  if (entry == candidates_.end() || max_score >= entry->second.score_bound) return false;
+  count_rejection(merchant_id, entry->second);
+  return true;
+}
+
+void HitCollector::watch_rejections(std::size_t count) {
+  for (auto& [merchant_id, candidates] : candidates_) candidates.rejection_count = 0;
+  max_rejection_count_ = count;
+  dominant_merchant_id_.reset();
+}
+
+void HitCollector::count_rejection(MerchantId merchant_id, Candidates& candidates) {
+  if (++candidates.rejection_count == max_rejection_count_ && !dominant_merchant_id_)
+    dominant_merchant_id_ = merchant_id;
 }
 
 std::vector<Hit> HitCollector::list_candidates() const {
   std::vector<Hit> candidates = hits_;
   std::erase_if(candidates, [](const Hit& hit) { return hit.uploaded_at_ms == kSeedTimeMs; });
   if (max_per_merchant_ == 0 || !group_by_product_) return candidates;
-  for (const auto& [merchant_id, rows] : candidates_) {
-    std::ranges::copy_if(rows, std::back_inserter(candidates), [this](const Hit& row) {
+  for (const auto& [merchant_id, merchant] : candidates_) {
+    std::ranges::copy_if(merchant.rows, std::back_inserter(candidates), [this](const Hit& row) {
       return !is_full() || ranks_before(row, hits_.back());
     });
   }
@@ -50,7 +68,11 @@ bool HitCollector::insert_hit(const Hit& hit, std::size_t max_count, std::vector
 // hits_ always obeys the grouping and the cap, and a hit replaces at most one other, so the bound
 // never falls.
 void HitCollector::add_capped_hit(const Hit& hit) {
-  if (!insert_hit(hit, candidates_per_merchant_, candidates_[hit.merchant_id])) return;
+  Candidates& candidates = candidates_[hit.merchant_id];
+  std::vector<Hit>& rows = candidates.rows;
+  if (hit.score < candidates.score_bound || !insert_hit(hit, candidates_per_merchant_, rows))
+    return count_rejection(hit.merchant_id, candidates);
+  if (rows.size() == candidates_per_merchant_) candidates.score_bound = rows.back().score;
   auto same_group = hits_.end();
   auto last_of_merchant = hits_.end();
   std::size_t merchant_hit_count = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "index/common/search_query.h"
@@ -45,6 +46,11 @@ class HitCollector {
     add_hit({.product_id = key, .position = key, .uploaded_at_ms = kSeedTimeMs, .score = score});
   }
 
+  // Adds the bound of a merchant that has reached its cap elsewhere. Requires an empty collector.
+  void add_merchant_bound(MerchantId merchant_id, float score) {
+    candidates_[merchant_id].score_bound = score;
+  }
+
   bool is_full() const { return hits_.size() == limit_; }
   // A row with a lower score cannot enter the result.
   float get_score_bound() const {
@@ -52,6 +58,13 @@ class HitCollector {
   }
   // The same for a row of one merchant. The cap can make it higher.
   float get_score_bound(MerchantId merchant_id) const;
+  // Returns true if that bound excludes a row with at most `max_score`. Counts the rejection.
+  bool reject_row(MerchantId merchant_id, float max_score);
+  // Starts counting again. A merchant becomes dominant when the cap has rejected `count` of its
+  // rows.
+  void watch_rejections(std::size_t count);
+  std::optional<MerchantId> get_dominant_merchant() const { return dominant_merchant_id_; }
+  std::uint32_t get_candidates_per_merchant() const { return candidates_per_merchant_; }
   std::uint32_t get_max_per_merchant() const { return max_per_merchant_; }
   // Best first. Under a cap they are the best only if no product has several merchants.
   const std::vector<Hit>& get_hits() const { return hits_; }
@@ -68,6 +81,12 @@ class HitCollector {
  private:
   static constexpr TimeMs kSeedTimeMs = std::numeric_limits<TimeMs>::min();
 
+  struct Candidates {
+    std::vector<Hit> rows;
+    float score_bound = -std::numeric_limits<float>::infinity();
+    std::size_t rejection_count = 0;
+  };
+
   bool is_same_group(const Hit& left, const Hit& right) const {
     return group_by_product_ ? left.product_id == right.product_id
                              : left.position == right.position;
@@ -75,13 +94,16 @@ class HitCollector {
   // Keeps the best `max_count` groups in `hits`. Returns false if `hit` is not among them.
   bool insert_hit(const Hit& hit, std::size_t max_count, std::vector<Hit>& hits) const;
   void add_capped_hit(const Hit& hit);
+  void count_rejection(MerchantId merchant_id, Candidates& candidates);
 
   std::uint32_t limit_;
   bool group_by_product_;
   std::uint32_t max_per_merchant_;
   std::uint32_t candidates_per_merchant_;
   std::vector<Hit> hits_;
-  absl::flat_hash_map<MerchantId, std::vector<Hit>> candidates_;
+  absl::flat_hash_map<MerchantId, Candidates> candidates_;
+  std::size_t max_rejection_count_ = 0;
+  std::optional<MerchantId> dominant_merchant_id_;
 };
 
 }  // namespace kestrel::index

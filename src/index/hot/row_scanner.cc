@@ -113,10 +113,22 @@ class RowBatcher {
     std::sort(near_entries.begin(), near_entries.begin() + near_count);
     for (const auto [rank, distance] : std::span(near_entries).first(near_count)) {
       if (distance > matcher_.get_distance_bound()) break;
-      offer_rows(node_indexes_[rank], row_ranges_[rank]);
+      if (!is_beyond_merchant_bound(row_ranges_[rank], distance))
+        offer_rows(node_indexes_[rank], row_ranges_[rank]);
     }
     matcher_.charge_work(count_ * kListedNodeCost);
     count_ = 0;
+  }
+
+  bool is_beyond_merchant_bound(RowRange rows, float distance) const {
+    const index::HitCollector& hits = matcher_.get_collector();
+    if (hits.get_max_per_merchant() == 0) return false;
+    for (std::uint32_t row_index = rows.begin; row_index < rows.end; ++row_index) {
+      const MerchantId id =
+          data_.merchants.get_key(data_.rows.read_field(row_index, kMerchantIndex));
+      if (distance <= get_max_distance(hits.get_score_bound(id))) return false;
+    }
+    return true;
   }
 
   void offer_rows(std::uint32_t node_index, RowRange rows) {

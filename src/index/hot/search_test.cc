@@ -81,6 +81,29 @@ TEST_F(SearchTest, MerchantFilterScansOnlyThoseMerchants) {
   EXPECT_LT(mean_distance_count_, kRowCount / 20);
 }
 
+TEST_F(SearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
+  generate_rows(kRowCount);
+  for (ImageRow& row : data_.rows) row.merchant_id = row.position == 1 ? 1 : 0;
+  create_index(kRowCount);
+  const std::vector<MerchantId> merchant_ids = {0, 1};
+  query_.limit = 2;
+  const auto expected = dataset::search_exactly(
+      data_, kThreadCount, 2, [](const ImageRow& row) { return row.merchant_id == 0; });
+  query_.limit = 10;
+  max_per_merchant_ = 2;
+  for (const std::size_t merchant_count : {0, 2}) {
+    query_.merchant_ids = std::span(merchant_ids).first(merchant_count);
+    dataset::SearchResults actual;
+    for (const Vector& vector : data_.queries) {
+      index::SearchStatistics statistics;
+      actual.push_back(search_vector(vector, &statistics));
+      ASSERT_EQ(std::erase_if(actual.back(), [](auto& hit) { return hit.merchant_id == 1; }), 1);
+      ASSERT_LT(statistics.distance_count, kRowCount / 4);
+    }
+    EXPECT_GE(dataset::compute_recall(data_, expected, actual), 0.96);
+  }
+}
+
 TEST_F(SearchTest, CategoryFilterHoldsForLargeAndSmallCategories) {
   generate_rows(kRowCount);
   for (ImageRow& row : data_.rows) {

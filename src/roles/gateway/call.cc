@@ -34,6 +34,11 @@ void Call::start_read(query::ReadSpec spec,
       std::move(spec),
       [call = *this, done = std::move(done)](const Result<query::ReadResult>& result) {
         if (!call.check_key()) return;
+        // Clients wait for a write with one read, so their next ones should not read behind it.
+        if (result.ok() && !result->coverage.is_partial()) {
+          call.worker->services.cluster.answered_reads.observe_position(
+              result->coverage.read_position);
+        }
         result.ok() ? done(*result) : call.send_read_error(result.status());
       });
   if (read_id) exchange.set_cancel_handler([&reads, id = *read_id] { reads.cancel_read(id); });

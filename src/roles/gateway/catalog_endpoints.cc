@@ -89,10 +89,6 @@ void send_visibility(const Call& call, const query::ReadResult& /*result*/) {
 }
 
 void send_counts(const Call& call, const query::ReadResult& result) {
-  // Clients wait for a write with a count, so the next searches should not read behind it.
-  if (!result.coverage.is_partial()) {
-    call.worker->services.cluster.answered_reads.observe_position(result.coverage.read_position);
-  }
   http::JsonWriter writer;
   writer.begin_object();
   for (const Tier tier : kTiers)

@@ -6,17 +6,14 @@ namespace {
 
 void search_by_vector(const Call& call, SearchRequest& request) {
   call.worker->services.recent_queries.offer_search(request.spec);
-  call.start_read(std::move(request.spec), [call, allows_partial = request.allows_partial](
-                                               const query::ReadResult& result) {
-    const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
-    call.worker->metrics.record_search(result, elapsed);
-    if (!result.coverage.is_partial()) {
-      call.worker->services.cluster.answered_reads.observe_position(result.coverage.read_position);
-    } else if (!allows_partial) {
-      return call.send_coverage_error(result.coverage);
-    }
-    call.send_response({.body = write_search_response(result, elapsed)});
-  });
+  call.start_read(std::move(request.spec),
+                  [call, allows_partial = request.allows_partial](const query::ReadResult& result) {
+                    const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
+                    call.worker->metrics.record_search(result, elapsed);
+                    if (result.coverage.is_partial() && !allows_partial)
+                      return call.send_coverage_error(result.coverage);
+                    call.send_response({.body = write_search_response(result, elapsed)});
+                  });
 }
 
 // A hidden image gets the same response as an unknown one.

@@ -9,6 +9,7 @@
 #include "cluster/proto/packed_hit.h"
 #include "cluster/proto/search_methods.h"
 #include "index/cold/segment_search.h"
+#include "index/common/capped_search.h"
 #include "index/hot/hot_index.h"
 #include "roles/search_node/id_lister.h"
 #include "roles/search_node/image_sampler.h"
@@ -88,6 +89,8 @@ class ReadExecution {
                              search.candidates_per_merchant());
     for (int index = 0; index < search.seed_keys_size(); ++index)
       hits.add_seed(search.seed_keys(index), search.seed_scores(index));
+    for (int index = 0; index < search.full_merchant_ids_size(); ++index)
+      hits.add_merchant_bound(search.full_merchant_ids(index), search.full_merchant_scores(index));
     const auto get_max_score = [&](const ReadableTarget& target) {
       const pb::SegmentTarget& requested = request.targets(target.target_index);
       return requested.has_max_score() ? requested.max_score() : INFINITY;
@@ -172,8 +175,8 @@ class ReadExecution {
     }
     const index::SearchFunction search_function =
         tier_ == Tier::kHot ? hot::search_indexes : cold::search_segments;
-    const index::SearchStatistics statistics =
-        search_function(query, {search_targets.data(), search_targets.size()}, hits);
+    const index::SearchStatistics statistics = index::search_under_cap(
+        search_function, query, {search_targets.data(), search_targets.size()}, hits);
     for (std::size_t index = 0; index < targets.size(); ++index) {
       record_status(targets[index], search_targets[index].status);
     }
@@ -264,6 +267,11 @@ Status validate_read(const pb::ReadRequest& request) {
   if (search.seed_keys_size() != search.seed_scores_size()) {
     return make_error(StatusCode::kInvalidArgument, "search has {} seed_keys but {} seed_scores",
                       search.seed_keys_size(), search.seed_scores_size());
+  }
+  if (search.full_merchant_ids_size() != search.full_merchant_scores_size()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "search has {} full_merchant_ids but {} full_merchant_scores",
+                      search.full_merchant_ids_size(), search.full_merchant_scores_size());
   }
   return {};
 }

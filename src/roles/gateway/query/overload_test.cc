@@ -110,104 +110,33 @@ INSTANTIATE_TEST_SUITE_P(Factors, OverloadTest, testing::Values(3, 10));
 
 constexpr std::uint64_t kOrdinaryWork = 1'000'000;
 
-std::uint64_t learn_budget(
+std::uint64_t learn_allowance(
     const std::function<std::pair<std::uint64_t, ClientId>(int)>& get_search) {
-  BudgetEstimator estimator;
+  AllowanceEstimator estimator;
   for (int index = 0; index < 100'000; ++index) {
     const auto [work, client_id] = get_search(index);
     estimator.add_search(work, client_id, Clock::time_point(index * 1ms));
   }
-  return estimator.get_budget();
+  return estimator.get_allowance();
 }
 
-// Ordinary searches cost kOrdinaryWork in each tier, and outliers 50 times as much.
-class OutlierTest : public testing::Test, public FakeSearchCluster {
- protected:
-  OutlierTest() : FakeSearchCluster(make_fake_manifest(8)) {
-    add_images = [this](const pb::ReadRequest& request, pb::ReadResponse& response) {
-      const bool is_outlier = request.search().buyer_id() == kOutlierBuyerId;
-      const bool is_restricted = request.search().buyer_id() == kRestrictedBuyerId;
-      const std::uint64_t work = kOrdinaryWork * (is_outlier ? 50 : is_restricted ? 20 : 1);
-
-      const bool is_stopped = request.stops_at_allowance() && work > request.work_allowance();
-      response.set_spent_work(is_stopped ? request.work_allowance() : work);
-      if (is_stopped) response.set_outcomes(0, pb::TARGET_OUTCOME_WORK_LIMIT);
-      for (std::uint32_t index = 0; index < request.search().limit(); ++index) {
-        pb::Image& image = *response.add_images();
-        image.set_position(request.targets(0).segment_id() * 100 + index);
-        image.set_score(is_outlier ? 0.5F : 0.9F);
-      }
-    };
-  }
-
-  // Every 50th search is an outlier. Returns the share of those that are complete.
-  double run_load(Clock::duration interval, int search_count) {
-    int complete_count = 0;
-    for (int index = 0; index < search_count; ++index) {
-      ReadSpec spec = make_search();
-      const bool is_outlier = index % 50 == 0;
-      spec.request.mutable_search()->set_buyer_id(is_outlier         ? kOutlierBuyerId
-                                                  : index % 100 == 1 ? kRestrictedBuyerId
-                                                                     : 0);
-      start_read(spec, [&, is_outlier](const Result<ReadResult>& result) {
-        const CoverageRange* range = result->coverage.find_incomplete_range();
-        EXPECT_TRUE(range == nullptr ||
-                    (is_outlier && range->outcome.failure == Failure::kWorkLimit));
-        complete_count += is_outlier && range == nullptr;
-        work_by_kind[is_outlier] += result->statistics.spent_work;
-      });
-      advance_time(interval);
-    }
-    advance_time(10ms);
-    return complete_count / (search_count / 50.0);
-  }
-
-  static constexpr BuyerId kOutlierBuyerId = 7;
-  static constexpr BuyerId kRestrictedBuyerId = 8;  // Has near hits, and costs 20 times as much.
-  std::array<double, 2> work_by_kind = {};
-};
-
-TEST_F(OutlierTest, OutliersAreCompleteUnlessTheirKeyIsBusy) {
-  EXPECT_EQ(run_load(50ms, 3000), 1);
-  EXPECT_GT(work_by_kind[true], 3 * work_by_kind[false]);
-  run_load(200us, 5000);
-  work_by_kind = {};
-  EXPECT_LT(run_load(200us, 20'000), 0.1);
-  EXPECT_LT(work_by_kind[true], 0.2 * work_by_kind[false]);
+TEST(AllowanceEstimatorTest, AllowanceFollowsTheCostOfOrdinarySearchesWithinItsBounds) {
+  EXPECT_EQ(learn_allowance([](int) { return std::pair(1000, 1); }),
+            AllowanceEstimator::kMinAllowance);
+  EXPECT_NEAR(learn_allowance([](int) { return std::pair(kOrdinaryWork, 1); }), 32 * kOrdinaryWork,
+              4 * kOrdinaryWork);
+  EXPECT_EQ(learn_allowance([](int) { return std::pair(1'000'000'000, 1); }),
+            AllowanceEstimator::kMaxAllowance);
 }
 
-TEST_F(OutlierTest, AllowanceGrowsWithTheLimitAndWithNearHits) {
-  run_load(1ms, 3000);
-  const auto get_allowance = [&](std::uint32_t limit, BuyerId buyer_id) {
-    ReadSpec spec = make_search();
-    spec.request.mutable_search()->set_limit(limit);
-    spec.request.mutable_search()->set_buyer_id(buyer_id);
-    for (auto& [name, node] : nodes) node.requests.clear();
-    EXPECT_TRUE(run_read(spec).ok());
-    const auto& requests = nodes[nodes["cold-0"].requests.empty() ? "cold-1" : "cold-0"].requests;
-    return static_cast<double>(requests.at(0).work_allowance()) / kOrdinaryWork;
-  };
-  EXPECT_NEAR(get_allowance(10, 0), 64, 6);
-  EXPECT_NEAR(get_allowance(100, 0), 160, 16);
-  EXPECT_LT(get_allowance(10, kOutlierBuyerId), 9);
-}
-
-TEST(BudgetEstimatorTest, BudgetFollowsTheCostOfOrdinarySearchesWithinItsBounds) {
-  EXPECT_EQ(learn_budget([](int) { return std::pair(1000, 1); }), BudgetEstimator::kMinBudget);
-  EXPECT_NEAR(learn_budget([](int) { return std::pair(kOrdinaryWork, 1); }), 8 * kOrdinaryWork,
-              kOrdinaryWork);
-  EXPECT_EQ(learn_budget([](int) { return std::pair(1'000'000'000, 1); }),
-            BudgetEstimator::kMaxBudget);
-}
-
-TEST(BudgetEstimatorTest, ExpensiveMajorityAndAnotherKeysFloodDoNotRaiseTheBudget) {
+TEST(AllowanceEstimatorTest, ExpensiveMajorityAndAnotherKeysFloodDoNotRaiseTheAllowance) {
   const auto get_work = [](bool is_ordinary) { return kOrdinaryWork * (is_ordinary ? 1 : 100); };
-  EXPECT_LT(learn_budget([&](int index) { return std::pair(get_work(index % 3 == 0), 1); }),
-            9 * kOrdinaryWork);
-  EXPECT_LT(learn_budget([&](int index) {
+  EXPECT_LT(learn_allowance([&](int index) { return std::pair(get_work(index % 3 == 0), 1); }),
+            36 * kOrdinaryWork);
+  EXPECT_LT(learn_allowance([&](int index) {
               return std::pair(get_work(index % 50 == 0), 1 + (index % 50 == 0));
             }),
-            9 * kOrdinaryWork);
+            36 * kOrdinaryWork);
 }
 
 }  // namespace

@@ -30,9 +30,6 @@ struct ReadSpec {
   Clock::time_point received_at;  // The start of `timeout`.
   Clock::duration timeout = std::chrono::milliseconds(400);
   const IdDirectory* id_directory = nullptr;  // If null, every partition can hold any ID.
-  // Set by the coordinator.
-  std::size_t concurrent_read_count = 0;  // The other reads of its loop, when it started.
-  float effort = 1;                       // Of `request`, before any attempt changed it.
   // See the settings search.parallel_tiers and search.parallel_partitions.
   bool has_parallel_tiers = false;
   bool has_parallel_partitions = false;
@@ -53,9 +50,11 @@ struct Image {
 };
 
 // What the tiers of one read have found so far.
-struct Findings {
+struct MergedHits {
   std::vector<Image> images;  // Merged.
   std::optional<HalfVector> vector;
+  // A tier has ended at its work limit. The answer is partial, so further rounds get no allowance.
+  bool is_truncated = false;
 };
 
 struct ReadStatistics {

@@ -66,8 +66,6 @@ bool ReadCoordinator::can_start_read(ClientId client_id, Clock::time_point now) 
 std::optional<ReadId> ReadCoordinator::start_read(ReadSpec spec, ReadCallback callback,
                                                   const Instant& now) {
   const ReadId read_id = next_id_++;
-  spec.concurrent_read_count = reads_.size();
-  if (spec.request.search().effort() > 0) spec.effort = spec.request.search().effort();
   const auto entry = reads_.try_emplace(reads_.end(), read_id);
   entry->second.spec = std::move(spec);
   entry->second.callback = std::move(callback);
@@ -114,7 +112,6 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
       advance_read(entry, now);
     }
   }
-  start_waiting_reads(now);
 }
 
 void ReadCoordinator::handle_probe_response(std::size_t node_id,
@@ -140,9 +137,8 @@ void ReadCoordinator::advance_clock(const Instant& now) {
   if (now.steady >= next_probe_at_) {
     send_probes(now.steady);
     for (TierPolicy& policy : policies_) {
-      const auto is_idle = [&](const auto& entry) { return entry.second.is_idle(now.steady); };
-      absl::erase_if(policy.concurrency_limits, is_idle);
-      absl::erase_if(policy.work.outlier_limits, is_idle);
+      absl::erase_if(policy.concurrency_limits,
+                     [&](const auto& entry) { return entry.second.is_idle(now.steady); });
     }
   }
   absl::InlinedVector<ReadId, 16> due_ids;
@@ -153,7 +149,6 @@ void ReadCoordinator::advance_clock(const Instant& now) {
   for (const ReadId read_id : due_ids) {
     if (const auto entry = reads_.find(read_id); entry != reads_.end()) advance_read(entry, now);
   }
-  start_waiting_reads(now);
 }
 
 Deadline ReadCoordinator::get_next_wakeup() const {
@@ -173,12 +168,11 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   }
   ReadPlan& plan = *read.plan;
   plan.advance_clock(now.steady);
-  update_slots(entry->first, read, plan, now.steady);
+  update_slots(read, plan, now.steady);
   if (!plan.is_finished()) {
     send_attempts(entry->first, read, plan, now.steady);
     Deadline wakeup = plan.get_next_wakeup();
-    for (const auto& deadline :
-         {read.cold_wait_deadline, read.slot_deadlines[kHot], read.slot_deadlines[kCold]})
+    for (const auto& deadline : read.slot_deadlines)
       wakeup = std::min(wakeup, deadline.value_or(Deadline::max()));
     return schedule_read(entry, wakeup);
   }
@@ -201,60 +195,25 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   finish_read(entry, std::move(result), now.steady);
 }
 
-void ReadCoordinator::update_slots(ReadId read_id, Read& read, ReadPlan& plan,
-                                   Clock::time_point now) {
+void ReadCoordinator::update_slots(Read& read, ReadPlan& plan, Clock::time_point now) {
   for (const Tier tier : kTiers) {
     TierRead* tier_read = plan.find_tier(tier);
     if (tier_read == nullptr) continue;
     if (tier_read->is_finished() || now >= read.slot_deadlines[tier].value_or(Deadline::max())) {
       release_slot(read, tier);
-    } else if (read.is_admitted[tier]) {
-      continue;
-    } else if (tier == kCold && read.cold_wait_deadline) {
-      if (now >= *read.cold_wait_deadline) tier_read->shed_read();
-    } else if (tier == kHot || has_free_slot(tier, read.spec.request.client_id(), now)) {
-      acquire_slot(read, tier, now);
-    } else {
-      read.cold_wait_deadline = now + (tier_read->get_next_wakeup() - now) / 2;
-      cold_queue_.push_item(read.spec.request.client_id(), read_id, now);
+    } else if (!std::exchange(read.is_admitted[tier], true)) {
+      ConcurrencyLimit& limit = policies_[tier].concurrency_limits[read.spec.request.client_id()];
+      // can_start_read() has applied the hot tier's limit.
+      if (tier == kCold && !limit.has_free_slot(now)) return plan.shed_cold_tier(now);
+      read.slot_deadlines[tier] = now + ConcurrencyLimit::kMaxSlotDuration;
+      limit.add_read();
     }
-    if (tier == kCold && tier_read->is_finished()) read.cold_wait_deadline.reset();
   }
-}
-
-bool ReadCoordinator::has_free_slot(Tier tier, ClientId client_id, Clock::time_point now) const {
-  const auto& limits = policies_[tier].concurrency_limits;
-  const auto limit = limits.find(client_id);
-  return limit == limits.end() || limit->second.has_free_slot(now);
-}
-
-void ReadCoordinator::acquire_slot(Read& read, Tier tier, Clock::time_point now) {
-  read.is_admitted[tier] = true;
-  read.slot_deadlines[tier] = now + ConcurrencyLimit::kMaxSlotDuration;
-  policies_[tier].concurrency_limits[read.spec.request.client_id()].add_read();
 }
 
 void ReadCoordinator::release_slot(Read& read, Tier tier) {
   if (!std::exchange(read.slot_deadlines[tier], std::nullopt)) return;
   policies_[tier].concurrency_limits[read.spec.request.client_id()].remove_read();
-}
-
-void ReadCoordinator::start_waiting_reads(const Instant& now) {
-  const auto find_waiting_read = [this](ReadId read_id) {
-    const auto entry = reads_.find(read_id);
-    return entry != reads_.end() && entry->second.cold_wait_deadline ? entry : reads_.end();
-  };
-  cold_queue_.take_oldest_entries(
-      [&](const auto& waiting) { return find_waiting_read(waiting.item) == reads_.end(); });
-  const auto get_usage = [&](ClientId client_id) {
-    return has_free_slot(kCold, client_id, now.steady) ? std::optional(0) : std::nullopt;
-  };
-  while (const auto waiting = cold_queue_.pop_entry(now.steady, get_usage)) {
-    const auto entry = find_waiting_read(waiting->item);
-    if (entry == reads_.end()) continue;
-    entry->second.cold_wait_deadline.reset();
-    advance_read(entry, now);
-  }
 }
 
 Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
@@ -314,7 +273,6 @@ void ReadCoordinator::send_attempts(ReadId read_id, Read& read, ReadPlan& plan,
 void ReadCoordinator::drop_plan(Read& read, Clock::time_point now) {
   for (const Tier tier : kTiers) release_slot(read, tier);
   read.is_admitted = {};
-  read.cold_wait_deadline.reset();
   read.plan.reset();
   for (const AttemptId attempt_id : read.attempt_ids) {
     const auto pending = pending_attempts_.find(attempt_id);

@@ -52,7 +52,7 @@ class ReadCoordinator {
   bool is_connecting(Clock::time_point now) const;
 
   // False while the client overloads the hot tier. The driver then delays or refuses new reads. If
-  // it overloads the cold tier, reads wait for it here, and then answer without it.
+  // it overloads the cold tier, the reads beyond its limit answer without that tier.
   bool can_start_read(ClientId client_id, Clock::time_point now) const;
   // Runs `callback` exactly once, possibly inside this call, unless the read is cancelled. The
   // callback may start reads. Returns nothing if the read has already finished.
@@ -78,7 +78,6 @@ class ReadCoordinator {
     PerTier<bool> is_admitted = {};  // Whether it may send attempts to the tier.
     // Set while it counts toward the tier's concurrency limit.
     PerTier<std::optional<Deadline>> slot_deadlines;
-    std::optional<Deadline> cold_wait_deadline;  // Set while it waits in cold_queue_.
     absl::InlinedVector<AttemptId, 4> attempt_ids;
   };
   using ReadMap = std::pmr::map<ReadId, Read>;
@@ -99,12 +98,9 @@ class ReadCoordinator {
   void advance_read(ReadMap::iterator entry, const Instant& now);
   // Leaves the plan absent if the read must wait.
   Status plan_read(Read& read, const Instant& now);
-  // Takes a slot in each tier that has attempts to send, or waits for one. Releases used slots.
-  void update_slots(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
-  bool has_free_slot(Tier tier, ClientId client_id, Clock::time_point now) const;
-  void acquire_slot(Read& read, Tier tier, Clock::time_point now);
+  // Takes a slot in each tier that has started, or sheds the tier. Releases used slots.
+  void update_slots(Read& read, ReadPlan& plan, Clock::time_point now);
   void release_slot(Read& read, Tier tier);
-  void start_waiting_reads(const Instant& now);
   void send_attempts(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
   // Releases the plan's slots and cancels its outstanding attempts.
   void drop_plan(Read& read, Clock::time_point now);
@@ -126,8 +122,6 @@ class ReadCoordinator {
   // The driver bounds it: a gateway has one read per client connection.
   ReadMap reads_{&read_memory_};
   absl::btree_set<std::pair<Deadline, ReadId>> wakeups_;
-  // Reads that wait for a slot in the cold tier. Those that no longer do are removed lazily.
-  FairQueue<ReadId> cold_queue_{/*max_fifo_delay=*/std::chrono::milliseconds(120)};
   absl::flat_hash_map<AttemptId, PendingAttempt> pending_attempts_;
   const std::uint64_t seed_;
   std::uint64_t next_id_ = 1;

@@ -115,7 +115,7 @@ TEST_F(ReadTest, FailedPartitionDoesNotCauseWidening) {
   EXPECT_EQ(result->statistics.attempt_count - result->statistics.extra_attempt_count, 1);
 }
 
-TEST_F(ReadTest, SearchThatIsCutShortKeepsItsHitsAndIsNotRetried) {
+TEST_F(ReadTest, SearchThatIsTruncatedKeepsItsHitsAndIsNotRetried) {
   edit_tier(kCold, [](auto& node) {
     node.best_score = 1;
     node.failures[get_fake_segment_id(kCold, 0)] = pb::TARGET_OUTCOME_WORK_LIMIT;
@@ -126,12 +126,20 @@ TEST_F(ReadTest, SearchThatIsCutShortKeepsItsHitsAndIsNotRetried) {
   EXPECT_EQ(list_requests(kCold).size(), 1);
 }
 
-TEST_F(ReadTest, NodesAndRoundsShareOneBudget) {
+TEST_F(ReadTest, SearchThatIsTruncatedInTheHotTierGetsNoColdAllowance) {
+  edit_tier(kHot, [](auto& node) {
+    node.failures[get_fake_segment_id(kHot, 0)] = pb::TARGET_OUTCOME_WORK_LIMIT;
+  });
+  EXPECT_EQ(describe_ranges(run_read()), "1-900 covered, 901-1000 partial work_limit");
+  EXPECT_EQ(list_requests(kCold).at(0).work_allowance(), 0);
+}
+
+TEST_F(ReadTest, NodesOfEachRoundShareTheAllowance) {
   set_manifest(make_fake_manifest(8));
   for (int index = 0; index < 8; ++index) {
     FakeNode& node = nodes[fmt::format("hot-{}", index)];
     node.hits_per_segment = 0;
-    node.spent_work = BudgetEstimator::kInitialBudget / 4;
+    node.spent_work = AllowanceEstimator::kInitialAllowance / 4;
   }
   const ReadStatistics statistics = run_read(make_search(TierSelection::kHotOnly))->statistics;
   std::multiset<std::uint64_t, std::greater<>> allowances;
@@ -140,9 +148,9 @@ TEST_F(ReadTest, NodesAndRoundsShareOneBudget) {
       allowances.insert(request.work_allowance());
   }
   ASSERT_GT(statistics.attempt_count, 4);
-  EXPECT_EQ(*allowances.begin(), BudgetEstimator::kInitialBudget);
+  EXPECT_EQ(*allowances.begin(), AllowanceEstimator::kInitialAllowance);
   EXPECT_NEAR(std::accumulate(std::next(allowances.begin()), allowances.end(), 0.0),
-              0.75 * BudgetEstimator::kInitialBudget, statistics.attempt_count);
+              AllowanceEstimator::kInitialAllowance, statistics.attempt_count);
 }
 
 TEST_F(ReadTest, CappedSearchIsRepeatedOnlyIfAProductHasSeveralMerchants) {

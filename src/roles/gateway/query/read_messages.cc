@@ -1,5 +1,7 @@
 #include "roles/gateway/query/read_messages.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstring>
 
 #include "cluster/proto/packed_hit.h"
@@ -7,6 +9,26 @@
 #include "roles/gateway/query/image_merge.h"
 
 namespace kestrel::query {
+namespace {
+
+// Applies the rule of index::HitCollector to merged `hits`, which can repeat a product.
+void write_full_merchants(const std::vector<Image>& hits, pb::SearchOperation& search) {
+  search.clear_full_merchant_ids();
+  search.clear_full_merchant_scores();
+  const std::size_t cap = std::max(search.max_per_merchant(), search.candidates_per_merchant());
+  absl::flat_hash_map<MerchantId, absl::flat_hash_set<std::uint64_t>> keys_by_merchant;
+  for (const Image& hit : hits) {
+    if (search.has_min_score() && hit.score <= search.min_score()) break;
+    auto& keys = keys_by_merchant[hit.merchant_id];
+    if (keys.insert(search.group_by_product() ? hit.product_id : hit.position).second &&
+        keys.size() == cap) {
+      search.add_full_merchant_ids(hit.merchant_id);
+      search.add_full_merchant_scores(hit.score);
+    }
+  }
+}
+
+}  // namespace
 
 HalfVector encode_query(const pb::SearchOperation& search) {
   Vector vector;
@@ -21,7 +43,7 @@ std::optional<std::uint64_t> find_id_key(const pb::ReadRequest& request) {
   return std::nullopt;
 }
 
-// Under a merchant cap, a node's hit can displace two seeds, so only their bound is sent.
+// Under a merchant cap, a node's hit can displace two seeds, so only their bounds are sent.
 void write_seeds(Tier tier, const std::vector<Image>& hits, std::optional<float> min_score,
                  pb::SearchOperation& search) {
   search.clear_seed_keys();
@@ -31,7 +53,7 @@ void write_seeds(Tier tier, const std::vector<Image>& hits, std::optional<float>
   if (search.max_per_merchant() > 0) {
     const std::optional<float> bound = find_score_bound(search, hits);
     if (bound && bound > min_score) search.set_min_score(*bound);
-    return;
+    return write_full_merchants(hits, search);
   }
   search.mutable_seed_keys()->Reserve(hits.size());
   search.mutable_seed_scores()->Reserve(hits.size());
@@ -65,10 +87,10 @@ Failure convert_outcome(pb::TargetOutcome outcome) {
   }
 }
 
-bool append_images(Tier tier, const pb::ReadResponse& response, Findings& findings) {
+bool append_images(Tier tier, const pb::ReadResponse& response, MergedHits& hits) {
   const std::size_t packed_count = response.packed_hits().size() / sizeof(PackedHit);
   if (packed_count == 0 && response.images().empty()) return false;
-  std::vector<Image>& images = findings.images;
+  std::vector<Image>& images = hits.images;
   if (images.empty()) images.reserve(packed_count * 3 / 2 + response.images_size());
   for (std::size_t index = 0; index < packed_count; ++index) {
     PackedHit hit;
@@ -82,7 +104,7 @@ bool append_images(Tier tier, const pb::ReadResponse& response, Findings& findin
                       image.uploaded_at_ms(), image.score(), image.is_delisted(), tier,
                       static_cast<CategoryId>(image.category_id())});
     if (image.vector().size() == sizeof(HalfVector)) {
-      std::memcpy(findings.vector.emplace().data(), image.vector().data(), sizeof(HalfVector));
+      std::memcpy(hits.vector.emplace().data(), image.vector().data(), sizeof(HalfVector));
     }
   }
   return true;

@@ -15,7 +15,7 @@ void write_seeds(Tier tier, const std::vector<Image>& hits, std::optional<float>
                  pb::SearchOperation& search);
 
 Failure convert_outcome(pb::TargetOutcome outcome);
-// Appends the images of `response` to `findings`, unmerged. Returns false if it has none.
-bool append_images(Tier tier, const pb::ReadResponse& response, Findings& findings);
+// Appends the images of `response` to `hits`, unmerged. Returns false if it has none.
+bool append_images(Tier tier, const pb::ReadResponse& response, MergedHits& hits);
 
 }  // namespace kestrel::query

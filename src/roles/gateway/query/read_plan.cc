@@ -29,7 +29,7 @@ ReadPlan::ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view
     if (tier == kCold && spec.tiers == TierSelection::kHotOnly) continue;
     const Deadline cutoff = std::min(get_cutoff(spec, tier), now + kMaxPlanDuration);
     const TierRead& read = tiers_[tier].emplace(tier, spec, get_topology(), view_->nodes,
-                                                policies[tier], findings_, min_position, cutoff);
+                                                policies[tier], hits_, min_position, cutoff);
     position = std::min(position, read.estimate_position(history, now));
   }
   read_record_ = history.round_up(std::max(position, min_position));
@@ -50,9 +50,8 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   TierRead& hot = *active_tiers_[kHot];
   hot.advance_clock(now);
   if (cold_start_deadline_) {
-    if (spec_.tiers == TierSelection::kAuto && !findings_.images.empty() &&
-        findings_.images.front().score >=
-            std::max(spec_.match_score, spec_.min_score.value_or(-1))) {
+    if (spec_.tiers == TierSelection::kAuto && !hits_.images.empty() &&
+        hits_.images.front().score >= std::max(spec_.match_score, spec_.min_score.value_or(-1))) {
       cold_start_deadline_.reset();
     } else if (hot.is_finished() || hot.is_awaiting_bound() || now >= *cold_start_deadline_) {
       start_cold_tier(now);
@@ -65,7 +64,7 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   const auto is_covered = [](const TierRead* tier) {
     return tier->get_outcome().status == RangeStatus::kCovered;
   };
-  if (spec_.request.has_lookup() && findings_.images.empty() &&
+  if (spec_.request.has_lookup() && hits_.images.empty() &&
       std::ranges::all_of(active_tiers_, is_covered)) {
     for (TierRead* tier : active_tiers_) tier->add_remaining_partitions(now);
   }
@@ -76,6 +75,11 @@ void ReadPlan::advance_clock(Clock::time_point now) {
     hot_resume_deadline_.reset();
     hot.resume_search(now);
   }
+}
+
+void ReadPlan::shed_cold_tier(Clock::time_point now) {
+  active_tiers_[kCold]->shed_read();
+  advance_clock(now);
 }
 
 void ReadPlan::start_cold_tier(Clock::time_point now) {
@@ -95,14 +99,14 @@ Deadline ReadPlan::get_next_wakeup() const {
 
 bool ReadPlan::is_finished() const {
   // At one read position an image has at most one unmasked copy.
-  if (spec_.request.has_lookup() && !findings_.images.empty()) return true;
+  if (spec_.request.has_lookup() && !hits_.images.empty()) return true;
   return !cold_start_deadline_ && std::ranges::all_of(active_tiers_, [](const TierRead* tier) {
     return tier == nullptr || tier->is_finished();
   });
 }
 
 ReadResult ReadPlan::take_result() {
-  ReadResult result{std::move(findings_.images), findings_.vector};
+  ReadResult result{std::move(hits_.images), hits_.vector};
   PerTier<TierOutcome> outcomes;
   for (const Tier tier : kTiers) {
     if (active_tiers_[tier] == nullptr) continue;

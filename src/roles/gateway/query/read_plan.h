@@ -33,6 +33,8 @@ class ReadPlan {
 
   // Call after each response too.
   void advance_clock(Clock::time_point now);
+  // Requires that the cold tier has started, and has sent nothing.
+  void shed_cold_tier(Clock::time_point now);
   Deadline get_next_wakeup() const;
   bool is_finished() const;
   // Its images are merged, but await select_images().
@@ -44,7 +46,7 @@ class ReadPlan {
   const ReadSpec& spec_;
   const std::shared_ptr<const ClusterView> view_;
   AppliedRecord read_record_;
-  Findings findings_;
+  MergedHits hits_;
   PerTier<std::optional<TierRead>> tiers_;
   PerTier<TierRead*> active_tiers_ = {};
   // Set while the cold tier waits for the hot hits, which seed it or, with kAuto, make it needless.

@@ -1,5 +1,9 @@
 // The order of a search's requests, and the hits that they carry, in simulated time.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <ranges>
+#include <set>
 
 #include "index/common/hit_collector.h"
 #include "roles/gateway/query/image_merge.h"
@@ -83,6 +87,22 @@ TEST_F(SeededSearchTest, FailedOptionalPartitionMattersOnlyIfItIsNeeded) {
   EXPECT_TRUE(run_read(make_search(TierSelection::kHotOnly))->coverage.is_partial());
 }
 
+TEST_F(SeededSearchTest, FailedOwnPartitionGivesHitsOnlyIfItsRangeIsPartial) {
+  for (const auto other_outcome : {pb::TARGET_OUTCOME_COMPLETE, pb::TARGET_OUTCOME_WORK_LIMIT}) {
+    edit_tier(kHot, [&](auto& node) {
+      for (int index = 0; index < kFakePartitionCount; ++index)
+        node.failures[get_fake_segment_id(kHot, index)] = other_outcome;
+      node.failures[get_fake_segment_id(kHot, 0)] = pb::TARGET_OUTCOME_TIMEOUT;
+    });
+    // The hits of the failed partition prune the others.
+    const bool has_result = other_outcome == pb::TARGET_OUTCOME_WORK_LIMIT;
+    const Result<ReadResult> result = run_read(make_search(TierSelection::kHotOnly));
+    EXPECT_EQ(result->coverage.ranges[1].outcome.status,
+              has_result ? RangeStatus::kPartial : RangeStatus::kMissing);
+    EXPECT_EQ(result->images.size(), has_result ? 10 : 0);
+  }
+}
+
 TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
   ReadSpec spec = make_search(TierSelection::kHotOnly);
   const Vector vector = {0.72F, 0, 0, 0, 0.694F};
@@ -94,6 +114,37 @@ TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
     EXPECT_EQ(result->coverage.ranges[1].outcome.status, RangeStatus::kPartial);
     EXPECT_EQ(result->images.size(), 10);
   }
+}
+
+TEST_F(SeededSearchTest, RequestsDoNotDependOnTheScoresOrTheNumberOfOtherSearches) {
+  std::set<std::pair<float, std::uint64_t>> efforts_and_allowances;
+  for (const auto& [other_score, interval] : {std::pair(0.99F, 200us), {0.3F, 5000us}}) {
+    FakeSearchCluster cluster;
+    cluster.add_images = [&](const pb::ReadRequest& request, pb::ReadResponse& response) {
+      response.set_spent_work(1);
+      for (int index = 0; index < 10; ++index) {
+        pb::Image& image = *response.add_images();
+        image.set_position(index);
+        image.set_score(request.search().buyer_id() == 7 ? 0.6F : other_score);
+      }
+    };
+    ReadSpec spec = make_search();
+    spec.request.mutable_search()->set_effort(0.9F);
+    for (int index = 0; index < 2000; ++index) {
+      cluster.start_read(spec, [](const auto&) {});
+      cluster.advance_time(interval);
+    }
+    spec.request.mutable_search()->set_buyer_id(7);
+    ASSERT_TRUE(cluster.run_read(spec)->coverage.is_full());
+    for (const auto& [name, node] : cluster.nodes) {
+      for (const pb::ReadRequest& request : node.requests) {
+        if (request.search().buyer_id() != 7) continue;
+        efforts_and_allowances.emplace(request.search().effort(), request.work_allowance());
+      }
+    }
+  }
+  EXPECT_THAT(efforts_and_allowances,
+              testing::ElementsAre(std::pair(0.9F, AllowanceEstimator::kMinAllowance)));
 }
 
 // Nodes search catalogs whose rows obey the routing bounds, so every answer must be exact.
@@ -155,6 +206,10 @@ class ExactSearchTest : public SeededSearchTest {
                              search.candidates_per_merchant());
     for (int index = 0; index < search.seed_keys_size() && !has_old_nodes; ++index)
       hits.add_seed(search.seed_keys(index), search.seed_scores(index));
+    for (int index = 0; index < search.full_merchant_ids_size() && !has_old_nodes; ++index) {
+      hits.add_merchant_bound(search.full_merchant_ids(index), search.full_merchant_scores(index));
+      ++full_merchant_count;
+    }
     for (const pb::SegmentTarget& target : request.targets()) {
       if (!has_old_nodes && target.has_max_score() && hits.get_score_bound() > target.max_score()) {
         response.set_pruned_target_count(response.pruned_target_count() + 1);
@@ -186,6 +241,7 @@ class ExactSearchTest : public SeededSearchTest {
   std::mt19937 random{1};
   Vector vector;
   std::map<SegmentId, std::vector<index::Hit>> rows;
+  int full_merchant_count = 0;
   bool has_old_nodes = false;  // They ignore seeds and max_score.
 };
 
@@ -215,6 +271,43 @@ TEST_F(ExactSearchTest, AnswerEqualsAFullScanWhateverTheOrderOfReplies) {
     advance_time(2s);
   }
   EXPECT_GT(extra_attempt_count, 100);
+  EXPECT_GT(full_merchant_count, 1000);
+}
+
+TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
+  int missing_count = 0;
+  for (int trial = 0; trial < 3000; ++trial) {
+    ReadSpec spec = draw_search();
+    spec.request.mutable_search()->clear_max_per_merchant();
+    draw_rows();
+    for (const Tier tier : kTiers) {
+      const std::uint32_t failure_count = 1 << draw_index(12);
+      edit_tier(tier, [&](FakeNode& node) {
+        node = {.latency = draw_index(4) == 0 ? 1ms * draw_index(400) : 1ms};
+        for (std::uint32_t count = draw_index(failure_count); count > 0; --count) {
+          node.failures[get_fake_segment_id(tier, draw_index(kFakePartitionCount))] =
+              static_cast<pb::TargetOutcome>(2 + draw_index(pb::TargetOutcome_MAX - 1));
+        }
+      });
+    }
+    const Result<ReadResult> result = run_read(spec);
+    std::map<SegmentId, int> request_counts;
+    for (const CoverageRange& range : result->coverage.ranges) {
+      for (const pb::ReadRequest& request : list_requests(range.tier)) {
+        for (const pb::SegmentTarget& target : request.targets())
+          ASSERT_LE(++request_counts[target.segment_id()], 2) << "trial=" << trial;
+      }
+      if (range.outcome.status != RangeStatus::kMissing) continue;
+      ++missing_count;
+      ASSERT_EQ(std::ranges::count(result->images, range.tier, &Image::tier), 0)
+          << "trial=" << trial;
+    }
+    ASSERT_GE(result->statistics.extra_attempt_count,
+              std::ranges::count(request_counts | std::views::values, 2) > 0 ? 1 : 0);
+    for (auto& [name, node] : nodes) node = {};
+    advance_time(2s);
+  }
+  EXPECT_GT(missing_count, 100);
 }
 
 }  // namespace
