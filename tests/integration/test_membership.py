@@ -178,4 +178,4 @@ def test_init_lists_the_credentials_file_among_the_files_to_copy(tmp_path):
         "--set=store.url=https://127.0.0.1:1/bucket",
         "--set=store.credentials_file=s3.key",
     )
-    assert "Copy cluster.toml, s3.key, tls/ca.crt and tls/NODE.*" in output
+    assert "Copy cluster.toml, s3.key (not for gateways), tls/ca.crt and tls/NODE.*" in output

@@ -31,15 +31,19 @@ std::string format_time(TimeMs time_ms) {
 
 std::string format_node_files(const config::ClusterConfig& cluster, const Path& config_path,
                               std::string_view node_name) {
+  const bool is_placeholder = !cluster.find_node(node_name).ok();
   std::set<std::string> credential_files;
   for (const config::NodeConfig& node : cluster.nodes) {
-    const bool is_selected = node.name == node_name || !cluster.find_node(node_name).ok();
     const Path path = node.settings.store_credentials_file;
-    if (is_selected && !path.empty())
+    if (path.empty() || node.role == config::Role::kGateway) continue;
+    if (is_placeholder || node.name == node_name) {
       credential_files.insert(path.lexically_proximate(cluster.directory));
+    }
   }
   std::string text = config_path.filename();
-  for (const std::string& file : credential_files) text += ", " + file;
+  for (const std::string& file : credential_files) {
+    text += fmt::format(", {}{}", file, is_placeholder ? " (not for gateways)" : "");
+  }
   return fmt::format("{}, tls/ca.crt and tls/{}.*", text, node_name);
 }
 
