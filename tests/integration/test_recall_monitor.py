@@ -48,9 +48,9 @@ def hand_off_all_rows(cluster):
 
 
 def measure_exact_recall(cluster, corpus):
-    """Search through both gateways. Buyer 9 does not see the odd merchants."""
+    """Return the recall and the best-match miss rate. Buyer 9 does not see the odd merchants."""
     queries = corpus.queries[:QUERY_COUNT]
-    recalls = []
+    samples = []
     for index, scores in enumerate(compute_scores(corpus, queries)):
         buyer_id = 9 if index % 3 == 0 else 1
         if buyer_id == 9:
@@ -59,8 +59,9 @@ def measure_exact_recall(cluster, corpus):
             queries[index].tolist(), buyer={"id": buyer_id}, timeout_ms=3000
         )
         product_ids = np.array([int(hit["product_id"]) for hit in answer["hits"]], np.uint64)
-        recalls.append(find_nearest_products(corpus, scores, 10).compute_recall(product_ids))
-    return np.mean(recalls)
+        truth = find_nearest_products(corpus, scores, 10)
+        samples.append((truth.compute_recall(product_ids), truth.lacks_best_match(product_ids)))
+    return np.mean(samples, axis=0)
 
 
 @pytest.mark.parametrize("tier", ["hot", "cold"])
@@ -78,11 +79,12 @@ def test_agrees_with_exact_search(start_cluster, shape, effort, max_recall, tier
         gateway.count_images(position)
 
     stored = collect_samples(cluster, [tier], 30)[tier]
-    expected = measure_exact_recall(cluster, corpus)
+    expected, expected_miss_rate = measure_exact_recall(cluster, corpus)
     report = run_recall(cluster, *UNPACED)
 
     assert expected <= max_recall
     assert report[tier]["recall"] == pytest.approx(expected, abs=0.01)
+    assert report[tier]["best_match_miss_rate"] == pytest.approx(expected_miss_rate, abs=0.01)
     assert report[tier]["sample_count"] == report[tier]["query_sample_count"] > 0.9 * QUERY_COUNT
     assert report["hot" if tier == "cold" else "cold"]["recall"] is None
     assert stored["query_sample_count"] == 0
@@ -103,6 +105,7 @@ def test_metric_falls_with_recall(start_cluster):
     for gateway in cluster.gateways:
         metrics = scrape_metrics(gateway)
         assert 0 < metrics['search_recall{tier="hot"}'] < 0.9
+        assert 0 <= metrics['search_best_match_miss_ratio{tier="hot"}'] < 0.9
         assert 'search_recall{tier="cold"}' not in metrics
 
 
@@ -126,6 +129,7 @@ def test_writes_handoffs_and_failed_replicas_cause_no_false_miss(start_cluster):
             next_id += 40
     for report in measurement.result().values():
         assert report["recall"] == 1
+        assert report["best_match_miss_rate"] == 0
 
 
 def test_tier_without_a_replica_is_an_error(start_cluster):

@@ -148,6 +148,19 @@ CASES = {
             )
         },
     ),
+    "BestMatchMissing": (
+        900,
+        'tier="hot"',
+        {
+            f'kestrel_search_{name}{{tier="{tier}"}}': values
+            for tier, sample_count in (("hot", 1000), ("cold", 10))
+            for name, values in (
+                ("best_match_miss_ratio", make_gauge(0.013, 0.02)),
+                ("best_match_miss_ratio_standard_error", make_gauge(0.004, 0.004)),
+                ("recall_samples", make_gauge(sample_count, sample_count)),
+            )
+        },
+    ),
     "HotHeadroomLow": (
         300,
         "",

@@ -16,6 +16,9 @@ inline constexpr std::uint64_t kMinQuerySampleCount = 20;
 struct RecallSummary {
   double recall = NAN;          // NaN without samples.
   double standard_error = NAN;  // NaN with fewer than 2.
+  // The share of the samples whose answer lacks the nearest product, and its standard error.
+  double best_match_miss_rate = NAN;
+  double best_match_miss_rate_error = NAN;
   std::uint64_t sample_count = 0;
   std::uint64_t query_sample_count = 0;  // Included in sample_count.
   std::uint64_t dropped_count = 0;

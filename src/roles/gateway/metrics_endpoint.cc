@@ -124,6 +124,11 @@ void add_recall_samples(const summary::RecallSummary& summary, const Labels& lab
                     "Recall@10 of sampled searches, against an exhaustive scan.", labels);
   output.add_sample("search_recall_standard_error", summary.standard_error,
                     "Standard error of kestrel_search_recall.", labels);
+  output.add_sample("search_best_match_miss_ratio", summary.best_match_miss_rate,
+                    "Share of sampled searches whose answer lacks the nearest product.", labels);
+  output.add_sample("search_best_match_miss_ratio_standard_error",
+                    summary.best_match_miss_rate_error,
+                    "Standard error of kestrel_search_best_match_miss_ratio.", labels);
 }
 
 // Returns true if the cluster is healthy.

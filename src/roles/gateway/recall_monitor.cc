@@ -113,7 +113,7 @@ void TierRecallMonitor::add_sample(const recall::RecentQuery* query, recall::Sam
       query != nullptr ? sampler_.sample_query(*query) : sampler_.sample_stored_image(status_);
   last_sample_end_ = Clock::now();
   last_cpu_time_ = sampler_.take_cpu_time();
-  has_last_sample_failed_ = !sample.recall.ok();
+  has_last_sample_failed_ = !sample.quality.ok();
   series.add_sample(sample, last_sample_end_);
 }
 

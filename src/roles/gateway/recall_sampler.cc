@@ -19,13 +19,27 @@ constexpr auto kFailureLifetime = 30s;
 constexpr auto kRequestCpuTime = 400us;
 // A work unit is a nanosecond only with warm caches.
 constexpr auto kCpuTimePerWorkUnit = 2ns;
-// Of the distance from a stored image to its tenth nearest product.
+// Both are shares of the distance from a stored image to its tenth nearest product.
 constexpr float kDisplacementShare = 0.5F;
+constexpr float kNewPhotoNoiseShare = 0.25F;
 
-void set_vector(const Vector& vector, pb::SearchOperation& search) {
-  const Vector unit =
-      normalize_vector(std::vector<double>(vector.begin(), vector.end())).value_or(vector);
+// A search of all merchants, at about `noise_norm` from the image in a random direction.
+pb::SearchOperation make_search_near(const pb::Image& image, float noise_norm,
+                                     std::mt19937_64& random) {
+  HalfVector stored{};
+  std::memcpy(stored.data(), image.vector().data(),
+              std::min(image.vector().size(), sizeof(stored)));
+  const Vector vector = decode_half_vector(stored);
+  std::vector<double> components(vector.begin(), vector.end());
+  std::normal_distribution<double> noise;
+  for (double& component : components)
+    component += noise_norm / std::sqrt(kDimension) * noise(random);
+  const Vector unit = normalize_vector(components).value_or(vector);
+  pb::SearchOperation search;
   search.set_vector(unit.data(), sizeof(unit));
+  search.set_group_by_product(true);
+  search.set_ignores_visibility(true);
+  return search;
 }
 
 }  // namespace
@@ -44,10 +58,10 @@ recall::Sample RecallSampler::sample_stored_image(const pb::ClusterStatus& statu
   recall::Sample sample{recall::SampleSource::kStoredImage};
   const Result<std::optional<pb::Image>> image = draw_image(status);
   if (!image.ok()) {
-    sample.recall = image.status();
+    sample.quality = image.status();
   } else if (const std::optional<pb::Image>& found = *image) {
     sample.id = found->image_id();
-    sample.recall = measure_stored_image(*found);
+    sample.quality = measure_stored_image(*found);
   }
   return sample;
 }
@@ -91,53 +105,61 @@ Result<std::optional<pb::Image>> RecallSampler::draw_image(const pb::ClusterStat
   request.mutable_sample()->set_seed(random_());
   Status error;
   for (const query::Topology::Node* node : replicas[segment_id]) {
-    const auto response = rpc::wait_for_result<pb::ReadResponse>(
-        [&](auto done) { send_read(*node, request, std::move(done)); });
-    const Status outcome = recall::check_outcomes(response, 1);
-    if (outcome.ok())
+    const Result<pb::ReadResponse> response = run_read(*node, request);
+    if (response.ok())
       return response->images().empty() ? std::nullopt : std::optional(response->images(0));
-    error =
-        make_error(outcome.code(), "node={} drew no image: {}", node->name, get_message(outcome));
+    error = make_error(response.status().code(), "node={} drew no image: {}", node->name,
+                       get_message(response.status()));
   }
   return error;
 }
 
 // A stored image finds its own product trivially, and the edges of its graph node lead straight to
 // its neighbors. So the query excludes that product, and moves in a random direction by a share of
-// the distance to those neighbors. See journal/recall-monitor.md.
-Result<std::optional<double>> RecallSampler::measure_stored_image(const pb::Image& image) {
-  HalfVector stored{};
-  std::memcpy(stored.data(), image.vector().data(),
-              std::min(image.vector().size(), sizeof(stored)));
-  Vector vector = decode_half_vector(stored);
-  pb::SearchOperation search;
-  set_vector(vector, search);
-  search.set_group_by_product(true);
-  search.set_ignores_visibility(true);
-  search.add_excluded_product_ids(image.product_id());
-  ASSIGN_OR_RETURN(const query::ReadResult neighbors, run_search(make_spec(search)));
-  if (!neighbors.images.empty()) {
-    const float distance = routing::convert_to_distance(neighbors.images.back().score);
-    const float deviation = kDisplacementShare * distance / std::sqrt(float{kDimension});
-    std::normal_distribution<float> noise;
-    for (float& component : vector) component += deviation * noise(random_);
-    set_vector(vector, search);
-  }
-  return measure_search(make_spec(search));
+// the distance to those neighbors.
+//
+// Its best match is mostly an unrelated product, whose loss would mean little. But for a repost it
+// is the original photo, so a second query, a new photo of that best match, reaches each original
+// in proportion to its copies. See journal/recall-monitor.md.
+recall::Measurement RecallSampler::measure_stored_image(const pb::Image& image) {
+  const auto search_other_products = [&](float noise_norm) {
+    pb::SearchOperation search = make_search_near(image, noise_norm, random_);
+    search.add_excluded_product_ids(image.product_id());
+    return run_search(make_spec(search));
+  };
+  ASSIGN_OR_RETURN(const Answer neighbors, search_other_products(0));
+  const float distance = neighbors.result.images.empty()
+                             ? 0
+                             : routing::convert_to_distance(neighbors.result.images.back().score);
+  ASSIGN_OR_RETURN(const Answer answer, search_other_products(kDisplacementShare * distance));
+  const recall::ReferenceScan scan = run_scan(answer);
+  ASSIGN_OR_RETURN(std::optional<recall::AnswerQuality> quality, scan.compute_recall());
+  const auto& lookup = scan.get_best_match_lookup();
+  if (!quality || !lookup) return quality;
+  ASSIGN_OR_RETURN(const pb::ReadResponse response,
+                   run_read(answer.topology->nodes[lookup->node_index], lookup->request));
+  if (response.images().empty())
+    return absl::InternalError("a lookup did not find a scanned image");
+  ASSIGN_OR_RETURN(quality->is_best_match_missing,
+                   is_new_photo_missed(response.images(0), kNewPhotoNoiseShare * distance));
+  return quality;
 }
 
-Result<std::optional<double>> RecallSampler::measure_search(const query::ReadSpec& spec) {
-  const auto topology = cluster_.get_topology();
-  ASSIGN_OR_RETURN(const query::ReadResult result, run_search(spec));
-  if (topology != cluster_.get_topology())
-    return absl::AbortedError("the manifest changed during the search");
-  if (Clock::now() >= failures_expire_at_) {
-    failed_nodes_.clear();
-    failures_expire_at_ = make_deadline(kFailureLifetime);
+// Only an answer without the image's product needs a scan: copies may tie with it, or it may have
+// been removed meanwhile.
+Result<bool> RecallSampler::is_new_photo_missed(const pb::Image& image, float noise_norm) {
+  ASSIGN_OR_RETURN(const Answer answer,
+                   run_search(make_spec(make_search_near(image, noise_norm, random_))));
+  if (std::ranges::count(answer.result.images, image.product_id(), &query::Image::product_id) > 0) {
+    return false;
   }
-  recall::ReferenceScan scan(*topology, spec, result, failed_nodes_, random_());
-  run_scan(*topology, scan);
-  return scan.compute_recall();
+  ASSIGN_OR_RETURN(const auto quality, run_scan(answer).compute_recall());
+  return quality && quality->is_best_match_missing;
+}
+
+recall::Measurement RecallSampler::measure_search(const query::ReadSpec& spec) {
+  ASSIGN_OR_RETURN(const Answer answer, run_search(spec));
+  return run_scan(answer).compute_recall();
 }
 
 query::ReadSpec RecallSampler::make_spec(const pb::SearchOperation& search) const {
@@ -154,7 +176,8 @@ query::ReadSpec RecallSampler::make_spec(const pb::SearchOperation& search) cons
   return spec;
 }
 
-Result<query::ReadResult> RecallSampler::run_search(query::ReadSpec spec) {
+Result<RecallSampler::Answer> RecallSampler::run_search(query::ReadSpec spec) {
+  const auto topology = cluster_.get_topology();
   spec.received_at = Clock::now();
   ASSIGN_OR_RETURN(query::ReadResult result,
                    rpc::wait_for_result<query::ReadResult>([&](auto done) {
@@ -166,15 +189,23 @@ Result<query::ReadResult> RecallSampler::run_search(query::ReadSpec spec) {
     return make_error(StatusCode::kUnavailable, "the search was incomplete: {}",
                       get_failure_name(range->outcome.failure));
   }
-  return result;
+  if (topology != cluster_.get_topology())
+    return absl::AbortedError("the manifest changed during the search");
+  return Answer{topology, std::move(spec), std::move(result)};
 }
 
 // Runs on the loop while this thread waits.
-void RecallSampler::run_scan(const query::Topology& topology, recall::ReferenceScan& scan) {
+recall::ReferenceScan RecallSampler::run_scan(const Answer& answer) {
+  if (Clock::now() >= failures_expire_at_) {
+    failed_nodes_.clear();
+    failures_expire_at_ = make_deadline(kFailureLifetime);
+  }
+  recall::ReferenceScan scan(*answer.topology, answer.spec, answer.result, failed_nodes_,
+                             random_());
   std::promise<void> finished;
   std::function<void()> send_attempts = [&] {
     while (std::optional<recall::ReferenceScan::Attempt> attempt = scan.take_attempt()) {
-      send_read(topology.nodes[attempt->node_index], std::move(attempt->request),
+      send_read(answer.topology->nodes[attempt->node_index], std::move(attempt->request),
                 [&, node_index = attempt->node_index](const Result<pb::ReadResponse>& response) {
                   if (response.ok()) cpu_time_ += response->exhaustive_cpu_ns() * 1ns;
                   scan.handle_response(node_index, response);
@@ -187,6 +218,16 @@ void RecallSampler::run_scan(const query::Topology& topology, recall::ReferenceS
   finished.get_future().wait();
   // The last callback must return before its captures go out of scope.
   loop_.run_and_wait([] {});
+  return scan;
+}
+
+// Returns an error unless every target is complete.
+Result<pb::ReadResponse> RecallSampler::run_read(const query::Topology::Node& node,
+                                                 const pb::ReadRequest& request) {
+  Result<pb::ReadResponse> response = rpc::wait_for_result<pb::ReadResponse>(
+      [&](auto done) { send_read(node, request, std::move(done)); });
+  RETURN_IF_ERROR(recall::check_outcomes(response, request.targets_size()));
+  return response;
 }
 
 void RecallSampler::send_read(const query::Topology::Node& node, pb::ReadRequest request,

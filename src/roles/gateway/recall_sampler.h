@@ -26,13 +26,23 @@ class RecallSampler {
   Clock::duration take_cpu_time() { return std::exchange(cpu_time_, {}); }
 
  private:
+  // A complete answer.
+  struct Answer {
+    std::shared_ptr<const query::Topology> topology;
+    query::ReadSpec spec;
+    query::ReadResult result;
+  };
+
   Result<std::optional<pb::Image>> draw_image(const pb::ClusterStatus& status);
-  Result<std::optional<double>> measure_stored_image(const pb::Image& image);
-  Result<std::optional<double>> measure_search(const query::ReadSpec& spec);
+  recall::Measurement measure_stored_image(const pb::Image& image);
+  Result<bool> is_new_photo_missed(const pb::Image& image, float noise_norm);
+  recall::Measurement measure_search(const query::ReadSpec& spec);
   query::ReadSpec make_spec(const pb::SearchOperation& search) const;
-  // Returns an error unless the answer is complete.
-  Result<query::ReadResult> run_search(query::ReadSpec spec);
-  void run_scan(const query::Topology& topology, recall::ReferenceScan& scan);
+  Result<Answer> run_search(query::ReadSpec spec);
+  // The result is finished, and borrows answer.topology.
+  recall::ReferenceScan run_scan(const Answer& answer);
+  Result<pb::ReadResponse> run_read(const query::Topology::Node& node,
+                                    const pb::ReadRequest& request);
   void send_read(const query::Topology::Node& node, pb::ReadRequest request,
                  rpc::Callback<pb::ReadResponse> done);
 

@@ -89,11 +89,14 @@ Result<PerTier<summary::RecallSummary>> measure_recall(log_client::LogClient& lo
 }
 
 std::string format_recall_text(const PerTier<summary::RecallSummary>& tiers) {
-  Table table = {{"TIER", "RECALL@10", "STANDARD_ERROR", "QUERIES", "STORED_IMAGES", "DROPPED"}};
+  Table table = {{"TIER", "RECALL@10", "STANDARD_ERROR", "BEST_MATCH_MISSED", "STANDARD_ERROR",
+                  "QUERIES", "STORED_IMAGES", "DROPPED"}};
   for (const Tier tier : kTiers) {
     const summary::RecallSummary& summary = tiers[tier];
     table.push_back({get_tier_name(tier), format_figure(summary.recall, "-"),
                      format_figure(summary.standard_error, "-"),
+                     format_figure(summary.best_match_miss_rate, "-"),
+                     format_figure(summary.best_match_miss_rate_error, "-"),
                      std::to_string(summary.query_sample_count),
                      std::to_string(summary.sample_count - summary.query_sample_count),
                      std::to_string(summary.dropped_count)});
@@ -105,11 +108,15 @@ std::string format_recall_json(const PerTier<summary::RecallSummary>& tiers) {
   std::vector<std::string> members;
   for (const Tier tier : kTiers) {
     const summary::RecallSummary& summary = tiers[tier];
-    members.push_back(fmt::format(
-        R"("{}":{{"recall":{},"standard_error":{},"sample_count":{},"query_sample_count":{},"dropped_count":{}}})",
-        get_tier_name(tier), format_figure(summary.recall, "null"),
-        format_figure(summary.standard_error, "null"), summary.sample_count,
-        summary.query_sample_count, summary.dropped_count));
+    members.push_back(
+        fmt::format(R"("{}":{{"recall":{},"standard_error":{},"best_match_miss_rate":{},)"
+                    R"("best_match_miss_rate_standard_error":{},"sample_count":{},)"
+                    R"("query_sample_count":{},"dropped_count":{}}})",
+                    get_tier_name(tier), format_figure(summary.recall, "null"),
+                    format_figure(summary.standard_error, "null"),
+                    format_figure(summary.best_match_miss_rate, "null"),
+                    format_figure(summary.best_match_miss_rate_error, "null"), summary.sample_count,
+                    summary.query_sample_count, summary.dropped_count));
   }
   return fmt::format("{{{}}}\n", fmt::join(members, ","));
 }

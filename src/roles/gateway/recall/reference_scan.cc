@@ -81,13 +81,17 @@ std::optional<ReferenceScan::Attempt> ReferenceScan::take_attempt() {
     if (!node_index) continue;
     target.is_open = false;
     pending_targets_[*node_index] = &target;
-    Attempt attempt{*node_index, request_};
-    for (const SegmentId id :
-         topology_.layouts[tier_].partitions.at(target.partition_id).segment_ids)
-      attempt.request.add_targets()->set_segment_id(id);
-    return attempt;
+    return make_attempt(*node_index, target);
   }
   return std::nullopt;
+}
+
+ReferenceScan::Attempt ReferenceScan::make_attempt(std::size_t node_index,
+                                                   const Target& target) const {
+  Attempt attempt{node_index, request_};
+  for (const SegmentId id : topology_.layouts[tier_].partitions.at(target.partition_id).segment_ids)
+    attempt.request.add_targets()->set_segment_id(id);
+  return attempt;
 }
 
 std::optional<std::size_t> ReferenceScan::take_replica(Target& target) {
@@ -119,18 +123,26 @@ void ReferenceScan::handle_response(std::size_t node_index,
     target.error = make_error(status.code(), "node={}: {}", node_name, get_message(status));
     return;
   }
-  for (const pb::Image& hit : response->images())
+  for (const pb::Image& hit : response->images()) {
     add_hit(hit.product_id(), hit.position(), hit.score());
+    if (hit.score() <= best_match_score_) continue;
+    best_match_score_ = hit.score();
+    best_match_lookup_ = make_attempt(node_index, target);
+    best_match_lookup_->request.mutable_lookup()->set_image_id(hit.image_id());
+  }
 }
 
-Result<std::optional<double>> ReferenceScan::compute_recall() const {
+Measurement ReferenceScan::compute_recall() const {
   RETURN_IF_ERROR(error_);
   const std::vector<float> scores = list_top_scores();
-  if (scores.empty()) return std::optional<double>();
-  const double correct_count = std::ranges::count_if(answered_keys_, [&](std::uint64_t key) {
-    return best_scores_.at(key) >= scores.back() - kTieTolerance;
-  });
-  return std::optional(correct_count / scores.size());
+  if (scores.empty()) return std::optional<AnswerQuality>();
+  const auto count_hits = [&](float min_score) {
+    return std::ranges::count_if(answered_keys_, [&](std::uint64_t key) {
+      return best_scores_.at(key) >= min_score - kTieTolerance;
+    });
+  };
+  return std::optional(AnswerQuality{.recall = 1.0 * count_hits(scores.back()) / scores.size(),
+                                     .is_best_match_missing = count_hits(scores.front()) == 0});
 }
 
 void ReferenceScan::add_hit(ProductId product_id, LogPosition position, float score) {

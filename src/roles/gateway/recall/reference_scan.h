@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "roles/gateway/query/read.h"
+#include "roles/gateway/recall/answer_quality.h"
 
 namespace kestrel::recall {
 
@@ -36,7 +37,9 @@ class ReferenceScan {
 
   // Requires that no attempt is pending or can be taken. Returns an error unless every partition
   // that matters was scanned, and nothing if no row passes the filters.
-  Result<std::optional<double>> compute_recall() const;
+  Measurement compute_recall() const;
+  // A lookup of the nearest image that the scan has found, if any.
+  const std::optional<Attempt>& get_best_match_lookup() const { return best_match_lookup_; }
 
  private:
   struct Target {
@@ -49,6 +52,7 @@ class ReferenceScan {
 
   // Removes and returns the replica that should scan `target` now, if any.
   std::optional<std::size_t> take_replica(Target& target);
+  Attempt make_attempt(std::size_t node_index, const Target& target) const;
   void add_hit(ProductId product_id, LogPosition position, float score);
   // Returns the best scores in descending order, at most `limit_`.
   std::vector<float> list_top_scores() const;
@@ -63,6 +67,8 @@ class ReferenceScan {
   // Keys are product IDs, or positions if the search does not group by product.
   std::vector<std::uint64_t> answered_keys_;
   absl::flat_hash_map<std::uint64_t, float> best_scores_;
+  std::optional<Attempt> best_match_lookup_;
+  float best_match_score_ = -2;
   Status error_;
 };
 

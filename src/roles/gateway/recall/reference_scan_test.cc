@@ -20,6 +20,15 @@ class ReferenceScanTest : public testing::Test {
   }
 
   Result<std::optional<double>> measure_answer(const Hits& answer) {
+    ASSIGN_OR_RETURN(const std::optional<AnswerQuality> quality, measure_quality(answer));
+    return quality ? std::optional(quality->recall) : std::nullopt;
+  }
+
+  bool is_best_match_missing(const Hits& answer) {
+    return measure_quality(answer).value().value_or(AnswerQuality()).is_best_match_missing;
+  }
+
+  Measurement measure_quality(const Hits& answer) {
     query::ReadResult result{.coverage = {.watermark = 900, .read_position = 950}};
     for (const auto& [product_id, score] : answer)
       result.images.push_back({.product_id = product_id, .score = score});
@@ -33,6 +42,7 @@ class ReferenceScanTest : public testing::Test {
       const auto entry = pending.extract(pending.begin());
       scan.handle_response(entry.key(), answer_request(entry.key(), entry.mapped()));
     } while (true);
+    best_match_lookup = scan.get_best_match_lookup();
     return scan.compute_recall();
   }
 
@@ -50,6 +60,7 @@ class ReferenceScanTest : public testing::Test {
     for (const auto& [product_id, score] : rows[request.targets(0).segment_id()]) {
       if (score < request.search().min_score()) continue;
       pb::Image& image = *response.add_images();
+      image.set_image_id(1000 + product_id);
       image.set_product_id(product_id);
       image.set_score(score);
     }
@@ -63,6 +74,7 @@ class ReferenceScanTest : public testing::Test {
   std::map<std::size_t, pb::TargetOutcome> failures;  // By node index.
   bool supports_exhaustive_search = true;
   NodeNames failed_nodes;
+  std::optional<ReferenceScan::Attempt> best_match_lookup;
   std::array<int, 2> request_counts = {};
 };
 
@@ -82,6 +94,24 @@ TEST_F(ReferenceScanTest, CountsTiesAndProductsFoundByAWorsePhoto) {
   rows = {{100, {{1, 0.9F}, {2, 0.9F}, {3, 0.899995F}, {4, 0.8999F}}}};
   EXPECT_EQ(measure_answer({{3, 0.899995F}, {1, 0.8F}}).value(), 1);
   EXPECT_EQ(measure_answer({{1, 0.9F}, {4, 0.8999F}}).value(), 0.5);
+}
+
+TEST_F(ReferenceScanTest, BestMatchIsMissingUnlessItsProductOrATieIsAnswered) {
+  rows = {{100, {{1, 0.9F}, {2, 0.899995F}, {3, 0.8999F}, {4, 0.8F}}}};
+  EXPECT_TRUE(is_best_match_missing({{3, 0.8999F}, {4, 0.8F}}));
+  EXPECT_TRUE(is_best_match_missing({}));
+  EXPECT_FALSE(is_best_match_missing({{2, 0.899995F}, {4, 0.8F}}));
+  EXPECT_FALSE(is_best_match_missing({{3, 0.8999F}, {1, 0.7F}})) << "found by a worse photo";
+}
+
+TEST_F(ReferenceScanTest, LookupAsksForTheNearestImageAtTheScannedPosition) {
+  rows = {{100, {{1, 0.7F}, {2, 0.6F}}}, {115, {{3, 0.74F}, {4, 0.65F}}}};
+  EXPECT_TRUE(is_best_match_missing(rows[100]));
+  const pb::ReadRequest request = best_match_lookup.value_or(ReferenceScan::Attempt()).request;
+  EXPECT_EQ(request.lookup().image_id(), 1003);
+  ASSERT_EQ(request.targets_size(), 1);
+  EXPECT_EQ(request.targets(0).segment_id(), 115);
+  EXPECT_EQ(request.read_position(), 950);
 }
 
 TEST_F(ReferenceScanTest, ShortAnswerIsComparedWithTheRowsThatExist) {

@@ -8,33 +8,34 @@ namespace kestrel::recall {
 namespace {
 
 constexpr double kTargetStandardError = 0.002;
+constexpr double kTargetMissRateError = 0.003;
 // Fewer samples can all be perfect although 1% of the searches find nothing.
 constexpr std::size_t kMinPreciseCount = 600;
 
 }  // namespace
 
 void SampleSeries::add_sample(const Sample& sample, Clock::time_point now) {
-  if (!sample.recall.ok()) {
+  if (!sample.quality.ok()) {
     ++dropped_count_;
     ++failure_count_;
-    last_error_ = get_message(sample.recall.status());
+    last_error_ = get_message(sample.quality.status());
     return;
   }
   failure_count_ = 0;
   last_error_.clear();
-  const std::optional<double> recall = *sample.recall;
+  const std::optional<AnswerQuality> quality = *sample.quality;
   const bool is_repeated = std::erase_if(entries_, [&](const Entry& entry) {
                              return entry.source == sample.source && entry.id == sample.id;
                            }) > 0;
-  if (recall) entries_.push_back({sample.source, sample.id, *recall, now});
+  if (quality) entries_.push_back({sample.source, sample.id, *quality, now});
   const bool is_query = sample.source == SampleSource::kQuery;
-  stale_count_ = recall && !is_repeated ? 0 : stale_count_ + !is_query;
-  empty_count_ = recall ? 0 : empty_count_ + !is_query;
+  stale_count_ = quality && !is_repeated ? 0 : stale_count_ + !is_query;
+  empty_count_ = quality ? 0 : empty_count_ + !is_query;
   // The tier has become empty.
   if (empty_count_ >= kMaxUnsuccessfulCount) entries_.clear();
   const std::size_t query_count =
       std::ranges::count(entries_, SampleSource::kQuery, &Entry::source);
-  needs_stored_image_ = is_query && (!recall || query_count < summary::kMinQuerySampleCount);
+  needs_stored_image_ = is_query && (!quality || query_count < summary::kMinQuerySampleCount);
 }
 
 void SampleSeries::trim_samples(std::size_t capacity, Clock::time_point now) {
@@ -47,7 +48,8 @@ void SampleSeries::trim_samples(std::size_t capacity, Clock::time_point now) {
 bool SampleSeries::is_precise(std::size_t gateway_count) const {
   const summary::RecallSummary own = summary::summarize_recall({make_report()});
   return own.sample_count * gateway_count >= kMinPreciseCount &&
-         own.standard_error <= kTargetStandardError * std::sqrt(gateway_count);
+         own.standard_error <= kTargetStandardError * std::sqrt(gateway_count) &&
+         own.best_match_miss_rate_error <= kTargetMissRateError * std::sqrt(gateway_count);
 }
 
 pb::TierRecall SampleSeries::make_report() const {
@@ -56,8 +58,10 @@ pb::TierRecall SampleSeries::make_report() const {
     pb::RecallSums& sums = entry.source == SampleSource::kQuery ? *report.mutable_queries()
                                                                 : *report.mutable_stored_images();
     sums.set_count(sums.count() + 1);
-    sums.set_sum(sums.sum() + entry.recall);
-    sums.set_squared_sum(sums.squared_sum() + entry.recall * entry.recall);
+    sums.set_sum(sums.sum() + entry.quality.recall);
+    sums.set_squared_sum(sums.squared_sum() + entry.quality.recall * entry.quality.recall);
+    sums.set_best_match_miss_count(sums.best_match_miss_count() +
+                                   entry.quality.is_best_match_missing);
   }
   report.set_dropped_count(dropped_count_);
   report.set_last_error(last_error_);

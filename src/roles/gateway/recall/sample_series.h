@@ -3,9 +3,9 @@
 #include <deque>
 #include <optional>
 
-#include "base/status.h"
 #include "base/types.h"
 #include "cluster/proto/node_status.pb.h"
+#include "roles/gateway/recall/answer_quality.h"
 
 namespace kestrel::recall {
 
@@ -14,8 +14,7 @@ enum class SampleSource : std::uint8_t { kQuery, kStoredImage };
 struct Sample {
   SampleSource source;
   std::uint64_t id = 0;  // RecentQuery::id or an image ID.
-  // Nothing if the tier has no row for the query. An error drops the sample.
-  Result<std::optional<double>> recall = std::optional<double>();
+  Measurement quality = std::optional<AnswerQuality>();
 };
 
 // One gateway's latest samples of one tier. A query or image that is sampled again counts once.
@@ -35,7 +34,8 @@ class SampleSeries {
   bool is_exhausted() const {
     return std::max(failure_count_, stale_count_) >= kMaxUnsuccessfulCount;
   }
-  // Whether `gateway_count` series like this one give a standard error of at most 0.002.
+  // Whether `gateway_count` series like this one give a standard error of at most 0.002 for the
+  // recall, and 0.003 for the share of missing best matches.
   bool is_precise(std::size_t gateway_count) const;
   pb::TierRecall make_report() const;
 
@@ -43,7 +43,7 @@ class SampleSeries {
   struct Entry {
     SampleSource source;
     std::uint64_t id;
-    double recall;
+    AnswerQuality quality;
     Clock::time_point measured_at;
   };
 

@@ -11,9 +11,12 @@ using enum SampleSource;
 
 class SampleSeriesTest : public testing::Test {
  protected:
-  void add_samples(SampleSource source, std::size_t count, std::optional<double> recall) {
+  void add_samples(SampleSource source, std::size_t count, std::optional<double> recall,
+                   bool is_best_match_missing = false) {
+    std::optional<AnswerQuality> quality;
+    if (recall) quality = {*recall, is_best_match_missing};
     for (std::size_t index = 0; index < count; ++index)
-      series.add_sample({source, next_id++, recall}, now);
+      series.add_sample({source, next_id++, quality}, now);
   }
   summary::RecallSummary summarize() const {
     return summary::summarize_recall({series.make_report()});
@@ -36,8 +39,8 @@ TEST_F(SampleSeriesTest, StoredImagesCountUntilThereAreEnoughQueries) {
 }
 
 TEST_F(SampleSeriesTest, RepeatedAndFailedSamplesAddNothing) {
-  series.add_sample({kQuery, 7, std::optional(1.0)}, now);
-  series.add_sample({kQuery, 7, std::optional(0.5)}, now);
+  series.add_sample({kQuery, 7, std::optional(AnswerQuality{1})}, now);
+  series.add_sample({kQuery, 7, std::optional(AnswerQuality{0.5})}, now);
   series.add_sample({kQuery, 7, absl::UnavailableError("node is down")}, now);
   EXPECT_EQ(summarize().sample_count, 1);
   EXPECT_EQ(summarize().recall, 0.5);
@@ -59,6 +62,15 @@ TEST_F(SampleSeriesTest, FigureEndsWhenTheTierIsEmptyOrTheSamplesAreOld) {
   EXPECT_EQ(summarize().recall, 0);
   series.trim_samples(25, now + 2 * SampleSeries::kMaxAge);
   EXPECT_EQ(summarize().sample_count, 0);
+}
+
+TEST_F(SampleSeriesTest, MissingBestMatchesShowAlthoughRecallIsHighAndPrecise) {
+  add_samples(kStoredImage, 960, 1);
+  add_samples(kStoredImage, 40, 0.9, /*is_best_match_missing=*/true);
+  EXPECT_NEAR(summarize().recall, 0.996, 1e-9);
+  EXPECT_DOUBLE_EQ(summarize().best_match_miss_rate, 0.04);
+  EXPECT_NEAR(summarize().best_match_miss_rate_error, 0.0062, 0.0001);
+  EXPECT_FALSE(series.is_precise(1));
 }
 
 TEST_F(SampleSeriesTest, PrecisionNeedsManySamplesThatAgree) {
