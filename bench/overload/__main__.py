@@ -3,7 +3,8 @@
 Run `python -m bench.overload` on at least 4 cores, after building `kestrel` and `overload_client`.
 The bottleneck role gets the first core, the client the last, and the other nodes the rest. Exits
 with 1 if a run falls below 80% of capacity, or a delisting takes more than 5 s. For the two tiers,
-it also runs ordinary searches beside a flood of expensive ones.
+it also tests the isolation of keys, by ordinary searches beside a flood of expensive ones;
+`--factors` without values runs only that. The last line has every share of capacity.
 """
 
 import argparse
@@ -61,6 +62,13 @@ class Scenario:
     search_fields: Json | None  # None sends uploads.
     # Of the bottleneck's core, for a role that a whole core does not limit.
     cpu_share: float = 1
+
+
+@dataclass(frozen=True)
+class Measurement:
+    name: str
+    share: float  # Complete answers, as a share of the capacity or of the offered rate.
+    has_passed: bool
 
 
 SCENARIOS = {
@@ -150,7 +158,7 @@ def measure_capacity(options: list[str], duration_s: float) -> int:
 
 def run_overload(
     cluster: Cluster, role: str, options: list[str], factor: float, arguments: argparse.Namespace
-) -> bool:
+) -> Measurement:
     gateway = cluster.gateway
     probe = make_image(next(PROBE_IDS), merchant_id=PROBE_MERCHANT_ID)
     position = wait_until(lambda: gateway.upload_images([probe]), "upload")
@@ -182,10 +190,11 @@ def run_overload(
         f"{role_cores=:.2f}",
         dict(rates),
     )
-    return bool(share > MIN_GOODPUT_SHARE and delisting_s < MAX_DELISTING_S)
+    has_passed = share > MIN_GOODPUT_SHARE and delisting_s < MAX_DELISTING_S
+    return Measurement(f"{role}_{factor:g}x", share, has_passed)
 
 
-def run_expensive_flood(cluster: Cluster, role: str, duration_s: float) -> bool:
+def run_expensive_flood(cluster: Cluster, role: str, duration_s: float) -> list[Measurement]:
     """Offer half the capacity in default searches while 64 connections send random vectors."""
     options = make_client_options(cluster, "default", make_bodies(SCENARIOS[role], limit=10))
     fields = {"buyer": DEFAULT_BUYER, "tiers": "hot" if role == "hot" else "all", "limit": 100}
@@ -193,7 +202,7 @@ def run_expensive_flood(cluster: Cluster, role: str, duration_s: float) -> bool:
     flood_options = make_client_options(cluster, "expensive", bodies)
     flood_options += ["--connections=64", "--max-latency-s=3"]
     rate = measure_capacity(options, 3) // 2
-    has_passed = True
+    measurements = []
     for has_same_key in (False, True):
         if has_same_key:
             flood_options[1] = options[1]
@@ -201,12 +210,14 @@ def run_expensive_flood(cluster: Cluster, role: str, duration_s: float) -> bool:
             flood = pool.submit(run_client, flood_options, duration_s)
             ordinary = run_client([*options, f"--rate={rate}", "--connections=1000"], duration_s)
         print(f"{role=} {has_same_key=} {rate=} {ordinary=} expensive={flood.result()}")
+        share = ordinary.get("complete", 0) / rate
+        name = f"{role}_{'same' if has_same_key else 'other'}_key"
         # Nothing promises that a key is isolated from itself.
-        has_passed &= has_same_key or ordinary.get("complete", 0) > MIN_GOODPUT_SHARE * rate
-    return has_passed
+        measurements.append(Measurement(name, share, has_same_key or share > MIN_GOODPUT_SHARE))
+    return measurements
 
 
-def run_scenario(role: str, arguments: argparse.Namespace, directory: Path) -> bool:
+def run_scenario(role: str, arguments: argparse.Namespace, directory: Path) -> list[Measurement]:
     scenario = SCENARIOS[role]
     node_counts = {"gateway": 1, "hot": arguments.replicas, "cold": arguments.replicas}
     settings = SETTINGS | {"partition.replicas": arguments.replicas}
@@ -221,15 +232,16 @@ def run_scenario(role: str, arguments: argparse.Namespace, directory: Path) -> b
                 run_overload(cluster, role, options, factor, arguments)
                 for factor in arguments.factors
             ]
-            if role in ("hot", "cold"):
-                results.append(run_expensive_flood(cluster, role, arguments.duration_s))
-        return all(results)
+            if role in ("hot", "cold") and arguments.isolation:
+                results += run_expensive_flood(cluster, role, arguments.duration_s)
+        return results
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--roles", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--factors", nargs="*", type=float, default=[3, 10])
+    parser.add_argument("--isolation", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--replicas", type=int, default=1, help="nodes in each tier")
     parser.add_argument("--clients", type=int, default=1, help="load generators, a core each")
     parser.add_argument("--duration-s", type=float, default=10)
@@ -244,8 +256,13 @@ def main() -> int:
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with tempfile.TemporaryDirectory() as directory:
-        results = [run_scenario(role, arguments, Path(directory)) for role in arguments.roles]
-    return 0 if all(results) else 1
+        results = [
+            result
+            for role in arguments.roles
+            for result in run_scenario(role, arguments, Path(directory))
+        ]
+    print(*(f"{result.name}={result.share:.2f}" for result in results))
+    return 0 if all(result.has_passed for result in results) else 1
 
 
 if __name__ == "__main__":

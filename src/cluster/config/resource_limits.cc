@@ -37,7 +37,7 @@ void apply_directory_limits(const Path& directory, CgroupLimits& limits) {
   }
   const auto apply_quota = [&](std::uint64_t quota_us, std::uint64_t period_us) {
     if (quota_us == 0 || period_us == 0) return;
-    limits.core_count = std::min(limits.core_count, (quota_us + period_us - 1) / period_us);
+    limits.core_count = std::min(limits.core_count, static_cast<double>(quota_us) / period_us);
   };
   apply_quota(read_limit(directory / "cpu.max"), read_limit(directory / "cpu.max", 1));
   apply_quota(read_limit(directory / "cpu.cfs_quota_us"),
@@ -83,7 +83,7 @@ CgroupLimits read_cgroup_limits(const Path& root) {
 std::uint64_t get_core_count() {
   cpu_set_t cores{};
   ::sched_getaffinity(0, sizeof(cores), &cores);
-  return std::clamp<std::uint64_t>(CPU_COUNT(&cores), 1, get_process_limits().core_count);
+  return std::clamp<double>(CPU_COUNT(&cores), 1, std::ceil(get_process_limits().core_count));
 }
 
 std::uint64_t get_usable_memory_mb() {

@@ -1,6 +1,7 @@
 // The cores and memory that this process may use: the defaults of node.threads and node.memory_mb.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 
 #include "base/file.h"
@@ -8,7 +9,7 @@
 namespace kestrel::config {
 
 struct CgroupLimits {
-  std::uint64_t core_count = UINT64_MAX;  // The CPU quota, rounded up.
+  double core_count = INFINITY;  // The CPU quota.
   std::uint64_t memory_bytes = UINT64_MAX;
 };
 
@@ -16,7 +17,7 @@ struct CgroupLimits {
 // holds proc/ and the cgroup mounts.
 CgroupLimits read_cgroup_limits(const Path& root = "/");
 
-// The lower of the CPU affinity and the cgroup's quota.
+// The lower of the CPU affinity and the cgroup's quota, rounded up.
 std::uint64_t get_core_count();
 // The lower of the physical memory and the cgroup's limit.
 std::uint64_t get_usable_memory_mb();

@@ -27,7 +27,7 @@ TEST(CgroupLimitsTest, ContainerWithItsOwnV2Namespace) {
                                                 {"sys/fs/cgroup/memory.max", "1073741824\n"},
                                                 {"sys/fs/cgroup/cpu.max", "150000 100000\n"}});
   EXPECT_EQ(limits.memory_bytes, 1U << 30);
-  EXPECT_EQ(limits.core_count, 2U);
+  EXPECT_EQ(limits.core_count, 1.5);
 }
 
 TEST(CgroupLimitsTest, LowestV2AncestorLimitApplies) {
@@ -38,7 +38,7 @@ TEST(CgroupLimitsTest, LowestV2AncestorLimitApplies) {
                                                 {"sys/fs/cgroup/c/memory.max", "1\n"},
                                                 {"sys/fs/cgroup/a/b/cpu.max", "max 100000\n"}});
   EXPECT_EQ(limits.memory_bytes, 4096U);
-  EXPECT_EQ(limits.core_count, UINT64_MAX);
+  EXPECT_EQ(limits.core_count, INFINITY);
 }
 
 TEST(CgroupLimitsTest, V1HierarchiesAreMatchedByController) {
@@ -55,7 +55,7 @@ TEST(CgroupLimitsTest, V1HierarchiesAreMatchedByController) {
        {"cg/cpu,cpuacct/other/cpu.cfs_quota_us", "1000\n"},
        {"cg/cpu,cpuacct/other/cpu.cfs_period_us", "100000\n"}});
   EXPECT_EQ(limits.memory_bytes, 8192U);
-  EXPECT_EQ(limits.core_count, 3U);
+  EXPECT_EQ(limits.core_count, 3);
 }
 
 TEST(CgroupLimitsTest, SystemWithoutCgroupsHasNoLimit) {

@@ -44,11 +44,13 @@ Status ColdSegment::apply_batch(std::span<const index::RowChangeRun> runs) {
 void ColdSegment::expire_history(LogPosition position) { masks_.expire_history(position); }
 
 Result<std::vector<LookupEntry>> ColdSegment::find_unmasked_entries(
-    LookupKind kind, std::uint64_t key, LogPosition read_position) const {
+    LookupKind kind, std::uint64_t key, LogPosition read_position,
+    index::WorkBudget* budget) const {
   const KeyRange range{key, key};
   ASSIGN_OR_RETURN(auto entries, file_.get_lookup_table(kind).find_entries({&range, 1}));
   std::erase_if(entries, [&](const LookupEntry& entry) {
-    return masks_.get_state(entry.row_index, read_position).is_masked;
+    return !index::charge_work(budget, index::kScannedDistanceCost) ||
+           masks_.get_state(entry.row_index, read_position).is_masked;
   });
   return entries;
 }
@@ -68,7 +70,7 @@ ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_ind
 Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
                                                         index::ReadView view) const {
   ASSIGN_OR_RETURN(const auto entries,
-                   find_unmasked_entries(kByImage, image_id, view.read_position));
+                   find_unmasked_entries(kByImage, image_id, view.read_position, nullptr));
   ASSIGN_OR_RETURN(const auto rows, file_.read_rows(entries));
   std::optional<ImageRow> newest;
   for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -82,7 +84,7 @@ Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
   return newest;
 }
 
-std::uint64_t ColdSegment::count_images(index::ReadView view) const {
+std::uint64_t ColdSegment::count_images(index::ReadView view, index::WorkBudget* /*budget*/) const {
   const SegmentHeader& header = file_.header;
   if (view.after_position >= header.max_position || view.read_position < header.min_position)
     return 0;
@@ -109,22 +111,26 @@ std::uint64_t ColdSegment::count_images(index::ReadView view) const {
 Result<std::vector<ImageRow>> ColdSegment::list_merchant_images(MerchantId merchant_id,
                                                                 ImageId min_image_id,
                                                                 std::size_t limit,
-                                                                index::ReadView view) const {
-  return list_images(kByMerchant, merchant_id, min_image_id, limit, view);
+                                                                index::ReadView view,
+                                                                index::WorkBudget* budget) const {
+  return list_images(kByMerchant, merchant_id, min_image_id, limit, view, budget);
 }
 
 Result<std::vector<ImageRow>> ColdSegment::list_product_images(ProductId product_id,
                                                                ImageId min_image_id,
                                                                std::size_t limit,
-                                                               index::ReadView view) const {
+                                                               index::ReadView view,
+                                                               index::WorkBudget* budget) const {
   if (!file_.get_lookup_table(kByProduct).may_contain(product_id)) return std::vector<ImageRow>();
-  return list_images(kByProduct, product_id, min_image_id, limit, view);
+  return list_images(kByProduct, product_id, min_image_id, limit, view, budget);
 }
 
 Result<std::vector<ImageRow>> ColdSegment::list_images(LookupKind kind, std::uint64_t key,
                                                        ImageId min_image_id, std::size_t limit,
-                                                       index::ReadView view) const {
-  ASSIGN_OR_RETURN(const auto entries, find_unmasked_entries(kind, key, view.read_position));
+                                                       index::ReadView view,
+                                                       index::WorkBudget* budget) const {
+  ASSIGN_OR_RETURN(const auto entries,
+                   find_unmasked_entries(kind, key, view.read_position, budget));
   // The entries ascend by image ID, but only the row pages hold it.
   Status status;
   const auto precedes_min_image = [&](const LookupEntry& entry) {
@@ -138,6 +144,7 @@ Result<std::vector<ImageRow>> ColdSegment::list_images(LookupKind kind, std::uin
   std::vector<ImageRow> images;
   while (next != entries.end() && images.size() < limit) {
     const auto row_count = std::min<std::size_t>(limit - images.size(), entries.end() - next);
+    if (!index::charge_work(budget, row_count * index::kPageReadCost)) break;
     ASSIGN_OR_RETURN(const auto rows, file_.read_rows({next, row_count}));
     for (const StoredRow& row : rows) {
       const ImageRow image = make_image_row(row, next++->row_index, view.read_position);

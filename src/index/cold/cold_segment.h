@@ -24,13 +24,14 @@ class ColdSegment final : public index::SegmentIndex {
   Status apply_batch(std::span<const index::RowChangeRun> runs) override;
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
-  std::uint64_t count_images(index::ReadView view) const override;
-  Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
-                                                     std::size_t limit,
-                                                     index::ReadView view) const override;
-  Result<std::vector<ImageRow>> list_product_images(ProductId product_id, ImageId min_image_id,
-                                                    std::size_t limit,
-                                                    index::ReadView view) const override;
+  std::uint64_t count_images(index::ReadView view,
+                             index::WorkBudget* budget = nullptr) const override;
+  Result<std::vector<ImageRow>> list_merchant_images(
+      MerchantId merchant_id, ImageId min_image_id, std::size_t limit, index::ReadView view,
+      index::WorkBudget* budget = nullptr) const override;
+  Result<std::vector<ImageRow>> list_product_images(
+      ProductId product_id, ImageId min_image_id, std::size_t limit, index::ReadView view,
+      index::WorkBudget* budget = nullptr) const override;
   index::IndexUsage get_usage() const override;
 
   const SegmentFile& get_file() const { return file_; }
@@ -40,10 +41,11 @@ class ColdSegment final : public index::SegmentIndex {
  private:
   // Returns the entries of `key` whose rows are not masked at `read_position`.
   Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
-                                                         LogPosition read_position) const;
+                                                         LogPosition read_position,
+                                                         index::WorkBudget* budget) const;
   Result<std::vector<ImageRow>> list_images(LookupKind kind, std::uint64_t key,
                                             ImageId min_image_id, std::size_t limit,
-                                            index::ReadView view) const;
+                                            index::ReadView view, index::WorkBudget* budget) const;
   // Returns the image without its vector.
   ImageRow make_image_row(const StoredRow& row, std::uint32_t row_index,
                           LogPosition read_position) const;

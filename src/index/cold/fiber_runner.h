@@ -1,4 +1,4 @@
-// Runs many cold reads on one thread. See journal/cold-fibers.md.
+// Runs many reads on one thread. See journal/cold-fibers.md.
 #pragma once
 
 #include <functional>
@@ -11,37 +11,39 @@ struct io_uring;
 
 namespace kestrel::cold {
 
-// Each task has a stack and a PageReader of its own. A task that reads pages is suspended, and the
-// reads of all suspended tasks share one system call. So a task must hold no lock and no
-// thread-local state while it reads pages. Only the thread that constructed the runner may use it.
+// Each task has a stack and a PageReader of its own, which later tasks reuse. A task that reads
+// pages is suspended, and the reads of all suspended tasks share one system call. So a task must
+// hold no lock and no thread-local state while it reads pages or yields. If the kernel refuses
+// io_uring, a page read blocks the thread instead. Only one thread may use the runner.
 class FiberRunner {
  public:
-  using Task = std::function<void()>;
+  class Fiber;
+  enum class State : std::uint8_t { kRunnable, kBlocked, kFinished };
 
   explicit FiberRunner(std::size_t max_task_count);
-  // Finishes the tasks.
+  // Requires that every task has finished.
   ~FiberRunner();
   FiberRunner(const FiberRunner&) = delete;
   FiberRunner& operator=(const FiberRunner&) = delete;
 
-  // Always false if the kernel refuses io_uring.
-  bool can_start_task() const { return ring_ && get_task_count() < max_task_count_; }
-  std::size_t get_task_count() const { return fibers_.size() - idle_fibers_.size(); }
-
-  // Requires can_start_task(). Runs `task` until it ends or reads pages.
-  void start_task(Task task);
-  // Submits the queued reads and waits until all have ended, or for `timeout`. Then continues each
-  // task whose reads have ended.
-  void advance_tasks(Clock::duration timeout);
+  // Does not run `task` yet. The fiber is valid until resume_fiber() returns kFinished.
+  Fiber& create_fiber(std::function<void()> task);
+  // Runs the task, which must not be blocked, until it yields, reads pages or ends.
+  State resume_fiber(Fiber& fiber);
+  // Called by the fiber's own task.
+  void yield_fiber(Fiber& fiber);
+  bool is_blocked(const Fiber& fiber) const;
+  // Requires a blocked task. Submits the queued page reads, and waits for up to `timeout` until as
+  // many have ended as could unblock a task.
+  void poll_page_reads(Clock::duration timeout);
 
  private:
-  class Fiber;
-
-  void resume_fiber(Fiber& fiber);
+  // Null if the kernel refuses.
+  io_uring* get_ring();
 
   const std::size_t max_task_count_;
-  std::unique_ptr<io_uring> ring_;
-  std::size_t pending_read_count_ = 0;
+  std::unique_ptr<io_uring> ring_;  // Created by the first page read.
+  bool has_requested_ring_ = false;
   std::vector<std::unique_ptr<Fiber>> fibers_;
   std::vector<Fiber*> idle_fibers_;  // The most recently used last.
 };

@@ -67,6 +67,12 @@ std::unique_ptr<io_uring> create_ring(unsigned entry_count) {
   return nullptr;
 }
 
+bool is_io_uring_available() {
+  const std::unique_ptr<io_uring> ring = create_ring(1);
+  if (ring) io_uring_queue_exit(ring.get());
+  return ring != nullptr;
+}
+
 io_uring_sqe* queue_page_read(io_uring& ring, const PageRead& read, char* page, std::uint64_t tag) {
   io_uring_sqe* entry = io_uring_get_sqe(&ring);
   io_uring_prep_read(entry, read.source->file.get_descriptor(), page, kPageBytes,

@@ -34,6 +34,7 @@ struct PageRead {
 
 // Returns a ring for the calling thread, or null if the kernel refuses.
 std::unique_ptr<io_uring> create_ring(unsigned entry_count);
+bool is_io_uring_available();
 // Requires a free entry in `ring`, and returns it. Its completion carries `tag`.
 io_uring_sqe* queue_page_read(io_uring& ring, const PageRead& read, char* page, std::uint64_t tag);
 

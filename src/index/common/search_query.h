@@ -42,7 +42,7 @@ struct SearchQuery {
 
 // See WorkBudget::charge_work. Returns the status for unfinished targets if the search must stop.
 inline Status charge_work(const SearchQuery& query, WorkUnits work) {
-  if (query.budget == nullptr || query.budget->charge_work(work)) return {};
+  if (charge_work(query.budget, work)) return {};
   return query.budget->get_status();
 }
 

@@ -51,15 +51,17 @@ class SegmentIndex {
 
   // The next four methods skip masked rows and include delisted ones.
   virtual Result<std::optional<ImageRow>> find_image(ImageId image_id, ReadView view) const = 0;
-  virtual std::uint64_t count_images(ReadView view) const = 0;
+  // The next three charge their work to `budget`, if any. Once it stops them, the result is
+  // invalid.
+  virtual std::uint64_t count_images(ReadView view, WorkBudget* budget = nullptr) const = 0;
   // Both return the `limit` lowest image IDs >= min_image_id in ascending order, without vectors.
-  virtual Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id,
-                                                             ImageId min_image_id,
-                                                             std::size_t limit,
-                                                             ReadView view) const = 0;
+  virtual Result<std::vector<ImageRow>> list_merchant_images(
+      MerchantId merchant_id, ImageId min_image_id, std::size_t limit, ReadView view,
+      WorkBudget* budget = nullptr) const = 0;
   virtual Result<std::vector<ImageRow>> list_product_images(ProductId product_id,
                                                             ImageId min_image_id, std::size_t limit,
-                                                            ReadView view) const = 0;
+                                                            ReadView view,
+                                                            WorkBudget* budget = nullptr) const = 0;
   virtual IndexUsage get_usage() const = 0;
 };
 

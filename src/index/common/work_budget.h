@@ -18,8 +18,8 @@ inline constexpr WorkUnits kPageReadCost = 10'000;    // One disk page, verified
 // when to stop. Only the searching thread uses it.
 class WorkBudget {
  public:
-  // Receives the total work so far, and returns an error to stop the search. It may block while
-  // other searches use the CPU.
+  // Receives the total work so far, and returns an error to stop the search. It may switch to
+  // other searches on the same thread.
   using Checkpoint = std::function<Status(WorkUnits)>;
   // The work between two comparisons with the deadline and two calls of the checkpoint.
   static constexpr WorkUnits kCheckpointInterval = 20'000;
@@ -49,6 +49,11 @@ class WorkBudget {
   WorkUnits next_checkpoint_work_ = 0;
   Status status_;
 };
+
+// Like WorkBudget::charge_work, but a null `budget` has no limit.
+[[nodiscard]] inline bool charge_work(WorkBudget* budget, WorkUnits work) {
+  return budget == nullptr || budget->charge_work(work);
+}
 
 // The status of a target whose search exceeded its allowance and was cut short.
 Status make_work_limit_error(WorkUnits spent_work, WorkUnits allowance);

@@ -72,21 +72,30 @@ ImageRow make_image_row(const IndexData& data, std::uint32_t row_index, index::R
           .category_id = static_cast<CategoryId>(row[kCategoryId])};
 }
 
-// Selects the `limit` lowest image IDs >= min_image_id among the rows that `view` contains.
-std::vector<ImageRow> list_lowest_images(const IndexData& data,
-                                         std::span<const std::uint32_t> row_indexes,
+// Selects the `limit` lowest image IDs >= min_image_id among the rows that `view` contains and that
+// visit_rows(visit) passes to `visit`.
+template <typename VisitRows>
+std::vector<ImageRow> list_lowest_images(const IndexData& data, const VisitRows& visit_rows,
                                          ImageId min_image_id, std::size_t limit,
-                                         index::ReadView view) {
+                                         index::ReadView view, index::WorkBudget* budget) {
+  constexpr index::WorkUnits kListedRowCost = 30;
   std::vector<std::pair<ImageId, std::uint32_t>> matches;
-  for (const std::uint32_t row_index : row_indexes) {
+  // The matches are newest first and IDs tend to ascend, which is a heap's worst case.
+  const auto drop_high_matches = [&] {
+    if (matches.size() <= limit) return;
+    std::ranges::nth_element(matches, matches.begin() + limit);
+    matches.resize(limit);
+  };
+  visit_rows([&](std::uint32_t row_index) {
+    if (!index::charge_work(budget, kListedRowCost)) return;
     const ImageId image_id = data.rows.read_field(row_index, kImageId);
     if (image_id >= min_image_id && is_row_present(data, row_index, view))
       matches.emplace_back(image_id, row_index);
-  }
-  std::vector<ImageRow> rows(std::min(limit, matches.size()));
-  // The matches are newest first and IDs tend to ascend, which is partial_sort's worst case.
-  std::ranges::nth_element(matches, matches.begin() + rows.size());
-  std::sort(matches.begin(), matches.begin() + rows.size());
+    if (matches.size() / 4 > limit) drop_high_matches();
+  });
+  drop_high_matches();
+  std::ranges::sort(matches);
+  std::vector<ImageRow> rows(matches.size());
   for (std::size_t rank = 0; rank < rows.size(); ++rank)
     rows[rank] = make_image_row(data, matches[rank].second, view);
   return rows;
@@ -180,33 +189,42 @@ Result<std::optional<ImageRow>> HotIndex::find_image(ImageId image_id, index::Re
   return match;
 }
 
-std::uint64_t HotIndex::count_images(index::ReadView view) const {
+std::uint64_t HotIndex::count_images(index::ReadView view, index::WorkBudget* budget) const {
   const RowRange range = data_->find_rows(view);
-  return range.size() - data_->states.count_masked(range.begin, range.end, view.read_position);
+  constexpr std::uint32_t kRowsPerStep = 1 << 20;
+  std::uint64_t image_count = range.size();
+  for (std::uint32_t begin = range.begin; begin < range.end; begin += kRowsPerStep) {
+    if (!index::charge_work(budget, index::WorkBudget::kCheckpointInterval)) break;
+    image_count -= data_->states.count_masked(begin, std::min(begin + kRowsPerStep, range.end),
+                                              view.read_position);
+  }
+  return image_count;
 }
 
 Result<std::vector<ImageRow>> HotIndex::list_merchant_images(MerchantId merchant_id,
                                                              ImageId min_image_id,
                                                              std::size_t limit,
-                                                             index::ReadView view) const {
-  std::vector<std::uint32_t> row_indexes;
-  if (const auto merchant_index = data_->merchants.find_list(merchant_id)) {
-    data_->visit_merchant_rows(*merchant_index, 0,
-                               [&](std::uint32_t row_index) { row_indexes.push_back(row_index); });
-  }
-  return list_lowest_images(*data_, row_indexes, min_image_id, limit, view);
+                                                             index::ReadView view,
+                                                             index::WorkBudget* budget) const {
+  const auto visit_rows = [&](const auto& visit) {
+    if (const auto merchant_index = data_->merchants.find_list(merchant_id))
+      data_->visit_merchant_rows(*merchant_index, 0, visit);
+  };
+  return list_lowest_images(*data_, visit_rows, min_image_id, limit, view, budget);
 }
 
 Result<std::vector<ImageRow>> HotIndex::list_product_images(ProductId product_id,
                                                             ImageId min_image_id, std::size_t limit,
-                                                            index::ReadView view) const {
+                                                            index::ReadView view,
+                                                            index::WorkBudget* budget) const {
   std::vector<std::uint32_t> row_indexes;
   data_->products.visit_rows(product_id, 0,
                              [&](std::uint32_t row_index) { row_indexes.push_back(row_index); });
   // A concurrent insert can repeat rows.
   std::ranges::sort(row_indexes);
   row_indexes.erase(std::unique(row_indexes.begin(), row_indexes.end()), row_indexes.end());
-  return list_lowest_images(*data_, row_indexes, min_image_id, limit, view);
+  const auto visit_rows = [&](const auto& visit) { std::ranges::for_each(row_indexes, visit); };
+  return list_lowest_images(*data_, visit_rows, min_image_id, limit, view, budget);
 }
 
 index::IndexUsage HotIndex::get_usage() const {

@@ -41,13 +41,14 @@ class HotIndex final : public index::SegmentIndex {
   std::vector<std::size_t> apply_and_match(const index::RowChangeRun& run);
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
-  std::uint64_t count_images(index::ReadView view) const override;
-  Result<std::vector<ImageRow>> list_merchant_images(MerchantId merchant_id, ImageId min_image_id,
-                                                     std::size_t limit,
-                                                     index::ReadView view) const override;
-  Result<std::vector<ImageRow>> list_product_images(ProductId product_id, ImageId min_image_id,
-                                                    std::size_t limit,
-                                                    index::ReadView view) const override;
+  std::uint64_t count_images(index::ReadView view,
+                             index::WorkBudget* budget = nullptr) const override;
+  Result<std::vector<ImageRow>> list_merchant_images(
+      MerchantId merchant_id, ImageId min_image_id, std::size_t limit, index::ReadView view,
+      index::WorkBudget* budget = nullptr) const override;
+  Result<std::vector<ImageRow>> list_product_images(
+      ProductId product_id, ImageId min_image_id, std::size_t limit, index::ReadView view,
+      index::WorkBudget* budget = nullptr) const override;
   index::IndexUsage get_usage() const override;
 
   std::vector<MerchantId> list_merchants() const;

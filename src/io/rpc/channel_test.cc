@@ -98,36 +98,6 @@ TEST_F(ChannelTest, ReconnectsAfterServerRestart) {
   EXPECT_OK(call_method(channel, kEcho));
 }
 
-TEST_F(ChannelTest, ConnectionsSpreadUnderLoadAndPendingCallsSurviveTheMoves) {
-  constexpr Method<Bytes, Bytes> kGetLoop{"test.GetLoop"};
-  std::promise<Callback<Bytes>> held_response;
-  server = std::make_unique<Server>(std::vector{&first_loop, &second_loop}, credentials);
-  server->enable_loop_scaling();
-  server->add_handler(kIgnore, [&](Bytes, auto respond) { held_response.set_value(respond); });
-  server->add_handler(kGetLoop, [&](const Bytes& request, auto respond) {
-    if (request.value() == "slow") std::this_thread::sleep_for(20ms);
-    respond(make_bytes(first_loop.is_current_thread() ? "0" : "1"));
-  });
-  ASSERT_OK(server->listen(address).status());
-  ASSERT_OK(call_method(channel, kGetLoop));
-  Channel second_channel(client_loop, credentials, address);
-  std::promise<std::string> held_result;
-  second_channel.call(kIgnore, {}, make_deadline(1h),
-                      [&](auto response) { held_result.set_value(response.value().value()); });
-  const auto get_loops = [&](const std::string& speed) {
-    std::string indexes;
-    for (Channel* target : {&channel, &second_channel})
-      indexes += target->call_and_wait(kGetLoop, make_bytes(speed), make_deadline(20s))->value();
-    return indexes;
-  };
-  EXPECT_TRUE(wait_until([&] { return get_loops("") == "00"; }));
-  EXPECT_TRUE(wait_until([&] { return std::ranges::count(get_loops("slow"), '1') == 1; }));
-  held_response.get_future().get()(make_bytes("late"));
-  EXPECT_EQ(held_result.get_future().get(), "late");
-  client_loop.run_and_wait([] {});
-  server.reset();
-}
-
 TEST_F(ChannelTest, ServerRejectsClientOfAnotherCluster) {
   const Identity other_authority = create_certificate_authority("ca").value();
   Channel other_channel(client_loop, issue_credentials(other_authority), address);

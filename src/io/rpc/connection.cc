@@ -32,13 +32,13 @@ void configure_socket(int descriptor) {
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Credentials credentials)
-    : loop_(&loop),
+    : loop_(loop),
       credentials_(std::move(credentials)),
       stream_(create_tls_session(credentials_->tls_context->native_handle())),
       setup_timer_(loop) {}
 
 Connection::Connection(EventLoop& loop, Credentials credentials, Descriptor socket)
-    : loop_(&loop),
+    : loop_(loop),
       credentials_(std::move(credentials)),
       stream_(std::move(socket), create_tls_session(credentials_->tls_context->native_handle())),
       setup_timer_(loop) {}
@@ -88,7 +88,6 @@ void Connection::start_setup_timer() {
 
 void Connection::handle_established() {
   setup_timer_.cancel();
-  is_movable_ = true;
   configure_socket(stream_.get_descriptor());
   const AccessPolicy& policy = credentials_->policy;
   peer_ = read_principal(*SSL_get0_peer_certificate(stream_.get_session()));
@@ -146,7 +145,6 @@ Status Connection::check_role(const AccessPolicy::Predicate& is_allowed,
 void Connection::handle_input(std::size_t byte_count) {
   const Status status =
       decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
-        frame_count_.fetch_add(1, std::memory_order_relaxed);
         if (!is_closed_) on_frame_(header, payload);
       });
   if (!status.ok()) handle_failure(get_message(status));
@@ -159,18 +157,6 @@ void Connection::send_frame(std::string_view frame) {
     return post_failure(get_message(status));
   }
   stream_.write_bytes(frame);
-}
-
-void Connection::move_to_loop(EventLoop& loop) {
-  if (!is_movable_ || is_closed_) return;
-  is_movable_ = false;
-  stream_.detach_listener();
-  loop_ = &loop;
-  loop.post([self = shared_from_this(), &loop] {
-    if (self->is_closed_) return;
-    self->is_movable_ = true;
-    self->stream_.attach_listener(loop, self);
-  });
 }
 
 void Connection::close() {
@@ -193,11 +179,8 @@ void Connection::handle_failure(const std::string& reason) {
 }
 
 void Connection::post_failure(std::string reason) {
-  get_loop().post([self = shared_from_this(), reason = std::move(reason)] {
-    // The connection may have moved.
-    self->get_loop().is_current_thread() ? self->handle_failure(reason)
-                                         : self->post_failure(reason);
-  });
+  get_loop().post(
+      [self = shared_from_this(), reason = std::move(reason)] { self->handle_failure(reason); });
 }
 
 }  // namespace kestrel::rpc

@@ -1,7 +1,6 @@
 // Internal to the RPC library.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -37,13 +36,8 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   // Fails the connection, and returns true, unless its handshake has ended.
   bool abort_handshake();
 
-  // Continues on `loop`, unless the handshake is unfinished. Must not run inside a handler.
-  void move_to_loop(EventLoop& loop);
-
-  // The next two methods are thread-safe.
-  EventLoop& get_loop() const { return *loop_; }
-  // Returns the number of frames received since the last call.
-  std::uint64_t take_frame_count() { return frame_count_.exchange(0, std::memory_order_relaxed); }
+  // Thread-safe.
+  EventLoop& get_loop() const { return loop_; }
 
   // Empty until the handshake ends.
   const Principal& get_peer() const { return peer_; }
@@ -66,8 +60,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   void handle_input(std::size_t byte_count) override;
   void handle_failure(const std::string& reason) override;
 
-  std::atomic<EventLoop*> loop_;
-  std::atomic<std::uint64_t> frame_count_ = 0;
+  EventLoop& loop_;
   Credentials credentials_;
   Stream stream_;
   // Empty on the server's side.
@@ -82,7 +75,6 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   FrameHandler on_frame_;
   FailureHandler on_failure_;
   FrameDecoder decoder_;
-  bool is_movable_ = false;
   bool is_closed_ = false;
 };
 

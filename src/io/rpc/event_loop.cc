@@ -52,11 +52,10 @@ class EventLoop::State {
       take_remote_tasks();
       run_tasks(posted_tasks);
       run_tasks(deferred_tasks);
-      const Clock::time_point end_time = Clock::now();
-      busy_time.store(busy_time.load(std::memory_order_relaxed) + (end_time - start_time_),
-                      std::memory_order_relaxed);
-      const Clock::duration sleep_time = start_time_ + batch_interval - end_time;
-      if (has_handled_descriptor && !has_local_task() && sleep_time >= kMinBatchSleep)
+      if (batch_interval == Clock::duration() || !has_handled_descriptor || has_local_task())
+        continue;
+      if (const Clock::duration sleep_time = start_time_ + batch_interval - Clock::now();
+          sleep_time >= kMinBatchSleep)
         std::this_thread::sleep_for(sleep_time);
     }
   }
@@ -110,7 +109,6 @@ class EventLoop::State {
   std::vector<Task> posted_tasks;
   std::vector<Task> deferred_tasks;
   Clock::duration batch_interval = {};
-  std::atomic<Clock::duration> busy_time = Clock::duration();
   std::atomic<bool> is_stopped = false;
   std::thread thread;
 
@@ -231,12 +229,6 @@ void EventLoop::stop() {
 }
 
 bool EventLoop::is_current_thread() const { return current_loop == this; }
-
-Clock::duration EventLoop::get_busy_time() const {
-  return state_->busy_time.load(std::memory_order_relaxed);
-}
-
-EventLoop* EventLoop::get_current() { return current_loop; }
 
 void EventLoop::defer(Task task) { state_->deferred_tasks.push_back(std::move(task)); }
 

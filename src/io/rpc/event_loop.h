@@ -19,7 +19,7 @@ class EventLoop {
   EventLoop();
   ~EventLoop();
 
-  // The next six methods are thread-safe.
+  // The next five methods are thread-safe.
   void post(Task task);
   void post_after(Clock::duration delay, Task task);
   // Runs `task` on the loop and waits for it. Runs it directly on the loop thread or after stop().
@@ -27,11 +27,6 @@ class EventLoop {
   // Joins the thread; pending tasks never run. Call it before destroying state that tasks use.
   void stop();
   bool is_current_thread() const;
-  // The total time that the thread has not been waiting, up to the end of its last iteration.
-  Clock::duration get_busy_time() const;
-
-  // Returns the calling thread's loop, or null.
-  static EventLoop* get_current();
 
   // The next two methods require the loop's thread.
   // Runs `task` at the end of this iteration, or of the next if a deferred task calls this.

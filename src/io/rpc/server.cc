@@ -4,17 +4,14 @@
 
 #include <atomic>
 #include <deque>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "io/rpc/acceptor.h"
 #include "io/rpc/connection.h"
 #include "io/rpc/descriptor_limit.h"
-#include "io/rpc/loop_scaler.h"
 
 namespace kestrel::rpc {
 namespace {
-
-constexpr auto kScalingInterval = std::chrono::milliseconds(100);
 
 // Anyone can start a handshake, and each takes a descriptor and about 50 KB.
 constexpr std::size_t kMaxHandshakeCount = 512;
@@ -24,9 +21,8 @@ void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string fr
   if (!connection) return;
   EventLoop& loop = connection->get_loop();
   if (loop.is_current_thread()) return connection->send_frame(frame);
-  // The connection may move again before this runs.
-  loop.post([connection = std::move(connection), frame = std::move(frame)]() mutable {
-    send_frame(connection, std::move(frame));
+  loop.post([connection = std::move(connection), frame = std::move(frame)] {
+    connection->send_frame(frame);
   });
 }
 
@@ -35,15 +31,11 @@ void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string fr
 class Server::State : public std::enable_shared_from_this<State> {
  public:
   State(const std::vector<EventLoop*>& loops, Credentials credentials)
-      : loops_(loops),
-        credentials_(std::move(credentials)),
-        acceptor_(*loops.at(0)),
-        busy_meter_(loops) {}
+      : loops_(loops), credentials_(std::move(credentials)), acceptor_(*loops.at(0)) {}
 
   Result<std::uint16_t> listen(const std::string& address) {
     ASSIGN_OR_RETURN(const Endpoint endpoint, acceptor_.listen(address));
     loops_[0]->post([self = shared_from_this()] {
-      if (self->is_scaling_loops) self->schedule_scaling();
       self->acceptor_.start_accepting(std::bind_front(&State::assign_socket, self.get()));
     });
     return endpoint.port();
@@ -52,8 +44,6 @@ class Server::State : public std::enable_shared_from_this<State> {
   void close() {
     is_closed_ = true;
     loops_[0]->run_and_wait([this] { acceptor_.close(); });
-    // No connection moves after this pass.
-    for (EventLoop* loop : loops_) loop->run_and_wait([] {});
     for (EventLoop* loop : loops_) {
       loop->run_and_wait([this, loop] {
         for (const auto& connection : list_connections()) {
@@ -72,7 +62,6 @@ class Server::State : public std::enable_shared_from_this<State> {
     Interceptor interceptor;
   };
   absl::flat_hash_map<std::uint32_t, Route> routes;
-  bool is_scaling_loops = false;
 
  private:
   void assign_socket(Descriptor socket) {
@@ -104,50 +93,21 @@ class Server::State : public std::enable_shared_from_this<State> {
           dispatch_request(*key, header, payload);
         },
         [this, key](const std::string&) { remove_connection(key); });
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     connections_.emplace(key, connection);
   }
 
   void remove_connection(Connection* connection) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     connections_.erase(connection);
   }
 
   std::vector<std::shared_ptr<Connection>> list_connections() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::vector<std::shared_ptr<Connection>> connections;
     connections.reserve(connections_.size());
     for (const auto& [key, connection] : connections_) connections.push_back(connection);
     return connections;
-  }
-
-  void schedule_scaling() {
-    loops_[0]->post_after(kScalingInterval, [self = shared_from_this()] {
-      if (self->is_closed_) return;
-      self->balance_connections(self->scaler_.finish_window(self->busy_meter_.measure_shares()));
-      self->schedule_scaling();
-    });
-  }
-
-  void balance_connections(std::size_t active_count) {
-    const std::vector<std::shared_ptr<Connection>> connections = list_connections();
-    std::vector<ConnectionLoad> loads;
-    loads.reserve(connections.size());
-    for (const auto& connection : connections) {
-      const std::size_t loop_index =
-          std::ranges::find(loops_, &connection->get_loop()) - loops_.begin();
-      loads.push_back({loop_index, connection->take_frame_count()});
-    }
-    const std::vector<std::size_t> targets = assign_connections(loads, active_count);
-    for (std::size_t index = 0; index < connections.size(); ++index) {
-      if (targets[index] == loads[index].loop_index) continue;
-      loops_[loads[index].loop_index]->post([self = shared_from_this(),
-                                             connection = connections[index],
-                                             &target = *loops_[targets[index]]] {
-        if (!self->is_closed_ && connection->get_loop().is_current_thread())
-          connection->move_to_loop(target);
-      });
-    }
   }
 
   Result<const Route*> find_permitted_route(Connection& connection, std::uint32_t method_id) const {
@@ -182,19 +142,16 @@ class Server::State : public std::enable_shared_from_this<State> {
   Acceptor acceptor_;
   std::size_t accepted_count_ = 0;
   std::deque<std::weak_ptr<Connection>> recent_connections_;
-  BusyMeter busy_meter_;
-  LoopScaler scaler_;
 
-  std::mutex mutex_;  // Guards connections_.
-  absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
+  Mutex mutex_;
+  absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 Server::Server(std::vector<EventLoop*> loops, Credentials credentials)
     : state_(std::make_shared<State>(loops, std::move(credentials))) {}
 
 Server::~Server() { state_->close(); }
-
-void Server::enable_loop_scaling() { state_->is_scaling_loops = true; }
 
 Result<std::uint16_t> Server::listen(const std::string& address) { return state_->listen(address); }
 

@@ -68,10 +68,6 @@ class Server {
     });
   }
 
-  // Makes the server use as few of its loops as the load needs, and move connections between them
-  // by their traffic. Call it before listen().
-  void enable_loop_scaling();
-
   // Binds "host:port" and returns the port, which the kernel chooses if `address` has port 0.
   // Blocks while the name servers do not answer.
   Result<std::uint16_t> listen(const std::string& address);

@@ -25,8 +25,11 @@ class DeltaWriter {
   std::uint64_t previous_id_ = 0;
 };
 
-pb::IdPage list_hot_ids(const hot::IndexData& data, index::ReadView view,
-                        const pb::IdCursor& cursor, std::uint32_t rows_per_page) {
+}  // namespace
+
+Result<pb::IdPage> list_hot_ids(const index::SegmentIndex& index, index::ReadView view,
+                                const pb::IdCursor& cursor, std::uint32_t rows_per_page) {
+  const hot::IndexData& data = dynamic_cast<const hot::HotIndex&>(index).get_data();
   pb::IdPage page;
   view.after_position = std::max(view.after_position, cursor.after_position());
   if (view.after_position >= view.read_position) return page;
@@ -45,8 +48,9 @@ pb::IdPage list_hot_ids(const hot::IndexData& data, index::ReadView view,
 }
 
 // Lists the table of images, and then that of products.
-Result<pb::IdPage> list_cold_ids(const cold::SegmentFile& file, const pb::IdCursor& cursor,
-                                 std::uint32_t rows_per_page) {
+Result<pb::IdPage> list_cold_ids(const index::SegmentIndex& index, index::ReadView /*view*/,
+                                 const pb::IdCursor& cursor, std::uint32_t rows_per_page) {
+  const cold::SegmentFile& file = dynamic_cast<const cold::ColdSegment&>(index).get_file();
   const cold::LookupKind kind = cursor.has_listed_images() ? cold::kByProduct : cold::kByImage;
   const auto& first_keys = file.resident.lookups[kind].first_keys;
   const std::size_t end_page = std::ranges::upper_bound(first_keys, cursor.min_id()) -
@@ -66,17 +70,6 @@ Result<pb::IdPage> list_cold_ids(const cold::SegmentFile& file, const pb::IdCurs
     page.mutable_next_cursor()->set_has_listed_images(true);
   }
   return page;
-}
-
-}  // namespace
-
-Result<pb::IdPage> list_ids(Tier tier, const index::SegmentIndex& index, index::ReadView view,
-                            const pb::IdCursor& cursor, std::uint32_t rows_per_page) {
-  if (tier == kHot)
-    return list_hot_ids(static_cast<const hot::HotIndex&>(index).get_data(), view, cursor,
-                        rows_per_page);
-  return list_cold_ids(static_cast<const cold::ColdSegment&>(index).get_file(), cursor,
-                       rows_per_page);
 }
 
 }  // namespace kestrel::search_node

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "base/tier.h"
 #include "index/cold/cold_segment.h"
 #include "index/cold/segment_builder.h"
 #include "index/hot/hot_index.h"
@@ -48,7 +49,9 @@ TEST(IdListerTest, PagesHoldEveryImageAndProductId) {
     int page_count = 0;
     pb::IdPage page;
     do {
-      page = list_ids(tier, *indexes[tier], {}, page.next_cursor(), 700).value();
+      page =
+          std::array{list_hot_ids, list_cold_ids}[tier](*indexes[tier], {}, page.next_cursor(), 700)
+              .value();
       if (page_count++ == 0) {
         EXPECT_EQ(page.row_count(), rows.size());
       }

@@ -1,7 +1,5 @@
 #include "roles/search_node/image_sampler.h"
 
-#include <random>
-
 #include "index/cold/cold_segment.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
@@ -11,16 +9,21 @@ namespace {
 
 constexpr int kMaxDrawCount = 8;
 
-Result<std::optional<ImageId>> draw_hot_image_id(const hot::IndexData& data, index::ReadView view,
-                                                 std::mt19937_64& random) {
+}  // namespace
+
+Result<std::optional<ImageId>> draw_hot_image_id(const index::SegmentIndex& index,
+                                                 index::ReadView view, std::mt19937_64& random) {
+  const hot::IndexData& data = dynamic_cast<const hot::HotIndex&>(index).get_data();
   const hot::RowRange range = data.find_rows(view);
   if (range.size() == 0) return std::optional<ImageId>();
   return std::optional(data.rows.read_field(range.begin + random() % range.size(), hot::kImageId));
 }
 
 // Draws a page of the table of image IDs, and then an entry of that page.
-Result<std::optional<ImageId>> draw_cold_image_id(const cold::SegmentFile& file,
+Result<std::optional<ImageId>> draw_cold_image_id(const index::SegmentIndex& index,
+                                                  index::ReadView /*view*/,
                                                   std::mt19937_64& random) {
+  const cold::SegmentFile& file = dynamic_cast<const cold::ColdSegment&>(index).get_file();
   const auto& first_keys = file.resident.lookups[cold::kByImage].first_keys;
   if (first_keys.size() == 0) return std::optional<ImageId>();
   const std::size_t page = random() % first_keys.size();
@@ -31,17 +34,12 @@ Result<std::optional<ImageId>> draw_cold_image_id(const cold::SegmentFile& file,
   return entries.empty() ? std::nullopt : std::optional(entries[random() % entries.size()].key);
 }
 
-}  // namespace
-
-Result<std::optional<ImageRow>> sample_image(Tier tier, const index::SegmentIndex& index,
-                                             index::ReadView view, std::uint64_t seed) {
+Result<std::optional<ImageRow>> sample_image(DrawFunction draw_image_id,
+                                             const index::SegmentIndex& index, index::ReadView view,
+                                             std::uint64_t seed) {
   std::mt19937_64 random(seed);
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
-    ASSIGN_OR_RETURN(
-        const std::optional<ImageId> image_id,
-        tier == kHot
-            ? draw_hot_image_id(static_cast<const hot::HotIndex&>(index).get_data(), view, random)
-            : draw_cold_image_id(static_cast<const cold::ColdSegment&>(index).get_file(), random));
+    ASSIGN_OR_RETURN(const std::optional<ImageId> image_id, draw_image_id(index, view, random));
     if (!image_id) break;
     ASSIGN_OR_RETURN(const std::optional<ImageRow> row, index.find_image(*image_id, view));
     if (row) return row;

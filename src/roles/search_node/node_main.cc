@@ -6,6 +6,8 @@
 
 #include "base/resident_memory.h"
 #include "cluster/config/access_policy.h"
+#include "cluster/config/host_sharing.h"
+#include "cluster/config/resource_limits.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/proto/search_methods.h"
@@ -24,6 +26,8 @@ NodeOptions make_node_options(Tier tier, const config::NodeContext& context,
           .store = context.store,
           .read_records = std::bind_front(&log_client::LogClient::read_records, &client),
           .thread_count = settings.node_threads,
+          .cpu_quota = config::read_cgroup_limits().core_count,
+          .yields_cpu = config::should_yield_to_hot_node(context.cluster, context.node),
           .queue_limit = settings.search_queue_limit,
           .memory_limit_bytes = settings.node_memory_mb << 20,
           .measure_resident_bytes = measure_resident_bytes,
@@ -41,12 +45,7 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   options.request_position = [&](LogPosition position) { schedule->request_position(position); };
   SearchNode node(std::move(options));
 
-  std::vector<rpc::EventLoop> loops(context.node.settings.node_threads);
-  std::vector<rpc::EventLoop*> loop_pointers;
-  loop_pointers.reserve(loops.size());
-  for (rpc::EventLoop& loop : loops) loop_pointers.push_back(&loop);
-  rpc::Server server(loop_pointers, context.credentials);
-  server.enable_loop_scaling();
+  rpc::Server server(node.list_loops(), context.credentials);
   // A gateway of release 0.1.0 would take packed hits for an empty answer.
   server.add_interceptor(
       kReadMethod, [](const rpc::Principal& caller, const pb::ReadRequest& request) {

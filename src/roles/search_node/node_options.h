@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cmath>
 #include <functional>
 #include <memory>
 #include <string>
@@ -30,6 +31,8 @@ struct NodeOptions {
   std::function<void(LogPosition)> request_position = [](LogPosition) {};
 
   std::size_t thread_count = 1;
+  double cpu_quota = INFINITY;  // Of the node's cgroup, in cores.
+  bool yields_cpu = false;      // See CpuBudget::Options.
   std::size_t queue_limit = 4096;
   std::uint64_t memory_limit_bytes = UINT64_MAX;  // node.memory_mb
   std::function<std::uint64_t()> measure_resident_bytes = [] { return 0; };

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/bytes.h"
-#include "base/thread_cpu_time.h"
 #include "cluster/proto/packed_hit.h"
 #include "cluster/proto/search_methods.h"
 #include "index/cold/segment_search.h"
@@ -19,6 +18,18 @@ namespace {
 
 constexpr std::uint32_t kMaxLimit = 100'000;
 constexpr std::size_t kInlineTargetCount = 16;
+
+// How reads differ between the tiers.
+struct TierTraits {
+  index::SearchFunction search_indexes;
+  decltype(&list_hot_ids) list_ids;
+  DrawFunction draw_image_id;
+  bool starts_at_watermark;  // The tier answers only for later positions.
+};
+constexpr PerTier<TierTraits> kTierTraits = {
+    TierTraits{hot::search_indexes, list_hot_ids, draw_hot_image_id, true},
+    TierTraits{cold::search_segments, list_cold_ids, draw_cold_image_id, false}};
+constexpr std::uint32_t kIdRowsPerPage = 65'536;
 
 // A target whose index can be read at the request's position.
 struct ReadableTarget {
@@ -57,8 +68,8 @@ index::SearchQuery make_query(const pb::SearchOperation& search) {
 class ReadExecution {
  public:
   ReadExecution(Tier tier, const ServingState& state, const pb::ReadRequest& request)
-      : tier_(tier),
-        view_{.after_position = tier == Tier::kHot ? request.watermark() : 0,
+      : traits_(kTierTraits[tier]),
+        view_{.after_position = traits_.starts_at_watermark ? request.watermark() : 0,
               .read_position = request.read_position()},
         response_(reject_read(state, request, pb::TARGET_OUTCOME_NOT_HELD)) {
     for (int index = 0; index < request.targets_size(); ++index) {
@@ -111,10 +122,11 @@ class ReadExecution {
     response_.set_spent_work(budget.get_spent_work());
   }
 
-  void count_images() {
+  void count_images(index::WorkBudget& budget) {
     for (const ReadableTarget& target : targets_) {
-      response_.set_image_counts(target.target_index,
-                                 target.segment->get_index()->count_images(view_));
+      const std::uint64_t image_count = target.segment->get_index()->count_images(view_, &budget);
+      record_status(target, budget.get_status());
+      if (budget.get_status().ok()) response_.set_image_counts(target.target_index, image_count);
     }
   }
 
@@ -126,15 +138,15 @@ class ReadExecution {
 
   void sample_images(const pb::SampleOperation& sample) {
     for (const ReadableTarget& target : targets_) {
-      add_found_image(target,
-                      sample_image(tier_, *target.segment->get_index(), view_, sample.seed()));
+      add_found_image(target, sample_image(traits_.draw_image_id, *target.segment->get_index(),
+                                           view_, sample.seed()));
     }
   }
 
   void list_target_ids(const pb::ListIdsOperation& operation) {
     for (const ReadableTarget& target : targets_) {
       Result<pb::IdPage> page =
-          list_ids(tier_, *target.segment->get_index(), view_, operation.cursor());
+          traits_.list_ids(*target.segment->get_index(), view_, operation.cursor(), kIdRowsPerPage);
       record_status(target, page.status());
       if (page.ok()) *response_.mutable_id_page() = *std::move(page);
     }
@@ -150,11 +162,12 @@ class ReadExecution {
       const index::SegmentIndex& index = *target.segment->get_index();
       const auto page = list.has_product_id()
                             ? index.list_product_images(list.product_id(), list.min_image_id(),
-                                                        list.limit(), view_)
+                                                        list.limit(), view_, &budget)
                             : index.list_merchant_images(list.merchant_id(), list.min_image_id(),
-                                                         list.limit(), view_);
-      record_status(target, page.status());
-      if (page.ok()) rows.insert(rows.end(), page->begin(), page->end());
+                                                         list.limit(), view_, &budget);
+      record_status(target, page.ok() ? budget.get_status() : page.status());
+      if (page.ok() && budget.get_status().ok())
+        rows.insert(rows.end(), page->begin(), page->end());
     }
     std::ranges::sort(rows, {}, &ImageRow::image_id);
     rows.resize(std::min<std::size_t>(rows.size(), list.limit()));
@@ -173,10 +186,8 @@ class ReadExecution {
                                 .routing_gap = request.targets(target.target_index).routing_gap()});
       if (request.client_id() != kRecallClientId) target.segment->count_search();
     }
-    const index::SearchFunction search_function =
-        tier_ == Tier::kHot ? hot::search_indexes : cold::search_segments;
     const index::SearchStatistics statistics = index::search_under_cap(
-        search_function, query, {search_targets.data(), search_targets.size()}, hits);
+        traits_.search_indexes, query, {search_targets.data(), search_targets.size()}, hits);
     for (std::size_t index = 0; index < targets.size(); ++index) {
       record_status(targets[index], search_targets[index].status);
     }
@@ -202,7 +213,8 @@ class ReadExecution {
   pb::TargetOutcome admit_target(const ReadableTarget& target) {
     const ServedSegment& segment = *target.segment;
     if (segment.is_corrupt()) return pb::TARGET_OUTCOME_CORRUPT;
-    if (tier_ == Tier::kHot && view_.after_position < segment.get_descriptor().after_position()) {
+    if (traits_.starts_at_watermark &&
+        view_.after_position < segment.get_descriptor().after_position()) {
       return pb::TARGET_OUTCOME_NOT_HELD;
     }
     if (view_.read_position < segment.get_initial_position()) {
@@ -228,8 +240,6 @@ class ReadExecution {
     pb::TargetOutcome outcome = pb::TARGET_OUTCOME_CORRUPT;
     if (absl::IsDeadlineExceeded(status) || absl::IsCancelled(status)) {
       outcome = pb::TARGET_OUTCOME_TIMEOUT;
-    } else if (index::is_work_limit_error(status)) {
-      outcome = pb::TARGET_OUTCOME_WORK_LIMIT;
     } else if (absl::IsResourceExhausted(status)) {
       outcome = pb::TARGET_OUTCOME_OVERLOADED;
     } else {
@@ -238,7 +248,7 @@ class ReadExecution {
     response_.set_outcomes(target.target_index, outcome);
   }
 
-  const Tier tier_;
+  const TierTraits& traits_;
   const index::ReadView view_;
   pb::ReadResponse response_;
   absl::InlinedVector<ReadableTarget, kInlineTargetCount> targets_;
@@ -286,8 +296,9 @@ pb::ReadResponse reject_read(const ServingState& state, const pb::ReadRequest& r
   return response;
 }
 
-pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const ServingState& state,
-                              const pb::ReadRequest& request, index::WorkBudget& budget) {
+pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const pb::ReadRequest& request,
+                              index::WorkBudget& budget) {
+  const ServingState state = table.get_state();
   if (request.read_position() > state.applied_position) {
     return reject_read(state, request, pb::TARGET_OUTCOME_LAGGING);
   }
@@ -295,22 +306,15 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const Servin
     return request.read_position() < table.get_oldest_readable_position();
   };
   if (!is_expired()) {
-    const bool is_exhaustive = request.search().is_exhaustive();
-    const auto start_cpu_time = is_exhaustive ? read_thread_cpu_time() : std::chrono::nanoseconds();
     ReadExecution execution(tier, state, request);
     if (request.has_search()) execution.search_targets(request, table, budget);
-    if (request.has_count()) execution.count_images();
+    if (request.has_count()) execution.count_images(budget);
     if (request.has_lookup()) execution.find_image(request.lookup());
     if (request.has_list()) execution.list_images(request.list(), budget);
     if (request.has_list_ids()) execution.list_target_ids(request.list_ids());
     if (request.has_sample()) execution.sample_images(request.sample());
     // History that expired during the read may have exposed later changes to it.
-    pb::ReadResponse response =
-        is_expired() ? reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED)
-                     : execution.take_response();
-    if (is_exhaustive)
-      response.set_exhaustive_cpu_ns((read_thread_cpu_time() - start_cpu_time).count());
-    return response;
+    if (!is_expired()) return execution.take_response();
   }
   return reject_read(state, request, pb::TARGET_OUTCOME_POSITION_EXPIRED);
 }

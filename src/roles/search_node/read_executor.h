@@ -11,9 +11,9 @@ namespace kestrel::search_node {
 Status validate_read(const pb::ReadRequest& request);
 
 // Does not wait for read_position. A target is complete only if its whole range was read at
-// exactly read_position. `state` comes from `table`. Blocks on disk reads in the cold tier.
-pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const ServingState& state,
-                              const pb::ReadRequest& request, index::WorkBudget& budget);
+// exactly read_position. Reads the disk in the cold tier.
+pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const pb::ReadRequest& request,
+                              index::WorkBudget& budget);
 
 // Returns a response without results that gives `outcome` for every target.
 pb::ReadResponse reject_read(const ServingState& state, const pb::ReadRequest& request,

@@ -20,6 +20,8 @@ class SearchNode {
   void finish_batch(bool is_caught_up);
   std::vector<PartitionId> select_partitions() { return table_.select_partitions(); }
 
+  // The loops on which reads run, and should arrive.
+  std::vector<rpc::EventLoop*> list_loops() { return scheduler_.list_loops(); }
   void submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadResponse> respond) {
     scheduler_.submit_read(std::move(request), std::move(respond));
   }

@@ -228,16 +228,6 @@ TEST_P(BothTiersTest, SearchBeyondItsAllowanceCompletesOnAnIdleNode) {
   EXPECT_EQ(get_status().metrics().at("reads_over_allowance_total"), 1);
 }
 
-TEST_P(BothTiersTest, SearchThatStopsAtItsAllowanceReportsTheWorkLimit) {
-  start_node();
-  pb::ReadRequest request = make_search(1, state.position);
-  request.mutable_search()->set_limit(1000);
-  request.set_work_allowance(0);
-  request.set_stops_at_allowance(true);
-  EXPECT_EQ(get_outcome(request), pb::TARGET_OUTCOME_WORK_LIMIT);
-  EXPECT_EQ(get_status().metrics().at("reads_restarted_total"), 0);
-}
-
 TEST_P(BothTiersTest, BurstOfSearchesFromAnEventLoopHasTheResultsOfSingleOnes) {
   start_node();
   std::vector<std::future<Result<pb::ReadResponse>>> responses;
@@ -399,8 +389,8 @@ TEST_F(HotNodeTest, RestartedSegmentAnswersCompletelyBeforeItsReplayedRowsAreLin
   ASSERT_OK(table.join_segment(segment, {}));
   const auto expect_exact_hit = [&] {
     index::WorkBudget budget;
-    pb::ReadResponse response = execute_read(Tier::kHot, table, table.get_state(),
-                                             make_search(8001, state.position), budget);
+    pb::ReadResponse response =
+        execute_read(Tier::kHot, table, make_search(8001, state.position), budget);
     unpack_hits(response);
     EXPECT_THAT(response.outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
     ASSERT_GT(response.images_size(), 0);

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <chrono>
+#include <cmath>
+
+#include "base/types.h"
+
+namespace kestrel::search_node {
+
+// Decides how much CPU time one scheduler thread may use, from what that thread has observed. Free
+// of clocks and I/O. Not thread-safe. See journal/read-scheduler.md.
+//
+// Background reads draw on a token bucket. It fills at the thread's whole capacity while the thread
+// has nothing else to do, and ever more slowly as the thread serves ordinary traffic or waits for a
+// core that other processes use. A second bucket limits all reads, on a thread that yields or whose
+// quota is less than a core: short pauses harm less than the kernel's throttling of the process.
+class CpuBudget {
+ public:
+  struct Options {
+    // The thread's part of the cgroup's CPU quota, in cores.
+    double quota_share = INFINITY;
+    // All reads pause while the thread competes for a core, so that other processes go first.
+    bool yields_cpu = false;
+  };
+
+  explicit CpuBudget(const Options& options);
+
+  // Call it before the other methods whenever time has passed.
+  void advance_time(Clock::time_point now);
+  void charge_foreground_time(Clock::duration duration);
+  void charge_background_time(Clock::duration duration);
+  // Records the CPU time of a read that has ended in the foreground, and so was ordinary traffic.
+  void add_ordinary_time(Clock::duration duration);
+  // Records the kernel's account of the thread since the last call.
+  void add_thread_times(Clock::duration cpu_time, Clock::duration run_queue_delay);
+
+  bool allows_foreground() const { return !is_limited_ || thread_credit_ > Seconds(); }
+  bool allows_background() const { return allows_foreground() && background_credit_ > Seconds(); }
+  // Returns the wall time in which background reads can expect to get `cpu_time`.
+  Clock::duration predict_background_duration(Clock::duration cpu_time) const;
+
+ private:
+  using Seconds = std::chrono::duration<double>;
+
+  double get_background_share() const;
+
+  const double capacity_;  // In cores.
+  const bool yields_cpu_;
+  const bool is_limited_;  // By thread_credit_.
+  Clock::time_point updated_at_;
+  // Moving averages of shares of wall time.
+  double foreground_load_ = 0;
+  double ordinary_load_ = 0;
+  double delay_load_ = 0;
+  Seconds background_credit_;
+  Seconds thread_credit_;
+};
+
+}  // namespace kestrel::search_node

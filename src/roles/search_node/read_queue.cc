@@ -1,0 +1,181 @@
+#include "roles/search_node/read_queue.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace kestrel::search_node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A read has this much CPU time before it is preempted or moves to the background.
+constexpr Clock::duration kFirstTimeSlice = 1ms;
+constexpr Clock::duration kTimeSlice = 250us;
+// Among its client's reads, one that has run for 1 ms ranks as if it had arrived this many later.
+constexpr int kCpuTimePenalty = 4;
+constexpr auto kUsageHalfLife = 25ms;
+// After these parts of its timeout, a read that has not started takes the slot of a background
+// read, and is refused if others wait behind it.
+constexpr int kDisplacementDivisor = 20;
+constexpr int kSheddingDivisor = 2;
+
+bool has_waited(const ReadQueue::Entry& entry, int timeout_divisor, Clock::time_point now) {
+  return now - entry.arrived_at > (entry.deadline - entry.arrived_at) / timeout_divisor;
+}
+
+}  // namespace
+
+bool ReadQueue::Entry::is_background() const {
+  return is_over_allowance() && cpu_time >= kFirstTimeSlice;
+}
+
+Clock::duration ReadQueue::Entry::get_time_slice() const {
+  return std::max(kTimeSlice, kFirstTimeSlice - cpu_time);
+}
+
+bool ReadQueue::add_read(Entry& entry) {
+  auto client = std::ranges::find(clients_, entry.client_id, &Client::id);
+  if (client == clients_.end()) client = clients_.insert(client, {.id = entry.client_id});
+  if (queued_count_ + client->queued.size() >= options_.queue_limit) return false;
+  entry.client = &*client;
+  client->queued.push_back(&entry);
+  ++queued_count_;
+  return true;
+}
+
+ReadQueue::Entry* ReadQueue::take_read(Clock::time_point now) {
+  cpu_budget_.advance_time(now);
+  decay_usage(now);
+  if (Entry* entry = find_stopped_read(now)) return entry;
+  if (Entry* entry = find_rejected_read(now)) return entry;
+  if (!cpu_budget_.allows_foreground()) return nullptr;
+  if (Entry* entry = find_displaced_read(now)) return entry;
+
+  Entry* next = nullptr;
+  const auto consider_read = [&](Entry* entry) {
+    if (next == nullptr || precedes_read(*entry, *next)) next = entry;
+  };
+  for (Entry* entry : started_) {
+    if (!entry->is_blocked && (!entry->is_background() || cpu_budget_.allows_background()))
+      consider_read(entry);
+  }
+  for (const Client& client : clients_) {
+    if (!client.queued.empty() && has_free_slot(client)) consider_read(client.queued.front());
+  }
+  if (next != nullptr && !next->is_started) {
+    next->is_started = true;
+    next->client->queued.pop_front();
+    --queued_count_;
+    ++next->client->started_count;
+    started_.push_back(next);
+  }
+  return next;
+}
+
+bool ReadQueue::precedes_read(const Entry& first, const Entry& second) {
+  const auto get_rank = [](const Entry& entry) {
+    return std::tuple(entry.is_low_priority || entry.is_background(), entry.client->usage,
+                      entry.arrived_at + kCpuTimePenalty * entry.cpu_time);
+  };
+  return get_rank(first) < get_rank(second);
+}
+
+void ReadQueue::charge_time(Entry& entry, Clock::duration cpu_time) {
+  entry.cpu_time += cpu_time;
+  entry.client->usage += cpu_time;
+  if (entry.is_background()) {
+    cpu_budget_.charge_background_time(cpu_time);
+  } else {
+    cpu_budget_.charge_foreground_time(cpu_time);
+  }
+}
+
+void ReadQueue::remove_read(Entry& entry) {
+  if (!entry.is_started) {
+    entry.client->queued.erase(std::ranges::find(entry.client->queued, &entry));
+    --queued_count_;
+    return;
+  }
+  std::erase(started_, &entry);
+  --entry.client->started_count;
+  if (entry.is_concurrent && entry.allowance && !entry.is_background())
+    cpu_budget_.add_ordinary_time(entry.cpu_time);
+}
+
+ReadQueue::Entry* ReadQueue::find_movable_read() const {
+  if (queued_count_ == 0) return nullptr;
+  const auto get_length = [](const Client& client) { return client.queued.size(); };
+  return std::ranges::max_element(clients_, {}, get_length)->queued.front();
+}
+
+void ReadQueue::decay_usage(Clock::time_point now) {
+  if (now < next_decay_at_) return;
+  next_decay_at_ = now + kUsageHalfLife;
+  for (Client& client : clients_) client.usage /= 2;
+  clients_.remove_if([](const Client& client) {
+    return client.usage < kTimeSlice && client.queued.empty() && client.started_count == 0;
+  });
+}
+
+// The remaining work of a search is unknown, but about as large as the work so far. A background
+// read stops as soon as it would wait past its deadline for that much, behind the older ones.
+ReadQueue::Entry* ReadQueue::find_stopped_read(Clock::time_point now) {
+  int background_count = 0;
+  for (Entry* entry : started_) {
+    Clock::duration wait_time = {};
+    if (entry->is_background()) {
+      wait_time = cpu_budget_.predict_background_duration(++background_count * entry->cpu_time) -
+                  entry->cpu_time;
+    }
+    if (wait_time >= entry->deadline - now) {
+      entry->stop_reason =
+          entry->is_over_allowance() ? pb::TARGET_OUTCOME_WORK_LIMIT : pb::TARGET_OUTCOME_TIMEOUT;
+    }
+    if (entry->stop_reason && !entry->is_blocked) return entry;
+  }
+  return nullptr;
+}
+
+// Without shedding, the delay grows until every read starts just before its deadline, uses the CPU
+// and the disk, and then times out.
+ReadQueue::Entry* ReadQueue::find_rejected_read(Clock::time_point now) {
+  for (const Client& client : clients_) {
+    if (client.queued.empty()) continue;
+    Entry& entry = *client.queued.front();
+    if (client.queued.size() > 1 && has_waited(entry, kSheddingDivisor, now)) {
+      entry.stop_reason = pb::TARGET_OUTCOME_OVERLOADED;
+    } else if (now >= entry.deadline) {
+      entry.stop_reason = pb::TARGET_OUTCOME_TIMEOUT;
+    }
+    if (entry.stop_reason) return &entry;
+  }
+  return nullptr;
+}
+
+ReadQueue::Entry* ReadQueue::find_displaced_read(Clock::time_point now) {
+  const auto is_late = [now](const Entry* entry) {
+    return has_waited(*entry, kDisplacementDivisor, now);
+  };
+  for (const Client& client : clients_) {
+    if (has_free_slot(client)) continue;
+    Entry* last = nullptr;
+    for (Entry* entry : started_) {
+      // A client cannot displace the reads of one that holds fewer slots.
+      if (entry->is_background() && !entry->is_blocked &&
+          entry->client->started_count >= client.started_count &&
+          (last == nullptr || precedes_read(*last, *entry))) {
+        last = entry;
+      }
+    }
+    if (last == nullptr || std::ranges::none_of(client.queued, is_late)) continue;
+    last->stop_reason = pb::TARGET_OUTCOME_WORK_LIMIT;
+    return last;
+  }
+  return nullptr;
+}
+
+bool ReadQueue::has_free_slot(const Client& client) const {
+  return client.started_count < options_.slot_count - started_.size();
+}
+
+}  // namespace kestrel::search_node

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/file.h"
+#include "base/types.h"
+
+namespace kestrel::search_node {
+
+struct ThreadTimes {
+  Clock::duration cpu_time = {};
+  // The time for which the thread was runnable, while other threads or a CPU quota held it back.
+  Clock::duration run_queue_delay = {};
+};
+
+// Reads the kernel's account of the thread that constructed it. A kernel without
+// /proc/thread-self/schedstat reports zeros.
+class ThreadClock {
+ public:
+  // Returns the times since the last call. Makes one system call.
+  ThreadTimes read_elapsed_times();
+
+ private:
+  const Result<File> file_ = File::open("/proc/thread-self/schedstat", O_RDONLY);
+  ThreadTimes totals_;
+};
+
+}  // namespace kestrel::search_node
