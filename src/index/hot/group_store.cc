@@ -17,8 +17,9 @@ const char* GroupView::get_tail(std::size_t member) const {
          bit_count * simd::kTailBytesPerBit;
 }
 
-GroupStore::GroupStore(std::size_t max_member_count)
-    : words_(max_member_count * kMaxWordsPerMember) {}
+std::size_t GroupStore::get_free_member_count() const {
+  return (words_.capacity() - words_.size()) / kMaxWordsPerMember;
+}
 
 std::uint32_t GroupStore::add_group(const simd::Int8Vector& base,
                                     std::span<const simd::FineVector> members,

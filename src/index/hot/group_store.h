@@ -52,8 +52,8 @@ class GroupView {
 
 class GroupStore {
  public:
-  explicit GroupStore(std::size_t max_member_count);
-
+  // The number of further members that are certain to fit.
+  std::size_t get_free_member_count() const;
   // Returns the group's offset. Requires 1 to kMaxMemberCount members.
   std::uint32_t add_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members,
                           std::uint32_t owner_word);
@@ -74,7 +74,7 @@ class GroupStore {
   }
 
  private:
-  simd::GrowingArray<std::uint32_t> words_;
+  simd::GrowingArray<std::uint32_t> words_{UINT32_MAX};
 };
 
 }  // namespace kestrel::hot

@@ -19,8 +19,19 @@ void HashChains::add_item(std::uint64_t hash,
   std::atomic<std::uint32_t>& head = heads_[get_bucket(hash, heads_.size())];
   links_.resize(item + 1);
   links_[item].store(head.load(std::memory_order_relaxed), std::memory_order_release);
-  head.store(get_tag(hash) << kItemBits | (item + 1), std::memory_order_release);
+  head.store(get_tag(hash) << kItemBits | item, std::memory_order_release);
   if (item >= heads_.size() * kItemsPerBucket) split_next_bucket(get_hash);
+}
+
+void HashChains::widen_links() {
+  visit_arrays([](auto& links) {
+    for (std::atomic<std::uint32_t>& link : std::span(links.data(), links.size())) {
+      const std::uint32_t narrow = link.load(std::memory_order_relaxed);
+      if (narrow == 0) continue;
+      link.store(get_tag(std::uint64_t{narrow} << 32) << kItemBits | (narrow % (1U << 27) - 1),
+                 std::memory_order_relaxed);
+    }
+  });
 }
 
 void HashChains::prefetch_bucket(std::uint64_t hash) const {

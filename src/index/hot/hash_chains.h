@@ -8,6 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -18,7 +19,9 @@ namespace kestrel::hot {
 
 class HashChains {
  public:
-  // Requires max_item_count <= 2^26.
+  static constexpr int kItemBits = 28;
+
+  // Requires max_item_count <= 2^kItemBits.
   explicit HashChains(std::size_t max_item_count);
 
   // Avoids the splits for the first `item_count` items. Requires an empty table without readers.
@@ -66,6 +69,9 @@ class HashChains {
     const std::atomic<std::uint32_t>* link_ = nullptr;
   };
 
+  // Converts loaded arrays whose links hold 1 + an item in 27 bits. Requires no readers.
+  void widen_links();
+
   template <typename Visit>
   void visit_arrays(const Visit& visit) {
     visit(heads_);
@@ -73,13 +79,14 @@ class HashChains {
   }
 
  private:
-  // A link holds 1 + an item in its low bits and the top bits of that item's hash. 0 ends a chain.
+  // A link holds an item in its low bits and the tag of that item's hash. 0 ends a chain.
   // Links always lead to a lower item, so a traversal terminates even during a split.
-  static constexpr int kItemBits = 27;
   static constexpr std::size_t kItemsPerBucket = 6;
 
-  static std::uint32_t get_tag(std::uint64_t hash) { return hash >> (32 + kItemBits); }
-  static std::uint32_t get_item(std::uint32_t link) { return link % (1U << kItemBits) - 1; }
+  static std::uint32_t get_tag(std::uint64_t hash) {
+    return std::max<std::uint32_t>(hash >> (32 + kItemBits), 1);
+  }
+  static std::uint32_t get_item(std::uint32_t link) { return link % (1U << kItemBits); }
   static std::size_t get_bucket(std::uint64_t hash, std::size_t bucket_count) {
     const std::size_t half = std::bit_floor(bucket_count);
     const std::size_t bucket = hash & (2 * half - 1);

@@ -25,6 +25,17 @@ TEST(HashChainsTest, VisitsItemsOfKeyNewestFirst) {
   }
 }
 
+TEST(HashChainsTest, HoldsItemsWhoseHashHasNoTopBits) {
+  HashChains chains(1);
+  chains.add_item(0, [](std::uint32_t) { return 0; });
+  std::vector<std::uint32_t> actual;
+  chains.visit_candidates(0, [&](std::uint32_t item) {
+    actual.push_back(item);
+    return true;
+  });
+  EXPECT_EQ(actual, std::vector{0U});
+}
+
 TEST(HashChainsTest, SplitsDuringTraversalHideNoItem) {
   for (std::uint32_t first = 0; first < 300; first += 3) {
     HashChains chains(3000);

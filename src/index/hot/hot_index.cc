@@ -128,9 +128,7 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
     data_->prefetch_buckets(rows[index], hash_vector(codes[index]));
   }
   std::unique_lock lock(data_->node_mutex);
-  RETURN_IF_ERROR(validate_row_count(
-      std::max<std::size_t>(data_->rows.size(), data_->get_bottom_layer().nodes.size()) +
-      rows.size()));
+  RETURN_IF_ERROR(data_->validate_capacity(rows.size(), rows.size()));
   const VectorIds vector_ids = add_vectors(rows, vectors, codes, *data_);
   lock.unlock();
   for (std::size_t index = 0; index < rows.size(); ++index) {

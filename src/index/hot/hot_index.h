@@ -26,7 +26,7 @@ class HotIndex final : public index::SegmentIndex {
 
   // Adds rows whose positions ascend and exceed every position in the index. They are searchable
   // on return. Older copies of their images stay unmasked until the caller applies kMaskImage.
-  // Returns kResourceExhausted, and adds nothing, if the index would exceed its maximum row count.
+  // Returns kResourceExhausted, and adds nothing, if the index would exceed its capacity.
   Status append_rows(std::span<const ImageRow> rows);
   // Inserts up to `max_row_count` appended rows into the graph and returns their number. Every
   // search scans the rows that are still pending, so call this promptly after append_rows.

@@ -31,11 +31,17 @@ void store_vector_rows(VectorId id, VectorRows vector_rows, IndexData& data) {
 
 }  // namespace
 
-Status validate_row_count(std::size_t row_count) {
-  if (row_count <= kMaxRowCount) return {};
+Status IndexData::validate_capacity(std::size_t row_count, std::size_t node_count) const {
+  const std::size_t free_row_count =
+      std::min<std::size_t>(kMaxRowCount - rows.size(), groups.get_free_member_count());
+  const std::size_t free_node_count =
+      std::min(graph::kMaxNodeCount - get_bottom_layer().nodes.size(),
+               kMaxMerchantCount - merchants.get_list_count());
+  if (row_count <= free_row_count && node_count <= free_node_count) return {};
   return make_error(StatusCode::kResourceExhausted,
-                    "row_count={} exceeds the maximum of {} for a hot index", row_count,
-                    kMaxRowCount);
+                    "row_count={} and node_count={} exceed the remaining capacity of a hot index: "
+                    "free_row_count={} free_node_count={}",
+                    row_count, node_count, free_row_count, free_node_count);
 }
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector) {

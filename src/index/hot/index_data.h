@@ -27,7 +27,8 @@
 
 namespace kestrel::hot {
 
-inline constexpr std::uint32_t kMaxRowCount = graph::kMaxNodeCount;
+inline constexpr std::uint32_t kMaxRowCount = 1U << HashChains::kItemBits;
+inline constexpr std::uint32_t kMaxMerchantCount = 1U << 26;
 inline constexpr std::uint32_t kNoRow = kMaxRowCount;
 
 struct VectorId {
@@ -57,9 +58,6 @@ struct AliasPayload {
   std::uint32_t is_alias : 1 = 1;
   std::uint32_t unused : 2 = 0;
 };
-
-// Returns kResourceExhausted if an index cannot hold `row_count` rows.
-Status validate_row_count(std::size_t row_count);
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector);
 
@@ -112,6 +110,8 @@ struct NodeContent {
 };
 
 struct IndexData {
+  // Returns kResourceExhausted unless this many more rows and nodes are certain to fit.
+  Status validate_capacity(std::size_t row_count, std::size_t node_count) const;
   // Stores `members` as a group if there are several.
   NodeContent store_members(const simd::Int8Vector& centroid,
                             std::span<const simd::FineVector> members);
@@ -192,16 +192,16 @@ struct IndexData {
   // or an AliasPayload.
   graph::SearchGraph graph;
   graph::OnlineLinker linker{graph};
-  GroupStore groups{kMaxRowCount};
+  GroupStore groups;
   simd::GrowingArray<simd::FineRefinement> refinements{kMaxRowCount};
 
   RowTable rows{kMaxRowCount};
   HashChains rows_by_image{kMaxRowCount};
   ProductTable products{rows, kMaxRowCount};
   HashChains rows_by_vector{kMaxRowCount};
-  RunLists merchants{kMaxRowCount, kMaxRowCount};
+  RunLists merchants{kMaxMerchantCount, kMaxRowCount};
   RunLists categories{std::size_t{1} << 16, kMaxRowCount};
-  simd::GrowingArray<MerchantOrdinal> merchant_ordinals{kMaxRowCount};  // By merchant index.
+  simd::GrowingArray<MerchantOrdinal> merchant_ordinals{kMaxMerchantCount};  // By merchant index.
   index::RowStates states{kMaxRowCount};
 
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.

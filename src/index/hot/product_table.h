@@ -17,6 +17,7 @@ class ProductTable {
   // Call it for each row in turn, after adding it to the RowTable.
   void add_row(std::uint32_t row_index);
   void reserve_runs(std::size_t run_count) { runs_by_product_.reserve_items(run_count); }
+  void widen_links() { runs_by_product_.widen_links(); }
   [[gnu::always_inline]] void prefetch_product(ProductId product_id) const {
     runs_by_product_.prefetch_bucket(mix_bits(product_id));
   }

@@ -18,6 +18,7 @@ class RunLists {
   std::uint32_t add_key(std::uint64_t key);
   // Row indexes must ascend.
   void add_row(std::uint32_t list_index, std::uint32_t row_index, bool starts_run);
+  void widen_links() { lists_by_key_.widen_links(); }
 
   std::optional<std::uint32_t> find_list(std::uint64_t key) const;
   std::size_t get_list_count() const { return lists_.size(); }

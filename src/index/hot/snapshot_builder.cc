@@ -27,12 +27,13 @@ struct EncodedRow {
 };
 
 // Adds the nodes in an order that keeps graph neighbors near in memory. Returns each photo's ID.
-std::vector<VectorId> add_nodes(const Photos& photos, std::span<const ImageRow> rows,
-                                std::span<const std::uint32_t> first_rows, std::size_t thread_count,
-                                IndexData& data) {
+Result<std::vector<VectorId>> add_nodes(const Photos& photos, std::span<const ImageRow> rows,
+                                        std::span<const std::uint32_t> first_rows,
+                                        std::size_t thread_count, IndexData& data) {
   data.neighbor_distance = measure_neighbor_distance(photos, thread_count);
   const PhotoGroups groups =
       split_crowded_groups(photos, group_photos(photos, data.neighbor_distance), thread_count);
+  RETURN_IF_ERROR(data.validate_capacity(rows.size(), groups.size()));
   simd::HugeArray<simd::Int8Vector> centroids(groups.size());
   run_in_parallel(thread_count, groups.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t group = begin; group < end; ++group) {
@@ -53,8 +54,8 @@ std::vector<VectorId> add_nodes(const Photos& photos, std::span<const ImageRow> 
   return vector_ids;
 }
 
-simd::HugeArray<EncodedRow> add_vectors(std::span<const ImageRow> rows, std::size_t thread_count,
-                                        IndexData& data) {
+Result<simd::HugeArray<EncodedRow>> add_vectors(std::span<const ImageRow> rows,
+                                                std::size_t thread_count, IndexData& data) {
   const graph::DuplicateGroups duplicates = graph::group_duplicates(rows, thread_count);
   simd::HugeArray<ProductId> product_ids(duplicates.vectors.size());
   simd::HugeArray<std::uint32_t> first_rows(duplicates.vectors.size());
@@ -62,8 +63,9 @@ simd::HugeArray<EncodedRow> add_vectors(std::span<const ImageRow> rows, std::siz
     product_ids[duplicates.group_indexes[index]] = rows[index].product_id;
     first_rows[duplicates.group_indexes[index]] = index;
   }
-  const std::vector<VectorId> vector_ids =
-      add_nodes({duplicates.vectors, product_ids}, rows, first_rows, thread_count, data);
+  ASSIGN_OR_RETURN(
+      const std::vector<VectorId> vector_ids,
+      add_nodes({duplicates.vectors, product_ids}, rows, first_rows, thread_count, data));
   simd::HugeArray<EncodedRow> encoded_rows(rows.size());
   run_in_parallel(thread_count, rows.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t index = begin; index < end; ++index) {
@@ -92,9 +94,10 @@ void add_rows(simd::HugeArray<EncodedRow> entries, IndexData& data) {
 }  // namespace
 
 Status build_snapshot(std::span<const ImageRow> rows, const Path& path, std::size_t thread_count) {
-  RETURN_IF_ERROR(validate_row_count(rows.size()));
   const auto data = std::make_unique<IndexData>();
-  simd::HugeArray<EncodedRow> encoded_rows = add_vectors(rows, thread_count, *data);
+  RETURN_IF_ERROR(data->validate_capacity(rows.size(), 0));
+  ASSIGN_OR_RETURN(simd::HugeArray<EncodedRow> encoded_rows,
+                   add_vectors(rows, thread_count, *data));
   // Linking sets the peak memory, so the rows are added after it.
   graph::link_all_nodes(data->graph, thread_count);
   add_rows(std::move(encoded_rows), *data);

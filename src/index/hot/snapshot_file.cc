@@ -13,27 +13,34 @@ constexpr std::uint32_t kVersion = index::kFormatVersion[Tier::kHot];
 struct Header {
   std::array<char, 8> magic;
   std::uint32_t version;
-  std::uint32_t reserved;  // 0. Version 1 has a flag here.
+  std::uint32_t item_bits;  // Of a hash link. 0 in version 2, and a flag in version 1.
   float neighbor_distance;
 };
 
 // Precedes the checksum, whose position a later version may change.
 Status check_version(const File& file, const BlockStream& stream) {
   Header header{};
-  RETURN_IF_ERROR(file.read_at(0, &header, offsetof(Header, reserved)));
+  RETURN_IF_ERROR(file.read_at(0, &header, offsetof(Header, item_bits)));
   if (header.magic != kMagic) return stream.make_corruption_error("wrong magic number");
   if (header.version >= 1 && header.version <= kVersion) return {};
   return make_error(StatusCode::kUnimplemented, "hot snapshot {} has version={}, expected 1 to {}",
                     file.get_path().string(), header.version, kVersion);
 }
 
-Status read_arrays(BlockStream& stream, IndexData& data) {
+Status read_arrays(BlockStream& stream, const Header& header, IndexData& data) {
   Calibration calibration;
   Status status = stream.read_bytes(&calibration, sizeof(calibration));
   data.calibration.store(calibration);
   data.visit_arrays([&](auto& array) {
     if (status.ok()) status = stream.read_array(array);
   });
+  if (header.item_bits == 0) {
+    data.rows_by_image.widen_links();
+    data.products.widen_links();
+    data.rows_by_vector.widen_links();
+    data.merchants.widen_links();
+    data.categories.widen_links();
+  }
   return status;
 }
 
@@ -46,8 +53,8 @@ Status write_snapshot_file(IndexData& data, const Path& path) {
   }
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
   BlockStream stream(file);
-  Status status =
-      stream.write_bytes(view_object_bytes(Header{kMagic, kVersion, 0, data.neighbor_distance}));
+  Status status = stream.write_bytes(
+      view_object_bytes(Header{kMagic, kVersion, HashChains::kItemBits, data.neighbor_distance}));
   if (status.ok()) status = stream.write_bytes(view_object_bytes(data.calibration.load()));
   data.visit_arrays([&](const auto& array) {
     if (status.ok()) status = stream.write_array(array);
@@ -65,7 +72,7 @@ Status read_snapshot_file(const Path& path, IndexData& data) {
   RETURN_IF_ERROR(stream.read_bytes(&header, sizeof(header)));
   data.neighbor_distance = header.neighbor_distance;
   RETURN_IF_ERROR(header.version == 1 ? convert_v1_arrays(stream, data)
-                                      : read_arrays(stream, data));
+                                      : read_arrays(stream, header, data));
   data.finish_load();
 
   simd::GrowingArray<std::uint32_t> delisted_rows(data.rows.size());

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "index/hot/index_data.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -50,6 +51,14 @@ TEST_F(SnapshotTest, UnknownVersionIsRefusedBeforeAnyOtherCheck) {
   const File file = *File::open(snapshot_path_, O_WRONLY | O_CREAT);
   ASSERT_OK(file.write_at(0, std::string_view("KSTRLHOT\4\0\0\0", 12)));
   EXPECT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kUnimplemented);
+}
+
+TEST(IndexCapacityTest, RefusesNodesAndRowsBeyondTheirLimits) {
+  const auto data = std::make_unique<IndexData>();
+  EXPECT_OK(data->validate_capacity(150'000'000, graph::kMaxNodeCount));
+  EXPECT_EQ(data->validate_capacity(1, graph::kMaxNodeCount + 1).code(),
+            StatusCode::kResourceExhausted);
+  EXPECT_EQ(data->validate_capacity(kMaxRowCount + 1, 1).code(), StatusCode::kResourceExhausted);
 }
 
 class GoldenSnapshotTest : public HotIndexFixture,

@@ -7,10 +7,11 @@
 namespace kestrel::hot {
 namespace {
 
+constexpr std::uint32_t kV1MaxRowCount = 1U << 26;
 constexpr std::size_t kV1LayerCount = 5;
 constexpr std::uint32_t kV1LayerRatio = 32;
 // A vector ID is the index of a single node, or this plus the index of a member.
-constexpr std::uint32_t kFirstMemberId = kMaxRowCount;
+constexpr std::uint32_t kFirstMemberId = kV1MaxRowCount;
 constexpr std::size_t kPrefetchDistance = 8;
 // High enough for all but the hardest data, until the partition is rebuilt.
 constexpr Calibration kV1Calibration = {.margin = 0.18F,
@@ -49,11 +50,11 @@ using Array = simd::GrowingArray<T>;
 struct V1Arrays {
   // The members of each node of layer 0 are [first_members[i], first_members[i + 1]).
   std::vector<std::uint32_t> first_members = {0};
-  Array<simd::Int8Vector> member_vectors{kMaxRowCount};
-  Array<std::uint32_t> member_rows{kMaxRowCount};
-  Array<V1Row> rows{kMaxRowCount};
-  Array<std::uint32_t> row_vector_ids{kMaxRowCount};
-  Array<V1Merchant> merchants{kMaxRowCount};
+  Array<simd::Int8Vector> member_vectors{kV1MaxRowCount};
+  Array<std::uint32_t> member_rows{kV1MaxRowCount};
+  Array<V1Row> rows{kV1MaxRowCount};
+  Array<std::uint32_t> row_vector_ids{kV1MaxRowCount};
+  Array<V1Merchant> merchants{kV1MaxRowCount};
 };
 
 // Reads the vectors and edges. The nodes get their payloads and radii later.
@@ -99,14 +100,14 @@ Status read_arrays(BlockStream& stream, graph::SearchGraph& graph, V1Arrays& arr
   RETURN_IF_ERROR(stream.read_array(arrays.row_vector_ids));
   const auto skip_hash_tables = [&](int table_count) -> Status {
     for (int index = 0; index < 2 * table_count; ++index) {
-      Array<std::uint32_t> links(kMaxRowCount);
+      Array<std::uint32_t> links(kV1MaxRowCount);
       RETURN_IF_ERROR(stream.read_array(links));
     }
     return {};
   };
   RETURN_IF_ERROR(skip_hash_tables(3));
   RETURN_IF_ERROR(stream.read_array(arrays.merchants));
-  Array<std::array<std::uint32_t, 16>> merchant_chunks(kMaxRowCount);
+  Array<std::array<std::uint32_t, 16>> merchant_chunks(kV1MaxRowCount);
   RETURN_IF_ERROR(stream.read_array(merchant_chunks));
   return skip_hash_tables(1);
 }
