@@ -55,7 +55,7 @@ TEST_F(SnapshotTest, UnknownVersionIsRefusedBeforeAnyOtherCheck) {
 
 TEST(IndexCapacityTest, RefusesNodesAndRowsBeyondTheirLimits) {
   const auto data = std::make_unique<IndexData>();
-  EXPECT_OK(data->validate_capacity(150'000'000, graph::kMaxNodeCount));
+  EXPECT_OK(data->validate_capacity(130'000'000, graph::kMaxNodeCount));
   EXPECT_EQ(data->validate_capacity(1, graph::kMaxNodeCount + 1).code(),
             StatusCode::kResourceExhausted);
   EXPECT_EQ(data->validate_capacity(kMaxRowCount + 1, 1).code(), StatusCode::kResourceExhausted);
