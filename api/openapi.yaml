@@ -553,6 +553,7 @@ components:
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         commit_position: {$ref: "#/components/schemas/Decimal"}
         watermark: {$ref: "#/components/schemas/Decimal"}
+        first_position: {$ref: "#/components/schemas/Decimal"}
         evicted_position: {$ref: "#/components/schemas/Decimal"}
         log_leader: {type: string}
         controller: {type: string}

@@ -34,9 +34,10 @@ def measure_handoff(cluster: Cluster, image_count: int) -> None:
         return sum(node["rows"] for node in gateway.get_status()["nodes"] if node["role"] == "hot")
 
     status, row_count = gateway.get_status(), count_hot_rows()
+    position = gateway.get_hot_start() + image_count
     usages, start_s = {role: read_usage(cluster, role) for role in ROLES}, time.monotonic()
-    gateway.request_handoff(int(status["watermark"]) + image_count)
-    gateway.wait_for_watermark(int(status["watermark"]) + image_count, 3600)
+    gateway.request_handoff(position)
+    gateway.wait_for_watermark(position, 3600)
     watermark_s = time.monotonic() - start_s
     update_count = int(gateway.get_status()["manifest_version"]) - int(status["manifest_version"])
     freed_count = image_count * len(cluster.get_node_names("hot"))

@@ -129,7 +129,7 @@ class YearRun:
         self.deleted_ids: set[int] = set()
         self.batch_size = scale.monthly_image_count // scale.handoffs_per_month
         cluster.run_cli("import", f"--synthetic=0:{self.image_count}", timeout_s=3600)
-        watermark = int(cluster.gateway.get_status()["watermark"])
+        watermark = cluster.gateway.get_hot_start()
         batch_count = HOT_MONTH_COUNT * scale.handoffs_per_month
         # The last position of each batch in the hot tier, oldest first.
         self.batch_ends = collections.deque(

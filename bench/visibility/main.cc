@@ -67,17 +67,17 @@ void measure_writes(const WritePattern& pattern, std::size_t first_count, std::s
   const auto measure_role = [&](auto add_version) {
     Rules current = rules;
     LogPosition position = 0;
-    add_version(position, current);
+    add_version(position, current, std::nullopt);
     const double total_ms = measure_cpu_ms([&] {
       for (const auto& write : writes)
-        add_version(++position, current = current->apply_changes(write));
+        add_version(++position, current = current->apply_changes(write), std::nullopt);
     });
     return total_ms / write_count;
   };
   RuleHistory history;
   FilterResolver resolver;
   fmt::print("| {} | {} | {} | {:.3f} | {:.3f} | {:.3f} |\n", pattern.name, first_count, item_count,
-             measure_role([](LogPosition, const Rules&) {}),
+             measure_role([](LogPosition, const Rules&, const StagedRules&) {}),
              measure_role(std::bind_front(&RuleHistory::add_version, &history)),
              measure_role(std::bind_front(&FilterResolver::add_version, &resolver)));
 }

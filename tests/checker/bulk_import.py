@@ -4,22 +4,20 @@ from collections import defaultdict
 
 from tests.checker.history import COMMAND, Exchange
 from tests.checker.model import DELETE_PRODUCTS_PATH, Write
-from tests.checker.report import Report, Violation
+from tests.checker.report import Report
 
 
 class BulkImport:
     """All attempts of the cluster's import, from the start of the first to the commit.
 
     The request holds the distinct rows as `images`. The response holds the `last_position` of the
-    reserved range, the `start_position` after which deletes apply, and the time `running_at` by
-    which the first attempt had opened its input.
+    reserved range, which precedes every write, and the `commit_position` at which the rows appear.
     """
 
     def __init__(self, exchange: Exchange) -> None:
         self._exchange = exchange
         result = exchange.parse_response()
-        self._start_position: int = result["start_position"]
-        self._running_at: float = result["running_at"]
+        self.commit_position: int = result["commit_position"]
         self.rows = sorted(
             exchange.parse_request()["images"],
             key=lambda row: (row["uploaded_at"], row["image_id"]),
@@ -27,32 +25,18 @@ class BulkImport:
         self.last_position: int = result["last_position"]
         self.first_position = self.last_position - len(self.rows) + 1
 
-    def check_start_position(self, writes: list[Write], report: Report) -> None:
-        """The server states the start position, so hold it to the client's clock."""
-        for write in writes:
-            if write.last_position > self._start_position:
-                is_consistent = write.acknowledged_at >= self._exchange.sent_at
-            else:
-                is_consistent = not write.last_position or write.invoked_at <= self._running_at
-            if not is_consistent:
-                message = (
-                    f"the write at position {write.last_position} is on the wrong side of "
-                    f"start_position={self._start_position}"
-                )
-                report.add_violation(Violation.LOST_WRITE, self._exchange, message)
-
     def list_effective_rows(self, writes: list[Write], report: Report) -> list[Write]:
-        """Return, as uploads, the rows that no write before the reserved range overrides."""
+        """Return, as uploads, the rows that no write before the commit overrides."""
         uploaded_ids = set()
         deleted_ids: dict[str, set[int]] = defaultdict(set)
         for write in writes:
-            if not 0 < write.last_position < self.first_position:
+            if not 0 < write.last_position < self.commit_position:
                 continue
             if write.path == "/v1/images":
                 uploaded_ids |= {item["image_id"] for item in write.items}
                 if write.replaced_product_id is not None:
                     deleted_ids[DELETE_PRODUCTS_PATH].add(write.replaced_product_id)
-            elif write.path.endswith("/delete") and write.last_position > self._start_position:
+            elif write.path.endswith("/delete"):
                 deleted_ids[write.path].update(write.items)
         times = (self._exchange.sent_at, self._exchange.received_at)
         effective_rows = []
@@ -66,8 +50,9 @@ class BulkImport:
                 report.counts["imported_rows_deleted_earlier"] += 1
             else:
                 report.counts["imported_rows"] += 1
+                items = [row | {"log_position": position}]
                 effective_rows.append(
-                    Write("/v1/images", [row], *times, last_position=position, is_imported=True)
+                    Write("/v1/images", items, *times, self.commit_position, is_imported=True)
                 )
         return effective_rows
 

@@ -89,6 +89,7 @@ class MerchantState:
         images = dict(self.images)
         match path.split("/")[2:]:
             case ["images"]:
+                position = item.get("log_position", position)  # Only imported rows have one.
                 images[item["image_id"]] = Image(
                     item["product_id"], item["vector"], position, item.get("category_id", 0)
                 )

@@ -24,7 +24,8 @@ from tests.checker.test_check import (
 )
 
 ROW = IMAGE | {"image_id": IMAGE_ID + 1, "product_id": IMAGE_ID + 1, "uploaded_at": "T0"}
-ROW_POSITION = 10
+ROW_POSITION = 0
+COMMIT_POSITION = 10
 ROW_DELETES = [
     ("/v1/images/delete", {"image_ids": [ROW["image_id"]]}),
     ("/v1/products/delete", {"product_ids": [ROW["product_id"]]}),
@@ -36,9 +37,9 @@ def make_command(time, name, arguments, result):
     return Exchange(COMMAND, name, json.dumps(arguments), time, time + 5, 200, json.dumps(result))
 
 
-def make_import(row=ROW, start_position=3):
+def make_import(row=ROW):
     """The first attempt starts at time 10, and the import commits at time 15."""
-    result = {"start_position": start_position, "running_at": 11, "last_position": ROW_POSITION}
+    result = {"commit_position": COMMIT_POSITION, "last_position": ROW_POSITION}
     return make_command(10, "import", {"images": [row]}, result)
 
 
@@ -55,24 +56,11 @@ def test_imported_row_must_exist_with_its_time():
 
 
 @pytest.mark.parametrize("delete", ROW_DELETES)
-@pytest.mark.parametrize("position", [4, ROW_POSITION + 1])
-def test_import_must_not_undo_a_delete_after_its_start(delete, position):
-    exchanges = (make_import(), make_write(12, position, *delete))
+@pytest.mark.parametrize(("time", "position"), [(5, 3), (12, 4), (16, COMMIT_POSITION + 1)])
+def test_import_must_not_undo_a_delete(delete, time, position):
+    exchanges = (make_import(), make_write(time, position, *delete))
     assert not find_violations(*exchanges, make_row_lookup(404))
     assert find_violations(*exchanges, make_row_lookup(200)) == {Violation.REMOVED_ITEM_SHOWN}
-
-
-@pytest.mark.parametrize("delete", ROW_DELETES)
-def test_delete_before_the_import_must_not_affect_it(delete):
-    exchanges = (make_write(5, 3, *delete), make_import())
-    assert not find_violations(*exchanges, make_row_lookup(200))
-    assert find_violations(*exchanges, make_row_lookup(404)) == {Violation.LOST_WRITE}
-
-
-@pytest.mark.parametrize(("write_time", "start_position"), [(5, 2), (12, 3)])
-def test_start_position_that_contradicts_the_clock_is_reported(write_time, start_position):
-    exchanges = (make_write(write_time, 3, *DELETE), make_import(start_position=start_position))
-    assert find_violations(*exchanges) == {Violation.LOST_WRITE}
 
 
 def test_import_must_not_replace_an_earlier_upload():

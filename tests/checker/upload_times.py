@@ -63,6 +63,7 @@ class UploadTimes:
         self, history: list[Exchange], bulk_import: BulkImport | None, report: Report
     ) -> None:
         self._times: dict[int, str] = {}
+        self._commit_position = bulk_import.commit_position if bulk_import else 0
         bounds: list[tuple[int, float]] = [(0, math.inf)]
         if bulk_import:
             first, last = bulk_import.first_position, bulk_import.last_position
@@ -89,5 +90,9 @@ class UploadTimes:
                 for other in coverage.ranges
                 if (other["tier"], other["status"]) == (entry["tier"], entry["status"])
             ]
-            for sequence in self._sequences:
+            has_imported_rows = (
+                coverage.as_of_position >= self._commit_position
+                or entry.get("reason") == "import_pending"
+            )
+            for sequence in self._sequences[:: 1 if has_imported_rows else 2]:
                 yield from sequence.find_false_times(entry, equal_entries)

@@ -60,7 +60,6 @@ class WriteLog:
         writes = collect_writes(history, report)
         self.bulk_import = find_import(history)
         if self.bulk_import:
-            self.bulk_import.check_start_position(writes, report)
             writes += self.bulk_import.list_effective_rows(writes, report)
         timelines: dict[int, MerchantTimeline] = defaultdict(MerchantTimeline)
         acknowledged = []
@@ -91,7 +90,7 @@ class WriteLog:
         by_time = sorted(acknowledged, key=lambda write: write.acknowledged_at)
         self._times = [write.acknowledged_at for write in by_time]
         self._max_positions = [0, *itertools.accumulate((w.last_position for w in by_time), max)]
-        self._check_order(acknowledged, report)
+        self._check_order(live_writes, report)
         # Gateway URL -> (time, highest position that it had acknowledged), ordered by time.
         self._gateway_positions: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0, 0)])
         for exchange in sorted(history, key=lambda exchange: exchange.received_at):

@@ -62,31 +62,28 @@ def open_pipe(command: Command, path: Path) -> int:
     return wait_until(try_open, f"a reader of {path}", TIMEOUT_S)
 
 
-def run_killed_attempt(session: OperatorSession) -> float:
-    """Kill the first import while it reads a pipe. Return the time at which it opened the pipe."""
+def run_killed_attempt(session: OperatorSession) -> None:
+    """Kill the first import while it reads a pipe."""
     pipe_path = session.directory / "rows.pipe"
     os.mkfifo(pipe_path)
     with session.start_command("import", "--jsonl", pipe_path) as command:
         descriptor = open_pipe(command, pipe_path)
-        running_at = time.monotonic()
         time.sleep(2)
         session.count_fault("killed_command")
     os.close(descriptor)
-    return running_at
 
 
-def run_aborted_attempt(session: OperatorSession, *arguments: object) -> int:
-    """Abort an import after its reservation. Return the manifest's `import_start_position`."""
+def run_aborted_attempt(session: OperatorSession, *arguments: object) -> None:
+    """Abort an import once it is pending."""
     with session.start_command(*arguments) as command:
         wait_until(
             lambda: (
                 "pending_import" in session.get_status()["manifest"]
                 or command.process.poll() is not None
             ),
-            "the reservation",
+            "a pending import",
             TIMEOUT_S,
         )
-        start_position = int(session.get_status()["manifest"]["import_start_position"])
         if session.random.random() < 0.5:
             session.count_fault("killed_command")
             command.process.kill()
@@ -94,7 +91,6 @@ def run_aborted_attempt(session: OperatorSession, *arguments: object) -> int:
         session.count_fault("aborted_import")
         session.run_command("import", "--abort", is_finished=lambda text: "no import" in text)
         assert command.wait_for_exit() not in (0, None), command.read_output()
-    return start_position
 
 
 def run_first_import(session: OperatorSession) -> None:
@@ -111,8 +107,8 @@ def run_first_import(session: OperatorSession) -> None:
     with session.overlap_faults(set(builder_names)):
         cluster.pause_nodes(*builder_names)
         started_at = time.monotonic()
-        result = {"running_at": run_killed_attempt(session)}
-        result["start_position"] = run_aborted_attempt(session, *arguments)
+        run_killed_attempt(session)
+        run_aborted_attempt(session, *arguments)
         cluster.resume_nodes(*builder_names)
     with session.overlap_faults(), ThreadPoolExecutor() as executor:
         shards = [
@@ -125,7 +121,11 @@ def run_first_import(session: OperatorSession) -> None:
         ]
         for shard in shards:
             shard.result()
-        result["last_position"] = int(session.get_status()["manifest"]["imported_through_position"])
+        manifest = session.get_status()["manifest"]
+        result = {
+            "last_position": int(manifest["imported_through_position"]),
+            "commit_position": int(manifest["import_commit_position"]),
+        }
         session.workload.recorder.add_command("import", started_at, {"images": rows}, result)
         output = session.run_command(*arguments)
         assert "already imported" in output, output

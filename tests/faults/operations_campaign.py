@@ -111,6 +111,7 @@ def draw_procedures(names: Sequence[str], seed: int, duration_s: float) -> Itera
 
 def run_procedures(session: OperatorSession, names: Iterable[str], seed: int) -> None:
     cluster = session.cluster
+    session.handoff_pause_event.set()
     with run_peak_load(cluster, image_count=0) as load_report:
         with request_handoffs(
             cluster.gateways,
@@ -119,8 +120,11 @@ def run_procedures(session: OperatorSession, names: Iterable[str], seed: int) ->
             pause_event=session.handoff_pause_event,
         ):
             create_key(session)  # Never revoked, so every restored cluster must accept it.
-            cluster.gateway.wait_for_watermark(1)
             for index, name in enumerate(names):
+                # An import that follows a handoff has no hot rows.
+                if index > 0 or name != "import":
+                    session.handoff_pause_event.clear()
+                    cluster.gateway.wait_for_watermark(1, TIMEOUT_S)
                 print_event(name)
                 session.random.seed(f"{seed}/{index}")
                 PROCEDURES[name](session)

@@ -42,7 +42,7 @@ def evict_and_restart(session: OperatorSession) -> None:
 
     def evict_rows() -> None:
         step = session.random.randint(MAX_HANDOFF_STEP // 4, MAX_HANDOFF_STEP)
-        position = get_position(session, "watermark") + step
+        position = cluster.gateway.get_hot_start() + step
         wait_until(lambda: get_position(session, "commit_position") > position, "writes", TIMEOUT_S)
         run_handoff(session, position)
         wait_until(

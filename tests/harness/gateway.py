@@ -72,6 +72,11 @@ class Gateway(HttpClient):
     def is_ready(self) -> bool:
         return self.send_request("GET", "/readyz").status == 200
 
+    def get_hot_start(self) -> int:
+        """Return the position after which the hot tier's images start."""
+        status = self.get_status()
+        return max(int(status["watermark"]), int(status.get("first_position", 1)) - 1)
+
     def request_handoff(self, position: int) -> None:
         self.call_endpoint("POST", "/v1/admin/handoff", {"up_to_position": position})
 

@@ -39,9 +39,11 @@ def find_ids(gateway: Gateway, image: Json, position: int = 0, **fields: Any) ->
     return get_hit_ids(answer)
 
 
-def assert_found(gateway: Gateway, images: Sequence[Json], position: int = 0) -> None:
+def assert_found(
+    gateway: Gateway, images: Sequence[Json], position: int = 0, **fields: Any
+) -> None:
     for image in images:
-        assert find_ids(gateway, image, position)[:1] == [image["image_id"]]
+        assert find_ids(gateway, image, position, **fields)[:1] == [image["image_id"]]
 
 
 def assert_absent(gateway: Gateway, images: Sequence[Json], position: int = 0) -> None:

@@ -117,8 +117,8 @@ def assert_in_its_range(gateway, image_id, position):
     return record
 
 
-@pytest.mark.parametrize("span_days", [600, 100])
-def test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write(start_cluster, span_days):
+@pytest.mark.parametrize(("span_days", "has_handoff"), [(600, False), (100, False), (600, True)])
+def test_import_after_uploads_and_an_abort_undoes_no_write(start_cluster, span_days, has_handoff):
     cluster = start_cluster(SETTINGS)
     gateway = cluster.gateway
     command = (*IMPORT, f"--span-days={span_days}")
@@ -133,7 +133,9 @@ def test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write(start_clust
         live_images[index]["vector"] = image["vector"]
     gateway.change_visibility([LIVE_MERCHANT_ID], mode="public")
     gateway.change_visibility([image["merchant_id"] for image in copies], mode="public")
-    gateway.run_handoff(gateway.upload_images(live_images[:2]))
+    position = gateway.upload_images(live_images[:2])
+    if has_handoff:
+        gateway.run_handoff(position)
     gateway.upload_images(live_images[2:4])
 
     cluster.pause_nodes("builder-0")
@@ -156,8 +158,9 @@ def test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write(start_clust
         oldest, newest = (assert_in_its_range(gateway, i, position) for i in copied_ids)
         age = datetime.now(UTC) - datetime.fromisoformat(oldest["uploaded_at"])
         assert round(age / timedelta(days=1)) == span_days
-        for image in live_images:
+        for index, image in enumerate(live_images):
             record = assert_in_its_range(gateway, image["image_id"], position)
+            assert record["tier"] == ("cold" if has_handoff and index < 2 else "hot")
             assert record["merchant_id"] == str(LIVE_MERCHANT_ID)
             hit_ids = find_ids(gateway, image, position, uploaded_after=newest["uploaded_at"])
             assert hit_ids[0] == image["image_id"]
@@ -171,11 +174,11 @@ def test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write(start_clust
     before_time = datetime.now(UTC) - timedelta(days=span_days / 8)
     gateway.call_endpoint("POST", "/v1/admin/handoff", {"before_time": before_time.isoformat()})
     gateway.run_rebuild()
-    assert abs(gateway.count_images()[0] - IMAGE_COUNT / 8) < 10
+    assert abs(gateway.count_images()[0] - (3 if has_handoff else IMAGE_COUNT / 8)) < 10
     check_images()
 
 
-def test_watermark_inside_the_earlier_uploads_divides_their_times(cluster):
+def test_watermark_inside_the_uploads_before_an_import_divides_their_times(cluster):
     gateway = cluster.gateway
     gateway.change_visibility([LIVE_MERCHANT_ID], mode="public")
     image_ids = range(10**6, 10**6 + 4)
@@ -196,10 +199,10 @@ def test_watermark_inside_the_earlier_uploads_divides_their_times(cluster):
     cluster.run_cli("import", "--synthetic=0:2000", "--span-days=100")
     for index in (1, 2):
         gateway.run_handoff(positions[index])
-        cold, hot = get_ranges(gateway, gateway.delete_images([10**7]))[:2]
+        cold, hot = get_ranges(gateway, gateway.delete_images([10**7]))
         assert (cold["tier"], hot["tier"]) == ("cold", "hot")
         assert cold["to_time"] == hot["from_time"] == times[index]
-        assert hot["to_time"] == times[-1]
+        assert hot["to_time"] >= times[-1]
 
 
 def test_later_import_needs_as_uploads(cluster):

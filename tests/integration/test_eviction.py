@@ -51,8 +51,9 @@ def test_evictions_and_deltas_keep_every_promise(start_cluster):
         run.wait_for_writes(500)
         gateway.run_rebuild()
         # Both handoffs together are too small for another snapshot.
-        step = int(gateway.get_status()["commit_position"]) // 25
-        for position in step, 2 * step:
+        start = gateway.get_hot_start()
+        step = (int(gateway.get_status()["commit_position"]) - start) // 25
+        for position in start + step, start + 2 * step:
             gateway.run_handoff(position)
             wait_for_eviction(gateway, position)
         run.wait_for_writes(200)

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -183,16 +184,24 @@ def test_catalog_without_images_keeps_its_rules_and_delistings(start_cluster, tm
     assert_found(target.gateway, images[1:], position)
 
 
-def test_import_neither_changes_existing_rules_nor_undoes_a_relisting(cluster):
+@pytest.mark.parametrize("options", [(), ("--keep-existing-rules",)])
+def test_import_undoes_neither_a_mode_nor_a_relisting(cluster, options):
     """The sample has the images 1 to 3. Merchant 2 is suspended, and product 1 is delisted."""
     gateway = cluster.gateway
     gateway.change_visibility([2], mode="public")
-    with pytest.raises(RuntimeError, match=r"other visibility rules .*merchant_id=2"):
-        cluster.run_cli("import", "--export", SAMPLE_DIRECTORY)
-    assert gateway.count_images() == (0, 0)
     gateway.relist_products([1])
-    cluster.run_cli("import", "--export", SAMPLE_DIRECTORY, "--keep-existing-rules")
+    cluster.run_cli("import", "--export", SAMPLE_DIRECTORY, *options)
     assert_found(gateway, make_images([1, 2, 3]), int(gateway.get_status()["commit_position"]))
+
+
+def test_export_with_times_in_the_future_is_imported(cluster, tmp_path):
+    """A cluster's log time stays ahead after a forward step of its clocks."""
+    directory = shutil.copytree(SAMPLE_DIRECTORY, tmp_path / "export")
+    for path in (*directory.glob("*.csv"), *directory.glob("*.json")):
+        path.write_text(re.sub(r"20\d\d(-\d\d-\d\dT)", r"2099\1", path.read_text()))
+    cluster.run_cli("import", "--export", directory)
+    position = int(cluster.gateway.get_status()["commit_position"])
+    assert cluster.gateway.count_images(position) == (3, 0)
 
 
 @pytest.mark.parametrize(

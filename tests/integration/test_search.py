@@ -147,7 +147,7 @@ def test_min_score_filter(gateway):
 
 
 def test_unreached_min_log_position_is_refused(gateway):
-    body = {"vector": HOT_IMAGE["vector"], "buyer": DEFAULT_BUYER, "min_log_position": 10**9}
+    body = {"vector": HOT_IMAGE["vector"], "buyer": DEFAULT_BUYER, "min_log_position": 10**15}
     assert gateway.send_request("POST", "/v1/search", body).error == (503, "position_not_reached")
 
 

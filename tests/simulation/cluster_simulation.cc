@@ -4,6 +4,7 @@
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/retention.h"
 #include "roles/controller/planner/planner.h"
 #include "simulation/log_faults.h"
@@ -43,6 +44,8 @@ class SimulatedController final : public SimulatedNode {
         get_time_ms());
     if (!next) return;
     next->set_feature_level(manifest::kFeatureLevel);
+    if (state.position == 0 && cluster_.reserves_positions)
+      manifest::reserve_import_positions(*next);
     cluster_.update_manifest(*state.manifest, *next);
   }
 
@@ -60,6 +63,7 @@ class ClusterSimulation {
     settings.handoff_age_days = scheduler_.draw_percent(25) ? 10.0 / 86'400 : 150;
     settings.controller_node_timeout_s = scheduler_.draw_option({3, 90});
     settings.controller_join_delay_s = seed % 3 == 0 ? 600 : 0.5;
+    cluster_.reserves_positions = seed % 4 != 0;
     is_handoff_continuous_ = settings.handoff_age_days < 1;
     add_nodes(settings);
   }
@@ -123,13 +127,15 @@ class ClusterSimulation {
   // A retry has the same key and a new request ID, as when a client tries another gateway.
   void append_until_decided(const pb::Write& write, std::uint64_t key) {
     if (decided_keys_.contains(key)) return;
+    scheduler_.schedule_task(kRetryIntervalMs, [=, this] { append_until_decided(write, key); });
+    // Gateways accept no write before the first manifest.
+    if (cluster_.reserves_positions && get_manifest().version() == 0) return;
     cluster_.append_write(write, key, [this, key](const pb::AppendResponse& response) {
       if (response.outcome() == pb::APPEND_OUTCOME_EXPIRED) return;
       decided_keys_.insert(key);
       if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED) return;
       cluster_.history.add_acknowledgement(response.last_position(), scheduler_.get_time_ms());
     });
-    scheduler_.schedule_task(kRetryIntervalMs, [=, this] { append_until_decided(write, key); });
   }
 
   // Few image IDs make replacements and deletes of cold rows common.
@@ -160,7 +166,8 @@ class ClusterSimulation {
     if (next.version() == 0) return;
     Status status;
     if (const std::int64_t choice = scheduler_.draw_between(0, 9); choice < 5) {
-      const LogPosition position = scheduler_.draw_between(next.watermark(), state.position);
+      const LogPosition position = scheduler_.draw_between(
+          manifest::skip_unused_positions(next, next.watermark()), state.position);
       status = manifest::request_handoff_to_position(next, position, state.position);
     } else if (choice < 7) {
       const TimeMs time_ms = state.time_ms - scheduler_.draw_between(-1000, 10'000);

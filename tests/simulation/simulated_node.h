@@ -20,6 +20,7 @@ struct SimulatedCluster {
   void append_write(const pb::Write& write, std::uint64_t key, AppendCallback done);
   void update_manifest(const pb::Manifest& current, const pb::Manifest& next);
 
+  bool reserves_positions = false;  // Otherwise it is like a cluster of an earlier release.
   Scheduler scheduler;
   RecordHistory history;
   SimulatedLog log;

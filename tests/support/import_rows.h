@@ -8,8 +8,8 @@
 
 namespace kestrel {
 
-// Reserves positions after `position`, writes the files, and returns the resulting manifest. Rows
-// older than 150 days are cold.
+// Adds the job to a manifest that has reserved positions, writes the files, and returns the
+// resulting manifest. The log ends at `position`. Rows older than 150 days are cold.
 inline Result<pb::Manifest> write_test_import(const bulk_import::ImportContext& context,
                                               const pb::Manifest& current, LogPosition position,
                                               const bulk_import::RecordReader& read_records) {
@@ -19,13 +19,12 @@ inline Result<pb::Manifest> write_test_import(const bulk_import::ImportContext& 
   ASSIGN_OR_RETURN(
       const auto prepared,
       prepare_import(context, scan, rows, {current, position, read_records, cutoff_time_ms}));
-  pb::ManifestUpdate update;
-  update.set_expected_version(current.version());
-  *update.mutable_manifest() = current;
-  add_import_job(prepared, update);
-  ASSIGN_OR_RETURN(pb::Manifest next, manifest::apply_update(current, update, position + 1));
+  pb::Manifest next = current;
+  add_import_job(prepared, next);
+  ASSIGN_OR_RETURN(
+      next, manifest::apply_update(current, manifest::make_update(current, next), position + 1));
   ASSIGN_OR_RETURN(*next.mutable_jobs()->rbegin()->mutable_import_plan(),
-                   write_import_files(context, scan, rows, next, read_records));
+                   write_import_files(context, scan, rows, next));
   return next;
 }
 

@@ -9,6 +9,7 @@
 #include "base/version.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/tasks.h"
 #include "cluster/manifest/update.h"
 #include "roles/controller/planner/planner.h"
@@ -47,9 +48,11 @@ class PlannerFixture : public testing::Test {
     }
   }
 
-  void commit_manifest(const pb::Manifest& next) {
-    auto result =
-        manifest::apply_update(current, manifest::make_update(current, next), ++log.position);
+  void commit_manifest(pb::Manifest next) {
+    if (log.position == 0 && reserves_positions) manifest::reserve_import_positions(next);
+    const pb::ManifestUpdate update = manifest::make_update(current, std::move(next));
+    auto result = manifest::apply_update(current, update, ++log.position);
+    log.position += update.reserved_position_count();
     KESTREL_CHECK(result.ok(), "{}", result.status().ToString());
     current = *std::move(result);
   }
@@ -117,8 +120,13 @@ class PlannerFixture : public testing::Test {
   std::map<PartitionId, std::uint64_t> searches_per_second;
   std::set<SegmentId> corrupt_segment_ids;
   bool are_vectors_identical = false;
+  bool reserves_positions = false;
 
  private:
+  std::uint64_t count_positions(LogPosition after_position, LogPosition through_position) const {
+    return manifest::count_used_positions(current, after_position, through_position);
+  }
+
   void run_node(pb::NodeStatus& status) {
     if (status.role() == "builder") return run_tasks(status.name());
     std::vector<const pb::Partition*> partitions = manifest::list_partitions(current);
@@ -166,9 +174,10 @@ class PlannerFixture : public testing::Test {
     if (position > segment.after_position() && !node.can_evict)
       return status.set_is_eviction_blocked(true);
     status.set_evicted_position(current.watermark());
-    if (position <= segment.after_position()) return;
-    status.set_evicted_row_count(segment.row_count() * (position - segment.after_position()) /
-                                 (segment.through_position() - segment.after_position()));
+    if (position <= manifest::skip_unused_positions(current, segment.after_position())) return;
+    status.set_evicted_row_count(
+        segment.row_count() * count_positions(segment.after_position(), position) /
+        count_positions(segment.after_position(), segment.through_position()));
     status.set_row_count(status.row_count() - status.evicted_row_count());
   }
 
@@ -191,8 +200,8 @@ class PlannerFixture : public testing::Test {
     std::uint64_t row_count = task.estimated_row_count();
     if (const auto* partition =
             manifest::find_by_id(current.hot().partitions(), spec.partition_id())) {
-      row_count = row_count * (log.position - task.after_position()) /
-                  (log.position - partition->segments(0).after_position());
+      row_count = row_count * count_positions(task.after_position(), log.position) /
+                  count_positions(partition->segments(0).after_position(), log.position);
     }
     const bool is_split = spec.max_child_count() > 0 && !are_vectors_identical;
     const std::uint64_t output_count = is_split ? row_count / current.partition_max_rows() + 2 : 1;

@@ -127,20 +127,15 @@ Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Dead
     pb::ManifestUpdate update;
     *update.mutable_manifest() = current;
     RETURN_IF_ERROR(edit(update));
-    const std::uint64_t reserved_count = update.reserved_position_count();
-    const bool may_follow_uploads = update.may_follow_uploads();
-    if (reserved_count == 0 &&
-        update.manifest().SerializeAsString() == current.SerializeAsString()) {
-      return current;
-    }
-    update = manifest::make_update(current, std::move(*update.mutable_manifest()), reserved_count);
-    update.set_may_follow_uploads(may_follow_uploads);
+    if (update.manifest().SerializeAsString() == current.SerializeAsString()) return current;
+    update = manifest::make_update(current, std::move(*update.mutable_manifest()));
     pb::Write write;
     *write.mutable_update_manifest() = update;
     ASSIGN_OR_RETURN(const pb::AppendResponse response,
                      append(std::move(write), {.deadline = deadline, .api_key = api_key}));
     if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
-      return manifest::apply_update(current, update, response.last_position() - reserved_count);
+      return manifest::apply_update(current, update,
+                                    response.last_position() - update.reserved_position_count());
     }
     if (response.outcome() == pb::APPEND_OUTCOME_INVALID) {
       return absl::InvalidArgumentError(response.message());

@@ -16,6 +16,7 @@ struct LogState {
   std::uint64_t uploaded_image_count = 0;
   std::shared_ptr<const pb::Manifest> manifest = std::make_shared<pb::Manifest>();
   std::shared_ptr<const visibility::RuleSet> rules = std::make_shared<visibility::RuleSet>();
+  visibility::StagedRules staged_rules = std::nullopt;  // See staged_copy.h.
 
   // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
   Status apply_record(const pb::Record& record);

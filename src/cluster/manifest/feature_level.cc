@@ -21,8 +21,7 @@ Status check_fields(std::initializer_list<FieldRequirement> fields, std::uint32_
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level) {
   return check_fields(
       {
-          {"requires_no_mode", 1, write.change_visibility().requires_no_mode()},
-          {"may_follow_uploads", 1, write.update_manifest().may_follow_uploads()},
+          {"importing rules or delistings", kImportLevel, write.has_import_origin()},
       },
       feature_level);
 }

@@ -83,8 +83,8 @@ std::size_t count_assigned_partitions(const pb::Manifest& manifest, const std::s
 std::uint64_t estimate_imported_partition_rows(const pb::Job& job, Tier tier) {
   const pb::ImportPlan& plan = job.import_plan();
   const std::uint64_t row_count =
-      (tier == Tier::kCold ? plan.cold_row_count() : plan.row_count() - plan.cold_row_count()) +
-      (tier == get_earlier_uploads_tier(plan) ? plan.earlier_row_count() : 0);
+      tier == Tier::kCold ? plan.cold_row_count() + plan.cold_upload_count()
+                          : plan.row_count() - plan.cold_row_count() + plan.hot_upload_count();
   return row_count / std::max(get_staged_layout(job, tier).partitions_size(), 1);
 }
 

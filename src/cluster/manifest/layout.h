@@ -31,10 +31,6 @@ inline pb::RowSet& get_mutable_import_files(pb::ImportPlan& plan, Tier tier) {
 }
 // The files that hold an import's rows of `tier`, without a section or positions.
 pb::RowSet get_import_files(const pb::ImportPlan& plan, Tier tier);
-// The tier whose files hold the uploads that precede the import.
-inline Tier get_earlier_uploads_tier(const pb::ImportPlan& plan) {
-  return plan.cold_row_count() > 0 ? Tier::kCold : Tier::kHot;
-}
 
 inline Tier get_tier(const pb::BuildSpec& spec) { return spec.is_hot() ? Tier::kHot : Tier::kCold; }
 

@@ -5,6 +5,7 @@
 #include <absl/strings/ascii.h>
 
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/scopes.h"
 
 namespace kestrel::manifest {
@@ -94,15 +95,17 @@ bool is_eviction_due(const pb::Manifest& manifest, const pb::Segment& snapshot) 
   constexpr std::uint64_t kMaxCheapRowCount = 100'000;
   if (get_evicted_position(snapshot) >= manifest.watermark()) return false;
   return snapshot.row_count() <= kMaxCheapRowCount ||
-         (manifest.watermark() - get_evicted_position(snapshot)) * kMaxWriteAmplification >
-             snapshot.through_position() - snapshot.after_position();
+         count_used_positions(manifest, get_evicted_position(snapshot), manifest.watermark()) *
+                 kMaxWriteAmplification >
+             count_used_positions(manifest, snapshot.after_position(), snapshot.through_position());
 }
 
 bool is_snapshot_outdated(const pb::Manifest& manifest, const pb::Segment& snapshot) {
   // A restarted replica needs memory for the handed-off rows until it has evicted them again.
   constexpr std::uint64_t kPositionsPerHandedOffPosition = 8;
-  return (manifest.watermark() - snapshot.after_position()) * kPositionsPerHandedOffPosition >
-         snapshot.through_position() - snapshot.after_position();
+  return count_used_positions(manifest, snapshot.after_position(), manifest.watermark()) *
+             kPositionsPerHandedOffPosition >
+         count_used_positions(manifest, snapshot.after_position(), snapshot.through_position());
 }
 
 std::uint64_t count_pending_builds(const pb::Manifest& manifest) {

@@ -1,5 +1,7 @@
 #include "cluster/manifest/task_factory.h"
 
+#include "cluster/manifest/reservation.h"
+
 namespace kestrel::manifest {
 namespace {
 
@@ -66,7 +68,8 @@ pb::Task make_shuffle_task(const pb::Manifest& manifest, const pb::HandoffReques
   }
   task.set_after_position(manifest.watermark());
   task.set_log_after_position(std::max(stored_position, manifest.watermark()));
-  task.set_estimated_row_count(request.max_position() - manifest.watermark());
+  task.set_estimated_row_count(
+      count_used_positions(manifest, manifest.watermark(), request.max_position()));
   return task;
 }
 
@@ -75,14 +78,16 @@ std::vector<pb::Task> divide_shuffle_task(const pb::Task& task, std::size_t task
   if (task_count < 2) return {task};
   pb::Task part = task;
   part.clear_row_sets();
-  part.set_estimated_row_count((task.log_after_position() - task.after_position()) / task_count);
+  const std::uint64_t logged_count =
+      task.shuffle().request().max_position() - task.log_after_position();
+  part.set_estimated_row_count((task.estimated_row_count() - logged_count) / task_count);
   std::vector<pb::Task> parts(task_count, part);
   for (int index = 0; index < task.row_sets_size(); ++index) {
     *parts[index % task_count].add_row_sets() = task.row_sets(index);
     parts[index % task_count].mutable_shuffle()->set_skips_log(true);
   }
-  part.set_estimated_row_count(task.shuffle().request().max_position() - task.log_after_position());
-  if (part.estimated_row_count() > 0) parts.push_back(part);
+  part.set_estimated_row_count(logged_count);
+  if (logged_count > 0) parts.push_back(part);
   return parts;
 }
 
@@ -110,14 +115,17 @@ pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier
                           PartitionId partition_id) {
   const pb::ImportPlan& plan = job.import_plan();
   const LogPosition watermark = get_import_watermark(manifest, job);
-  pb::Task task = tier == Tier::kCold ? make_build_task(tier, partition_id, 0, watermark)
-                                      : make_build_task(tier, partition_id, watermark,
-                                                        manifest.pending_import().last_position());
+  const LogPosition last_position = manifest.pending_import().last_position();
+  pb::Task task = tier == Tier::kCold
+                      ? make_build_task(tier, partition_id, 0, watermark)
+                      : make_build_task(tier, partition_id, watermark, last_position);
+  // The log supplies the uploads of both tiers.
+  if (tier == Tier::kCold) task.set_log_after_position(std::min(watermark, last_position));
   pb::RowSet& row_set = *task.add_row_sets() = get_import_files(plan, tier);
   row_set.set_section_id(partition_id);
   row_set.set_after_position(task.after_position());
   row_set.set_through_position(task.log_after_position());
-  // Replaying from the start also applies the delistings that precede the reservation.
+  // Every write in the log is newer than these rows.
   row_set.set_reflected_position(0);
   // A hot partition gets files of its own, so that a handoff reads only their start.
   task.mutable_build()->set_keeps_row_sets(tier == Tier::kCold);
@@ -128,7 +136,8 @@ pb::Task make_import_task(const pb::Manifest& manifest, const pb::Job& job, Tier
 LogPosition get_import_watermark(const pb::Manifest& manifest, const pb::Job& job) {
   const std::uint64_t cold_row_count = job.import_plan().cold_row_count();
   if (cold_row_count == 0) return manifest.watermark();
-  return manifest.pending_import().first_position() + cold_row_count - 1;
+  return std::max(manifest.watermark(),
+                  manifest.pending_import().first_position() + cold_row_count - 1);
 }
 
 }  // namespace kestrel::manifest

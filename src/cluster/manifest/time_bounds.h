@@ -1,7 +1,7 @@
 // Bounds of the upload times in a manifest's position ranges.
 //
-// Time never decreases with position, except where a bulk import follows uploads
-// (pb::EarlierUploads). The tiers' time ranges can then overlap.
+// Time never decreases with position, except at one end of a bulk import (pb::ImportOverlap, or
+// pb::EarlierUploads). The tiers' time ranges can then overlap.
 #pragma once
 
 #include "base/types.h"
@@ -14,8 +14,7 @@ TimeMs get_min_hot_time_ms(const pb::Manifest& manifest);
 // No cold image is newer.
 TimeMs get_max_cold_time_ms(const pb::Manifest& manifest);
 
-// The time by which a handoff selects the item at `position`. It never decreases with position, and
-// never exceeds `time_ms`.
+// The time by which a handoff selects the item at `position`. It never decreases with position.
 TimeMs get_handoff_time_ms(const pb::Manifest& manifest, LogPosition position, TimeMs time_ms);
 
 }  // namespace kestrel::manifest

@@ -12,6 +12,13 @@ constexpr std::uint64_t kMaxReservedPositionCount = std::uint64_t{1} << 38;
 
 Status reserve_positions(const pb::Manifest& current, std::uint64_t position_count,
                          LogPosition first_position, pb::Manifest& next) {
+  if (next.reserved_position_count() > 0) {
+    if (first_position == 1 && position_count == next.reserved_position_count()) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the record at position={} cannot reserve the lowest positions",
+                      first_position);
+  }
+  // Earlier releases reserved an import's positions when it started.
   if (current.has_pending_import() || current.imported_through_position() > 0) {
     return absl::FailedPreconditionError("the cluster already has a bulk import");
   }
@@ -35,6 +42,13 @@ Status check_pending_import(const pb::Manifest& current, const pb::Manifest& nex
       next.pending_import().SerializeAsString() == current.pending_import().SerializeAsString()) {
     return {};
   }
+  const pb::PendingImport& pending = next.pending_import();
+  if (pending.id() != 0 && !current.has_pending_import() &&
+      current.imported_through_position() == 0 && pending.first_position() > 0 &&
+      pending.first_position() <= pending.last_position() &&
+      pending.last_position() == current.reserved_position_count()) {
+    return {};
+  }
   return absl::FailedPreconditionError("pending_import changed without a reservation");
 }
 
@@ -52,6 +66,14 @@ Result<SharedManifest> expand_delta(const SharedManifest& current,
   return make_error(StatusCode::kFailedPrecondition,
                     "invalid delta: version={} current_version={} reserved_position_count={}",
                     next->version(), current->version(), update.reserved_position_count());
+}
+
+SharedManifest record_import_commit(const pb::Manifest& current, SharedManifest next,
+                                    LogPosition position) {
+  if (next->import_id() == current.import_id()) return next;
+  auto committed = std::make_shared<pb::Manifest>(*next);
+  committed->set_import_commit_position(position);
+  return committed;
 }
 
 }  // namespace
@@ -81,13 +103,14 @@ Result<SharedManifest> apply_update(const SharedManifest& current, const pb::Man
   }
   if (update.reserved_position_count() == 0) RETURN_IF_ERROR(check_pending_import(*current, *next));
   RETURN_IF_ERROR(validate_transition(*current, *next, first_position));
-  return next;
+  return record_import_commit(*current, std::move(next), first_position);
 }
 
 Result<SharedManifest> replay_update(const SharedManifest& current,
                                      const pb::ManifestUpdate& update, LogPosition first_position) {
-  return update.has_delta() ? expand_delta(current, update)
-                            : apply_update(current, update, first_position);
+  if (!update.has_delta()) return apply_update(current, update, first_position);
+  ASSIGN_OR_RETURN(SharedManifest next, expand_delta(current, update));
+  return record_import_commit(*current, std::move(next), first_position);
 }
 
 Result<SharedManifest> expand_update(const pb::Manifest& current,
@@ -98,17 +121,16 @@ Result<SharedManifest> expand_update(const pb::Manifest& current,
   return std::make_shared<pb::Manifest>(std::move(next));
 }
 
-pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next,
-                               std::uint64_t reserved_position_count) {
+pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next) {
   pb::ManifestUpdate update;
   update.set_expected_version(current.version());
-  // The log completes the manifest of a reservation, which needs a copy of its own.
-  if (current.feature_level() >= kDeltaLevel && reserved_position_count == 0) {
+  if (current.feature_level() >= kDeltaLevel) {
     next.set_version(current.version() + 1);
     *update.mutable_delta() = compute_delta(current, next);
     return update;
   }
-  update.set_reserved_position_count(reserved_position_count);
+  update.set_reserved_position_count(next.reserved_position_count() -
+                                     current.reserved_position_count());
   *update.mutable_manifest() = std::move(next);
   elide_unchanged_parts(current, update);
   return update;

@@ -33,7 +33,6 @@ Result<SharedManifest> expand_update(const pb::Manifest& current, const pb::Mani
 
 // Returns the update from `current` to `next`, without the large parts that are equal in both. It
 // is a delta if the feature level of `current` allows one.
-pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next,
-                               std::uint64_t reserved_position_count = 0);
+pb::ManifestUpdate make_update(const pb::Manifest& current, pb::Manifest next);
 
 }  // namespace kestrel::manifest

@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/tasks.h"
 #include "support/status_assertions.h"
 
@@ -19,7 +20,13 @@ class UpdateTest : public testing::Test {
   }
 
   Status commit_next(std::uint64_t reserved_position_count = 0) {
-    const pb::ManifestUpdate update = make_update(current, next, reserved_position_count);
+    pb::ManifestUpdate update = make_update(current, next);
+    if (reserved_position_count > 0) {
+      // As the imports of earlier releases did.
+      update.clear_delta();
+      *update.mutable_manifest() = next;
+      update.set_reserved_position_count(reserved_position_count);
+    }
     ASSIGN_OR_RETURN(current, apply_update(current, update, kRecordPosition));
     next = current;
     return {};
@@ -169,6 +176,26 @@ TEST_F(UpdateTest, ReservationFillsPendingImportOnce) {
   EXPECT_EQ(current.pending_import().last_position(), 1499);
   EXPECT_EQ(commit_next(500).code(), StatusCode::kFailedPrecondition);
   next.mutable_pending_import()->set_last_position(1500);
+  expect_rejection();
+}
+
+TEST_F(UpdateTest, FirstRecordReservesTheLowestPositionsForOneImport) {
+  next = make_initial_manifest();
+  reserve_import_positions(next, 500);
+  const pb::ManifestUpdate update = make_update({}, next);
+  EXPECT_EQ(update.reserved_position_count(), 500);
+  EXPECT_FALSE(apply_update(pb::Manifest(), update, 2).ok());
+  next = current = apply_update(pb::Manifest(), update, 1).value();
+  EXPECT_FALSE(current.has_pending_import());
+
+  pb::PendingImport& pending = *next.mutable_pending_import();
+  pending.set_id(allocate_ids(next));
+  pending.set_first_position(401);
+  pending.set_last_position(501);
+  expect_rejection();
+  pending.set_last_position(500);
+  ASSERT_OK(commit_next());
+  add_cold_segment(0, 100);
   expect_rejection();
 }
 

@@ -118,8 +118,10 @@ Status validate_segment_ids(const pb::Manifest& current, const pb::Manifest& nex
 
 Status validate_transition(const pb::Manifest& current, const pb::Manifest& next,
                            LogPosition record_position) {
-  const LogPosition end_position =
-      next.has_pending_import() ? next.pending_import().first_position() : record_position;
+  const pb::PendingImport& pending = next.pending_import();
+  const LogPosition end_position = pending.id() != 0           ? current.watermark() + 1
+                                   : next.has_pending_import() ? pending.first_position()
+                                                               : record_position;
   if (next.watermark() < current.watermark() || next.watermark() >= end_position) {
     return make_rejection("watermark={} is outside [{}, {})", next.watermark(), current.watermark(),
                           end_position);

@@ -5,7 +5,9 @@
 
 namespace kestrel::record {
 
-RowChangeList list_row_changes(const pb::Write& write) {
+RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) {
+  const std::uint64_t staged_id = write.import_origin().import_id();
+  if (staged_id != 0 && staged_id != import_id) return {};
   const auto make_changes = [](RowChange change, const auto& ids) {
     return RowChangeList{{change, {ids.data(), static_cast<std::size_t>(ids.size())}}};
   };
@@ -65,6 +67,16 @@ Result<std::vector<ImageRow>> decode_rows(const pb::Record& record) {
         std::ranges::binary_search(upload.delisted_indexes(), static_cast<std::uint32_t>(index));
   }
   return rows;
+}
+
+void apply_staged_delistings(const pb::Record& record, std::uint64_t import_id,
+                             std::span<ImageRow> rows) {
+  const pb::StagedDelistings& staged = record.write().upload_images().staged_delistings();
+  if (staged.indexes().empty() || staged.import_id() != import_id) return;
+  for (ImageRow& row : rows) {
+    const auto index = static_cast<std::uint32_t>(row.position - record.first_position());
+    if (std::ranges::binary_search(staged.indexes(), index)) row.is_delisted = true;
+  }
 }
 
 }  // namespace kestrel::record

@@ -22,8 +22,9 @@ struct RowChanges {
 using RowChangeList = absl::InlinedVector<RowChanges, 2>;
 
 // Returns the changes in the order in which they apply, or none for a write that changes no row.
-// An upload masks the older copies of its images. A replacement first masks its product.
-RowChangeList list_row_changes(const pb::Write& write);
+// An upload masks the older copies of its images. A replacement first masks its product. A staged
+// write changes only the rows of segments that belong to its import.
+RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id = 0);
 
 // Returns the first position at or after `position`, which lies in `record`, that does not divide a
 // product's replacement.
@@ -32,5 +33,8 @@ LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position)
 // Returns the rows that `record` adds, by ascending position: only the selected ones if it was read
 // with a VectorFilter. Returns kInternal for an upload that was read without its vectors.
 Result<std::vector<ImageRow>> decode_rows(const pb::Record& record);
+// Delists those of the record's `rows` whose product the import with this ID delists.
+void apply_staged_delistings(const pb::Record& record, std::uint64_t import_id,
+                             std::span<ImageRow> rows);
 
 }  // namespace kestrel::record

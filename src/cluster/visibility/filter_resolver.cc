@@ -22,7 +22,34 @@ void toggle_bits(const SetWord& word, std::span<std::uint64_t> bitmap) {
 
 }  // namespace
 
-void FilterResolver::add_version(LogPosition position, std::shared_ptr<const RuleSet> rules) {
+void FilterResolver::add_version(LogPosition position, std::shared_ptr<const RuleSet> rules,
+                                 const StagedRules& staged_rules) {
+  if (staged_ && staged_->rules_ == rules) commit_staged_rules(position);
+  index_rules(position, std::move(rules));
+  if (!staged_rules) return staged_.reset();
+  if (!staged_) {
+    staged_ = std::make_unique<FilterResolver>();
+    staged_->rules_ = rules_;
+    staged_->keyless_sets_ = keyless_sets_;
+    staged_->keyed_sets_ = keyed_sets_;
+    staged_->region_bitmaps_ = region_bitmaps_;
+  }
+  staged_->index_rules(position, *staged_rules);
+  staged_->differences_.clear();
+}
+
+void FilterResolver::commit_staged_rules(LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  previous_ = std::move(staged_);
+  previous_->oldest_position_ = std::exchange(oldest_position_, position);
+  rules_.swap(previous_->rules_);
+  keyless_sets_.swap(previous_->keyless_sets_);
+  keyed_sets_.swap(previous_->keyed_sets_);
+  region_bitmaps_.swap(previous_->region_bitmaps_);
+  differences_.swap(previous_->differences_);
+}
+
+void FilterResolver::index_rules(LogPosition position, std::shared_ptr<const RuleSet> rules) {
   if (rules == rules_) return;
   std::vector<SetWord> words = compute_difference(rules_ ? *rules_ : RuleSet(), *rules);
   std::unique_lock lock(mutex_);
@@ -47,8 +74,11 @@ void FilterResolver::add_version(LogPosition position, std::shared_ptr<const Rul
 }
 
 void FilterResolver::expire_versions(LogPosition oldest_position) {
-  std::vector<Difference> expired_differences;  // Freed after the lock is released.
+  // Both are freed after the lock is released.
+  std::vector<Difference> expired_differences;
+  std::unique_ptr<FilterResolver> expired_resolver;
   const std::lock_guard lock(mutex_);
+  if (oldest_position_ <= oldest_position) expired_resolver = std::move(previous_);
   while (!differences_.empty() && differences_.front().position <= oldest_position) {
     oldest_position_ = differences_.front().position;
     expired_differences.push_back(std::move(differences_.front()));
@@ -135,7 +165,9 @@ std::optional<MerchantFilter> FilterResolver::resolve_filter(LogPosition read_po
   const auto [public_set, approved_only_set, excluding_set, approving_set, blocking_set] =
       list_buyer_sets(buyer_id, region);
   const std::shared_lock lock(mutex_);
-  if (read_position < oldest_position_) return std::nullopt;
+  if (read_position < oldest_position_) {
+    return previous_ ? previous_->resolve_filter(read_position, buyer_id, region) : std::nullopt;
+  }
   std::vector<std::uint64_t> words;
   words.reserve(keyless_sets_[0].size() + 1);
   words.resize(keyless_sets_[0].size());

@@ -17,8 +17,9 @@ namespace kestrel::visibility {
 // a time calls the non-const methods, and any thread the const ones.
 class FilterResolver {
  public:
-  // Both as in RuleHistory.
-  void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules);
+  // Both as in RuleHistory. The staged rules are indexed as they grow, so their commit is cheap.
+  void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules,
+                   const StagedRules& staged_rules = std::nullopt);
   void expire_versions(LogPosition oldest_position);
 
   // Costs one copy of a bitmap, plus one step for each 32 ordinals in which a merchant names
@@ -34,6 +35,8 @@ class FilterResolver {
     std::size_t applied_count = 0;  // The sets reflect this prefix of `words`.
   };
 
+  void index_rules(LogPosition position, std::shared_ptr<const RuleSet> rules);
+  void commit_staged_rules(LogPosition position);
   void toggle_word(const SetWord& word);
   void update_region_bitmap(SetName region);
   // Overwrites `bitmap`, which has the size of the keyless sets.
@@ -44,7 +47,9 @@ class FilterResolver {
   template <typename Visit>
   void visit_set(SetName name, LogPosition read_position, const Visit& visit) const;
 
-  std::shared_ptr<const RuleSet> rules_;  // Used only by the writer.
+  // These two are used only by the writer.
+  std::shared_ptr<const RuleSet> rules_;
+  std::unique_ptr<FilterResolver> staged_;
 
   mutable std::shared_mutex mutex_;  // Guards the fields below.
   LogPosition oldest_position_ = UINT64_MAX;
@@ -54,6 +59,8 @@ class FilterResolver {
   // Copies of the regions' sets that are dense, by key. They may be shorter than other bitmaps.
   absl::flat_hash_map<std::uint64_t, std::vector<std::uint64_t>> region_bitmaps_;
   std::deque<Difference> differences_;
+  // Answers for the positions before oldest_position_, shortly after a commit of staged rules.
+  std::unique_ptr<FilterResolver> previous_;
 };
 
 }  // namespace kestrel::visibility

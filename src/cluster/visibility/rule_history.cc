@@ -2,10 +2,12 @@
 
 namespace kestrel::visibility {
 
-void RuleHistory::add_version(LogPosition position, std::shared_ptr<const RuleSet> rules) {
+void RuleHistory::add_version(LogPosition position, std::shared_ptr<const RuleSet> rules,
+                              const StagedRules& staged_rules) {
+  const bool is_commit = std::exchange(staged_rules_, staged_rules) == rules;
   if (rules == rules_) return;
-  Difference difference{position,
-                        rules_ ? compute_difference(*rules_, *rules) : std::vector<SetWord>()};
+  Difference difference{position, {}, is_commit ? rules_ : nullptr};
+  if (rules_ && !is_commit) difference.words = compute_difference(*rules_, *rules);
   const std::lock_guard lock(mutex_);
   if (!rules_) oldest_position_ = position;
   differences_.push_back(std::move(difference));
@@ -30,7 +32,14 @@ std::optional<bool> RuleHistory::find_visibility(LogPosition read_position, Merc
                                                  const std::string& region) const {
   const std::lock_guard lock(mutex_);
   if (read_position < oldest_position_) return std::nullopt;
-  const MerchantRule* rule = rules_->find_rule(merchant_id);
+  // Starts from the first version at or after read_position that is stored whole.
+  const auto begin =
+      std::ranges::upper_bound(differences_, read_position, {}, &Difference::position);
+  const auto end = std::find_if(begin, differences_.end(), [](const Difference& later) {
+    return later.previous_rules != nullptr;
+  });
+  const MerchantRule* rule =
+      (end == differences_.end() ? rules_ : end->previous_rules)->find_rule(merchant_id);
   if (rule == nullptr) return false;
   std::array memberships = {
       rule->mode == pb::MERCHANT_MODE_PUBLIC, rule->mode == pb::MERCHANT_MODE_APPROVED_ONLY,
@@ -39,12 +48,11 @@ std::optional<bool> RuleHistory::find_visibility(LogPosition read_position, Merc
       rule->approved_buyers.contains(buyer_id), rule->blocked_buyers.contains(buyer_id)};
   const BuyerSets sets = list_buyer_sets(buyer_id, region);
   const MerchantOrdinal ordinal = assign_merchant_ordinal(merchant_id);
-  for (auto later = differences_.rbegin();
-       later != differences_.rend() && later->position > read_position; ++later) {
+  for (auto later = begin; later != end; ++later) {
     for (std::size_t index = 0; index < sets.size(); ++index) {
       const SetWord member(sets[index], ordinal);
-      const auto [word, end] = std::equal_range(later->words.begin(), later->words.end(), member);
-      if (word != end && (word->bits & member.bits) != 0) memberships[index] = !memberships[index];
+      const auto [word, next] = std::equal_range(later->words.begin(), later->words.end(), member);
+      if (word != next && (word->bits & member.bits) != 0) memberships[index] = !memberships[index];
     }
   }
   return std::apply(compute_visibility, memberships) != 0;

@@ -16,7 +16,8 @@ class RuleHistory {
  public:
   // Records that `rules` hold from `position` on. Positions must not decrease. Does nothing if
   // `rules` is already the newest version, so it can be called for every record.
-  void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules);
+  void add_version(LogPosition position, std::shared_ptr<const RuleSet> rules,
+                   const StagedRules& staged_rules = std::nullopt);
   // Drops the differences that only positions before `oldest_position` need.
   void expire_versions(LogPosition oldest_position);
 
@@ -31,7 +32,11 @@ class RuleHistory {
   struct Difference {
     LogPosition position;
     std::vector<SetWord> words;
+    // Instead of words, at a commit of staged rules, which can differ in everything.
+    std::shared_ptr<const RuleSet> previous_rules;
   };
+
+  StagedRules staged_rules_;  // Used only by the writer.
 
   mutable std::mutex mutex_;  // Guards the fields below. The writer reads them without it.
   std::shared_ptr<const RuleSet> rules_;

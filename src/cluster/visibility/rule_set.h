@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/persistent_set.h"
 #include "base/types.h"
@@ -53,5 +54,8 @@ class RuleSet {
  private:
   EntrySet entries_;
 };
+
+// The rules if the pending import commits. The commit makes this very pointer the live rules.
+using StagedRules = std::optional<std::shared_ptr<const RuleSet>>;
 
 }  // namespace kestrel::visibility

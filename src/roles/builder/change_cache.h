@@ -19,15 +19,18 @@ class ChangeBlock {
   }
 
   // Calls visit(ChangeRun) in log order, for the records that start at or before `max_position`.
+  // Skips the staged records of every import but `import_id`.
   template <typename Visit>
-  void visit_runs(LogPosition max_position, const Visit& visit) const {
+  void visit_runs(LogPosition max_position, std::uint64_t import_id, const Visit& visit) const {
     const std::uint64_t* ids = ids_.data();
     for (const Run& run : runs_) {
       if (run.first_position > max_position) return;
-      visit(ChangeRun{static_cast<RowChange>(run.change),
-                      {ids, run.id_count},
-                      run.first_position,
-                      run.is_upload});
+      if (!run.is_staged || staged_import_ids_.at(run.first_position) == import_id) {
+        visit(ChangeRun{static_cast<RowChange>(run.change),
+                        {ids, run.id_count},
+                        run.first_position,
+                        run.is_upload});
+      }
       ids += run.id_count;
     }
   }
@@ -41,10 +44,12 @@ class ChangeBlock {
     std::uint32_t id_count;
     std::uint8_t change;
     bool is_upload;
+    bool is_staged;
   };
 
   std::vector<Run> runs_;
   std::vector<std::uint64_t> ids_;
+  std::map<LogPosition, std::uint64_t> staged_import_ids_;  // By first_position.
 };
 
 class ChangeCache {

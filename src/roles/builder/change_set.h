@@ -24,7 +24,7 @@ class ChangeSet {
  public:
   using ImageFilter = std::function<bool(ImageId)>;
 
-  // `manifest` says which positions are imported, and which records override them.
+  // `manifest` describes an import of an earlier release, whose rows follow writes that mask them.
   // With `selects_image`, the set is smaller, and valid only for the rows of those image IDs.
   explicit ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image = nullptr);
 
@@ -37,7 +37,7 @@ class ChangeSet {
   void clear();
 
   // Removes the rows that a later delete or upload masks, and sets the listing state of the rest.
-  // For an imported row, every upload counts as later, and every delete since the import began.
+  // For a row of such an import, every upload counts as later, and every delete since it began.
   // Applying records that the rows already reflect is harmless if every later record follows.
   void apply_to_rows(std::vector<ImageRow>& rows) const;
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/routing/router.h"
 #include "roles/builder/task_input.h"
 
@@ -48,12 +49,13 @@ Status replay_changes(const TaskContext& context, LogPosition position,
   if (rows.empty() || position >= through_position) return {};
   const pb::Manifest& manifest = *context.state.manifest;
   const RowIdFilter filter(rows);
+  const std::uint64_t import_id = manifest::get_import_id(manifest, context.task);
   ChangeSet changes(manifest);
   while (position < through_position) {
     RETURN_IF_ERROR(context.check_assignment());
     ASSIGN_OR_RETURN(const auto block, context.change_cache.get_block(position, through_position,
                                                                       context.read_records));
-    block->visit_runs(through_position, [&](const ChangeRun& run) {
+    block->visit_runs(through_position, import_id, [&](const ChangeRun& run) {
       for (std::size_t index = 0; index < run.ids.size(); ++index) {
         if (filter.may_contain(run.ids[index])) changes.add_change(run, index);
       }

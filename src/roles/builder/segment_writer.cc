@@ -6,6 +6,7 @@
 #include <spdlog/stopwatch.h>
 
 #include "cluster/manifest/layout.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
@@ -109,6 +110,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   segment.set_reflected_position(context.state.position);
   segment.set_uploaded_image_count(context.state.uploaded_image_count);
   segment.set_row_count(rows.size());
+  segment.set_import_id(manifest::get_import_id(*context.state.manifest, task));
   if (rows.empty()) return segment;
   RETURN_IF_ERROR(check_positions(context, rows));
 

@@ -1,5 +1,6 @@
 #include "roles/builder/task_input.h"
 
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/time_bounds.h"
 #include "cluster/record/decoding.h"
 
@@ -85,16 +86,18 @@ Result<InputEnd> read_task_input(const TaskContext& context, const InputLimit& l
     return selector.get_end();
   }
 
+  const std::uint64_t import_id = manifest::get_import_id(*context.state.manifest, task);
   bool has_reached_limit = false;
   const Status status = context.read_records(
       {.after_position = task.log_after_position(), .through_position = limit.max_position},
       [&](const pb::Record& record) -> Status {
         RETURN_IF_ERROR(context.check_assignment());
-        // An import's record starts with its reserved positions, which have other times.
+        // A record can start with reserved positions, which have other times.
         has_reached_limit = !selector.observe_item(
             std::max(record.first_position(), task.log_after_position() + 1), record.time_ms());
         if (has_reached_limit) return absl::CancelledError("reached before_time_ms");
-        ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, record::decode_rows(record));
+        ASSIGN_OR_RETURN(std::vector<ImageRow> rows, record::decode_rows(record));
+        record::apply_staged_delistings(record, import_id, rows);
         return selector.visit_selected_rows(rows, task.log_after_position(), limit.max_position,
                                             visit_logged_rows);
       });

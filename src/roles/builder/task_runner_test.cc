@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/bytes.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/manifest/task_factory.h"
 #include "cluster/manifest/time_bounds.h"
@@ -24,6 +25,7 @@ using testing::ElementsAre;
 
 constexpr TimeMs kDayMs = 86'400'000;
 constexpr TimeMs kImportTimeMs = 1000 * kDayMs;
+constexpr LogPosition kReservedCount = 10'000;
 
 class TaskRunnerTest : public testing::Test {
  protected:
@@ -134,15 +136,27 @@ class TaskRunnerTest : public testing::Test {
     return image_ids;
   }
 
+  void reserve_positions() {
+    manifest::reserve_import_positions(current, kReservedCount);
+    add_record(kReservedCount + 1);
+    current.set_watermark_time_ms(first_time_ms);
+  }
+
+  void stage_delisting(ProductId product_id) {
+    pb::Write& write = add_record(1);
+    write.mutable_import_origin()->set_import_id(current.pending_import().id());
+    write.mutable_delist_products()->add_ids(product_id);
+  }
+
   // Imports the images [0, 400), 50 to a file. By default, those before 300 are cold.
   void start_import(double span_days = 600) {
-    if (!current.has_import_start_position()) current.set_import_start_position(position);
+    if (position == 0) reserve_positions();
     const auto source = bulk_import::make_synthetic_source("0:400", span_days).value();
     current =
         write_test_import({*source, *store, {.max_rows_per_batch = 50}, "work-", kImportTimeMs},
                           current, position, std::bind_front(&TaskRunnerTest::read_records, this))
             .value();
-    add_record(401);
+    add_record(1);
   }
 
   pb::Segment build_imported_segment(Tier tier) {
@@ -156,7 +170,7 @@ class TaskRunnerTest : public testing::Test {
   }
 
   void commit_import(double span_days = 600) {
-    start_import(span_days);
+    if (!current.has_pending_import()) start_import(span_days);
     build_imported_segment(Tier::kHot);
     if (current.jobs(0).has_staged_cold()) build_imported_segment(Tier::kCold);
     planner::commit_job(current.jobs(0).id(), current);
@@ -468,6 +482,7 @@ TEST_F(TaskRunnerTest, BuildAboveTheMemoryBudgetFails) {
 }
 
 TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
+  reserve_positions();
   add_record(1).mutable_delist_products()->add_ids(synthetic::get_product_id(20));
   add_record(1).mutable_delete_images()->add_ids(30);
   start_import();
@@ -476,13 +491,13 @@ TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
 
   EXPECT_EQ(build_imported_segment(Tier::kHot).row_count(), 101);
   const pb::Segment segment = build_imported_segment(Tier::kCold);
-  EXPECT_EQ(segment.row_count(), 298);
+  EXPECT_EQ(segment.row_count(), 297);
   const auto index =
       cold::ColdSegment::open(directory.get_path() / segment.index_file().key()).value();
   const index::ReadView view{.read_position = position};
   EXPECT_THAT(index->find_image(20, view).value(),
               testing::Optional(testing::Field(&ImageRow::is_delisted, 1)));
-  EXPECT_TRUE(index->find_image(30, view).value()) << "the delete precedes the import";
+  EXPECT_FALSE(index->find_image(30, view).value()) << "the delete precedes the import";
 }
 
 TEST_F(TaskRunnerTest, DeleteDuringAnAbortedImportWinsOverTheNextImport) {
@@ -500,6 +515,7 @@ TEST_F(TaskRunnerTest, ReplacementBeforeOrDuringAnImportMasksTheImportedImages) 
   first_time_ms = kImportTimeMs;
   const ProductId earlier_product_id = synthetic::get_product_id(20);
   const ProductId later_product_id = synthetic::get_product_id(320);
+  reserve_positions();
   replace_product(earlier_product_id, 1000, 1002);
   start_import();
   replace_product(later_product_id, 1002, 1004);
@@ -518,6 +534,7 @@ TEST_F(TaskRunnerTest, ReplacementBeforeOrDuringAnImportMasksTheImportedImages) 
 
 TEST_F(TaskRunnerTest, ImportAfterUploadsUndoesNoWrite) {
   first_time_ms = kImportTimeMs;
+  reserve_positions();
   upload_images(5, 7);
   upload_images(1000, 1002);
   start_import();
@@ -532,38 +549,95 @@ TEST_F(TaskRunnerTest, ImportAfterUploadsUndoesNoWrite) {
   const auto cold_rows = rebuild_rows(Tier::kCold);
   const auto hot_rows = rebuild_rows(Tier::kHot);
   EXPECT_EQ(cold_rows.size(), get_segment(Tier::kCold).row_count());
-  EXPECT_EQ(hot_rows.size(), 98);
+  EXPECT_EQ(hot_rows.size(), 102);
   for (const ImageId id : {10, 100, 310, 1001}) {
     EXPECT_FALSE(cold_rows.contains(id) || hot_rows.contains(id)) << id;
   }
-  EXPECT_EQ(cold_rows.at(5).position, 1);
-  EXPECT_EQ(cold_rows.at(1000).uploaded_at_ms, kImportTimeMs + 2000);
-  EXPECT_EQ(cold_rows.at(320).position, replaced_position);
+  EXPECT_FALSE(cold_rows.contains(5));
+  EXPECT_EQ(hot_rows.at(5).position, kReservedCount + 2);
+  EXPECT_EQ(hot_rows.at(1000).uploaded_at_ms, kImportTimeMs + 3000);
+  EXPECT_EQ(hot_rows.at(320).position, replaced_position);
   EXPECT_EQ(cold_rows.at(0).uploaded_at_ms, kImportTimeMs - 600 * kDayMs);
-  EXPECT_EQ(manifest::get_max_cold_time_ms(current), records[5].time_ms());
+  EXPECT_EQ(manifest::get_max_cold_time_ms(current), kImportTimeMs - 150 * kDayMs);
   EXPECT_EQ(manifest::get_min_hot_time_ms(current), kImportTimeMs - 150 * kDayMs);
 }
 
-TEST_F(TaskRunnerTest, ImportOfRecentRowsKeepsBothTiersOfEarlierUploads) {
-  first_time_ms = kImportTimeMs;
+TEST_F(TaskRunnerTest, ImportAfterAHandoffIsColdAndKeepsTheTiersOfUploads) {
+  first_time_ms = kImportTimeMs - kDayMs;
+  reserve_positions();
   upload_images(0, 4);
-  *current.mutable_cold()->mutable_partitions(0)->add_segments() = build_cold_segment(2);
-  current.set_watermark(2);
-  current.set_watermark_time_ms(records[0].time_ms());
+  const LogPosition watermark = kReservedCount + 3;
+  *current.mutable_cold()->mutable_partitions(0)->add_segments() = build_cold_segment(watermark);
+  current.set_watermark(watermark);
+  current.set_watermark_time_ms(records[1].time_ms());
   commit_import(100);
-  EXPECT_EQ(current.watermark(), 2);
-  EXPECT_THAT(read_image_ids(get_segment(Tier::kCold)), ElementsAre(0, 1));
-  const auto hot_rows = rebuild_rows(Tier::kHot);
-  EXPECT_EQ(hot_rows.size(), 398);
-  EXPECT_EQ(hot_rows.at(3).position, 4);
-  EXPECT_EQ(manifest::get_max_cold_time_ms(current), records[0].time_ms());
-  EXPECT_EQ(manifest::get_min_hot_time_ms(current), kImportTimeMs - 100 * kDayMs);
+  EXPECT_EQ(current.watermark(), watermark);
+  const auto cold_rows = rebuild_rows(Tier::kCold);
+  EXPECT_EQ(cold_rows.size(), 398);
+  EXPECT_EQ(cold_rows.at(1).position, watermark);
+  EXPECT_THAT(read_image_ids(get_segment(Tier::kHot)), ElementsAre(2, 3));
+  EXPECT_EQ(manifest::get_max_cold_time_ms(current), cold_rows.at(399).uploaded_at_ms);
+  EXPECT_EQ(manifest::get_min_hot_time_ms(current), records[1].time_ms());
+}
 
-  // The earlier uploads move with the oldest imported image.
-  EXPECT_EQ(shuffle_rows(position, kImportTimeMs - 100 * kDayMs).watermark(), 2);
+TEST_F(TaskRunnerTest, UploadThatIsOlderThanImportedRowsLeavesTheHotTierAfterThem) {
+  first_time_ms = kImportTimeMs - 60 * kDayMs;
+  reserve_positions();
+  upload_images(1000, 1002);
+  commit_import(100);
+  EXPECT_EQ(current.watermark(), 0);
+  EXPECT_EQ(manifest::get_min_hot_time_ms(current), kImportTimeMs - 100 * kDayMs);
   const pb::TaskResult result = shuffle_rows(position, kImportTimeMs - 50 * kDayMs);
-  EXPECT_EQ(result.watermark(), 4 + 200);
-  EXPECT_EQ(result.partitions(0).segments(0).row_count(), 198);
+  EXPECT_EQ(result.watermark(), kReservedCount - 200);
+  EXPECT_EQ(result.partitions(0).segments(0).row_count(), 200);
+  current.set_watermark_time_ms(result.watermark_time_ms());
+  EXPECT_EQ(manifest::get_min_hot_time_ms(current), records[1].time_ms());
+  EXPECT_EQ(shuffle_rows(position, kImportTimeMs).partitions(0).segments(0).row_count(), 402);
+}
+
+TEST_F(TaskRunnerTest, StagedDelistingsApplyOnlyToTheRowsOfTheirImport) {
+  first_time_ms = kImportTimeMs;
+  reserve_positions();
+  upload_images(1000, 1003);
+  start_import();
+  stage_delisting(1100);
+  ASSERT_OK(bulk_import::remove_import(current));
+  start_import();
+  stage_delisting(1101);
+  stage_delisting(1103);
+  upload_images(1003, 1004);
+  pb::StagedDelistings& staged =
+      *records.back().mutable_write()->mutable_upload_images()->mutable_staged_delistings();
+  staged.set_import_id(current.pending_import().id());
+  staged.add_indexes(0);
+  const auto list_delisted_ids = [&](const pb::Segment& segment) {
+    return read_image_ids(segment, /*is_delisted=*/true);
+  };
+  EXPECT_THAT(list_delisted_ids(commit_snapshot()), ElementsAre());
+
+  commit_import();
+  EXPECT_THAT(list_delisted_ids(get_segment(Tier::kHot)), ElementsAre(1001, 1003));
+  // The log is now the only source of the uploads.
+  pb::Segment& snapshot = *current.mutable_hot()->mutable_partitions(0)->mutable_segments(0);
+  snapshot.set_through_position(position - 1);
+  EXPECT_THAT(list_delisted_ids(build_cold_segment(position)), ElementsAre(1001, 1003));
+}
+
+// That release gave imported rows later positions than the writes that precede the import.
+TEST(ChangeSetTest, ImportOfRelease020KeepsItsMasks) {
+  pb::Manifest manifest;
+  manifest.mutable_earlier_uploads()->set_last_position(10);
+  manifest.set_import_start_position(5);
+  manifest.set_imported_through_position(20);
+  ChangeSet changes(manifest);
+  const std::array<ImageId, 3> ids = {1, 2, 3};
+  changes.add_change({RowChange::kMaskImage, ids, 1, /*is_upload=*/true}, 0);
+  changes.add_change({RowChange::kMaskImage, ids, 3, /*is_upload=*/false}, 1);
+  changes.add_change({RowChange::kMaskImage, ids, 6, /*is_upload=*/false}, 2);
+  std::vector<ImageRow> rows;
+  for (const ImageId id : ids) rows.push_back(synthetic::make_image_row(id, 10 + id, 0));
+  changes.apply_to_rows(rows);
+  EXPECT_THAT(rows, ElementsAre(testing::Field(&ImageRow::image_id, 2)));
 }
 
 TEST_F(TaskRunnerTest, ImportThatRelease010LeftPendingIsBuilt) {

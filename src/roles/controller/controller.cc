@@ -8,7 +8,9 @@
 
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/requests.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/update.h"
 #include "cluster/summary/health.h"
 #include "roles/controller/garbage_collector.h"
@@ -157,6 +159,9 @@ class Controller {
     if (!next) return {};
     if (members) *next->mutable_members() = *std::move(members);
     if (raises_level) next->set_feature_level(cluster.supported_feature_level());
+    if (state.position == 0 && next->feature_level() >= manifest::kImportLevel) {
+      manifest::reserve_import_positions(*next);
+    }
     pb::Write write;
     *write.mutable_update_manifest() = manifest::make_update(*state.manifest, *next);
     ASSIGN_OR_RETURN(const pb::AppendResponse response,

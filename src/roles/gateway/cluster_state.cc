@@ -24,7 +24,7 @@ void ClusterState::add_log_state(const log_client::LogState& state,
     topology = *std::move(created);
   }
   id_directory.apply_record({topology ? topology : topology_, state.position}, uploads);
-  rules_.add_version(state.position, state.rules);
+  rules_.add_version(state.position, state.rules, state.staged_rules);
   uploaded_image_count_ = state.uploaded_image_count;
 
   std::unique_lock lock(mutex_);

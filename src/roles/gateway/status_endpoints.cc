@@ -114,6 +114,7 @@ std::string format_status(const Services& services, const query::Topology& topol
   write_problems(health, writer.begin_object());
   writer.add_key("commit_position").add_id(cluster.commit_position());
   writer.add_key("watermark").add_id(manifest.watermark());
+  writer.add_key("first_position").add_id(manifest.unused_position_count() + 1);
   writer.add_key("evicted_position").add_id(manifest::get_evicted_position(manifest));
   writer.add_key("log_leader").add_string(cluster.leader_name());
   writer.add_key("controller").add_string(manifest.controller());

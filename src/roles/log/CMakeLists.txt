@@ -1,2 +1,1 @@
-kestrel_add_library(log DEPENDS kestrel_archive kestrel_log_client kestrel_replica
-                    TEST_DEPENDS kestrel_record)
+kestrel_add_library(log DEPENDS kestrel_archive kestrel_log_client kestrel_record kestrel_replica)

@@ -106,9 +106,9 @@ class FeatureLevelTest : public testing::Test, public LogCluster {
     ASSERT_TRUE(wait_until([&] { return call_leader(log_methods::kHeartbeat, node).ok(); }));
   }
 
-  static pb::Write make_gated_write() {
+  static pb::Write make_gated_write(LogPosition checked_position = 0) {
     pb::Write write = make_mode_write();
-    write.mutable_change_visibility()->set_requires_no_mode(true);
+    write.mutable_import_origin()->set_checked_position(checked_position);
     write.mutable_change_visibility()->mutable_changes(0)->set_merchant_id(77);
     return write;
   }
@@ -124,11 +124,11 @@ TEST_F(FeatureLevelTest, NewFieldIsRefusedUntilEveryNodeSupportsIt) {
   EXPECT_EQ(set_level(kFeatureLevel).code(), StatusCode::kFailedPrecondition);
   const auto response = get_client().append(make_gated_write(), {.deadline = get_deadline()});
   EXPECT_EQ(response.value().outcome(), pb::APPEND_OUTCOME_UPGRADE_PENDING);
-  EXPECT_THAT(response->message(), HasSubstr("requires_no_mode is unavailable until the upgrade"));
+  EXPECT_THAT(response->message(), HasSubstr("delistings is unavailable until the upgrade"));
 
   report_gateway(kFeatureLevel);
   ASSERT_TRUE(wait_until([&] { return set_level(kFeatureLevel).ok(); }));
-  EXPECT_EQ(commit_write(make_gated_write()), 4);
+  EXPECT_EQ(commit_write(make_gated_write(3)), 4);
   EXPECT_EQ(set_level(0).code(), StatusCode::kInvalidArgument);
 }
 

@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "base/vector.h"
+#include "cluster/log_client/staged_copy.h"
 #include "cluster/manifest/feature_level.h"
+#include "cluster/manifest/layout.h"
 
 namespace kestrel::log {
 namespace {
@@ -20,6 +22,44 @@ pb::AppendResponse make_acceptance(LogPosition last_position) {
   response.set_last_position(last_position);
   return response;
 }
+
+// Replaces queued changes with their result, unless an import has ended since that was computed.
+void adopt_computed_rules(const LogState& computed, const pb::Manifest& manifest,
+                          DeferredRules& rules, std::optional<DeferredRules>& staged_rules) {
+  if (computed.manifest->pending_import().id() != manifest.pending_import().id() ||
+      computed.manifest->import_id() != manifest.import_id()) {
+    return;
+  }
+  rules.set_applied_rules(computed.rules, computed.position);
+  if (staged_rules && computed.staged_rules) {
+    staged_rules->set_applied_rules(*computed.staged_rules, computed.position);
+  }
+}
+
+LogState compute_rules(const StateSummary& summary) {
+  LogState state = summary.state;
+  state.rules = summary.rules.compute_rules();
+  if (summary.staged_rules) state.staged_rules = summary.staged_rules->compute_rules();
+  return state;
+}
+
+// Blocks need not be sorted, so an insertion can rewrite the whole set and must be large.
+class ProductSetLoader {
+ public:
+  void add_block(const pb::LogSnapshotBlock& block) {
+    std::ranges::copy(block.delisted_product_ids(), std::back_inserter(product_ids_));
+    if (product_ids_.size() > products_.get_size() / 8) finish_set();
+  }
+
+  const ProductSet& finish_set() {
+    products_.insert_ids(std::exchange(product_ids_, {}));
+    return products_;
+  }
+
+ private:
+  ProductSet products_;
+  std::vector<ProductId> product_ids_;
+};
 
 }  // namespace
 
@@ -49,7 +89,7 @@ std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
       command.ParseFromString(entry.command)
           ? apply_command(command, entry)
           : make_rejection(pb::APPEND_OUTCOME_INVALID, "malformed command");
-  index_.add_entry(entry, previous, *entry_records_);
+  index_.add_entry(entry, previous, *entry_records_, std::exchange(entry_edit_, {}));
   publish_changes();
   response.set_log_time_ms(entry.time_ms);
   response.set_entry_index(entry.index);
@@ -105,6 +145,9 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
 }
 
 pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
+  if (write.has_import_origin()) {
+    if (auto rejection = remove_overridden_items(write)) return *rejection;
+  }
   if (!write.has_update_manifest() && count_positions(write) == 0)
     return make_acceptance(state_.position);
   if (write.has_update_manifest()) {
@@ -118,10 +161,7 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
   } else if (write.has_upload_images()) {
     pb::ImageUpload& upload = *write.mutable_upload_images();
     if (auto rejection = check_upload(upload)) return *rejection;
-    for (int index = 0; index < upload.product_ids_size(); ++index) {
-      if (delisted_products_.contains(upload.product_ids(index)))
-        upload.add_delisted_indexes(index);
-    }
+    stamp_delisted_images(upload);
   }
   const Status status = commit_record(make_record(
       std::move(write), {state_.position, state_.time_ms, state_.uploaded_image_count}, time_ms));
@@ -145,7 +185,7 @@ std::optional<pb::AppendResponse> LogStateMachine::check_upload(
   const int image_count = upload.image_ids_size();
   if (upload.product_ids_size() != image_count || upload.merchant_ids_size() != image_count ||
       upload.vectors().size() != image_count * sizeof(HalfVector) ||
-      !upload.delisted_indexes().empty()) {
+      !upload.delisted_indexes().empty() || upload.has_staged_delistings()) {
     return make_rejection(
         pb::APPEND_OUTCOME_INVALID,
         fmt::format("the upload's arrays do not match image_count={}", image_count));
@@ -177,15 +217,73 @@ std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
   return std::nullopt;
 }
 
-Status LogStateMachine::commit_record(pb::Record record) {
-  RETURN_IF_ERROR(state_.apply_record_without_rules(record));
-  if (record.write().has_change_visibility()) {
-    // Moving a record does not move its submessages.
-    rules_.add_changes({entry_records_, &record.write().change_visibility()},
-                       record.last_position());
+std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::Write& write) {
+  if (!record::is_valid_imported_write(write)) {
+    return make_rejection(pb::APPEND_OUTCOME_INVALID, "an import only adds rules and delistings");
   }
-  delisted_products_.insert_ids(view_ids(record.write().delist_products()));
-  delisted_products_.erase_ids(view_ids(record.write().relist_products()));
+  const pb::ImportOrigin origin = write.import_origin();
+  // Builds start once the files are written, and must see every staged delisting.
+  const pb::Job* job = manifest::find_job(*state_.manifest, pb::JOB_KIND_IMPORT);
+  if (origin.import_id() != 0 && (origin.import_id() != state_.manifest->pending_import().id() ||
+                                  job == nullptr || job->import_plan().are_files_written())) {
+    return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                          fmt::format("import_id={} is not staging", origin.import_id()));
+  }
+  const auto overrides = overrides_.collect_overrides(origin.checked_position());
+  if (!overrides) {
+    return make_rejection(pb::APPEND_OUTCOME_IMPORT_OUTDATED,
+                          fmt::format("checked_position={} is too old", origin.checked_position()));
+  }
+  const DeferredRules& rules = origin.import_id() != 0 && staged_rules_ ? *staged_rules_ : rules_;
+  const std::vector<std::uint32_t> indexes =
+      record::remove_imported_items(write, [&](const record::ImportedItem& item) {
+        return item.kind == record::ImportedItem::kMode ? rules.has_mode(item.owner_id)
+                                                        : overrides->contains(item);
+      });
+  entry_edit_.mutable_overridden_item_indexes()->Assign(indexes.begin(), indexes.end());
+  return std::nullopt;
+}
+
+void LogStateMachine::stamp_delisted_images(pb::ImageUpload& upload) {
+  for (int index = 0; index < upload.product_ids_size(); ++index) {
+    const ProductId product_id = upload.product_ids(index);
+    if (delisted_products_.contains(product_id)) {
+      upload.add_delisted_indexes(index);
+    } else if (staged_delisted_products_ && staged_delisted_products_->contains(product_id)) {
+      upload.mutable_staged_delistings()->add_indexes(index);
+    }
+  }
+  if (!upload.has_staged_delistings()) return;
+  upload.mutable_staged_delistings()->set_import_id(state_.manifest->pending_import().id());
+  *entry_edit_.mutable_staged_delistings() = upload.staged_delistings();
+}
+
+Status LogStateMachine::commit_record(pb::Record record) {
+  const std::uint64_t pending_import_id = state_.manifest->pending_import().id();
+  // A replica that has loaded a snapshot of an earlier level knows none of its overrides.
+  const bool keeps_overrides = get_required_feature_level() >= manifest::kImportLevel;
+  RETURN_IF_ERROR(state_.apply_record_without_rules(record));
+  const pb::Write& write = record.write();
+  if (write.has_change_visibility()) {
+    log_client::edit_copies(write, rules_, staged_rules_, [&](DeferredRules& rules) {
+      // Moving a record does not move its submessages.
+      rules.add_changes({entry_records_, &write.change_visibility()}, record.last_position());
+    });
+  } else if (write.has_delist_products() || write.has_relist_products()) {
+    log_client::edit_copies(write, delisted_products_, staged_delisted_products_,
+                            [&](ProductSet& products) {
+                              products.insert_ids(view_ids(write.delist_products()));
+                              products.erase_ids(view_ids(write.relist_products()));
+                            });
+  }
+  log_client::finish_staging(pending_import_id, *state_.manifest, rules_, staged_rules_);
+  log_client::finish_staging(pending_import_id, *state_.manifest, delisted_products_,
+                             staged_delisted_products_);
+  if (keeps_overrides) {
+    overrides_.add_record(record);
+  } else {
+    overrides_ = OverrideWindow(state_.position);
+  }
   entry_records_->push_back(std::move(record));
   return {};
 }
@@ -193,12 +291,17 @@ Status LogStateMachine::commit_record(pb::Record record) {
 void LogStateMachine::publish_changes() {
   {
     const std::lock_guard lock(mutex_);
+    if (computed_state_ || (summary_.staged_rules && !staged_rules_)) {
+      retired_summary_ = summary_;
+    }
     if (const auto computed = std::exchange(computed_state_, std::nullopt)) {
-      retired_rules_ = rules_;
-      rules_.set_applied_rules(computed->rules, computed->position);
+      retired_summary_.rules = rules_;
+      if (staged_rules_) retired_summary_.staged_rules = staged_rules_;
+      adopt_computed_rules(*computed, *state_.manifest, rules_, staged_rules_);
     }
     summary_ = {
-        state_, rules_, is_open_, requests_.get_size(), keys_.get_size(), delisted_products_};
+        state_,       rules_, is_open_, requests_.get_size(), keys_.get_size(), delisted_products_,
+        staged_rules_};
   }
   if (listener_) listener_(*entry_records_, state_.position);
   entry_records_ = std::make_shared<std::vector<pb::Record>>();
@@ -212,21 +315,19 @@ StateSummary LogStateMachine::get_summary() const {
 LogState LogStateMachine::compute_state() const {
   const std::lock_guard compute_lock(compute_mutex_);
   const StateSummary summary = get_summary();
-  LogState state = summary.state;
-  state.rules = summary.rules.compute_rules();
-  DeferredRules retired_rules;  // Freed after the lock is released.
+  LogState state = compute_rules(summary);
+  StateSummary retired_summary;  // Freed after the lock is released.
   const std::lock_guard lock(mutex_);
-  std::swap(retired_rules, retired_rules_);
-  summary_.rules.set_applied_rules(state.rules, state.position);
+  std::swap(retired_summary, retired_summary_);
+  adopt_computed_rules(state, *summary_.state.manifest, summary_.rules, summary_.staged_rules);
   computed_state_ = state;
   return state;
 }
 
 replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   std::vector<SnapshotPart> parts;
-  parts.emplace_back([captured = state_, rules = rules_](const SnapshotSink& sink) {
-    LogState state = captured;
-    state.rules = rules.compute_rules();
+  parts.emplace_back([summary = get_summary()](const SnapshotSink& sink) {
+    const LogState state = compute_rules(summary);
     std::uint64_t cursor = 0;
     do {
       pb::LogSnapshotBlock block;
@@ -237,6 +338,12 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
     return Status();
   });
   parts.push_back(delisted_products_.capture_snapshot());
+  if (staged_delisted_products_) {
+    parts.push_back(staged_delisted_products_->capture_snapshot(/*is_staged=*/true));
+  }
+  if (get_required_feature_level() >= manifest::kImportLevel) {
+    parts.push_back(overrides_.capture_snapshot());
+  }
   parts.push_back(index_.capture_snapshot());
   parts.push_back(requests_.capture_snapshot());
   parts.push_back(keys_.capture_snapshot());
@@ -255,11 +362,12 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
 Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
                                          const replica::BlockSource& source) {
   state_ = {};
-  delisted_products_ = {};
   requests_ = {};
   keys_ = {};
   std::vector<pb::IndexBlock> index_blocks;
-  std::vector<ProductId> product_ids;
+  ProductSetLoader delisted;
+  std::optional<ProductSetLoader> staged_delisted;
+  std::optional<OverrideWindow> overrides;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<std::string> bytes, source());
     if (!bytes) break;
@@ -272,17 +380,22 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     }
     is_open_ = block.is_open();
     if (block.has_state_page()) state_.import_page(block.state_page());
-    std::ranges::copy(block.delisted_product_ids(), std::back_inserter(product_ids));
-    // Blocks need not be sorted, so an insertion can rewrite the whole set and must be large.
-    if (product_ids.size() > delisted_products_.get_size() / 8) {
-      delisted_products_.insert_ids(std::exchange(product_ids, {}));
-    }
+    if (block.are_delistings_staged() && !staged_delisted) staged_delisted.emplace();
+    (block.are_delistings_staged() ? *staged_delisted : delisted).add_block(block);
+    if (block.has_recent_overrides()) overrides.emplace(block.recent_overrides());
     for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
   }
   rules_ = DeferredRules(std::exchange(state_.rules, LogState().rules), state_.position);
-  delisted_products_.insert_ids(product_ids);
+  staged_rules_.reset();
+  if (const auto staged = std::exchange(state_.staged_rules, std::nullopt)) {
+    staged_rules_.emplace(*staged, state_.position);
+  }
+  delisted_products_ = delisted.finish_set();
+  staged_delisted_products_.reset();
+  if (staged_delisted) staged_delisted_products_ = staged_delisted->finish_set();
+  overrides_ = overrides.value_or(OverrideWindow(state_.position));
   index_.replace_blocks(std::move(index_blocks));
   publish_changes();
   return {};

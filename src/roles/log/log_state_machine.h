@@ -5,6 +5,7 @@
 #include "cluster/log_client/log_state.h"
 #include "roles/log/deduplication.h"
 #include "roles/log/deferred_rules.h"
+#include "roles/log/override_window.h"
 #include "roles/log/product_set.h"
 #include "roles/log/record_index.h"
 #include "roles/log/replica/state_machine.h"
@@ -23,6 +24,7 @@ struct StateSummary {
   std::size_t request_count = 0;
   std::size_t key_count = 0;
   ProductSet delisted_products;
+  std::optional<DeferredRules> staged_rules = std::nullopt;
 };
 
 // Returns the rejection, if any.
@@ -70,6 +72,8 @@ class LogStateMachine final : public replica::StateMachine {
   // Each returns the rejection, if any.
   std::optional<pb::AppendResponse> check_upload(const pb::ImageUpload& upload) const;
   std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
+  std::optional<pb::AppendResponse> remove_overridden_items(pb::Write& write);
+  void stamp_delisted_images(pb::ImageUpload& upload);
   Status commit_record(pb::Record record);
   void publish_changes();
 
@@ -79,20 +83,25 @@ class LogStateMachine final : public replica::StateMachine {
   DeferredRules rules_;
   bool is_open_ = false;
   ProductSet delisted_products_;
+  // See log_client/staged_copy.h.
+  std::optional<DeferredRules> staged_rules_;
+  std::optional<ProductSet> staged_delisted_products_;
+  OverrideWindow overrides_;
   RequestTable requests_;
   KeyTable keys_;
   RecordIndex index_;
   // Produced by the entry that is being applied. Shared with rules_, which queues their changes.
   std::shared_ptr<std::vector<pb::Record>> entry_records_ =
       std::make_shared<std::vector<pb::Record>>();
+  pb::EntryEdit entry_edit_;
 
   mutable std::mutex compute_mutex_;  // Serializes compute_state. Locked before mutex_.
   mutable std::mutex mutex_;          // Guards the fields below.
   mutable StateSummary summary_;
   // A result of compute_state that rules_ does not reflect yet.
   mutable std::optional<LogState> computed_state_;
-  // Replaced rules, which compute_state frees so that apply_entry does not.
-  mutable DeferredRules retired_rules_;
+  // Holds replaced rules, which compute_state frees so that apply_entry does not.
+  mutable StateSummary retired_summary_;
 };
 
 }  // namespace kestrel::log

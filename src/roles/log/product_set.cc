@@ -58,11 +58,13 @@ std::vector<ProductId> ProductSet::list_ids(ProductId min_id, std::size_t limit)
   return ids_.list_items(begin, limit);
 }
 
-SnapshotPart ProductSet::capture_snapshot() const {
-  return [ids = ids_](const SnapshotSink& sink) {
-    for (std::size_t first_index = 0; first_index < ids.get_size(); first_index += kIdsPerBlock) {
+SnapshotPart ProductSet::capture_snapshot(bool is_staged) const {
+  return [ids = ids_, is_staged](const SnapshotSink& sink) {
+    const std::size_t end_index = std::max<std::size_t>(ids.get_size(), is_staged ? 1 : 0);
+    for (std::size_t first_index = 0; first_index < end_index; first_index += kIdsPerBlock) {
       const std::vector<ProductId> block_ids = ids.list_items(first_index, kIdsPerBlock);
       pb::LogSnapshotBlock block;
+      block.set_are_delistings_staged(is_staged);
       block.mutable_delisted_product_ids()->Add(block_ids.begin(), block_ids.end());
       RETURN_IF_ERROR(sink(std::move(block)));
     }

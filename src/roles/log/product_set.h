@@ -19,7 +19,8 @@ class ProductSet {
   std::size_t get_size() const { return ids_.get_size(); }
   // Returns the `limit` lowest IDs >= min_id.
   std::vector<ProductId> list_ids(ProductId min_id, std::size_t limit) const;
-  SnapshotPart capture_snapshot() const;
+  // Writes at least one block if `is_staged`.
+  SnapshotPart capture_snapshot(bool is_staged = false) const;
 
  private:
   class PackedLeaf {

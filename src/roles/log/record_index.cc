@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/record/import_overrides.h"
+
 namespace kestrel::log {
 namespace {
 
@@ -14,6 +16,17 @@ void stamp_delisted_images(const pb::IndexBlock& block, pb::Record& record) {
   for (auto offset = std::lower_bound(offsets.begin(), offsets.end(), first_offset);
        offset != offsets.end() && *offset <= last_offset; ++offset) {
     record.mutable_write()->mutable_upload_images()->add_delisted_indexes(*offset - first_offset);
+  }
+}
+
+void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
+  if (edit.has_staged_delistings()) {
+    *write.mutable_upload_images()->mutable_staged_delistings() = edit.staged_delistings();
+  }
+  if (const auto& indexes = edit.overridden_item_indexes(); !indexes.empty()) {
+    std::uint32_t index = 0;
+    record::remove_imported_items(
+        write, [&](const auto&) { return std::ranges::binary_search(indexes, index++); });
   }
 }
 
@@ -52,6 +65,11 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
     pb::LogCommand command;
     if (!command.ParseFromString(entry.command)) break;
     if (command.has_write()) {
+      const auto edit = std::ranges::lower_bound(block.entry_edits(), entry_offset, {},
+                                                 &pb::EntryEdit::entry_offset);
+      if (edit != block.entry_edits().end() && edit->entry_offset() == entry_offset) {
+        apply_entry_edit(*edit, *command.mutable_write());
+      }
       records.push_back(make_record(std::move(*command.mutable_write()), cursor, entry.time_ms));
       stamp_delisted_images(block, records.back());
     } else {
@@ -68,7 +86,7 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
 }
 
 void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
-                            std::span<const pb::Record> records) {
+                            std::span<const pb::Record> records, pb::EntryEdit edit) {
   const std::lock_guard lock(mutex_);
   if (blocks_.empty() || blocks_.back()->command_bytes() >= kMaxBlockBytes ||
       entry.index - blocks_.back()->first_entry_index() >= max_block_entry_count_) {
@@ -83,6 +101,10 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_command_bytes(block.command_bytes() + entry.command.size());
   if (records.empty())
     return block.add_skipped_entry_offsets(entry.index - block.first_entry_index());
+  if (edit.ByteSizeLong() > 0) {
+    edit.set_entry_offset(entry.index - block.first_entry_index());
+    *block.add_entry_edits() = std::move(edit);
+  }
   block.set_last_entry_index(entry.index);
   block.set_last_position(records.back().last_position());
   block.set_last_time_ms(records.back().time_ms());

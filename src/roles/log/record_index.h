@@ -1,8 +1,9 @@
 // Maps positions to replicated entries.
 //
 // Replicas store commands, and a command's record depends on the state that it met. The index
-// keeps the exceptions (rejected commands, images of delisted products) for each block of about
-// 1 MiB, so any block's records can be derived again without a second copy of the log.
+// keeps the exceptions (rejected commands, images of delisted products, removed items) for each
+// block of about 1 MiB, so any block's records can be derived again without a second copy of the
+// log.
 #pragma once
 
 #include <memory>
@@ -41,9 +42,10 @@ class RecordIndex {
   explicit RecordIndex(std::uint64_t max_block_entry_count = kMaxBlockEntryCount)
       : max_block_entry_count_(max_block_entry_count) {}
 
-  // Must be called for each entry that has a command, with the records that it produced.
+  // Must be called for each entry that has a command, with the records that it produced. `edit`
+  // says how its record differs from its command, apart from delisted_indexes.
   void add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
-                 std::span<const pb::Record> records);
+                 std::span<const pb::Record> records, pb::EntryEdit edit = {});
 
   // Each returns the first block that ends at or after the argument, or nullptr.
   Block find_block_by_position(LogPosition position) const;

@@ -92,7 +92,9 @@ Rejection check_admission(const StateSummary& summary, const pb::Write& write, b
   }
   if (write.has_upload_images()) return check_upload(state, write.upload_images(), is_disk_low);
   if (write.has_change_visibility()) {
-    return check_rule_changes(summary.rules.get_applied_rules(), write.change_visibility());
+    // The staged lists include the live ones.
+    const DeferredRules& rules = summary.staged_rules ? *summary.staged_rules : summary.rules;
+    return check_rule_changes(rules.get_applied_rules(), write.change_visibility());
   }
   if (write.has_update_manifest()) {
     return check_manifest_update(state, write.update_manifest(), get_supported_level);

@@ -74,8 +74,9 @@ TEST(WriteAdmissionTest, OnlyALargeEditOfAMillionRegionsMustBeSplit) {
 
 TEST(WriteAdmissionTest, FieldsThatTheLastReleaseIgnoresNeedTheFeatureLevel) {
   std::vector<pb::Write> writes(2);
-  writes[0].mutable_change_visibility()->set_requires_no_mode(true);
-  writes[1].mutable_update_manifest()->set_may_follow_uploads(true);
+  writes[0].mutable_change_visibility();
+  writes[1].mutable_delist_products();
+  for (pb::Write& write : writes) write.mutable_import_origin();
   for (const pb::Write& write : writes) {
     const auto rejection = check_admission({}, write, /*is_disk_low=*/false, [] { return 1; });
     EXPECT_EQ(rejection.value_or(pb::AppendResponse()).outcome(),

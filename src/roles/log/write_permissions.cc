@@ -98,7 +98,9 @@ Result<bool> may_update_manifest(const rpc::Principal& caller, const pb::Manifes
   const bool is_gateway = has_role(caller, Role::kGateway);
   const bool is_builder = has_role(caller, Role::kBuilder);
   if (!is_gateway && !is_builder && !has_role(caller, Role::kController)) return false;
-  if (update.reserved_position_count() > 0) return false;
+  const bool is_controller = !is_gateway && !is_builder;
+  if (update.reserved_position_count() > 0 && !(is_controller && update.expected_version() == 0))
+    return false;
   // It cannot take effect. The log answers with a conflict, or with an earlier attempt's response.
   if (update.expected_version() < current.version()) return true;
   if (update.expected_version() > current.version()) {
@@ -106,7 +108,6 @@ Result<bool> may_update_manifest(const rpc::Principal& caller, const pb::Manifes
                       update.expected_version(), current.version());
   }
   if (is_builder && is_attempt_delta(caller.name, current, update)) return true;
-  const bool is_controller = !is_gateway && !is_builder;
   const Result<manifest::SharedManifest> expanded = manifest::expand_update(current, update);
   // The leader rejects it with the reason.
   if (!expanded.ok()) return is_controller;
@@ -122,7 +123,7 @@ Result<bool> may_update_manifest(const rpc::Principal& caller, const pb::Manifes
 Status check_write_permission(const rpc::Principal& caller, const pb::Write& write,
                               const pb::Manifest& current, const std::string& admin_key_sha256) {
   if (caller.role == config::kOperatorName) return {};
-  bool is_permitted = has_role(caller, Role::kGateway);
+  bool is_permitted = has_role(caller, Role::kGateway) && !write.has_import_origin();
   if (write.has_update_manifest()) {
     ASSIGN_OR_RETURN(is_permitted, may_update_manifest(caller, write.update_manifest(), current,
                                                        admin_key_sha256));

@@ -51,7 +51,7 @@ void DecodedRecord::append_runs(LogPosition after_position,
 
 std::vector<ImageRow> DecodedRecord::select_rows(
     const std::shared_ptr<const routing::Router>& router, PartitionId partition_id,
-    LogPosition after_position) const {
+    LogPosition after_position, std::uint64_t import_id) const {
   const MutexLock lock(mutex_);
   if (rows_.empty()) {
     Result<std::vector<ImageRow>> decoded = record::decode_rows(record_);
@@ -68,6 +68,7 @@ std::vector<ImageRow> DecodedRecord::select_rows(
       rows.push_back(rows_[index]);
     }
   }
+  record::apply_staged_delistings(record_, import_id, rows);
   return rows;
 }
 

@@ -28,9 +28,11 @@ class DecodedRecord {
 
   // Appends the row changes above `after_position`. The runs borrow from this record.
   void append_runs(LogPosition after_position, std::vector<index::RowChangeRun>& runs) const;
-  // Returns the uploaded rows of `partition_id` with positions above `after_position`.
+  // Returns the uploaded rows of `partition_id` with positions above `after_position`, for a
+  // segment with this Segment.import_id.
   std::vector<ImageRow> select_rows(const std::shared_ptr<const routing::Router>& router,
-                                    PartitionId partition_id, LogPosition after_position) const;
+                                    PartitionId partition_id, LogPosition after_position,
+                                    std::uint64_t import_id) const;
 
  private:
   pb::Record record_;  // Without a write if it changes no row.

@@ -100,7 +100,8 @@ Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full)
 
 std::vector<ImageRow> HotSegment::append_rows(const DecodedRecord& record, bool is_memory_full) {
   if (!record.is_upload() || has_stopped_indexing()) return {};
-  std::vector<ImageRow> rows = record.select_rows(router_, partition_id_, get_applied_position());
+  std::vector<ImageRow> rows = record.select_rows(router_, partition_id_, get_applied_position(),
+                                                  get_descriptor().import_id());
   if (rows.empty()) return {};
   const Status status = is_memory_full ? absl::ResourceExhaustedError("node.memory_mb is reached")
                                        : index_.append_rows(rows);

@@ -39,14 +39,14 @@ SegmentTable::SegmentTable(const NodeOptions& options)
       state_{.segments = std::make_shared<SegmentMap>()} {}
 
 void SegmentTable::bootstrap(const log_client::LogState& state) {
-  filter_resolver_.add_version(state.position, state.rules);
+  filter_resolver_.add_version(state.position, state.rules, state.staged_rules);
   const MutexLock lock(writer_mutex_);
   oldest_readable_position_ = state.position;
   publish_position(state.position, state.time_ms);
 }
 
 bool SegmentTable::add_record(const pb::Record& record, const log_client::LogState& state) {
-  filter_resolver_.add_version(state.position, state.rules);
+  filter_resolver_.add_version(state.position, state.rules, state.staged_rules);
   pending_records_.push_back(std::make_shared<DecodedRecord>(record));
   pending_time_ms_ = state.time_ms;
   return is_batch_full(pending_records_);

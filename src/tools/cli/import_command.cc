@@ -42,7 +42,6 @@ Status run_import(const ImportArguments& arguments) {
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
   ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
-  if (!arguments.sends_uploads) RETURN_IF_ERROR(bulk_import::record_import_start(context));
   ASSIGN_OR_RETURN(const auto source, open_source(arguments));
   if (source->get_file_sizes().empty()) return bulk_import::import_catalog_state(context, *source);
   return arguments.sends_uploads ? bulk_import::import_as_uploads(context, *source, options)

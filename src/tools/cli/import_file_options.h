@@ -22,7 +22,7 @@ inline void add_import_file_options(CLI::App& command, CLI::App& source_group,
   command.add_option("--delisted", options.delisted_paths, "JSON Lines files of delisted products")
       ->excludes(synthetic);
   command.add_flag("--keep-existing-rules", options.keeps_existing_rules,
-                   "Accept merchants whose rules in the cluster differ from those in the files");
+                   "Ignore the files' rules for merchants that have a mode in the cluster");
   command.add_flag("--allow-missing-times", options.parsing.allows_missing_times,
                    "Give rows without uploaded_at the time of the import");
   command.add_flag("--allow-ambiguous-times", options.parsing.allows_ambiguous_times,

@@ -97,8 +97,8 @@ std::uint64_t count_mask_positions(const pb::ExportPlan& plan, LogPosition after
   const pb::Manifest& manifest = plan.manifest();
   const LogPosition imported_after =
       std::max(after_position, manifest.earlier_uploads().last_position());
-  const LogPosition imported_through =
-      std::max(imported_after, manifest.imported_through_position());
+  const LogPosition imported_through = std::max(
+      {imported_after, manifest.imported_through_position(), manifest.reserved_position_count()});
   return plan.position() - after_position - (imported_through - imported_after);
 }
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cluster/proto/export.pb.h"
-#include "tools/import/earlier_uploads.h"
 #include "tools/import/file/export_descriptor.h"
+#include "tools/import/uploaded_rows.h"
 
 namespace kestrel::catalog_export {
 

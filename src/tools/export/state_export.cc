@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/bytes.h"
+#include "cluster/record/decoding.h"
 #include "roles/gateway/api_values.h"
 
 namespace kestrel::catalog_export {
@@ -68,6 +69,13 @@ Result<DelistedScan> scan_delisted_products(log_client::LogClient& client, LogPo
 // Whether each product whose listing state was written during the scan is delisted after it.
 using ListingChanges = absl::btree_map<ProductId, bool>;
 
+void add_listing_changes(const pb::Write& write, ListingChanges& changes) {
+  for (const auto& [change, ids] : record::list_row_changes(write)) {
+    if (change != RowChange::kDelistProduct && change != RowChange::kRelistProduct) continue;
+    for (const ProductId id : ids) changes[id] = change == RowChange::kDelistProduct;
+  }
+}
+
 Status write_delisted_products(const DelistedScan& scan, const ListingChanges& changes,
                                const Path& path) {
   constexpr std::uint64_t kIdsPerRead = 1 << 16;
@@ -128,21 +136,18 @@ Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::Manif
   ASSIGN_OR_RETURN(const DelistedScan scan,
                    scan_delisted_products(client, state.position, delisted_path));
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
-  if (pinned.manifest().has_pending_import()) {
+  if (pinned.manifest().has_pending_import() ||
+      pinned.manifest().import_id() != state.manifest->import_id()) {
     return absl::FailedPreconditionError("a bulk import is in progress; export after it commits");
   }
   ListingChanges changes;
-  RETURN_IF_ERROR(
-      client.read_records({.after_position = state.position,
-                           .through_position = pinned.commit_position(),
-                           .with_vectors = false},
-                          [&](const pb::Record& record) {
-                            for (const ProductId id : record.write().delist_products().ids())
-                              changes[id] = true;
-                            for (const ProductId id : record.write().relist_products().ids())
-                              changes[id] = false;
-                            return state.apply_record(record);
-                          }));
+  RETURN_IF_ERROR(client.read_records({.after_position = state.position,
+                                       .through_position = pinned.commit_position(),
+                                       .with_vectors = false},
+                                      [&](const pb::Record& record) {
+                                        add_listing_changes(record.write(), changes);
+                                        return state.apply_record(record);
+                                      }));
   RETURN_IF_ERROR(write_rules(*state.rules, rules_path));
   RETURN_IF_ERROR(write_delisted_products(scan, changes, delisted_path));
   pb::ExportPlan plan;

@@ -3,13 +3,12 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/router.h"
+#include "cluster/row_file/row_set.h"
 
 namespace kestrel::bulk_import {
 namespace {
 
 constexpr std::uint64_t kMaxUploadCount = 4;
-// A RowSetWriter buffers about five files.
-constexpr std::uint64_t kMaxEarlierRowsPerFile = 1 << 21;
 
 struct Batch {
   explicit Batch(std::size_t row_count)
@@ -31,8 +30,7 @@ class ImportFileWriter {
         job_(*manifest::find_job(manifest, pb::JOB_KIND_IMPORT)),
         plan_(job_.import_plan()) {}
 
-  Result<pb::ImportPlan> write_files(const InputScan& scan, const DistinctRows& rows,
-                                     const RecordReader& read_records) {
+  Result<pb::ImportPlan> write_files(const InputScan& scan, const DistinctRows& rows) {
     for (const Tier tier : kTiers) {
       ASSIGN_OR_RETURN(routers_[tier],
                        routing::Router::create(manifest::get_staged_layout(job_, tier).routing()));
@@ -43,7 +41,6 @@ class ImportFileWriter {
                   {make_stage_name("rank"), plan_.rows_per_file(), plan_.cold_row_count()}));
     number_files(ranks);
     RETURN_IF_ERROR(write_source_files(scan, ranks));
-    RETURN_IF_ERROR(write_earlier_files(read_records));
     plan_.set_are_files_written(true);
     return plan_;
   }
@@ -131,50 +128,6 @@ class ImportFileWriter {
     return {};
   }
 
-  Status write_earlier_files(const RecordReader& read_records) {
-    const Tier tier = manifest::get_earlier_uploads_tier(plan_);
-    pb::RowSet& files = manifest::get_mutable_import_files(plan_, tier);
-    // Without cold rows, the import leaves the cold tier as it is.
-    const LogPosition after_position = tier == Tier::kCold ? 0 : manifest_.watermark();
-    const LogPosition last_position = manifest_.pending_import().first_position() - 1;
-    const auto run_task = [&](std::size_t, const std::string&) -> Result<pb::ImportTaskResult> {
-      row_file::RowSetWriter writer(context_.store, files.key_prefix(), kMaxEarlierRowsPerFile,
-                                    files.file_count());
-      pb::ImportTaskResult result;
-      const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {
-        if (result.row_count() == 0) result.set_first_time_ms(rows.front().uploaded_at_ms);
-        result.set_last_time_ms(rows.back().uploaded_at_ms);
-        result.set_row_count(result.row_count() + rows.size());
-        for (const ImageRow& row : rows) {
-          RETURN_IF_ERROR(writer.add_row(row, routers_[tier]->assign_partition(row.vector)));
-        }
-        return {};
-      };
-      RETURN_IF_ERROR(read_uploaded_rows(read_records, after_position, last_position, write_rows));
-      ASSIGN_OR_RETURN(const pb::RowSet written, writer.finish_files());
-      result.set_file_count(written.file_count());
-      return result;
-    };
-    ASSIGN_OR_RETURN(
-        const TaskResults results,
-        run_stage(context_, {make_stage_name("earlier"), "Copying earlier uploads", 1, run_task}));
-    const pb::ImportTaskResult& result = results[0];
-    files.set_file_count(result.file_count());
-    plan_.set_earlier_row_count(result.row_count());
-    if (result.row_count() == 0 && after_position == 0) return {};
-
-    pb::EarlierUploads& earlier = *plan_.mutable_earlier_uploads();
-    earlier.set_last_position(last_position);
-    earlier.set_first_time_ms(after_position > 0 ? manifest_.first_time_ms()
-                                                 : result.first_time_ms());
-    earlier.set_last_time_ms(result.row_count() > 0 ? result.last_time_ms()
-                                                    : manifest_.watermark_time_ms());
-    earlier.set_watermark_time_ms(after_position > 0 ? manifest_.watermark_time_ms()
-                                                     : result.first_time_ms());
-    earlier.set_import_first_time_ms(manifest_.pending_import().first_time_ms());
-    return {};
-  }
-
   const ImportContext& context_;
   const pb::Manifest& manifest_;
   const pb::Job& job_;
@@ -186,9 +139,8 @@ class ImportFileWriter {
 }  // namespace
 
 Result<pb::ImportPlan> write_import_files(const ImportContext& context, const InputScan& scan,
-                                          const DistinctRows& rows, const pb::Manifest& manifest,
-                                          const RecordReader& read_records) {
-  return ImportFileWriter(context, manifest).write_files(scan, rows, read_records);
+                                          const DistinctRows& rows, const pb::Manifest& manifest) {
+  return ImportFileWriter(context, manifest).write_files(scan, rows);
 }
 
 }  // namespace kestrel::bulk_import

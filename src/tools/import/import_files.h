@@ -2,15 +2,13 @@
 // A file holds a fixed set of rows, so any process can write it, and writing it again is harmless.
 #pragma once
 
-#include "tools/import/earlier_uploads.h"
+#include "cluster/proto/manifest.pb.h"
 #include "tools/import/row_ranking.h"
 
 namespace kestrel::bulk_import {
 
-// Writes the files of the import job in `manifest`: those of the source, and then those of the
-// uploads before the reservation. Returns the job's plan with are_files_written.
+// Writes the files of the import job in `manifest`. Returns the job's plan with are_files_written.
 Result<pb::ImportPlan> write_import_files(const ImportContext& context, const InputScan& scan,
-                                          const DistinctRows& rows, const pb::Manifest& manifest,
-                                          const RecordReader& read_records);
+                                          const DistinctRows& rows, const pb::Manifest& manifest);
 
 }  // namespace kestrel::bulk_import

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "cluster/manifest/reservation.h"
 #include "cluster/routing/router.h"
 #include "support/import_rows.h"
 #include "support/row_sets.h"
@@ -19,7 +20,9 @@ using Rows = std::vector<ImageRow>;
 
 constexpr TimeMs kDayMs = 86'400'000;
 constexpr TimeMs kStartTimeMs = 20'000 * kDayMs;
-constexpr LogPosition kFirstPosition = 10;
+constexpr LogPosition kReservedCount = 10'000;
+// Of 4,000 rows.
+constexpr LogPosition kFirstPosition = 6001;
 
 class MemorySource final : public RowSource {
  public:
@@ -36,10 +39,9 @@ class MemorySource final : public RowSource {
   std::string describe_row(RowLocation location) const override {
     return fmt::format("file {} row {}", location / kMaxRowsPerFile, location % kMaxRowsPerFile);
   }
-  std::vector<pb::Write> make_merchant_rules(std::span<const MerchantId>) const override {
-    return {};
-  }
+  const CatalogState& get_catalog_state() const override { return state; }
 
+  CatalogState state;
   std::vector<Rows> files;
   mutable std::atomic<std::size_t> open_count = 0;
 
@@ -69,6 +71,7 @@ Status read_no_records(const log_client::RecordRange&,
 class ImportFilesTest : public testing::Test {
  protected:
   ImportFilesTest() {
+    manifest::reserve_import_positions(current, kReservedCount);
     current.set_partition_max_rows(1000);
     current.set_hot_capacity_rows(1'000'000);
   }
@@ -88,7 +91,7 @@ class ImportFilesTest : public testing::Test {
   }
 
   Status import_source(const RowSource& source) {
-    ASSIGN_OR_RETURN(current, write_test_import(make_context(source), current, kFirstPosition - 1,
+    ASSIGN_OR_RETURN(current, write_test_import(make_context(source), current, kReservedCount + 1,
                                                 read_no_records));
     return {};
   }
@@ -135,7 +138,8 @@ class ImportFilesTest : public testing::Test {
         const Rows partition_rows = read_all_rows(*store, row_set).value();
         for (const ImageRow& row : partition_rows) {
           EXPECT_EQ(router->assign_partition(row.vector), partition.id());
-          EXPECT_EQ(row.position < kFirstPosition + job.import_plan().cold_row_count(),
+          EXPECT_EQ(row.position < current.pending_import().first_position() +
+                                       job.import_plan().cold_row_count(),
                     tier == Tier::kCold);
           rows.push_back(row);
         }
@@ -212,13 +216,11 @@ TEST_F(ImportFilesTest, ShardsDivideTheFilesAndWriteTheSameRows) {
   const DistinctRows rows = run_shards([&](const ImportContext& context) {
     return deduplicate_rows(context, scan, {kStartTimeMs - 150 * kDayMs});
   });
-  pb::ManifestUpdate update = manifest::make_update({}, current);
   add_import_job(
       prepare_import(make_context(memory), scan, rows, {current, 0, read_no_records}).value(),
-      update);
-  current = manifest::apply_update(pb::Manifest(), update, kFirstPosition).value();
+      current);
   *current.mutable_jobs(0)->mutable_import_plan() = run_shards([&](const ImportContext& context) {
-    return write_import_files(context, scan, rows, current, read_no_records);
+    return write_import_files(context, scan, rows, current);
   });
   EXPECT_TRUE(read_imported_rows() == expected_rows);
 }

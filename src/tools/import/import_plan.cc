@@ -24,12 +24,21 @@ struct VectorSample {
   std::vector<HalfVector> vectors;
 };
 
+// The uploads that the import's partitions take over.
+struct Uploads {
+  PerTier<VectorSample> samples;
+  TimeMs first_hot_time_ms = kMissingTime;
+};
+
 // Uses reservoir sampling. A row that is added replaces a random one, which moves to the end.
-Result<VectorSample> sample_earlier_uploads(const ClusterState& cluster,
-                                            LogPosition after_position) {
-  VectorSample sample;
+Result<Uploads> sample_uploads(const ClusterState& cluster) {
+  Uploads uploads;
   const auto add_rows = [&](std::span<const ImageRow> rows) {
     for (const ImageRow& row : rows) {
+      const bool is_hot = row.position > cluster.manifest.watermark();
+      if (is_hot)
+        uploads.first_hot_time_ms = std::min(uploads.first_hot_time_ms, row.uploaded_at_ms);
+      VectorSample& sample = uploads.samples[is_hot ? Tier::kHot : Tier::kCold];
       const std::uint64_t index = mix_bits(row.position) % ++sample.row_count;
       if (sample.vectors.size() < routing::kTrainingSampleSize) {
         sample.vectors.push_back(row.vector);
@@ -40,9 +49,8 @@ Result<VectorSample> sample_earlier_uploads(const ClusterState& cluster,
     }
     return Status();
   };
-  RETURN_IF_ERROR(
-      read_uploaded_rows(cluster.read_records, after_position, cluster.position, add_rows));
-  return sample;
+  RETURN_IF_ERROR(read_uploaded_rows(cluster.read_records, 0, cluster.position, add_rows));
+  return uploads;
 }
 
 // Trains a node, with placeholder IDs, on samples that contribute in proportion to their rows.
@@ -100,37 +108,25 @@ Result<planner::ImportLimits> compute_limits(const ImportContext& context, const
   return planner::compute_import_limits(manifest, rows.row_count, byte_count);
 }
 
-// Sets the plan's cold_row_count and earlier_row_count, and returns a sample of the earlier rows.
-Result<VectorSample> divide_tiers(const DistinctRows& rows, const ClusterState& cluster,
-                                  std::uint64_t max_hot_count, pb::ImportPlan& plan) {
-  plan.set_cold_row_count(rows.row_count -
-                          std::min(rows.row_count - rows.aged_row_count, max_hot_count));
-  VectorSample earlier;
-  if (plan.cold_row_count() == 0) {
-    ASSIGN_OR_RETURN(earlier, sample_earlier_uploads(cluster, cluster.manifest.watermark()));
-    // One cold row takes every earlier upload with it.
-    if (earlier.row_count + rows.row_count > max_hot_count) plan.set_cold_row_count(1);
-  }
-  if (plan.cold_row_count() > 0) {
-    ASSIGN_OR_RETURN(earlier, sample_earlier_uploads(cluster, 0));
-  }
-  plan.set_earlier_row_count(earlier.row_count);
-  return earlier;
-}
-
-// Sets the plan's tiers and the roots.
+// Sets the plan's tiers and the roots. The newest `hot_count` imported rows are hot.
 Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampled_rows,
-                   const DistinctRows& rows, const ClusterState& cluster,
-                   const planner::ImportLimits& limits, PreparedImport& prepared) {
+                   const DistinctRows& rows, const ClusterState& cluster, const Uploads& uploads,
+                   const planner::ImportLimits& limits, std::uint64_t hot_count,
+                   PreparedImport& prepared) {
   pb::ImportPlan& plan = prepared.plan;
-  ASSIGN_OR_RETURN(VectorSample earlier,
-                   divide_tiers(rows, cluster, limits.max_hot_row_count, plan));
-  const std::uint64_t cold_count = plan.cold_row_count();
-  RETURN_IF_ERROR(planner::check_cold_capacity(cluster.manifest, cold_count));
+  const std::uint64_t cold_count = rows.row_count - hot_count;
+  plan.set_cold_row_count(cold_count);
+  RETURN_IF_ERROR(
+      planner::check_cold_capacity(cluster.manifest, cold_count + plan.cold_upload_count()));
   TimeKey last_cold_key{std::numeric_limits<TimeMs>::min(), 0, 0};
   if (cold_count > 0) {
     ASSIGN_OR_RETURN(last_cold_key, find_key_by_rank(context, rows, cold_count - 1));
-    plan.set_watermark_time_ms(std::max(last_cold_key.time_ms, cluster.cutoff_time_ms));
+    const pb::Manifest& manifest = cluster.manifest;
+    const bool has_cold_writes = manifest.watermark() > manifest.reserved_position_count();
+    plan.set_watermark_time_ms(
+        std::max({std::min(last_cold_key.time_ms, context.start_time_ms),
+                  std::min(cluster.cutoff_time_ms, uploads.first_hot_time_ms),
+                  has_cold_writes ? manifest.watermark_time_ms() : 0}));
   }
 
   PerTier<std::vector<VectorSample>> samples;
@@ -140,9 +136,9 @@ Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampl
     const bool is_hot = last_cold_key < TimeKey{row.uploaded_at_ms, row.image_id, 0};
     samples[is_hot ? Tier::kHot : Tier::kCold][0].vectors.push_back(row.vector);
   }
-  samples[manifest::get_earlier_uploads_tier(plan)].push_back(std::move(earlier));
   const ImportOptions& options = context.options;
   for (const Tier tier : kTiers) {
+    samples[tier].push_back(uploads.samples[tier]);
     ASSIGN_OR_RETURN(
         prepared.roots[tier],
         train_root(samples[tier], limits, tier,
@@ -191,20 +187,37 @@ Result<std::uint64_t> count_buildable_hot_rows(std::span<const ImageRow> sample,
 
 Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
                                       const DistinctRows& rows, const ClusterState& cluster) {
-  PreparedImport prepared{.start_time_ms = context.start_time_ms,
+  PreparedImport prepared{.watermark = cluster.manifest.watermark(),
+                          .start_time_ms = context.start_time_ms,
                           .first_time_ms = std::min(rows.first_time_ms, context.start_time_ms),
                           .last_time_ms = std::min(rows.last_time_ms, context.start_time_ms)};
   pb::ImportPlan& plan = prepared.plan;
   plan.set_source_fingerprint(scan.fingerprint);
   plan.set_row_count(rows.row_count);
-  ASSIGN_OR_RETURN(planner::ImportLimits limits,
+  plan.set_state_fingerprint(context.source.get_catalog_state().fingerprint);
+  ASSIGN_OR_RETURN(const Uploads uploads, sample_uploads(cluster));
+  plan.set_hot_upload_count(uploads.samples[Tier::kHot].row_count);
+  plan.set_cold_upload_count(uploads.samples[Tier::kCold].row_count);
+  // Later uploads follow the start of the import, and so every imported row.
+  if (uploads.first_hot_time_ms < prepared.last_time_ms) {
+    plan.mutable_overlap()->set_first_upload_time_ms(uploads.first_hot_time_ms);
+    plan.mutable_overlap()->set_last_imported_time_ms(prepared.last_time_ms);
+  }
+  ASSIGN_OR_RETURN(const planner::ImportLimits limits,
                    compute_limits(context, scan, rows, cluster.manifest, plan));
   ASSIGN_OR_RETURN(const std::vector<ImageRow> sample, read_sample(context, scan));
-  RETURN_IF_ERROR(train_tiers(context, sample, rows, cluster, limits, prepared));
-  while (context.options.hot_partition_count == 0) {
-    ASSIGN_OR_RETURN(limits.max_hot_row_count, count_buildable_hot_rows(sample, cluster, prepared));
-    if (limits.max_hot_row_count == rows.row_count - plan.cold_row_count()) break;
-    RETURN_IF_ERROR(train_tiers(context, sample, rows, cluster, limits, prepared));
+  const LogPosition last_position = cluster.manifest.reserved_position_count();
+  std::uint64_t hot_count = std::min(
+      {rows.row_count - rows.aged_row_count,
+       limits.max_hot_row_count - std::min(limits.max_hot_row_count, plan.hot_upload_count()),
+       last_position - std::min(last_position, prepared.watermark)});
+  while (true) {
+    RETURN_IF_ERROR(
+        train_tiers(context, sample, rows, cluster, uploads, limits, hot_count, prepared));
+    if (context.options.hot_partition_count > 0) break;
+    ASSIGN_OR_RETURN(const std::uint64_t buildable_count,
+                     count_buildable_hot_rows(sample, cluster, prepared));
+    if (std::exchange(hot_count, buildable_count) == buildable_count) break;
   }
   const std::uint64_t partition_count =
       prepared.roots[Tier::kHot].child_ids_size() + prepared.roots[Tier::kCold].child_ids_size();
@@ -213,18 +226,19 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   return prepared;
 }
 
-void add_import_job(const PreparedImport& prepared, pb::ManifestUpdate& update) {
-  update.set_reserved_position_count(prepared.plan.row_count());
-  update.set_may_follow_uploads(true);
-  pb::Manifest& manifest = *update.mutable_manifest();
-  manifest.mutable_pending_import()->set_first_time_ms(prepared.first_time_ms);
-  manifest.mutable_pending_import()->set_last_time_ms(prepared.last_time_ms);
+void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest) {
   // The watermark stays until the import ends. The handoff's request remains queued.
   manifest::erase_matching(*manifest.mutable_jobs(),
                            [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_HANDOFF; });
 
   pb::Job& job = manifest::add_job(manifest, pb::JOB_KIND_IMPORT, prepared.start_time_ms);
   pb::ImportPlan& plan = *job.mutable_import_plan() = prepared.plan;
+  pb::PendingImport& pending = *manifest.mutable_pending_import();
+  pending.set_id(job.id());
+  pending.set_first_position(manifest.reserved_position_count() - plan.row_count() + 1);
+  pending.set_last_position(manifest.reserved_position_count());
+  pending.set_first_time_ms(prepared.first_time_ms);
+  pending.set_last_time_ms(prepared.last_time_ms);
   for (const Tier tier : kTiers) {
     if (tier == Tier::kCold && plan.cold_row_count() == 0) continue;
     const pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, tier) =

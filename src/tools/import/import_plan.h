@@ -5,13 +5,14 @@
 #include "base/tier.h"
 #include "cluster/proto/manifest.pb.h"
 #include "tools/import/deduplication.h"
-#include "tools/import/earlier_uploads.h"
+#include "tools/import/uploaded_rows.h"
 
 namespace kestrel::bulk_import {
 
 // An import job before it has IDs. Training takes long, so it is kept across version conflicts.
 struct PreparedImport {
   pb::ImportPlan plan;
+  LogPosition watermark = 0;  // The plan is valid only while the manifest has this one.
   TimeMs start_time_ms = 0;
   TimeMs first_time_ms = 0;
   TimeMs last_time_ms = 0;
@@ -28,14 +29,15 @@ struct ClusterState {
 };
 
 // Aged rows go to the cold tier, and so do the next oldest if the rest would exceed the hot
-// capacity, or give one hot partition more rows than a builder can hold.
+// capacity, or give one hot partition more rows than a builder can hold. Uploads keep their tier,
+// so every row is cold if an upload already is.
 Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
                                       const DistinctRows& rows, const ClusterState& cluster);
 
-// Makes `update` reserve the import's positions and add its job.
-void add_import_job(const PreparedImport& prepared, pb::ManifestUpdate& update);
+// Gives the import the last of the reserved positions, and adds its job.
+void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest);
 
-// Removes an uncommitted import. Its positions stay empty. kNotFound if there is none.
+// Removes an uncommitted import. The log discards what it staged. kNotFound if there is none.
 Status remove_import(pb::Manifest& manifest);
 
 }  // namespace kestrel::bulk_import

@@ -8,6 +8,7 @@
 
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "tools/import/catalog_import.h"
 #include "tools/import/import_files.h"
 #include "tools/import/import_plan.h"
 #include "tools/import/local_workspace.h"
@@ -92,7 +93,6 @@ class Importer {
   Status run_import() {
     ASSIGN_OR_RETURN(const pb::ManifestResponse state,
                      wait_for_manifest(client_, has_hot_capacity));
-    RETURN_IF_ERROR(restart_unprepared_job(state.manifest()));
     ASSIGN_OR_RETURN(const pb::Manifest manifest, update_manifest([&](pb::Manifest& next) {
                        return join_preparation(state.log_time_ms(), next);
                      }));
@@ -134,27 +134,23 @@ class Importer {
     return state;
   }
 
-  // A job of release 0.1.0 has no preparation. The cluster finishes it if its files are written.
-  Status restart_unprepared_job(const pb::Manifest& manifest) {
-    const pb::Job* job = find_import_job(manifest);
-    if (job == nullptr || manifest.has_import_preparation()) return {};
-    ASSIGN_OR_RETURN(const std::string fingerprint, get_fingerprint());
-    if (fingerprint != job->import_plan().source_fingerprint()) return make_conflict_error(*job);
-    const auto remove_job = [&](pb::Manifest& next) {
-      const bool is_unfinished =
-          manifest::find_by_id(next.jobs(), job->id()) != nullptr && !are_files_written(next);
-      return is_unfinished ? remove_import(next) : Status();
-    };
-    return update_manifest(remove_job).status();
-  }
-
   Status join_preparation(TimeMs time_ms, pb::Manifest& manifest) const {
+    if (manifest.reserved_position_count() == 0 && !are_files_written(manifest)) {
+      return absl::FailedPreconditionError(
+          "an earlier release created this cluster, and reserved no positions for a bulk import, "
+          "so "
+          "nothing was imported. Create a new cluster, send it the writes that this one has had, "
+          "and "
+          "import there. Or pass --as-uploads, after --abort if an import is in progress, to send "
+          "ordinary uploads, which get the current time and replace or restore images");
+    }
     const bool is_same_input =
         manifest.has_import_preparation() &&
         manifest.import_preparation().input_signature() == source_.get_signature();
+    // The cluster finishes an import whose files are written. wait_for_commit compares the input.
     if (const pb::Job* job = find_import_job(manifest)) {
-      return is_same_input || !manifest.has_import_preparation() ? Status()
-                                                                 : make_conflict_error(*job);
+      return is_same_input || manifest.reserved_position_count() == 0 ? Status()
+                                                                      : make_conflict_error(*job);
     }
     if (is_same_input || manifest.imported_through_position() > 0) return {};
     pb::ImportPreparation& preparation = *manifest.mutable_import_preparation();
@@ -180,25 +176,31 @@ class Importer {
         context.start_time_ms - convert_days_to_ms(cluster_.cluster.settings.handoff_age_days);
     ASSIGN_OR_RETURN(const CheckedInput input, check_input(context, {cutoff_time_ms}));
     fingerprint_ = input.scan.fingerprint;
-    // Every shard reports merchants without a mode, but only one sets modes.
-    if (options_.shard_index == 0 || source_.make_merchant_rules(input.scan.merchant_ids).empty()) {
-      RETURN_IF_ERROR(apply_catalog_state(client_, source_, input.scan));
-    }
+    RETURN_IF_ERROR(
+        check_merchant_modes(client_, source_.get_catalog_state(), input.scan.merchant_ids));
     ASSIGN_OR_RETURN(pb::ManifestResponse state, get_active_manifest());
-    if (options_.shard_index == 0 && find_import_job(state.manifest()) == nullptr) {
-      RETURN_IF_ERROR(reserve_positions(context, input, state.manifest(), cutoff_time_ms));
-    } else if (find_import_job(state.manifest()) == nullptr) {
+    if (options_.shard_index > 0 && find_import_job(state.manifest()) == nullptr) {
       fmt::print(stderr, "Waiting for shard 0/{} to train the routing.\n", options_.shard_count);
     }
     while (find_import_job(state.manifest()) == nullptr) {
-      std::this_thread::sleep_for(kPollInterval);
+      if (options_.shard_index == 0) {
+        RETURN_IF_ERROR(start_job(context, input, state, cutoff_time_ms));
+      } else {
+        std::this_thread::sleep_for(kPollInterval);
+      }
       ASSIGN_OR_RETURN(state, get_active_manifest());
     }
-    print_plan(*find_import_job(state.manifest()));
-    ASSIGN_OR_RETURN(
-        const pb::ImportPlan plan,
-        write_import_files(context, input.scan, input.rows, state.manifest(), read_records_));
+    print_plan(state.manifest(), input.rows);
     const std::uint64_t job_id = find_import_job(state.manifest())->id();
+    const auto stage_state = [&](std::size_t, const std::string&) -> Result<pb::ImportTaskResult> {
+      RETURN_IF_ERROR(append_catalog_state(client_, source_.get_catalog_state(),
+                                           input.scan.merchant_ids, job_id));
+      return pb::ImportTaskResult();
+    };
+    RETURN_IF_ERROR(
+        run_stage(context, {fmt::format("state{}", job_id), "Staging", 1, stage_state}).status());
+    ASSIGN_OR_RETURN(const pb::ImportPlan plan,
+                     write_import_files(context, input.scan, input.rows, state.manifest()));
     const auto set_plan = [&](pb::Manifest& next) {
       pb::Job* job = manifest::find_by_id(*next.mutable_jobs(), job_id);
       if (job != nullptr) *job->mutable_import_plan() = plan;
@@ -207,35 +209,39 @@ class Importer {
     return update_manifest(set_plan).status();
   }
 
-  Status reserve_positions(const ImportContext& context, const CheckedInput& input,
-                           const pb::Manifest& manifest, TimeMs cutoff_time_ms) {
-    ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
-                     client_.confirm_commit(make_deadline(kLogTimeout)));
+  // Changes nothing if a handoff commits meanwhile.
+  Status start_job(const ImportContext& context, const CheckedInput& input,
+                   const pb::ManifestResponse& state, TimeMs cutoff_time_ms) {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status,
                      client_.get_cluster_status(make_deadline(kLogTimeout)));
     ASSIGN_OR_RETURN(PreparedImport prepared,
                      prepare_import(context, input.scan, input.rows,
-                                    {manifest, confirmation.commit_position(), read_records_,
+                                    {state.manifest(), state.commit_position(), read_records_,
                                      cutoff_time_ms, find_max_builder_memory(status)}));
     if (cluster_.cluster.settings.partition_hash_routing) {
       for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
     }
-    const auto add_job = [&](pb::ManifestUpdate& update) {
-      RETURN_IF_ERROR(check_preparation(update.manifest()));
-      if (find_import_job(update.manifest()) == nullptr) add_import_job(prepared, update);
+    const auto add_job = [&](pb::Manifest& next) {
+      RETURN_IF_ERROR(check_preparation(next));
+      if (find_import_job(next) == nullptr && next.watermark() == prepared.watermark) {
+        add_import_job(prepared, next);
+      }
       return Status();
     };
-    return client_.update_manifest(add_job, make_deadline(kLogTimeout)).status();
+    return update_manifest(add_job).status();
   }
 
-  static void print_plan(const pb::Job& job) {
+  static void print_plan(const pb::Manifest& manifest, const DistinctRows& rows) {
+    const pb::Job& job = *find_import_job(manifest);
     const pb::ImportPlan& plan = job.import_plan();
     fmt::print(stderr, "Importing {} cold images in {} partitions and {} hot images in {}.\n",
                plan.cold_row_count(), job.staged_cold().partitions_size(),
                plan.row_count() - plan.cold_row_count(), job.staged_hot().partitions_size());
-    if (plan.cold_row_count() == 0 || plan.earlier_row_count() == 0) return;
-    fmt::print(stderr, "The {} images uploaded before the import move to the cold tier with it.\n",
-               plan.earlier_row_count());
+    if (manifest.watermark() >= manifest.reserved_position_count() &&
+        rows.aged_row_count < rows.row_count) {
+      fmt::print(stderr, "{} recent images are cold, because a handoff preceded the import.\n",
+                 rows.row_count - rows.aged_row_count);
+    }
   }
 
   // Ignores an error if other processes have finished the work. Otherwise, discards the import if
@@ -249,8 +255,11 @@ class Importer {
                  : Status();
     };
     const Result<pb::Manifest> manifest = update_manifest(discard_import);
-    if (!manifest.ok() || !are_files_written(*manifest)) return error;
-    return {};
+    if (!manifest.ok()) return error;
+    if (are_files_written(*manifest)) return {};
+    // The log rejects the staged writes of an import that has ended.
+    if (absl::IsFailedPrecondition(error)) RETURN_IF_ERROR(check_preparation(*manifest));
+    return error;
   }
 
   // Returns the manifest that follows the job's end.
@@ -296,6 +305,14 @@ class Importer {
           "time and replace or restore the images with the same IDs",
           manifest.imported_source_fingerprint());
     }
+    if (const std::string& state = source_.get_catalog_state().fingerprint;
+        state != manifest.imported_state_fingerprint()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "these rows were imported with other --visibility, --delisted or "
+                        "--merchant-mode arguments (\"{}\", now \"{}\"), and the new ones were not "
+                        "applied. Send the differences through the API",
+                        manifest.imported_state_fingerprint(), state);
+    }
     if (row_count) {
       fmt::print("Imported {} images in {:.1f} s.\n", *row_count, stopwatch_);
     } else {
@@ -316,24 +333,6 @@ class Importer {
 
 }  // namespace
 
-Status record_import_start(const config::ClusterContext& cluster) {
-  log_client::LogClient client(cluster);
-  ASSIGN_OR_RETURN(const pb::CommitConfirmation confirmation,
-                   client.confirm_commit(make_deadline(kLogTimeout)));
-  const auto exists = [](const pb::Manifest& manifest) { return manifest.version() > 0; };
-  RETURN_IF_ERROR(wait_for_manifest(client, exists).status());
-  const auto set_start = [position = confirmation.commit_position()](pb::ManifestUpdate& update) {
-    pb::Manifest& manifest = *update.mutable_manifest();
-    // Builds must agree on the position, so it is fixed once they can run.
-    if (!are_files_written(manifest) &&
-        (!manifest.has_import_start_position() || position < manifest.import_start_position())) {
-      manifest.set_import_start_position(position);
-    }
-    return Status();
-  };
-  return client.update_manifest(set_start, make_deadline(kLogTimeout)).status();
-}
-
 Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options) {
   return Importer(cluster, source, options).run_import();
@@ -346,7 +345,9 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
                    LocalWorkspace::create(source, options, get_wall_time_ms()));
   ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));
   log_client::LogClient client(cluster);
-  RETURN_IF_ERROR(apply_catalog_state(client, source, input.scan));
+  const CatalogState& state = source.get_catalog_state();
+  RETURN_IF_ERROR(check_merchant_modes(client, state, input.scan.merchant_ids));
+  RETURN_IF_ERROR(append_catalog_state(client, state, input.scan.merchant_ids, /*import_id=*/0));
   RETURN_IF_ERROR(upload_rows(client, workspace->get_context(), input.scan, input.rows, options));
   fmt::print("Imported {} images in {:.1f} s.\n", input.rows.row_count, stopwatch);
   return {};
@@ -354,7 +355,7 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
 
 Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source) {
   log_client::LogClient client(cluster);
-  RETURN_IF_ERROR(apply_catalog_state(client, source, {}));
+  RETURN_IF_ERROR(append_catalog_state(client, source.get_catalog_state(), {}, /*import_id=*/0));
   fmt::print("Imported 0 images.\n");
   return {};
 }

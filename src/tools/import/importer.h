@@ -8,13 +8,9 @@
 
 namespace kestrel::bulk_import {
 
-// Makes every later delete mask the rows of the cluster's bulk import, whether or not this attempt
-// succeeds. Precedes opening the source, which can fail or take long.
-Status record_import_start(const config::ClusterContext& cluster);
-
-// Requires record_import_start. Starts, joins or resumes the bulk import of `source`, and returns
-// once it is committed. Returns kFailedPrecondition if the cluster has the bulk import of another
-// source.
+// Starts, joins or resumes the bulk import of `source`, and returns once it is committed. Returns
+// kFailedPrecondition if the cluster has the bulk import of another source, or no reserved
+// positions.
 Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options);
 

@@ -6,11 +6,10 @@
 
 namespace kestrel::bulk_import {
 
-// Delists the source's delisted products, and appends its rules for the merchants that have no
-// mode. It never changes a mode. Returns kFailedPrecondition if one of the rows' merchants still
-// has none.
-Status apply_catalog_state(log_client::LogClient& client, const RowSource& source,
-                           const InputScan& scan);
+// Waits while the log has no capacity. Returns kOutOfRange for APPEND_OUTCOME_IMPORT_OUTDATED, and
+// kFailedPrecondition for another rejection.
+Status append_write(log_client::LogClient& client, const pb::Write& write,
+                    const std::string& idempotency_key);
 
 // Uploads the share of the rows that `options` selects. They get the current time. Waits while the
 // hot tier is full. Each write has an idempotency key, so a repeated run within 24 hours skips what

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "cluster/visibility/rule_set.h"
+#include "cluster/proto/record.pb.h"
 
 namespace kestrel::bulk_import {
 
@@ -29,6 +29,18 @@ struct RowBlock {
   std::function<Status(std::span<ImageRow>)> parse_rows;
   // Of the last row, from 1, in a text file.
   std::uint64_t last_line_number = 0;
+};
+
+// The rules and delistings that are imported with the rows.
+struct CatalogState {
+  // Each passes record::is_valid_imported_write. Whatever hides items precedes what shows them.
+  std::vector<pb::Write> writes;
+  // For the rows' merchants that get no other mode.
+  pb::MerchantMode default_mode = pb::MERCHANT_MODE_UNSPECIFIED;
+  // Omits the rules of the merchants that already have a mode in the cluster.
+  bool keeps_existing_rules = false;
+  // Identifies the contents, unless the rows' fingerprint does. Empty without any.
+  std::string fingerprint = {};
 };
 
 // Reads one file from its start. Not thread-safe.
@@ -53,14 +65,7 @@ class RowSource {
                                                          TimeMs start_time_ms) const = 0;
   // Names a row in an error message.
   virtual std::string describe_row(RowLocation location) const = 0;
-  // change_visibility writes, given the rows' merchants. They apply to those that have no mode.
-  virtual std::vector<pb::Write> make_merchant_rules(
-      std::span<const MerchantId> merchant_ids) const = 0;
-
-  // Returns an error if the rules that the cluster keeps contradict those of the source.
-  virtual Status check_existing_rules(const visibility::RuleSet& /*rules*/) const { return {}; }
-  // The products to delist before any row is stored.
-  virtual std::span<const ProductId> get_delisted_products() const { return {}; }
+  virtual const CatalogState& get_catalog_state() const = 0;
 
   // Set if the rows can be identified without reading them.
   virtual std::optional<std::string> get_fingerprint() const { return std::nullopt; }

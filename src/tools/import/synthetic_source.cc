@@ -5,13 +5,14 @@
 #include <absl/strings/str_split.h>
 
 #include "base/bytes.h"
+#include "cluster/manifest/reservation.h"
 #include "tools/synthetic/merchant_rules.h"
 
 namespace kestrel::bulk_import {
 namespace {
 
 constexpr double kMaxSpanDays = 10'000;
-constexpr std::uint64_t kMaxRowCount = std::uint64_t{1} << 38;
+constexpr std::uint64_t kMaxRowCount = manifest::kReservedPositionCount;
 constexpr std::uint64_t kRowsPerFile = 1 << 18;
 // A float32 vector and a CSV row.
 constexpr std::uint64_t kBytesPerRow = 300;
@@ -79,9 +80,7 @@ class SyntheticSource final : public RowSource {
                        location / kMaxRowsPerFile * kRowsPerFile + location % kMaxRowsPerFile);
   }
 
-  std::vector<pb::Write> make_merchant_rules(std::span<const MerchantId>) const override {
-    return synthetic::make_merchant_rule_writes();
-  }
+  const CatalogState& get_catalog_state() const override { return state_; }
 
   std::optional<std::string> get_fingerprint() const override {
     return fmt::format("synthetic {}:{} span_ms={}", range_.first_id,
@@ -90,6 +89,8 @@ class SyntheticSource final : public RowSource {
 
  private:
   const ImageRange range_;
+  const CatalogState state_{.writes = synthetic::make_merchant_rule_writes(),
+                            .keeps_existing_rules = true};
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <map>
 #include <numeric>
 
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/capacity.h"
 
@@ -58,12 +59,11 @@ bool is_oversized(const ClusterView& view, const pb::Manifest& manifest,
 
 void plan_shuffle(const ClusterView& view, const pb::Manifest& manifest,
                   const pb::HandoffRequest& request, pb::Job& job) {
-  const std::uint64_t task_count =
-      std::min<std::uint64_t>((request.max_position() - manifest.watermark()) *
-                                  kTasksPerPartitionLimit / manifest.partition_max_rows(),
-                              view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs).size());
-  const std::vector<pb::Task> tasks =
-      manifest::divide_shuffle_task(manifest::make_shuffle_task(manifest, request), task_count);
+  const pb::Task task = manifest::make_shuffle_task(manifest, request);
+  const std::uint64_t task_count = std::min<std::uint64_t>(
+      task.estimated_row_count() * kTasksPerPartitionLimit / manifest.partition_max_rows(),
+      view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs).size());
+  const std::vector<pb::Task> tasks = manifest::divide_shuffle_task(task, task_count);
   job.mutable_tasks()->Assign(tasks.begin(), tasks.end());
 }
 
@@ -80,7 +80,8 @@ void advance_shuffle(const ClusterView& view, const pb::Manifest& manifest, pb::
   pb::TaskResult shuffle = merge_results(job);
   if (is_oversized(view, manifest, shuffle)) {
     // The queued request covers the rest.
-    request.set_max_position(std::midpoint(shuffle.watermark(), manifest.watermark()));
+    request.set_max_position(std::midpoint(
+        shuffle.watermark(), manifest::skip_unused_positions(manifest, manifest.watermark())));
     return plan_shuffle(view, manifest, request, job);
   }
   job.mutable_tasks()->DeleteSubrange(1, job.tasks_size() - 1);

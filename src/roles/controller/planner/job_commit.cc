@@ -18,6 +18,10 @@ void commit_import(const pb::Job& job, pb::Manifest& manifest) {
                     : std::min(manifest.watermark_time_ms(), pending.first_time_ms()));
   manifest.set_first_time_ms(std::min(manifest.first_time_ms(), pending.first_time_ms()));
   if (plan.has_earlier_uploads()) *manifest.mutable_earlier_uploads() = plan.earlier_uploads();
+  if (plan.has_overlap()) *manifest.mutable_import_overlap() = plan.overlap();
+  if (pending.id() != 0) manifest.set_unused_position_count(pending.first_position() - 1);
+  manifest.set_import_id(pending.id());
+  manifest.set_imported_state_fingerprint(plan.state_fingerprint());
   manifest.set_imported_through_position(pending.last_position());
   manifest.set_imported_source_fingerprint(plan.source_fingerprint());
   manifest.clear_pending_import();

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "cluster/manifest/requests.h"
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/task_factory.h"
 #include "index/common/format_version.h"
 #include "roles/controller/planner/capacity.h"
@@ -154,7 +155,16 @@ void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) 
   }
 }
 
+LogPosition get_hot_start_position(const pb::Manifest& manifest) {
+  return manifest::skip_unused_positions(manifest, manifest.watermark());
+}
+
 void request_handoff_by_age(const ClusterView& view, pb::Manifest& manifest) {
+  // A watermark above the reserved positions would make every row of a later import cold.
+  if (view.log.uploaded_image_count == 0 &&
+      manifest.imported_through_position() < manifest.reserved_position_count()) {
+    return;
+  }
   const TimeMs age_ms = convert_days_to_ms(view.settings.handoff_age_days);
   const TimeMs batch_ms = std::max<TimeMs>(age_ms * kHandoffBatchFraction, kMinHandoffBatchMs);
   const TimeMs cutoff_time_ms = view.log.time_ms - age_ms;
@@ -174,9 +184,9 @@ void request_handoff_by_memory(const ClusterView& view, pb::Manifest& manifest) 
   // Assumes that rows are spread evenly over positions. If they are not, another handoff follows.
   const double fraction =
       (excess_rows + get_hot_headroom_rows(manifest) / 2.0) / count_hot_rows(view, manifest);
-  const std::uint64_t position_count = (view.log.position - manifest.watermark()) * fraction;
-  const LogPosition position =
-      std::min(manifest.watermark() + position_count + 1, view.log.position);
+  const LogPosition start_position = get_hot_start_position(manifest);
+  const std::uint64_t position_count = (view.log.position - start_position) * fraction;
+  const LogPosition position = std::min(start_position + position_count + 1, view.log.position);
   manifest::request_handoff_to_position(manifest, position, view.log.position).IgnoreError();
 }
 
@@ -194,7 +204,8 @@ void request_handoff_for_oversized_partition(const ClusterView& view, pb::Manife
     return;
   }
   manifest::request_handoff_to_position(
-      manifest, std::midpoint(view.log.position, manifest.watermark()), view.log.position)
+      manifest, std::midpoint(view.log.position, get_hot_start_position(manifest)),
+      view.log.position)
       .IgnoreError();
 }
 
@@ -206,7 +217,8 @@ void start_handoff(const ClusterView& view, pb::Manifest& manifest) {
   const std::uint64_t step = std::max(manifest::get_partition_max_rows(manifest, Tier::kCold) *
                                           manifest.cold().partitions_size() / 2,
                                       kMinHandoffStepPositions);
-  request.set_max_position(std::min(request.max_position(), manifest.watermark() + step));
+  request.set_max_position(
+      std::min(request.max_position(), get_hot_start_position(manifest) + step));
   plan_shuffle(view, manifest, request,
                manifest::add_job(manifest, pb::JOB_KIND_HANDOFF, view.log.time_ms));
 }

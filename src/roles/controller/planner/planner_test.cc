@@ -164,6 +164,22 @@ TEST_F(PlannerTest, UploadLimitRisesOnlyAfterMemoryIsFreed) {
   EXPECT_EQ(current.upload_limit(), 20'000 - hot_row_count);
 }
 
+TEST_F(PlannerTest, ReservedPositionsCountAsNoRowsAndDoNotAge) {
+  reserves_positions = true;
+  settings.hot_capacity_rows = 10'000;
+  run_for_seconds(1);
+  log.time_ms += 200 * kDayMs;
+  run_for_seconds(20);
+  EXPECT_EQ(current.watermark(), 0);
+  EXPECT_EQ(current.last_id(), manifest::make_initial_manifest().last_id()) << "a job has run";
+
+  log.time_ms -= 200 * kDayMs;
+  upload_rows(10'000);
+  run_for_seconds(20);
+  EXPECT_NEAR(current.watermark() - manifest::kReservedPositionCount, 3000, 100);
+  EXPECT_NEAR(manifest::count_built_rows(current.hot().partitions(0)), 7000, 100);
+}
+
 TEST_F(PlannerTest, IdenticalVectorsAreNotSplitAgainUntilTheyDouble) {
   are_vectors_identical = true;
   start_with_rows(150'000);

@@ -44,6 +44,17 @@ Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& rea
     next_position = to_position + 1;
   };
 
+  const pb::PendingImport& pending = manifest.pending_import();
+  const TierOutcome pending_outcome{RangeStatus::kMissing, Failure::kImportPending};
+  // The reserved positions hold nothing but the import, and lie in either tier.
+  if (pending.id() != 0) {
+    const bool is_cold_requested = outcomes[kCold].status != RangeStatus::kNotRequested;
+    add_range(kCold, std::min(manifest.watermark(), pending.last_position()),
+              pending.first_time_ms(), pending.last_time_ms(),
+              is_cold_requested ? pending_outcome : outcomes[kCold]);
+    add_range(kHot, pending.last_position(), pending.first_time_ms(), pending.last_time_ms(),
+              pending_outcome);
+  }
   TimeMs hot_time_ms = manifest::get_min_hot_time_ms(manifest);
   // Uploads that precede a bulk import get their own range while their times overlap the hot tier.
   const pb::EarlierUploads& earlier = manifest.earlier_uploads();
@@ -57,11 +68,10 @@ Coverage compute_coverage(const pb::Manifest& manifest, const AppliedRecord& rea
   add_range(kCold, manifest.watermark(), manifest.first_time_ms(), manifest.watermark_time_ms(),
             outcomes[kCold]);
   add_range(kHot, earlier_position, earlier_cold_time_ms, earlier.last_time_ms(), outcomes[kHot]);
-  if (manifest.has_pending_import()) {
-    const pb::PendingImport& pending = manifest.pending_import();
+  if (manifest.has_pending_import() && pending.id() == 0) {
     add_range(kHot, pending.first_position() - 1, hot_time_ms, read_record.time_ms, outcomes[kHot]);
     add_range(kHot, pending.last_position(), pending.first_time_ms(), pending.last_time_ms(),
-              {RangeStatus::kMissing, Failure::kImportPending});
+              pending_outcome);
     if (const pb::Job* job = manifest::find_job(manifest, pb::JOB_KIND_IMPORT)) {
       hot_time_ms = std::max(hot_time_ms, job->started_at_ms());
     }

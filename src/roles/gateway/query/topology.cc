@@ -52,7 +52,9 @@ Status add_layout(Tier tier, const Topology* previous, Topology& topology) {
 Result<std::shared_ptr<const Topology>> Topology::create(
     std::shared_ptr<const pb::Manifest> manifest, const Topology* previous) {
   const std::shared_ptr<Topology> topology(new Topology{std::move(manifest)});
-  topology->min_read_position = topology->manifest.watermark();
+  // Imported rows must not be read with the rules that precede their commit.
+  topology->min_read_position =
+      std::max(topology->manifest.watermark(), topology->manifest.import_commit_position());
   for (const pb::SearchNode& node : topology->manifest.nodes()) {
     topology->nodes.push_back({node.name(), node.address()});
   }

@@ -42,7 +42,7 @@ struct Topology {
   const pb::Manifest& manifest = *shared_manifest;
   std::vector<Node> nodes;
   PerTier<Layout> layouts;
-  // The largest of the watermark and the segments' reflected positions.
+  // The largest of the watermark, the import's commit and the segments' reflected positions.
   LogPosition min_read_position = 0;
 };
 

@@ -48,7 +48,7 @@ Status add_state_file(const Path& path, std::uint64_t expected_bytes,
                       std::vector<std::string>& paths) {
   ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
   ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
-  paths.push_back(path);
+  if (size > 0) paths.push_back(path);
   if (size == expected_bytes) return {};
   return make_error(StatusCode::kInvalidArgument, "{} has {} bytes, but the export wrote {}",
                     path.string(), size, expected_bytes);
@@ -56,6 +56,8 @@ Status add_state_file(const Path& path, std::uint64_t expected_bytes,
 
 Status add_shard_files(const Path& directory, const ExportDescriptor& shard,
                        FileSourceOptions& options) {
+  // The log's clock stays ahead after a forward step of the machines' clocks.
+  options.parsing.max_time_ms = std::max(options.parsing.max_time_ms, shard.time_ms);
   if (shard.shard_index == 0) {
     RETURN_IF_ERROR(
         add_state_file(directory / kRulesFileName, shard.rules_bytes, options.rules_paths));

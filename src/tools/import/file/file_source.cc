@@ -14,7 +14,6 @@ namespace {
 using bulk_import::BlockReader;
 using bulk_import::RowBlock;
 
-constexpr int kMerchantsPerWrite = 1000;
 constexpr std::uint64_t kSignatureBytes = 4096;
 
 struct InputPath {
@@ -71,8 +70,8 @@ class FileSource final : public bulk_import::RowSource {
     signature_ =
         compute_checksum(fmt::format("{} {}", parsing.time_zone ? parsing.time_zone->name() : "",
                                      parsing.allows_ambiguous_times));
-    ASSIGN_OR_RETURN(state_, read_state_files(options_.rules_paths, options_.delisted_paths));
-    signature_ ^= state_.checksum;
+    ASSIGN_OR_RETURN(state_, read_catalog_state(options_));
+    signature_ = compute_checksum(state_.fingerprint, signature_);
     for (std::size_t index = 0; index < options_.csv_paths.size(); ++index) {
       sizes_.push_back(0);
       ASSIGN_OR_RETURN(text_files_.emplace_back(), add_file(options_.csv_paths[index]));
@@ -109,28 +108,7 @@ class FileSource final : public bulk_import::RowSource {
                             : get_message(line_number.status());
   }
 
-  std::vector<pb::Write> make_merchant_rules(
-      std::span<const MerchantId> merchant_ids) const override {
-    std::vector<pb::Write> writes = state_.rule_writes;
-    if (options_.merchant_mode == pb::MERCHANT_MODE_UNSPECIFIED) return writes;
-    std::size_t merchant_count = 0;
-    for (const MerchantId merchant_id : merchant_ids) {
-      if (merchant_count++ % kMerchantsPerWrite == 0) writes.emplace_back();
-      pb::VisibilityChange& change = *writes.back().mutable_change_visibility()->add_changes();
-      change.set_merchant_id(merchant_id);
-      change.set_mode(options_.merchant_mode);
-    }
-    return writes;
-  }
-
-  Status check_existing_rules(const visibility::RuleSet& rules) const override {
-    return options_.keeps_existing_rules ? Status() : check_rule_conflicts(state_, rules);
-  }
-
-  std::span<const ProductId> get_delisted_products() const override {
-    return state_.delisted_product_ids;
-  }
-
+  const bulk_import::CatalogState& get_catalog_state() const override { return state_; }
   bool allows_missing_times() const override { return options_.parsing.allows_missing_times; }
   std::vector<std::string> list_ignored_fields() const override {
     return ignored_fields_.list_names();
@@ -171,7 +149,7 @@ class FileSource final : public bulk_import::RowSource {
   std::vector<InputPath> text_files_;  // The CSV files come first.
   std::vector<InputPath> vector_files_;
   std::vector<std::uint64_t> sizes_;
-  CatalogState state_;
+  bulk_import::CatalogState state_;
   std::uint64_t signature_ = 0;
   mutable IgnoredFields ignored_fields_;
 };

@@ -13,10 +13,10 @@ struct FileSourceOptions {
   ParseOptions parsing;
   // The mode for the files' merchants that have none.
   pb::MerchantMode merchant_mode = pb::MERCHANT_MODE_UNSPECIFIED;
-  // See read_state_files.
+  // See read_catalog_state.
   std::vector<std::string> rules_paths = {};
   std::vector<std::string> delisted_paths = {};
-  bool keeps_existing_rules = false;  // Otherwise, rules that differ from the files are an error.
+  bool keeps_existing_rules = false;
 };
 
 // Reads only the start and the end of each file of rows. An import reads its input twice, so a pipe

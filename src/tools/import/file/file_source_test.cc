@@ -257,6 +257,18 @@ TEST_F(FileSourceTest, StateThatWouldBeIgnoredIsRejected) {
            {"merchant_mode", "public", "approved_only"},
            {"excluded_regions", "", "DE"},
            {"category", "shirts", "12"},
+           {"soft_deleted", "false", "true"},
+           {"_fivetran_deleted", "0", "1"},
+           {"isBanned", "N", "Y"},
+           {"moderation_status", "approved", "in review"},
+           {"published_at", "2024-01-01", ""},
+           {"visible_in_shop", "true", "0"},
+           {"gesperrt", "", "true"},
+           {"freigegeben", "", "False"},
+           {"is_ok", "", "0"},
+           {"lifecycle", "Draft beer glass", "Draft"},
+           {"reason", "hidden-zip-dress", "REMOVED_BY_ADMIN"},
+           {"size", "F", "soft-deleted"},
        }) {
     parsing.ignored_names = {};
     EXPECT_EQ(load_csv_column(name, default_value, default_value).value(), expected_rows) << name;
@@ -269,6 +281,13 @@ TEST_F(FileSourceTest, StateThatWouldBeIgnoredIsRejected) {
   const auto load_fields = [&](const std::string& fields) {
     return load_json(absl::StrReplaceAll(json, {{": 66,", ": 66," + fields + ","}}));
   };
+  EXPECT_EQ(load_fields(R"("product": {"listed": true, "tags": ["red"], "price": 1})").value(),
+            expected_rows);
+  for (const char* fields : {R"("product": {"shop": {"listed": false}})",
+                             R"("tags": ["a", "banned"])", R"("offers": [{"sold": true}])",
+                             R"("blocked_buyers": [0])", R"("metadata": "{\"ok\": false}")"}) {
+    EXPECT_THAT(get_message(load_fields(fields).status()), HasSubstr("--ignore-field")) << fields;
+  }
   EXPECT_EQ(load_fields(R"("listed": true, "blocked_buyers": [ ], "a": [[1]])").value(),
             expected_rows);
   for (const char* fields : {R"("listed": false)", R"("blocked_buyers": [1])"}) {

@@ -42,9 +42,7 @@ class ObjectParser {
       if (member.unescaped_key().get(name) || member.value().get(value)) return make_syntax_error();
       const std::optional<Field> field = find_field(name);
       if (!field) {
-        std::string_view text;
-        if (!read_text(value, text)) return make_syntax_error();
-        row.unknown_texts.emplace_back(&get_unknown_field(name), text);
+        RETURN_IF_ERROR(read_unknown_value(get_unknown_field(name, 0), value, 0, row));
         continue;
       }
       const char* problem = is_seen[*field] ? "appears twice" : read_value(*field, value, row);
@@ -59,24 +57,59 @@ class ObjectParser {
   }
 
  private:
-  const UnknownField& get_unknown_field(std::string_view name) {
+  const UnknownField& get_unknown_field(std::string_view name, int depth) {
     auto field = unknown_fields_.find(name);
     if (field == unknown_fields_.end()) {
       field = unknown_fields_.emplace(name, make_unknown_field(name, options_)).first;
-      ignored_fields_.add_name(name);
+      if (depth == 0) ignored_fields_.add_name(name);
     }
     return field->second;
   }
 
-  // An array or object that is not empty gives its first token. Returns false if it is malformed.
+  // Adds the value to the row, after the values that it contains.
+  Status read_unknown_value(const UnknownField& field, ondemand::value value, int depth,
+                            RawRow& row) {
+    constexpr int kMaxDepth = 32;
+    if (depth > kMaxDepth) {
+      return make_error(StatusCode::kInvalidArgument, "field {} is nested more than {} levels deep",
+                        quote_text(field.name), kMaxDepth);
+    }
+    const std::string_view token = trim_whitespace(value.raw_json_token());
+    const std::size_t value_count = row.unknown_texts.size();
+    std::string_view text = token;
+    if (token == "[" && !field.is_declared) {
+      ondemand::array array;
+      if (value.get(array)) return make_syntax_error();
+      for (auto element : array) {
+        ondemand::value item;
+        if (element.get(item)) return make_syntax_error();
+        RETURN_IF_ERROR(read_unknown_value(field, item, depth + 1, row));
+      }
+      text = row.unknown_texts.size() == value_count ? "[]" : "[";
+    } else if (token == "{" && !field.is_declared) {
+      ondemand::object object;
+      if (value.get(object)) return make_syntax_error();
+      for (auto member : object) {
+        std::string_view name;
+        ondemand::value item;
+        if (member.unescaped_key().get(name) || member.value().get(item))
+          return make_syntax_error();
+        const UnknownField& nested =
+            get_unknown_field(fmt::format("{}.{}", field.name, name), depth + 1);
+        RETURN_IF_ERROR(read_unknown_value(nested, item, depth + 1, row));
+      }
+    } else if (!read_text(value, text)) {
+      return make_syntax_error();
+    }
+    row.unknown_texts.emplace_back(&field, text);
+    return {};
+  }
+
+  // An array or object gives its first token. Returns false if a string is malformed.
   static bool read_text(ondemand::value value, std::string_view& text) {
     text = trim_whitespace(value.raw_json_token());
     if (text.starts_with('"')) return value.get(text) == simdjson::SUCCESS;
     if (text == "null") text = "";
-    ondemand::array array;
-    bool is_empty = false;
-    if (text == "[" && (value.get(array) || array.is_empty().get(is_empty))) return false;
-    if (is_empty) text = "[]";
     return true;
   }
 

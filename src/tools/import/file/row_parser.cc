@@ -51,7 +51,7 @@ Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
   if (!raw.texts[kUploadedAt]) {
     // An unknown field might be the upload time under another name.
     const auto* const unknown = std::ranges::find_if(raw.unknown_texts, [](const auto& entry) {
-      return !entry.first->is_declared && !entry.first->state;
+      return !entry.first->is_declared && entry.first->meaning == FieldMeaning::kNone;
     });
     if (unknown == raw.unknown_texts.end()) return bulk_import::kMissingTime;
     hint = ", and " + quote_text(unknown->first->name) + " is an unknown field";
@@ -63,16 +63,16 @@ Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
 
 Status check_state_fields(const RawRow& raw) {
   for (const auto& [field, text] : raw.unknown_texts) {
-    if (!field->state || is_default_state(*field->state, text)) continue;
-    const bool is_category = field->state == StateField::kCategory;
+    if (field->is_declared || is_ignorable_value(field->meaning, text)) continue;
+    const bool is_category = field->meaning == FieldMeaning::kCategory;
     if (is_category && raw.texts[kCategoryId]) continue;
     return make_error(StatusCode::kInvalidArgument,
                       "field {} is {}, but {}, or pass --ignore-field with its name",
                       quote_text(field->name), quote_text(text),
                       is_category ? "only category_id is imported. Rename it"
-                                  : "an import stores no listing, deletion or visibility state. "
-                                    "Remove such rows, or first delist their products or set their "
-                                    "merchants' rules and remove the field");
+                                  : "a row carries no listing, deletion or visibility state. "
+                                    "If it hides rows, remove them or use --delisted and "
+                                    "--visibility. Then remove the field");
   }
   return {};
 }
@@ -109,7 +109,7 @@ std::optional<Field> find_field(std::string_view name) {
 UnknownField make_unknown_field(std::string_view name, const ParseOptions& options) {
   const bool is_declared =
       std::ranges::count(options.ignored_names, normalize_name(name), normalize_name) > 0;
-  return {std::string(name), is_declared, is_declared ? std::nullopt : find_state_field(name)};
+  return {std::string(name), is_declared, find_field_meaning(name.substr(name.rfind('.') + 1))};
 }
 
 Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options) {

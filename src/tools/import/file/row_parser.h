@@ -27,10 +27,11 @@ struct ParseOptions : TimeOptions {
 // A field that the import does not use.
 struct UnknownField {
   std::string name;
-  bool is_declared = false;         // In ParseOptions::ignored_names.
-  std::optional<StateField> state;  // Absent if it is declared.
+  bool is_declared = false;  // In ParseOptions::ignored_names.
+  FieldMeaning meaning = FieldMeaning::kNone;
 };
 
+// The name of a nested field is a path such as `product.listed`.
 UnknownField make_unknown_field(std::string_view name, const ParseOptions& options);
 
 struct RawRow {

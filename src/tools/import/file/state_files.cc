@@ -29,25 +29,13 @@ Status visit_file_lines(const Path& path, http::JsonVisitor visit) {
   }
 }
 
-Status visit_lines(const std::vector<std::string>& paths, http::JsonVisitor visit) {
-  for (const std::string& path : paths) {
-    const Status status = visit_file_lines(path, visit);
-    if (!status.ok()) return make_error(status.code(), "{}: {}", path, get_message(status));
-  }
-  return {};
+Status visit_lines(const std::string& path, http::JsonVisitor visit) {
+  const Status status = visit_file_lines(path, visit);
+  return status.ok() ? status : make_error(status.code(), "{}: {}", path, get_message(status));
 }
 
 class RuleWriteBuilder {
  public:
-  void add_lists(const pb::VisibilityChange& rules) {
-    const MerchantId id = rules.merchant_id();
-    // A merchant without a mode or list items still has rules.
-    if (rules.mode() == pb::MERCHANT_MODE_UNSPECIFIED) add_item(id);
-    for (const BuyerId buyer_id : rules.approve_buyers()) add_item(id).add_approve_buyers(buyer_id);
-    for (const BuyerId buyer_id : rules.block_buyers()) add_item(id).add_block_buyers(buyer_id);
-    for (const auto& region : rules.exclude_regions()) add_item(id).add_exclude_regions(region);
-  }
-
   // Returns a change of the merchant in a write that has space for one more item.
   pb::VisibilityChange& add_item(MerchantId merchant_id) {
     if (writes_.empty() || item_count_ == kMaxItemsPerWrite ||
@@ -62,80 +50,87 @@ class RuleWriteBuilder {
     return *changes.rbegin();
   }
 
-  std::vector<pb::Write> take_writes() { return std::move(writes_); }
+  void move_writes(std::vector<pb::Write>& output) {
+    std::ranges::move(writes_, std::back_inserter(output));
+  }
 
  private:
   std::vector<pb::Write> writes_;
   std::size_t item_count_ = 0;  // Of the last write.
 };
 
-Result<std::vector<pb::Write>> read_rules(const std::vector<std::string>& paths) {
-  RuleWriteBuilder builder;
+// Appends the blocks and regions, then the approvals, then the modes. Returns the merchant count.
+Result<std::size_t> read_rules(const std::vector<std::string>& paths,
+                               std::vector<pb::Write>& writes) {
+  RuleWriteBuilder restrictions;
+  RuleWriteBuilder grants;
   std::map<MerchantId, pb::MerchantMode> modes;
-  RETURN_IF_ERROR(visit_lines(paths, [&](const http::JsonValue& line) {
+  std::size_t line_count = 0;
+  const auto read_line = [&](const http::JsonValue& line) {
+    ++line_count;
     pb::VisibilityChange rules;
     gateway::read_merchant_rules(line, rules);
-    builder.add_lists(rules);
-    if (rules.mode() == pb::MERCHANT_MODE_UNSPECIFIED) return;
-    if (modes.emplace(rules.merchant_id(), rules.mode()).first->second != rules.mode()) {
-      line.report_error(
-          fmt::format("merchant {} has another mode in an earlier row", rules.merchant_id()));
+    const MerchantId id = rules.merchant_id();
+    for (const BuyerId buyer : rules.block_buyers())
+      restrictions.add_item(id).add_block_buyers(buyer);
+    for (const auto& region : rules.exclude_regions())
+      restrictions.add_item(id).add_exclude_regions(region);
+    for (const BuyerId buyer : rules.approve_buyers())
+      grants.add_item(id).add_approve_buyers(buyer);
+    pb::MerchantMode& mode = modes[id];
+    if (mode == pb::MERCHANT_MODE_UNSPECIFIED) mode = rules.mode();
+    if (rules.mode() != pb::MERCHANT_MODE_UNSPECIFIED && rules.mode() != mode) {
+      line.report_error(fmt::format("merchant {} has another mode in an earlier row", id));
     }
-  }));
-  for (const auto& [merchant_id, mode] : modes) builder.add_item(merchant_id).set_mode(mode);
-  return builder.take_writes();
+  };
+  for (const std::string& path : paths) {
+    RETURN_IF_ERROR(visit_lines(path, read_line));
+    if (std::exchange(line_count, 0) > 0) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "{}: has no rules; omit it from --visibility if that is intended", path);
+  }
+  for (const auto& [merchant_id, mode] : modes) grants.add_item(merchant_id).set_mode(mode);
+  restrictions.move_writes(writes);
+  grants.move_writes(writes);
+  return modes.size();
 }
 
-std::shared_ptr<const visibility::RuleSet> apply_writes(std::span<const pb::Write> writes) {
-  auto rules = std::make_shared<const visibility::RuleSet>();
-  for (const pb::Write& write : writes) rules = rules->apply_changes(write.change_visibility());
-  return rules;
-}
-
-bool are_equal(const visibility::MerchantRule& left, const visibility::MerchantRule& right) {
-  return left.mode == right.mode &&
-         left.approved_buyers.list_items() == right.approved_buyers.list_items() &&
-         left.blocked_buyers.list_items() == right.blocked_buyers.list_items() &&
-         std::ranges::equal(left.excluded_regions.list_items(), right.excluded_regions.list_items(),
-                            {}, &visibility::Region::get_name, &visibility::Region::get_name);
+// Returns the product count.
+Result<std::size_t> read_delistings(const std::vector<std::string>& paths,
+                                    std::vector<pb::Write>& writes) {
+  std::size_t product_count = 0;
+  const auto add_product = [&](const http::JsonValue& value) {
+    if (product_count++ % gateway::kMaxItemCount == 0) writes.emplace_back();
+    writes.back().mutable_delist_products()->add_ids(value.read_id());
+  };
+  for (const std::string& path : paths) {
+    RETURN_IF_ERROR(visit_lines(path, [&](const http::JsonValue& line) {
+      line.read_object({{"product_id", http::kRequired, add_product}});
+    }));
+  }
+  return product_count;
 }
 
 }  // namespace
 
-Result<CatalogState> read_state_files(const std::vector<std::string>& rules_paths,
-                                      const std::vector<std::string>& delisted_paths) {
-  CatalogState state;
-  ASSIGN_OR_RETURN(state.rule_writes, read_rules(rules_paths));
-  std::vector<ProductId>& ids = state.delisted_product_ids;
-  RETURN_IF_ERROR(visit_lines(delisted_paths, [&](const http::JsonValue& line) {
-    line.read_object(
-        {{"product_id", http::kRequired, [&](auto& value) { ids.push_back(value.read_id()); }}});
-  }));
-  if (!ids.empty()) state.checksum = compute_checksum(view_array_bytes(ids));
-  for (const pb::Write& write : state.rule_writes) {
-    state.checksum = compute_checksum(write.SerializeAsString(), state.checksum);
+Result<bulk_import::CatalogState> read_catalog_state(const FileSourceOptions& options) {
+  bulk_import::CatalogState state{{}, options.merchant_mode, options.keeps_existing_rules};
+  ASSIGN_OR_RETURN(const auto product_count, read_delistings(options.delisted_paths, state.writes));
+  ASSIGN_OR_RETURN(const auto merchant_count, read_rules(options.rules_paths, state.writes));
+  std::uint64_t checksum = 0;
+  for (const pb::Write& write : state.writes) {
+    checksum = compute_checksum(write.SerializeAsString(), checksum);
   }
-  if (!rules_paths.empty() || !delisted_paths.empty()) {
+  if (!options.rules_paths.empty() || !options.delisted_paths.empty()) {
     fmt::print("Read the rules of {} merchants, and {} delisted products. Checksum: {:016x}\n",
-               apply_writes(state.rule_writes)->get_entries().get_size(), ids.size(),
-               state.checksum);
+               merchant_count, product_count, checksum);
+  }
+  if (checksum != 0 || state.default_mode != pb::MERCHANT_MODE_UNSPECIFIED) {
+    state.fingerprint =
+        fmt::format("checksum={:016x} {}{}", checksum, pb::MerchantMode_Name(state.default_mode),
+                    state.keeps_existing_rules ? " keep-existing-rules" : "");
   }
   return state;
-}
-
-Status check_rule_conflicts(const CatalogState& state, const visibility::RuleSet& existing) {
-  const auto rules = apply_writes(state.rule_writes);
-  std::vector<MerchantId> merchant_ids;
-  for (const auto& [merchant_id, rule] : rules->get_entries().list_items()) {
-    if (existing.has_mode(merchant_id) && !are_equal(*rule, *existing.find_rule(merchant_id)))
-      merchant_ids.push_back(merchant_id);
-  }
-  if (merchant_ids.empty()) return {};
-  return make_error(StatusCode::kFailedPrecondition,
-                    "{} merchants already have other visibility rules than in the files (the first "
-                    "is merchant_id={}). Correct them, or pass --keep-existing-rules if the "
-                    "cluster's are right; nothing was imported",
-                    merchant_ids.size(), merchant_ids.front());
 }
 
 }  // namespace kestrel::import_file

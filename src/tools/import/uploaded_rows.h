@@ -1,5 +1,3 @@
-// The images that were uploaded before an import's reservation. The import's partitions replace
-// the cluster's, so they take over these images, with their positions and times.
 #pragma once
 
 #include "cluster/log_client/log_client.h"

@@ -1,4 +1,4 @@
-#include "tools/import/earlier_uploads.h"
+#include "tools/import/uploaded_rows.h"
 
 #include "cluster/record/decoding.h"
 

@@ -1,0 +1,44 @@
+#include "roles/log/override_window.h"
+
+namespace kestrel::log {
+
+OverrideWindow::OverrideWindow(const pb::RecentOverrides& stored)
+    : after_position_(stored.after_position()) {
+  for (const pb::Record& record : stored.records()) add_record(record);
+}
+
+void OverrideWindow::add_record(const pb::Record& record) {
+  pb::Write overrides = record::extract_overrides(record.write());
+  if (overrides.kind_case() == pb::Write::KIND_NOT_SET) return;
+  auto extract = std::make_shared<pb::Record>();
+  extract->set_last_position(record.last_position());
+  *extract->mutable_write() = std::move(overrides);
+  size_bytes_ += extract->ByteSizeLong();
+  records_.push_back(std::move(extract));
+  for (; size_bytes_ > kMaxBytes; records_.pop_front()) {
+    size_bytes_ -= records_.front()->ByteSizeLong();
+    after_position_ = records_.front()->last_position();
+  }
+}
+
+std::optional<record::OverrideSet> OverrideWindow::collect_overrides(LogPosition position) const {
+  if (position < after_position_) return std::nullopt;
+  record::OverrideSet overrides;
+  for (auto record = records_.rbegin();
+       record != records_.rend() && (*record)->last_position() > position; ++record) {
+    overrides.add_write((*record)->write());
+  }
+  return overrides;
+}
+
+SnapshotPart OverrideWindow::capture_snapshot() const {
+  return [after_position = after_position_, records = records_](const SnapshotSink& sink) {
+    pb::LogSnapshotBlock block;
+    pb::RecentOverrides& stored = *block.mutable_recent_overrides();
+    stored.set_after_position(after_position);
+    for (const auto& record : records) *stored.add_records() = *record;
+    return sink(std::move(block));
+  };
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,199 @@
+#include "tools/import/catalog_import.h"
+
+#include <fmt/format.h>
+
+#include "cluster/manifest/layout.h"
+#include "cluster/record/import_overrides.h"
+#include "tools/import/log_upload.h"
+#include "tools/import/progress_printer.h"
+
+namespace kestrel::bulk_import {
+namespace {
+
+using record::ImportedItem;
+
+constexpr auto kLogTimeout = std::chrono::seconds(60);
+constexpr std::size_t kMerchantsPerWrite = 1000;
+
+// The merchants that have a mode neither in `rules` nor in `state`.
+std::vector<MerchantId> list_merchants_without_mode(const visibility::RuleSet& rules,
+                                                    const CatalogState& state,
+                                                    std::span<const MerchantId> merchant_ids) {
+  absl::flat_hash_set<MerchantId> imported_ids;
+  for (const pb::Write& write : state.writes) {
+    for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
+      if (change.mode() != pb::MERCHANT_MODE_UNSPECIFIED) imported_ids.insert(change.merchant_id());
+    }
+  }
+  std::vector<MerchantId> ids;
+  std::ranges::copy_if(merchant_ids, std::back_inserter(ids), [&](MerchantId id) {
+    return !rules.has_mode(id) && !imported_ids.contains(id);
+  });
+  return ids;
+}
+
+bool has_item(const visibility::MerchantRule& rule, pb::MerchantMode mode,
+              const ImportedItem& item) {
+  if (item.kind == ImportedItem::kMode) return rule.mode == mode;
+  if (item.kind == ImportedItem::kExclusion) {
+    return rule.excluded_regions.contains(visibility::Region(item.region));
+  }
+  return (item.kind == ImportedItem::kApproval ? rule.approved_buyers : rule.blocked_buyers)
+      .contains(item.buyer_id);
+}
+
+// Reads the records that precede the import, which cannot change. The log itself decides about the
+// later ones.
+class CatalogImport {
+ public:
+  CatalogImport(log_client::LogClient& client, const CatalogState& state,
+                log_client::LogState initial, std::uint64_t import_id)
+      : client_(client), state_(state), initial_(std::move(initial)) {
+    origin_.set_import_id(import_id);
+    for (const pb::Write& write : state.writes) {
+      const auto& ids = write.delist_products().ids();
+      product_ids_.insert(product_ids_.end(), ids.begin(), ids.end());
+      if (write.has_change_visibility()) rules_ = rules_->apply_changes(select_rules(write));
+    }
+    std::ranges::sort(product_ids_);
+  }
+
+  Status append_writes(std::span<const MerchantId> merchant_ids) {
+    if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
+    ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
+    for (pb::Write write : state_.writes) {
+      if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
+      RETURN_IF_ERROR(append_imported_write(std::move(write)));
+      progress.add_progress(1);
+    }
+    // No record overrides a mode, so these need no check.
+    origin_.set_checked_position(std::max(origin_.checked_position(), initial_.position));
+    const auto ids = list_merchants_without_mode(*initial_.rules, state_, merchant_ids);
+    for (std::size_t begin = 0; begin < ids.size(); begin += kMerchantsPerWrite) {
+      pb::Write write;
+      for (std::size_t index = begin; index < std::min(begin + kMerchantsPerWrite, ids.size());
+           ++index) {
+        pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
+        change.set_merchant_id(ids[index]);
+        change.set_mode(state_.default_mode);
+      }
+      RETURN_IF_ERROR(append_imported_write(std::move(write)));
+    }
+    return {};
+  }
+
+ private:
+  pb::VisibilityChanges select_rules(const pb::Write& write) const {
+    pb::VisibilityChanges rules = write.change_visibility();
+    manifest::erase_matching(*rules.mutable_changes(), [&](const pb::VisibilityChange& change) {
+      return state_.keeps_existing_rules && initial_.rules->has_mode(change.merchant_id());
+    });
+    return rules;
+  }
+
+  Status append_imported_write(pb::Write write) {
+    while (true) {
+      record::remove_imported_items(write,
+                                    std::bind_front(&record::OverrideSet::contains, &overrides_));
+      if (write.delist_products().ids().empty() && write.change_visibility().changes().empty())
+        return {};
+      *write.mutable_import_origin() = origin_;
+      const Status status = append_write(client_, write, "");
+      if (!absl::IsOutOfRange(status)) return status;
+      RETURN_IF_ERROR(read_overrides());
+    }
+  }
+
+  Status read_overrides() {
+    ASSIGN_OR_RETURN(const auto confirmation, client_.confirm_commit(make_deadline(kLogTimeout)));
+    const LogPosition after_position = origin_.checked_position();
+    origin_.set_checked_position(confirmation.commit_position());
+    return client_.read_records(
+        {after_position, confirmation.commit_position(), /*with_vectors=*/false},
+        [&](const pb::Record& record) {
+          add_overrides(record::extract_overrides(record.write()));
+          return record.last_position() <= initial_.position ? check_earlier_import(record.write())
+                                                             : Status();
+        });
+  }
+
+  // Keeps only those that can concern this import, however long the log is.
+  void add_overrides(pb::Write write) {
+    if (write.has_relist_products()) {
+      auto& ids = *write.mutable_relist_products()->mutable_ids();
+      const auto is_unknown = [&](ProductId id) {
+        return !std::ranges::binary_search(product_ids_, id);
+      };
+      ids.erase(std::remove_if(ids.begin(), ids.end(), is_unknown), ids.end());
+    } else if (write.has_change_visibility()) {
+      manifest::erase_matching(
+          *write.mutable_change_visibility()->mutable_changes(),
+          [&](const auto& change) { return !rules_->find_rule(change.merchant_id()); });
+    }
+    overrides_.add_write(write);
+  }
+
+  // An import only adds, so corrected files could not take back what earlier ones stored.
+  Status check_earlier_import(const pb::Write& write) const {
+    const std::uint64_t import_id = write.import_origin().import_id();
+    const bool is_applied_import =
+        write.change_visibility().requires_no_mode() ||
+        (write.has_import_origin() &&
+         (import_id == 0 || import_id == initial_.manifest->import_id()));
+    if (!is_applied_import) return {};
+    for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
+      const visibility::MerchantRule* imported = rules_->find_rule(change.merchant_id());
+      const visibility::MerchantRule* stored = initial_.rules->find_rule(change.merchant_id());
+      if (imported == nullptr || stored == nullptr) continue;
+      pb::Write earlier;
+      *earlier.mutable_change_visibility()->add_changes() = change;
+      const auto is_conflict = [&](const ImportedItem& item) {
+        if (item.kind == ImportedItem::kMode && imported->mode == pb::MERCHANT_MODE_UNSPECIFIED)
+          return false;
+        return has_item(*stored, change.mode(), item) && !has_item(*imported, change.mode(), item);
+      };
+      if (record::remove_imported_items(earlier, is_conflict).empty()) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "an earlier import gave merchant_id={} rules that the files do not have. "
+                        "Replace its rules through the API, or pass --keep-existing-rules if the "
+                        "cluster's are right; nothing was imported",
+                        change.merchant_id());
+    }
+    return {};
+  }
+
+  log_client::LogClient& client_;
+  const CatalogState& state_;
+  const log_client::LogState initial_;
+  // What the import names.
+  std::vector<ProductId> product_ids_;  // Sorted.
+  std::shared_ptr<const visibility::RuleSet> rules_ = std::make_shared<visibility::RuleSet>();
+  pb::ImportOrigin origin_;
+  record::OverrideSet overrides_;  // Up to origin_.checked_position.
+};
+
+}  // namespace
+
+Status check_merchant_modes(log_client::LogClient& client, const CatalogState& state,
+                            std::span<const MerchantId> merchant_ids) {
+  constexpr std::size_t kMaxListedCount = 5;
+  if (state.default_mode != pb::MERCHANT_MODE_UNSPECIFIED) return {};
+  ASSIGN_OR_RETURN(const log_client::LogState log, client.get_state(make_deadline(kLogTimeout)));
+  const std::vector<MerchantId> ids = list_merchants_without_mode(*log.rules, state, merchant_ids);
+  if (ids.empty()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "{} merchants have no visibility mode, so no buyer could find their images "
+                    "(merchant_id={}{}). Set their modes, or pass --merchant-mode; nothing was "
+                    "imported",
+                    ids.size(),
+                    fmt::join(std::span(ids).first(std::min(ids.size(), kMaxListedCount)), ", "),
+                    ids.size() > kMaxListedCount ? ", ..." : "");
+}
+
+Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
+                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id) {
+  ASSIGN_OR_RETURN(log_client::LogState initial, client.get_state(make_deadline(kLogTimeout)));
+  return CatalogImport(client, state, std::move(initial), import_id).append_writes(merchant_ids);
+}
+
+}  // namespace kestrel::bulk_import

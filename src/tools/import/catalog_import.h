@@ -1,0 +1,19 @@
+// Sends an import's rules and delistings to the log, as older than every write in it.
+#pragma once
+
+#include "cluster/log_client/log_client.h"
+#include "tools/import/row_source.h"
+
+namespace kestrel::bulk_import {
+
+// Returns kInvalidArgument if one of the rows' merchants would have no mode after the import.
+Status check_merchant_modes(log_client::LogClient& client, const CatalogState& state,
+                            std::span<const MerchantId> merchant_ids);
+
+// Stages the state for the pending import with this ID, or applies it at once if that is 0. Returns
+// kFailedPrecondition, before any write, if an earlier import stored rules that these lack.
+// Repeating a call changes nothing.
+Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
+                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id);
+
+}  // namespace kestrel::bulk_import
