@@ -7,8 +7,8 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "base/parallel_tasks.h"
 #include "tools/export/part_writer.h"
-#include "tools/import/parallel_tasks.h"
 #include "tools/synthetic/embedding.h"
 
 namespace kestrel {
@@ -71,9 +71,9 @@ Status write_part(const Options& options, std::size_t file_index) {
 
 Status write_parts(const Options& options) {
   RETURN_IF_ERROR(create_directories_durably(options.output_directory));
-  return bulk_import::run_parallel_tasks(options.thread_count,
-                                         (options.image_count - 1) / options.rows_per_file + 1,
-                                         std::bind_front(write_part, options));
+  return run_parallel_tasks(options.thread_count,
+                            (options.image_count - 1) / options.rows_per_file + 1,
+                            std::bind_front(write_part, options));
 }
 
 }  // namespace

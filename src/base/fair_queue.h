@@ -32,10 +32,6 @@ class FairQueue {
 
   bool is_empty() const { return size_ == 0; }
   std::size_t get_size() const { return size_; }
-  std::size_t count_items(ClientId client_id) const {
-    const auto queue = std::ranges::find(queues_, client_id, get_client_id);
-    return queue == queues_.end() ? 0 : queue->size();
-  }
 
   void push_item(ClientId client_id, Item item, Clock::time_point now) {
     auto queue = std::ranges::find(queues_, client_id, get_client_id);
@@ -74,20 +70,6 @@ class FairQueue {
   void take_oldest_entries(Take take) {
     for (Queue& queue : queues_) {
       for (; !queue.empty() && take(queue.front()); --size_) queue.pop_front();
-    }
-    queues_.remove_if([](const Queue& queue) { return queue.empty(); });
-  }
-
-  // Removes every entry for which take(entry) returns true.
-  template <typename Take>
-  void take_entries(Take take) {
-    for (Queue& queue : queues_) {
-      Queue kept;
-      for (Entry& entry : queue) {
-        if (!take(entry)) kept.push_back(std::move(entry));
-      }
-      size_ -= queue.size() - kept.size();
-      queue.swap(kept);
     }
     queues_.remove_if([](const Queue& queue) { return queue.empty(); });
   }

@@ -34,7 +34,7 @@ TEST(FairQueueTest, LowestUsageGoesFirstAndExcludedClientsStay) {
   FairQueue<int> queue = make_queue({10, 11, 20, 21, 30});
   const auto get_usage = [](ClientId id) { return id == 3 ? std::nullopt : std::optional(9 - id); };
   EXPECT_THAT(pop_items(queue, kStart, get_usage), ElementsAre(20, 21, 10, 11));
-  EXPECT_EQ(queue.count_items(3), 1);
+  EXPECT_EQ(queue.get_size(), 1);
 }
 
 TEST(FairQueueTest, DelayedClientIsServedNewestFirst) {
@@ -42,13 +42,12 @@ TEST(FairQueueTest, DelayedClientIsServedNewestFirst) {
   EXPECT_THAT(pop_items(queue, kStart + 11ms, [](ClientId) { return 0; }), ElementsAre(12, 11, 10));
 }
 
-TEST(FairQueueTest, TakesOldestOrAllMatchingEntries) {
+TEST(FairQueueTest, TakesTheOldestMatchingEntries) {
   FairQueue<int> queue = make_queue({10, 11, 12, 20, 31, 32});
   const auto is_even = [](const auto& entry) { return entry.item % 2 == 0; };
   queue.take_oldest_entries(is_even);
   EXPECT_EQ(queue.get_size(), 4);
-  queue.take_entries(is_even);
-  EXPECT_THAT(pop_items(queue, kStart, [](ClientId) { return 0; }), ElementsAre(11, 31));
+  EXPECT_THAT(pop_items(queue, kStart, [](ClientId) { return 0; }), ElementsAre(11, 31, 12, 32));
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include "index/cold/calibration.h"
 
+#include "base/parallel_tasks.h"
 #include "index/cold/arrays.h"
 #include "index/cold/cell_frontier.h"
-#include "index/cold/run_tasks.h"
 #include "index/cold/scan_width.h"
 #include "index/cold/segment_search.h"
 
@@ -71,8 +71,8 @@ class Calibrator {
         samples_(std::clamp(row_count_ / kRowsPerSample, kMinSampleCount, kMaxSampleCount)) {}
 
   Result<ScanWidths> find_widths() {
-    RETURN_IF_ERROR(run_tasks(thread_count_, samples_.size(),
-                              [&](std::size_t index) { return draw_sample(index); }));
+    RETURN_IF_ERROR(run_parallel_tasks(thread_count_, samples_.size(),
+                                       [&](std::size_t index) { return draw_sample(index); }));
     ScanWidths widths = {.cell_width = kMinWidths.cell_width,
                          .border_width = kMinWidths.border_width};
     RETURN_IF_ERROR(raise_width(&Sample::stored_row, &ScanWidths::cell_width, widths));
@@ -231,7 +231,7 @@ class Calibrator {
       std::size_t found_count;
     };
     std::vector<Outcome> outcomes(samples_.size());
-    RETURN_IF_ERROR(run_tasks(thread_count_, samples_.size(), [&](std::size_t index) {
+    RETURN_IF_ERROR(run_parallel_tasks(thread_count_, samples_.size(), [&](std::size_t index) {
       const Probe& probe = samples_[index].*query_class;
       if (probe.expected_count == 0) return Status();
       index::HitCollector hits(probe.limit, true);

@@ -1,8 +1,8 @@
 #include "index/cold/cell_encoder.h"
 
+#include "base/parallel_tasks.h"
 #include "index/cold/arrays.h"
 #include "index/cold/extent_builder.h"
-#include "index/cold/run_tasks.h"
 
 namespace kestrel::cold {
 namespace {
@@ -245,7 +245,7 @@ Status encode_cells(const VectorReader& read_vectors, const MemoryPlan& plan,
   resident.tree.group_extents = make_empty_extents(resident.tree.group_tiles.size());
   resident.tree.cell_extents = make_empty_extents(resident.tree.cell_tiles.size());
   std::vector<MinCosines> min_cosines(resident.tree.groups.size() - 1);
-  RETURN_IF_ERROR(run_tasks(thread_count, min_cosines.size(), [&](std::size_t group) {
+  RETURN_IF_ERROR(run_parallel_tasks(thread_count, min_cosines.size(), [&](std::size_t group) {
     return encoder.encode_group(group, min_cosines[group]);
   }));
   for (const MinCosines& cosines : min_cosines) {

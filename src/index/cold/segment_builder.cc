@@ -1,12 +1,12 @@
 #include "index/cold/segment_builder.h"
 
+#include "base/parallel_tasks.h"
 #include "index/cold/arrays.h"
 #include "index/cold/block_graph.h"
 #include "index/cold/calibration.h"
 #include "index/cold/cell_encoder.h"
 #include "index/cold/node_grouping.h"
 #include "index/cold/row_attributes.h"
-#include "index/cold/run_tasks.h"
 
 namespace kestrel::cold {
 namespace {
@@ -118,22 +118,23 @@ class SegmentWriter {
     const std::size_t page_count = layout_.input_indexes.size() / layout_.rows_per_page;
     const std::size_t blocks_per_page = header_.row_format.get_blocks_per_page();
     header_.page_count = 1 + page_count;
-    return run_tasks(thread_count_, divide_rounding_up(page_count, kPagesPerWrite), [&](auto task) {
-      const std::size_t begin = task * kPagesPerWrite;
-      const std::size_t end = std::min(begin + kPagesPerWrite, page_count);
-      std::vector<RowPage> pages(end - begin);
-      for (std::size_t index = begin; index < end; ++index) {
-        fill_rows(index * layout_.rows_per_page, pages[index - begin]);
-      }
-      for (auto block = begin * blocks_per_page;
-           block < std::min(end * blocks_per_page, block_count); ++block) {
-        for (const graph::Neighbor& edge : neighbors.get_neighbors(block)) {
-          header_.row_format.append_edge(edge.index, block % blocks_per_page,
-                                         pages[block / blocks_per_page - begin]);
-        }
-      }
-      return write_pages(pages, 1 + begin);
-    });
+    return run_parallel_tasks(
+        thread_count_, divide_rounding_up(page_count, kPagesPerWrite), [&](auto task) {
+          const std::size_t begin = task * kPagesPerWrite;
+          const std::size_t end = std::min(begin + kPagesPerWrite, page_count);
+          std::vector<RowPage> pages(end - begin);
+          for (std::size_t index = begin; index < end; ++index) {
+            fill_rows(index * layout_.rows_per_page, pages[index - begin]);
+          }
+          for (auto block = begin * blocks_per_page;
+               block < std::min(end * blocks_per_page, block_count); ++block) {
+            for (const graph::Neighbor& edge : neighbors.get_neighbors(block)) {
+              header_.row_format.append_edge(edge.index, block % blocks_per_page,
+                                             pages[block / blocks_per_page - begin]);
+            }
+          }
+          return write_pages(pages, 1 + begin);
+        });
   }
 
   // Returns the entries of the image table.

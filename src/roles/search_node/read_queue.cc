@@ -59,8 +59,12 @@ ReadQueue::Entry* ReadQueue::take_read(Clock::time_point now) {
     if (!entry->is_blocked && (!entry->is_background() || cpu_budget_.allows_background()))
       consider_read(entry);
   }
+  const Clock::duration max_usage = get_max_starting_usage();
   for (const Client& client : clients_) {
-    if (!client.queued.empty() && has_free_slot(client)) consider_read(client.queued.front());
+    if (!client.queued.empty() && has_free_slot(client) &&
+        (client.usage <= max_usage || client.started_count == 0)) {
+      consider_read(client.queued.front());
+    }
   }
   if (next != nullptr && !next->is_started) {
     next->is_started = true;
@@ -82,7 +86,7 @@ bool ReadQueue::precedes_read(const Entry& first, const Entry& second) {
 
 void ReadQueue::charge_time(Entry& entry, Clock::duration cpu_time) {
   entry.cpu_time += cpu_time;
-  entry.client->usage += cpu_time;
+  entry.client->usage += entry.cpu_time > kFirstTimeSlice ? kCpuTimePenalty * cpu_time : cpu_time;
   if (entry.is_background()) {
     cpu_budget_.charge_background_time(cpu_time);
   } else {
@@ -172,6 +176,16 @@ ReadQueue::Entry* ReadQueue::find_displaced_read(Clock::time_point now) {
     return last;
   }
   return nullptr;
+}
+
+// While the disk holds a client back, those that have used more must not lengthen the disk's queue.
+Clock::duration ReadQueue::get_max_starting_usage() const {
+  Clock::duration usage = Clock::duration::max();
+  for (const Entry* entry : started_) {
+    if (entry->is_blocked && !entry->is_background() && !entry->client->queued.empty())
+      usage = std::min(usage, entry->client->usage);
+  }
+  return usage;
 }
 
 bool ReadQueue::has_free_slot(const Client& client) const {

@@ -98,6 +98,7 @@ class ReadQueue {
   Entry* find_stopped_read(Clock::time_point now);
   Entry* find_rejected_read(Clock::time_point now);
   Entry* find_displaced_read(Clock::time_point now);
+  Clock::duration get_max_starting_usage() const;
   bool has_free_slot(const Client& client) const;
 
   const Options options_;

@@ -198,6 +198,27 @@ TEST_F(ReadQueueTest, BackgroundReadsYieldTheirSlots) {
   EXPECT_EQ(max_started_count_, options_.slot_count / 2);
 }
 
+TEST_F(ReadQueueTest, ClientStartsOneReadWhileALighterOneWaitsForTheDisk) {
+  ReadQueue queue({.slot_count = 9});
+  std::deque<ReadQueue::Entry> entries;
+  const auto start_reads = [&](ClientId client_id, int count, Clock::duration cpu_time) {
+    for (int index = 0; index < count; ++index) {
+      entries.push_back({.client_id = client_id, .deadline = Deadline(1h)});
+      EXPECT_TRUE(queue.add_read(entries.back()));
+    }
+    int started_count = 0;
+    for (; ReadQueue::Entry* entry = queue.take_read({}); ++started_count) {
+      queue.charge_time(*entry, cpu_time);
+      entry->is_blocked = true;
+    }
+    return started_count;
+  };
+  EXPECT_EQ(start_reads(1, 6, 100us), 5);
+  EXPECT_EQ(start_reads(2, 3, 900us), 1);
+  queue.remove_read(entries[5]);  // The lighter client's queue is now empty.
+  EXPECT_EQ(start_reads(2, 0, 900us), 1);
+}
+
 TEST_F(ReadQueueTest, BackgroundStaysBelowTheCpuQuota) {
   options_.cpu.quota_share = 0.5;
   Stream expensive{.cost = 20ms, .connection_count = 2, .timeout = 3s};

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <thread>
 
+#include "base/thread_cpu_time.h"
 #include "support/wait_until.h"
 
 namespace kestrel::search_node {
@@ -56,11 +58,26 @@ class ReadWorkerTest : public testing::Test {
     return future;
   }
 
+  // Replaces the first worker, keeps it busy for a second and returns the share of a core it used.
+  double measure_cpu_share(const CpuBudget::Options& cpu_options) {
+    Clock::duration start_cpu_time{};
+    loops_[0].run_and_wait([&] {
+      options_.queue.cpu = cpu_options;
+      workers_[0] = std::make_unique<ReadWorker>(loops_[0], options_);
+      start_cpu_time = read_thread_cpu_time();
+    });
+    const Clock::time_point start_time = Clock::now();
+    submit_read(kEndlessReadId, 1s).get();
+    std::chrono::duration<double> cpu_time{};
+    loops_[0].run_and_wait([&] { cpu_time = read_thread_cpu_time() - start_cpu_time; });
+    return cpu_time / (Clock::now() - start_time);
+  }
+
   std::atomic<int> execution_count_ = 0;
   bool has_second_worker_ = false;
   std::array<rpc::EventLoop, 2> loops_;
   std::array<std::unique_ptr<ReadWorker>, 2> workers_;
-  const ReadWorker::Options options_{
+  ReadWorker::Options options_{
       .execute_read = std::bind_front(&ReadWorkerTest::execute_read, this),
       .finish_read = [](Read& read) { read.respond(pb::ReadResponse()); },
       .find_least_loaded_worker = [this]() -> ReadWorker& {
@@ -102,6 +119,23 @@ TEST_F(ReadWorkerTest, ReadsOfOneLoopSpreadOnlyBehindABacklog) {
   ASSERT_TRUE(wait_until([this] { return execution_count_ == 22; }));
   EXPECT_EQ(workers_[0]->get_load(), 1);
   EXPECT_EQ(workers_[1]->get_load(), 1);
+}
+
+TEST_F(ReadWorkerTest, ThreadStaysWithinItsCpuQuota) {
+  EXPECT_LT(measure_cpu_share({.quota_share = 0.3}), 0.33);
+}
+
+TEST_F(ReadWorkerTest, YieldingThreadLeavesMostOfASharedCoreToAnother) {
+  cpu_set_t cores{};
+  CPU_SET(::sched_getcpu(), &cores);
+  const auto pin_thread = [&] { EXPECT_EQ(::sched_setaffinity(0, sizeof(cores), &cores), 0); };
+  loops_[0].run_and_wait(pin_thread);
+  const std::jthread competitor([&](const std::stop_token& stop_token) {
+    pin_thread();
+    while (!stop_token.stop_requested()) {
+    }
+  });
+  EXPECT_LT(measure_cpu_share({.yields_cpu = true}), 0.35);  // Half without yielding.
 }
 
 TEST(ThreadClockTest, ReportsTheCpuTimeSinceTheLastCall) {

@@ -1,10 +1,10 @@
 #include "tools/export/image_export.h"
 
 #include "base/bytes.h"
+#include "base/parallel_tasks.h"
 #include "cluster/manifest/layout.h"
 #include "roles/builder/change_set.h"
 #include "tools/export/part_writer.h"
-#include "tools/import/parallel_tasks.h"
 #include "tools/import/progress_printer.h"
 
 namespace kestrel::catalog_export {
@@ -131,8 +131,7 @@ class ImageExport {
         progress.add_progress(1);
         return {};
       };
-      RETURN_IF_ERROR(
-          bulk_import::run_parallel_tasks(options_.thread_count, parts_.size(), write_output));
+      RETURN_IF_ERROR(run_parallel_tasks(options_.thread_count, parts_.size(), write_output));
     }
     std::erase_if(outputs, [](const auto& output) { return output.image_count == 0; });
     return outputs;

@@ -10,9 +10,9 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/parallel_tasks.h"
 #include "cluster/proto/import.pb.h"
 #include "io/store/object_store.h"
-#include "tools/import/parallel_tasks.h"
 
 namespace kestrel::bulk_import {
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/parallel.h"
 #include "base/status.h"
 
-namespace kestrel::bulk_import {
+namespace kestrel {
 
 // Calls run_task(index) for [0, task_count) on up to `thread_count` threads. Starts no task after
 // one has failed, and returns the first error.
@@ -24,4 +25,4 @@ Status run_parallel_tasks(std::size_t thread_count, std::size_t task_count, cons
   return first_error;
 }
 
-}  // namespace kestrel::bulk_import
+}  // namespace kestrel
