@@ -16,7 +16,7 @@ x-write-operation: &write
     "200": {$ref: "#/components/responses/Saved"}
     "507": {$ref: "#/components/responses/Error"}
 x-list-operation: &list
-  tags: [write]
+  tags: [read]
   parameters:
     - {$ref: "#/components/parameters/MinLogPosition"}
     - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -114,13 +114,11 @@ paths:
       summary: Replace all of a merchant's rules
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: {allOf: [{$ref: "#/components/schemas/Visibility"}, {required: [mode]}]}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
     get:
       operationId: get_visibility
       summary: Get a merchant's rules
-      tags: [write]
+      tags: [read]
       parameters: [{$ref: "#/components/parameters/MinLogPosition"}]
       responses:
         <<: *errors
@@ -137,7 +135,7 @@ paths:
     get:
       operationId: get_image
       summary: Get an image with its vector
-      tags: [write]
+      tags: [read]
       parameters:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/MinLogPosition"}
@@ -150,7 +148,7 @@ paths:
     post:
       operationId: count_images
       summary: Count the undeleted images of each tier
-      tags: [write]
+      tags: [read]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/CountRequest"}}}
       responses:
@@ -237,6 +235,7 @@ paths:
 
 tags:
   - {name: search, description: Needs the search or admin scope.}
+  - {name: read, description: "Needs the read, write or admin scope."}
   - {name: write, description: Needs the write or admin scope.}
   - {name: admin, description: Needs the admin scope.}
 
@@ -296,7 +295,10 @@ components:
     Mode: {type: string, enum: [public, approved_only, suspended]}
     KeyName: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
     Scopes:
-      {type: array, minItems: 1, maxItems: 3, items: {type: string, enum: [search, write, admin]}}
+      {type: array, minItems: 1, maxItems: 4, items: {type: string, enum: [search, read, write, admin]}}
+    Version:
+      $ref: "#/components/schemas/Id"
+      description: Chosen by the client. An item applies only if it is above the stored version.
 
     Buyer:
       type: object
@@ -326,6 +328,8 @@ components:
         category_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/CategoryId"}}
         max_per_merchant: {type: integer, minimum: 1, maximum: 100}
         exclude_product_ids: {$ref: "#/components/schemas/FilterIds"}
+        exclude_source_product:
+          {type: boolean, default: false, description: Omits the product of `image_id`. True requires it.}
         uploaded_after: {$ref: "#/components/schemas/Time"}
         uploaded_before: {$ref: "#/components/schemas/Time"}
         min_score: {$ref: "#/components/schemas/Score"}
@@ -414,6 +418,7 @@ components:
       properties:
         merchant_id: {$ref: "#/components/schemas/Id"}
         images: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ProductImage"}}
+        version: {$ref: "#/components/schemas/Version"}
     ProductImage:
       type: object
       additionalProperties: false
@@ -434,6 +439,12 @@ components:
       required: [product_ids]
       properties:
         product_ids: {$ref: "#/components/schemas/WriteIds"}
+        versions:
+          description: One for each product.
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/Version"}
     MerchantIds:
       type: object
       additionalProperties: false
@@ -463,18 +474,29 @@ components:
     Visibility:
       type: object
       additionalProperties: false
-      properties:
+      properties: &rules
         merchant_id: {$ref: "#/components/schemas/Id"}
         mode: {$ref: "#/components/schemas/Mode"}
         approved_buyers: {$ref: "#/components/schemas/BuyerIds"}
         blocked_buyers: {$ref: "#/components/schemas/BuyerIds"}
         excluded_regions: {$ref: "#/components/schemas/Regions"}
+    Rules:
+      type: object
+      additionalProperties: false
+      required: [mode]
+      properties:
+        <<: *rules
+        version: {$ref: "#/components/schemas/Version"}
     Saved:
       type: object
       additionalProperties: false
       required: [log_position]
       properties:
         log_position: {$ref: "#/components/schemas/Decimal"}
+        stale_ids:
+          description: Only after a write with versions. The items that changed nothing, in order.
+          type: array
+          items: {$ref: "#/components/schemas/Decimal"}
     Image:
       type: object
       additionalProperties: false

@@ -58,6 +58,7 @@ are single runs on a loaded machine, and show only large effects.
 - [product-replacement](product-replacement.md): Replacing a product's images atomically
 - [write-cost](write-cost.md): The CPU cost of the write stream
 - [write-pacing](write-pacing.md): Keeping search nodes up with the log
+- [versions](versions.md): Versions for change feeds that repeat and reorder events
 - [write-floods](write-floods.md): Bounding floods of writes
 
 ## Background work and placement

@@ -1,4 +1,4 @@
-// Measures the memory and CPU time of the log's delisted products and idempotency keys.
+// Measures the memory and CPU time of the log's delisted products, idempotency keys and versions.
 #include <fmt/format.h>
 #include <malloc.h>
 
@@ -8,6 +8,7 @@
 #include "cluster/manifest/feature_level.h"
 #include "roles/log/deduplication.h"
 #include "roles/log/product_set.h"
+#include "roles/log/version_table.h"
 
 namespace kestrel::log {
 namespace {
@@ -43,11 +44,35 @@ void measure_keys() {
   KeyTable keys;
   pb::AppendIdentity identity;
   identity.set_key_owner(1);
+  pb::AppendResponse acceptance;
   measure_items("idempotency keys", [&](std::uint64_t number) {
     identity.set_key_hash(std::string(view_object_bytes(Hash128{mix_bits(number), number})));
-    if (!keys.find_write(identity))
-      keys.add_key(identity, number, number * 2 / 3, manifest::kFeatureLevel);
+    acceptance.set_last_position(number);
+    if (!keys.find_response(identity))
+      keys.add_key(identity, acceptance, number * 2 / 3, manifest::kFeatureLevel);
   });
+}
+
+// Ten days of 5M single-product writes a day, each for a new product.
+void measure_versions(std::string_view name, bool has_random_ids) {
+  constexpr std::uint64_t kWriteCount = 50'000'000;
+  const std::size_t start_bytes = get_heap_bytes();
+  const std::clock_t start = std::clock();
+  VersionTable versions;
+  pb::Write write;
+  write.mutable_delete_products()->add_ids(0);
+  write.add_versions(0);
+  for (std::uint64_t number = 0; number < kWriteCount; ++number) {
+    write.mutable_delete_products()->set_ids(0, has_random_ids ? mix_bits(number) : number);
+    versions.advance_time(static_cast<TimeMs>(number * 86'400 / 5'000));
+    KESTREL_CHECK(versions.find_stale_items(write).value().empty(), "number={}", number);
+    versions.add_versions(write);
+  }
+  fmt::print("{}: {} versions, {:.1f} bytes and {:.2f} us each, heap of {} MB\n", name,
+             versions.get_size(),
+             static_cast<double>(get_heap_bytes() - start_bytes) / versions.get_size(),
+             1e6 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC / kWriteCount,
+             mallinfo2().arena / 1'000'000);
 }
 
 }  // namespace
@@ -58,4 +83,6 @@ int main() {
   measure_products("one in 50 sequential product IDs", 50 * kItemCount);
   measure_products("random 64-bit product IDs", UINT64_MAX);
   measure_keys();
+  measure_versions("versions of sequential IDs", false);
+  measure_versions("versions of random IDs", true);
 }

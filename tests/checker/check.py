@@ -11,6 +11,7 @@ from tests.checker.key_checks import check_keys, is_key_exchange
 from tests.checker.report import SEARCH_TIMEOUT_S, Bounds, Report, Violation
 from tests.checker.search_checks import SearchCheck
 from tests.checker.upload_times import UploadTimes
+from tests.checker.version_checks import check_versions
 from tests.checker.write_log import FRESHNESS_BOUND_S, WriteLog
 from tests.harness.images import get_hit_ids
 
@@ -37,6 +38,7 @@ class HistoryCheck:
             if exchange.method != COMMAND and not is_key_exchange(exchange):
                 self._check_exchange(exchange)
         check_keys(self.history, self.report)
+        check_versions(self.history, self.log, self.report)
         check_backup_positions(self.history, self.log, self.report)
         counts = [row for row in self.history if row.path == "/v1/count" and row.status == 200]
         check_counts(counts, self.log, self.report, is_only_writer)

@@ -34,14 +34,19 @@ class Merchant:
     id: int
     is_probe: bool  # Its images are uploaded once and never changed.
     last_position: int = 0
+    version_count: int = 0
     # Includes the vectors of replaced and deleted images, which searches must no longer find.
     vectors: list[list[float]] = field(default_factory=lambda: [make_vector(0)])
 
 
 class RequestGenerator:
-    """Not thread-safe: each client has its own."""
+    """Not thread-safe: each client has its own.
 
-    def __init__(self, seed: str) -> None:
+    `uses_level_2_fields` adds the request fields that release 0.2.0 refuses.
+    """
+
+    def __init__(self, seed: str, uses_level_2_fields: bool = True) -> None:
+        self._uses_level_2_fields = uses_level_2_fields
         self.random = random.Random(seed)
 
     def make_registration(self, merchant: Merchant) -> Request:
@@ -73,6 +78,22 @@ class RequestGenerator:
         return Request("PUT", self._choose_product_path(merchant), body)
 
     def make_write(self, merchant: Merchant) -> Request:
+        request = self._make_unversioned_write(merchant)
+        if not self._uses_level_2_fields or self.random.random() < 0.5 or request.body is None:
+            return request
+        if request.method == "PUT":
+            return request._replace(body=request.body | {"version": self._draw_version(merchant)})
+        if product_ids := request.body.get("product_ids"):
+            versions = [self._draw_version(merchant) for _ in product_ids]
+            return request._replace(body=request.body | {"versions": versions})
+        return request
+
+    def _draw_version(self, merchant: Merchant) -> int:
+        """Versions grow slowly, so that many are stale."""
+        merchant.version_count += 1
+        return self.random.randint(0, 2 + merchant.version_count // 4)
+
+    def _make_unversioned_write(self, merchant: Merchant) -> Request:
         if self.random.random() < 0.2:
             return self.make_replacement(merchant)
         if self.random.random() < 0.45:
@@ -160,6 +181,8 @@ class RequestGenerator:
             search = {"vector": vector, "buyer": self.make_buyer()}
         else:
             search = {"image_id": image_id, "buyer": self.make_buyer()}
+            if self._uses_level_2_fields:
+                search["exclude_source_product"] = self.random.random() < 0.5
         search["tiers"] = self.random.choice(("all", "all", "all", "hot", "auto"))
         if search["tiers"] == "auto":
             search["match_score"] = 0.9

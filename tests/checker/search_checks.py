@@ -50,7 +50,9 @@ class SearchCheck:
             if timeline := self._check_visibility(int(hit["image_id"])):
                 self._check_hit(hit, timeline.get_state(self.coverage.as_of_position))
         if "image_id" in self.request:  # A separate read resolves it, at its own position.
-            self._check_visibility(self.request["image_id"])
+            timeline = self._check_visibility(self.request["image_id"])
+            if timeline and self.request.get("exclude_source_product"):
+                self._check_source_product(timeline)
         if "merchant_ids" in self.request and len(self.hits) < self.limit:
             for merchant_id in self.request["merchant_ids"]:
                 if self.merchant_hit_counts[merchant_id] < self.merchant_cap:
@@ -94,6 +96,12 @@ class SearchCheck:
         else:
             return timeline
         return None
+
+    def _check_source_product(self, timeline: MerchantTimeline) -> None:
+        states = self.log.get_allowed_states(timeline, self.exchange, REMOVAL_BOUND_S)
+        images = (state.images.get(self.request["image_id"]) for state in states)
+        if {image.product_id for image in images if image} <= self.hit_product_ids:
+            self._add_violation(Violation.WRONG_ANSWER, "a hit of the source product")
 
     def _check_hit(self, hit: Json, stated_state: MerchantState) -> None:
         if not stated_state.is_visible(int(hit["image_id"]), self.buyer):

@@ -283,3 +283,41 @@ def test_run_without_evidence_fails():
 def test_saved_history_loads_unchanged(tmp_path):
     save_history(PREFIX, tmp_path / "history.jsonl")
     assert load_history(tmp_path / "history.jsonl") == PREFIX
+
+
+def make_versioned_write(time, position, action, version, is_stale, key=None):
+    body = {"product_ids": [IMAGE_ID], "versions": [version]}
+    reply = {"log_position": str(position), "stale_ids": [str(IMAGE_ID)] * is_stale}
+    path = f"/v1/products/{action}"
+    return make_exchange(time, path, body, reply, idempotency_key=key or f"key-{time}")
+
+
+@pytest.mark.parametrize(
+    ("exchange", "expected"),
+    [
+        (make_versioned_write(20, 3, "delist", 5, is_stale=True), set()),
+        (make_versioned_write(20, 4, "delete", 1, is_stale=False), set()),
+        (make_versioned_write(20, 4, "delist", 5, is_stale=False), {Violation.LOST_WRITE}),
+        (make_versioned_write(20, 3, "delist", 6, is_stale=True), {Violation.LOST_WRITE}),
+        (make_versioned_write(20, 3, "relist", 5, True, key="key-10"), {Violation.WRONG_ANSWER}),
+    ],
+)
+def test_stale_ids_must_follow_the_stored_version(exchange, expected):
+    assert find_violations(make_versioned_write(10, 3, "relist", 5, False), exchange) == expected
+
+
+def test_stale_item_must_have_no_effect():
+    writes = [
+        make_versioned_write(10, 3, "delist", 5, is_stale=False),
+        make_versioned_write(11, 3, "relist", 4, is_stale=True),
+    ]
+    assert not find_violations(*writes, make_search(20, make_coverage(3), []))
+    search = make_search(20, make_coverage(3), ["hot"])
+    assert find_violations(*writes, search) == {Violation.REMOVED_ITEM_SHOWN}
+
+
+def test_hit_of_the_excluded_source_product_is_reported():
+    search = make_search(
+        2, make_coverage(2), ["hot"], image_id=IMAGE_ID, exclude_source_product=True
+    )
+    assert find_violations(search) == {Violation.WRONG_ANSWER}

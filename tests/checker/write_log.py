@@ -17,7 +17,8 @@ REMOVAL_BOUND_S = 5
 def parse_write(exchange: Exchange) -> Write:
     body = exchange.parse_request()
     if exchange.method != "PUT":
-        return Write(exchange.path, next(iter(body.values())), exchange.sent_at)
+        items = next(value for name, value in body.items() if name != "versions")
+        return Write(exchange.path, items, exchange.sent_at)
     if "images" not in body:
         return Write(exchange.path, [body], exchange.sent_at)
     product_id = int(exchange.path.split("/")[3])
@@ -28,7 +29,16 @@ def parse_write(exchange: Exchange) -> Write:
     return Write("/v1/images", images, exchange.sent_at, replaced_product_id=product_id)
 
 
+def remove_stale_items(write: Write, stale_ids: list[str]) -> None:
+    if stale_ids and not isinstance(write.items[0], int):
+        write.items = []
+        return
+    for stale_id in stale_ids:
+        write.items.remove(int(stale_id))
+
+
 def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
+    """Stale items are left out, because they take no position."""
     writes: dict[str, Write] = {}
     for exchange in history:
         if not (key := exchange.idempotency_key):
@@ -43,12 +53,13 @@ def collect_writes(history: list[Exchange], report: Report) -> list[Write]:
         position = int(exchange.parse_response()["log_position"])
         if not write.last_position:
             write.last_position, write.acknowledged_at = position, exchange.received_at
+            remove_stale_items(write, exchange.parse_response().get("stale_ids", []))
             continue
         report.counts["repeated_writes"] += 1
         if position != write.last_position:
             message = f"key {key} got position {write.last_position}, then {position}"
             report.add_violation(Violation.LOST_WRITE, exchange, message)
-    return list(writes.values())
+    return [write for write in writes.values() if write.items]
 
 
 class WriteLog:

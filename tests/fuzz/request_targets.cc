@@ -92,7 +92,7 @@ bool decode_json_request(std::string_view input) {
   return is_accepted(gateway::read_search_request, gateway::SearchRequest()) ||
          is_accepted(gateway::read_id_list, "image_ids", pb::IdList()) ||
          is_accepted(gateway::read_visibility_changes, pb::VisibilityChanges()) ||
-         is_accepted(gateway::read_visibility_replacement, 1, pb::VisibilityChanges());
+         is_accepted(gateway::read_visibility_replacement, 1, pb::Write());
 }
 
 // Imports a JSON Lines file, or a CSV file with a vector file.

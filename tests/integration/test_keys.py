@@ -16,7 +16,11 @@ REQUESTS_BY_SCOPE = {
     "write": [
         ("POST", "/v1/images/delete", {"image_ids": [1]}),
         ("PUT", "/v1/merchants/1/visibility", {"mode": "public"}),
+        ("POST", "/v1/products/delist", {"product_ids": [1]}),
+    ],
+    "read": [
         ("GET", "/v1/merchants/1/visibility"),
+        ("GET", "/v1/products/1/images"),
         ("GET", "/v1/merchants/1/images"),
         ("POST", "/v1/count", {}),
     ],
@@ -54,9 +58,15 @@ def test_key_grants_only_its_scope(module_cluster, scope):
     wait_for_key_state(module_cluster, created.body["key"], is_valid=True)
     client = Gateway(module_cluster.gateways[1].url, created.body["key"])
     for required_scope, requests in REQUESTS_BY_SCOPE.items():
-        expected_code = None if scope in (required_scope, "admin") else "permission_denied"
+        is_granted = scope in (required_scope, "admin") or (scope, required_scope) == (
+            "write",
+            "read",
+        )
+        expected_code = None if is_granted else "permission_denied"
         for request in requests:
             assert client.send_request(*request).error[1] == expected_code, request
+    expected_status = 403 if scope == "search" else 404
+    assert client.send_request("GET", "/v1/images/1").status == expected_status
 
 
 def test_admin_key_is_rotated_online_and_stays_revoked_after_a_restart(cluster):

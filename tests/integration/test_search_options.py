@@ -109,6 +109,32 @@ def test_results_match_a_full_scan(gateway, fields):
     assert found_count >= 0.96 * expected_count
 
 
+@pytest.mark.parametrize("fields", [{}, {"group_by": "none"}, {"max_per_merchant": 1}], ids=str)
+def test_source_product_is_excluded(gateway, fields):
+    def find_product_ids(image, **options):
+        body = {"image_id": image["image_id"], "buyer": {"id": 1}, "timeout_ms": 5000}
+        answer = gateway.call_endpoint("POST", "/v1/search", body | fields | options)
+        return [int(hit["product_id"]) for hit in answer["hits"]]
+
+    for image in IMAGES[::100]:
+        source_id = image["product_id"]
+        other_ids = [product_id for product_id in range(0, 2000, 2) if product_id != source_id][
+            :999
+        ]
+        assert find_product_ids(image, exclude_source_product=False)[0] == source_id
+        for excluded_ids in ([], [*other_ids, 5000]):
+            product_ids = find_product_ids(
+                image, exclude_source_product=True, exclude_product_ids=excluded_ids
+            )
+            assert len(product_ids) == 10
+            assert not set(product_ids) & {source_id, *excluded_ids}
+
+
+def test_excluding_the_source_product_requires_an_image_id(gateway):
+    body = {"vector": make_vector(1), "buyer": {"id": 1}, "exclude_source_product": True}
+    assert gateway.send_request("POST", "/v1/search", body).error == (400, "invalid_argument")
+
+
 def test_catalog_reads_return_the_category(gateway):
     for image in IMAGES[::20]:
         record = gateway.call_endpoint("GET", f"/v1/images/{image['image_id']}")

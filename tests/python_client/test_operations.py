@@ -50,6 +50,21 @@ def test_product_images_are_replaced_and_listed(module_cluster):
     assert list(client.list_product_images(5000, min_log_position=position)) == []
 
 
+def test_versions_span_batches_and_report_stale_ids(module_cluster):
+    client = create_client(module_cluster)
+    ids = np.arange(10_000, 12_500)
+    assert client.delist_products(ids, versions=ids).stale_ids == []
+    assert client.relist_products(ids, versions=ids + ids % 2).stale_ids == ids[::2].tolist()
+    assert client.delete_products(ids[:2], versions=2**64 - 1).stale_ids == []
+    assert client.replace_rules(3, Rules("public"), version=0).stale_ids == []
+    assert client.replace_rules(3, Rules("suspended"), version=0).stale_ids == [3]
+    assert client.replace_product_images(10_000, 3, [9], VECTORS[:1], version=5).stale_ids == [
+        10_000
+    ]
+    with pytest.raises(ValueError, match="versions has 1 values"):
+        client.delist_products(ids, versions=[1])
+
+
 def test_search_with_large_ids_and_every_option(module_cluster):
     client = create_client(module_cluster)
     ids = np.array([2**53, 2**53 + 1, 2**63, 2**64 - 1], dtype=np.uint64)

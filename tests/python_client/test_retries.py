@@ -74,6 +74,14 @@ def test_write_waits_for_retry_after(start_server):
     assert time.monotonic() - started_at >= 1
 
 
+@pytest.mark.parametrize(("statuses", "expected_s"), [((429, 503), 1), ((503, 503), None)])
+def test_error_exposes_retry_after(start_server, statuses, expected_s):
+    client = Client([start_server(status).url for status in statuses], "key")
+    with pytest.raises(UnavailableError) as raised:
+        client.search(np.ones(64), buyer=Buyer(1))
+    assert raised.value.retry_after_s == expected_s
+
+
 def test_search_tries_each_gateway_once(start_server):
     servers = [start_server(503), start_server(503)]
     with pytest.raises(UnavailableError):

@@ -38,7 +38,7 @@ def wait_for_refusal(cluster: Cluster, name: str) -> None:
 
 def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     cluster.binary = KESTREL_BINARY
-    with assert_promises(cluster):
+    with assert_promises(cluster, uses_level_2_fields=False):
         for role in ("controller", "gateway", "builder", "log", "cold", "hot"):
             for name in cluster.get_node_names(role):
                 if name != last_name:

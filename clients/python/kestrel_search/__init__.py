@@ -12,6 +12,7 @@ from kestrel_search.models import (
     Rules,
     SearchResult,
     VisibilityChange,
+    WriteResult,
 )
 
 __all__ = [
@@ -28,4 +29,5 @@ __all__ = [
     "SearchResult",
     "UnavailableError",
     "VisibilityChange",
+    "WriteResult",
 ]

@@ -30,6 +30,7 @@ from kestrel_search.models import (
     Rules,
     SearchResult,
     VisibilityChange,
+    WriteResult,
 )
 from kestrel_search.transport import Transport
 
@@ -43,7 +44,8 @@ class Client:
 
     A read tries each gateway once. A write is sent in atomic batches of 1,000 items, each retried
     under its own idempotency key for `retry_timeout_s`. It returns the log position of its last
-    item (0 without items), which a read accepts as `min_log_position`.
+    item (0 without items), which a read accepts as `min_log_position`. An item whose version is
+    not above the stored one changes nothing, and is listed in the result's `stale_ids`.
     """
 
     def __init__(
@@ -82,6 +84,7 @@ class Client:
         category_ids: Iterable[SupportsIndex] | None = None,
         max_per_merchant: int | None = None,
         exclude_product_ids: Iterable[Id] | None = None,
+        exclude_source_product: bool = False,
         uploaded_after: datetime | None = None,
         uploaded_before: datetime | None = None,
         min_score: float | None = None,
@@ -105,6 +108,7 @@ class Client:
             category_ids=category_ids,
             max_per_merchant=max_per_merchant,
             exclude_product_ids=exclude_product_ids,
+            exclude_source_product=exclude_source_product or None,
             uploaded_after=uploaded_after,
             uploaded_before=uploaded_before,
             min_score=min_score,
@@ -125,7 +129,7 @@ class Client:
         *,
         category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
         idempotency_key: str | None = None,
-    ) -> int:
+    ) -> WriteResult:
         """Add or replace one image for each row of `vectors`. All rows are validated first."""
         ids = encode_ids(image_ids, "image_ids")
         rows = zip(
@@ -151,8 +155,9 @@ class Client:
         vectors: ArrayLike,
         *,
         category_ids: SupportsIndex | Iterable[SupportsIndex] = 0,
+        version: Id | None = None,
         idempotency_key: str | None = None,
-    ) -> int:
+    ) -> WriteResult:
         """Atomically make these images, at most 1,000, the product's only ones."""
         ids = encode_ids(image_ids, "image_ids")
         rows = zip(
@@ -165,46 +170,65 @@ class Client:
             {"image_id": image} | encode_image_fields(vector, category)
             for image, category, vector in rows
         ]
-        body = encode_fields(merchant_id=merchant_id, images=images)
+        body = encode_fields(merchant_id=merchant_id, images=images, version=version)
         key = idempotency_key or uuid.uuid4().hex
         return self._send_write("PUT", _get_product_images_path(product_id), body, key, 0)
 
-    def delete_images(self, image_ids: Iterable[Id], *, idempotency_key: str | None = None) -> int:
+    def delete_images(
+        self, image_ids: Iterable[Id], *, idempotency_key: str | None = None
+    ) -> WriteResult:
         return self._write_ids("/v1/images/delete", "image_ids", image_ids, idempotency_key)
 
     def delete_products(
-        self, product_ids: Iterable[Id], *, idempotency_key: str | None = None
-    ) -> int:
-        return self._write_ids("/v1/products/delete", "product_ids", product_ids, idempotency_key)
+        self,
+        product_ids: Iterable[Id],
+        *,
+        versions: Id | Iterable[Id] | None = None,
+        idempotency_key: str | None = None,
+    ) -> WriteResult:
+        return self._write_products("/v1/products/delete", product_ids, versions, idempotency_key)
 
     def delist_products(
-        self, product_ids: Iterable[Id], *, idempotency_key: str | None = None
-    ) -> int:
-        return self._write_ids("/v1/products/delist", "product_ids", product_ids, idempotency_key)
+        self,
+        product_ids: Iterable[Id],
+        *,
+        versions: Id | Iterable[Id] | None = None,
+        idempotency_key: str | None = None,
+    ) -> WriteResult:
+        return self._write_products("/v1/products/delist", product_ids, versions, idempotency_key)
 
     def relist_products(
-        self, product_ids: Iterable[Id], *, idempotency_key: str | None = None
-    ) -> int:
-        return self._write_ids("/v1/products/relist", "product_ids", product_ids, idempotency_key)
+        self,
+        product_ids: Iterable[Id],
+        *,
+        versions: Id | Iterable[Id] | None = None,
+        idempotency_key: str | None = None,
+    ) -> WriteResult:
+        return self._write_products("/v1/products/relist", product_ids, versions, idempotency_key)
 
     def delete_merchant_images(
         self, merchant_ids: Iterable[Id], *, idempotency_key: str | None = None
-    ) -> int:
+    ) -> WriteResult:
         path = "/v1/merchants/delete"
         return self._write_ids(path, "merchant_ids", merchant_ids, idempotency_key)
 
     def change_visibility(
         self, changes: Iterable[VisibilityChange], *, idempotency_key: str | None = None
-    ) -> int:
+    ) -> WriteResult:
         items = [encode_fields(**vars(change)) for change in changes]
         return self._write_batches("/v1/merchants/visibility", "changes", items, idempotency_key)
 
     def replace_rules(
-        self, merchant_id: Id, rules: Rules, *, idempotency_key: str | None = None
-    ) -> int:
+        self,
+        merchant_id: Id,
+        rules: Rules,
+        *,
+        version: Id | None = None,
+        idempotency_key: str | None = None,
+    ) -> WriteResult:
         path = f"{_get_merchant_path(merchant_id)}/visibility"
         key = idempotency_key or uuid.uuid4().hex
-        return self._send_write("PUT", path, encode_fields(**vars(rules)), key, 0)
+        return self._send_write("PUT", path, encode_fields(**vars(rules), version=version), key, 0)
 
     def get_rules(self, merchant_id: Id, *, min_log_position: int | None = None) -> Rules | None:
         body = self._find_record(f"{_get_merchant_path(merchant_id)}/visibility", min_log_position)
@@ -252,19 +276,38 @@ class Client:
                 return None
             raise
 
-    def _write_ids(self, path: str, field: str, ids: Iterable[Id], key: str | None) -> int:
+    def _write_ids(self, path: str, field: str, ids: Iterable[Id], key: str | None) -> WriteResult:
         return self._write_batches(path, field, encode_ids(ids, field), key)
 
-    def _write_batches(self, path: str, field: str, items: Iterable[Any], key: str | None) -> int:
+    def _write_products(
+        self, path: str, ids: Iterable[Id], versions: Id | Iterable[Id] | None, key: str | None
+    ) -> WriteResult:
+        items = encode_ids(ids, "product_ids")
+        column = None if versions is None else encode_id_column(versions, "versions", len(items))
+        return self._write_batches(path, "product_ids", items, key, column)
+
+    def _write_batches(
+        self,
+        path: str,
+        field: str,
+        items: Iterable[Any],
+        key: str | None,
+        versions: list[str] | None = None,
+    ) -> WriteResult:
         key = key or uuid.uuid4().hex
         remaining_items = iter(items)
         position = offset = 0
+        stale_ids = []
         while batch := list(islice(remaining_items, BATCH_SIZE)):
-            position = self._send_write("POST", path, {field: batch}, key, offset)
+            body = {field: batch}
+            if versions:
+                body["versions"] = versions[offset : offset + len(batch)]
+            position = result = self._send_write("POST", path, body, key, offset)
+            stale_ids += result.stale_ids
             offset += len(batch)
-        return position
+        return WriteResult(position, stale_ids)
 
-    def _send_write(self, method: str, path: str, body: Json, key: str, offset: int) -> int:
+    def _send_write(self, method: str, path: str, body: Json, key: str, offset: int) -> WriteResult:
         timeouts_s = (self._attempt_timeout_s, self._retry_timeout_s)
         try:
             reply = self._transport.send_request(method, path, body, *timeouts_s, f"{key}/{offset}")
@@ -272,7 +315,7 @@ class Client:
             error.saved_item_count, error.idempotency_key = offset, key
             error.add_note(f"The failed batch starts at item {offset}; idempotency_key={key!r}")
             raise
-        return int(reply["log_position"])
+        return WriteResult(int(reply["log_position"]), map(int, reply.get("stale_ids", ())))
 
 
 def _get_merchant_path(merchant_id: Id) -> str:

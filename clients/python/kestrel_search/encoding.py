@@ -79,7 +79,7 @@ def _encode_field(name: str, value: Any) -> Any:
     if name == "category_ids":
         return encode_categories(value)
     match name.rpartition("_")[2]:
-        case "id" | "position":
+        case "id" | "position" | "version":
             return encode_id(value, name)
         case "ids" | "buyers":
             return encode_ids(value, name)

@@ -5,10 +5,12 @@ class KestrelError(Exception):
     """After a failed write, the first `saved_item_count` items are saved.
 
     Repeating the call with `idempotency_key` completes it without applying any item twice.
+    `retry_after_s` is the delay that a gateway asked for in `Retry-After`, if any.
     """
 
     saved_item_count: int = 0
     idempotency_key: str | None = None
+    retry_after_s: int | None = None
 
 
 class ApiError(KestrelError):

@@ -1,6 +1,6 @@
 """Typed requests and replies. Field names and meanings are those of the HTTP API."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Literal, Self, SupportsIndex
@@ -9,6 +9,17 @@ Json = dict[str, Any]
 Id = SupportsIndex | str
 Tier = Literal["hot", "cold"]
 Mode = Literal["public", "approved_only", "suspended"]
+
+
+class WriteResult(int):
+    """The log position of a write. `stale_ids` are the items that their versions made obsolete."""
+
+    stale_ids: list[int]
+
+    def __new__(cls, log_position: int, stale_ids: Iterable[int] = ()) -> Self:
+        result = super().__new__(cls, log_position)
+        result.stale_ids = list(stale_ids)
+        return result
 
 
 @dataclass(frozen=True)

@@ -59,6 +59,7 @@ class Transport:
         last_error: Exception | None = None
         while True:
             delay_s = random.uniform(backoff_s / 2, backoff_s)
+            retry_delays_s = []
             first_index = self._current_index
             for index in itertools.chain(range(first_index, len(self._urls)), range(first_index)):
                 url = self._urls[index] + path
@@ -74,9 +75,13 @@ class Transport:
                     return _parse_reply(response)
                 last_error = _parse_error(response)
                 if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
-                    delay_s = max(delay_s, int(retry_after))
+                    last_error.retry_after_s = int(retry_after)
+                    retry_delays_s.append(int(retry_after))
+            delay_s = max([delay_s, *retry_delays_s])
             if time.monotonic() + delay_s > deadline:
-                raise UnavailableError(f"{method} {path}: {last_error}") from last_error
+                failure = UnavailableError(f"{method} {path}: {last_error}")
+                failure.retry_after_s = max(retry_delays_s, default=None)
+                raise failure from last_error
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 

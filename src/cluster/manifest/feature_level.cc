@@ -22,6 +22,7 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
   return check_fields(
       {
           {"importing rules or delistings", kImportLevel, write.has_import_origin()},
+          {"version", 2, !write.versions().empty()},
       },
       feature_level);
 }

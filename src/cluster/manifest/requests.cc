@@ -4,6 +4,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/scopes.h"
@@ -140,7 +141,8 @@ void install_admin_key(pb::Manifest& manifest, const std::string& sha256, TimeMs
   pb::ApiKey& key = *manifest.add_api_keys();
   key.set_name(kName);
   key.set_sha256(sha256);
-  for (const std::string_view scope : kScopes) key.add_scopes(std::string(scope));
+  for (const std::string_view scope : {kSearchScope, kWriteScope, kAdminScope})
+    key.add_scopes(std::string(scope));
   key.set_created_at_ms(time_ms);
 }
 
@@ -156,6 +158,8 @@ Status add_api_key(pb::Manifest& manifest, const pb::ApiKey& key) {
       return make_error(StatusCode::kInvalidArgument, "unknown scope \"{}\": expected one of {}",
                         scope, fmt::join(kScopes, ", "));
     }
+    if (scope == kReadScope)
+      RETURN_IF_ERROR(check_feature("the read scope", 2, manifest.feature_level()));
   }
   for (const auto& existing : manifest.api_keys()) {
     if (existing.name() != key.name()) continue;

@@ -102,8 +102,7 @@ ApiHandler::Access ApiHandler::check_key(const std::string& authorization, const
         "the gateway cannot confirm its list of keys with the log")};
   }
   for (const std::string& scope : key->scopes()) {
-    if (scope == route.scope || scope == manifest::kAdminScope)
-      return {.client_id = get_client_id(*key)};
+    if (manifest::includes_scope(scope, route.scope)) return {.client_id = get_client_id(*key)};
   }
   return {http::make_error_response(
       403, "permission_denied",

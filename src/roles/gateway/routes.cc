@@ -11,6 +11,7 @@ namespace {
 
 using enum http::RequestClass;
 using manifest::kAdminScope;
+using manifest::kReadScope;
 using manifest::kSearchScope;
 using manifest::kWriteScope;
 
@@ -30,19 +31,19 @@ constexpr Route kRoutes[] = {
     {"PUT", "/v1/products/{id}/images", "replace_product_images", handle_replace_product_images,
      kWriteScope, kWrite},
     {"GET", "/v1/products/{id}/images", "list_product_images", handle_list_product_images,
-     kWriteScope, kList, kListParameters},
+     kReadScope, kList, kListParameters},
     {"POST", "/v1/merchants/delete", "delete_merchants", handle_delete_merchants, kWriteScope,
      kControl},
     {"POST", "/v1/merchants/visibility", "change_visibility", handle_change_visibility, kWriteScope,
      kControl},
     {"PUT", "/v1/merchants/{id}/visibility", "replace_visibility", handle_replace_visibility,
      kWriteScope, kControl},
-    {"GET", "/v1/merchants/{id}/visibility", "get_visibility", handle_get_visibility, kWriteScope,
+    {"GET", "/v1/merchants/{id}/visibility", "get_visibility", handle_get_visibility, kReadScope,
      kRead, kReadParameters},
-    {"GET", "/v1/merchants/{id}/images", "list_images", handle_list_images, kWriteScope, kList,
+    {"GET", "/v1/merchants/{id}/images", "list_images", handle_list_images, kReadScope, kList,
      kListParameters},
-    {"GET", "/v1/images/{id}", "get_image", handle_get_image, kWriteScope, kRead, kReadParameters},
-    {"POST", "/v1/count", "count_images", handle_count_images, kWriteScope, kRead},
+    {"GET", "/v1/images/{id}", "get_image", handle_get_image, kReadScope, kRead, kReadParameters},
+    {"POST", "/v1/count", "count_images", handle_count_images, kReadScope, kRead},
     {"GET", "/v1/status", "get_status", handle_get_status, kAdminScope, kControl},
     {"POST", "/v1/admin/handoff", "request_handoff", handle_request_handoff, kAdminScope, kControl},
     {"POST", "/v1/admin/rebuild", "request_rebuild", handle_request_rebuild, kAdminScope, kControl},

@@ -36,6 +36,12 @@ void search_by_found_image(const Call& call, SearchRequest& request,
   const Vector vector =
       normalize_vector(std::vector<double>(stored.begin(), stored.end())).value_or(stored);
   search.set_vector(vector.data(), sizeof(vector));
+  auto& excluded_ids = *search.mutable_excluded_product_ids();
+  const ProductId product_id = lookup.images[0].product_id;
+  if (request.excludes_source_product && !std::ranges::binary_search(excluded_ids, product_id)) {
+    excluded_ids.Add(product_id);
+    std::ranges::sort(excluded_ids);
+  }
   search_by_vector(call, request);
 }
 

@@ -95,6 +95,8 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
        [&](auto& value) { search.set_max_per_merchant(value.read_integer(1, kMaxLimit)); }},
       {"exclude_product_ids", kOptional,
        [&](auto& value) { read_id_set(value, *search.mutable_excluded_product_ids()); }},
+      {"exclude_source_product", kOptional,
+       [&](auto& value) { request.excludes_source_product = value.read_bool(); }},
       {"uploaded_after", kOptional,
        [&](auto& value) { search.set_min_uploaded_at_ms(read_first_time_after(value)); }},
       {"uploaded_before", kOptional,
@@ -106,6 +108,8 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   });
   if (request.image_id.has_value() != search.vector().empty()) {
     body.report_error("expected exactly one of vector and image_id");
+  } else if (request.excludes_source_product && !request.image_id) {
+    body.report_error("exclude_source_product requires image_id");
   }
   simplify_merchant_cap(search);
   if (match_score) {

@@ -9,6 +9,7 @@ namespace kestrel::gateway {
 struct SearchRequest {
   query::ReadSpec spec;  // Its vector is unset if `image_id` is present.
   std::optional<ImageId> image_id;
+  bool excludes_source_product = false;
   bool allows_partial = true;
 };
 

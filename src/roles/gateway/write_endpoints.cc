@@ -1,3 +1,4 @@
+#include "cluster/record/versions.h"
 #include "roles/gateway/endpoints.h"
 #include "roles/gateway/write_json.h"
 
@@ -6,6 +7,13 @@ namespace {
 
 constexpr auto kWriteTimeout = std::chrono::seconds(4);
 constexpr std::size_t kMaxIdempotencyKeyBytes = 255;
+
+// What the reply needs from a write.
+struct WriteSummary {
+  std::size_t image_count;
+  bool is_replacement;
+  std::vector<std::uint64_t> versioned_ids;
+};
 
 void send_rejection(const Call& call, bool is_replacement, const pb::AppendResponse& response) {
   switch (response.outcome()) {
@@ -33,7 +41,7 @@ void send_rejection(const Call& call, bool is_replacement, const pb::AppendRespo
   }
 }
 
-void send_append_result(const Call& call, std::size_t image_count, bool is_replacement,
+void send_append_result(const Call& call, const WriteSummary& write,
                         const Result<pb::AppendResponse>& response) {
   if (is_revoked_key_error(response.status()))
     return call.send_response(make_unauthenticated_response(get_message(response.status())));
@@ -44,12 +52,22 @@ void send_append_result(const Call& call, std::size_t image_count, bool is_repla
             get_message(response.status()));
   }
   if (response->outcome() != pb::APPEND_OUTCOME_ACCEPTED)
-    return send_rejection(call, is_replacement, *response);
+    return send_rejection(call, write.is_replacement, *response);
   call.worker->services.cluster.acknowledged_writes.observe_position(response->last_position());
-  call.worker->metrics.record_upload(image_count);
+  if (!response->are_all_items_stale()) call.worker->metrics.record_upload(write.image_count);
   http::JsonWriter writer;
-  call.send_json(
-      writer.begin_object().add_key("log_position").add_id(response->last_position()).end_object());
+  writer.begin_object().add_key("log_position").add_id(response->last_position());
+  if (!write.versioned_ids.empty()) {
+    writer.add_key("stale_ids").begin_array();
+    for (std::uint32_t index = 0; index < write.versioned_ids.size(); ++index) {
+      if (response->are_all_items_stale() ||
+          std::ranges::binary_search(response->stale_indexes(), index)) {
+        writer.add_id(write.versioned_ids[index]);
+      }
+    }
+    writer.end_array();
+  }
+  call.send_json(writer.end_object());
 }
 
 void append_write(const Call& call,
@@ -62,8 +80,8 @@ void append_write(const Call& call,
   }
   pb::Write write;
   if (!call.read_body([&](const auto& body) { read_write(body, write); })) return;
-  const std::size_t image_count = write.upload_images().image_ids_size();
-  const bool is_replacement = write.upload_images().replaces_product();
+  WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
+                       write.upload_images().replaces_product(), record::list_versioned_ids(write)};
   call.worker->appends.append(
       std::move(write),
       {.idempotency_key = key.value_or(""),
@@ -71,8 +89,8 @@ void append_write(const Call& call,
        .deadline = make_deadline(kWriteTimeout),
        .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
                                     call.client_id)},
-      [call, image_count, is_replacement](const Result<pb::AppendResponse>& response) {
-        send_append_result(call, image_count, is_replacement, response);
+      [call, summary = std::move(summary)](const Result<pb::AppendResponse>& response) {
+        send_append_result(call, summary, response);
       });
 }
 
@@ -80,6 +98,12 @@ void append_id_list(const Call& call, std::string_view field_name,
                     pb::IdList* (pb::Write::*get_list)()) {
   append_write(call, [&](auto& body, pb::Write& write) {
     read_id_list(body, field_name, *(write.*get_list)());
+  });
+}
+
+void append_product_list(const Call& call, pb::IdList* (pb::Write::*get_list)()) {
+  append_write(call, [&](auto& body, pb::Write& write) {
+    read_product_list(body, *(write.*get_list)(), write);
   });
 }
 
@@ -102,7 +126,7 @@ void handle_delete_images(const Call& call) {
 }
 
 void handle_delete_products(const Call& call) {
-  append_id_list(call, "product_ids", &pb::Write::mutable_delete_products);
+  append_product_list(call, &pb::Write::mutable_delete_products);
 }
 
 void handle_delete_merchants(const Call& call) {
@@ -110,11 +134,11 @@ void handle_delete_merchants(const Call& call) {
 }
 
 void handle_delist_products(const Call& call) {
-  append_id_list(call, "product_ids", &pb::Write::mutable_delist_products);
+  append_product_list(call, &pb::Write::mutable_delist_products);
 }
 
 void handle_relist_products(const Call& call) {
-  append_id_list(call, "product_ids", &pb::Write::mutable_relist_products);
+  append_product_list(call, &pb::Write::mutable_relist_products);
 }
 
 void handle_change_visibility(const Call& call) {
@@ -125,7 +149,7 @@ void handle_change_visibility(const Call& call) {
 
 void handle_replace_visibility(const Call& call) {
   append_write(call, [&](auto& body, pb::Write& write) {
-    read_visibility_replacement(body, call.parameters.id, *write.mutable_change_visibility());
+    read_visibility_replacement(body, call.parameters.id, write);
   });
 }
 

@@ -63,11 +63,15 @@ void read_change(const JsonValue& item, pb::VisibilityChange& change) {
                  "exclude_regions and include_regions");
 }
 
-void read_rules(const JsonValue& body, const http::JsonField& merchant_field,
-                http::Presence mode_presence, std::size_t max_region_count,
-                pb::VisibilityChange& change) {
+auto make_version_reader(pb::Write& write) {
+  return [&](const JsonValue& value) { write.add_versions(value.read_id()); };
+}
+
+template <typename... OtherFields>
+void read_rules(const JsonValue& body, http::Presence mode_presence, std::size_t max_region_count,
+                pb::VisibilityChange& change, const OtherFields&... other_fields) {
   body.read_object({
-      merchant_field,
+      other_fields...,
       {"mode", mode_presence, make_mode_reader(change)},
       {"approved_buyers", kOptional, make_buyer_reader(change.mutable_approve_buyers())},
       {"blocked_buyers", kOptional, make_buyer_reader(change.mutable_block_buyers())},
@@ -138,6 +142,7 @@ void read_product_replacement(const JsonValue& body, ProductId product_id, pb::W
   body.read_object({
       {"merchant_id", kRequired, [&](auto& value) { merchant_id = value.read_id(); }},
       {"images", kRequired, [&](auto& items) { read_product_images(items, upload); }},
+      {"version", kOptional, make_version_reader(write)},
   });
   if (upload.image_ids().empty()) return write.mutable_delete_products()->add_ids(product_id);
   upload.mutable_product_ids()->Resize(upload.image_ids_size(), product_id);
@@ -147,6 +152,20 @@ void read_product_replacement(const JsonValue& body, ProductId product_id, pb::W
 
 void read_id_list(const JsonValue& body, std::string_view field_name, pb::IdList& list) {
   read_items(body, field_name, [&](auto& item) { list.add_ids(item.read_id()); });
+}
+
+void read_product_list(const JsonValue& body, pb::IdList& list, pb::Write& write) {
+  const auto make_reader = [](IdField* values) {
+    return [=](const JsonValue& value) { read_ids(value, 1, kMaxItemCount, *values); };
+  };
+  body.read_object({
+      {"product_ids", kRequired, make_reader(list.mutable_ids())},
+      {"versions", kOptional, make_reader(write.mutable_versions())},
+  });
+  if (body.has_error() || write.versions().empty() || write.versions_size() == list.ids_size())
+    return;
+  body.report_error(fmt::format("versions has {} elements, expected one for each of {} product_ids",
+                                write.versions_size(), list.ids_size()));
 }
 
 void read_visibility_changes(const JsonValue& body, pb::VisibilityChanges& changes) {
@@ -161,20 +180,22 @@ void read_visibility_changes(const JsonValue& body, pb::VisibilityChanges& chang
   });
 }
 
-void read_visibility_replacement(const JsonValue& body, MerchantId merchant_id,
-                                 pb::VisibilityChanges& changes) {
-  pb::VisibilityChange& change = *changes.add_changes();
+void read_visibility_replacement(const JsonValue& body, MerchantId merchant_id, pb::Write& write) {
+  pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
   change.set_merchant_id(merchant_id);
   change.set_replace(true);
   const auto check_id = [&](const JsonValue& value) {
     if (value.read_id() != merchant_id) value.report_error("differs from the ID in the path");
   };
-  read_rules(body, {"merchant_id", kOptional, check_id}, kRequired, kMaxItemCount, change);
+  read_rules(body, kRequired, kMaxItemCount, change,
+             http::JsonField{"merchant_id", kOptional, check_id},
+             http::JsonField{"version", kOptional, make_version_reader(write)});
 }
 
 void read_merchant_rules(const JsonValue& body, pb::VisibilityChange& change) {
   const auto read_id = [&](const JsonValue& value) { change.set_merchant_id(value.read_id()); };
-  read_rules(body, {"merchant_id", kRequired, read_id}, kOptional, kMaxRegionCountPerWrite, change);
+  read_rules(body, kOptional, kMaxRegionCountPerWrite, change,
+             http::JsonField{"merchant_id", kRequired, read_id});
 }
 
 }  // namespace kestrel::gateway

@@ -28,6 +28,23 @@ Hash128 load_key(const pb::AppendIdentity& identity, std::uint64_t owner) {
   return key;
 }
 
+pb::AppendResponse make_response(const pb::AppendIdentity& identity, const AcceptedWrite& write,
+                                 const StaleIndexes* stale_indexes) {
+  pb::AppendResponse response;
+  if (write.fingerprint != identity.fingerprint()) {
+    response.set_outcome(pb::APPEND_OUTCOME_KEY_CONFLICT);
+    response.set_message("the idempotency key was used with a different request");
+    return response;
+  }
+  response.set_outcome(pb::APPEND_OUTCOME_ACCEPTED);
+  response.set_last_position(write.last_position);
+  if (stale_indexes != nullptr) {
+    response.set_are_all_items_stale(stale_indexes->empty());
+    response.mutable_stale_indexes()->Add(stale_indexes->begin(), stale_indexes->end());
+  }
+  return response;
+}
+
 }  // namespace
 
 bool RequestTable::is_expired(const pb::AppendIdentity& identity, TimeMs time_ms,
@@ -58,27 +75,34 @@ SnapshotPart RequestTable::capture_snapshot() const {
       requests_, 10'000, [](const auto& request, auto& block) { *block.add_requests() = request; });
 }
 
-std::optional<AcceptedWrite> KeyTable::find_write(const pb::AppendIdentity& identity) const {
-  const Hash128 shared_key = load_key(identity, 0);
-  const Hash128 owned_key = load_key(identity, identity.key_owner());
+std::optional<pb::AppendResponse> KeyTable::find_response(
+    const pb::AppendIdentity& identity) const {
+  const std::array keys{load_key(identity, identity.key_owner()), load_key(identity, 0)};
   for (const auto& generation : generations_) {
-    if (const auto write = generation.keys->find_write(owned_key)) return write;
-    if (const auto write = generation.keys->find_write(shared_key)) return write;
+    for (const Hash128& key : keys) {
+      if (const auto write = generation.keys->find_write(key))
+        return make_response(identity, *write, generation.keys->find_stale_items(key));
+    }
   }
   return std::nullopt;
 }
 
-void KeyTable::add_key(const pb::AppendIdentity& identity, LogPosition last_position,
+void KeyTable::add_key(const pb::AppendIdentity& identity, const pb::AppendResponse& acceptance,
                        TimeMs time_ms, std::uint32_t feature_level) {
   if (generations_.empty() || generations_.back().keys->get_size() >= kMaxGenerationSize ||
       time_ms - generations_.back().first_time_ms >= kHourMs) {
     add_generation({}, time_ms, time_ms);
   }
   const std::uint64_t owner = feature_level >= manifest::kKeyOwnerLevel ? identity.key_owner() : 0;
-  generations_.back().keys->add_key(load_key(identity, owner),
-                                    {identity.fingerprint(), last_position});
+  const Hash128 key = load_key(identity, owner);
+  KeyGeneration& keys = *generations_.back().keys;
+  size_ -= keys.get_size();
+  keys.add_key(key, {identity.fingerprint(), acceptance.last_position()});
+  const auto& indexes = acceptance.stale_indexes();
+  if (acceptance.are_all_items_stale() || !indexes.empty())
+    keys.add_stale_items(key, StaleIndexes(indexes.begin(), indexes.end()));
+  size_ += keys.get_size();
   generations_.back().last_time_ms = time_ms;
-  ++size_;
 }
 
 void KeyTable::expire_keys(TimeMs time_ms) {

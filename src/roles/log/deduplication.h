@@ -34,10 +34,11 @@ class RequestTable {
 // The idempotency keys of accepted writes, for 24 to 25 hours, at about 29 bytes each.
 class KeyTable {
  public:
-  // A key that was added without its owner, or below kKeyOwnerLevel, matches every owner.
-  std::optional<AcceptedWrite> find_write(const pb::AppendIdentity& identity) const;
-  void add_key(const pb::AppendIdentity& identity, LogPosition last_position, TimeMs time_ms,
-               std::uint32_t feature_level);
+  // Returns the response to a repeat of the key, if it is stored. A key that was added without its
+  // owner, or below kKeyOwnerLevel, matches every owner.
+  std::optional<pb::AppendResponse> find_response(const pb::AppendIdentity& identity) const;
+  void add_key(const pb::AppendIdentity& identity, const pb::AppendResponse& acceptance,
+               TimeMs time_ms, std::uint32_t feature_level);
   void expire_keys(TimeMs time_ms);
   // Call it for each command, before expire_keys. A step of log time that no idle period explains
   // is a corrected clock or an outage, and does not age the keys.

@@ -12,15 +12,23 @@ pb::AppendIdentity make_identity(const std::string& key_hash, std::uint64_t owne
   return identity;
 }
 
+pb::AppendResponse make_acceptance(LogPosition position) {
+  pb::AppendResponse response;
+  response.set_last_position(position);
+  return response;
+}
+
 TEST(KeyTableTest, KeyBelongsToItsOwnerFromLevel2AndEarlierKeysStayValid) {
   KeyTable keys;
-  keys.add_key(make_identity("stored by 0.2.0", 0), 10, 0, /*feature_level=*/1);
-  keys.add_key(make_identity("during upgrade", 7), 11, 0, /*feature_level=*/1);
-  keys.add_key(make_identity("owned", 7), 12, 0, /*feature_level=*/2);
+  keys.add_key(make_identity("stored by 0.2.0", 0), make_acceptance(10), 0, /*feature_level=*/1);
+  keys.add_key(make_identity("during upgrade", 7), make_acceptance(11), 0, /*feature_level=*/1);
+  keys.add_key(make_identity("owned", 7), make_acceptance(12), 0, /*feature_level=*/2);
   // Two hours later, which packs the earlier keys.
-  keys.add_key(make_identity("owned", 8), 13, 7'200'000, /*feature_level=*/2);
+  keys.add_key(make_identity("owned", 8), make_acceptance(13), 7'200'000, /*feature_level=*/2);
   const auto find_position = [&](const std::string& key_hash, std::uint64_t owner) {
-    return keys.find_write(make_identity(key_hash, owner)).value_or(AcceptedWrite{}).last_position;
+    return keys.find_response(make_identity(key_hash, owner))
+        .value_or(make_acceptance(0))
+        .last_position();
   };
   EXPECT_EQ(find_position("stored by 0.2.0", 7), 10);
   EXPECT_EQ(find_position("during upgrade", 7), 11);

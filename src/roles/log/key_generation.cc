@@ -17,6 +17,10 @@ KeyGeneration::KeyGeneration(const pb::KeyGeneration& stored) {
   for (int index = 0; index + 4 <= values.size(); index += 4) {
     writes_[{values[index], values[index + 1]}] = {values[index + 2], values[index + 3]};
   }
+  for (const pb::KeyedStaleItems& items : stored.stale_items()) {
+    add_stale_items({items.key_low(), items.key_high()},
+                    StaleIndexes(items.indexes().begin(), items.indexes().end()));
+  }
 }
 
 void KeyGeneration::pack_keys() {
@@ -59,7 +63,18 @@ std::optional<AcceptedWrite> KeyGeneration::find_write(const Hash128& key) const
   return entry == writes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+const StaleIndexes* KeyGeneration::find_stale_items(const Hash128& key) const {
+  const auto entry = stale_items_.find(key);
+  return entry == stale_items_.end() ? nullptr : &entry->second;
+}
+
 void KeyGeneration::export_keys(pb::KeyGeneration& stored) const {
+  for (const auto& [key, indexes] : stale_items_) {
+    pb::KeyedStaleItems& items = *stored.add_stale_items();
+    items.set_key_low(key[0]);
+    items.set_key_high(key[1]);
+    items.mutable_indexes()->Add(indexes.begin(), indexes.end());
+  }
   const auto add_values = [&](const std::array<std::uint64_t, 4>& values) {
     stored.mutable_values()->Add(values.begin(), values.end());
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <optional>
@@ -18,6 +19,9 @@ struct AcceptedWrite {
   LogPosition last_position;
 };
 
+// The stale items of a versioned write. Empty if they are all of its items.
+using StaleIndexes = absl::InlinedVector<std::uint16_t, 8>;
+
 // Idempotency keys that expire together. Const methods are thread-safe.
 class KeyGeneration {
  public:
@@ -26,13 +30,21 @@ class KeyGeneration {
 
   // Requires a new key.
   void add_key(const Hash128& key, AcceptedWrite write) { writes_[key] = write; }
+  void add_stale_items(const Hash128& key, StaleIndexes indexes) {
+    stale_items_[key] = std::move(indexes);
+  }
   // Moves the keys from a hash table, at 38 to 76 bytes each, into an array at 29. Call it once,
   // after the last add_key.
   void pack_keys();
 
   std::optional<AcceptedWrite> find_write(const Hash128& key) const;
+  // Null if the write had none.
+  const StaleIndexes* find_stale_items(const Hash128& key) const;
   void export_keys(pb::KeyGeneration& stored) const;
-  std::size_t get_size() const { return writes_.size() + packed_keys_.size(); }
+  // A key with stale items counts for its memory, as three.
+  std::size_t get_size() const {
+    return writes_.size() + packed_keys_.size() + 2 * stale_items_.size();
+  }
 
  private:
   struct [[gnu::packed]] PackedKey {
@@ -47,6 +59,7 @@ class KeyGeneration {
   }
 
   absl::flat_hash_map<Hash128, AcceptedWrite> writes_;
+  absl::flat_hash_map<Hash128, StaleIndexes> stale_items_;
   LogPosition min_position_ = 0;
   std::vector<PackedKey> packed_keys_;        // Grouped by bucket.
   std::vector<std::uint32_t> bucket_starts_;  // Empty, or ending with the key count.

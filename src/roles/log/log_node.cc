@@ -128,6 +128,7 @@ class RunningLogNode final : public LogNode {
     metrics["log_disk_low"] = status.is_disk_low;
     metrics["log_first_entry_index"] = status.first_index;
     metrics["log_idempotency_keys"] = summary.key_count;
+    metrics["log_versions"] = summary.version_count;
     metrics["log_remembered_requests"] = summary.request_count;
     metrics["log_delisted_products"] = summary.delisted_products.get_size();
     metrics["log_archived_position"] = archiver_->get_archived_position();

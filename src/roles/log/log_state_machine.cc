@@ -6,6 +6,7 @@
 #include "cluster/log_client/staged_copy.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/record/versions.h"
 
 namespace kestrel::log {
 namespace {
@@ -98,12 +99,13 @@ std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
 
 pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
                                                   const replica::CommittedEntry& entry) {
+  if (command.has_restored_records())
+    return apply_restored_records(*command.mutable_restored_records());
+  versions_.advance_time(entry.time_ms);
   if (command.has_open_log()) {
     is_open_ = true;
     return make_acceptance(state_.position);
   }
-  if (command.has_restored_records())
-    return apply_restored_records(*command.mutable_restored_records());
 
   if (const auto response = find_earlier_response(command.identity())) return *response;
   if (RequestTable::is_expired(command.identity(), entry.time_ms, entry.index)) {
@@ -122,12 +124,7 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
     const pb::AppendIdentity& identity) const {
   if (const auto* response = requests_.find_response(identity)) return *response;
   if (identity.key_hash().empty()) return std::nullopt;
-  const std::optional<AcceptedWrite> accepted = keys_.find_write(identity);
-  if (!accepted) return std::nullopt;
-  if (accepted->fingerprint == identity.fingerprint())
-    return make_acceptance(accepted->last_position);
-  return make_rejection(pb::APPEND_OUTCOME_KEY_CONFLICT,
-                        "the idempotency key was used with a different request");
+  return keys_.find_response(identity);
 }
 
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
@@ -137,10 +134,32 @@ pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, T
     return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
                           fmt::format("more than {} idempotency keys in 24 hours", max_key_count_));
   }
-  pb::AppendResponse response = apply_write(std::move(*command.mutable_write()), time_ms);
+  pb::Write& write = *command.mutable_write();
+  pb::AppendResponse response = write.versions().empty()
+                                    ? apply_write(std::move(write), time_ms)
+                                    : apply_versioned_write(std::move(write), time_ms);
   if (has_key && response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
-    keys_.add_key(identity, response.last_position(), time_ms, get_required_feature_level());
+    keys_.add_key(identity, response, time_ms, get_required_feature_level());
   }
+  return response;
+}
+
+pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeMs time_ms) {
+  const Result<std::vector<std::uint32_t>> stale_indexes = versions_.find_stale_items(write);
+  if (const Status& status = stale_indexes.status(); !status.ok()) {
+    return make_rejection(absl::IsResourceExhausted(status) ? pb::APPEND_OUTCOME_NO_SPACE
+                                                            : pb::APPEND_OUTCOME_INVALID,
+                          get_message(status));
+  }
+  if (std::ssize(*stale_indexes) == write.versions_size()) {
+    pb::AppendResponse response = make_acceptance(state_.position);
+    response.set_are_all_items_stale(true);
+    return response;
+  }
+  record::remove_stale_items(*stale_indexes, write);
+  entry_edit_.mutable_stale_indexes()->Assign(stale_indexes->begin(), stale_indexes->end());
+  pb::AppendResponse response = apply_write(std::move(write), time_ms);
+  *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
   return response;
 }
 
@@ -172,6 +191,7 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
 pb::AppendResponse LogStateMachine::apply_restored_records(pb::RecordList& list) {
   if (is_open_) return make_rejection(pb::APPEND_OUTCOME_INVALID, "the log is already open");
   for (pb::Record& record : *list.mutable_records()) {
+    versions_.advance_time(record.time_ms());
     const Status status = commit_record(std::move(record));
     KESTREL_CHECK(status.ok() || entry_records_->empty(), "inconsistent records in the backup: {}",
                   get_message(status));
@@ -284,6 +304,7 @@ Status LogStateMachine::commit_record(pb::Record record) {
   } else {
     overrides_ = OverrideWindow(state_.position);
   }
+  versions_.add_versions(write);
   entry_records_->push_back(std::move(record));
   return {};
 }
@@ -299,9 +320,10 @@ void LogStateMachine::publish_changes() {
       if (staged_rules_) retired_summary_.staged_rules = staged_rules_;
       adopt_computed_rules(*computed, *state_.manifest, rules_, staged_rules_);
     }
-    summary_ = {
-        state_,       rules_, is_open_, requests_.get_size(), keys_.get_size(), delisted_products_,
-        staged_rules_};
+    summary_ = {state_,           rules_,
+                is_open_,         requests_.get_size(),
+                keys_.get_size(), delisted_products_,
+                staged_rules_,    versions_.get_size()};
   }
   if (listener_) listener_(*entry_records_, state_.position);
   entry_records_ = std::make_shared<std::vector<pb::Record>>();
@@ -347,6 +369,7 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   parts.push_back(index_.capture_snapshot());
   parts.push_back(requests_.capture_snapshot());
   parts.push_back(keys_.capture_snapshot());
+  parts.push_back(versions_.capture_snapshot());
   return [parts = std::move(parts), is_open = is_open_](const replica::BlockSink& sink) {
     for (const SnapshotPart& write_part : parts) {
       RETURN_IF_ERROR(write_part([&](pb::LogSnapshotBlock block) {
@@ -364,6 +387,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   state_ = {};
   requests_ = {};
   keys_ = {};
+  versions_.clear_versions();
   std::vector<pb::IndexBlock> index_blocks;
   ProductSetLoader delisted;
   std::optional<ProductSetLoader> staged_delisted;
@@ -386,6 +410,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
+    if (block.has_version_block()) versions_.restore_block(block.version_block());
   }
   rules_ = DeferredRules(std::exchange(state_.rules, LogState().rules), state_.position);
   staged_rules_.reset();

@@ -9,6 +9,7 @@
 #include "roles/log/product_set.h"
 #include "roles/log/record_index.h"
 #include "roles/log/replica/state_machine.h"
+#include "roles/log/version_table.h"
 
 namespace kestrel::log {
 
@@ -25,6 +26,7 @@ struct StateSummary {
   std::size_t key_count = 0;
   ProductSet delisted_products;
   std::optional<DeferredRules> staged_rules = std::nullopt;
+  std::size_t version_count = 0;
 };
 
 // Returns the rejection, if any.
@@ -39,11 +41,13 @@ class LogStateMachine final : public replica::StateMachine {
   // no records, and the position may have jumped. It may modify only uploads.
   using RecordListener = std::function<void(std::span<pb::Record> records, LogPosition position)>;
 
-  // The last two arguments must be equal on every replica.
+  // The last three arguments must be equal on every replica.
   explicit LogStateMachine(RecordListener listener = {}, std::size_t max_key_count = kMaxKeyCount,
-                           std::uint64_t max_block_entry_count = RecordIndex::kMaxBlockEntryCount)
+                           std::uint64_t max_block_entry_count = RecordIndex::kMaxBlockEntryCount,
+                           std::size_t max_version_count = kMaxVersionCount)
       : listener_(std::move(listener)),
         max_key_count_(max_key_count),
+        versions_(max_version_count),
         index_(max_block_entry_count) {}
 
   // Returns a serialized pb::AppendResponse.
@@ -67,6 +71,7 @@ class LogStateMachine final : public replica::StateMachine {
  private:
   pb::AppendResponse apply_command(pb::LogCommand& command, const replica::CommittedEntry& entry);
   pb::AppendResponse apply_new_request(pb::LogCommand& command, TimeMs time_ms);
+  pb::AppendResponse apply_versioned_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_restored_records(pb::RecordList& list);
   // Each returns the rejection, if any.
@@ -89,6 +94,7 @@ class LogStateMachine final : public replica::StateMachine {
   OverrideWindow overrides_;
   RequestTable requests_;
   KeyTable keys_;
+  VersionTable versions_;
   RecordIndex index_;
   // Produced by the entry that is being applied. Shared with rules_, which queues their changes.
   std::shared_ptr<std::vector<pb::Record>> entry_records_ =

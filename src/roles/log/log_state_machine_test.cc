@@ -350,5 +350,60 @@ TEST_F(LogStateMachineTest, FullKeyTableRefusesOnlyUploadsWithNewKeysUntilKeysEx
   EXPECT_EQ(apply_write(upload, "second").last_position(), 6);
 }
 
+pb::Write make_versioned_delisting(std::initializer_list<std::array<std::uint64_t, 2>> items) {
+  pb::Write write;
+  for (const auto& [product_id, version] : items) {
+    write.mutable_delist_products()->add_ids(product_id);
+    write.add_versions(version);
+  }
+  return write;
+}
+
+TEST_F(LogStateMachineTest, StaleItemsTakeNoPositionAndKeysRememberThemAcrossASnapshot) {
+  ASSERT_EQ(apply_write(make_versioned_delisting({{1, 5}, {3, 5}})).last_position(), 4);
+  const pb::Write partly_stale = make_versioned_delisting({{1, 5}, {2, 1}, {3, 4}, {3, 6}});
+  const pb::Write stale = make_versioned_delisting({{2, 0}, {3, 6}});
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    pb::AppendResponse response = apply_write(partly_stale, "partly stale");
+    EXPECT_EQ(response.last_position(), 6);
+    EXPECT_THAT(response.stale_indexes(), ElementsAre(0, 2));
+    response = apply_write(stale, "stale");
+    EXPECT_EQ(response.last_position(), 6);
+    EXPECT_TRUE(response.are_all_items_stale());
+    apply_write(make_delete_write(1));
+    restore_from(machine->capture_snapshot());
+  }
+  EXPECT_TRUE(apply_write(stale).are_all_items_stale());
+  EXPECT_THAT(records[3].write().delist_products().ids(), ElementsAre(2, 3));
+  const auto derived = derive_records(*machine->get_index().find_block_by_position(1), entries);
+  ASSERT_EQ(derived.value().size(), records.size());
+  EXPECT_EQ((*derived)[3].SerializeAsString(), records[3].SerializeAsString());
+}
+
+TEST_F(LogStateMachineTest, RestoredRecordsKeepTheirVersionsAndAges) {
+  apply_write(make_versioned_delisting({{1, 5}}));
+  for (int step = 0; step < 2 * 171; ++step) {
+    time_ms += kHourMs / 2;
+    apply_write(make_versioned_delisting({{2, static_cast<std::uint64_t>(step)}}));
+  }
+  pb::LogCommand command;
+  command.mutable_restored_records()->mutable_records()->Add(records.begin(), records.end());
+  replace_machine();
+  time_ms += 1000 * kHourMs;
+  ASSERT_EQ(apply_command(command).outcome(), pb::APPEND_OUTCOME_ACCEPTED);
+  EXPECT_THAT(apply_write(make_versioned_delisting({{1, 5}, {2, 5}})).stale_indexes(),
+              ElementsAre(1));
+}
+
+TEST_F(LogStateMachineTest, FullVersionTableRefusesTheWholeWrite) {
+  machine = std::make_unique<LogStateMachine>(
+      nullptr, kMaxKeyCount, RecordIndex::kMaxBlockEntryCount, /*max_version_count=*/1);
+  ASSERT_EQ(apply_write(make_versioned_delisting({{1, 5}})).last_position(), 1);
+  const pb::AppendResponse response = apply_write(make_versioned_delisting({{1, 6}, {2, 6}}));
+  EXPECT_EQ(response.outcome(), pb::APPEND_OUTCOME_NO_SPACE);
+  EXPECT_THAT(response.message(), testing::HasSubstr("the version table is full"));
+  EXPECT_EQ(apply_write(make_versioned_delisting({{1, 6}})).last_position(), 2);
+}
+
 }  // namespace
 }  // namespace kestrel::log

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/record/import_overrides.h"
+#include "cluster/record/versions.h"
 
 namespace kestrel::log {
 namespace {
@@ -20,6 +21,8 @@ void stamp_delisted_images(const pb::IndexBlock& block, pb::Record& record) {
 }
 
 void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
+  record::remove_stale_items(std::span(edit.stale_indexes().data(), edit.stale_indexes_size()),
+                             write);
   if (edit.has_staged_delistings()) {
     *write.mutable_upload_images()->mutable_staged_delistings() = edit.staged_delistings();
   }

@@ -44,7 +44,7 @@ void add_key_command(CLI::App& app) {
   };
   CLI::App* create = add_command("create", "Create a key and print it once", create_key);
   create->add_option("name", arguments->name, "Name of the key")->required();
-  create->add_option("--scope", arguments->scopes, "search, write or admin; may be repeated")
+  create->add_option("--scope", arguments->scopes, "search, read, write or admin; may be repeated")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();

@@ -63,7 +63,7 @@ Status StartupRepair::fill_gap(const LoadedState& loaded, const std::vector<std:
     for (std::size_t attempt = 0; attempt < peers.size() && !entries.ok(); ++attempt) {
       entries =
           context_.fetcher.fetch_entries({peers[0]}, range.first_index, range.next_known_entry);
-      if (!entries.ok()) std::ranges::rotate(peers, peers.begin() + 1);
+      if (!entries.ok()) std::rotate(peers.begin(), peers.begin() + 1, peers.end());
     }
     return entries;
   };

@@ -1,0 +1,163 @@
+#include "roles/log/version_table.h"
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/record/versions.h"
+
+namespace kestrel::log {
+namespace {
+
+constexpr TimeMs kHourMs = 3'600'000;
+// An idle log advances in steps of KeyTable::kMaxIdleDuration.
+constexpr TimeMs kMaxStepMs = kHourMs / 2;
+// Expired entries stay below 1 in this many.
+constexpr std::size_t kSweptEntriesPerVersion = 64;
+// Without writes, a pass ends long before Entry::hour wraps.
+constexpr std::size_t kSweptEntriesPerHour = 1 << 16;
+constexpr std::size_t kEntriesPerBlock = 100'000;
+
+// Snapshots store these values.
+enum Kind : std::uint8_t { kImages = 0, kListing = 1, kRules = 2 };
+
+}  // namespace
+
+void VersionTable::advance_time(TimeMs time_ms) {
+  const TimeMs step_ms = std::clamp<TimeMs>(time_ms - last_time_ms_, 0, kMaxStepMs);
+  if (size_ > 0) {
+    const std::uint16_t previous_hour = get_hour();
+    elapsed_ms_ += step_ms;
+    if (get_hour() != previous_hour) {
+      size_ -= hour_counts_.back();
+      hour_counts_.pop_back();
+      hour_counts_.push_front(0);
+      size_ > 0 ? sweep_entries(kSweptEntriesPerHour) : clear_versions();
+    }
+  }
+  last_time_ms_ = time_ms;
+}
+
+std::vector<VersionTable::Entry> VersionTable::make_entries(const pb::Write& write) const {
+  const bool has_images = write.has_upload_images() || write.has_delete_products();
+  const Kind kind = has_images ? kImages : write.has_change_visibility() ? kRules : kListing;
+  std::vector<Entry> entries;
+  for (int index = 0; const std::uint64_t id : record::list_versioned_ids(write))
+    entries.push_back({id, write.versions(index++), kind, get_hour()});
+  return entries;
+}
+
+Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Write& write) const {
+  std::vector<std::uint32_t> stale_indexes;
+  if (write.versions().empty()) return stale_indexes;
+  const std::vector<Entry> entries = make_entries(write);
+  if (entries.empty()) {
+    return make_error(StatusCode::kInvalidArgument, "version_count={} does not match the write",
+                      write.versions_size());
+  }
+  absl::flat_hash_map<std::uint64_t, std::optional<std::uint64_t>> versions_by_id;
+  std::size_t new_count = 0;
+  for (std::uint32_t index = 0; const Entry& entry : entries) {
+    const std::uint64_t version = entry.version;
+    const auto [item, is_first] = versions_by_id.try_emplace(std::uint64_t{entry.id});
+    if (is_first) {
+      const std::optional<Entry> stored = find_entry(entry);
+      if (stored) item->second = std::uint64_t{stored->version};
+      new_count += !stored;
+    }
+    if (item->second >= version) stale_indexes.push_back(index);
+    item->second = std::max(item->second.value_or(0), version);
+    ++index;
+  }
+  const std::size_t max_count = max_count_ - (write.has_upload_images() ? max_count_ / 16 : 0);
+  if (new_count == 0 || size_ + new_count <= max_count) return stale_indexes;
+  return make_error(
+      StatusCode::kResourceExhausted,
+      "the version table is full (version_count={} limit={}): retry after older "
+      "versions have expired, which takes 7 days from their write, or omit the version",
+      size_, max_count);
+}
+
+void VersionTable::add_versions(const pb::Write& write) {
+  if (write.versions().empty()) return;
+  const std::vector<Entry> entries = make_entries(write);
+  std::vector<EntrySet::Edit> edits;
+  // Of equal IDs, the set keeps the last item, which has the highest version.
+  for (const Entry& entry : absl::btree_set<Entry>(entries.rbegin(), entries.rend())) {
+    if (const std::optional<Entry> stored = find_entry(entry)) {
+      --hour_counts_[get_age_hours(*stored)];
+      --size_;
+    }
+    count_entry(entry);
+    edits.push_back({entry, /*is_insertion=*/true});
+  }
+  entries_.apply_edits(edits);
+  sweep_entries(kSweptEntriesPerVersion * edits.size());
+}
+
+std::uint16_t VersionTable::get_hour() const {
+  return elapsed_ms_ / kHourMs % (1 << kHourBitCount);
+}
+
+std::size_t VersionTable::get_age_hours(const Entry& entry) const {
+  return (get_hour() - entry.hour) & ((1 << kHourBitCount) - 1);
+}
+
+std::optional<VersionTable::Entry> VersionTable::find_entry(const Entry& key) const {
+  const std::optional<Entry> entry = entries_.find_item(key);
+  return entry && !is_expired(*entry) ? entry : std::nullopt;
+}
+
+void VersionTable::count_entry(const Entry& entry) {
+  ++hour_counts_[get_age_hours(entry)];
+  ++size_;
+}
+
+void VersionTable::sweep_entries(std::size_t entry_count) {
+  if (entries_.get_size() == size_) return;
+  if (sweep_index_ >= entries_.get_size()) sweep_index_ = 0;
+  std::vector<EntrySet::Edit> edits;
+  for (const Entry& entry : entries_.list_items(sweep_index_, entry_count)) {
+    if (is_expired(entry)) edits.push_back({entry, /*is_insertion=*/false});
+  }
+  entries_.apply_edits(edits);
+  sweep_index_ += entry_count - edits.size();
+}
+
+SnapshotPart VersionTable::capture_snapshot() const {
+  return [table = *this](const SnapshotSink& sink) {
+    for (std::size_t index = 0; index < table.entries_.get_size(); index += kEntriesPerBlock) {
+      pb::LogSnapshotBlock block;
+      pb::VersionBlock& stored = *block.mutable_version_block();
+      stored.set_elapsed_ms(table.elapsed_ms_);
+      stored.set_last_time_ms(table.last_time_ms_);
+      for (const Entry& entry : table.entries_.list_items(index, kEntriesPerBlock)) {
+        if (table.is_expired(entry)) continue;
+        for (const std::uint64_t value : std::array<std::uint64_t, 4>{
+                 entry.kind, entry.id, entry.version, table.get_age_hours(entry)}) {
+          stored.add_values(value);
+        }
+      }
+      RETURN_IF_ERROR(sink(std::move(block)));
+    }
+    return Status();
+  };
+}
+
+void VersionTable::restore_block(const pb::VersionBlock& block) {
+  elapsed_ms_ = block.elapsed_ms();
+  last_time_ms_ = block.last_time_ms();
+  std::vector<EntrySet::Edit> edits;
+  const auto& values = block.values();
+  for (int index = 0; index + 4 <= values.size(); index += 4) {
+    const Entry entry{.id = values[index + 1],
+                      .version = values[index + 2],
+                      .kind = static_cast<std::uint16_t>(values[index]),
+                      .hour = static_cast<std::uint16_t>(get_hour() - values[index + 3])};
+    if (is_expired(entry)) continue;
+    count_entry(entry);
+    edits.push_back({entry, /*is_insertion=*/true});
+  }
+  entries_.apply_edits(edits);
+}
+
+}  // namespace kestrel::log

@@ -1,0 +1,77 @@
+// The versions that clients give product images, listing states and merchant rules. See
+// pb::Write.versions.
+#pragma once
+
+#include <deque>
+
+#include "base/persistent_set.h"
+#include "base/types.h"
+#include "roles/log/snapshot_sink.h"
+
+namespace kestrel::log {
+
+// At most about 920 MB of heap. 5M versioned writes a day keep 35.4M.
+inline constexpr std::size_t kMaxVersionCount = 44'000'000;
+
+// Keeps a version for 169 to 170 hours after its write, at about 19 bytes. Deterministic: expired
+// versions are freed gradually, but no result depends on that. A snapshot shares its memory. Not
+// thread-safe.
+class VersionTable {
+ public:
+  explicit VersionTable(std::size_t max_count = kMaxVersionCount) : max_count_(max_count) {}
+
+  // Call it with the time of each command, before the other methods. A step of more than 30
+  // minutes is a corrected clock or an outage, and counts as 30 minutes.
+  void advance_time(TimeMs time_ms);
+  // Returns the ascending indexes of the items whose version is not above the stored one, or above
+  // that of an earlier item. Returns kInvalidArgument if the versions do not match the items, and
+  // kResourceExhausted if the others do not fit. The last sixteenth of the table takes no uploads.
+  Result<std::vector<std::uint32_t>> find_stale_items(const pb::Write& write) const;
+  // Stores the versions of a record's write, whatever the limit.
+  void add_versions(const pb::Write& write);
+
+  std::size_t get_size() const { return size_; }
+  SnapshotPart capture_snapshot() const;
+  void restore_block(const pb::VersionBlock& block);
+  void clear_versions() { *this = VersionTable(max_count_); }
+
+ private:
+  static constexpr int kHourBitCount = 14;
+
+  struct [[gnu::packed]] Entry {
+    std::uint64_t id = 0;
+    std::uint64_t version = 0;
+    std::uint16_t kind : 2 = 0;
+    std::uint16_t hour : kHourBitCount = 0;  // The low bits of get_hour() at its write.
+
+    bool operator<(const Entry& other) const {
+      return kind != other.kind ? kind < other.kind : id < other.id;
+    }
+  };
+  struct Leaf : PlainLeaf<Entry> {
+    using PlainLeaf::PlainLeaf;
+    static constexpr std::size_t kMaxSize = 256;
+  };
+  using EntrySet = PersistentSet<Entry, Leaf>;
+
+  // Returns one entry for each version of `write`, or none if they do not match its items.
+  std::vector<Entry> make_entries(const pb::Write& write) const;
+  std::uint16_t get_hour() const;
+  std::size_t get_age_hours(const Entry& entry) const;
+  bool is_expired(const Entry& entry) const { return get_age_hours(entry) >= hour_counts_.size(); }
+  std::optional<Entry> find_entry(const Entry& key) const;
+  void count_entry(const Entry& entry);
+  // Frees the expired ones of the next `entry_count` entries.
+  void sweep_entries(std::size_t entry_count);
+
+  std::size_t max_count_;
+  EntrySet entries_;
+  std::size_t sweep_index_ = 0;
+  // The unexpired entries, by age and in total.
+  std::deque<std::size_t> hour_counts_ = std::deque<std::size_t>(170);
+  std::size_t size_ = 0;
+  TimeMs elapsed_ms_ = 0;  // Since the table was last empty.
+  TimeMs last_time_ms_ = 0;
+};
+
+}  // namespace kestrel::log
