@@ -3,6 +3,7 @@
 from tests.faults.injectors import FAKETIME_LIBRARY
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
+from tests.harness.processes import run_command
 from tests.integration.scenarios import assert_absent, assert_found, fill_tiers
 from tests.integration.test_backup import prepare_restored_cluster
 
@@ -51,3 +52,7 @@ def test_backup_with_records_from_the_future_serves_reads_and_writes(cluster, tm
         assert_absent(gateway, images[:1], position)
         assert_found(gateway, images[1::10], position)
         restored.run_cli("backup", "--output", tmp_path / "second-backup")
+        restored.run_cli("export", "--output", tmp_path / "export")
+    assert ":299:" in run_command(
+        cluster.binary, "import", "--dry-run", "--export", tmp_path / "export"
+    )

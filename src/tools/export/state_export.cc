@@ -152,7 +152,8 @@ Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::Manif
   RETURN_IF_ERROR(write_delisted_products(scan, changes, delisted_path));
   pb::ExportPlan plan;
   plan.set_position(pinned.commit_position());
-  plan.set_time_ms(pinned.log_time_ms());
+  // The records of a restored cluster can be ahead of its log's clock.
+  plan.set_time_ms(std::max(pinned.log_time_ms(), state.time_ms));
   *plan.mutable_manifest() = pinned.manifest();
   return plan;
 }
