@@ -608,6 +608,7 @@ components:
         capacity_rows: {type: integer}
         recall: {type: number, description: Recall@10 as measured in the background. Absent without samples.}
         best_match_miss_rate: {type: number, description: The share of the same samples whose answer lacks the nearest product.}
+        is_best_match_miss_rate_high: {type: boolean}
         recall_sample_count: {type: integer}
         recall_query_sample_count: {type: integer, description: The other samples are stored images.}
         missing_replicas: {type: integer}

@@ -163,13 +163,12 @@ groups:
           summary: "Recall@10 of the {{ $labels.tier }} tier is below 0.95. Raise search.effort."
       - alert: KestrelBestMatchMissing
         expr: >-
-          max by (tier) (kestrel_search_best_match_miss_ratio
-            - kestrel_search_best_match_miss_ratio_standard_error) > 0.01
+          max by (tier) (kestrel_search_best_match_miss_ratio_high) == 1
           and max by (tier) (kestrel_search_recall_samples) >= 30
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Over 1% of the {{ $labels.tier }} tier's answers lack the best match. Run kestrel recall."
+          summary: "The {{ $labels.tier }} tier misses the best match too often. Run kestrel recall."
       - alert: KestrelHotHeadroomLow
         expr: max(kestrel_hot_headroom_images) / max(kestrel_hot_capacity_images) < 0.05
         for: 5m

@@ -88,6 +88,7 @@ def test_agrees_with_exact_search(start_cluster, shape, effort, max_recall, tier
     assert report[tier]["sample_count"] == report[tier]["query_sample_count"] > 0.9 * QUERY_COUNT
     assert report["hot" if tier == "cold" else "cold"]["recall"] is None
     assert stored["query_sample_count"] == 0
+    assert effort < 1 or not stored["is_best_match_miss_rate_high"]
     assert stored["recall"] <= max_recall
 
 

@@ -155,8 +155,7 @@ CASES = {
             f'kestrel_search_{name}{{tier="{tier}"}}': values
             for tier, sample_count in (("hot", 1000), ("cold", 10))
             for name, values in (
-                ("best_match_miss_ratio", make_gauge(0.013, 0.02)),
-                ("best_match_miss_ratio_standard_error", make_gauge(0.004, 0.004)),
+                ("best_match_miss_ratio_high", make_gauge(0, 1)),
                 ("recall_samples", make_gauge(sample_count, sample_count)),
             )
         },

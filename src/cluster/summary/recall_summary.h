@@ -23,6 +23,15 @@ struct RecallSummary {
   std::uint64_t query_sample_count = 0;  // Included in sample_count.
   std::uint64_t dropped_count = 0;
   std::string last_error;
+
+  // A buyer's photo may have no clear best match. The query of a stored image always has one, and
+  // reposted photos are a small share of those, so a far lower rate shows a fault.
+  double get_max_best_match_miss_rate() const {
+    return query_sample_count == sample_count ? 0.01 : 0.002;
+  }
+  bool is_best_match_miss_rate_high() const {
+    return best_match_miss_rate - best_match_miss_rate_error > get_max_best_match_miss_rate();
+  }
 };
 
 RecallSummary summarize_recall(const std::vector<pb::TierRecall>& reports);

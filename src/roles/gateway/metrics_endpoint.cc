@@ -129,6 +129,8 @@ void add_recall_samples(const summary::RecallSummary& summary, const Labels& lab
   output.add_sample("search_best_match_miss_ratio_standard_error",
                     summary.best_match_miss_rate_error,
                     "Standard error of kestrel_search_best_match_miss_ratio.", labels);
+  output.add_sample("search_best_match_miss_ratio_high", summary.is_best_match_miss_rate_high(),
+                    "1 if that share exceeds its limit by a standard error.", labels);
 }
 
 // Returns true if the cluster is healthy.

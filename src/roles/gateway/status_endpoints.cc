@@ -75,6 +75,7 @@ void write_recall(const summary::RecallSummary& summary, http::JsonWriter& write
   if (summary.sample_count == 0) return;
   writer.add_key("recall").add_number(summary.recall);
   writer.add_key("best_match_miss_rate").add_number(summary.best_match_miss_rate);
+  writer.add_key("is_best_match_miss_rate_high").add_bool(summary.is_best_match_miss_rate_high());
   writer.add_key("recall_sample_count").add_number(summary.sample_count);
   writer.add_key("recall_query_sample_count").add_number(summary.query_sample_count);
 }

@@ -157,7 +157,7 @@ TEST_F(MemoryLimitTest, FullNodeKeepsMaskingAndCoversNoUnindexedRowUntilMemoryIs
   resident_bytes_ = options.memory_limit_bytes;
   ASSERT_TRUE(wait_until([&] {
     return (*get_status().mutable_metrics())["index_memory_limit_bytes"] <
-           options.memory_limit_bytes / 2;
+           options.memory_limit_bytes * 0.5;
   }));
   const LogPosition indexed_position = state.position;
   append_upload({1});

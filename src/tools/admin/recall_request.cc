@@ -91,8 +91,14 @@ Result<PerTier<summary::RecallSummary>> measure_recall(log_client::LogClient& lo
 std::string format_recall_text(const PerTier<summary::RecallSummary>& tiers) {
   Table table = {{"TIER", "RECALL@10", "STANDARD_ERROR", "BEST_MATCH_MISSED", "STANDARD_ERROR",
                   "QUERIES", "STORED_IMAGES", "DROPPED"}};
+  std::string warnings;
   for (const Tier tier : kTiers) {
     const summary::RecallSummary& summary = tiers[tier];
+    if (summary.is_best_match_miss_rate_high()) {
+      warnings += fmt::format(
+          "Warning: the {} tier misses the best match too often: expected at most {}.\n",
+          get_tier_name(tier), summary.get_max_best_match_miss_rate());
+    }
     table.push_back({get_tier_name(tier), format_figure(summary.recall, "-"),
                      format_figure(summary.standard_error, "-"),
                      format_figure(summary.best_match_miss_rate, "-"),
@@ -101,7 +107,7 @@ std::string format_recall_text(const PerTier<summary::RecallSummary>& tiers) {
                      std::to_string(summary.sample_count - summary.query_sample_count),
                      std::to_string(summary.dropped_count)});
   }
-  return format_table(table);
+  return format_table(table) + warnings;
 }
 
 std::string format_recall_json(const PerTier<summary::RecallSummary>& tiers) {
@@ -110,12 +116,14 @@ std::string format_recall_json(const PerTier<summary::RecallSummary>& tiers) {
     const summary::RecallSummary& summary = tiers[tier];
     members.push_back(
         fmt::format(R"("{}":{{"recall":{},"standard_error":{},"best_match_miss_rate":{},)"
-                    R"("best_match_miss_rate_standard_error":{},"sample_count":{},)"
+                    R"("best_match_miss_rate_standard_error":{},"is_best_match_miss_rate_high":{},)"
+                    R"("sample_count":{},)"
                     R"("query_sample_count":{},"dropped_count":{}}})",
                     get_tier_name(tier), format_figure(summary.recall, "null"),
                     format_figure(summary.standard_error, "null"),
                     format_figure(summary.best_match_miss_rate, "null"),
-                    format_figure(summary.best_match_miss_rate_error, "null"), summary.sample_count,
+                    format_figure(summary.best_match_miss_rate_error, "null"),
+                    summary.is_best_match_miss_rate_high(), summary.sample_count,
                     summary.query_sample_count, summary.dropped_count));
   }
   return fmt::format("{{{}}}\n", fmt::join(members, ","));

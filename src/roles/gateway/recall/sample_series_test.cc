@@ -73,6 +73,18 @@ TEST_F(SampleSeriesTest, MissingBestMatchesShowAlthoughRecallIsHighAndPrecise) {
   EXPECT_FALSE(series.is_precise(1));
 }
 
+TEST_F(SampleSeriesTest, StoredImagesHaveALowerLimitOnMissingBestMatchesThanQueries) {
+  for (const SampleSource source : {kStoredImage, kQuery}) {
+    add_samples(source, 989, 1);
+    add_samples(source, 1, 1, /*is_best_match_missing=*/true);
+    EXPECT_FALSE(summarize().is_best_match_miss_rate_high());
+    add_samples(source, 10, 1, /*is_best_match_missing=*/true);
+    EXPECT_EQ(summarize().is_best_match_miss_rate_high(), source == kStoredImage);
+  }
+  add_samples(kQuery, 10, 1, /*is_best_match_missing=*/true);
+  EXPECT_TRUE(summarize().is_best_match_miss_rate_high());
+}
+
 TEST_F(SampleSeriesTest, PrecisionNeedsManySamplesThatAgree) {
   add_samples(kQuery, 300, 1);
   EXPECT_FALSE(series.is_precise(1));
