@@ -68,6 +68,7 @@ are single runs on a loaded machine, and show only large effects.
 - [eviction](eviction.md): Eviction and deltas
 - [manifest-deltas](manifest-deltas.md): Manifest updates that cost their size
 - [placement](placement.md): Placement, repair and control traffic
+- [memory-limit](memory-limit.md): Staying within `node.memory_mb`, and serving before linking
 - [shared-machines](shared-machines.md): Both tiers on one machine
 
 ## Import and export
