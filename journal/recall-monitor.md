@@ -88,3 +88,28 @@ threads, less that of the idle cluster, one run each:
 
 200 us was a guess, and too low for a request that wakes an idle node. The effect on buyers' latency
 was not measured: the machine was too loaded to resolve it.
+
+## Missing best matches
+
+The hot index of 0.2.0 missed the original photo in 34 of 100 searches when 500 edited reposts surrounded
+it, and the command reported 0.98 to 0.99 from stored images. Reposts were already sampled in proportion
+to their number, but the photos with 500 of them are under 5% of that catalog's 430,000 rows, so their
+losses were within the usual range of the mean.
+
+Measured on that catalog with the faulty index, before any query, on 3 cores at a load average of 55:
+
+| Signal from stored images | Hot | Cold, which has no such fault |
+|---|---|---|
+| Recall@10 | 0.990 to 0.994 | 0.995 to 0.997 |
+| The sample's own answer lacks its best match | 1.6% of 1,093 | 0 |
+| **A second query, near that best match, lacks it** | 0.8% to 2.1% in six runs of 732 to 1,603 | 0 |
+
+The first kind of miss also occurs on healthy data (0.3% with one photo per product), because the nearest
+other product is seldom clearly the best. The second query has a clear answer: with the repaired index it
+missed in none of 3,600 samples of five corpora. It costs a lookup and a search, and a scan only after a miss.
+
+I expected the second query to raise the rate, and first alerted at 1%. It does not: a third of 4% is 1.3%
+however it is measured. What it lowers is the noise, so stored images have a limit of 0.2%, and the command
+then warned in three runs of three. Buyers' queries keep the limit of 1%, and showed 17% once the searches
+for originals had arrived. The command used 0.6% to 0.9% of the hot tier's threads and 1.2% to 1.4% of the
+cold tier's, idle load included. No corpus above 500,000 rows was measured.
