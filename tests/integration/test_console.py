@@ -61,7 +61,7 @@ def console(module_cluster, watermark):
 
 
 def test_shows_tiers_and_nodes_without_browser_errors(console, watermark):
-    console.wait_for_text("#watermark", f"position {watermark} of")
+    console.wait_for_text("#watermark", f"position {watermark:,} of")
     console.wait_for_text(".tier.cold", "200 images")
     console.wait_for_text("#recall", "cold 1.000")
     console.wait_for_text("#recall", "best match missing in 0.0% of")
