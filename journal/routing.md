@@ -197,6 +197,43 @@ beyond boundaries that the calibration on all rows judged too far. No constant f
 names merchants now uses the exact bound. At 100M images it asks all 4 hot partitions instead of 3.3,
 and 9.9 of 10 in both tiers instead of 7.5. Its cost at 3B is not measured.
 
+## Voids, reported by the first node
+
+On `drift`, hidden and delisted neighborhoods had a recall of 0.94 to 0.97, and 0.999 with one partition.
+The discount on the exact bound followed a scale guessed from the centroid distance, 0.4 to 0.6 there,
+while unfiltered hits lie at 0.2.
+
+| Attempt | Result |
+|---|---|
+| Widen by the centroid distance over the cell's radius | Fixes 16 partitions at three times the partitions per search, and not 3 partitions |
+| Use the alignment statistic | It is 0.16 to 0.21 on `drift` and `reference` alike |
+| Report the tenth nearest row, hidden or not | Not built: among reposts or a product's many photos that is a copy, so unfiltered searches would pay |
+| **Report the tenth nearest product that filters hid** | Chosen. It replaces the guessed scale, its floor of 0.65 and the factor 2 for categories |
+
+An index that lists a selective filter's rows sees no hidden one, and its search uses the exact bound. The
+cold scan estimates its first 1,024 codes before it tests tags, to have a sample. The gateway applies the
+report after the first round, and asks again for partitions that the node had pruned by the old bound.
+
+Measured once each with `python -m bench.recall CORPUS --rows 200000 --partitions 16 --queries 400` on 4
+shared cores, in the stage `hot, snapshot`. Cells are recall and partitions per search.
+
+| Corpus | Class | Before | After |
+|---|---|---|---|
+| `drift` | Hidden neighborhood | 0.967, 2.1 | 0.992, 3.1 |
+| `drift` | Delisted neighborhood | 0.975, 2.7 | 0.997, 5.2 |
+| `drift` | Other categories | 0.992, 9.9 | 0.993, 12.0 |
+| `reference` | Match | 0.995, 4.2 | 0.995, 4.2 |
+| `reference` | Sees a tenth | 0.991, 5.0 | 0.992, 5.3 |
+| `reference` | Hidden neighborhood | 0.976, 5.0 | 0.987, 5.6 |
+| `reference` | Other categories | 0.999, 12.1 | 0.994, 9.6 |
+| `reposts` | No match | 0.988, 10.8 | 0.980, 5.8 |
+| `long-tail` | Match | 0.998, 7.5 | 0.986, 4.1 |
+| `long-tail` | Sees a tenth | 1.000, 9.9 | 0.998, 12.0 |
+
+In partitions of 4,000 rows, a buyer who sees a tenth is served by lists, and asks 39 of 48 instead of 12.
+The cold tier gains less: hidden neighborhoods on `reference` stay at 0.969. `brands` without a match has
+0.957 before and after. Nothing was measured at the density of 300M images, where `routing_benchmark` has no filters.
+
 ## Splits
 
 Retraining flat k-means moves rows between all partitions. A tree makes a split local: one

@@ -65,6 +65,7 @@ struct FakeNode {
   int hits_per_segment = 10;
   int images_per_product = 1;  // Each has its own merchant.
   float best_score = 0.99F;
+  std::optional<float> hidden_score;
   std::vector<pb::ReadRequest> requests;
 };
 
@@ -169,6 +170,7 @@ class FakeSearchCluster : private Transport {
     response.set_applied_position(node.stalled_position.value_or(position));
     response.set_applied_time_ms(node_time_ms);
     response.set_spent_work(node.spent_work);
+    if (node.hidden_score) response.set_hidden_score(*node.hidden_score);
     for (const pb::SegmentTarget& target : request.targets()) {
       const auto failure = node.failures.find(target.segment_id());
       auto outcome = failure == node.failures.end() ? pb::TARGET_OUTCOME_COMPLETE : failure->second;

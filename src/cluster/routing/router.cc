@@ -10,6 +10,7 @@
 #include <cstring>
 #include <mutex>
 #include <numeric>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "cluster/routing/cell_geometry.h"
@@ -26,14 +27,9 @@ constexpr float kMinBoundaryRatio = 0.3F;
 constexpr float kUncalibratedBoundaryRatio = 0.4F;
 // Losses add up along a path, so every further level raises all ratios on it by this share.
 constexpr float kRatioGrowthPerLevel = 0.03F;
-// The calibration holds for hits on the scale of the query's distance to its centroid. Farther
-// hits mean that filters removed the rows around the query, and then the bound applies, less this
-// share of that distance.
+// The calibration holds for hits on the scale of the rows around the query, which is at most its
+// distance to its centroid. For farther hits the bound applies, less this share of that scale.
 constexpr float kBoundDiscount = 0.7F;
-// Balanced training can put a centroid beside a tight cluster, whose hits are on a far smaller
-// scale. The discount then shrinks too, but only a little, because that costs many partitions.
-constexpr float kMaxScalePerSampleHitDistance = 1.25F;
-constexpr float kMinScalePerCentroidDistance = 0.65F;
 // The first round assumes this distance to the last hit.
 constexpr float kHitDistancePerCentroidDistance = 0.6F;
 
@@ -112,6 +108,15 @@ struct Router::Node {
   int depth = 0;
 };
 
+void Route::widen_for_hidden_rows(float hidden_distance) {
+  float next_distance = HUGE_VALF;
+  for (RankedPartition& partition : partitions | std::views::reverse) {
+    next_distance = partition.min_hit_distance =
+        std::min({partition.min_hit_distance, next_distance,
+                  partition.boundary_distance + kBoundDiscount * hidden_distance});
+  }
+}
+
 std::size_t Route::count_needed_partitions(float hit_distance) const {
   return std::ranges::upper_bound(partitions, hit_distance, {},
                                   &RankedPartition::min_hit_distance) -
@@ -179,7 +184,6 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
   separations[0] = {};
   absl::InlinedVector<CellDistance, kInlineNodeCount> cells;
   std::int32_t own_distance = 0;
-  float sample_hit_distance = HUGE_VALF;  // The lowest on the own path.
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
     if (node.child_indexes.empty()) continue;
@@ -190,8 +194,6 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
         has_centroids ? geometries_[index].compute_distances(point, {cells.data(), cells.size()})
                       : node.select_child(vector, point);
     if (parent.gap == 0) {
-      if (node.sample_hit_distance > 0)
-        sample_hit_distance = std::min(sample_hit_distance, node.sample_hit_distance);
       own_distance =
           has_centroids ? compute_squared_distance(point, node.centroids[nearest_child]) : 0;
     }
@@ -206,9 +208,6 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
   }
 
   const float centroid_distance = std::sqrt(own_distance * kDistanceScale);
-  const float calibrated_scale =
-      std::clamp(kMaxScalePerSampleHitDistance * sample_hit_distance,
-                 kMinScalePerCentroidDistance * centroid_distance, centroid_distance);
   absl::InlinedVector<std::uint64_t, kInlineNodeCount> sort_keys;
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
@@ -216,7 +215,7 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
     const Separation& separation = separations[index];
     const float calibrated =
         std::sqrt(separation.squared_hit_distance) / (1 + kRatioGrowthPerLevel * (node.depth - 1));
-    const float bounded = separation.boundary_distance + kBoundDiscount * calibrated_scale;
+    const float bounded = separation.boundary_distance + kBoundDiscount * centroid_distance;
     const float min_hit_distance =
         std::clamp(calibrated / widening, separation.boundary_distance, bounded);
     sort_keys.push_back(make_sort_key(min_hit_distance, separation.gap == 0, index));

@@ -37,6 +37,9 @@ struct Route {
   std::size_t initial_count = 0;
   float expected_hit_distance = 0;  // The guess behind initial_count.
 
+  // The calibration holds for hits on the scale of the rows around the query. If filters hide the
+  // rows within `hidden_distance`, farther hits need nearly the exact bound. Keeps the order.
+  void widen_for_hidden_rows(float hidden_distance);
   // Returns how many partitions (at least 1) a search needs if its last hit is this far.
   std::size_t count_needed_partitions(float hit_distance) const;
   // Returns how many partitions (at least 1) a search needs, given the lowest score of its

@@ -54,6 +54,7 @@ class CandidatePool {
     return std::min<std::size_t>(provisional_hits_.get_hits().size(), query_.limit);
   }
 
+  index::HitCollector& get_collector() const { return hits_; }
   bool has_merchant_cap() const { return hits_.get_max_per_merchant() > 0; }
   void add_candidate(const Candidate& candidate);
   // True if the candidates yield no useful bound, so that the scan should pause for a read.

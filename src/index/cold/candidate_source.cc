@@ -36,7 +36,10 @@ bool CandidateSource::add_row(const RowEstimate& estimate) {
   if (tag.has_older_copy) {
     if (expanded_graph_rows_.insert(estimate.row_index).second) add_copies(estimate, query_.limit);
   } else if (!is_outranked_in_product(estimate, tag)) {
-    if (!filter_.may_pass(estimate.row_index, tag)) return false;
+    if (!filter_.may_pass(estimate.row_index, tag)) {
+      if (!tag.continues_product) pool_.get_collector().add_hidden_score(estimate.score);
+      return false;
+    }
     add_candidate(estimate, tag, 0);
   }
   return true;

@@ -125,7 +125,7 @@ void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool 
     const Cell& cell = resident_.cells[cell_index];
     is_cell_scanned_[cell_index] = true;
     if (cell.sole_merchant_index != kMixedMerchants &&
-        !filter_.is_visible(cell.sole_merchant_index)) {
+        !filter_.is_visible(cell.sole_merchant_index) && has_scored_nearest_rows()) {
       ++rejected_count_;
       work_ += kTagCost;
       continue;

@@ -44,7 +44,9 @@ class CodeScanner {
   std::uint64_t get_code_count() const { return code_count_; }
   index::WorkUnits get_work() const { return work_ + source_.get_work(); }
   // True if most rows that were near enough have failed the filter.
-  bool is_filter_selective() const { return rejected_count_ > accepted_count_; }
+  bool is_filter_selective() const {
+    return rejected_count_ > accepted_count_ && has_scored_nearest_rows();
+  }
   bool is_filter_highly_selective() const { return rejected_count_ > 12 * accepted_count_; }
 
  private:
@@ -68,6 +70,8 @@ class CodeScanner {
     DistanceEstimate estimate;
   };
 
+  // Until then, hidden rows get an estimate too, for HitCollector::add_hidden_score.
+  bool has_scored_nearest_rows() const { return code_count_ > 1024; }
   void prefetch_range(std::size_t range_index) const;
   void prefetch_magnitudes(std::uint32_t node_index) const;
   simd::CodeLocation locate_code(const NodeLocation& location) const;

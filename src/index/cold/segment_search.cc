@@ -209,6 +209,7 @@ class Search {
   void list_rows(SegmentSearch& segment) {
     const ListPlan& plan = segment.list_plan.value();
     segment.is_listed = true;
+    hits_.assume_hidden_neighbors();
     segment.scanner.flush_nodes();
     if (!charge_budget(plan.page_count * index::kPageReadCost)) return;
     statistics_.page_read_count += plan.page_count;

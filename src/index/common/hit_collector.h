@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <optional>
 #include <vector>
@@ -27,6 +28,7 @@ class HitCollector {
         max_per_merchant_(max_per_merchant),
         candidates_per_merchant_(std::max(max_per_merchant, candidates_per_merchant)) {
     hits_.reserve(limit + 1);
+    hidden_scores_.fill(-1);
   }
 
   // `hit` must have passed every filter. Adding the same row again has no effect; two copies of
@@ -49,6 +51,23 @@ class HitCollector {
   // Adds the bound of a merchant that has reached its cap elsewhere. Requires an empty collector.
   void add_merchant_bound(MerchantId merchant_id, float score) {
     candidates_[merchant_id].score_bound = score;
+  }
+
+  // Reports a product that the filters hide, by its estimated score. The best ones show the router
+  // how near the hits would be without filters.
+  void add_hidden_score(float score) {
+    if (score <= hidden_scores_[0]) return;
+    std::ranges::pop_heap(hidden_scores_, std::greater());
+    hidden_scores_.back() = score;
+    std::ranges::push_heap(hidden_scores_, std::greater());
+  }
+  // For a search that lists the rows of a selective filter, and may have seen no others.
+  void assume_hidden_neighbors() {
+    if (!get_hidden_score()) hidden_scores_.fill(1);
+  }
+  // Returns the score of the tenth best hidden product, if there are as many.
+  std::optional<float> get_hidden_score() const {
+    return hidden_scores_[0] > -1 ? std::optional(hidden_scores_[0]) : std::nullopt;
   }
 
   bool is_full() const { return hits_.size() == limit_; }
@@ -101,6 +120,7 @@ class HitCollector {
   std::uint32_t max_per_merchant_;
   std::uint32_t candidates_per_merchant_;
   std::vector<Hit> hits_;
+  std::array<float, 10> hidden_scores_;  // A heap with the lowest first.
   absl::flat_hash_map<MerchantId, Candidates> candidates_;
   std::size_t max_rejection_count_ = 0;
   std::optional<MerchantId> dominant_merchant_id_;

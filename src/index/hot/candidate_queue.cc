@@ -46,6 +46,8 @@ float CandidateQueue::add_node(std::uint32_t node_index, float distance) {
     if (has_row_in_range(rows)) {
       add_candidate({simd::MemberFloats{max_score, kNoScore, kNoScore, kNoScore}, id, 0,
                      rows.newest_row, max_score});
+    } else {
+      matcher_.get_collector().add_hidden_score(max_score);
     }
   }
   return distance;
@@ -80,8 +82,11 @@ float CandidateQueue::add_members(std::uint32_t node_index) {
       candidate.max_score = std::max(candidate.max_score, max_score);
     }
     candidate.max_scores = max_scores;
-    if (candidate.max_score > kNoScore && candidate.max_score >= matcher_.get_score_bound())
+    if (candidate.max_score == kNoScore) {
+      matcher_.get_collector().add_hidden_score(find_max_lane(expected_scores));
+    } else if (candidate.max_score >= matcher_.get_score_bound()) {
       add_candidate(candidate);
+    }
   }
   return graph::convert_to_length(best_cosine);
 }
@@ -157,7 +162,8 @@ void CandidateQueue::offer_candidate(const Candidate& candidate) {
   const auto get_id = [&](std::uint32_t lane) {
     return VectorId{candidate.first_id.node_index, candidate.first_id.member_index + lane};
   };
-  offer_vector(get_id(candidate.best_lane), candidate.max_score);
+  if (!offer_vector(get_id(candidate.best_lane), candidate.max_score))
+    matcher_.get_collector().add_hidden_score(candidate.max_score);
   for (std::uint32_t lane = 0; lane < simd::kMembersPerEstimate; ++lane) {
     const float max_score = candidate.max_scores[lane];
     if (lane != candidate.best_lane && max_score > kNoScore &&
@@ -167,15 +173,17 @@ void CandidateQueue::offer_candidate(const Candidate& candidate) {
   }
 }
 
-void CandidateQueue::offer_vector(VectorId vector_id, float max_score) {
+bool CandidateQueue::offer_vector(VectorId vector_id, float max_score) {
   const VectorRows rows = data_.get_vector_rows(vector_id);
   const std::uint32_t row_index = rows.newest_row;
   if (rows.has_copies != 0) {
     matcher_.offer_copies(vector_id, rows);
-  } else if (!matcher_.has_better_hit(row_index, max_score) &&
-             matcher_.is_row_searchable(row_index) && matcher_.passes_field_filters(row_index)) {
+  } else if (!matcher_.has_better_hit(row_index, max_score)) {
+    if (!matcher_.is_row_searchable(row_index) || !matcher_.passes_field_filters(row_index))
+      return false;
     matcher_.offer_row(row_index, vector_id);
   }
+  return true;
 }
 
 }  // namespace kestrel::hot

@@ -51,7 +51,8 @@ class CandidateQueue {
   void start_candidates(float min_score);
   void prefetch_fields(const Candidate& candidate) const;
   void offer_candidate(const Candidate& candidate);
-  void offer_vector(VectorId vector_id, float max_score);
+  // Returns false if the filters reject the vector's only row.
+  bool offer_vector(VectorId vector_id, float max_score);
 
   RowMatcher& matcher_;
   const IndexData& data_;

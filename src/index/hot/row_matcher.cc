@@ -91,6 +91,7 @@ void RowMatcher::offer_copies(VectorId vector_id, VectorRows vector_rows) {
   const simd::FineVector vector = data_.get_fine_vector(newest);
   const float score = scorer_.compute_score(vector);
   if (vector_rows.is_irregular == 0 && score < score_bound_) return;
+  bool has_match = false;
   const auto offer_copy = [&](std::uint32_t row_index) {
     if (row_index < range_.begin || !charge_work(kRowCost)) return false;
     // `vector_rows` does not describe a later row, which also follows the read position.
@@ -98,6 +99,7 @@ void RowMatcher::offer_copies(VectorId vector_id, VectorRows vector_rows) {
     const StoredRow row = data_.rows.read_row(row_index);
     if (get_vector_id(row) != vector_id) return true;
     const bool is_match = is_row_searchable(row_index) && passes_field_filters(row_index);
+    has_match |= is_match;
     if (vector_rows.is_irregular != 0) {
       if (is_match) offer_row(row);
       return true;
@@ -110,6 +112,7 @@ void RowMatcher::offer_copies(VectorId vector_id, VectorRows vector_rows) {
            std::tuple(last_hit.score, last_hit.uploaded_at_ms, last_hit.position);
   };
   data_.rows_by_vector.visit_candidates(hash_vector(simd::get_coarse_code(vector)), offer_copy);
+  if (!has_match) hits_.add_hidden_score(score);
 }
 
 }  // namespace kestrel::hot

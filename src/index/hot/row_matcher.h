@@ -75,7 +75,7 @@ class RowMatcher {
   bool is_stopped() const { return is_stopped_; }
   index::WorkUnits get_spent_work() const { return spent_work_; }
 
-  const index::HitCollector& get_collector() const { return hits_; }
+  index::HitCollector& get_collector() const { return hits_; }
   const IndexData& get_data() const { return data_; }
   const index::SearchQuery& get_query() const { return query_; }
   const simd::Int16Query& get_components() const { return scorer_.get_query(); }

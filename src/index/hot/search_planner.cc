@@ -88,6 +88,7 @@ class IndexSearch {
   std::size_t run_cheapest_scan() {
     const std::size_t row_count = get_min_row_count();
     if (get_node_scan_work() < row_count * kScannedRowCost) return scan_nodes(matcher_);
+    matcher_.get_collector().assume_hidden_neighbors();
     if (row_count == matcher_.get_eligible_row_count()) return scan_row_range(matcher_);
     return row_count == merchants_.row_count
                ? scan_lists(matcher_, data_.merchants, kMerchantIndex, merchants_.list_indexes)

@@ -119,6 +119,7 @@ class ReadExecution {
     }
 
     add_hits(hits.list_candidates(), /*is_packed=*/!search.is_exhaustive());
+    if (const auto score = hits.get_hidden_score()) response_.set_hidden_score(*score);
     response_.set_spent_work(budget.get_spent_work());
   }
 

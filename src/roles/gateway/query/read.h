@@ -53,8 +53,6 @@ struct Image {
 struct MergedHits {
   std::vector<Image> images;  // Merged.
   std::optional<HalfVector> vector;
-  // A tier has ended at its work limit. The answer is partial, so further rounds get no allowance.
-  bool is_truncated = false;
 };
 
 struct ReadStatistics {

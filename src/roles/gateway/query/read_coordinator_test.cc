@@ -126,15 +126,7 @@ TEST_F(ReadTest, SearchThatIsTruncatedKeepsItsHitsAndIsNotRetried) {
   EXPECT_EQ(list_requests(kCold).size(), 1);
 }
 
-TEST_F(ReadTest, SearchThatIsTruncatedInTheHotTierGetsNoColdAllowance) {
-  edit_tier(kHot, [](auto& node) {
-    node.failures[get_fake_segment_id(kHot, 0)] = pb::TARGET_OUTCOME_WORK_LIMIT;
-  });
-  EXPECT_EQ(describe_ranges(run_read()), "1-900 covered, 901-1000 partial work_limit");
-  EXPECT_EQ(list_requests(kCold).at(0).work_allowance(), 0);
-}
-
-TEST_F(ReadTest, NodesOfEachRoundShareTheAllowance) {
+TEST_F(ReadTest, NodesAndRoundsShareOneAllowance) {
   set_manifest(make_fake_manifest(8));
   for (int index = 0; index < 8; ++index) {
     FakeNode& node = nodes[fmt::format("hot-{}", index)];
@@ -150,7 +142,7 @@ TEST_F(ReadTest, NodesOfEachRoundShareTheAllowance) {
   ASSERT_GT(statistics.attempt_count, 4);
   EXPECT_EQ(*allowances.begin(), AllowanceEstimator::kInitialAllowance);
   EXPECT_NEAR(std::accumulate(std::next(allowances.begin()), allowances.end(), 0.0),
-              AllowanceEstimator::kInitialAllowance, statistics.attempt_count);
+              0.75 * AllowanceEstimator::kInitialAllowance, statistics.attempt_count);
 }
 
 TEST_F(ReadTest, CappedSearchIsRepeatedOnlyIfAProductHasSeveralMerchants) {

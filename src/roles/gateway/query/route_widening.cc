@@ -5,12 +5,9 @@
 namespace kestrel::query {
 
 float compute_route_widening(const pb::SearchOperation& search) {
-  // A category is a region, so the offsets to its nearest rows have a common direction.
-  constexpr float kCategoryWidening = 2;
   // A merchant's rows may all lie far beyond one boundary.
   if (!search.merchant_ids().empty()) return HUGE_VALF;
-  return index::compute_page_widening(search.excluded_product_ids_size()) *
-         (search.category_ids().empty() ? 1 : kCategoryWidening);
+  return index::compute_page_widening(search.excluded_product_ids_size());
 }
 
 }  // namespace kestrel::query

@@ -103,6 +103,22 @@ TEST_F(SeededSearchTest, FailedOwnPartitionGivesHitsOnlyIfItsRangeIsPartial) {
   }
 }
 
+TEST_F(SeededSearchTest, HiddenNeighborsWidenTheRouteAndReopenPrunedPartitions) {
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
+  const Vector vector = {0.8F, 0.6F};  // 0.14 from the boundary of partition 1.
+  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+  edit_tier(kHot, [](auto& node) { node.best_score = 0.98F; });  // The last hit is 0.24 away.
+  get_node(kHot, 0).is_down = true;                              // Node 1 has both partitions.
+  advance_time(2s);
+  for (const auto& [score, partition_count] : {std::pair(0.975F, 1), {0.995F, 2}}) {
+    get_node(kHot, 1).hidden_score = score;
+    const Result<ReadResult> result = run_read(spec);
+    EXPECT_FALSE(result->coverage.is_partial());
+    EXPECT_EQ(result->statistics.partition_count, partition_count);
+    EXPECT_EQ(result->statistics.extra_attempt_count, 0);
+  }
+}
+
 TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
   ReadSpec spec = make_search(TierSelection::kHotOnly);
   const Vector vector = {0.72F, 0, 0, 0, 0.694F};

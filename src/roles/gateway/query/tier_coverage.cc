@@ -41,6 +41,7 @@ bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& nod
     has_result |= is_searched || target.failure == Failure::kWorkLimit;
     if (target.is_complete) continue;
     target.is_complete = target.failure == Failure::kNone;
+    target.is_pruned = target.is_complete && is_pruned;
     target.is_truncated |= target.failure == Failure::kWorkLimit;
     if (is_searched) ++searched_count_;
     if (is_searched) image_count_ += image_count;

@@ -15,6 +15,7 @@ struct Target {
 
   const Topology::Partition* partition;
   bool is_complete = false;
+  bool is_pruned = false;     // Complete without a search, by its max_score.
   bool is_truncated = false;  // A replica answered WORK_LIMIT, so it gets no further attempt.
   Failure failure = Failure::kTimeout;
   // Of the attempts that name it, whether it was needed then or not.

@@ -129,8 +129,9 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
   for (std::size_t index = needed_count; index < end; ++index)
     optional_needs.push_back(estimate_need(route_.partitions[index], expected_distance_));
   ++round_count_;
+  const std::uint64_t unspent_work = work_allowance_ - std::min(work_allowance_, spent_work_);
   attempts_.start_round(std::exchange(coverage_.needed_count, needed_count), optional_needs,
-                        hits_.is_truncated ? 0 : work_allowance_, *hedge_delay_, now);
+                        unspent_work, *hedge_delay_, now);
 }
 
 std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point now) {
@@ -179,6 +180,8 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
     spent_work_ += response->spent_work();
     page_read_count_ += response->page_read_count();
     distance_count_ += response->distance_count();
+    if (attempt.target_indexes[0] == 0 && response->has_hidden_score())
+      hidden_distance_ = routing::convert_to_distance(response->hidden_score());
   }
   if (coverage_.accept_response(attempt.target_indexes, *attempt.node, spec_.request.has_count(),
                                 response) &&
@@ -186,8 +189,20 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
     merge_images(spec_.request, hits_.images);
   }
   attempts_.finish_attempt(attempt_index, now);
-  hits_.is_truncated |= is_finished() && get_outcome().failure == Failure::kWorkLimit;
   continue_search(now);
+}
+
+void TierRead::widen_route(std::optional<float> bound) {
+  if (!hidden_distance_) return;
+  route_.widen_for_hidden_rows(*hidden_distance_);
+  hidden_distance_.reset();
+  const std::size_t count = route_.get_widened_count(bound.value_or(-1));
+  for (std::size_t index = 0; index < std::min(count, coverage_.targets.size()); ++index) {
+    Target& target = coverage_.targets[index];
+    if (!target.is_pruned) continue;
+    target = {.partition = target.partition, .pending_count = target.pending_count};
+    coverage_.needed_count = std::min(coverage_.needed_count, index);
+  }
 }
 
 // Without a bound, too few rows pass the filters, and every partition is needed.
@@ -204,8 +219,9 @@ void TierRead::continue_search(Clock::time_point now) {
   }
   first_round_deadline_ = Deadline::max();
   const std::optional<float> bound = find_bound();
+  widen_route(bound);
   const std::size_t count = bound ? route_.get_widened_count(*bound) : route_.partitions.size();
-  if (count <= needed.size()) return;
+  if (count <= coverage_.needed_count) return;
   is_awaiting_bound_ =
       std::exchange(may_await_bound_, false) && (!bound || count > kMaxUnboundedPartitionCount);
   if (is_awaiting_bound_) return;

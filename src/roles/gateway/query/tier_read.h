@@ -64,6 +64,8 @@ class TierRead {
   // Makes the first `needed_count` partitions needed. Those up to `optional_end` are optional.
   void start_round(std::size_t needed_count, std::size_t optional_end, Clock::time_point now);
   void write_targets(const Attempt& attempt, pb::ReadRequest& request) const;
+  // Applies hidden_distance_ to the route, and reopens the pruned targets that it makes needed.
+  void widen_route(std::optional<float> bound);
   // Starts the next round of a search, if it is due and needed.
   void continue_search(Clock::time_point now);
 
@@ -80,8 +82,9 @@ class TierRead {
   HedgeDelay* hedge_delay_;
   TierCoverage coverage_;  // Its targets are a prefix of route_.partitions.
   TierAttempts attempts_;
-  std::size_t probable_count_ = 0;  // How many partitions the read will probably need.
-  float expected_distance_ = 0;     // To the last hit.
+  std::size_t probable_count_ = 0;        // How many partitions the read will probably need.
+  float expected_distance_ = 0;           // To the last hit.
+  std::optional<float> hidden_distance_;  // From the own partition's node, until it is applied.
   std::uint32_t round_count_ = 0;
   // When a search stops waiting for the bound of its first round.
   Deadline first_round_deadline_ = Deadline::max();
