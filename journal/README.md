@@ -75,6 +75,7 @@ are single runs on a loaded machine, and show only large effects.
 
 - [import](import.md): The first bulk import
 - [import-after-uploads](import-after-uploads.md): An import that follows uploads
+- [oldest-import](oldest-import.md): An import that is older than every write, and atomic
 - [sharded-import](sharded-import.md): Importing files of any size
 - [export](export.md): Exporting the catalog at one log position
 

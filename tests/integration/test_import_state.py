@@ -11,6 +11,7 @@ from tests.harness.images import make_image
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.integration.scenarios import assert_absent, assert_found
+from tests.integration.test_backup import prepare_restored_cluster
 
 OLD_TIME = (datetime.now(UTC) - timedelta(days=400)).isoformat()
 FILE_RULES = {
@@ -174,7 +175,13 @@ def test_nothing_applies_before_the_commit_or_after_an_abort(cluster, tmp_path):
         change_cluster()
         assert_absent(gateway, images, wait_for_writes(gateway))
     assert (read_rules(gateway, 1)["blocked_buyers"], read_rules(gateway, 2)) == (["5"], FILE_RULES)
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
     assert_found(gateway, images, gateway.relist_products(image["product_id"] for image in images))
+    cluster.stop_cluster()
+
+    with prepare_restored_cluster(tmp_path / "new", "--input", tmp_path / "backup") as restored:
+        assert read_rules(restored.gateway, 2) == FILE_RULES
+        assert_absent(restored.gateway, images, restored.gateway.upload_images(images[:1]))
 
 
 def test_earlier_deletes_hold_and_recent_uploads_stay_hot(cluster, tmp_path):

@@ -98,7 +98,7 @@ class CatalogImport {
       if (write.delist_products().ids().empty() && write.change_visibility().changes().empty())
         return {};
       *write.mutable_import_origin() = origin_;
-      const Status status = append_write(client_, write, "");
+      Status status = append_write(client_, write, "");
       if (!absl::IsOutOfRange(status)) return status;
       RETURN_IF_ERROR(read_overrides());
     }
@@ -153,7 +153,7 @@ class CatalogImport {
         return has_item(*stored, change.mode(), item) && !has_item(*imported, change.mode(), item);
       };
       if (record::remove_imported_items(earlier, is_conflict).empty()) continue;
-      return make_error(StatusCode::kFailedPrecondition,
+      return make_error(StatusCode::kInvalidArgument,
                         "an earlier import gave merchant_id={} rules that the files do not have. "
                         "Replace its rules through the API, or pass --keep-existing-rules if the "
                         "cluster's are right; nothing was imported",

@@ -11,7 +11,7 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
                             std::span<const MerchantId> merchant_ids);
 
 // Stages the state for the pending import with this ID, or applies it at once if that is 0. Returns
-// kFailedPrecondition, before any write, if an earlier import stored rules that these lack.
+// kInvalidArgument, before any write, if an earlier import stored rules that these lack.
 // Repeating a call changes nothing.
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
                             std::span<const MerchantId> merchant_ids, std::uint64_t import_id);
