@@ -33,7 +33,14 @@ def store_cluster(binary: Path, output_path: Path) -> None:
             gateway.change_visibility([1], mode="public")
             gateway.upload_images([UPLOAD])
             cluster.kill_nodes("builder-0")
-            command = [binary, "import", "--config", cluster.config_path, "--jsonl", rows_path]
+            command: list[Path | str] = [
+                binary,
+                "import",
+                "--config",
+                cluster.config_path,
+                "--jsonl",
+                rows_path,
+            ]
             with subprocess.Popen(command) as process:
                 wait_until(lambda: any(b["tasks"] for b in gateway.get_status()["builds"]), "tasks")
                 process.kill()

@@ -635,6 +635,7 @@ TEST(ChangeSetTest, ImportOfRelease020KeepsItsMasks) {
   changes.add_change({RowChange::kMaskImage, ids, 3, /*is_upload=*/false}, 1);
   changes.add_change({RowChange::kMaskImage, ids, 6, /*is_upload=*/false}, 2);
   std::vector<ImageRow> rows;
+  rows.reserve(ids.size());
   for (const ImageId id : ids) rows.push_back(synthetic::make_image_row(id, 10 + id, 0));
   changes.apply_to_rows(rows);
   EXPECT_THAT(rows, ElementsAre(testing::Field(&ImageRow::image_id, 2)));

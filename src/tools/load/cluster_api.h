@@ -15,6 +15,7 @@ struct NodeUsage {
 struct ClusterStatus {
   LogPosition commit_position = 0;
   LogPosition watermark = 0;
+  LogPosition first_position = 1;
   LogPosition evicted_position = 0;
   std::map<std::string, NodeUsage> nodes_by_name;
 };

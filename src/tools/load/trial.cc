@@ -34,8 +34,9 @@ void run_handoff(ClusterApi& api, std::uint64_t position_count, Clock::time_poin
     const Result<ClusterStatus> status = api.get_status(kStatusInterval);
     if (!status.ok()) continue;
     if (requested_position == 0) {
+      const LogPosition start_position = std::max(status->watermark, status->first_position - 1);
       const LogPosition position =
-          std::min(status->watermark + position_count, status->commit_position);
+          std::min(start_position + position_count, status->commit_position);
       const auto reply = api.send_request(
           {"POST", "/v1/admin/handoff", fmt::format(R"({{"up_to_position":"{}"}})", position)},
           kStatusInterval);
