@@ -3,6 +3,8 @@
 Measurements are single runs on 4 cores of a 32-vCPU virtual machine at load average 80 to 160, with
 the version 1 indexes. They show large effects only.
 
+[one-allowance.md](one-allowance.md) replaces the gateway's rules that this entry describes.
+
 ## Problem
 
 A random vector costs 10 to 1,000 times an ordinary search. Release 0.1.0 guessed from the request's

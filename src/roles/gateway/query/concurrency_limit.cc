@@ -8,8 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kInterval = 50ms;
-// A backlog that drains within this many intervals, such as after a pause, starts no limit.
-constexpr std::size_t kMinCongestedIntervalCount = 4;
+// A backlog that drains within this many intervals, such as after a pause or a burst of
+// expensive searches, starts no limit.
+constexpr std::size_t kMinCongestedIntervalCount = 8;
 constexpr auto kLimitDuration = 2s;
 constexpr std::size_t kMinLimit = 2;
 

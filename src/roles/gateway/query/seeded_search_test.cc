@@ -119,6 +119,12 @@ TEST_F(SeededSearchTest, HiddenNeighborsWidenTheRouteAndReopenPrunedPartitions) 
   }
 }
 
+TEST_F(SeededSearchTest, FirstNodeOfAWideSearchGetsHalfOfTheAllowance) {
+  edit_tier(kHot, [](auto& node) { node.best_score = -0.5F; });
+  EXPECT_TRUE(run_read()->coverage.is_full());
+  EXPECT_EQ(list_requests(kCold).at(0).work_allowance(), AllowanceEstimator::kInitialAllowance / 2);
+}
+
 TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
   ReadSpec spec = make_search(TierSelection::kHotOnly);
   const Vector vector = {0.72F, 0, 0, 0, 0.694F};
@@ -133,7 +139,7 @@ TEST_F(SeededSearchTest, SilentOwnPartitionLeavesTheHitsOfTheProbableOnes) {
 }
 
 TEST_F(SeededSearchTest, RequestsDoNotDependOnTheScoresOrTheNumberOfOtherSearches) {
-  std::set<std::pair<float, std::uint64_t>> efforts_and_allowances;
+  std::set<std::tuple<bool, float, std::uint64_t>> efforts_and_allowances;
   for (const auto& [other_score, interval] : {std::pair(0.99F, 200us), {0.3F, 5000us}}) {
     FakeSearchCluster cluster;
     cluster.add_images = [&](const pb::ReadRequest& request, pb::ReadResponse& response) {
@@ -155,12 +161,14 @@ TEST_F(SeededSearchTest, RequestsDoNotDependOnTheScoresOrTheNumberOfOtherSearche
     for (const auto& [name, node] : cluster.nodes) {
       for (const pb::ReadRequest& request : node.requests) {
         if (request.search().buyer_id() != 7) continue;
-        efforts_and_allowances.emplace(request.search().effort(), request.work_allowance());
+        efforts_and_allowances.emplace(name.starts_with("hot"), request.search().effort(),
+                                       request.work_allowance());
       }
     }
   }
   EXPECT_THAT(efforts_and_allowances,
-              testing::ElementsAre(std::pair(0.9F, AllowanceEstimator::kMinAllowance)));
+              testing::ElementsAre(std::tuple(false, 0.9F, AllowanceEstimator::kMinAllowance / 2),
+                                   std::tuple(true, 0.9F, AllowanceEstimator::kMinAllowance)));
 }
 
 // Nodes search catalogs whose rows obey the routing bounds, so every answer must be exact.

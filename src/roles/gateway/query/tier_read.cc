@@ -18,6 +18,9 @@ constexpr std::size_t kMaxRoutedPartitionCount = 32;
 
 // More partitions than this are worth a short wait for the other tier's bound.
 constexpr std::size_t kMaxUnboundedPartitionCount = 24;
+// The first node of a wider search has at most half of its work, and gets half of its allowance. A
+// search that cannot finish then ends sooner.
+constexpr std::size_t kMaxNarrowPartitionCount = 8;
 // A request also names the node's optional partitions among this many nearest ones.
 constexpr std::size_t kMaxOptionalRank = 32;
 // The chance that a search needs a partition falls from 1 to 0 between these shares of the
@@ -129,9 +132,11 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
   for (std::size_t index = needed_count; index < end; ++index)
     optional_needs.push_back(estimate_need(route_.partitions[index], expected_distance_));
   ++round_count_;
-  const std::uint64_t unspent_work = work_allowance_ - std::min(work_allowance_, spent_work_);
+  std::uint64_t allowance = work_allowance_ - std::min(work_allowance_, spent_work_);
+  if (round_count_ == 1 && probable_count_ > std::max(needed_count, kMaxNarrowPartitionCount))
+    allowance /= 2;
   attempts_.start_round(std::exchange(coverage_.needed_count, needed_count), optional_needs,
-                        unspent_work, *hedge_delay_, now);
+                        allowance, *hedge_delay_, now);
 }
 
 std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point now) {
