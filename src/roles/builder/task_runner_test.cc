@@ -489,8 +489,9 @@ TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
   add_record(1).mutable_delete_images()->add_ids(0);
   upload_images(1, 2);
 
-  EXPECT_EQ(build_imported_segment(Tier::kHot).row_count(), 101);
+  // The cold build comes first, so that it finds no changes in the cache.
   const pb::Segment segment = build_imported_segment(Tier::kCold);
+  EXPECT_EQ(build_imported_segment(Tier::kHot).row_count(), 101);
   EXPECT_EQ(segment.row_count(), 297);
   const auto index =
       cold::ColdSegment::open(directory.get_path() / segment.index_file().key()).value();
