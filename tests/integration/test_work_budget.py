@@ -29,22 +29,28 @@ def gateway(module_cluster, stored_vectors):
 
 
 def test_expensive_search_completes_on_an_idle_cluster(gateway):
+    def count_reads_over_allowance():
+        nodes = gateway.get_status()["nodes"]
+        return sum(node["metrics"].get("reads_over_allowance_total", 0) for node in nodes)
+
+    initial_count = count_reads_over_allowance()
     for seed in range(10):
         answer = gateway.search_vector(make_vector(seed), limit=100, timeout_ms=10_000)
         assert answer["coverage"]["full"]
         assert len(answer["hits"]) == 100
+    wait_until(lambda: count_reads_over_allowance() > initial_count, "reads over their allowance")
 
 
-def test_search_that_is_cut_short_is_partial_and_keeps_its_hits(gateway, stored_vectors):
+def test_search_that_is_truncated_is_partial_and_keeps_its_hits(gateway, stored_vectors):
     timeouts_ms = itertools.cycle(range(1, 20))
 
-    def find_cut_short_answer():
+    def find_truncated_answer():
         gateway.search_until_complete(stored_vectors[0], limit=1)  # Keeps the budget low.
         answer = gateway.search_vector(make_vector(1), limit=100, timeout_ms=next(timeouts_ms))
-        is_cut_short = answer["coverage"]["ranges"][0].get("reason") == "work_limit"
+        is_truncated = answer["coverage"]["ranges"][0].get("reason") == "work_limit"
         has_cold_hit = any(hit["tier"] == "cold" for hit in answer["hits"])
-        return answer if is_cut_short and has_cold_hit else None
+        return answer if is_truncated and has_cold_hit else None
 
-    answer = wait_until(find_cut_short_answer, "cold hits with work_limit", interval_s=0.005)
+    answer = wait_until(find_truncated_answer, "cold hits with work_limit", interval_s=0.005)
     assert answer["partial"]
     assert get_range_statuses(answer)[0] == ("cold", "partial")
