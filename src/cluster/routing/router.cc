@@ -10,7 +10,6 @@
 #include <cstring>
 #include <mutex>
 #include <numeric>
-#include <ranges>
 
 #include "base/bytes.h"
 #include "cluster/routing/cell_geometry.h"
@@ -110,10 +109,10 @@ struct Router::Node {
 
 void Route::widen_for_hidden_rows(float hidden_distance) {
   float next_distance = HUGE_VALF;
-  for (RankedPartition& partition : partitions | std::views::reverse) {
-    next_distance = partition.min_hit_distance =
-        std::min({partition.min_hit_distance, next_distance,
-                  partition.boundary_distance + kBoundDiscount * hidden_distance});
+  for (auto partition = partitions.rbegin(); partition != partitions.rend(); ++partition) {
+    next_distance = partition->min_hit_distance =
+        std::min({partition->min_hit_distance, next_distance,
+                  partition->boundary_distance + kBoundDiscount * hidden_distance});
   }
 }
 

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <ranges>
 #include <set>
 
 #include "index/common/hit_collector.h"
@@ -142,12 +141,13 @@ TEST_F(SeededSearchTest, RequestsDoNotDependOnTheScoresOrTheNumberOfOtherSearche
   std::set<std::tuple<bool, float, std::uint64_t>> efforts_and_allowances;
   for (const auto& [other_score, interval] : {std::pair(0.99F, 200us), {0.3F, 5000us}}) {
     FakeSearchCluster cluster;
-    cluster.add_images = [&](const pb::ReadRequest& request, pb::ReadResponse& response) {
+    cluster.add_images = [score = other_score](const pb::ReadRequest& request,
+                                               pb::ReadResponse& response) {
       response.set_spent_work(1);
       for (int index = 0; index < 10; ++index) {
         pb::Image& image = *response.add_images();
         image.set_position(index);
-        image.set_score(request.search().buyer_id() == 7 ? 0.6F : other_score);
+        image.set_score(request.search().buyer_id() == 7 ? 0.6F : score);
       }
     };
     ReadSpec spec = make_search();
@@ -327,7 +327,7 @@ TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
           << "trial=" << trial;
     }
     ASSERT_GE(result->statistics.extra_attempt_count,
-              std::ranges::count(request_counts | std::views::values, 2) > 0 ? 1 : 0);
+              std::ranges::any_of(request_counts, [](auto entry) { return entry.second == 2; }));
     for (auto& [name, node] : nodes) node = {};
     advance_time(2s);
   }
