@@ -66,9 +66,10 @@ MUTATIONS = {
         Violation.STALE_ANSWER,
     ),
     "false_coverage": Mutation(
-        "src/roles/gateway/query/tier_read.cc",
-        "if (incomplete == needed.end())",
-        "if (incomplete == needed.end() || tier_ == kCold)",
+        "src/roles/gateway/query/read_plan.cc",
+        "outcomes[tier] = active_tiers_[tier]->get_outcome();",
+        "outcomes[tier] = tier == Tier::kCold ? TierOutcome{RangeStatus::kCovered}"
+        " : active_tiers_[tier]->get_outcome();",
         Violation.OVERSTATED_COVERAGE,
     ),
 }

@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "cluster/proto/log.pb.h"
 #include "io/rpc/method.h"
 
@@ -23,8 +23,10 @@ class PendingWrites {
  private:
   using Key = std::tuple<std::string, std::uint64_t, std::uint64_t>;
 
-  std::mutex mutex_;
-  absl::flat_hash_map<Key, std::vector<Responder>> retries_;
+  std::vector<Responder> take_retries(const Key& key);
+
+  Mutex mutex_;
+  absl::flat_hash_map<Key, std::vector<Responder>> retries_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace kestrel::log
