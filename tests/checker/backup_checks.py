@@ -31,7 +31,10 @@ def select_restored_history(history: list[Exchange], backup: Exchange) -> list[E
         is_earlier = exchange.received_at < backup.sent_at
         if exchange.key_name:
             continue
-        if exchange.idempotency_key or (exchange.method, exchange.path) == (COMMAND, "import"):
+        if exchange.idempotency_key:
+            # A refusal has no effect, and the writes that explain it may follow the backup.
+            selected += [exchange] * (exchange.status != 409)
+        elif (exchange.method, exchange.path) == (COMMAND, "import"):
             selected.append(exchange)
         elif exchange.path.startswith(KEYS_PATH) or exchange.method == "GET":
             selected += [exchange] * is_earlier

@@ -7,7 +7,9 @@ from tests.checker.catalog_checks import check_catalog_read, check_query_image_n
 from tests.checker.count_checks import check_counts
 from tests.checker.coverage import Coverage
 from tests.checker.history import COMMAND, NO_RESPONSE, Exchange
+from tests.checker.import_checks import ImportCheck
 from tests.checker.key_checks import check_keys, is_key_exchange
+from tests.checker.mode_checks import check_refused_upload, check_upload_modes
 from tests.checker.report import SEARCH_TIMEOUT_S, Bounds, Report, Violation
 from tests.checker.search_checks import SearchCheck
 from tests.checker.upload_times import UploadTimes
@@ -26,6 +28,8 @@ class HistoryCheck:
         self.report = Report(started_at=self.history[0].sent_at)
         self.log = WriteLog(self.history, self.report, max_position)
         self.upload_times = UploadTimes(self.history, self.log.bulk_import, self.report)
+        bulk_import = self.log.bulk_import
+        self.import_check = bulk_import and ImportCheck(self.history, bulk_import, self.report)
         self.image_id_by_vector = {
             tuple(image["vector"]): image["image_id"]
             for exchange in self.history
@@ -39,6 +43,9 @@ class HistoryCheck:
                 self._check_exchange(exchange)
         check_keys(self.history, self.report)
         check_versions(self.history, self.log, self.report)
+        check_upload_modes(self.log, self.report)
+        if self.import_check:
+            self.import_check.count_conflicts(self.log)
         check_backup_positions(self.history, self.log, self.report)
         counts = [row for row in self.history if row.path == "/v1/count" and row.status == 200]
         check_counts(counts, self.log, self.report, is_only_writer)
@@ -84,6 +91,8 @@ class HistoryCheck:
             check_catalog_read(exchange, self.log, self.report)
         elif is_search and exchange.status == 404 and "image_id" in exchange.parse_request():
             check_query_image_not_found(exchange, self.log, self.report)
+        elif exchange.status == 409 and exchange.path.endswith("/images"):
+            check_refused_upload(exchange, self.log, self.report)
         elif exchange.status != 200:
             message = f"HTTP {exchange.status}: {exchange.response_text}"
             self.report.add_violation(Violation.WRONG_ANSWER, exchange, message)
@@ -100,10 +109,12 @@ class HistoryCheck:
         self.report.watermarks.add(coverage.watermark)
         for message in (
             *coverage.find_inconsistencies(request.get("tiers", "all")),
-            *self.upload_times.find_false_time_ranges(coverage),
+            *self.upload_times.find_false_time_ranges(exchange, coverage),
         ):
             message = f"{message}; {coverage}"
             self.report.add_violation(Violation.OVERSTATED_COVERAGE, exchange, message)
+        if self.import_check:
+            self.import_check.check_coverage(exchange, coverage)
         if coverage.is_partial and not request.get("allow_partial", True):
             message = f"a partial answer with allow_partial=false; {coverage}"
             self.report.add_violation(Violation.OVERSTATED_COVERAGE, exchange, message)

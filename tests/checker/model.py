@@ -89,7 +89,6 @@ class MerchantState:
         images = dict(self.images)
         match path.split("/")[2:]:
             case ["images"]:
-                position = item.get("log_position", position)  # Only imported rows have one.
                 images[item["image_id"]] = Image(
                     item["product_id"], item["vector"], position, item.get("category_id", 0)
                 )
@@ -122,7 +121,6 @@ class Write:
     acknowledged_at: float = math.inf
     last_position: int = 0  # 0 unless acknowledged.
     has_indeterminate_attempt: bool = False
-    is_imported: bool = False
     # For an upload: the product whose other images it deletes in the same step.
     replaced_product_id: int | None = None
 
@@ -137,11 +135,31 @@ class Write:
             return get_owner_id(item)
         return int(item.get("merchant_id") or self.path.split("/")[3])
 
+    def list_states(self, state: MerchantState) -> list[tuple[int, MerchantState]]:
+        """Return the positions and states that follow `state`.
+
+        A replacement has only one, so that no read may see a part of it.
+        """
+        if self.replaced_product_id is not None:
+            state = state.apply_item(DELETE_PRODUCTS_PATH, self.replaced_product_id, 0)
+        states = []
+        for position, item in enumerate(self.items, self.first_position):
+            state = state.apply_item(self.path, item, position)
+            states.append((position, state))
+        return states if self.replaced_product_id is None else states[-1:]
+
+
+def apply_writes(state: MerchantState, writes: list[Write]) -> MerchantState:
+    for write in writes:
+        _, state = write.list_states(state)[-1]
+    return state
+
 
 class MerchantTimeline:
     """Every state of one merchant, ordered by log position."""
 
     def __init__(self) -> None:
+        self.writes: list[Write] = []
         self.positions = [0]
         self.states = [MerchantState()]
         self.invocation_times = [-math.inf]
@@ -149,16 +167,14 @@ class MerchantTimeline:
         self.indeterminate_from = math.inf
 
     def append_write(self, write: Write) -> None:
-        """A replacement adds one state, so that no read may see a part of it."""
-        state = self.states[-1]
-        if write.replaced_product_id is not None:
-            state = state.apply_item(DELETE_PRODUCTS_PATH, write.replaced_product_id, 0)
-        for position, item in enumerate(write.items, write.first_position):
-            state = state.apply_item(write.path, item, position)
-            if write.replaced_product_id is None or position == write.last_position:
-                self.positions.append(position)
-                self.states.append(state)
-                self.invocation_times.append(write.invoked_at)
+        self.writes.append(write)
+        for position, state in write.list_states(self.states[-1]):
+            self._append_state(position, state, write.invoked_at)
+
+    def append_import(self, commit: Write, imported_state: MerchantState) -> None:
+        """From `commit` on, the state is the same as if the import had preceded every write."""
+        state = apply_writes(imported_state, self.writes)
+        self._append_state(commit.last_position, state, commit.invoked_at)
 
     def get_state(self, position: int) -> MerchantState:
         return self.states[bisect.bisect_right(self.positions, position) - 1]
@@ -169,3 +185,8 @@ class MerchantTimeline:
             if self.invocation_times[index] > received_at:
                 return  # Every later state includes this write.
             yield self.states[index]
+
+    def _append_state(self, position: int, state: MerchantState, invoked_at: float) -> None:
+        self.positions.append(position)
+        self.states.append(state)
+        self.invocation_times.append(invoked_at)

@@ -1,4 +1,4 @@
-"""The checker names the anomalies of imports, backups and key revocations."""
+"""The checker names the anomalies of backups and key revocations."""
 
 import json
 from dataclasses import replace
@@ -12,7 +12,6 @@ from tests.checker.report import Violation
 from tests.checker.test_check import (
     DELETE,
     IMAGE,
-    IMAGE_ID,
     MERCHANT_ID,
     PREFIX,
     find_violations,
@@ -23,49 +22,9 @@ from tests.checker.test_check import (
     make_write,
 )
 
-ROW = IMAGE | {"image_id": IMAGE_ID + 1, "product_id": IMAGE_ID + 1, "uploaded_at": "T0"}
-ROW_POSITION = 0
-COMMIT_POSITION = 10
-ROW_DELETES = [
-    ("/v1/images/delete", {"image_ids": [ROW["image_id"]]}),
-    ("/v1/products/delete", {"product_ids": [ROW["product_id"]]}),
-    ("/v1/merchants/delete", {"merchant_ids": [MERCHANT_ID]}),
-]
-
 
 def make_command(time, name, arguments, result):
     return Exchange(COMMAND, name, json.dumps(arguments), time, time + 5, 200, json.dumps(result))
-
-
-def make_import(row=ROW):
-    """The first attempt starts at time 10, and the import commits at time 15."""
-    result = {"commit_position": COMMIT_POSITION, "last_position": ROW_POSITION}
-    return make_command(10, "import", {"images": [row]}, result)
-
-
-def make_row_lookup(status, row=ROW):
-    record = row | {"log_position": ROW_POSITION, "listed": True}
-    return make_exchange(30, f"/v1/images/{row['image_id']}", None, record, status)
-
-
-def test_imported_row_must_exist_with_its_time():
-    assert not find_violations(make_import(), make_row_lookup(200))
-    assert find_violations(make_import(), make_row_lookup(404)) == {Violation.LOST_WRITE}
-    lookup = make_row_lookup(200, ROW | {"uploaded_at": "T9"})
-    assert find_violations(make_import(), lookup) == {Violation.WRONG_ANSWER}
-
-
-@pytest.mark.parametrize("delete", ROW_DELETES)
-@pytest.mark.parametrize(("time", "position"), [(5, 3), (12, 4), (16, COMMIT_POSITION + 1)])
-def test_import_must_not_undo_a_delete(delete, time, position):
-    exchanges = (make_import(), make_write(time, position, *delete))
-    assert not find_violations(*exchanges, make_row_lookup(404))
-    assert find_violations(*exchanges, make_row_lookup(200)) == {Violation.REMOVED_ITEM_SHOWN}
-
-
-def test_import_must_not_replace_an_earlier_upload():
-    row = ROW | {"image_id": IMAGE_ID}
-    assert find_violations(make_import(row), make_row_lookup(200, row)) == {Violation.LOST_WRITE}
 
 
 KEY_CREATION = make_exchange(2, KEYS_PATH, {"name": "shop"}, {}, 201)

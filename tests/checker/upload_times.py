@@ -63,36 +63,39 @@ class UploadTimes:
         self, history: list[Exchange], bulk_import: BulkImport | None, report: Report
     ) -> None:
         self._times: dict[int, str] = {}
-        self._commit_position = bulk_import.commit_position if bulk_import else 0
+        self._import = bulk_import
         bounds: list[tuple[int, float]] = [(0, math.inf)]
         if bulk_import:
             first, last = bulk_import.first_position, bulk_import.last_position
             self._times = dict(enumerate((row["uploaded_at"] for row in bulk_import.rows), first))
-            bounds = [(0, first - 1), (first, last), (last + 1, math.inf)]
+            bounds = [(first, last), (last + 1, math.inf)]
         for exchange in history:
             for record in get_image_records(exchange):
                 time = self._times.setdefault(int(record["log_position"]), record["uploaded_at"])
                 if time != record["uploaded_at"]:
                     message = f"{record}: expected uploaded_at={time}"
                     report.add_violation(Violation.WRONG_ANSWER, exchange, message)
+        # The last sequence is that of the uploads.
         self._sequences = [TimeSequence(self._times, *each) for each in bounds]
-        live_times = [time for sequence in self._sequences[::2] for time in sequence.times]
+        live_times = self._sequences[-1].times
         if live_times != sorted(live_times):
             report.add_violation(Violation.WRONG_ANSWER, None, "upload times decrease")
 
     def find_time(self, position: int) -> str | None:
         return self._times.get(position)
 
-    def find_false_time_ranges(self, coverage: Coverage) -> Iterator[str]:
+    def find_false_time_ranges(self, read: Exchange, coverage: Coverage) -> Iterator[str]:
+        """A range that is pending before the import's start is that of a discarded one."""
         for entry in coverage.ranges:
             equal_entries = [
                 other
                 for other in coverage.ranges
                 if (other["tier"], other["status"]) == (entry["tier"], entry["status"])
             ]
-            has_imported_rows = (
-                coverage.as_of_position >= self._commit_position
-                or entry.get("reason") == "import_pending"
+            has_imported_rows = self._import and (
+                read.received_at > self._import.commit.invoked_at
+                if entry.get("reason") == "import_pending"
+                else coverage.as_of_position >= self._import.commit_position
             )
-            for sequence in self._sequences[:: 1 if has_imported_rows else 2]:
+            for sequence in self._sequences if has_imported_rows else self._sequences[-1:]:
                 yield from sequence.find_false_times(entry, equal_entries)

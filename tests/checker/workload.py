@@ -108,28 +108,17 @@ class Workload:
         with ThreadPoolExecutor(max_workers=4) as auditors:
             list(auditors.map(audit_merchant, self.merchants + self._rejected_merchants))
 
-    def create_merchants(self, merchant_count: int) -> list[Merchant]:
-        """Register merchants without images, which the clients then write to and read."""
-        generator = RequestGenerator(str(self._seed))
-        with ThreadPoolExecutor(max_workers=8) as executor:
-            results = executor.map(self._create_merchant, [generator] * merchant_count)
-            return [merchant for merchant in results if merchant]
+    def add_merchants(self, merchant_count: int) -> list[Merchant]:
+        """Return merchants without a mode or images, which the clients then write to and read."""
+        merchants = [Merchant(self.allocate_merchant_id(), False) for _ in range(merchant_count)]
+        self.merchants += merchants
+        return merchants
 
     def allocate_merchant_id(self) -> int:
         """Return the ID of a merchant that the clients do not use."""
         return next(self._merchant_ids)
 
-    def _start_task(self, function: Callable[..., None], *arguments: object) -> None:
-        self._tasks.put(self._executor.submit(function, *arguments))
-
-    def _iterate_schedule(self, generator: RequestGenerator, interval_s: float) -> Iterator[None]:
-        """Yield at a mean interval of `interval_s` until the run ends, with no catch-up burst."""
-        next_time = time.monotonic()
-        while not self._stop_event.wait(next_time - time.monotonic()):
-            next_time = time.monotonic() + generator.random.uniform(0, 2 * interval_s)
-            yield
-
-    def _send_write(self, merchant: Merchant, request: Request, key: str, label: str = "") -> bool:
+    def send_write(self, merchant: Merchant, request: Request, key: str, label: str = "") -> bool:
         """Retry until the outcome is known. Return whether the write was acknowledged."""
         is_indeterminate = False
         for gateway in itertools.cycle(random.sample(self._gateways, len(self._gateways))):
@@ -144,11 +133,21 @@ class Workload:
             time.sleep(0.05)
         return False
 
+    def _start_task(self, function: Callable[..., None], *arguments: object) -> None:
+        self._tasks.put(self._executor.submit(function, *arguments))
+
+    def _iterate_schedule(self, generator: RequestGenerator, interval_s: float) -> Iterator[None]:
+        """Yield at a mean interval of `interval_s` until the run ends, with no catch-up burst."""
+        next_time = time.monotonic()
+        while not self._stop_event.wait(next_time - time.monotonic()):
+            next_time = time.monotonic() + generator.random.uniform(0, 2 * interval_s)
+            yield
+
     def _create_merchant(
         self, generator: RequestGenerator, is_probe: bool = False
     ) -> Merchant | None:
         merchant = Merchant(self.allocate_merchant_id(), is_probe)
-        if not self._send_write(merchant, generator.make_registration(merchant), uuid.uuid4().hex):
+        if not self.send_write(merchant, generator.make_registration(merchant), uuid.uuid4().hex):
             self._rejected_merchants.append(merchant)
             return None
         self._recent_merchants.append(merchant)
@@ -163,15 +162,15 @@ class Workload:
             candidates = [merchant for merchant in self.merchants if not merchant.is_probe]
             if draw < 0.02 or len(candidates) < MIN_MERCHANT_COUNT:
                 if merchant := self._create_merchant(generator):
-                    self._send_write(merchant, generator.make_upload(merchant), uuid.uuid4().hex)
+                    self.send_write(merchant, generator.make_upload(merchant), uuid.uuid4().hex)
             elif draw < 0.07 and acknowledged:
                 # A late duplicate must not undo the writes that followed the original.
-                self._send_write(*generator.random.choice(acknowledged))
+                self.send_write(*generator.random.choice(acknowledged))
             else:
                 merchant = generator.random.choice(candidates)
                 self._recent_merchants.append(merchant)
                 write = (merchant, generator.make_write(merchant), uuid.uuid4().hex)
-                if self._send_write(*write):
+                if self.send_write(*write):
                     acknowledged.append(write)
 
     def _run_reader(self, generator: RequestGenerator, gateway: Gateway) -> None:
@@ -191,7 +190,7 @@ class Workload:
                 continue
             image_id = merchant.id + len(merchant.vectors)
             upload = generator.make_upload(merchant, [image_id])
-            if self._send_write(merchant, upload, uuid.uuid4().hex, "probe"):
+            if self.send_write(merchant, upload, uuid.uuid4().hex, "probe"):
                 search = {"vector": merchant.vectors[-1], "buyer": generator.make_buyer()}
                 self._start_task(self._poll_image, image_id, Request("POST", "/v1/search", search))
 

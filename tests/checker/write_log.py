@@ -70,11 +70,18 @@ class WriteLog:
     ) -> None:
         writes = collect_writes(history, report)
         self.bulk_import = find_import(history)
-        if self.bulk_import:
-            writes += self.bulk_import.list_effective_rows(writes, report)
+        commit = self.bulk_import.commit if self.bulk_import else None
         timelines: dict[int, MerchantTimeline] = defaultdict(MerchantTimeline)
         acknowledged = []
-        for write in sorted(writes, key=lambda write: write.last_position):
+        for write in sorted(filter(None, [*writes, commit]), key=lambda each: each.last_position):
+            if self.bulk_import and write is commit:
+                is_committed = write.last_position <= max_position
+                for merchant_id, state in self.bulk_import.states.items():
+                    timeline = timelines[merchant_id]
+                    if is_committed:
+                        timeline.append_import(write, state)
+                acknowledged += [write] * is_committed
+                continue
             timeline = timelines[write.merchant_id]
             if write.last_position > max_position:
                 continue
@@ -86,7 +93,7 @@ class WriteLog:
                 report.counts["indeterminate_writes"] += 1
             else:
                 report.counts["rejected_writes"] += 1
-        live_writes = [write for write in acknowledged if not write.is_imported]
+        live_writes = [write for write in acknowledged if write is not commit]
         report.write_latencies_s += [w.acknowledged_at - w.invoked_at for w in live_writes]
         report.counts["acknowledged_writes"] = len(live_writes)
         self.timelines = dict(timelines)
@@ -101,7 +108,7 @@ class WriteLog:
         by_time = sorted(acknowledged, key=lambda write: write.acknowledged_at)
         self._times = [write.acknowledged_at for write in by_time]
         self._max_positions = [0, *itertools.accumulate((w.last_position for w in by_time), max)]
-        self._check_order(live_writes, report)
+        self._check_order(acknowledged, report)
         # Gateway URL -> (time, highest position that it had acknowledged), ordered by time.
         self._gateway_positions: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0, 0)])
         for exchange in sorted(history, key=lambda exchange: exchange.received_at):
@@ -134,10 +141,11 @@ class WriteLog:
 
     def _check_order(self, acknowledged: list[Write], report: Report) -> None:
         """A position that is assigned twice, or out of real-time order, implies a lost suffix."""
+        reserved_position = self.bulk_import.last_position if self.bulk_import else 0
         for previous, write in itertools.pairwise([None, *acknowledged]):
             assert write is not None
             used_position = max(
-                previous.last_position if previous else 0,
+                previous.last_position if previous else reserved_position,
                 self.get_acknowledged_position(write.invoked_at),
             )
             if write.first_position <= used_position:

@@ -6,7 +6,7 @@ import shutil
 from collections import Counter
 from pathlib import Path
 
-from tests.checker.model import get_owner_id
+from tests.checker.model import Rules, get_owner_id, parse_rules
 from tests.checker.report import Report, Violation
 from tests.checker.write_log import WriteLog
 from tests.faults.operator_session import OperatorSession
@@ -27,10 +27,10 @@ def export_during_faults(session: OperatorSession) -> None:
 
 
 def check_export(directory: Path, log: WriteLog, report: Report) -> None:
-    """Compare the images and delistings of the workload's merchants with the model."""
+    """Compare the images, delistings and rules of the workload's merchants with the model."""
     descriptor = json.loads((directory / DESCRIPTOR_NAME).read_text())
     position = int(descriptor["log_position"])
-    actual: Counter[tuple[int, ...]] = Counter()
+    actual: Counter[tuple[object, ...]] = Counter()
     for part in descriptor["parts"]:
         with (directory / f"{part['name']}.csv").open() as file:
             actual.update(
@@ -41,12 +41,17 @@ def check_export(directory: Path, log: WriteLog, report: Report) -> None:
     for line in (directory / "delisted.jsonl").read_text().splitlines():
         if get_owner_id(product_id := int(json.loads(line)["product_id"])) in log.timelines:
             actual[(product_id,)] += 1
+    for rules in map(json.loads, (directory / "visibility.jsonl").read_text().splitlines()):
+        merchant_id = int(rules["merchant_id"])
+        if merchant_id in log.timelines and parse_rules(rules) != Rules():
+            actual[merchant_id, parse_rules(rules)] += 1
 
-    expected: Counter[tuple[int, ...]] = Counter()
-    for timeline in log.timelines.values():
+    expected: Counter[tuple[object, ...]] = Counter()
+    for merchant_id, timeline in log.timelines.items():
         state = timeline.get_state(position)
         expected.update((key, row.product_id, row.category_id) for key, row in state.images.items())
         expected.update((product_id,) for product_id in state.delisted_products)
+        expected[merchant_id, state.rules] += state.rules != Rules()
     report.counts["exported_items"] += expected.total()
     for kind, items in (
         (Violation.LOST_WRITE, expected - actual),

@@ -1,51 +1,39 @@
-"""Procedures that import files while the workload writes to the same images."""
+"""Procedures that import rows, rules and delistings while clients write to the same items."""
 
 import errno
-import json
+import itertools
 import os
-import random
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.checker.operations import CATEGORY_IDS, IMAGES_PER_MERCHANT, PRODUCTS_PER_MERCHANT
+from tests.checker.bulk_import import build_imported_states
+from tests.checker.history import Recorder
+from tests.checker.model import MerchantState, apply_writes, parse_rules
+from tests.checker.operations import Merchant, Request, RequestGenerator
+from tests.checker.report import Report
 from tests.checker.upload_times import format_time
+from tests.checker.write_log import FRESHNESS_BOUND_S, collect_writes
+from tests.faults.import_inputs import (
+    FILE_COUNT,
+    HANDOFF_AGE_DAYS,
+    make_conflicting_writes,
+    make_content,
+    make_rows,
+    make_state_writes,
+    write_files,
+)
 from tests.faults.operator_session import TIMEOUT_S, Command, OperatorSession
+from tests.faults.partition_procedures import request_handoff, run_handoff
 from tests.harness.gateway import Gateway
-from tests.harness.images import make_image, make_vector
 from tests.harness.polling import wait_until
 from tests.harness.transport import Json
 
 MERCHANT_COUNT = 150
-# The workload uploads and deletes only the first half of these IDs.
-ROWS_PER_MERCHANT = 2 * IMAGES_PER_MERCHANT
-SHARD_COUNT = 3
+SHARD_COUNT = FILE_COUNT
 PARTITION_OPTIONS = ("--hot-partitions=3", "--cold-partitions=3")
-
-
-def make_rows(
-    generator: random.Random, merchant_ids: list[int], ages_days: tuple[int, int]
-) -> list[Json]:
-    now = time.time()
-    return [
-        make_image(
-            merchant_id + index,
-            product_id=merchant_id + generator.randrange(PRODUCTS_PER_MERCHANT),
-            merchant_id=merchant_id,
-            category_id=generator.choice(CATEGORY_IDS),
-            vector=make_vector(generator.getrandbits(64)),
-            uploaded_at=format_time(now - 86_400 * generator.uniform(*ages_days)),
-        )
-        for merchant_id in merchant_ids
-        for index in range(ROWS_PER_MERCHANT)
-    ]
-
-
-def write_files(session: OperatorSession, rows: list[Json]) -> list[Path]:
-    paths = [session.directory / f"{session.make_name('rows')}.jsonl" for _ in range(SHARD_COUNT)]
-    for index, path in enumerate(paths):
-        path.write_text("".join(f"{json.dumps(row)}\n" for row in rows[index::SHARD_COUNT]))
-    return paths
+MAX_ROUNDS_DURING_IMPORT = 20
 
 
 def open_pipe(command: Command, path: Path) -> int:
@@ -73,103 +61,230 @@ def run_killed_attempt(session: OperatorSession) -> None:
     os.close(descriptor)
 
 
-def run_aborted_attempt(session: OperatorSession, *arguments: object) -> None:
-    """Abort an import once it is pending."""
-    with session.start_command(*arguments) as command:
-        wait_until(
-            lambda: (
-                "pending_import" in session.get_status()["manifest"]
-                or command.process.poll() is not None
-            ),
-            "a pending import",
-            TIMEOUT_S,
-        )
-        if session.random.random() < 0.5:
-            session.count_fault("killed_command")
-            command.process.kill()
-        time.sleep(session.random.uniform(0, 2))
-        session.count_fault("aborted_import")
-        session.run_command("import", "--abort", is_finished=lambda text: "no import" in text)
-        assert command.wait_for_exit() not in (0, None), command.read_output()
+def make_arguments(
+    session: OperatorSession, content: Json, has_default_mode: bool = True
+) -> list[object]:
+    directory = session.directory / session.make_name("import")
+    return ["import", *write_files(directory, content, has_default_mode)]
 
 
-def run_first_import(session: OperatorSession) -> None:
-    cluster = session.cluster
-    merchants = {each.id: each for each in session.workload.create_merchants(MERCHANT_COUNT)}
-    # With the shorter span, every row is hot.
-    rows = make_rows(session.random, list(merchants), (1, session.random.choice((100, 600))))
-    older_duplicates = make_rows(session.random, list(merchants)[:10], (601, 700))
-    for row in rows:
-        merchants[row["merchant_id"]].vectors.append(row["vector"])
-    paths = write_files(session, [*rows, *older_duplicates])
-    arguments = ("import", "--jsonl", *paths, *PARTITION_OPTIONS)
-    builder_names = cluster.get_node_names("builder")
-    with session.overlap_faults(set(builder_names)):
-        cluster.pause_nodes(*builder_names)
-        started_at = time.monotonic()
-        run_killed_attempt(session)
-        run_aborted_attempt(session, *arguments)
-        cluster.resume_nodes(*builder_names)
-    with session.overlap_faults(), ThreadPoolExecutor() as executor:
-        shards = [
-            executor.submit(
-                session.run_command,
-                *(*arguments, f"--shard={index}/{SHARD_COUNT}"),
-                kill_after_s=session.random.uniform(0.1, 3),
+def expect_refusal(session: OperatorSession, expected_text: str, *arguments: object) -> None:
+    output = session.run_command(
+        *arguments, is_finished=lambda text: expected_text in text, expects_failure=True
+    )
+    assert expected_text in output, output
+
+
+def write_marker(session: OperatorSession) -> int:
+    """Return the position of a write without an effect."""
+    return wait_until(
+        lambda: session.cluster.gateway.delete_images([2**64 - 1]), "a write", TIMEOUT_S
+    )
+
+
+class FirstImport:
+    """Each attempt that must leave nothing has its own content, for the same merchants."""
+
+    def __init__(self, session: OperatorSession) -> None:
+        self._session = session
+        self._recorder = session.workload.recorder
+        self._generator = RequestGenerator(str(session.random.random()))
+        self._merchants = session.workload.add_merchants(MERCHANT_COUNT)
+        self._sent_writes: list[tuple[Merchant, Request, str]] = []
+        # The others have no mode until a client or the import sets one.
+        self._uploaders = self._merchants[: MERCHANT_COUNT * 2 // 3]
+        for merchant in self._uploaders:
+            body = {"changes": [{"merchant_id": merchant.id, "mode": "public"}]}
+            self._send_write(merchant, Request("POST", "/v1/merchants/visibility", body))
+
+    def run_attempts(self) -> None:
+        session = self._session
+        self._send_conflicting_writes()
+        with session.pause_handoffs():
+            self._run_discarded_attempts()
+            handoff_position = 0
+            if int(session.cluster.gateway.get_status()["watermark"]) > 0:
+                handoff_position = write_marker(session)  # Beyond every earlier request.
+                run_handoff(session, handoff_position)
+            started_at = time.monotonic()
+            content, handoff_position = self._run_shards(handoff_position)
+            self._send_conflicting_writes()
+            self._run_repetitions(content)
+            hot_from_time = format_time(time.time() - 86_400 * HANDOFF_AGE_DAYS)
+            limits = {"handoff_position": handoff_position, "hot_from_time": hot_from_time}
+            self._recorder.add_command("handoff_pause", started_at, limits, {})
+
+    def _make_content(self) -> Json:
+        merchants = {merchant.id: merchant for merchant in self._merchants}
+        # With the shorter span, every row is hot.
+        max_age_days = self._session.random.choice((100, 600, 600))
+        content = make_content(self._session.random, list(merchants), max_age_days)
+        for row in content["images"]:
+            merchants[row["merchant_id"]].vectors.append(row["vector"])
+        return content
+
+    def _send_write(self, merchant: Merchant, request: Request) -> None:
+        write = (merchant, request, uuid.uuid4().hex)
+        if self._session.workload.send_write(*write):
+            self._sent_writes.append(write)
+
+    def _send_conflicting_writes(self) -> None:
+        for write in make_conflicting_writes(self._generator, self._merchants, self._uploaders):
+            self._send_write(*write)
+
+    def _run_discarded_attempts(self) -> None:
+        session, cluster = self._session, self._session.cluster
+        content = self._make_content()
+        unknown_id = session.workload.allocate_merchant_id()
+        rows = content["images"] + make_rows(session.random, [unknown_id], (1, 2))
+        invalid_rows = [*content["images"], rows[-1] | {"vector": [0] * 64}]
+        builder_names = cluster.get_node_names("builder")
+        with session.overlap_faults(set(builder_names)):
+            cluster.pause_nodes(*builder_names)
+            run_killed_attempt(session)
+            session.count_fault("failed_import")
+            arguments = make_arguments(session, content | {"images": invalid_rows})
+            expect_refusal(session, ": vector", *arguments)
+            arguments = make_arguments(session, content | {"images": rows}, has_default_mode=False)
+            expect_refusal(session, "--merchant-mode", *arguments)
+            self._run_aborted_attempt(content)
+            cluster.resume_nodes(*builder_names)
+        self._send_conflicting_writes()
+        time.sleep(FRESHNESS_BOUND_S + 1)  # Answers of the last second must not mention an import.
+
+    def _run_aborted_attempt(self, content: Json) -> None:
+        """Abort an import once it is pending."""
+        session, started_at = self._session, time.monotonic()
+        with session.start_command(
+            *make_arguments(session, content), *PARTITION_OPTIONS
+        ) as command:
+            wait_until(
+                lambda: (
+                    "pending_import" in session.get_status()["manifest"]
+                    or command.process.poll() is not None
+                ),
+                "a pending import",
+                TIMEOUT_S,
             )
-            for index in range(SHARD_COUNT)
-        ]
-        for shard in shards:
-            shard.result()
-        manifest = session.get_status()["manifest"]
-        result = {
-            "last_position": int(manifest["imported_through_position"]),
-            "commit_position": int(manifest["import_commit_position"]),
-        }
-        session.workload.recorder.add_command("import", started_at, {"images": rows}, result)
-        output = session.run_command(*arguments)
-        assert "already imported" in output, output
-    session.has_import = True
+            if session.random.random() < 0.5:
+                session.count_fault("killed_command")
+                command.process.kill()
+            self._send_conflicting_writes()
+            time.sleep(session.random.uniform(0, 2))
+            session.count_fault("aborted_import")
+            session.run_command("import", "--abort", is_finished=lambda text: "no import" in text)
+            assert command.wait_for_exit() not in (0, None), command.read_output()
+        times = sorted(row["uploaded_at"] for row in content["images"])
+        self._recorder.add_command(
+            "discarded_import", started_at, {"times": [times[0], times[-1]]}, {}
+        )
+
+    def _run_shards(self, handoff_position: int) -> tuple[Json, int]:
+        """Return the content of the files, and the highest position of a requested handoff."""
+        session, content = self._session, self._make_content()
+        duplicates = make_rows(
+            session.random, [each.id for each in self._merchants[:10]], (610, 700)
+        )
+        file_content = content | {"images": content["images"] + duplicates}
+        arguments = [*make_arguments(session, file_content), *PARTITION_OPTIONS]
+        started_at = time.monotonic()
+        with session.overlap_faults(), ThreadPoolExecutor() as executor:
+            shards = [
+                executor.submit(
+                    session.run_command,
+                    *(*arguments, f"--shard={index}/{SHARD_COUNT}"),
+                    kill_after_s=session.random.uniform(0.1, 3),
+                )
+                for index in range(SHARD_COUNT)
+            ]
+            for index in range(MAX_ROUNDS_DURING_IMPORT):
+                self._send_conflicting_writes()
+                if handoff_position and index == 1:
+                    request_handoff(session, handoff_position := write_marker(session))
+                if all(shard.done() for shard in shards):
+                    break
+                time.sleep(0.2)
+            for shard in shards:
+                shard.result()
+            manifest = session.get_status()["manifest"]
+            result = {
+                "last_position": int(manifest["imported_through_position"]),
+                "commit_position": int(manifest["import_commit_position"]),
+            }
+            self._recorder.add_command("import", started_at, content, result)
+        return file_content, handoff_position
+
+    def _run_repetitions(self, content: Json) -> None:
+        """Repeat the import, unchanged and with one part changed, and the earlier writes."""
+        session, other_content = self._session, self._make_content()
+        with session.overlap_faults():
+            output = session.run_command(*make_arguments(session, content))
+            assert "already imported" in output, output
+            for name, value in other_content.items():
+                arguments = make_arguments(session, content | {name: value})
+                expected_text = "--as-uploads" if name == "images" else "were not applied"
+                expect_refusal(session, expected_text, *arguments)
+            for write in session.random.sample(self._sent_writes, 50):
+                session.workload.send_write(*write)
 
 
 def run_later_import(session: OperatorSession) -> None:
-    """Rows with the workload's IDs must be refused. Rows of new merchants are sent as uploads."""
-    used_ids = [each.id for each in session.workload.merchants if not each.is_probe][:50]
-    new_ids = [session.workload.allocate_merchant_id() for _ in range(20)]
-    refused_rows, rows = (make_rows(session.random, ids, (1, 600)) for ids in (used_ids, new_ids))
+    """Send the files of new merchants as uploads, beside writes to their rules and listings.
+
+    The command does not print its positions, so these merchants are not part of the history.
+    """
+    merchant_ids = [session.workload.allocate_merchant_id() for _ in range(20)]
+    content = make_content(session.random, merchant_ids, 600)
+    arguments = make_arguments(session, content)
+    recorder, gateways = Recorder(), itertools.cycle(session.cluster.gateways)
+
+    def send_write(request: Request, key: str) -> None:
+        wait_until(
+            lambda: recorder.send_request(next(gateways), *request, key).status == 200,
+            request.path,
+            TIMEOUT_S,
+        )
+
+    def send_writes() -> None:
+        for merchant_id in merchant_ids:
+            for request in session.random.sample(make_state_writes(session.random, merchant_id), 2):
+                send_write(request, uuid.uuid4().hex)
+
     session.count_fault("later_import")
-    with session.overlap_faults():
-        output = session.run_command(
-            *("import", "--jsonl", *write_files(session, refused_rows)),
-            is_finished=lambda text: "--as-uploads" in text,
+    with session.overlap_faults(), ThreadPoolExecutor() as executor:
+        send_writes()
+        expect_refusal(session, "--as-uploads", *arguments)
+        kill_after_s = session.random.uniform(0.05, 0.5)
+        task = executor.submit(
+            session.run_command, *arguments, "--as-uploads", kill_after_s=kill_after_s
         )
-        assert "--as-uploads" in output, output
-        session.run_command(
-            *("import", "--as-uploads", "--merchant-mode=public"),
-            *("--jsonl", *write_files(session, rows)),
-            kill_after_s=session.random.uniform(0.05, 0.5),
-        )
-    session.uploaded_rows += rows
+        send_writes()
+        task.result()
+    writes = collect_writes(recorder.history, Report())
+    for merchant_id, state in build_imported_states(content, first_position=0).items():
+        own_writes = [write for write in writes if write.merchant_id == merchant_id]
+        session.uploaded_states[merchant_id] = apply_writes(state, own_writes)
 
 
 def import_files(session: OperatorSession) -> None:
     if not session.has_import:
-        run_first_import(session)
+        FirstImport(session).run_attempts()
+        session.has_import = True
     run_later_import(session)
 
 
-def check_uploaded_rows(gateway: Gateway, rows: list[Json]) -> None:
-    """The history lacks the rows of `--as-uploads`, whose positions the command does not print."""
+def check_uploaded_states(gateway: Gateway, states: dict[int, MerchantState]) -> None:
+    def read_resource(path: str) -> Json:
+        return wait_until(lambda: gateway.call_endpoint("GET", path), path)
 
-    def list_images(merchant_id: int) -> list[Json]:
-        path = f"/v1/merchants/{merchant_id}/images"
-        images: list[Json] = wait_until(lambda: gateway.call_endpoint("GET", path), path)["images"]
-        return images
-
-    expected = {(row["image_id"], row["product_id"]) for row in rows}
-    actual = {
-        (int(image["image_id"]), int(image["product_id"]))
-        for merchant_id in {row["merchant_id"] for row in rows}
-        for image in list_images(merchant_id)
-    }
-    assert actual == expected, f"absent={expected - actual} unexpected={actual - expected}"
+    for merchant_id, state in states.items():
+        rules = parse_rules(read_resource(f"/v1/merchants/{merchant_id}/visibility"))
+        assert rules == state.rules, f"{merchant_id=}: {rules}, expected {state.rules}"
+        expected = {
+            (key, row.product_id, state.is_listed(key)) for key, row in state.images.items()
+        }
+        actual = {
+            (int(image["image_id"]), int(image["product_id"]), image["listed"])
+            for image in read_resource(f"/v1/merchants/{merchant_id}/images")["images"]
+        }
+        assert actual == expected, f"absent={expected - actual} unexpected={actual - expected}"

@@ -1,6 +1,7 @@
 """Operator procedures during faults and peak load: python3 -m tests.faults.operations_campaign."""
 
 import argparse
+import itertools
 import json
 import random
 import sys
@@ -22,7 +23,7 @@ from tests.faults.backup_procedures import (
 )
 from tests.faults.campaign import Round, run_round
 from tests.faults.export_procedures import check_exports, export_during_faults
-from tests.faults.import_procedures import check_uploaded_rows, import_files
+from tests.faults.import_procedures import check_uploaded_states, import_files
 from tests.faults.key_procedures import create_key, revoke_keys
 from tests.faults.mechanism_counts import (
     count_filtered_reads,
@@ -149,7 +150,7 @@ def erase_derived_state(session: OperatorSession) -> None:
     cluster.wait_until_ready(TIMEOUT_S)
     new_count = sum(cluster.gateway.count_images(position))
     assert new_count == image_count, f"{new_count=}, but {image_count=} before the restart"
-    check_uploaded_rows(cluster.gateway, session.uploaded_rows)
+    check_uploaded_states(cluster.gateway, session.uploaded_states)
     create_backup(session)  # Reads every record of the log and its archive.
     wait_until(lambda: cluster.gateway.get_status().get("healthy"), "a healthy status", TIMEOUT_S)
 
@@ -222,10 +223,14 @@ def main() -> int:
         help="run a hot and a cold node on each search host",
     )
     parser.add_argument("--procedures", nargs="+", choices=PROCEDURES, default=list(PROCEDURES))
+    parser.add_argument(
+        "--import-first", action="store_true", help="import before any handoff, into both tiers"
+    )
     arguments = parser.parse_args()
+    names = draw_procedures(arguments.procedures, arguments.seed, arguments.duration)
     reports = run_operations_campaign(
         arguments.directory.resolve(),
-        draw_procedures(arguments.procedures, arguments.seed, arguments.duration),
+        itertools.chain(["import"] * arguments.import_first, names),
         arguments.seed,
         arguments.log_replicas,
         arguments.trim,

@@ -15,6 +15,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from tests.checker.history import Exchange
+from tests.checker.model import MerchantState
 from tests.checker.workload import Workload
 from tests.faults.campaign import FATAL_FAULTS, Round, draw_rounds, resolve_target
 from tests.faults.injectors import FAULTS
@@ -78,7 +79,8 @@ class OperatorSession:
         self.fault_counts: Counter[str] = Counter()
         self.backups: list[Exchange] = []
         self.api_keys: dict[str, str] = {}  # Name -> secret, revoked keys included.
-        self.uploaded_rows: list[Json] = []  # Imported with --as-uploads.
+        # Merchant ID -> the state that --as-uploads and the writes beside it must have left.
+        self.uploaded_states: dict[int, MerchantState] = {}
         self.exports: list[Path] = []
         self.has_import = False
         self.handoff_pause_event = threading.Event()
@@ -96,6 +98,7 @@ class OperatorSession:
         *arguments: object,
         kill_after_s: float | None = None,
         is_finished: Callable[[str], bool] = lambda _: False,
+        expects_failure: bool = False,
     ) -> str:
         """Repeat a command until it succeeds or `is_finished(output)`, and return that output.
 
@@ -106,6 +109,7 @@ class OperatorSession:
             with self.start_command(*arguments) as command:
                 exit_code = command.wait_for_exit(kill_after_s or deadline - time.monotonic())
             output = command.read_output()
+            assert exit_code != 0 or not expects_failure, f"expected a failure: {output}"
             if exit_code == 0 or is_finished(output):
                 return output
             assert time.monotonic() < deadline, f"no success within {TIMEOUT_S} s: {output}"

@@ -25,14 +25,18 @@ def get_position(session: OperatorSession, field: str) -> int:
     return int(session.cluster.gateway.get_status()[field])
 
 
-def run_handoff(session: OperatorSession, position: int) -> None:
+def request_handoff(session: OperatorSession, position: int) -> None:
     gateway, body = session.cluster.gateway, {"up_to_position": position}
     wait_until(
         lambda: gateway.send_request("POST", "/v1/admin/handoff", body).status == 202,
         f"a handoff request for {position=}",
         TIMEOUT_S,
     )
-    gateway.wait_for_watermark(position, TIMEOUT_S)
+
+
+def run_handoff(session: OperatorSession, position: int) -> None:
+    request_handoff(session, position)
+    session.cluster.gateway.wait_for_watermark(position, TIMEOUT_S)
 
 
 def evict_and_restart(session: OperatorSession) -> None:

@@ -11,5 +11,11 @@ def test_promises_hold_through_operator_procedures(tmp_path):
     )
     assert not history_report.violations
     assert [report.violations for report in restore_reports] == [{}, {}]
-    for name in ("imported_rows_deleted_earlier", "revoked_key_requests"):
-        assert history_report.counts[name] > 0
+    for name in (
+        "imported_rows_deleted_earlier",
+        "imported_delistings_relisted_earlier",
+        "imported_list_items_removed_earlier",
+        "import_watermark_checks",
+        "revoked_key_requests",
+    ):
+        assert history_report.counts[name] > 0, name
