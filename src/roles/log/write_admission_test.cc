@@ -77,6 +77,9 @@ TEST(WriteAdmissionTest, FieldsThatTheLastReleaseIgnoresNeedTheFeatureLevel) {
   writes[0].mutable_change_visibility();
   writes[1].mutable_delist_products();
   for (pb::Write& write : writes) write.mutable_import_origin();
+  pb::Write& versioned_write = writes.emplace_back();
+  versioned_write.mutable_delist_products()->add_ids(1);
+  versioned_write.add_versions(1);
   for (const pb::Write& write : writes) {
     const auto rejection = check_admission({}, write, /*is_disk_low=*/false, [] { return 1; });
     EXPECT_EQ(rejection.value_or(pb::AppendResponse()).outcome(),

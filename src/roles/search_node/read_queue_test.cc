@@ -168,6 +168,13 @@ TEST_F(ReadQueueTest, OverloadWastesNoWork) {
   EXPECT_EQ(ordinary.outcome_counts[pb::TARGET_OUTCOME_TIMEOUT], 0);
 }
 
+TEST_F(ReadQueueTest, ClientsGetEqualSharesOfIdleCapacity) {
+  Stream first{.cost = 1h, .connection_count = 4, .timeout = 1h};
+  Stream second{.client_id = 2, .cost = 1h, .connection_count = 1, .timeout = 1h};
+  run_streams({&first, &second});
+  EXPECT_NEAR(first.cpu_time / second.cpu_time, 1, 0.2);
+}
+
 TEST_F(ReadQueueTest, ShortReadsPassALongReadOfTheirOwnClient) {
   Stream ordinary{.rate = 1000};
   Stream long_reads{.cost = 500ms, .connection_count = 2, .timeout = 10s, .allowance = {}};

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "roles/search_node/cold_segment.h"
 #include "roles/search_node/hot_segment.h"
 #include "roles/search_node/read_executor.h"
 #include "support/search_node_fixture.h"
@@ -226,6 +227,29 @@ TEST_P(BothTiersTest, SearchBeyondItsAllowanceCompletesOnAnIdleNode) {
   EXPECT_THAT(response->outcomes(), ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
   EXPECT_EQ(response->images_size(), expected->images_size());
   EXPECT_EQ(get_status().metrics().at("reads_over_allowance_total"), 1);
+}
+
+TEST_P(BothTiersTest, SearchThatIsStoppedAtACheckpointIsIncompleteAndLeavesTheSegmentIntact) {
+  commit_manifest();
+  SegmentTable table(options);
+  table.bootstrap(state);
+  const Path path = directory.get_path() / "built.index";
+  const pb::Segment& descriptor = get_layout().partitions(0).segments(0);
+  ASSERT_OK(table.join_segment(
+      options.tier == Tier::kHot
+          ? std::make_shared<ServedSegment>(descriptor, hot::HotIndex::load_snapshot(path).value())
+          : open_cold_segment(descriptor, path).value(),
+      {}));
+  pb::ReadRequest request = make_search(1, state.position);
+  request.mutable_search()->set_limit(1000);
+  index::WorkBudget budget(Deadline::max(), [](index::WorkUnits work) {
+    return work > 0 ? absl::CancelledError("stopped") : Status();
+  });
+  EXPECT_THAT(execute_read(options.tier, table, request, budget).outcomes(),
+              ElementsAre(pb::TARGET_OUTCOME_TIMEOUT));
+  index::WorkBudget unlimited_budget;
+  EXPECT_THAT(execute_read(options.tier, table, request, unlimited_budget).outcomes(),
+              ElementsAre(pb::TARGET_OUTCOME_COMPLETE));
 }
 
 TEST_P(BothTiersTest, BurstOfSearchesFromAnEventLoopHasTheResultsOfSingleOnes) {
