@@ -28,17 +28,23 @@ def gateway(module_cluster, stored_vectors):
     return module_cluster.gateway
 
 
-def test_expensive_search_completes_on_an_idle_cluster(gateway):
-    def count_reads_over_allowance():
-        nodes = gateway.get_status()["nodes"]
-        return sum(node["metrics"].get("reads_over_allowance_total", 0) for node in nodes)
+def count_reads_over_allowance(gateway):
+    nodes = gateway.get_status()["nodes"]
+    return sum(node.get("metrics", {}).get("reads_over_allowance_total", 0) for node in nodes)
 
-    initial_count = count_reads_over_allowance()
+
+def test_expensive_search_completes_on_an_idle_cluster(gateway):
+    initial_count = count_reads_over_allowance(gateway)
     for seed in range(10):
-        answer = gateway.search_vector(make_vector(seed), limit=100, timeout_ms=10_000)
+        answer = gateway.search_vector(
+            make_vector(seed), limit=100, max_per_merchant=1, timeout_ms=10_000
+        )
         assert answer["coverage"]["full"]
         assert len(answer["hits"]) == 100
-    wait_until(lambda: count_reads_over_allowance() > initial_count, "reads over their allowance")
+    wait_until(
+        lambda: count_reads_over_allowance(gateway) >= initial_count + 5,
+        "5 reads beyond their allowance",
+    )
 
 
 def test_search_that_is_truncated_is_partial_and_keeps_its_hits(gateway, stored_vectors):

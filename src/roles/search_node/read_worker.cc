@@ -20,7 +20,7 @@ ReadWorker::ReadWorker(rpc::EventLoop& loop, const Options& options)
     : loop_(loop),
       options_(options),
       queue_(options.queue),
-      fibers_(options.queue.slot_count),
+      fibers_(std::make_unique<cold::FiberRunner>(options.queue.slot_count)),
       retry_timer_(loop) {}
 
 void ReadWorker::submit_read(std::unique_ptr<Read> read) {
@@ -66,6 +66,7 @@ void ReadWorker::stop() {
   queue_.visit_reads(
       [](ReadQueue::Entry& entry) { entry.stop_reason = pb::TARGET_OUTCOME_TIMEOUT; });
   while (!queue_.is_empty()) run_turn();
+  fibers_.reset();  // A fiber must end on its own thread.
 }
 
 // As a posted task, a turn follows every request of the loop's iteration.
@@ -108,11 +109,11 @@ bool ReadWorker::run_time_slice(Read& read, Clock::time_point& now) {
   using State = cold::FiberRunner::State;
   if (read.fiber == nullptr) {
     read.queue_delay = now - read.arrived_at;
-    if (read.is_started) read.fiber = &fibers_.create_fiber([this, &read] { run_fiber(read); });
+    if (read.is_started) read.fiber = &fibers_->create_fiber([this, &read] { run_fiber(read); });
   }
   const Clock::time_point start_time = now;
   time_slice_end_ = now + read.get_time_slice();
-  const State state = read.fiber == nullptr ? State::kFinished : fibers_.resume_fiber(*read.fiber);
+  const State state = read.fiber == nullptr ? State::kFinished : fibers_->resume_fiber(*read.fiber);
   now = Clock::now();
   queue_.charge_time(read, now - start_time);
   if (state == State::kFinished) {
@@ -127,7 +128,7 @@ bool ReadWorker::run_time_slice(Read& read, Clock::time_point& now) {
 void ReadWorker::run_fiber(Read& read) {
   index::WorkBudget budget(read.deadline, [this, &read](index::WorkUnits spent_work) {
     read.spent_work = spent_work;
-    if (!read.stop_reason && Clock::now() >= time_slice_end_) fibers_.yield_fiber(*read.fiber);
+    if (!read.stop_reason && Clock::now() >= time_slice_end_) fibers_->yield_fiber(*read.fiber);
     return read.stop_reason ? absl::CancelledError("the scheduler stopped the read") : Status();
   });
   options_.execute_read(read, budget);
@@ -135,9 +136,9 @@ void ReadWorker::run_fiber(Read& read) {
 }
 
 void ReadWorker::poll_disk() {
-  fibers_.poll_page_reads(may_have_runnable_read_ ? Clock::duration() : kMaxDiskWaitTime);
+  fibers_->poll_page_reads(may_have_runnable_read_ ? Clock::duration() : kMaxDiskWaitTime);
   std::erase_if(blocked_reads_, [this](Read* read) {
-    read->is_blocked = fibers_.is_blocked(*read->fiber);
+    read->is_blocked = fibers_->is_blocked(*read->fiber);
     return !read->is_blocked;
   });
 }

@@ -65,8 +65,8 @@ class ReadWorker {
 
   rpc::EventLoop& loop_;
   const Options& options_;
-  ReadQueue queue_;  // Each entry is a Read that this class owns.
-  cold::FiberRunner fibers_;
+  ReadQueue queue_;                            // Each entry is a Read that this class owns.
+  std::unique_ptr<cold::FiberRunner> fibers_;  // Null after stop().
   std::vector<Read*> blocked_reads_;
   Deadline time_slice_end_;
   ThreadClock thread_clock_;
