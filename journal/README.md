@@ -41,6 +41,7 @@ are single runs on a loaded machine, and show only large effects.
 - [overload](overload.md): Goodput beyond capacity
 - [work-budget](work-budget.md): Bounding expensive searches
 - [one-allowance](one-allowance.md): Replacing the gateway's classification of queries
+- [read-scheduler](read-scheduler.md): One scheduler per core, and what counts as idle capacity
 - [cold-fibers](cold-fibers.md): Cold searches as fibers
 - [event-loop](event-loop.md): The event loop, batching and loop scaling
 - [bounded-replies](bounded-replies.md): Large replies, gateway memory, descriptors, and the end of the batch timer

@@ -1,5 +1,7 @@
 # Cold searches as fibers
 
+The node's pools and its quota were later replaced: see [read-scheduler.md](read-scheduler.md).
+
 Measured as in `event-loop.md`, one run each.
 
 ## Problem

@@ -24,8 +24,8 @@ of the busy cores.
 | Order within a key | FIFO makes a search wait behind a list. Least attained service leaves every read half done under overload | Arrival time plus four times the read's CPU time |
 | Memory | A limit per key needs the number of keys | A key holds at most as many slots as are free: half for one key, a third each for two |
 | Wait for a log position | On a fiber, it would hold a slot | Before it starts |
-| Without `io_uring` | A pool of `pread` threads is a second mechanism | Four loops per core. Not measured |
-| Shedding | The former shedder had state per key | Refuse a read that has waited for half of its timeout, if others are behind it |
+| Without `io_uring` | A pool of `pread` threads is a second mechanism | Four loops per core. Its speed is not measured |
+| Shedding | Refusing every read that has waited for half of its timeout needs no state, but shed 20 reads after a stall of 200 ms at half load (simulated) | The same, once the key's queue has been long for 250 ms |
 
 ## Which searches go on beyond their allowance
 
@@ -34,7 +34,7 @@ random vector. These options were rejected by calculation, not built:
 
 | Option | Fault |
 |---|---|
-| Use all idle CPU time | At the mixed peak's rate the machines are two thirds idle, so random vectors would take 2.7 times the ordinary CPU time |
+| Use all idle CPU time | At the mixed peak's rate the machines are two thirds idle, so random vectors would raise the CPU time 2.7-fold |
 | Admit the first few on each node | A search needs all of its nodes. Each admits other ones, which is how the 98% came about |
 | A multiple of the allowance, by load | One 50 ms search would be partial on a cluster that is 95% idle |
 | A penalty for each stopped search | A sequential client on an idle cluster would never recover |
@@ -42,8 +42,8 @@ random vector. These options were rejected by calculation, not built:
 
 Chosen: a token bucket per thread. Its rate falls from the whole thread to 2% as concurrent ordinary reads
 and run-queue delay reach a tenth of the time. A search stops once the bucket could not double its work by
-its deadline. Simulated at 70% load, a 100 ms search with an allowance of 4 ms costs under 5.5 ms, while
-one such search every few seconds completes.
+its deadline. Simulated at 70% load, a 100 ms search with an allowance of 4 ms costs under 5.5 ms. At 30%
+load, a 50 ms search every few seconds completes.
 
 Measured with `kestrel bench --mixed` on 4M images, one thread per node, for 20 s:
 

@@ -1,5 +1,7 @@
 # The work budget of a search
 
+The node's pools and its quota were later replaced: see [read-scheduler.md](read-scheduler.md).
+
 Measurements are single runs on 4 cores of a 32-vCPU virtual machine at load average 80 to 160, with
 the version 1 indexes. They show large effects only.
 

@@ -4,6 +4,10 @@
 #include <boost/context/fiber.hpp>
 #include <boost/context/protected_fixedsize_stack.hpp>
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/asan_interface.h>
+#endif
+
 #include <thread>
 #include <utility>
 
@@ -16,6 +20,18 @@ namespace context = boost::context;
 
 // Only the pages that are used become resident.
 constexpr std::size_t kStackBytes = 1 << 20;
+
+struct StackAllocator : context::protected_fixedsize_stack {
+  StackAllocator() : context::protected_fixedsize_stack(kStackBytes) {}
+
+  void deallocate(context::stack_context& stack) {
+#ifdef __SANITIZE_ADDRESS__
+    // A fiber's outermost frames never return, and their poison would outlive the mapping.
+    __asan_unpoison_memory_region(static_cast<char*>(stack.sp) - stack.size, stack.size);
+#endif
+    context::protected_fixedsize_stack::deallocate(stack);
+  }
+};
 
 }  // namespace
 
@@ -75,7 +91,7 @@ class FiberRunner::Fiber {
   std::size_t pending_count_ = 0;
   std::uint64_t completed_mask_ = 0;
   context::fiber caller_context_;
-  context::fiber own_context_{std::allocator_arg, context::protected_fixedsize_stack(kStackBytes),
+  context::fiber own_context_{std::allocator_arg, StackAllocator(),
                               std::bind_front(&Fiber::run_tasks, this)};
 };
 

@@ -11,13 +11,17 @@ using namespace std::chrono_literals;
 // A read has this much CPU time before it is preempted or moves to the background.
 constexpr Clock::duration kFirstTimeSlice = 1ms;
 constexpr Clock::duration kTimeSlice = 250us;
-// Among its client's reads, one that has run for 1 ms ranks as if it had arrived this many later.
+// A read ranks as if it had arrived this multiple of its CPU time later, and its client's usage
+// grows by this multiple after the first time slice.
 constexpr int kCpuTimePenalty = 4;
 constexpr auto kUsageHalfLife = 25ms;
-// After these parts of its timeout, a read that has not started takes the slot of a background
-// read, and is refused if others wait behind it.
-constexpr int kDisplacementDivisor = 20;
+// A read that has waited for this part of its timeout is late, and may take a background read's
+// slot.
+constexpr int kLateDivisor = 20;
+// Once a client's reads have been late for kOverloadDuration, those that wait for this part of
+// their timeout are refused. A backlog that drains sooner, such as after a stall, loses nothing.
 constexpr int kSheddingDivisor = 2;
+constexpr auto kOverloadDuration = 250ms;
 
 bool has_waited(const ReadQueue::Entry& entry, int timeout_divisor, Clock::time_point now) {
   return now - entry.arrived_at > (entry.deadline - entry.arrived_at) / timeout_divisor;
@@ -143,10 +147,15 @@ ReadQueue::Entry* ReadQueue::find_stopped_read(Clock::time_point now) {
 // Without shedding, the delay grows until every read starts just before its deadline, uses the CPU
 // and the disk, and then times out.
 ReadQueue::Entry* ReadQueue::find_rejected_read(Clock::time_point now) {
-  for (const Client& client : clients_) {
+  for (Client& client : clients_) {
+    const bool is_late =
+        !client.queued.empty() && has_waited(*client.queued.front(), kLateDivisor, now);
+    client.overloaded_at = is_late
+                               ? std::min<Deadline>(client.overloaded_at, now + kOverloadDuration)
+                               : Deadline::max();
     if (client.queued.empty()) continue;
     Entry& entry = *client.queued.front();
-    if (client.queued.size() > 1 && has_waited(entry, kSheddingDivisor, now)) {
+    if (now >= client.overloaded_at && has_waited(entry, kSheddingDivisor, now)) {
       entry.stop_reason = pb::TARGET_OUTCOME_OVERLOADED;
     } else if (now >= entry.deadline) {
       entry.stop_reason = pb::TARGET_OUTCOME_TIMEOUT;
@@ -157,9 +166,7 @@ ReadQueue::Entry* ReadQueue::find_rejected_read(Clock::time_point now) {
 }
 
 ReadQueue::Entry* ReadQueue::find_displaced_read(Clock::time_point now) {
-  const auto is_late = [now](const Entry* entry) {
-    return has_waited(*entry, kDisplacementDivisor, now);
-  };
+  const auto is_late = [now](const Entry* entry) { return has_waited(*entry, kLateDivisor, now); };
   for (const Client& client : clients_) {
     if (has_free_slot(client)) continue;
     Entry* last = nullptr;

@@ -22,7 +22,8 @@ namespace kestrel::search_node {
 // 3. The earliest arrival, which is postponed by a multiple of the read's own CPU time.
 //
 // A started read holds a slot, and with it memory. A client may start another read while it holds
-// fewer slots than are free. Operations take time linear in the number of slots and clients.
+// fewer slots than are free, but only one while a client with less usage queues for the disk.
+// Operations take time linear in the number of slots and clients.
 class ReadQueue {
   struct Client;
 
@@ -89,7 +90,8 @@ class ReadQueue {
     ClientId id;
     std::deque<Entry*> queued;  // Not started, in order of arrival.
     std::size_t started_count = 0;
-    Clock::duration usage = {};  // Halves periodically.
+    Clock::duration usage = {};                // Halves periodically.
+    Deadline overloaded_at = Deadline::max();  // Unless its queue becomes short before then.
   };
 
   static bool precedes_read(const Entry& first, const Entry& second);

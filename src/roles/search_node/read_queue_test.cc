@@ -51,7 +51,7 @@ class ReadQueueTest : public testing::Test {
   // `delay_ratio` is the thread's wait for its core, per unit of its own CPU time.
   void run_streams(const std::vector<Stream*>& streams, int delay_ratio = 0) {
     ReadQueue queue(options_);
-    for (Clock::time_point now; now.time_since_epoch() < kDuration;) {
+    for (Clock::time_point now(initial_stall_); now.time_since_epoch() < kDuration;) {
       for (Stream* stream : streams) add_arrivals(queue, *stream, now);
       auto* read = static_cast<Read*>(queue.take_read(now));
       if (read == nullptr) {
@@ -106,6 +106,7 @@ class ReadQueueTest : public testing::Test {
   }
 
   ReadQueue::Options options_;
+  Clock::duration initial_stall_{};
   std::mt19937_64 random_{1};
   std::map<Read*, std::unique_ptr<Read>> reads_;
   std::size_t max_started_count_ = 0;
@@ -166,6 +167,13 @@ TEST_F(ReadQueueTest, OverloadWastesNoWork) {
   run_streams({&ordinary});
   EXPECT_GT(ordinary.latencies.size() * ordinary.cost / kDuration, 0.99);
   EXPECT_EQ(ordinary.outcome_counts[pb::TARGET_OUTCOME_TIMEOUT], 0);
+}
+
+TEST_F(ReadQueueTest, ShedsNothingAfterAShortStall) {
+  initial_stall_ = 200ms;
+  Stream ordinary{.cost = 2ms, .rate = 250};
+  run_streams({&ordinary});
+  EXPECT_EQ(ordinary.get_complete_share(), 1);
 }
 
 TEST_F(ReadQueueTest, ClientsGetEqualSharesOfIdleCapacity) {
