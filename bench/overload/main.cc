@@ -49,7 +49,7 @@ class LoadRun {
   ~LoadRun() { loop_.stop(); }
 
   std::map<std::string, std::size_t> run_load() {
-    loop_.post([this] {
+    loop_.post_task([this] {
       for (Client& client : clients_) open_connection(client);
       run_tick();
     });

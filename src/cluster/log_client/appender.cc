@@ -49,7 +49,7 @@ void Appender::append(pb::Write write, const AppendOptions& options,
   operation->deadline = std::min(options.deadline, make_deadline(kMaxTimeout));
   operation->authorize = options.authorize;
   operation->done = std::move(done);
-  replicas_.get_loop().post([this, operation] { send_append(operation); });
+  replicas_.get_loop().post_task([this, operation] { send_append(operation); });
 }
 
 void Appender::confirm_commit(const pb::ConfirmRequest& request, Deadline deadline,

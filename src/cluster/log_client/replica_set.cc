@@ -30,7 +30,7 @@ ReplicaSet::ReplicaSet(rpc::Credentials credentials, std::vector<std::string> se
       read_addresses_(seed_addresses_),
       read_index_(std::random_device()()) {
   KESTREL_CHECK(!seed_addresses_.empty(), "the configuration has no node with role=log");
-  loop_.post([this] { run_discovery_tick(); });
+  loop_.post_task([this] { run_discovery_tick(); });
 }
 
 ReplicaSet::~ReplicaSet() { loop_.stop(); }

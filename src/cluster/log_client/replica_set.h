@@ -41,7 +41,7 @@ class ReplicaSet {
       });
     };
     // The call gets a timer, so only the loop may hold its last reference.
-    loop_.post([this, call = std::move(call), deadline] { start_call(call, deadline); });
+    loop_.post_task([this, call = std::move(call), deadline] { start_call(call, deadline); });
   }
 
   template <typename M>
@@ -58,7 +58,8 @@ class ReplicaSet {
   Result<typename M::Response> call_replica(const std::string& address, const M& method,
                                             const typename M::Request& request, Deadline deadline) {
     return rpc::wait_for_result<typename M::Response>([&](auto done) {
-      loop_.post([&, done] { get_peer(address).channel.call(method, request, deadline, done); });
+      loop_.post_task(
+          [&, done] { get_peer(address).channel.call(method, request, deadline, done); });
     });
   }
 

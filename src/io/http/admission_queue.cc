@@ -89,7 +89,7 @@ void AdmissionQueue::start_request(Connection& connection) {
 
 void AdmissionQueue::schedule_round() {
   if (std::exchange(is_round_scheduled_, true)) return;
-  loop_.post([self = shared_from_this()] { self->run_round(); });
+  loop_.post_task([self = shared_from_this()] { self->run_round(); });
 }
 
 void AdmissionQueue::run_round() {

@@ -52,7 +52,7 @@ HandshakeThread::~HandshakeThread() { loop_.stop(); }
 
 void HandshakeThread::add_handshake(rpc::Descriptor socket) {
   auto handshake = std::make_shared<Handshake>(*this, std::move(socket));
-  loop_.post([this, handshake = std::move(handshake)] { wait_for_hello(handshake); });
+  loop_.post_task([this, handshake = std::move(handshake)] { wait_for_hello(handshake); });
 }
 
 void HandshakeThread::wait_for_hello(const HandshakePointer& handshake) {
@@ -66,7 +66,8 @@ void HandshakeThread::wait_for_hello(const HandshakePointer& handshake) {
     state.hello_watch.reset();
     state.hello_index = ++event_count_;
     startable_handshakes_.emplace(state.hello_index, pending_handshakes_.at(state.arrival_index));
-    if (!std::exchange(is_start_scheduled_, true)) loop_.post([this] { start_newest_handshake(); });
+    if (!std::exchange(is_start_scheduled_, true))
+      loop_.post_task([this] { start_newest_handshake(); });
   });
 }
 
@@ -74,7 +75,7 @@ void HandshakeThread::wait_for_hello(const HandshakePointer& handshake) {
 void HandshakeThread::start_newest_handshake() {
   is_start_scheduled_ = !startable_handshakes_.empty();
   if (!is_start_scheduled_) return;
-  loop_.post([this] { start_newest_handshake(); });
+  loop_.post_task([this] { start_newest_handshake(); });
   const HandshakePointer handshake = startable_handshakes_.rbegin()->second;
   startable_handshakes_.erase(handshake->hello_index);
   if (has_peer_closed(handshake->socket)) return remove_handshake(*handshake);

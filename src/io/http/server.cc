@@ -44,8 +44,9 @@ class Server::State : public std::enable_shared_from_this<State> {
                    compute_capacity().is_limited_by_descriptors ? "RLIMIT_NOFILE" : "memory");
     }
     for (std::size_t index = 0; index < shards_.size(); ++index)
-      shards_[index].loop->post([self = shared_from_this(), index] { self->run_sweep(index); });
-    accept_loop_.post([self = shared_from_this()] {
+      shards_[index].loop->post_task(
+          [self = shared_from_this(), index] { self->run_sweep(index); });
+    accept_loop_.post_task([self = shared_from_this()] {
       self->acceptor_.start_accepting(std::bind_front(&State::handle_socket, self.get()));
     });
     return {};
@@ -140,7 +141,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     ++shard.connection_count;
     ++unstarted_count_;
     auto connection = std::make_shared<Connection>(std::move(stream), shard);
-    shard.loop->post([self = shared_from_this(), connection = std::move(connection)] {
+    shard.loop->post_task([self = shared_from_this(), connection = std::move(connection)] {
       --self->unstarted_count_;
       if (!self->is_closed_) connection->start();
     });

@@ -19,7 +19,7 @@ void TransferQueue::add_connection(const std::shared_ptr<Connection>& connection
   const bool is_public = flow.request_class == RequestClass::kPublic;
   (is_public ? public_queue_ : keyed_queue_).push_item(flow.client_id, connection, {});
   if (std::exchange(is_public ? is_public_run_scheduled_ : is_keyed_run_scheduled_, true)) return;
-  loop_.post([self = shared_from_this(), is_public] {
+  loop_.post_task([self = shared_from_this(), is_public] {
     is_public ? self->run_public_steps() : self->run_keyed_steps();
   });
 }
@@ -37,7 +37,8 @@ void TransferQueue::run_keyed_steps() {
     run_next_step(keyed_queue_);
   } while (!keyed_queue_.is_empty() && Clock::now() < deadline);
   is_keyed_run_scheduled_ = !keyed_queue_.is_empty();
-  if (is_keyed_run_scheduled_) loop_.post([self = shared_from_this()] { self->run_keyed_steps(); });
+  if (is_keyed_run_scheduled_)
+    loop_.post_task([self = shared_from_this()] { self->run_keyed_steps(); });
 }
 
 void TransferQueue::run_public_steps() {

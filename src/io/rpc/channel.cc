@@ -29,7 +29,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
     schedule_timeout(call.deadline);
     calls_.emplace(call_id, std::move(call));
     if (frame.size() - sizeof(FrameHeader) > kMaxMessageBytes) {
-      return loop.post([self = shared_from_this(), call_id, size = frame.size()] {
+      return loop.post_task([self = shared_from_this(), call_id, size = frame.size()] {
         self->finish_call(call_id, make_error(StatusCode::kInvalidArgument,
                                               "request size={} exceeds the limit", size));
       });
@@ -129,7 +129,7 @@ void Channel::send_request(std::uint32_t method_id, std::string_view method_name
                 call = State::PendingCall{deadline, std::move(callback)}]() mutable {
     state->start_call(call_id, method_name, frame, std::move(call));
   };
-  state_->loop.is_current_thread() ? start() : state_->loop.post(std::move(start));
+  state_->loop.is_current_thread() ? start() : state_->loop.post_task(std::move(start));
 }
 
 }  // namespace kestrel::rpc

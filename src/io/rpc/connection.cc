@@ -55,7 +55,7 @@ void Connection::start_client(const std::string& address, std::string_view metho
                         [address] { log_unreachable_peer(address, "the name lookup is slow"); });
   lookup_.emplace(parsed->host, [&loop = get_loop(), weak_self = weak_from_this(),
                                  port = parsed->port](const Result<IpAddresses>& addresses) {
-    loop.post([weak_self, port, addresses] {
+    loop.post_task([weak_self, port, addresses] {
       const std::shared_ptr<Connection> self = weak_self.lock();
       if (self && !self->is_closed_) self->handle_addresses(addresses, port);
     });
@@ -179,7 +179,7 @@ void Connection::handle_failure(const std::string& reason) {
 }
 
 void Connection::post_failure(std::string reason) {
-  get_loop().post(
+  get_loop().post_task(
       [self = shared_from_this(), reason = std::move(reason)] { self->handle_failure(reason); });
 }
 

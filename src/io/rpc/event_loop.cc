@@ -202,7 +202,7 @@ EventLoop::~EventLoop() {
   state_->destroy_tasks();
 }
 
-void EventLoop::post(Task task) {
+void EventLoop::post_task(Task task) {
   if (!is_current_thread()) return state_->post_remote_task(std::move(task));
   state_->posted_tasks.push_back(std::move(task));
 }
@@ -211,14 +211,14 @@ void EventLoop::post_after(Clock::duration delay, Task task) {
   auto add_timer = [this, deadline = make_deadline(delay), task = std::move(task)]() mutable {
     state_->add_timer(deadline, std::move(task));
   };
-  is_current_thread() ? add_timer() : post(std::move(add_timer));
+  is_current_thread() ? add_timer() : post_task(std::move(add_timer));
 }
 
 void EventLoop::run_and_wait(const Task& task) {
   if (state_->is_stopped || is_current_thread()) return task();
   const auto packaged_task = std::make_shared<std::packaged_task<void()>>(task);
   std::future<void> future = packaged_task->get_future();
-  post([packaged_task] { (*packaged_task)(); });
+  post_task([packaged_task] { (*packaged_task)(); });
   future.get();
 }
 

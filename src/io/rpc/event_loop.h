@@ -20,7 +20,7 @@ class EventLoop {
   ~EventLoop();
 
   // The next five methods are thread-safe.
-  void post(Task task);
+  void post_task(Task task);
   void post_after(Clock::duration delay, Task task);
   // Runs `task` on the loop and waits for it. Runs it directly on the loop thread or after stop().
   void run_and_wait(const Task& task);

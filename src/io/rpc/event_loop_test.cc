@@ -27,7 +27,7 @@ TEST(EventLoopTest, DeferredTaskFollowsPostedTasksOfItsIteration) {
       calls.emplace_back("deferred");
       finished.set_value();
     });
-    loop.post([&] { calls.emplace_back("posted"); });
+    loop.post_task([&] { calls.emplace_back("posted"); });
   });
   finished.get_future().wait();
   EXPECT_THAT(calls, ElementsAre("posted", "deferred"));
@@ -39,7 +39,7 @@ TEST(EventLoopTest, TimersFireInOrderUnlessReplacedOrCancelled) {
   EventLoop loop;
   std::array<Timer, 4> timers = {Timer(loop), Timer(loop), Timer(loop), Timer(loop)};
   const Deadline start = Clock::now();
-  loop.post([&] {
+  loop.post_task([&] {
     const Deadline now = Clock::now();
     timers[0].schedule(now + 1ms, [&] { calls.push_back(0); });
     timers[0].schedule(now + 9ms, [&] { finished.set_value(); });
@@ -61,7 +61,7 @@ TEST(EventLoopTest, TimerThatIsAlwaysDueStarvesNothing) {
   EventLoop loop;
   Timer timer(loop);
   const EventLoop::Task reschedule = [&] { timer.schedule(Deadline::min(), reschedule); };
-  loop.post(reschedule);
+  loop.post_task(reschedule);
   loop.post_after(1ms, [&] { has_fired = true; });
   EXPECT_TRUE(wait_until([&] { return has_fired.load(); }));
   loop.stop();
@@ -72,7 +72,7 @@ TEST(EventLoopTest, DestroyedWatchMissesTheEventsOfTheSameIteration) {
   std::atomic<int> call_count = 0;
   EventLoop loop;
   std::array<std::optional<Watch>, 2> watches;
-  loop.post([&] {
+  loop.post_task([&] {
     for (std::size_t index = 0; index < watches.size(); ++index) {
       watches[index].emplace(loop, descriptors[index].get_value(), EPOLLIN, [&](std::uint32_t) {
         for (auto& watch : watches) watch.reset();
@@ -91,7 +91,7 @@ TEST(EventLoopTest, BatchIntervalSpacesTheEventsOfADescriptor) {
   EventLoop loop;
   std::optional<Watch> watch;
   const Clock::time_point start = Clock::now();
-  loop.post([&] {
+  loop.post_task([&] {
     loop.set_batch_interval(5ms);
     watch.emplace(loop, descriptor.get_value(), EPOLLIN, [&](std::uint32_t) { ++call_count; });
   });

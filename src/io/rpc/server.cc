@@ -21,7 +21,7 @@ void send_frame(const std::weak_ptr<Connection>& weak_connection, std::string fr
   if (!connection) return;
   EventLoop& loop = connection->get_loop();
   if (loop.is_current_thread()) return connection->send_frame(frame);
-  loop.post([connection = std::move(connection), frame = std::move(frame)] {
+  loop.post_task([connection = std::move(connection), frame = std::move(frame)] {
     connection->send_frame(frame);
   });
 }
@@ -35,7 +35,7 @@ class Server::State : public std::enable_shared_from_this<State> {
 
   Result<std::uint16_t> listen(const std::string& address) {
     ASSIGN_OR_RETURN(const Endpoint endpoint, acceptor_.listen(address));
-    loops_[0]->post([self = shared_from_this()] {
+    loops_[0]->post_task([self = shared_from_this()] {
       self->acceptor_.start_accepting(std::bind_front(&State::assign_socket, self.get()));
     });
     return endpoint.port();
@@ -67,7 +67,7 @@ class Server::State : public std::enable_shared_from_this<State> {
   void assign_socket(Descriptor socket) {
     EventLoop& loop = *loops_[accepted_count_++ % loops_.size()];
     auto connection = std::make_shared<Connection>(loop, credentials_, std::move(socket));
-    loop.post([self = shared_from_this(), connection] {
+    loop.post_task([self = shared_from_this(), connection] {
       if (!self->is_closed_) self->serve_connection(connection);
     });
     recent_connections_.push_back(connection);
@@ -79,7 +79,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     for (; recent_connections_.size() > max_count; recent_connections_.pop_front()) {
       const std::shared_ptr<Connection> connection = recent_connections_.front().lock();
       if (!connection) continue;
-      connection->get_loop().post([self = shared_from_this(), connection, max_count] {
+      connection->get_loop().post_task([self = shared_from_this(), connection, max_count] {
         if (!self->is_closed_ && connection->abort_handshake() && max_count < kMaxHandshakeCount)
           record_descriptor_shortage();
       });

@@ -60,7 +60,7 @@ class StreamTest : public testing::Test {
 
 TEST_F(StreamTest, ClientTriesEachAddress) {
   connect_client({"127.0.0.2", "127.0.0.1"});
-  loop.post([&] { client->stream->write_bytes("text"); });
+  loop.post_task([&] { client->stream->write_bytes("text"); });
   EXPECT_TRUE(wait_on_loop([&] { return server->input == "text"; }));
 }
 
@@ -95,9 +95,9 @@ TEST_F(StreamTest, PeerThatEndedItsOutputStillReceives) {
     client->stream->end_output();
   });
   ASSERT_TRUE(wait_on_loop([&] { return server->stream->has_peer_closed(); }));
-  loop.post([&] { server->stream->set_input_paused(false); });
+  loop.post_task([&] { server->stream->set_input_paused(false); });
   ASSERT_TRUE(wait_on_loop([&] { return server->has_input_ended; }));
-  loop.post([&] { server->stream->write_bytes("reply"); });
+  loop.post_task([&] { server->stream->write_bytes("reply"); });
   EXPECT_TRUE(wait_on_loop([&] { return client->input == "reply"; }));
 }
 

@@ -72,7 +72,7 @@ void edit_manifest(const Call& call, ManifestEditor edit, http::Response respons
                                [call, response](bool) { call.send_response(response); });
       });
   const Services& services = call.worker->services;
-  services.admin_loop.post(
+  services.admin_loop.post_task(
       [&log = services.log, client_id = call.client_id,
        api_key = get_bearer_token(call.get_request().authorization), edit = std::move(edit),
        deadline, finish] { finish(commit_edit(log, client_id, api_key, edit, deadline)); });

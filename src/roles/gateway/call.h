@@ -84,7 +84,7 @@ struct Call {
   template <typename Callback>
   auto bind_to_loop(Callback callback) const {
     return [&loop = worker->loop, callback = std::move(callback)](auto result) {
-      loop.post([callback, result = std::move(result)] { callback(result); });
+      loop.post_task([callback, result = std::move(result)] { callback(result); });
     };
   }
 

@@ -19,7 +19,7 @@ ReadDriver::ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials,
       cluster_(cluster),
       coordinator_(*this, std::random_device()()),
       timer_(loop) {
-  loop_.post([this] { schedule_wakeup(); });
+  loop_.post_task([this] { schedule_wakeup(); });
 }
 
 std::optional<query::ReadId> ReadDriver::start_read(query::ReadSpec spec,

@@ -181,7 +181,7 @@ Result<RecallSampler::Answer> RecallSampler::run_search(query::ReadSpec spec) {
   spec.received_at = Clock::now();
   ASSIGN_OR_RETURN(query::ReadResult result,
                    rpc::wait_for_result<query::ReadResult>([&](auto done) {
-                     loop_.post([this, spec, done] { reads_.start_read(spec, done); });
+                     loop_.post_task([this, spec, done] { reads_.start_read(spec, done); });
                    }));
   cpu_time_ += result.statistics.attempt_count * kRequestCpuTime +
                result.statistics.spent_work * kCpuTimePerWorkUnit;
@@ -214,7 +214,7 @@ recall::ReferenceScan RecallSampler::run_scan(const Answer& answer) {
     }
     if (!scan.has_pending_attempt()) finished.set_value();
   };
-  loop_.post([&] { send_attempts(); });
+  loop_.post_task([&] { send_attempts(); });
   finished.get_future().wait();
   // The last callback must return before its captures go out of scope.
   loop_.run_and_wait([] {});

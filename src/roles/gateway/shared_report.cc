@@ -49,7 +49,7 @@ void SharedReport::serve_waiters(const std::stop_token& stop_token) {
         render_(services_, std::max(waiters.front().deadline, make_deadline(kMinRenderingTimeout)));
     const auto body = std::make_shared<const std::string>(std::exchange(head.body, {}));
     for (const Waiter& waiter : waiters) {
-      waiter.loop->post([call = waiter.call, head, body] {
+      waiter.loop->post_task([call = waiter.call, head, body] {
         if (const std::optional<Call> taken = std::exchange(*call, std::nullopt))
           send_report(*taken, head, body);
       });

@@ -163,8 +163,8 @@ void LeaderService::append_write(pb::AppendRequest request,
   std::string bytes = command.SerializeAsString();
   if (pacer_.try_admit_write(cost, Clock::now()))
     return propose_write(std::move(bytes), request.identity(), cost, std::move(respond));
-  replica_loop_.post([this, cost, identity = request.identity(), bytes = std::move(bytes),
-                      respond = std::move(respond)]() mutable {
+  replica_loop_.post_task([this, cost, identity = request.identity(), bytes = std::move(bytes),
+                           respond = std::move(respond)]() mutable {
     queue_write(std::move(bytes), identity, cost, std::move(respond));
   });
 }

@@ -16,7 +16,7 @@ void ProposalBatcher::add_proposal(std::string command, rpc::Callback<std::strin
   batch_.push_back({std::move(command), std::move(done)});
   if (is_complete_) return;
   is_complete_ = is_urgent || is_batch_complete();
-  if (is_complete_ || batch_.size() == 1) loop_.post([this] { check_batch(); });
+  if (is_complete_ || batch_.size() == 1) loop_.post_task([this] { check_batch(); });
 }
 
 bool ProposalBatcher::is_batch_complete() const {

@@ -30,7 +30,7 @@ void TailCache::add_records(std::span<pb::Record> records, LogPosition position)
     evicted_position_ = records_.front()->get_last_position();
   }
   if (!waiters_.empty() && !std::exchange(is_answer_scheduled_, true)) {
-    loop_.post([this] { answer_waiters(); });
+    loop_.post_task([this] { answer_waiters(); });
   }
 }
 

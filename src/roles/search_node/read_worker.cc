@@ -26,7 +26,7 @@ ReadWorker::ReadWorker(rpc::EventLoop& loop, const Options& options)
 void ReadWorker::submit_read(std::unique_ptr<Read> read) {
   load_.fetch_add(1, std::memory_order_relaxed);
   if (loop_.is_current_thread()) return add_read(std::move(read));
-  loop_.post([this, holder = std::make_shared<std::unique_ptr<Read>>(std::move(read))] {
+  loop_.post_task([this, holder = std::make_shared<std::unique_ptr<Read>>(std::move(read))] {
     add_read(std::move(*holder));
   });
 }
@@ -53,7 +53,7 @@ void ReadWorker::finish_read(std::unique_ptr<Read> read) {
 
 void ReadWorker::cancel_reads(std::uint64_t read_id) {
   if (get_load() == 0) return;
-  loop_.post([this, read_id] {
+  loop_.post_task([this, read_id] {
     queue_.visit_reads([read_id](ReadQueue::Entry& entry) {
       if (static_cast<Read&>(entry).request.read_id() == read_id)
         entry.stop_reason = pb::TARGET_OUTCOME_TIMEOUT;
@@ -72,7 +72,7 @@ void ReadWorker::stop() {
 // As a posted task, a turn follows every request of the loop's iteration.
 void ReadWorker::schedule_turn() {
   if (std::exchange(is_turn_scheduled_, true)) return;
-  loop_.post([this] {
+  loop_.post_task([this] {
     is_turn_scheduled_ = false;
     run_turn();
   });

@@ -49,7 +49,7 @@ Result<GatewayAccess> load_gateway_access(const std::vector<std::string>& urls,
 GatewayClient::GatewayClient(rpc::EventLoop& loop, const GatewayAccess& access, PoolSize pool_size)
     : loop_(loop), api_key_(access.api_key), pool_size_(pool_size) {
   for (const GatewayAddress& address : access.addresses) gateways_.push_back({.address = address});
-  loop_.post([this] { cancel_expired_operations(); });
+  loop_.post_task([this] { cancel_expired_operations(); });
 }
 
 void GatewayClient::wait_for_connections() {

@@ -41,7 +41,7 @@ class StreamConnection final : public HttpConnection,
     stream_.attach_listener(loop_, weak_from_this());
     lookup_.emplace(address_.host, [&loop = loop_, weak_self = weak_from_this()](
                                        const Result<rpc::IpAddresses>& addresses) {
-      loop.post([weak_self, addresses] {
+      loop.post_task([weak_self, addresses] {
         if (const auto self = weak_self.lock()) self->handle_addresses(addresses);
       });
     });
@@ -53,7 +53,7 @@ class StreamConnection final : public HttpConnection,
       parser_.emplace().eager(true);
       return stream_.write_bytes(serialized_request);
     }
-    loop_.post([self = shared_from_this()] { self->finish_operation(self->failure_); });
+    loop_.post_task([self = shared_from_this()] { self->finish_operation(self->failure_); });
   }
 
   void cancel_operation() override {

@@ -52,7 +52,7 @@ SearchDriver::SearchDriver(SearchContext& context, const BenchOptions& options,
 }
 
 void SearchDriver::start_searches(const TrialSchedule& schedule) {
-  loop_.post([this, schedule] {
+  loop_.post_task([this, schedule] {
     schedule_ = schedule;
     const double rate = options_.search_rate / options_.search_thread_count;
     if (rate >= kMinBatchedRatePerThread) loop_.set_batch_interval(kBatchInterval);

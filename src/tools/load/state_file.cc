@@ -105,7 +105,7 @@ void StateFile::set_outcome(std::size_t write_index, LogPosition outcome) {
   writes_[write_index].outcome = outcome;
   const CatalogWrite& write = writes_[write_index].write;
   const WriteBlock block{write.subject, write.argument, outcome, write.kind, write.clears_flag};
-  writer_->loop.post([writer = writer_.get(), write_index, block] {
+  writer_->loop.post_task([writer = writer_.get(), write_index, block] {
     writer->status.Update(write_block(writer->file, write_index + 1, block));
   });
 }

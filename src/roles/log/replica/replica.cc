@@ -70,7 +70,7 @@ class ThreadedEnvironment final : public Environment {
     Task guarded_task = [is_stopped = is_stopped_, task = std::move(task)] {
       if (!*is_stopped) task();
     };
-    delay_ms == 0 ? loop.post(std::move(guarded_task))
+    delay_ms == 0 ? loop.post_task(std::move(guarded_task))
                   : loop.post_after(delay_ms * 1ms, std::move(guarded_task));
   }
 
