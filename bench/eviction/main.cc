@@ -1,11 +1,11 @@
-// Slides one hot index over a data set: each step evicts the oldest rows by compaction and links as
+// Slides one hot index over a data set: each step evicts the oldest rows in place and links as
 // many new ones. Compares its cost and recall with those of a rebuild. Prints JSON Lines.
 #include <CLI/CLI.hpp>
 #include <ctime>
 
 #include "base/parallel.h"
 #include "dataset/ground_truth.h"
-#include "index/hot/compaction.h"
+#include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
 #include "index/hot/snapshot_builder.h"
 
@@ -45,7 +45,8 @@ void report_index(std::string_view design, const HotIndex& index, std::span<cons
       "\"upper_nodes\": {}}}\n",
       design, rows.front().position - 1, dataset::compute_recall(data, expected, actual),
       distance_count / actual.size(), search_us, 1.0 * index.get_usage().memory_bytes / rows.size(),
-      index.get_data().calibration.load().margin, index.get_data().graph.layers[1].nodes.size());
+      index.get_data().calibration.load().margin,
+      index.get_data().graph.layers[1].get_node_count());
 }
 
 Result<std::unique_ptr<HotIndex>> rebuild_index(std::span<const ImageRow> rows,
@@ -86,15 +87,13 @@ Status run_benchmark(const Options& options) {
   for (std::size_t step = 1; step <= step_count; ++step) {
     window = std::span(data.rows).subspan(step * options.step_row_count, window.size());
     const double start_s = get_cpu_time_s();
-    ASSIGN_OR_RETURN(
-        index,
-        compact_index(*index, select_rows(*index, {.after_position = window[0].position - 1})));
-    const double compacted_s = get_cpu_time_s();
+    index->evict_rows(window[0].position - 1, thread_count);
+    const double evicted_s = get_cpu_time_s();
     RETURN_IF_ERROR(append_and_link(window.last(options.step_row_count), thread_count, *index));
     if (step % options.steps_per_report != 0 && step != step_count) continue;
-    fmt::print("{{\"compaction_core_s\": {:.2f}, \"link_core_s\": {:.2f}}}\n",
-               compacted_s - start_s, get_cpu_time_s() - compacted_s);
-    report_index("compaction", *index, window, data, search_window());
+    fmt::print("{{\"eviction_core_s\": {:.3f}, \"link_core_s\": {:.2f}}}\n", evicted_s - start_s,
+               get_cpu_time_s() - evicted_s);
+    report_index("in_place", *index, window, data, search_window());
   }
   ASSIGN_OR_RETURN(index, rebuild_index(window, options));
   report_index("rebuild", *index, window, data, search_window());
@@ -106,7 +105,7 @@ Status run_benchmark(const Options& options) {
 
 int main(int argc, char** argv) {
   kestrel::hot::Options options;
-  CLI::App app("Compares eviction by compaction with rebuilding");
+  CLI::App app("Compares eviction in place with rebuilding");
   app.add_option("--snapshot", options.snapshot_path, "Is overwritten")->required();
   app.add_option("--dataset", options.dataset.name, "See bench/dataset/dataset.h");
   app.add_option("--rows", options.dataset.row_count, "Of the whole data set");

@@ -15,7 +15,7 @@ from tests.harness.gateway import Gateway
 
 # Name -> (role, pattern of one line in its log).
 LOGGED_EVENTS = {
-    "compactions": ("hot", r"compacted segment_id="),
+    "evictions": ("hot", r"evicted rows: segment_id="),
     "loads_from_deltas": ("hot", r"restored deltas: "),
     "builds_from_deltas": ("builder", r"merged deltas: "),
     "hot_splits": ("controller", r"hot partition_count=\d+ \(\+"),

@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "index/common/row_history.h"
+#include "index/simd/huge_array.h"
 
 namespace kestrel::index {
 namespace {
@@ -155,6 +156,21 @@ unsigned RowStates::find_historical_flags(std::uint32_t row_index,
   return flags;
 }
 
+void RowStates::visit_final_masks(std::uint32_t begin, std::uint32_t end,
+                                  absl::FunctionRef<void(std::uint32_t)> visit) const {
+  for (std::uint32_t row_index = begin; row_index < end; ++row_index) {
+    if ((words_[row_index / kRowsPerWord].load(std::memory_order_relaxed) & kMaskedBits) == 0) {
+      row_index |= kRowsPerWord - 1;
+    } else if ((load_flags(row_index) & ~kDelisted) == kMasked) {
+      visit(row_index);
+    }
+  }
+}
+
+void RowStates::release_rows(std::uint32_t end) {
+  simd::release_pages(words_, end / kRowsPerWord * sizeof(std::uint64_t));
+}
+
 std::uint64_t RowStates::count_later_masks(std::uint32_t begin, std::uint32_t end,
                                            LogPosition read_position) const {
   std::uint64_t count = 0;
@@ -181,7 +197,6 @@ std::uint64_t RowStates::count_masked(LogPosition read_position) const {
 
 std::uint64_t RowStates::count_masked(std::uint32_t begin, std::uint32_t end,
                                       LogPosition read_position) const {
-  constexpr std::uint64_t kMaskedBits = 0x1111'1111'1111'1111ULL * kMasked;
   const std::lock_guard lock(mutex_);
   std::uint64_t count = 0;
   for (std::uint32_t row_index = begin; row_index < end;) {

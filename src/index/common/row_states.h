@@ -10,6 +10,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -68,6 +69,13 @@ class RowStates {
     __builtin_prefetch(&words_[row_index / kRowsPerWord]);
   }
 
+  // Calls visit(row_index) for the rows in [begin, end) that are masked at every read position.
+  void visit_final_masks(std::uint32_t begin, std::uint32_t end,
+                         absl::FunctionRef<void(std::uint32_t)> visit) const;
+  // Frees the flags of the rows below `end`, which are undefined afterwards. Any thread may call
+  // it.
+  void release_rows(std::uint32_t end);
+
   // O(changes after read_position).
   std::uint64_t count_masked(LogPosition read_position) const;
   // Counts within rows [begin, end). Also reads one word per 16 rows, and blocks the writer.
@@ -78,7 +86,7 @@ class RowStates {
   static std::size_t get_encoded_size(std::uint32_t row_count) {
     return (std::size_t{row_count} + kRowsPerEncodedByte - 1) / kRowsPerEncodedByte;
   }
-  // An upper bound for an index that uses rows [0, row_count).
+  // An upper bound for an index that uses `row_count` consecutive rows.
   std::uint64_t get_memory_bytes(std::uint32_t row_count) const;
 
  private:
@@ -90,6 +98,7 @@ class RowStates {
   static constexpr unsigned kBitsPerRow = 4;
   static constexpr unsigned kRowsPerWord = 16;
   static constexpr unsigned kRowsPerEncodedByte = 4;
+  static constexpr std::uint64_t kMaskedBits = 0x1111'1111'1111'1111ULL * kMasked;
 
   struct Change {
     LogPosition position;

@@ -17,6 +17,10 @@ struct IndexUsage {
   std::uint64_t masked_row_count = 0;
   std::uint64_t memory_bytes = 0;
   std::uint64_t disk_bytes = 0;
+  std::uint64_t evicted_row_count = 0;  // Since the index was loaded. Not part of row_count.
+  std::uint64_t reusable_bytes = 0;     // The part of memory_bytes that later rows will overwrite.
+
+  std::uint64_t get_used_bytes() const { return memory_bytes - reusable_bytes; }
 };
 
 // `change` applies to ids[i] at position first_position + i.

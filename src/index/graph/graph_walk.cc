@@ -72,6 +72,7 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
     top_->layer = &graph.layers[level];
     linked_count = top_->layer->linked_count;
     top_->node_count = top_->layer->nodes.size();
+    linked_count = std::min(linked_count, top_->node_count);
     top_->visited_words = std::exchange(visited_words, visited_words + top_->node_count / 32 + 1);
     top_->min_queued_cosine = kInfinity;
     top_->max_unqueued_cosine = simd::kTakenCosine;
@@ -83,11 +84,11 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
     top_->deferred.clear();
     top_->beam.assign(level == bottom_index ? beam_width : kUpperBeamWidth, kInfinity);
     if (level + 1 == kLayerCount || linked_count <= kMaxScannedLayerSize ||
-        graph.layers[level + 1].linked_count == 0) {
+        !graph.layers[level + 1].has_linked_nodes()) {
       break;
     }
   }
-  scan_range(*top_, 0, linked_count);
+  scan_layer(*top_, linked_count);
   is_descending_ = true;
   expand_upper_layers(kMaxUpperHopCount);
   is_descending_ = false;
@@ -130,22 +131,39 @@ inline bool GraphWalk::LayerState::add_visited_node(std::uint32_t index, float c
 
 void GraphWalk::scan_upper_layer(std::size_t layer_index) {
   LayerState& state = states_[layer_index];
-  if (&state > bottom_ && &state < top_) scan_range(state, 0, state.node_count);
+  if (&state > bottom_ && &state < top_) scan_layer(state, state.node_count);
 }
 
-void GraphWalk::scan_range(LayerState& state, std::uint32_t begin, std::uint32_t end) {
+void GraphWalk::scan_layer(LayerState& state, std::uint32_t slot_count) {
   score_all_slots(state, state.visited_count);
-  end = std::min(end, state.node_count);
+  const std::uint32_t first_slot = state.visited_count;
+  const float min_cosine = convert_to_cosine(get_max_distance(state));
+  std::array<float, kMaxScannedLayerSize> cosines;
+  for (std::uint32_t begin = 0; begin < slot_count; begin += cosines.size()) {
+    const std::size_t count = std::min<std::size_t>(cosines.size(), slot_count - begin);
+    state.layer->compute_cosines(query_, begin, {cosines.data(), count});
+    scanned_count_ += count;
+    for (std::uint32_t offset = 0; offset < count; ++offset) {
+      if (cosines[offset] >= min_cosine) state.add_visited_node(begin + offset, cosines[offset]);
+    }
+  }
+  queue_slots(state, first_slot);
+}
+
+void GraphWalk::scan_added_nodes(std::uint32_t begin, std::uint32_t end) {
+  LayerState& state = *bottom_;
+  score_all_slots(state, state.visited_count);
   const std::uint32_t first_slot = state.visited_count;
   const float min_cosine = convert_to_cosine(get_max_distance(state));
   std::array<float, kMaxScannedLayerSize> cosines;
   for (; begin < end; begin += cosines.size()) {
-    const std::size_t count = std::min<std::size_t>(cosines.size(), end - begin);
-    simd::compute_cosines(query_, &state.layer->vectors[begin], sizeof(simd::Int8Vector), count,
-                          cosines.data());
-    scanned_count_ += count;
-    for (std::uint32_t offset = 0; offset < count; ++offset) {
-      if (cosines[offset] >= min_cosine) state.add_visited_node(begin + offset, cosines[offset]);
+    const std::span indexes(&state.layer->added_indexes[begin],
+                            std::min<std::size_t>(cosines.size(), end - begin));
+    simd::gather_cosines(query_, state.layer->vectors.data(), indexes, cosines.data());
+    scanned_count_ += indexes.size();
+    for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+      if (cosines[rank] >= min_cosine && indexes[rank] < state.node_count)
+        state.add_visited_node(indexes[rank], cosines[rank]);
     }
   }
   queue_slots(state, first_slot);
@@ -337,6 +355,8 @@ void GraphWalk::visit_neighbors(LayerState& state, std::size_t begin) {
         kernels_->visit_edges(state.layer->edges.data(), owners.data(), count, state.node_count,
                               state.visited_words, &state.visited.indexes[state.visited_count]);
   }
+  // A target may be a slot that was reused during the search. This acquire load matches add_node.
+  std::ignore = state.layer->added_indexes.size();
 }
 
 void GraphWalk::score_slots(LayerState& state, std::uint32_t end, std::uint32_t prefetched_count) {

@@ -52,8 +52,8 @@ class GraphWalk {
                     const simd::Int16Query& query, std::size_t beam_width,
                     const WalkLimits& limits);
   void set_limits(const WalkLimits& limits) { limits_ = limits; }
-  // Scores the nodes [begin, end) of the bottom layer, and queues the near ones.
-  void scan_nodes(std::uint32_t begin, std::uint32_t end) { scan_range(*bottom_, begin, end); }
+  // Scores the bottom layer's nodes added_indexes[begin, end), and queues the near ones.
+  void scan_added_nodes(std::uint32_t begin, std::uint32_t end);
   // Likewise for a whole upper layer. Has no effect unless start_search descended through it.
   void scan_upper_layer(std::size_t layer_index);
 
@@ -101,7 +101,7 @@ class GraphWalk {
   };
   struct LayerState {
     const Layer* layer = nullptr;
-    std::uint32_t node_count = 0;  // At the start of the search. Later nodes are not visited.
+    std::uint32_t node_count = 0;  // At the start of the search. Later slots are not visited.
     std::uint32_t* visited_words = nullptr;  // A bitmap in visited_words_.
     // Most visited nodes are too far ever to be selected, and stay here. The slots from
     // scored_count on are prefetched but not scored.
@@ -151,7 +151,7 @@ class GraphWalk {
   // Queues the near nodes among the scored slots from `begin` on.
   void queue_slots(LayerState& state, std::uint32_t begin);
   void clear_visited_nodes();
-  void scan_range(LayerState& state, std::uint32_t begin, std::uint32_t end);
+  void scan_layer(LayerState& state, std::uint32_t slot_count);
   // No farther node is selected.
   float get_max_distance(const LayerState& state) const;
 

@@ -29,63 +29,78 @@ bool contains_index(std::span<const std::uint32_t> indexes, std::uint32_t index)
 }  // namespace
 
 std::optional<LinkedNode> OnlineLinker::link_next_node() {
-  const std::optional<std::uint32_t> index = take_pending_node(0);
-  if (!index) return std::nullopt;
-  std::vector<ScoredNode> expanded = link_node(0, *index);
-  mark_linked(0, *index, expanded);
+  const std::optional<std::uint32_t> sequence = take_pending_node(0);
+  if (!sequence) return std::nullopt;
+  LinkedNode linked = link_pending_node(0, *sequence);
+  link_upper_nodes();
+  return linked;
+}
+
+void OnlineLinker::link_upper_nodes() {
   for (std::size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
-    while (const std::optional<std::uint32_t> upper_index = take_pending_node(layer_index)) {
-      mark_linked(layer_index, *upper_index, link_node(layer_index, *upper_index));
+    while (const std::optional<std::uint32_t> sequence = take_pending_node(layer_index)) {
+      link_pending_node(layer_index, *sequence);
     }
   }
-  return LinkedNode{*index, std::move(expanded)};
 }
 
 std::size_t OnlineLinker::get_pending_count() const {
   const std::lock_guard lock(progress_mutex_);
   const Layer& layer = graph_.layers[0];
-  return layer.nodes.size() - layer.linked_count - completion_flags_[0].size();
+  return layer.added_indexes.size() - layer.linked_count - completion_flags_[0].size();
 }
 
 std::optional<std::uint32_t> OnlineLinker::take_pending_node(std::size_t layer_index) {
   const std::lock_guard lock(progress_mutex_);
   const Layer& layer = graph_.layers[layer_index];
-  const std::uint32_t index = layer.linked_count + completion_flags_[layer_index].size();
-  if (index == layer.nodes.size()) return std::nullopt;
+  const std::uint32_t sequence = layer.linked_count + completion_flags_[layer_index].size();
+  if (sequence == layer.added_indexes.size()) return std::nullopt;
   completion_flags_[layer_index].push_back(false);
-  return index;
+  return sequence;
 }
 
 // A node enters the layer above only once it is linked, so a descent never ends without edges.
-void OnlineLinker::mark_linked(std::size_t layer_index, std::uint32_t index,
-                               std::span<const ScoredNode> neighbors) {
-  const std::lock_guard lock(progress_mutex_);
+LinkedNode OnlineLinker::link_pending_node(std::size_t layer_index, std::uint32_t sequence) {
   Layer& layer = graph_.layers[layer_index];
+  const std::uint32_t index = layer.added_indexes[sequence];
+  LinkedNode linked{index, link_node(layer_index, index, sequence)};
+  const std::lock_guard lock(progress_mutex_);
   std::deque<bool>& flags = completion_flags_[layer_index];
-  flags[index - layer.linked_count] = true;
+  flags[sequence - layer.linked_count] = true;
   for (; !flags.empty() && flags.front(); flags.pop_front()) ++layer.linked_count;
-  promote_if_uncovered(graph_, layer_index, index, neighbors);
+  promote_if_uncovered(graph_, layer_index, index, linked.neighbors);
+  return linked;
 }
 
-std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::uint32_t index) {
+std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::uint32_t index,
+                                                std::uint32_t sequence) {
   Layer& layer = graph_.layers[layer_index];
-  const std::uint32_t first_concurrent_index = std::clamp(
-      layer.linked_count.load(), index - std::min(index, kMaxConcurrentNodeCount), index);
+  const std::uint32_t first_concurrent_sequence = std::clamp(
+      layer.linked_count.load(), sequence - std::min(sequence, kMaxConcurrentNodeCount), sequence);
   const Lease<GraphWalk> walk;
   walk->start_search(graph_, layer_index, simd::widen_to_query(layer.vectors[index]), kBeamWidth,
                      kLimits);
   // In a large cluster next to the node's own, the bottom layer would not converge in time.
   walk->expand_upper_layers(kMaxUpperHopCount);
   walk->run_steps(walk->get_hop_count() + kMaxHopCount);
-  walk->scan_nodes(first_concurrent_index, index);
+  walk->scan_added_nodes(first_concurrent_sequence, sequence);
   walk->run_steps(walk->get_hop_count() + kBeamWidth);
 
   std::vector<ScoredNode> neighbors;
   std::vector<std::uint32_t> candidates;
+  std::size_t removed_count = 0;
   for (const ReachedNode& node : walk->get_expanded_nodes()) {
     if (node.index == index) continue;
+    if (!layer.nodes[node.index].is_live()) {
+      ++removed_count;
+      continue;
+    }
     neighbors.push_back({node.index, 1 - convert_to_cosine(node.distance)});
     candidates.push_back(node.index);
+  }
+  if (removed_count > neighbors.size()) {
+    const std::lock_guard lock(progress_mutex_);
+    poorly_linked_nodes_[layer_index].push_back(index);
   }
   std::sort(neighbors.begin(), neighbors.end());
   const std::vector<std::uint32_t> targets = prune_edges(layer, index, candidates, kPrunedDegree);
@@ -96,7 +111,7 @@ std::vector<ScoredNode> OnlineLinker::link_node(std::size_t layer_index, std::ui
 
 void OnlineLinker::add_edges(Layer& layer, std::uint32_t owner,
                              std::span<const std::uint32_t> targets) {
-  const std::lock_guard lock(edge_mutexes_[owner % edge_mutexes_.size()]);
+  const std::lock_guard lock(get_edge_mutex(owner));
   std::vector<std::uint32_t> candidates = layer.get_edges(owner);
   const std::size_t old_degree = candidates.size();
   for (const std::uint32_t target : targets) {

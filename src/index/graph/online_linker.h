@@ -12,7 +12,7 @@ namespace kestrel::graph {
 
 struct LinkedNode {
   std::uint32_t index;
-  std::vector<ScoredNode> neighbors;  // The nodes that its search expanded, nearest first.
+  std::vector<ScoredNode> neighbors;  // The live nodes that its search expanded, nearest first.
 };
 
 // Thread-safe. A graph has at most one linker at a time, and must outlive it. No method holds two
@@ -27,23 +27,34 @@ class OnlineLinker {
   // Counts the nodes of layer 0 that no call has taken.
   std::size_t get_pending_count() const;
 
-  // Gives a node, new or linked, edges to and from the nodes that a search for it finds. Returns
-  // the other nodes that the search expanded, nearest first.
-  std::vector<ScoredNode> link_node(std::size_t layer_index, std::uint32_t index);
+  // Gives a linked node edges to and from the nodes that a search for it finds.
+  void link_node(std::size_t layer_index, std::uint32_t index) { link_node(layer_index, index, 0); }
 
  private:
+  friend class NodeRemoval;
+
+  // Returns the node's index in Layer::added_indexes, which is called its sequence number.
   std::optional<std::uint32_t> take_pending_node(std::size_t layer_index);
-  void mark_linked(std::size_t layer_index, std::uint32_t index,
-                   std::span<const ScoredNode> neighbors);
+  LinkedNode link_pending_node(std::size_t layer_index, std::uint32_t sequence);
+  void link_upper_nodes();
+  // Also scores the unlinked nodes before `sequence`. Returns LinkedNode::neighbors.
+  std::vector<ScoredNode> link_node(std::size_t layer_index, std::uint32_t index,
+                                    std::uint32_t sequence);
+  std::mutex& get_edge_mutex(std::uint32_t owner) {
+    return edge_mutexes_[owner % edge_mutexes_.size()];
+  }
   // Adds edges from `owner` to `targets`, and prunes them if there are too many.
   void add_edges(Layer& layer, std::uint32_t owner, std::span<const std::uint32_t> targets);
 
   SearchGraph& graph_;
   std::array<std::mutex, 256> edge_mutexes_;  // Each serializes the writers of one residue class.
-  // Guards completion_flags_, and makes one thread the writer of linked_count and upper layers.
+  // Guards the fields below, and makes one thread the writer of linked_count, of upper layers and
+  // of the states of live nodes.
   mutable std::mutex progress_mutex_;
   // Per layer, one flag for each taken node from linked_count on.
   std::array<std::deque<bool>, kLayerCount> completion_flags_;
+  // Per layer, the nodes whose search found mostly removed nodes. NodeRemoval links them again.
+  std::array<std::vector<std::uint32_t>, kLayerCount> poorly_linked_nodes_;
 };
 
 }  // namespace kestrel::graph

@@ -17,13 +17,13 @@ bool is_covered(const Layer& layer, std::span<const ScoredNode> neighbors) {
   if (neighbors.empty()) return false;
   const float max_distance =
       kClusterGapFactor * neighbors[std::min(neighbors.size(), kMinClusterSize) - 1].distance;
-  return std::ranges::any_of(neighbors.first(std::min(neighbors.size(), kMaxNeighborCount)),
-                             [&](ScoredNode neighbor) {
-                               const Node& node = layer.nodes[neighbor.index];
-                               return node.is_promoted && neighbor.distance <= max_distance &&
-                                      convert_to_length(1 - neighbor.distance) <=
-                                          kMaxCoveredLengthFactor * decode_length(node.edge_length);
-                             });
+  return std::ranges::any_of(
+      neighbors.first(std::min(neighbors.size(), kMaxNeighborCount)), [&](ScoredNode neighbor) {
+        const Node& node = layer.nodes[neighbor.index];
+        return node.state == NodeState::kPromoted && neighbor.distance <= max_distance &&
+               convert_to_length(1 - neighbor.distance) <=
+                   kMaxCoveredLengthFactor * decode_length(node.edge_length);
+      });
 }
 
 }  // namespace
@@ -33,11 +33,12 @@ void promote_if_uncovered(SearchGraph& graph, std::size_t layer_index, std::uint
   if (layer_index + 1 == kLayerCount) return;
   Layer& layer = graph.layers[layer_index];
   Layer& upper = graph.layers[layer_index + 1];
-  if (upper.nodes.size() > layer.nodes.size() / kMinLayerRatio || layer.nodes[index].is_promoted ||
-      is_covered(layer, neighbors)) {
+  if (layer.nodes[index].state != NodeState::kOrdinary ||
+      upper.get_node_count() > layer.get_node_count() / kMinLayerRatio ||
+      upper.get_remaining_capacity() == 0 || is_covered(layer, neighbors)) {
     return;
   }
-  layer.nodes[index].is_promoted = true;
+  layer.nodes[index].state = NodeState::kPromoted;
   upper.add_node(layer.vectors[index], index, layer.nodes[index].radius);
 }
 

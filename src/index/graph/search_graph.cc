@@ -18,23 +18,62 @@ void EdgeList::store_slots(const Slots& slots) {
     words[word + 1] |= std::uint64_t{slots[slot]} >> 1 >> (63 - shift);
   }
   for (std::size_t word = 0; word < kWordCount; ++word) {
-    words_[word].store(words[word], std::memory_order_relaxed);
+    words_[word].store(words[word], std::memory_order_release);
   }
 }
 
 std::uint32_t Layer::add_node(const simd::Int8Vector& vector, std::uint32_t payload,
                               LengthCode radius) {
-  const std::uint32_t index = nodes.size();
-  vectors.push_back(vector);
+  std::uint32_t index = nodes.size();
+  if (released_slot_count > 0) {
+    const std::lock_guard lock(slot_mutex);
+    index = released_slots.back();
+    released_slots.pop_back();
+    if (--released_slot_count < released_slots.capacity() / 4) released_slots.shrink_to_fit();
+  }
+  KESTREL_CHECK(index < nodes.capacity(), "capacity={}", nodes.capacity());
+  vectors[index] = vector;
   EdgeList::Slots slots;
   slots.fill(index);
   edges[index].store_slots(slots);
-  edges.resize(index + 1);
-  nodes[index].payload.store(payload, std::memory_order_relaxed);
-  nodes[index].radius = radius;
+  Node& node = nodes[index];
+  node.payload.store(payload, std::memory_order_relaxed);
+  node.radius = radius;
+  node.edge_length.store(0, std::memory_order_relaxed);
+  node.in_degree.store(0, std::memory_order_relaxed);
   if (radius > max_radius) max_radius = radius;
-  nodes.resize(index + 1);
+  node.state.store(NodeState::kOrdinary, std::memory_order_release);
+  if (index == nodes.size()) {
+    vectors.resize(index + 1);
+    edges.resize(index + 1);
+    nodes.resize(index + 1);
+  }
+  added_indexes.push_back(index);
   return index;
+}
+
+void Layer::release_slots(std::span<const std::uint32_t> indexes) {
+  const std::lock_guard lock(slot_mutex);
+  released_slots.insert(released_slots.end(), indexes.rbegin(), indexes.rend());
+  released_slot_count = released_slots.size();
+}
+
+void Layer::compute_cosines(const simd::Int16Query& query, std::uint32_t begin,
+                            std::span<float> cosines) const {
+  const std::size_t added_count = added_indexes.size();
+  const std::size_t slot_count = nodes.size();
+  // The order of these loads can only overstate the number of free slots.
+  const bool has_free_slots = slot_count + removed_count > added_count;
+  for (std::size_t offset = 0; offset < cosines.size();) {
+    std::size_t end = has_free_slots ? offset : cosines.size();
+    while (end < cosines.size() && !nodes[begin + end].is_free()) ++end;
+    if (end > offset) {
+      simd::compute_cosines(query, &vectors[begin + offset], sizeof(simd::Int8Vector), end - offset,
+                            &cosines[offset]);
+    }
+    if (end < cosines.size()) cosines[end] = NAN;
+    offset = end + 1;
+  }
 }
 
 std::vector<std::uint32_t> Layer::get_edges(std::uint32_t index) const {

@@ -1,8 +1,8 @@
 // A layered proximity graph. Layer 0 holds every node. An upper layer holds a cover of the layer
 // below (see promotion.h), so its edges connect regions that the edges below leave apart.
 //
-// One writer at a time adds nodes to a layer. Linkers (online_linker.h) change edges, and readers
-// (graph_walk.h) take no lock.
+// One writer at a time adds nodes to a layer. Linkers (online_linker.h) change edges,
+// node_removal.h frees slots for later nodes, and readers (graph_walk.h) take no lock.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +11,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <mutex>
 #include <vector>
 
 #include "index/simd/growing_array.h"
@@ -47,7 +48,7 @@ class EdgeList {
     std::uint64_t words[kWordCount + 1] = {};
 #pragma GCC unroll 16
     for (std::size_t word = 0; word < kWordCount; ++word) {
-      words[word] = words_[word].load(std::memory_order_relaxed);
+      words[word] = words_[word].load(std::memory_order_acquire);
     }
     Slots slots;
 #pragma GCC unroll 32
@@ -72,6 +73,15 @@ class EdgeList {
 };
 static_assert(sizeof(EdgeList) == simd::kEdgeListBytes);
 
+enum class NodeState : std::uint8_t {
+  kOrdinary,
+  kPromoted,  // The layer above has this node too.
+  kRemoved,   // It gets no new edges, but walks may pass through it.
+  // Its fields may be overwritten at any time. Only a torn edge leads to it. A reader that sees any
+  // other state may use the node until its ReadEpochs::Guard ends.
+  kFree
+};
+
 // What a walk needs to decide whether to expand a node.
 struct Node {
   // In layer 0 the graph's owner defines it. Otherwise it is the node's index in the layer below.
@@ -80,7 +90,10 @@ struct Node {
   LengthCode radius;
   std::atomic<LengthCode> edge_length;  // The root mean square over the node's edges.
   std::atomic<std::uint8_t> in_degree;  // Modulo 256.
-  std::atomic<bool> is_promoted;        // The layer above has this node too.
+  std::atomic<NodeState> state;
+
+  bool is_live() const { return state < NodeState::kRemoved; }
+  bool is_free() const { return state == NodeState::kFree; }
 };
 static_assert(sizeof(Node) == 8);
 
@@ -96,9 +109,16 @@ struct ScoredNode {
 };
 
 struct Layer {
-  explicit Layer(std::size_t capacity) : vectors(capacity), edges(capacity), nodes(capacity) {}
+  // A slot is reused at most this many times on average.
+  static constexpr std::size_t kAdditionsPerSlot = 8;
 
-  // Publishes a node without edges and returns its index.
+  explicit Layer(std::size_t capacity)
+      : vectors(capacity),
+        edges(capacity),
+        nodes(capacity),
+        added_indexes(capacity * kAdditionsPerSlot) {}
+
+  // Publishes a node without edges, in a released slot if there is one, and returns its index.
   std::uint32_t add_node(const simd::Int8Vector& vector, std::uint32_t payload = 0,
                          LengthCode radius = 0);
   // Calls of the next three methods for one node must not overlap.
@@ -107,13 +127,36 @@ struct Layer {
   // `targets` are at most kMaxDegree distinct other nodes.
   void set_edges(std::uint32_t index, std::span<const std::uint32_t> targets);
   void update_edge_length(std::uint32_t index);
+  // Lets add_node reuse free slots that no reader holds. May overlap it.
+  void release_slots(std::span<const std::uint32_t> indexes);
+
+  // Writes the cosines of the slots from `begin` on, and NaN for a free one.
+  void compute_cosines(const simd::Int16Query& query, std::uint32_t begin,
+                       std::span<float> cosines) const;
+  // These two exclude removed nodes.
+  std::uint32_t get_node_count() const {
+    const std::uint32_t count = removed_count;
+    return added_indexes.size() - count;
+  }
+  bool has_linked_nodes() const { return linked_count > removed_count; }
+  std::size_t get_remaining_capacity() const {
+    return std::min(nodes.capacity() - nodes.size() + released_slot_count,
+                    added_indexes.capacity() - added_indexes.size());
+  }
 
   simd::GrowingArray<simd::Int8Vector> vectors;
   simd::GrowingArray<EdgeList> edges;
-  simd::GrowingArray<Node> nodes;  // Grows last, so its size publishes a node.
-  // The nodes below this index are linked. Later ones may be unreachable by edges.
+  simd::GrowingArray<Node> nodes;  // Its size publishes a node in a new slot.
+  // The index of each node that was ever added, in that order. Valid only from linked_count on.
+  simd::GrowingArray<std::uint32_t> added_indexes;
+  // The first this many of those were linked. Later ones may be unreachable by edges.
   std::atomic<std::uint32_t> linked_count = 0;
+  std::atomic<std::uint32_t> removed_count = 0;  // Of those, linked or not.
   std::atomic<LengthCode> max_radius = 0;
+
+  std::mutex slot_mutex;                      // Guards the next field.
+  std::vector<std::uint32_t> released_slots;  // The last is reused first.
+  std::atomic<std::uint32_t> released_slot_count = 0;
 };
 
 struct SearchGraph {

@@ -33,7 +33,7 @@ std::size_t count_reachable_nodes(const Layer& layer) {
   std::vector<bool> is_reached(layer.nodes.size());
   std::vector<std::uint32_t> stack;
   for (std::uint32_t index = 0; index < layer.nodes.size(); ++index) {
-    if (layer.nodes[index].is_promoted) stack.push_back(index);
+    if (layer.nodes[index].state == NodeState::kPromoted) stack.push_back(index);
   }
   while (!stack.empty()) {
     const std::uint32_t index = stack.back();

@@ -105,11 +105,17 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
 }
 
 // The kind is sample_index % kKindCount. A random vector has one choice: the current scanned layer.
-CalibrationSample measure_sample(const IndexData& data, RowRange rows, std::size_t sample_index) {
+// Returns nothing if it draws a removed row.
+std::optional<CalibrationSample> measure_sample(const IndexData& data, RowRange rows,
+                                                std::size_t sample_index) {
   const auto draw_row = [&](std::uint64_t key) {
-    return data.rows.read_row(rows.begin + mix_bits(key) % rows.size());
+    const std::uint32_t row_index = rows.begin + mix_bits(key) % rows.size();
+    return data.is_removed(row_index) ? std::nullopt : std::optional(data.rows.read_row(row_index));
   };
-  const StoredRow row = draw_row(2 * sample_index);
+  const std::optional<StoredRow> drawn_row = draw_row(2 * sample_index);
+  const std::optional<StoredRow> other_row = draw_row(2 * sample_index + 1);
+  if (!drawn_row || !other_row) return std::nullopt;
+  const StoredRow& row = *drawn_row;
   const ProductId product_id = row[kProductId];
   const MerchantFilter visibility = MerchantFilter::make_unrestricted();
   index::SearchQuery query{.vector = get_row_vector(data, row),
@@ -126,7 +132,7 @@ CalibrationSample measure_sample(const IndexData& data, RowRange rows, std::size
     return measure_query(data, query, std::array{data.calibration.load().scanned_layer});
   }
   if (sample_index % kKindCount == kMeanOfPhotos) {
-    const Vector other = get_row_vector(data, draw_row(2 * sample_index + 1));
+    const Vector other = get_row_vector(data, *other_row);
     std::array<double, kDimension> sum{};
     std::ranges::transform(query.vector, other, sum.begin(), std::plus());
     query.vector = normalize_vector(sum).value_or(other);
@@ -201,7 +207,8 @@ void calibrate_index(IndexData& data, std::size_t thread_count) {
     const bool is_doubled = kind != kRandomVector && data.rows.size() >= kMinDoubledRowCount;
     samples[kind].resize(kSamplesPerKind * (is_doubled ? 2 : 1));
     run_in_parallel(thread_count, samples[kind].size(), 1, [&](std::size_t index, auto, auto) {
-      samples[kind][index] = measure_sample(data, {0, data.rows.size()}, index * kKindCount + kind);
+      samples[kind][index] = measure_sample(data, {0, data.rows.size()}, index * kKindCount + kind)
+                                 .value_or(CalibrationSample());
     });
     data.calibration.store(select_calibration(data, samples));
   }
@@ -216,20 +223,25 @@ OnlineCalibrator::OnlineCalibrator(IndexData& data)
 
 void OnlineCalibrator::update_calibration() {
   std::unique_lock lock(mutex_);
-  const std::uint32_t node_count = data_.get_bottom_layer().linked_count;
-  const RowRange rows{initial_row_count_, data_.rows.size()};
+  const std::uint32_t linked_count = data_.get_bottom_layer().linked_count;
+  const std::uint32_t node_count =
+      linked_count - std::min(linked_count, data_.get_bottom_layer().removed_count.load());
+  const std::uint32_t first_row = data_.first_row;
+  const RowRange rows{std::max(initial_row_count_, first_row), data_.rows.size()};
   const std::uint32_t interval =
-      std::max({kMinNodesPerSample, (node_count - initial_node_count_) / kSamplesPerAddedNodes,
+      std::max({kMinNodesPerSample,
+                std::min(linked_count - initial_node_count_, node_count) / kSamplesPerAddedNodes,
                 node_count / kSamplesPerAllNodes});
-  if (node_count < sampled_node_count_ + interval || rows.size() == 0) return;
+  if (linked_count < sampled_node_count_ + interval || rows.size() == 0) return;
   sampled_node_count_ += interval;
   const std::size_t sample_index = sample_count_++;
   lock.unlock();
-  CalibrationSample sample = measure_sample(data_, rows, sample_index);
-  sample.node_count = node_count;
+  std::optional<CalibrationSample> sample = measure_sample(data_, rows, sample_index);
+  if (!sample) return;
+  sample->node_count = node_count;
   lock.lock();
   Samples& samples = recent_samples_[sample_index % kKindCount];
-  samples.push_back(sample);
+  samples.push_back(*sample);
   // A much smaller index needed less margin.
   while (samples.size() > kSamplesPerKind || samples.front().node_count < node_count / 2) {
     samples.pop_front();
@@ -238,7 +250,7 @@ void OnlineCalibrator::update_calibration() {
   selected.margin = std::max(selected.margin, initial_calibration_.margin);
   selected.far_margin = std::max(selected.far_margin, initial_calibration_.far_margin);
   selected.scanned_layer = std::min(selected.scanned_layer, initial_calibration_.scanned_layer);
-  if (initial_row_count_ > rows.size()) {
+  if (rows.begin - first_row > rows.size()) {
     selected.distance_count = initial_calibration_.distance_count;
     selected.near_distance = initial_calibration_.near_distance;
     selected.far_distance = initial_calibration_.far_distance;

@@ -38,6 +38,7 @@ void CandidateQueue::prefetch_node(std::uint32_t node_index) const {
 }
 
 float CandidateQueue::add_node(std::uint32_t node_index, float distance) {
+  if (data_.get_bottom_layer().nodes[node_index].is_free()) return distance;
   if (data_.is_group(node_index)) return add_members(node_index);
   if (distance <= matcher_.get_distance_bound()) {
     const float max_score = get_max_refined_cosine(graph::convert_to_cosine(distance));

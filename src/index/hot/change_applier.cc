@@ -31,7 +31,8 @@ bool ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
   const bool is_delisting = change == RowChange::kDelistProduct;
   const bool is_listing_change = is_delisting || change == RowChange::kRelistProduct;
   const auto previous = changed_row_ends_.find(std::pair(change, id));
-  const std::uint32_t first_row = previous == changed_row_ends_.end() ? 0 : previous->second;
+  const std::uint32_t first_row =
+      std::max(data_.first_row.load(), previous == changed_row_ends_.end() ? 0 : previous->second);
   std::uint32_t changed_row_end = data_.rows.size();
   std::size_t row_count = 0;
   std::vector<std::uint32_t> masked_rows;

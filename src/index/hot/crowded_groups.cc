@@ -27,19 +27,20 @@ bool is_within_crowd_range(const graph::Node& group, graph::ScoredNode other) {
          kMaxCrowdRadii * graph::decode_length(group.radius);
 }
 
-// Returns nothing for a node whose first row is still being added.
+// Returns nothing for a node whose first row is still being added, or is handed off.
 std::optional<ProductId> find_product(const IndexData& data, std::uint32_t node_index) {
   const VectorId id =
       data.is_group(node_index) ? VectorId{node_index, 0} : data.get_single_vector(node_index);
   const std::uint32_t row_index = data.get_vector_rows(id).newest_row;
-  if (row_index == kNoRow) return std::nullopt;
+  if (row_index == kNoRow || row_index < data.first_row) return std::nullopt;
   return data.rows.read_field(row_index, kProductId);
 }
 
 // Counts the photos of a node whose cosine to `photo` exceeds `min_cosine`.
 std::size_t count_nearer_photos(const IndexData& data, const graph::ReachedNode& node,
                                 const simd::Int16Query& photo, float min_cosine) {
-  if (node.radius == 0) return graph::convert_to_cosine(node.distance) > min_cosine ? 1 : 0;
+  if (!data.is_group(node.index))
+    return graph::convert_to_cosine(node.distance) > min_cosine ? 1 : 0;
   const GroupView group = data.get_group(node.index);
   std::size_t count = 0;
   for (std::size_t first = 0; first < group.get_scales().size();
@@ -67,7 +68,8 @@ bool is_crowded(const IndexData& data, std::uint32_t group_index, const simd::In
     walk->run_steps(walk->get_hop_count() + kMaxHopCount);
     std::size_t count = 0;
     for (const graph::ReachedNode& node : walk->get_expanded_nodes()) {
-      if (node.index == group_index) continue;
+      if (node.index == group_index || !data.get_bottom_layer().nodes[node.index].is_live())
+        continue;
       const std::size_t nearer_count = count_nearer_photos(data, node, photo, cosine);
       if (nearer_count == 0) continue;
       const std::optional<ProductId> product_id = find_product(data, node.index);

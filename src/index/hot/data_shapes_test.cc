@@ -4,7 +4,6 @@
 #include <random>
 
 #include "index/common/scorer.h"
-#include "index/hot/compaction.h"
 #include "index/hot/graph_search.h"
 #include "support/hot_index_fixture.h"
 
@@ -149,9 +148,7 @@ TEST_F(OriginalsTest, FindsTheOriginalWhetherItIsBuiltOrUploadedBeforeOrAfterIts
 TEST_F(OriginalsTest, FindsTheOriginalAfterEarlierRowsAreEvicted) {
   add_catalog(true);
   create_index(kOrdinaryRowCount);
-  const RowSelection selection = select_rows(*index_, {.after_position = 5000});
-  index_ = compact_index(*index_, selection, {}).value();
-  index_->link_pending_rows(SIZE_MAX);
+  ASSERT_TRUE(index_->evict_rows(5000));
   EXPECT_EQ(measure_best_match_share(), 1);
 }
 

@@ -64,7 +64,7 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
       is_secondary_(matcher.get_collector().is_full() &&
                     matcher.get_query().limit >= kFullMarginNodeCount),
       unlinked_begin_(matcher.get_data().get_bottom_layer().linked_count),
-      unlinked_end_(matcher.get_data().get_bottom_layer().nodes.size()) {
+      unlinked_end_(matcher.get_data().get_bottom_layer().added_indexes.size()) {
   buffers_->prefetched_groups.clear();
   buffers_->deferred_groups.clear();
   buffers_->near_nodes.clear();
@@ -152,7 +152,7 @@ bool GraphSearch::select_deferred_groups() {
 bool GraphSearch::add_unlinked_nodes() {
   if (unlinked_begin_ == unlinked_end_) return false;
   const std::uint32_t end = std::min(unlinked_end_, unlinked_begin_ + kUnlinkedNodesPerScan);
-  walk_->scan_nodes(std::exchange(unlinked_begin_, end), end);
+  walk_->scan_added_nodes(std::exchange(unlinked_begin_, end), end);
   return true;
 }
 
@@ -254,7 +254,7 @@ bool GraphSearch::extend_walk() {
     min_edge_length = std::min(min_edge_length, node.edge_length);
     for (const std::uint32_t neighbor : layer.edges[index].load_slots()) {
       neighbors[count] = neighbor;
-      count += neighbor != index && neighbor < unlinked_end_ ? 1 : 0;
+      count += neighbor != index && neighbor < layer.nodes.size() ? 1 : 0;
     }
   }
   const auto rank = static_cast<std::size_t>(min_count * sample_count);

@@ -24,9 +24,9 @@ std::size_t GroupStore::get_free_member_count() const {
 std::uint32_t GroupStore::add_group(const simd::Int8Vector& base,
                                     std::span<const simd::FineVector> members,
                                     std::uint32_t owner_word) {
-  const std::uint32_t offset = words_.size();
-  auto* scale_bytes = reinterpret_cast<std::uint8_t*>(&words_[offset]);
-  std::uint32_t* owner_words = &words_[offset + count_scale_words(members.size())];
+  std::array<std::uint32_t, kMaxMemberCount * kMaxWordsPerMember> words{};
+  auto* scale_bytes = reinterpret_cast<std::uint8_t*>(words.data());
+  std::uint32_t* owner_words = &words[count_scale_words(members.size())];
   auto* heads = reinterpret_cast<simd::MemberHead*>(owner_words + members.size());
   auto* end = reinterpret_cast<std::uint8_t*>(heads + members.size());
   for (std::size_t member = 0; member < members.size(); ++member) {
@@ -38,21 +38,53 @@ std::uint32_t GroupStore::add_group(const simd::Int8Vector& base,
     std::memcpy(end, code.tail.data(), code.scale.shift * simd::kTailBytesPerBit);
     end += code.scale.shift * simd::kTailBytesPerBit;
   }
-  words_.resize(offset + (end - scale_bytes) / sizeof(std::uint32_t));
+  const std::uint32_t word_count = (end - scale_bytes) / sizeof(std::uint32_t);
+  const std::uint32_t offset = allocate_words(word_count);
+  std::memcpy(&words_[offset], words.data(), end - scale_bytes);
   return offset;
 }
 
-std::uint32_t GroupStore::copy_group(GroupView group, std::uint32_t owner_word) {
-  const std::uint32_t offset = words_.size();
-  const std::span<const simd::MemberScale> scales = group.get_scales();
-  std::memcpy(&words_[offset], scales.data(), scales.size_bytes());
-  std::uint32_t* heads =
-      std::fill_n(&words_[offset + count_scale_words(scales.size())], scales.size(), owner_word);
-  const std::size_t code_bytes =
-      group.get_tail(scales.size()) - reinterpret_cast<const char*>(group.get_heads());
-  std::memcpy(heads, group.get_heads(), code_bytes);
-  words_.resize(heads - words_.data() + code_bytes / sizeof(std::uint32_t));
+void GroupStore::release_group(std::uint32_t offset) {
+  const GroupView group = get_group(offset);
+  std::uint32_t end =
+      reinterpret_cast<const std::uint32_t*>(group.get_tail(group.get_scales().size())) -
+      words_.data();
+  if (const auto next = sizes_by_offset_.find(end); next != sizes_by_offset_.end()) {
+    end += next->second;
+    erase_extent(next->first, next->second);
+  }
+  if (auto previous = sizes_by_offset_.lower_bound(offset); previous != sizes_by_offset_.begin()) {
+    const auto [previous_offset, previous_size] = *--previous;
+    if (previous_offset + previous_size == offset) {
+      erase_extent(previous_offset, previous_size);
+      offset = previous_offset;
+    }
+  }
+  insert_extent(offset, end - offset);
+}
+
+std::uint32_t GroupStore::allocate_words(std::uint32_t word_count) {
+  const auto extent = sizes_and_offsets_.lower_bound({word_count, 0});
+  if (extent == sizes_and_offsets_.end()) {
+    words_.resize(words_.size() + word_count);
+    return words_.size() - word_count;
+  }
+  const auto [size, offset] = *extent;
+  erase_extent(offset, size);
+  if (size > word_count) insert_extent(offset + word_count, size - word_count);
   return offset;
+}
+
+void GroupStore::insert_extent(std::uint32_t offset, std::uint32_t word_count) {
+  sizes_by_offset_.emplace(offset, word_count);
+  sizes_and_offsets_.emplace(word_count, offset);
+  free_word_count_ += word_count;
+}
+
+void GroupStore::erase_extent(std::uint32_t offset, std::uint32_t word_count) {
+  sizes_by_offset_.erase(offset);
+  sizes_and_offsets_.erase({word_count, offset});
+  free_word_count_ -= word_count;
 }
 
 }  // namespace kestrel::hot

@@ -2,8 +2,11 @@
 //
 // A group is, in 32-bit words: the member count and the members' scales; one word per member for
 // the owner; the members' heads; their tails. An estimate reads only the part before the tails. One
-// writer at a time adds groups, and readers take no lock.
+// writer at a time adds and releases groups, and readers take no lock.
 #pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <atomic>
 
@@ -57,8 +60,9 @@ class GroupStore {
   // Returns the group's offset. Requires 1 to kMaxMemberCount members.
   std::uint32_t add_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members,
                           std::uint32_t owner_word);
-  // Like add_group for the members of a group of another store, with its base.
-  std::uint32_t copy_group(GroupView group, std::uint32_t owner_word);
+  // Lets add_group reuse the words of a group that no reader holds.
+  void release_group(std::uint32_t offset);
+  std::size_t get_reusable_bytes() const { return free_word_count_ * sizeof(std::uint32_t); }
   GroupView get_group(std::uint32_t offset) const { return GroupView(&words_[offset]); }
   // Covers the heads of four members.
   [[gnu::always_inline]] void prefetch_group(std::uint32_t offset) const {
@@ -74,7 +78,16 @@ class GroupStore {
   }
 
  private:
+  // Takes the smallest free extent that fits, or appends.
+  std::uint32_t allocate_words(std::uint32_t word_count);
+  void insert_extent(std::uint32_t offset, std::uint32_t word_count);
+  void erase_extent(std::uint32_t offset, std::uint32_t word_count);
+
   simd::GrowingArray<std::uint32_t> words_{UINT32_MAX};
+  // The free extents, of which no two are adjacent.
+  absl::btree_map<std::uint32_t, std::uint32_t> sizes_by_offset_;
+  absl::btree_set<std::pair<std::uint32_t, std::uint32_t>> sizes_and_offsets_;
+  std::atomic<std::uint32_t> free_word_count_ = 0;
 };
 
 }  // namespace kestrel::hot

@@ -20,7 +20,20 @@ void HashChains::add_item(std::uint64_t hash,
   links_.resize(item + 1);
   links_[item].store(head.load(std::memory_order_relaxed), std::memory_order_release);
   head.store(get_tag(hash) << kItemBits | item, std::memory_order_release);
-  if (item >= heads_.size() * kItemsPerBucket) split_next_bucket(get_hash);
+  if (item >= first_item_ + heads_.size() * kItemsPerBucket) split_next_bucket(get_hash);
+}
+
+// A reader that is at an unlinked item continues through its link, which stays.
+void HashChains::unlink_items(std::uint64_t hash,
+                              absl::FunctionRef<bool(std::uint32_t)> is_removed) {
+  std::atomic<std::uint32_t>* tail = &heads_[get_bucket(hash, heads_.size())];
+  for (std::uint32_t link = *tail; is_present(link, first_item_); link = *tail) {
+    if (is_removed(get_item(link))) {
+      tail->store(links_[get_item(link)], std::memory_order_release);
+    } else {
+      tail = &links_[get_item(link)];
+    }
+  }
 }
 
 void HashChains::widen_links() {
@@ -51,7 +64,8 @@ void HashChains::split_next_bucket(absl::FunctionRef<std::uint64_t(std::uint32_t
   const std::size_t split_bit = std::bit_floor(added);
   announced_bucket_count_ = added + 1;
   std::array tails = {&heads_[added - split_bit], &heads_[added]};
-  for (std::uint32_t link = *tails[0]; link != 0; link = links_[get_item(link)]) {
+  for (std::uint32_t link = *tails[0]; is_present(link, first_item_);
+       link = links_[get_item(link)]) {
     auto*& tail = tails[(get_hash(get_item(link)) & split_bit) == 0 ? 0 : 1];
     tail->store(link, std::memory_order_release);
     tail = &links_[get_item(link)];

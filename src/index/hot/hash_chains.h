@@ -28,17 +28,25 @@ class HashChains {
   void reserve_items(std::size_t item_count);
   // Adds the next item. `get_hash` returns the hash of any item, including this one.
   void add_item(std::uint64_t hash, absl::FunctionRef<std::uint64_t(std::uint32_t)> get_hash);
+  // Unlinks the items of the bucket of `hash` for which is_removed(item) is true.
+  void unlink_items(std::uint64_t hash, absl::FunctionRef<bool(std::uint32_t)> is_removed);
+  // These two may overlap the writer. The first hides the items below `first_item`. The second
+  // frees them, and requires that every call which began before they were hidden has ended.
+  void drop_items(std::uint32_t first_item) { first_item_ = first_item; }
+  void release_dropped_items() { links_.release_prefix(first_item_); }
 
   // Calls visit(item), newest first, until it returns false. The items include all that have
   // `hash`. A concurrent split restarts the sequence, so a reader's `visit` must be idempotent.
   template <typename Visit>
   void visit_candidates(std::uint64_t hash, const Visit& visit) const {
+    const std::uint32_t first_item = first_item_;
     std::size_t bucket_count = 0;
     std::size_t bucket = 0;
     do {
       bucket_count = heads_.size();
       bucket = get_bucket(hash, bucket_count);
-      for (std::uint32_t link = heads_[bucket]; link != 0; link = links_[get_item(link)]) {
+      for (std::uint32_t link = heads_[bucket]; is_present(link, first_item);
+           link = links_[get_item(link)]) {
         if (link >> kItemBits == get_tag(hash) && !visit(get_item(link))) break;
       }
     } while (was_split(bucket, bucket_count));
@@ -87,6 +95,9 @@ class HashChains {
     return std::max<std::uint32_t>(hash >> (32 + kItemBits), 1);
   }
   static std::uint32_t get_item(std::uint32_t link) { return link % (1U << kItemBits); }
+  static bool is_present(std::uint32_t link, std::uint32_t first_item) {
+    return link != 0 && get_item(link) >= first_item;
+  }
   static std::size_t get_bucket(std::uint64_t hash, std::size_t bucket_count) {
     const std::size_t half = std::bit_floor(bucket_count);
     const std::size_t bucket = hash & (2 * half - 1);
@@ -100,6 +111,7 @@ class HashChains {
   simd::GrowingArray<std::atomic<std::uint32_t>> links_;  // One link per item.
   // The bucket count after the last split that began. Stored before that split changes any link.
   std::atomic<std::size_t> announced_bucket_count_ = 0;
+  std::atomic<std::uint32_t> first_item_ = 0;
 };
 
 }  // namespace kestrel::hot

@@ -12,6 +12,7 @@
 #include "index/hot/crowded_groups.h"
 #include "index/hot/index_data.h"
 #include "index/hot/photo_grouping.h"
+#include "index/hot/row_evictor.h"
 #include "index/hot/search_planner.h"
 #include "index/hot/snapshot_file.h"
 
@@ -127,6 +128,8 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
     codes[index] = simd::get_coarse_code(vectors[index]);
     data_->prefetch_buckets(rows[index], hash_vector(codes[index]));
   }
+  const auto guard = data_->epochs.enter_read();
+  const std::lock_guard append_lock(data_->append_mutex);
   std::unique_lock lock(data_->node_mutex);
   RETURN_IF_ERROR(data_->validate_capacity(rows.size(), rows.size()));
   const VectorIds vector_ids = add_vectors(rows, vectors, codes, *data_);
@@ -140,6 +143,7 @@ Status HotIndex::append_rows(std::span<const ImageRow> rows) {
 std::size_t HotIndex::link_pending_rows(std::size_t max_row_count) {
   std::size_t linked_count = 0;
   for (; linked_count < max_row_count; ++linked_count) {
+    const auto guard = data_->epochs.enter_read();
     const std::optional<graph::LinkedNode> linked = data_->linker.link_next_node();
     if (!linked) break;
     add_aliases_for_crowded_groups(*linked, *data_);
@@ -155,6 +159,27 @@ std::size_t HotIndex::link_pending_rows(std::size_t max_row_count) {
 
 std::size_t HotIndex::get_pending_row_count() const { return data_->linker.get_pending_count(); }
 
+bool HotIndex::evict_rows(LogPosition after_position, std::size_t thread_count,
+                          const std::stop_token& stop_token) {
+  const auto link_pending_nodes = [&] { link_pending_rows(get_pending_row_count()); };
+  was_eviction_stopped_ =
+      was_eviction_stopped_ ||
+      !hot::evict_rows(*data_, after_position, link_pending_nodes, thread_count, stop_token);
+  return !was_eviction_stopped_;
+}
+
+std::uint64_t HotIndex::count_handed_off_rows(LogPosition after_position) const {
+  const auto guard = data_->epochs.enter_read();
+  const std::uint32_t begin = data_->find_rows({.after_position = after_position}).begin;
+  return begin - std::min(begin, data_->first_row.load());
+}
+
+std::uint64_t HotIndex::count_deleted_rows() const {
+  const std::uint64_t masked_count = data_->states.count_masked(0);
+  return masked_count -
+         std::min<std::uint64_t>(masked_count, data_->evicted_counts.load().masked_count);
+}
+
 Status HotIndex::apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                                LogPosition first_position) {
   apply_and_match({change, ids, first_position});
@@ -162,6 +187,7 @@ Status HotIndex::apply_changes(RowChange change, std::span<const std::uint64_t> 
 }
 
 std::vector<std::size_t> HotIndex::apply_and_match(const index::RowChangeRun& run) {
+  const auto guard = data_->epochs.enter_read();
   std::vector<std::size_t> matched_indexes;
   for (std::size_t index = 0; index < run.ids.size(); ++index) {
     if (applier_->apply_change(run.change, run.ids[index], run.first_position + index)) {
@@ -174,6 +200,7 @@ std::vector<std::size_t> HotIndex::apply_and_match(const index::RowChangeRun& ru
 void HotIndex::expire_history(LogPosition position) { data_->states.expire_history(position); }
 
 Result<std::optional<ImageRow>> HotIndex::find_image(ImageId image_id, index::ReadView view) const {
+  const auto guard = data_->epochs.enter_read();
   std::optional<ImageRow> match;
   data_->rows_by_image.visit_candidates(mix_bits(image_id), [&](std::uint32_t row_index) {
     if (data_->rows.read_field(row_index, kImageId) != image_id ||
@@ -188,6 +215,7 @@ Result<std::optional<ImageRow>> HotIndex::find_image(ImageId image_id, index::Re
 }
 
 std::uint64_t HotIndex::count_images(index::ReadView view, index::WorkBudget* budget) const {
+  const auto guard = data_->epochs.enter_read();
   const RowRange range = data_->find_rows(view);
   constexpr std::uint32_t kRowsPerStep = 1 << 20;
   std::uint64_t image_count = range.size();
@@ -204,6 +232,7 @@ Result<std::vector<ImageRow>> HotIndex::list_merchant_images(MerchantId merchant
                                                              std::size_t limit,
                                                              index::ReadView view,
                                                              index::WorkBudget* budget) const {
+  const auto guard = data_->epochs.enter_read();
   const auto visit_rows = [&](const auto& visit) {
     if (const auto merchant_index = data_->merchants.find_list(merchant_id))
       data_->visit_merchant_rows(*merchant_index, 0, visit);
@@ -215,8 +244,9 @@ Result<std::vector<ImageRow>> HotIndex::list_product_images(ProductId product_id
                                                             ImageId min_image_id, std::size_t limit,
                                                             index::ReadView view,
                                                             index::WorkBudget* budget) const {
+  const auto guard = data_->epochs.enter_read();
   std::vector<std::uint32_t> row_indexes;
-  data_->products.visit_rows(product_id, 0,
+  data_->products.visit_rows(product_id, data_->first_row,
                              [&](std::uint32_t row_index) { row_indexes.push_back(row_index); });
   // A concurrent insert can repeat rows.
   std::ranges::sort(row_indexes);
@@ -226,15 +256,24 @@ Result<std::vector<ImageRow>> HotIndex::list_product_images(ProductId product_id
 }
 
 index::IndexUsage HotIndex::get_usage() const {
-  const std::uint64_t masked_row_count =
-      data_->states.count_masked(index::ReadView().read_position);
-  const std::uint32_t row_count = data_->rows.size();
-  std::uint64_t memory_bytes = sizeof(IndexData) +
-                               data_->merchant_ordinals.get_span().size_bytes() +
-                               data_->states.get_memory_bytes(row_count);
-  data_->visit_arrays([&](const auto& array) { memory_bytes += array.get_span().size_bytes(); });
-  return {
-      .row_count = row_count, .masked_row_count = masked_row_count, .memory_bytes = memory_bytes};
+  constexpr std::size_t kSlotBytes =
+      sizeof(simd::Int8Vector) + sizeof(graph::EdgeList) + sizeof(graph::Node);
+  const EvictedCounts evicted = data_->evicted_counts;
+  index::IndexUsage usage{
+      .row_count = data_->rows.size() - evicted.row_count,
+      .masked_row_count =
+          data_->states.count_masked(index::ReadView().read_position) - evicted.masked_count,
+      .memory_bytes = sizeof(IndexData) + data_->merchant_ordinals.get_memory_bytes() +
+                      data_->removed_rows.get_memory_bytes() +
+                      data_->states.get_memory_bytes(data_->get_row_count()),
+      .evicted_row_count = evicted.row_count,
+      .reusable_bytes = data_->groups.get_reusable_bytes()};
+  for (const graph::Layer& layer : data_->graph.layers) {
+    usage.memory_bytes += layer.added_indexes.get_memory_bytes();
+    usage.reusable_bytes += layer.released_slot_count * kSlotBytes;
+  }
+  data_->visit_arrays([&](const auto& array) { usage.memory_bytes += array.get_memory_bytes(); });
+  return usage;
 }
 
 std::vector<MerchantId> HotIndex::list_merchants() const {
@@ -253,6 +292,7 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
       query.effort * index::compute_page_widening(query.excluded_product_ids.size());
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
+    const auto guard = data.epochs.enter_read();
     Calibration calibration = data.calibration.load();
     calibration.margin *= effort;
     calibration.far_margin *= effort;

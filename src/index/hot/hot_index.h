@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <span>
+#include <stop_token>
 
 #include "base/file.h"
 #include "index/common/segment_index.h"
@@ -14,7 +15,7 @@ class OnlineCalibrator;
 struct IndexData;
 
 // Thread safety is that of index::SegmentIndex, except that any threads may call
-// link_pending_rows at any time. Searches take no lock.
+// link_pending_rows at any time, and one more thread evict_rows. Searches take no lock.
 class HotIndex final : public index::SegmentIndex {
  public:
   static std::unique_ptr<HotIndex> create_empty();
@@ -34,6 +35,16 @@ class HotIndex final : public index::SegmentIndex {
   // Counts the appended rows that no link_pending_rows call has taken.
   // In both methods, rows that share a graph node count once, and copies of known photos do not.
   std::size_t get_pending_row_count() const;
+
+  // Removes the rows through `after_position`, and those whose mask has left the history. Reads
+  // miss the former from then on, whatever their view is. Blocks until the reads that began earlier
+  // have ended. Returns false if it was stopped: the index stays usable, but refuses to evict
+  // again.
+  bool evict_rows(LogPosition after_position, std::size_t thread_count = 1,
+                  const std::stop_token& stop_token = {});
+  // The two kinds of rows that evict_rows would remove. The second count is approximate.
+  std::uint64_t count_handed_off_rows(LogPosition after_position) const;
+  std::uint64_t count_deleted_rows() const;
 
   Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
@@ -58,6 +69,7 @@ class HotIndex final : public index::SegmentIndex {
   std::unique_ptr<IndexData> data_;
   std::unique_ptr<ChangeApplier> applier_;
   std::unique_ptr<OnlineCalibrator> calibrator_;
+  bool was_eviction_stopped_ = false;
 };
 
 // The hot tier's index::SearchFunction. Every target must be a HotIndex.

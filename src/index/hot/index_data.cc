@@ -34,9 +34,8 @@ void store_vector_rows(VectorId id, VectorRows vector_rows, IndexData& data) {
 Status IndexData::validate_capacity(std::size_t row_count, std::size_t node_count) const {
   const std::size_t free_row_count =
       std::min<std::size_t>(kMaxRowCount - rows.size(), groups.get_free_member_count());
-  const std::size_t free_node_count =
-      std::min(graph::kMaxNodeCount - get_bottom_layer().nodes.size(),
-               kMaxMerchantCount - merchants.get_list_count());
+  const std::size_t free_node_count = std::min(get_bottom_layer().get_remaining_capacity(),
+                                               kMaxMerchantCount - merchants.get_list_count());
   if (row_count <= free_row_count && node_count <= free_node_count) return {};
   return make_error(StatusCode::kResourceExhausted,
                     "row_count={} and node_count={} exceed the remaining capacity of a hot index: "
@@ -71,23 +70,21 @@ std::uint32_t IndexData::add_node(const simd::Int8Vector& centroid,
 
 void IndexData::add_alias_nodes(std::uint32_t group_index) {
   const std::lock_guard lock(node_mutex);
-  if (aliased_groups.contains(group_index) ||
-      get_bottom_layer().nodes.size() + kMaxMemberCount > graph::kMaxNodeCount)
+  if (aliases_by_group.contains(group_index) || !get_bottom_layer().nodes[group_index].is_live() ||
+      get_bottom_layer().get_remaining_capacity() < kMaxMemberCount) {
     return;
+  }
+  std::vector<std::uint32_t>& aliases = aliases_by_group[group_index];
   for (std::uint32_t member = 0; member < get_group(group_index).get_scales().size(); ++member) {
-    add_alias_node({group_index, member});
+    aliases.push_back(
+        graph.layers[0].add_node(get_code({group_index, member}),
+                                 std::bit_cast<std::uint32_t>(AliasPayload{group_index, member})));
   }
 }
 
 bool IndexData::has_alias_nodes(std::uint32_t group_index) const {
   const std::lock_guard lock(node_mutex);
-  return aliased_groups.contains(group_index);
-}
-
-std::uint32_t IndexData::add_alias_node(VectorId member) {
-  aliased_groups.insert(std::uint32_t{member.node_index});
-  return graph.layers[0].add_node(get_code(member), std::bit_cast<std::uint32_t>(AliasPayload{
-                                                        member.node_index, member.member_index}));
+  return aliases_by_group.contains(group_index);
 }
 
 void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector) {
@@ -111,6 +108,7 @@ void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::Fin
   if (merchant_index == merchant_ordinals.size()) {
     merchant_ordinals.push_back(assign_merchant_ordinal(row.merchant_id));
   }
+  removed_rows.resize(row_index / 64 + 1);
   if (row.is_delisted != 0) states.initialize_delisted(row_index);
   const std::size_t refinement_index = refinements.size();
   if (has_refinement) refinements.push_back(simd::get_fine_refinement(vector));
@@ -127,7 +125,7 @@ void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::Fin
   });
   products.add_row(row_index);
   rows_by_vector.add_item(hash_vector(simd::get_coarse_code(vector)), [&](std::uint32_t item) {
-    return hash_vector(get_code(read_vector_id(rows, item)));
+    return is_removed(item) ? 0 : hash_vector(get_code(read_vector_id(rows, item)));
   });
   store_vector_rows(vector_id, vector_rows, *this);
 }
@@ -146,8 +144,11 @@ void IndexData::prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash)
 
 void IndexData::finish_load() {
   rows.finish_load();
+  removed_rows.resize(rows.size() / 64 + 1);
   for (graph::Layer& layer : graph.layers) {
     layer.linked_count = layer.nodes.size();
+    layer.added_indexes.resize(layer.linked_count);
+    layer.added_indexes.release_prefix(layer.linked_count);
     graph::LengthCode max_radius = 0;
     for (const graph::Node& node : layer.nodes.get_span()) {
       max_radius = std::max(max_radius, node.radius);
@@ -162,6 +163,7 @@ void IndexData::finish_load() {
 std::optional<VectorId> IndexData::find_vector(const simd::Int8Vector& code) const {
   std::optional<VectorId> match;
   rows_by_vector.visit_candidates(hash_vector(code), [&](std::uint32_t row_index) {
+    if (is_removed(row_index)) return true;
     const VectorId id = read_vector_id(rows, row_index);
     if (get_code(id) == code) match = id;
     return !match;
@@ -186,16 +188,17 @@ simd::FineVector IndexData::get_fine_vector(const StoredRow& row) const {
 }
 
 RowRange IndexData::find_rows(index::ReadView view) const {
+  const std::uint32_t first = first_row;
   const std::uint32_t row_count = rows.size();
   const auto count_rows_up_to = [&](LogPosition position) -> std::uint32_t {
     const auto is_included = [&](std::uint32_t row_index) {
       return rows.read_field(row_index, kPosition) <= position;
     };
-    if (row_count == 0 || !is_included(0)) return 0;
+    if (row_count == first || !is_included(first)) return first;
     // A read position is usually among the last rows, which are cached.
     std::uint32_t suffix_size = 1;
     while (!is_included(row_count - suffix_size)) {
-      suffix_size = std::min(row_count, suffix_size * 16);
+      suffix_size = std::min<std::uint64_t>(row_count - first, suffix_size * std::uint64_t{16});
     }
     std::uint32_t last_included = row_count - suffix_size;
     for (std::uint32_t step = std::bit_floor(suffix_size); step > 0; step /= 2) {

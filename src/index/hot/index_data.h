@@ -6,10 +6,12 @@
 // restored exactly: it is the group's member, unless the row has a refinement of its own. An alias
 // is a node that repeats one member of a group (see crowded_groups.h). Snapshots have none.
 //
-// One writer at a time calls the non-const methods, and readers take no lock.
+// One writer at a time calls the non-const methods, and readers take no lock. Once rows may be
+// evicted (see row_evictor.h), both hold a guard of `epochs`. The fields of the rows before
+// first_row are then undefined, and the node of a removed row may belong to another vector.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <mutex>
 #include <optional>
@@ -18,6 +20,7 @@
 #include "index/common/row_states.h"
 #include "index/common/search_query.h"
 #include "index/graph/online_linker.h"
+#include "index/graph/read_epochs.h"
 #include "index/graph/search_graph.h"
 #include "index/hot/group_store.h"
 #include "index/hot/hash_chains.h"
@@ -109,6 +112,11 @@ struct NodeContent {
   graph::LengthCode radius;
 };
 
+struct EvictedCounts {
+  std::uint32_t row_count = 0;
+  std::uint32_t masked_count = 0;  // Among them.
+};
+
 struct IndexData {
   // Returns kResourceExhausted unless this many more rows and nodes are certain to fit.
   Status validate_capacity(std::size_t row_count, std::size_t node_count) const;
@@ -119,11 +127,10 @@ struct IndexData {
   // `centroid` is the code of a single member.
   std::uint32_t add_node(const simd::Int8Vector& centroid,
                          std::span<const simd::FineVector> members);
-  // Adds an unlinked alias for each member of a group, unless it has them. These two may be called
-  // by any thread.
+  // Adds an unlinked alias for each member of a group, unless it has them or is removed. These two
+  // may be called by any thread.
   void add_alias_nodes(std::uint32_t group_index);
   bool has_alias_nodes(std::uint32_t group_index) const;
-  std::uint32_t add_alias_node(VectorId member);
   // Requires that the position exceeds all others. `vector` replaces row.vector, and has the code
   // of `vector_id`.
   void add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector);
@@ -150,23 +157,33 @@ struct IndexData {
   bool is_alias(std::uint32_t node_index) const {
     return !is_group(node_index) && get_single_vector(node_index).node_index != node_index;
   }
+  // A removed row is outside the result of find_rows, or masked at every read position.
+  bool is_removed(std::uint32_t row_index) const {
+    return row_index < first_row || (removed_rows[row_index / 64] >> row_index % 64 & 1) != 0;
+  }
+  // Includes the removed rows from first_row on.
+  std::uint32_t get_row_count() const {
+    const std::uint32_t begin = first_row;
+    return rows.size() - begin;
+  }
   std::optional<VectorId> find_vector(const simd::Int8Vector& code) const;
   VectorRows get_vector_rows(VectorId id) const;
   simd::Int8Vector get_code(VectorId id) const;
   simd::FineVector get_fine_vector(const StoredRow& row) const;
   RowRange find_rows(index::ReadView view) const;
 
-  // Calls visit(row_index) for the merchant's rows from `first_row` on, in no particular order.
+  // Calls visit(row_index) for the merchant's rows from `begin` on, in no particular order.
   template <typename Visit>
-  void visit_merchant_rows(std::uint32_t merchant_index, std::uint32_t first_row,
+  void visit_merchant_rows(std::uint32_t merchant_index, std::uint32_t begin,
                            const Visit& visit) const {
+    begin = std::max(begin, first_row.load());
     merchants.visit_runs(merchant_index, [&](std::uint32_t run_begin) {
-      for (std::uint32_t row_index = std::max(run_begin, first_row);
+      for (std::uint32_t row_index = std::max(run_begin, begin);
            row_index < rows.size() && rows.read_field(row_index, kMerchantIndex) == merchant_index;
            ++row_index) {
         visit(row_index);
       }
-      return run_begin > first_row;
+      return run_begin > begin;
     });
   }
 
@@ -204,13 +221,20 @@ struct IndexData {
   simd::GrowingArray<MerchantOrdinal> merchant_ordinals{kMaxMerchantCount};  // By merchant index.
   index::RowStates states{kMaxRowCount};
 
+  graph::ReadEpochs epochs;
+  alignas(64) std::atomic<std::uint32_t> first_row = 0;  // The earlier rows are handed off.
+  simd::GrowingArray<std::atomic<std::uint64_t>> removed_rows{kMaxRowCount / 64 + 1};  // A bitmap.
+  std::atomic<EvictedCounts> evicted_counts;
+  // Excludes an eviction's changes to chains and lists from add_row. Precedes node_mutex.
+  std::mutex append_mutex;
+
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.
   SharedCalibration calibration;
 
-  // Once the index is linked online, this serializes additions to layer 0 and guards the next
-  // field.
+  // Once the index is linked online, this serializes the writers of layer 0 and of `groups`, and
+  // guards the next field.
   mutable std::mutex node_mutex;
-  absl::flat_hash_set<std::uint32_t> aliased_groups;
+  absl::flat_hash_map<std::uint32_t, std::vector<std::uint32_t>> aliases_by_group;
 };
 
 }  // namespace kestrel::hot

@@ -17,6 +17,21 @@ void ProductTable::add_row(std::uint32_t row_index) {
                             [&](std::uint32_t run) { return hash_row(find_first_row(run)); });
 }
 
+// The last row stays, because the next add_row reads it.
+void ProductTable::drop_rows(std::uint32_t first_row) {
+  while (first_sample_ + 1 < sampled_first_rows_.size() &&
+         sampled_first_rows_[first_sample_ + 1] < first_row) {
+    ++first_sample_;
+  }
+  runs_by_product_.drop_items(first_sample_ * kRunsPerSample);
+}
+
+std::uint32_t ProductTable::release_dropped_runs() {
+  runs_by_product_.release_dropped_items();
+  sampled_first_rows_.release_prefix(first_sample_);
+  return sampled_first_rows_[first_sample_];
+}
+
 bool ProductTable::starts_run(std::uint32_t row_index) const {
   return row_index % kMaxRunLength == 0 ||
          rows_.read_field(row_index, kProductId) != rows_.read_field(row_index - 1, kProductId);

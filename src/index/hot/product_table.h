@@ -17,6 +17,10 @@ class ProductTable {
   // Call it for each row in turn, after adding it to the RowTable.
   void add_row(std::uint32_t row_index);
   void reserve_runs(std::size_t run_count) { runs_by_product_.reserve_items(run_count); }
+  // Like the two methods of HashChains. A few earlier rows stay visible, and the second method
+  // returns the first row that the table still reads.
+  void drop_rows(std::uint32_t first_row);
+  std::uint32_t release_dropped_runs();
   void widen_links() { runs_by_product_.widen_links(); }
   [[gnu::always_inline]] void prefetch_product(ProductId product_id) const {
     runs_by_product_.prefetch_bucket(mix_bits(product_id));
@@ -53,6 +57,7 @@ class ProductTable {
   const RowTable& rows_;
   simd::GrowingArray<std::uint32_t> sampled_first_rows_;  // Of every kRunsPerSample-th run.
   HashChains runs_by_product_;
+  std::uint32_t first_sample_ = 0;  // Of the runs that were not dropped.
 };
 
 }  // namespace kestrel::hot

@@ -86,7 +86,7 @@ void RowMatcher::add_hit(const StoredRow& row, float score) {
 }
 
 void RowMatcher::offer_copies(VectorId vector_id, VectorRows vector_rows) {
-  if (vector_rows.newest_row == kNoRow) return;
+  if (vector_rows.newest_row == kNoRow || vector_rows.newest_row < range_.begin) return;
   const StoredRow newest = data_.rows.read_row(vector_rows.newest_row);
   const simd::FineVector vector = data_.get_fine_vector(newest);
   const float score = scorer_.compute_score(vector);

@@ -17,7 +17,12 @@ constexpr index::WorkUnits kListedNodeCost = 25;
 // The rows of a run that are prefetched, if it is that long, besides the first.
 constexpr std::uint32_t kPrefetchedRowCount = 4;
 
-using Batch = absl::InlinedVector<std::uint32_t, kBatchSize>;
+// Its first rows may be evicted, so they cannot tell its value.
+struct Run {
+  std::uint32_t first_row;
+  std::uint32_t value;
+};
+using Batch = absl::InlinedVector<Run, kBatchSize>;
 
 // Scores rows in batches whose cache misses overlap. Consecutive rows of one node share its score.
 class RowBatcher {
@@ -33,19 +38,19 @@ class RowBatcher {
     return charge_row();
   }
 
-  // Adds the rows from `first_row` on that have its value in `column`. It may add a few others,
+  // Adds the rows from run.first_row on that have run.value in `column`. It may add a few others,
   // which offer_rows filters.
-  bool add_run(std::uint32_t first_row, Column column) {
+  bool add_run(Run run, Column column) {
     const RowTable& rows = data_.rows;
     const RowRange range = matcher_.get_row_range();
-    const std::uint64_t value = rows.read_field(first_row, column);
-    for (std::uint32_t row_index = std::max(first_row, range.begin); row_index < range.end;
+    for (std::uint32_t row_index = std::max(run.first_row, range.begin); row_index < range.end;
          ++row_index) {
       const std::uint32_t node_index = rows.read_field(row_index, kNodeIndex);
       if (!extend_last_entry(row_index, node_index)) {
-        if (row_index != first_row && rows.read_field(row_index, column) != value) break;
+        if (rows.read_field(row_index, column) != run.value) break;
         // A listed merchant is visible, so nearly all of its rows pass.
-        if (column == kMerchantIndex || passes_filters(row_index)) add_entry(row_index, node_index);
+        if (column == kMerchantIndex ? !data_.is_removed(row_index) : passes_filters(row_index))
+          add_entry(row_index, node_index);
       }
       if (!charge_row()) return false;
     }
@@ -164,15 +169,14 @@ class RowBatcher {
   std::size_t distance_count_ = 0;
 };
 
-// Adds the rows of the runs that start at `first_rows`.
-void add_runs(const Batch& first_rows, Column column, RowMatcher& matcher, RowBatcher& batcher) {
+void add_runs(const Batch& runs, Column column, RowMatcher& matcher, RowBatcher& batcher) {
   const RowTable& rows = matcher.get_data().rows;
-  for (const std::uint32_t first_row : first_rows) {
-    rows.prefetch_row(first_row);
-    rows.prefetch_row(first_row + kPrefetchedRowCount);
+  for (const Run run : runs) {
+    rows.prefetch_row(run.first_row);
+    rows.prefetch_row(run.first_row + kPrefetchedRowCount);
   }
-  for (const std::uint32_t first_row : first_rows) {
-    if (!batcher.add_run(first_row, column)) return;
+  for (const Run run : runs) {
+    if (!batcher.add_run(run, column)) return;
   }
 }
 
@@ -187,13 +191,12 @@ std::size_t scan_nodes(RowMatcher& matcher) {
   std::uint32_t begin = 0;
   while (begin < node_count && !matcher.is_stopped()) {
     const std::uint32_t count = std::min<std::uint32_t>(kBatchSize, node_count - begin);
-    simd::compute_cosines(matcher.get_components(), &layer.vectors[begin], sizeof(simd::Int8Vector),
-                          count, cosines.data());
+    layer.compute_cosines(matcher.get_components(), begin, {cosines.data(), count});
     const float bound = matcher.get_distance_bound();
     const float min_cosine = graph::convert_to_cosine(bound + max_radius);
     const std::size_t member_count = queue.get_member_count();
     for (std::uint32_t offset = 0; offset < count; ++offset) {
-      if (cosines[offset] < min_cosine) continue;
+      if (!(cosines[offset] >= min_cosine)) continue;
       const float distance = graph::convert_to_length(cosines[offset]);
       if (distance - graph::decode_length(layer.nodes[begin + offset].radius) > bound) continue;
       queue.add_node(begin + offset, distance);
@@ -224,22 +227,23 @@ std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column
   const IndexData& data = matcher.get_data();
   const RowRange range = matcher.get_row_range();
   RowBatcher batcher(matcher);
-  Batch first_rows;
+  Batch runs;
   for (const std::uint32_t list_index : list_indexes) {
+    const std::uint32_t value = column == kMerchantIndex ? list_index : lists.get_key(list_index);
     lists.visit_runs(list_index, [&](std::uint32_t first_row) {
       if (first_row >= range.end) return true;
       data.rows.prefetch_block(first_row);
       if (column != kMerchantIndex) data.states.prefetch_row(first_row);
-      first_rows.push_back(first_row);
-      if (first_rows.size() == kBatchSize) {
-        add_runs(first_rows, column, matcher, batcher);
-        first_rows.clear();
+      runs.push_back({first_row, value});
+      if (runs.size() == kBatchSize) {
+        add_runs(runs, column, matcher, batcher);
+        runs.clear();
       }
       return matcher.charge_work(kRowCost / 2) && first_row > range.begin;
     });
     if (matcher.is_stopped()) break;
   }
-  add_runs(first_rows, column, matcher, batcher);
+  add_runs(runs, column, matcher, batcher);
   return batcher.finish_scan();
 }
 

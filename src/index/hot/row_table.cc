@@ -30,6 +30,15 @@ void RowTable::add_row(const StoredRow& row) {
   row_count_.store(size() + 1, std::memory_order_release);
 }
 
+void RowTable::release_rows(std::uint32_t first_row) {
+  const std::size_t packed_count = blocks_.size();
+  if (packed_count == 0) return;
+  const std::size_t first_block =
+      std::min<std::size_t>(first_row / kRowsPerBlock, packed_count - 1);
+  words_.release_prefix(blocks_[first_block].first_word);
+  blocks_.release_prefix(first_block);
+}
+
 StoredRow RowTable::read_row(std::uint32_t row_index) const {
   StoredRow row;
   if (!is_packed(row_index)) [[unlikely]] {

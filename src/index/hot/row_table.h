@@ -61,6 +61,9 @@ class RowTable {
   explicit RowTable(std::size_t max_row_count);
 
   void add_row(const StoredRow& row);
+  // Frees the blocks before that of `first_row`, which nothing may read any more. It may overlap
+  // the writer.
+  void release_rows(std::uint32_t first_row);
 
   std::uint32_t size() const { return row_count_.load(std::memory_order_acquire); }
   std::uint64_t read_field(std::uint32_t row_index, Column column) const {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "index/hot/hash_chains.h"
 
@@ -18,6 +19,13 @@ class RunLists {
   std::uint32_t add_key(std::uint64_t key);
   // Row indexes must ascend.
   void add_row(std::uint32_t list_index, std::uint32_t row_index, bool starts_run);
+  // Lets add_row reuse the result of detach_chunks.
+  void release_chunks(std::span<const std::uint32_t> chunk_indexes);
+  // The next two may overlap the writer.
+  void uncount_row(std::uint32_t list_index) { --row_counts_[list_index]; }
+  // Returns, once, each chunk that holds only runs before the last one that starts at or before
+  // `first_row`. Requires that every visit_runs call stops there at the latest.
+  std::vector<std::uint32_t> detach_chunks(std::uint32_t list_index, std::uint32_t first_row);
   void widen_links() { lists_by_key_.widen_links(); }
 
   std::optional<std::uint32_t> find_list(std::uint64_t key) const;
@@ -71,6 +79,8 @@ class RunLists {
   simd::GrowingArray<std::atomic<std::uint32_t>> row_counts_;
   simd::GrowingArray<Chunk> chunks_;
   HashChains lists_by_key_;
+  std::vector<std::uint32_t> free_chunks_;
+  std::vector<std::uint32_t> detached_counts_;  // By list. Only detach_chunks uses it.
 };
 
 }  // namespace kestrel::hot

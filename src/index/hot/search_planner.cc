@@ -60,7 +60,7 @@ class IndexSearch {
     const std::size_t node_count = data_.get_bottom_layer().nodes.size();
     // The triangle inequality leaves about a tenth of the members of groups to estimate.
     return node_count * kScannedNodeCost +
-           (data_.rows.size() - std::min<std::size_t>(node_count, data_.rows.size())) *
+           (data_.get_row_count() - std::min<std::size_t>(node_count, data_.get_row_count())) *
                kMemberCost / 10;
   }
 
@@ -71,7 +71,7 @@ class IndexSearch {
   // Returns 0 if the scan is cheaper for any query.
   WorkUnits get_max_graph_work() const {
     const auto get_share = [&](double row_count) {
-      return std::min(row_count / data_.rows.size(), 1.0);
+      return std::min(row_count / data_.get_row_count(), 1.0);
     };
     const double share = get_share(matcher_.get_eligible_row_count()) *
                          get_share(merchants_.row_count) * get_share(categories_.row_count);

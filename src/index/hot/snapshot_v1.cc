@@ -138,7 +138,7 @@ std::vector<VectorId> convert_nodes(const V1Arrays& arrays, IndexData& data) {
     for (std::uint32_t index = 0; index < layer.nodes.size(); ++index) {
       const std::uint32_t lower_index = index * kV1LayerRatio;
       graph::Node& lower = data.graph.layers[level - 1].nodes[lower_index];
-      lower.is_promoted = true;
+      lower.state = graph::NodeState::kPromoted;
       layer.nodes[index].payload = lower_index;
       layer.nodes[index].radius = lower.radius;
     }

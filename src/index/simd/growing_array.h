@@ -42,6 +42,16 @@ class GrowingArray {
     resize(index + 1);
   }
 
+  // Frees the elements below `count`, which nothing may use any more. It may overlap the writer.
+  void release_prefix(std::size_t count) {
+    release_pages(data(), count * sizeof(T));
+    released_count_ = count;
+  }
+  std::size_t get_memory_bytes() const {
+    const std::size_t released_count = released_count_;
+    return (size() - released_count) * sizeof(T);
+  }
+
  private:
   static constexpr std::size_t kHugePageBytes = 2 << 20;
   // A huge page is resident as a whole, so below this size only the full ones are advised.
@@ -49,6 +59,7 @@ class GrowingArray {
 
   HugeArray<T> elements_;
   std::atomic<std::size_t> size_ = 0;
+  std::atomic<std::size_t> released_count_ = 0;
 };
 
 }  // namespace kestrel::simd

@@ -7,11 +7,15 @@
 #include "base/status.h"
 
 namespace kestrel::simd {
+namespace {
+
+constexpr std::size_t kPageBytes = 4096;
+
+}  // namespace
 
 void MappingDeleter::operator()(void* address) const { ::munmap(address, byte_count); }
 
 void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes) {
-  constexpr std::size_t kPageBytes = 4096;
   if (byte_count == 0) return nullptr;
   void* address = ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -25,6 +29,10 @@ void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes) {
 // The advice affects only speed, so a kernel without transparent huge pages is not an error.
 void advise_huge_pages(void* address, std::size_t byte_count) {
   ::madvise(address, byte_count, MADV_HUGEPAGE);
+}
+
+void release_pages(void* address, std::size_t byte_count) {
+  ::madvise(address, byte_count / kPageBytes * kPageBytes, MADV_DONTNEED);
 }
 
 }  // namespace kestrel::simd

@@ -7,7 +7,7 @@ namespace kestrel::search_node {
 
 // Collects what the log does to one hot segment, and cuts it into deltas. A delta ends with the
 // first record that reaches the next multiple of the interval or kMaxRowCount, so all replicas cut
-// alike. A segment and its compacted copy share one recorder. Thread-safe.
+// alike. Thread-safe.
 class DeltaRecorder {
  public:
   // 1.4 MB of rows, which is what a node buffers for each segment.

@@ -49,7 +49,7 @@ Status DeltaStore::restore_deltas(HotSegment& segment, const std::stop_token& st
       spdlog::warn("cannot save a delta: segment_id={}: {}", snapshot.id(), get_message(result));
     });
   };
-  segment.set_recorder(std::make_shared<DeltaRecorder>(snapshot.index_file().checksum(), end,
+  segment.set_recorder(std::make_unique<DeltaRecorder>(snapshot.index_file().checksum(), end,
                                                        options_.delta_interval, submit_delta));
   return {};
 }

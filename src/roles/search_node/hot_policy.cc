@@ -62,10 +62,9 @@ class HotPolicy final : public SegmentPolicy {
   }
 
   Clock::duration maintain_segments() override {
-    evictor_.finish_compactions();
     enforce_memory_limit(context_);
     release_disk_space();
-    evictor_.start_compaction(watermark_);
+    evictor_.advance_evictions(watermark_);
     const bool is_loading = std::ranges::any_of(context_.slots.get_slots(), [](const auto& entry) {
       return entry.second.load && !entry.second.is_served;
     });

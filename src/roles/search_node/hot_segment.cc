@@ -1,8 +1,5 @@
 #include "roles/search_node/hot_segment.h"
 
-#include "index/hot/compaction.h"
-#include "roles/search_node/segment_table.h"
-
 namespace kestrel::search_node {
 namespace {
 
@@ -10,11 +7,6 @@ constexpr std::size_t kLinkBatchSize = 32;
 // An index learns which photos to group from the first nodes that it links. Until then each photo
 // is a node, which takes half as much memory again, and up to four times as long to link.
 constexpr std::uint64_t kFirstLinkedRowCount = 12'288;
-// A compaction copies at most this many rows for each one that it removes. Handoffs come in batches
-// and are awaited, whereas deletes are continuous.
-constexpr std::uint64_t kMaxRowsPerHandedOffRow = 1024;
-constexpr std::uint64_t kMaxRowsPerMaskedRow = 32;
-constexpr std::uint64_t kMinMaskedRowCount = 100;
 
 }  // namespace
 
@@ -42,30 +34,10 @@ Status HotSegment::restore_delta(const delta::HotDelta& delta) {
   return {};
 }
 
-bool HotSegment::is_compaction_due(index::ReadView view) const {
-  const hot::RemovableRows rows = hot::count_removable_rows(index_, view);
-  return (rows.handed_off_count > 0 &&
-          rows.handed_off_count * kMaxRowsPerHandedOffRow >= rows.total_count) ||
-         (rows.masked_count >= kMinMaskedRowCount &&
-          rows.masked_count * kMaxRowsPerMaskedRow >= rows.total_count);
-}
-
-Result<std::shared_ptr<HotSegment>> HotSegment::make_compacted_copy(
-    index::ReadView view, const SegmentTable& table, const std::stop_token& stop_token) const {
-  const hot::RowSelection selection = hot::select_rows(index_, view);
-  if (view.read_position < table.get_oldest_readable_position()) {
-    return make_error(StatusCode::kAborted, "read_position={} expired while the flags were read",
-                      view.read_position);
-  }
-  ASSIGN_OR_RETURN(std::unique_ptr<hot::HotIndex> index,
-                   hot::compact_index(index_, selection, stop_token));
-  auto copy =
-      std::make_shared<HotSegment>(get_descriptor(), partition_id_, router_, std::move(index));
-  copy->set_initial_position(view.read_position);
-  copy->raise_after_position(view.after_position);
-  copy->recorder_ = recorder_;
-  copy->evicted_row_count_ = evicted_row_count_ + selection.removed_count;
-  return copy;
+bool HotSegment::evict_rows(LogPosition watermark, std::size_t thread_count,
+                            const std::stop_token& stop_token) {
+  raise_after_position(watermark);
+  return index_.evict_rows(watermark, thread_count, stop_token);
 }
 
 void HotSegment::link_rows(const std::stop_token& stop_token) {
@@ -93,7 +65,7 @@ Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full)
     }
     if (recorder_ == nullptr || has_stopped_indexing()) continue;
     recorder_->add_record({record->get_last_position(), record->get_time_ms()}, rows, changes,
-                          get_descriptor().after_position());
+                          get_after_position());
   }
   return {};
 }

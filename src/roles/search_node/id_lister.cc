@@ -33,6 +33,7 @@ Result<pb::IdPage> list_hot_ids(const index::SegmentIndex& index, index::ReadVie
   pb::IdPage page;
   view.after_position = std::max(view.after_position, cursor.after_position());
   if (view.after_position >= view.read_position) return page;
+  const auto guard = data.epochs.enter_read();
   const hot::RowRange range = data.find_rows(view);
   const std::uint32_t end = range.begin + std::min(range.size(), rows_per_page);
   DeltaWriter image_ids(*page.mutable_image_id_deltas());

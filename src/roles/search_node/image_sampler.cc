@@ -14,6 +14,7 @@ constexpr int kMaxDrawCount = 8;
 Result<std::optional<ImageId>> draw_hot_image_id(const index::SegmentIndex& index,
                                                  index::ReadView view, std::mt19937_64& random) {
   const hot::IndexData& data = dynamic_cast<const hot::HotIndex&>(index).get_data();
+  const auto guard = data.epochs.enter_read();
   const hot::RowRange range = data.find_rows(view);
   if (range.size() == 0) return std::optional<ImageId>();
   return std::optional(data.rows.read_field(range.begin + random() % range.size(), hot::kImageId));

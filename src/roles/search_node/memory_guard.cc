@@ -38,17 +38,13 @@ void enforce_memory_limit(const SegmentPolicy::Context& context) {
   const auto exceeds_margins = [&](int margin_count) {
     return used_bytes > context.memory.get_index_limit_bytes(margin_count);
   };
-  // Retired segments and compacted copies are about to be freed.
+  // Retired segments are about to be freed.
   const bool must_withdraw =
       context.slots.count_assigned_bytes() > context.memory.get_index_limit_bytes(1);
   const bool has_free_memory =
       used_bytes < kReloadMemoryShare * context.memory.get_index_limit_bytes();
   for (auto& [segment_id, slot] : context.slots.get_slots()) {
     if (!slot.load) continue;
-    if (slot.compaction) {
-      if (exceeds_margins(1) || slot.assignment.is_unloaded) slot.compaction->request_stop();
-      continue;
-    }
     if (slot.retirement_time) {
       if (exceeds_margins(2)) slot.retirement_time = Clock::now();
       continue;

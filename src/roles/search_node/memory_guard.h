@@ -5,7 +5,7 @@
 namespace kestrel::search_node {
 
 // Keeps a hot node's growing indexes within its MemoryBudget. Above the index limit no further
-// segment is loaded. Above it by one margin, compactions and staged segments give way; by two,
+// segment is loaded. Above it by one margin, staged segments give way; by two,
 // retired segments are released early; by three, the segments stop indexing uploads.
 //
 // It unloads a live segment that still indexes only if the manifest says so, which the controller

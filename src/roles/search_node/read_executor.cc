@@ -176,9 +176,19 @@ class ReadExecution {
       add_image(row, response_).set_is_delisted(row.is_delisted != 0);
   }
 
+  // True if an eviction may have removed rows of the view while they were read.
+  bool has_lost_rows() const {
+    return std::ranges::any_of(targets_,
+                               [&](const auto& target) { return lacks_rows(*target.segment); });
+  }
+
   pb::ReadResponse take_response() { return std::move(response_); }
 
  private:
+  bool lacks_rows(const ServedSegment& segment) const {
+    return traits_.starts_at_watermark && view_.after_position < segment.get_after_position();
+  }
+
   void search_together(const pb::ReadRequest& request, const index::SearchQuery& query,
                        std::span<const ReadableTarget> targets, index::HitCollector& hits) {
     absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
@@ -214,10 +224,7 @@ class ReadExecution {
   pb::TargetOutcome admit_target(const ReadableTarget& target) {
     const ServedSegment& segment = *target.segment;
     if (segment.is_corrupt()) return pb::TARGET_OUTCOME_CORRUPT;
-    if (traits_.starts_at_watermark &&
-        view_.after_position < segment.get_descriptor().after_position()) {
-      return pb::TARGET_OUTCOME_NOT_HELD;
-    }
+    if (lacks_rows(segment)) return pb::TARGET_OUTCOME_NOT_HELD;
     if (view_.read_position < segment.get_initial_position()) {
       return pb::TARGET_OUTCOME_POSITION_EXPIRED;
     }
@@ -314,6 +321,7 @@ pb::ReadResponse execute_read(Tier tier, const SegmentTable& table, const pb::Re
     if (request.has_list()) execution.list_images(request.list(), budget);
     if (request.has_list_ids()) execution.list_target_ids(request.list_ids());
     if (request.has_sample()) execution.sample_images(request.sample());
+    if (execution.has_lost_rows()) return reject_read(state, request, pb::TARGET_OUTCOME_NOT_HELD);
     // History that expired during the read may have exposed later changes to it.
     if (!is_expired()) return execution.take_response();
   }

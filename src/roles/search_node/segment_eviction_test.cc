@@ -52,8 +52,11 @@ TEST_F(EvictionTest, HandedOffRowsLeaveMemoryWithoutTheStoreAndAgainAfterARestar
   commit_watermark(200);
   for (int start_count = 0; start_count < 2; ++start_count) {
     ASSERT_TRUE(wait_for_eviction());
-    EXPECT_EQ(get_segment_status().row_count(), kRowCount - 200);
-    EXPECT_EQ(get_segment_status().evicted_row_count(), 201);
+    // The deleted row stays while its mask is in the history, which a restart does not restore.
+    EXPECT_EQ(get_segment_status().row_count(), kRowCount - 199 - start_count);
+    EXPECT_EQ(get_segment_status().masked_row_count(), 1 - start_count);
+    EXPECT_EQ(get_segment_status().evicted_row_count(), 200 + start_count);
+    EXPECT_GT(get_segment_status().reusable_memory_bytes(), 200 * 80);
     EXPECT_GT(get_status().metrics().at("evicted_bytes_total"), 200 * 100);
     EXPECT_EQ(count_hot_images(), kRowCount - 200);
     EXPECT_THAT(search_hot_images(kRowCount), Contains(kRowCount));
@@ -77,14 +80,18 @@ TEST_F(EvictionTest, RowsStayWhileAGatewayMayUseTheEarlierWatermark) {
 }
 
 TEST_F(EvictionTest, DeletedRowsLeaveMemoryWithoutAHandoff) {
+  options.history_duration = {};
   start_node();
   for (ProductId id = 0; id < 25; ++id)
     append_write(fmt::format("delete_products {{ ids: {} }}", id));
-  EXPECT_TRUE(wait_until([&] { return get_segment_status().evicted_row_count() == 100; }));
+  EXPECT_TRUE(wait_until([&] {
+    node->finish_batch(/*is_caught_up=*/true);
+    return get_segment_status().evicted_row_count() == 100;
+  }));
   EXPECT_EQ(get_segment_status().row_count(), kRowCount - 100);
 }
 
-TEST_F(EvictionTest, WritesDuringCompactionsAreAllApplied) {
+TEST_F(EvictionTest, WritesDuringEvictionsAreAllApplied) {
   start_node();
   ImageId step = 0;
   for (; get_segment_status().evicted_position() < 20 && step < 200; ++step) {
@@ -94,17 +101,18 @@ TEST_F(EvictionTest, WritesDuringCompactionsAreAllApplied) {
     ASSERT_EQ(count_hot_images(), kRowCount - step - 1);
     ASSERT_TRUE(step % 20 != 19 || wait_for_eviction());
   }
-  EXPECT_EQ(get_segment_status().row_count(), kRowCount - step);
+  EXPECT_EQ(get_segment_status().row_count() - get_segment_status().masked_row_count(),
+            kRowCount - step);
 }
 
-TEST_F(EvictionTest, NodeWithoutMemoryForACopyReportsIt) {
+TEST_F(EvictionTest, NodeWithoutMemoryForACopyEvicts) {
   start_node();
   ASSERT_TRUE(wait_until([&] { return get_segment_status().is_ready(); }));
   options.memory_limit_bytes = get_segment_status().memory_bytes() * 3 / 2;
   start_node();
   commit_watermark(200);
-  EXPECT_TRUE(wait_until([&] { return get_segment_status().is_eviction_blocked(); }));
-  EXPECT_EQ(get_segment_status().evicted_position(), 0);
+  EXPECT_TRUE(wait_for_eviction());
+  EXPECT_EQ(get_segment_status().row_count(), kRowCount - 200);
   EXPECT_EQ(count_hot_images(), kRowCount - 200);
 }
 
@@ -222,7 +230,7 @@ TEST_F(DeltaTest, ReleasedSegmentLeavesNoFileAlthoughItsSavesWereQueued) {
   EXPECT_TRUE(wait_until([&] { return std::filesystem::is_empty(options.cache_directory); }));
 }
 
-TEST_F(DeltaTest, ChainContinuesThroughACompactionAndKeepsItsWatermark) {
+TEST_F(DeltaTest, ChainContinuesThroughAnEvictionAndKeepsItsWatermark) {
   start_node();
   commit_watermark(200);
   ASSERT_TRUE(wait_for_eviction());

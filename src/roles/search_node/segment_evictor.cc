@@ -1,88 +1,81 @@
 #include "roles/search_node/segment_evictor.h"
 
 #include <spdlog/spdlog.h>
-
-#include "roles/search_node/hot_segment.h"
+#include <spdlog/stopwatch.h>
 
 namespace kestrel::search_node {
 namespace {
 
-constexpr auto kRetryDelay = std::chrono::seconds(1);
+// Handoffs come in batches and are awaited, whereas deletes are continuous. They wait for this
+// long per row of the segment, so that the sweeps of its edges take about 1% of a core.
+constexpr auto kDelayPerRow = std::chrono::microseconds(1);
+constexpr auto kMinDelay = std::chrono::seconds(1);
+constexpr std::size_t kCoresPerThread = 4;
 
-// The slot keeps `source` until the compaction has finished.
-std::unique_ptr<SegmentLoad> make_compaction(const SegmentPolicy::Context& context,
-                                             const HotSegment& source, index::ReadView view) {
-  return std::make_unique<SegmentLoad>(
-      context.table,
-      [&table = context.table, &source, view](SegmentLoad& load,
-                                              const std::stop_token& stop_token) -> Status {
-        ASSIGN_OR_RETURN(const auto copy, source.make_compacted_copy(view, table, stop_token));
-        load.set_segment(copy);
-        return {};
-      },
-      context.request_reconciliation);
+// Restoring a replica is more urgent than an eviction.
+bool is_restoring(const SegmentSlot& slot) {
+  return slot.load && slot.assignment.is_live && !slot.retirement_time &&
+         (!slot.is_served || slot.get_segment()->has_link_backlog());
 }
 
 }  // namespace
 
-void SegmentEvictor::start_compaction(LogPosition watermark) {
-  horizon_.add_sample(Clock::now(), {watermark, context_.table.get_state().applied_position});
-  std::optional<index::ReadView> view = horizon_.get_view();
-  if (!view) return;
-  view->read_position =
-      std::max(view->read_position, context_.table.get_oldest_readable_position());
-  // Restoring a replica is more urgent.
-  bool is_busy = false;
-  std::uint64_t live_bytes = 0;
-  for (const auto& [segment_id, slot] : context_.slots.get_slots()) {
-    if (slot.compaction) is_busy = true;
-    if (!slot.load || !slot.assignment.is_live || slot.retirement_time) continue;
-    is_busy = is_busy || !slot.is_served || slot.get_segment()->has_link_backlog();
-    live_bytes += slot.estimate_memory_bytes();
+void SegmentEvictor::advance_evictions(LogPosition watermark) {
+  if (has_finished_.exchange(false)) {
+    thread_.join();
+    segment_.reset();
   }
-  const std::uint64_t total_bytes = context_.slots.count_total_bytes();
-  const std::uint64_t limit_bytes = context_.memory.get_index_limit_bytes();
-  for (auto& [segment_id, slot] : context_.slots.get_slots()) {
-    slot.is_eviction_blocked = false;
-    if (!slot.is_served || slot.retirement_time || slot.compaction) continue;
-    const auto& segment = dynamic_cast<const HotSegment&>(*slot.get_segment());
-    if (view->read_position < segment.get_initial_position()) continue;
-    if (!segment.is_compaction_due(*view)) {
-      slot.evicted_position = view->after_position;
-    } else if (!segment.is_healthy() || live_bytes + slot.estimate_memory_bytes() > limit_bytes) {
-      slot.is_eviction_blocked = true;
-    } else if (!is_busy && slot.is_ready() && !slot.assignment.is_superseded &&
-               total_bytes + slot.estimate_memory_bytes() <= limit_bytes &&
-               Clock::now() >= slot.next_compaction_time) {
-      slot.compaction = make_compaction(context_, segment, *view);
-      is_busy = true;
+  horizon_.add_sample(Clock::now(), watermark);
+  watermark = horizon_.get_watermark();
+  auto& slots = context_.slots.get_slots();
+  const bool may_start =
+      std::ranges::none_of(slots, [](const auto& entry) { return is_restoring(entry.second); });
+  bool is_segment_served = false;
+  for (auto& [segment_id, slot] : slots) {
+    if (!slot.is_served) continue;
+    const auto segment = std::static_pointer_cast<HotSegment>(slot.get_segment());
+    if (segment != segment_ && !slot.retirement_time) {
+      const hot::HotIndex& index = segment->get_hot_index();
+      const bool has_handed_off_rows = index.count_handed_off_rows(watermark) > 0;
+      if (!has_handed_off_rows) slot.evicted_position = watermark;
+      if (!segment_ && may_start && slot.is_ready() &&
+          (has_handed_off_rows ||
+           (Clock::now() >= slot.next_eviction_time && index.count_deleted_rows() > 0))) {
+        slot.next_eviction_time =
+            make_deadline(kMinDelay + index.get_usage().row_count * kDelayPerRow);
+        start_eviction(segment, watermark);
+      }
     }
+    is_segment_served = is_segment_served || segment == segment_;
   }
+  if (!is_segment_served) thread_.request_stop();
 }
 
-void SegmentEvictor::finish_compactions() {
-  for (auto& [segment_id, slot] : context_.slots.get_slots()) {
-    if (!slot.compaction) continue;
-    if (slot.retirement_time || slot.assignment.is_superseded) slot.compaction->request_stop();
-    if (const auto result = slot.compaction->get_result()) finish_compaction(slot, *result);
-  }
+void SegmentEvictor::start_eviction(std::shared_ptr<HotSegment> segment, LogPosition watermark) {
+  segment_ = std::move(segment);
+  thread_ = std::jthread([this, watermark](const std::stop_token& stop_token) {
+    enter_background_thread("segment-evict");
+    run_eviction(*segment_, watermark, stop_token);
+    has_finished_ = true;
+    context_.request_reconciliation();
+  });
 }
 
-void SegmentEvictor::finish_compaction(SegmentSlot& slot, const Status& result) {
-  std::unique_ptr<SegmentLoad> compaction = std::move(slot.compaction);
-  if (!result.ok()) {
-    spdlog::info("compaction ended early: segment_id={}: {}", slot.assignment.segment.id(),
-                 get_message(result));
-    slot.next_compaction_time = make_deadline(kRetryDelay);
+void SegmentEvictor::run_eviction(HotSegment& segment, LogPosition watermark,
+                                  const std::stop_token& stop_token) {
+  const spdlog::stopwatch stopwatch;
+  const index::IndexUsage before = segment.get_usage();
+  if (!segment.evict_rows(watermark, 1 + (context_.options.thread_count - 1) / kCoresPerThread,
+                          stop_token)) {
     return;
   }
-  const std::shared_ptr<ServedSegment> source = slot.get_segment();
-  const std::shared_ptr<ServedSegment> copy = compaction->get_segment();
-  const std::uint64_t source_bytes = source->get_usage().memory_bytes;
-  evicted_row_count_ += copy->get_evicted_row_count() - source->get_evicted_row_count();
-  evicted_bytes_ += source_bytes - std::min(source_bytes, copy->get_usage().memory_bytes);
-  spdlog::info("compacted segment_id={}", slot.assignment.segment.id());
-  context_.slots.replace_load(slot, std::move(compaction));
+  // Uploads may have refilled the freed memory already, so the bytes are those of mean rows.
+  const std::uint64_t row_count = segment.get_usage().evicted_row_count - before.evicted_row_count;
+  evicted_row_count_ += row_count;
+  evicted_bytes_ +=
+      row_count * (before.get_used_bytes() / std::max<std::uint64_t>(before.row_count, 1));
+  spdlog::info("evicted rows: segment_id={} row_count={} duration_s={:.2f}",
+               segment.get_descriptor().id(), row_count, stopwatch.elapsed().count());
 }
 
 void SegmentEvictor::fill_metrics(pb::NodeStatus& status) const {

@@ -6,20 +6,19 @@
 #include <unistd.h>
 
 namespace kestrel::search_node {
-namespace {
 
-// On Linux it applies to the calling thread and the threads that it creates.
-constexpr int kNiceIncrement = 5;
-
-}  // namespace
+void enter_background_thread(const char* name) {
+  constexpr int kNiceIncrement = 5;
+  ::pthread_setname_np(::pthread_self(), name);
+  std::ignore = ::nice(kNiceIncrement);
+}
 
 SegmentLoad::SegmentLoad(SegmentTable& table, OpenFunction open_segment,
                          std::function<void()> on_progress)
     : table_(table) {
   thread_ = std::jthread([this, open_segment = std::move(open_segment),
                           on_progress = std::move(on_progress)](const std::stop_token& stop_token) {
-    ::pthread_setname_np(::pthread_self(), "segment-load");
-    std::ignore = ::nice(kNiceIncrement);
+    enter_background_thread("segment-load");
     const Status status = load_segment(open_segment, stop_token);
     {
       const MutexLock lock(mutex_);
@@ -40,7 +39,7 @@ Status SegmentLoad::load_segment(const OpenFunction& open_segment,
   const double open_s = stopwatch.elapsed().count();
   RETURN_IF_ERROR(table_.join_segment(segment, stop_token));
   spdlog::info("serving segment_id={} after_position={} row_count={} open_s={:.2f} replay_s={:.2f}",
-               segment->get_descriptor().id(), segment->get_descriptor().after_position(),
+               segment->get_descriptor().id(), segment->get_after_position(),
                segment->get_usage().row_count, open_s, stopwatch.elapsed().count() - open_s);
   return {};
 }

@@ -9,6 +9,9 @@
 
 namespace kestrel::search_node {
 
+// Names the calling thread, and reduces its priority and that of the threads that it creates.
+void enter_background_thread(const char* name);
+
 // One attempt to open a segment, join it to the table and link its replayed rows, on a thread of
 // reduced priority. Thread-safe. The destructor cancels the attempt and waits for it.
 class SegmentLoad {

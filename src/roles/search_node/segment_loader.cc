@@ -37,7 +37,6 @@ void SegmentLoader::advance_slots() {
 }
 
 bool SegmentLoader::advance_slot(SegmentSlot& slot) {
-  if (slot.compaction) return false;
   if (slot.load && !slot.is_served) {
     if (slot.retirement_time) slot.load->request_stop();
     const std::optional<Status> result = slot.load->get_result();

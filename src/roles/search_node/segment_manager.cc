@@ -103,13 +103,13 @@ void SegmentManager::fill_segment_status(const SegmentSlot& slot, pb::SegmentSta
   const index::IndexUsage usage = segment->get_usage();
   status.set_row_count(usage.row_count);
   status.set_masked_row_count(usage.masked_row_count);
-  status.set_memory_bytes(usage.memory_bytes);
+  status.set_memory_bytes(usage.get_used_bytes());
+  status.set_reusable_memory_bytes(usage.reusable_bytes);
   status.set_disk_bytes(slot.assignment.segment.index_file().size_bytes());
   status.set_search_count(segment->get_search_count());
   if (!slot.is_served) return;
   status.set_evicted_position(slot.evicted_position);
-  status.set_evicted_row_count(segment->get_evicted_row_count());
-  status.set_is_eviction_blocked(slot.is_eviction_blocked);
+  status.set_evicted_row_count(usage.evicted_row_count);
 }
 
 bool SegmentManager::publish_status() {
@@ -127,7 +127,7 @@ bool SegmentManager::publish_status() {
   for (const auto& [segment_id, slot] : slots_.get_slots()) {
     pb::SegmentStatus& segment = *status.add_segments();
     fill_segment_status(slot, segment);
-    segments.emplace_back(segment_id, segment.is_ready(), segment.evicted_row_count());
+    segments.emplace_back(segment_id, segment.is_ready(), segment.evicted_position());
     search_count += segment.search_count();
     if (slot.retirement_time || segment.is_ready()) continue;
     ++metrics["segments_not_ready"];

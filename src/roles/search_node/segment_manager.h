@@ -44,7 +44,7 @@ class SegmentManager {
 
   // Only thread_ uses these.
   bool has_manifest_ = false;
-  // The ID, readiness and evicted row count of each segment in the last heartbeat request.
+  // The ID, readiness and evicted position of each segment in the last heartbeat request.
   std::vector<std::tuple<SegmentId, bool, std::uint64_t>> reported_segments_;
   MemoryBudget memory_;
   SegmentSlots slots_;

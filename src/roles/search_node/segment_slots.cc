@@ -26,12 +26,8 @@ bool SegmentSlot::is_load_due() const {
 void SegmentSlots::unload_segment(SegmentSlot& slot) {
   if (std::exchange(slot.is_served, false)) table_.remove_segment(slot.assignment.segment.id());
   slot.withdrawal_time.reset();
-  replace_load(slot, nullptr);
-}
-
-void SegmentSlots::replace_load(SegmentSlot& slot, std::unique_ptr<SegmentLoad> load) {
   if (auto segment = slot.get_segment()) unloaded_segments_.push_back(std::move(segment));
-  slot.load = std::move(load);
+  slot.load.reset();
 }
 
 bool SegmentSlots::free_unloaded_segments() {
@@ -50,7 +46,7 @@ std::uint64_t SegmentSlots::count_assigned_bytes() const {
 std::uint64_t SegmentSlots::count_total_bytes() const {
   std::uint64_t byte_count = 0;
   for (const auto& [segment_id, slot] : slots_) {
-    if (slot.load) byte_count += slot.estimate_memory_bytes() * (slot.compaction ? 2 : 1);
+    if (slot.load) byte_count += slot.estimate_memory_bytes();
   }
   for (const auto& segment : unloaded_segments_) byte_count += segment->get_usage().memory_bytes;
   return byte_count;
@@ -59,7 +55,7 @@ std::uint64_t SegmentSlots::count_total_bytes() const {
 bool SegmentSlots::has_estimated_bytes() const {
   return std::ranges::any_of(slots_, [](const auto& entry) {
     const SegmentSlot& slot = entry.second;
-    return slot.compaction || (slot.load && !slot.get_segment());
+    return slot.load && !slot.get_segment();
   });
 }
 

@@ -20,11 +20,8 @@ struct SegmentSlot {
   bool has_unknown_version = false;         // The file is kept, and not loaded again.
   bool is_served = false;
   std::unique_ptr<SegmentLoad> load;  // Null unless loading or served.
-  // Loads the copy that replaces the served segment, which is not unloaded meanwhile.
-  std::unique_ptr<SegmentLoad> compaction;
-  Deadline next_compaction_time;
-  LogPosition evicted_position = 0;  // The next two are those of pb::SegmentStatus.
-  bool is_eviction_blocked = false;
+  Deadline next_eviction_time;        // For deleted rows.
+  LogPosition evicted_position = 0;   // That of pb::SegmentStatus.
 
   // Null until the segment is open.
   std::shared_ptr<ServedSegment> get_segment() const;
@@ -44,14 +41,12 @@ class SegmentSlots {
 
   // Requires that the slot's load, if any, has a result.
   void unload_segment(SegmentSlot& slot);
-  // Makes `load`, whose segment has taken the slot's place in the table, the slot's load.
-  void replace_load(SegmentSlot& slot, std::unique_ptr<SegmentLoad> load);
   // Frees the unloaded segments that no read uses any more. Returns true if there were any.
   bool free_unloaded_segments();
 
   // Counts the segments that stay assigned, whether loading or served.
   std::uint64_t count_assigned_bytes() const;
-  // Also counts compacted copies, and retired and unloaded segments.
+  // Also counts retired and unloaded segments.
   std::uint64_t count_total_bytes() const;
   // True if those counts include memory that is not resident yet.
   bool has_estimated_bytes() const;

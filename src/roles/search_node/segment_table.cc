@@ -106,11 +106,8 @@ Status SegmentTable::join_segment(const std::shared_ptr<ServedSegment>& segment,
 
 Status SegmentTable::catch_up_and_publish(const std::shared_ptr<ServedSegment>& segment,
                                           const std::stop_token& stop_token) {
-  // A replacement must be as fast as the segment that serves meanwhile.
-  const bool is_replacement = get_state().segments->contains(segment->get_descriptor().id());
   // The first pass never blocks the live stream, so the last one has little left to apply.
   for (bool may_block = false; !stop_token.stop_requested();) {
-    if (is_replacement) link_rows(*segment, stop_token);
     LogPosition live_position = 0;
     std::optional<RecordBatch> records;
     {
@@ -120,8 +117,7 @@ Status SegmentTable::catch_up_and_publish(const std::shared_ptr<ServedSegment>& 
       if (records && may_block &&
           live_position <= segment->get_applied_position() + kMaxBlockingPositionCount) {
         RETURN_IF_ERROR(replay_batch(*segment, *records));
-        segment->set_link_backlog(!is_replacement &&
-                                  segment->get_unlinked_row_count() > kRowsPerLinkThread);
+        segment->set_link_backlog(segment->get_unlinked_row_count() > kRowsPerLinkThread);
         publish_segment(segment->get_descriptor().id(), segment);
         return {};
       }

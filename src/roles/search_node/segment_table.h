@@ -44,9 +44,8 @@ class SegmentTable {
   // Has the contract of FollowerOptions::select_partitions. Requires an empty pending batch.
   std::vector<PartitionId> select_partitions();
 
-  // Replays the log into `segment` on the calling thread, and then serves it, instead of any
-  // segment with its ID. Delays the live stream only while it applies one last batch. A
-  // segment that replaces none may be left with a link backlog.
+  // Replays the log into `segment` on the calling thread, and then serves it, possibly with a link
+  // backlog. Delays the live stream only while it applies one last batch.
   Status join_segment(const std::shared_ptr<ServedSegment>& segment,
                       const std::stop_token& stop_token);
   // Ends the segment's link backlog, unless it is stopped. Segments take turns, so that their

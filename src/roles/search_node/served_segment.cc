@@ -8,6 +8,7 @@ ServedSegment::ServedSegment(pb::Segment descriptor, std::shared_ptr<index::Segm
     : descriptor_(std::move(descriptor)),
       index_(std::move(index)),
       initial_position_(descriptor_.reflected_position()),
+      after_position_(descriptor_.after_position()),
       applied_position_(initial_position_) {}
 
 void ServedSegment::apply_batch(const RecordBatch& records, bool is_memory_full) {
@@ -44,7 +45,7 @@ void ServedSegment::set_initial_position(LogPosition position) {
 }
 
 void ServedSegment::raise_after_position(LogPosition position) {
-  descriptor_.set_after_position(std::max(descriptor_.after_position(), position));
+  after_position_ = std::max(after_position_.load(), position);
 }
 
 }  // namespace kestrel::search_node

@@ -57,8 +57,9 @@ class ServedSegment {
   // but slow.
   bool has_link_backlog() const { return has_link_backlog_; }
   void set_link_backlog(bool has_backlog) { has_link_backlog_ = has_backlog; }
-  // The rows that compactions have removed since the snapshot was loaded.
-  virtual std::uint64_t get_evicted_row_count() const { return 0; }
+  // The segment may lack the rows through this position. It rises before they are evicted, so a
+  // read is valid if this does not exceed its watermark once it has finished.
+  LogPosition get_after_position() const { return after_position_; }
 
   // The last position whose rows are all present, or the maximum value if none was refused.
   LogPosition get_index_limit() const { return index_limit_; }
@@ -83,16 +84,18 @@ class ServedSegment {
     return {};
   }
   void stop_indexing(LogPosition refused_position, const Status& error);
-  // The next two require that the segment is not served yet.
+  // Requires that the segment is not served yet.
   void set_initial_position(LogPosition position);
+  // Calls must not overlap.
   void raise_after_position(LogPosition position);
 
  private:
   static constexpr LogPosition kNoIndexLimit = UINT64_MAX;
 
-  pb::Segment descriptor_;
+  const pb::Segment descriptor_;
   const std::shared_ptr<index::SegmentIndex> index_;
   LogPosition initial_position_;
+  std::atomic<LogPosition> after_position_;
   std::atomic<LogPosition> index_limit_ = kNoIndexLimit;
   std::atomic<bool> is_corrupt_ = false;
   std::atomic<bool> has_link_backlog_ = false;

@@ -7,8 +7,8 @@ namespace {
 
 void record_eviction(const ClusterView& view, pb::Partition& partition) {
   // Each update of the manifest reaches every node, so deletes are recorded only in batches.
-  constexpr std::uint64_t kMinRowCount = 100;
   pb::Segment& snapshot = *partition.mutable_segments(0);
+  const std::uint64_t min_row_count = std::max<std::uint64_t>(100, snapshot.row_count() / 256);
   LogPosition position = UINT64_MAX;
   std::uint64_t row_count = UINT64_MAX;
   for (const std::string& name : partition.replicas()) {
@@ -19,7 +19,7 @@ void record_eviction(const ClusterView& view, pb::Partition& partition) {
     row_count = std::min(row_count, status->evicted_row_count());
   }
   if (position == UINT64_MAX || (position <= manifest::get_evicted_position(snapshot) &&
-                                 row_count < snapshot.evicted_row_count() + kMinRowCount)) {
+                                 row_count < snapshot.evicted_row_count() + min_row_count)) {
     return;
   }
   snapshot.set_evicted_position(std::max(snapshot.evicted_position(), position));
