@@ -104,5 +104,9 @@ partial answers. Keys are the unit of fairness, so I left it.
 
 ## Overload
 
-One run of `python -m bench.overload --roles hot cold`, with the gateway of 0.2.0: shares of 1.16 and 1.04
-(hot) and 1.02 and 1.01 (cold) at 3 and 10 times capacity.
+Shares of capacity at 3 and 10 times, from `python -m bench.overload --roles hot cold --no-isolation`:
+
+| Version | Hot | Cold |
+|---|---|---|
+| With the gateway of 0.2.0, 10 s | 1.16, 1.04 | 1.02, 1.01 |
+| Final, 8 s | 1.06, 1.01 | 0.97, 1.02 |
