@@ -77,7 +77,6 @@ bool SimulatedSearchNode::load_segment(const search_node::SegmentAssignment& ass
   segments_[descriptor.id()] = {assignment, routing::Router::create(*assignment.routing).value(),
                                 std::move(rows), descriptor.reflected_position(),
                                 get_time_ms() + load_time_ms};
-  segments_[descriptor.id()].can_evict = scheduler.draw_between(0, 7) > 0;
   return true;
 }
 
@@ -95,8 +94,7 @@ void SimulatedSearchNode::replay_uploads(LoadedSegment& segment) const {
 // Unlike a real node, it does not wait for the reads that pinned an earlier watermark.
 void SimulatedSearchNode::evict_rows(LoadedSegment& segment, pb::SegmentStatus& status) {
   const LogPosition watermark = get_state().manifest->watermark();
-  if (segment.can_evict && segment.evicted_position < watermark &&
-      cluster_.scheduler.draw_between(0, 3) == 0) {
+  if (segment.evicted_position < watermark && cluster_.scheduler.draw_between(0, 3) == 0) {
     segment.evicted_position = watermark;
     const std::size_t row_count =
         std::erase_if(segment.rows, [&](LogPosition row) { return row <= watermark; });
@@ -105,8 +103,6 @@ void SimulatedSearchNode::evict_rows(LoadedSegment& segment, pb::SegmentStatus& 
   }
   status.set_evicted_position(segment.evicted_position);
   status.set_evicted_row_count(segment.evicted_row_count);
-  status.set_is_eviction_blocked(!segment.can_evict &&
-                                 segment.assignment.segment.after_position() < watermark);
 }
 
 pb::TargetOutcome SimulatedSearchNode::admit_target(SegmentId segment_id,

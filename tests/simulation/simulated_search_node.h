@@ -26,7 +26,6 @@ class SimulatedSearchNode final : public SimulatedNode {
     TimeMs release_time_ms = 0;
     LogPosition evicted_position = 0;
     std::uint64_t evicted_row_count = 0;
-    bool can_evict = true;
   };
 
   void reset_state() override { segments_.clear(); }

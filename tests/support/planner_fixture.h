@@ -24,7 +24,6 @@ class PlannerFixture : public testing::Test {
     pb::NodeStatus status;
     bool is_silent = false;
     bool is_stalled = false;  // Sends heartbeats, but finishes no load or task.
-    bool can_evict = true;
   };
 
   PlannerFixture() {
@@ -147,7 +146,7 @@ class PlannerFixture : public testing::Test {
         loaded.set_is_ready(!loaded.is_object_corrupt());
         loaded.set_row_count(segment.row_count() + appended_rows[segment.id()]);
         loaded.set_search_count(searches_per_second[partition->id()] * now_ms / 1000);
-        if (status.role() == "hot") evict_rows(nodes.at(status.name()), segment, loaded);
+        if (status.role() == "hot") evict_rows(segment, loaded);
         loaded.set_disk_bytes(segment.index_file().size_bytes());
       }
     }
@@ -168,17 +167,15 @@ class PlannerFixture : public testing::Test {
   }
 
   // The snapshot's rows are spread evenly over its positions.
-  void evict_rows(const FakeNode& node, const pb::Segment& segment,
-                  pb::SegmentStatus& status) const {
+  void evict_rows(const pb::Segment& segment, pb::SegmentStatus& status) const {
     const LogPosition position = std::min(current.watermark(), segment.through_position());
-    if (position > segment.after_position() && !node.can_evict)
-      return status.set_is_eviction_blocked(true);
     status.set_evicted_position(current.watermark());
     if (position <= manifest::skip_unused_positions(current, segment.after_position())) return;
     status.set_evicted_row_count(
         segment.row_count() * count_positions(segment.after_position(), position) /
         count_positions(segment.after_position(), segment.through_position()));
     status.set_row_count(status.row_count() - status.evicted_row_count());
+    status.set_reusable_memory_bytes(128 * status.evicted_row_count());
   }
 
   pb::TaskResult run_shuffle(const pb::Task& task) const {

@@ -89,18 +89,6 @@ LogPosition get_evicted_position(const pb::Manifest& manifest) {
   return position;
 }
 
-bool is_eviction_due(const pb::Manifest& manifest, const pb::Segment& snapshot) {
-  // An eviction by a snapshot rewrites at most this many rows for each one that it frees.
-  constexpr std::uint64_t kMaxWriteAmplification = 32;
-  // A snapshot this small takes about a second.
-  constexpr std::uint64_t kMaxCheapRowCount = 100'000;
-  if (get_evicted_position(snapshot) >= manifest.watermark()) return false;
-  return snapshot.row_count() <= kMaxCheapRowCount ||
-         count_used_positions(manifest, get_evicted_position(snapshot), manifest.watermark()) *
-                 kMaxWriteAmplification >
-             count_used_positions(manifest, snapshot.after_position(), snapshot.through_position());
-}
-
 bool is_snapshot_outdated(const pb::Manifest& manifest, const pb::Segment& snapshot) {
   // A restarted replica needs memory for the handed-off rows until it has evicted them again.
   constexpr std::uint64_t kPositionsPerHandedOffPosition = 8;
@@ -120,9 +108,9 @@ std::uint64_t count_pending_builds(const pb::Manifest& manifest) {
   }
   for (const auto& partition : manifest.hot().partitions()) {
     const pb::Segment& snapshot = partition.segments(0);
-    const bool needs_eviction =
-        (is_eviction_due(manifest, snapshot) || is_snapshot_outdated(manifest, snapshot)) &&
-        !find_partition_job(manifest, partition.id());
+    const bool needs_eviction = (get_evicted_position(snapshot) < manifest.watermark() ||
+                                 is_snapshot_outdated(manifest, snapshot)) &&
+                                !find_partition_job(manifest, partition.id());
     build_count += partition.needs_rebuild() || needs_eviction;
   }
   return build_count;

@@ -28,9 +28,6 @@ bool request_segment_rebuild(pb::Manifest& manifest, SegmentId segment_id);
 // The watermark through which one hot partition, or every one, has freed its rows' memory.
 LogPosition get_evicted_position(const pb::Segment& snapshot);
 LogPosition get_evicted_position(const pb::Manifest& manifest);
-// True if a hot partition's memory holds enough handed-off rows to be worth a new snapshot, should
-// a replica be unable to evict them.
-bool is_eviction_due(const pb::Manifest& manifest, const pb::Segment& snapshot);
 // True if the snapshot's file holds so many handed-off rows that it is replaced in any case.
 bool is_snapshot_outdated(const pb::Manifest& manifest, const pb::Segment& snapshot);
 

@@ -34,20 +34,14 @@ void record_evictions(const ClusterView& view, pb::Manifest& manifest) {
   }
 }
 
-bool needs_snapshot_for_eviction(const ClusterView& view, const pb::Manifest& manifest,
-                                 const pb::Partition& partition, bool is_memory_short) {
+bool needs_snapshot_for_memory(const ClusterView& view, const pb::Manifest& manifest,
+                               const pb::Partition& partition) {
   const pb::Segment& snapshot = partition.segments(0);
   if (snapshot.after_position() >= manifest.watermark()) return false;
   const auto is_blocked = [&](const std::string& name) {
-    if (!view.nodes.is_responsive(name)) return false;
     const pb::SegmentStatus* status = view.nodes.find_segment(name, snapshot.id());
-    if (status == nullptr) return false;
-    if (view.nodes.is_out_of_memory(name) && !status->is_ready()) return true;
-    // The upload limit assumes that a restarted replica evicts again.
-    const bool is_behind = status->evicted_position() < snapshot.evicted_position();
-    return status->is_eviction_blocked() &&
-           (is_behind || is_memory_short || view.nodes.is_out_of_memory(name) ||
-            manifest::is_eviction_due(manifest, snapshot));
+    return view.nodes.is_responsive(name) && view.nodes.is_out_of_memory(name) &&
+           status != nullptr && (!status->is_ready() || status->reusable_memory_bytes() > 0);
   };
   return std::ranges::any_of(partition.replicas(), is_blocked) ||
          std::ranges::any_of(partition.pending_replicas(), is_blocked);

@@ -1,5 +1,5 @@
 // Hot nodes evict handed-off and deleted rows by themselves. The planner records their progress,
-// which raises the upload limit, and falls back to a snapshot where a node cannot evict.
+// which raises the upload limit.
 #pragma once
 
 #include "cluster/proto/manifest.pb.h"
@@ -11,10 +11,9 @@ namespace kestrel::planner {
 // replicas have reached. The others reach the same state when they return.
 void record_evictions(const ClusterView& view, pb::Manifest& manifest);
 
-// True if a replica of the hot partition needs a snapshot without the handed-off rows, because it
-// lacks the memory to load or to compact the current one. A few such rows stay until the next
-// snapshot, unless `is_memory_short`.
-bool needs_snapshot_for_eviction(const ClusterView& view, const pb::Manifest& manifest,
-                                 const pb::Partition& partition, bool is_memory_short);
+// True if a snapshot without the handed-off rows would relieve a replica that is out of memory: it
+// cannot load the current one, or holds memory that only this partition's uploads can reuse.
+bool needs_snapshot_for_memory(const ClusterView& view, const pb::Manifest& manifest,
+                               const pb::Partition& partition);
 
 }  // namespace kestrel::planner

@@ -137,12 +137,10 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
 }
 
 void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) {
-  const bool is_memory_short = tier == Tier::kHot && count_excess_hot_rows(view, manifest) > 0;
   for (auto& partition : *manifest::get_mutable_layout(manifest, tier).mutable_partitions()) {
     if (manifest::find_partition_job(manifest, partition.id()) != nullptr) continue;
     std::optional<pb::JobKind> kind = select_rewrite(view, manifest, tier, partition);
-    if (!kind && tier == Tier::kHot &&
-        needs_snapshot_for_eviction(view, manifest, partition, is_memory_short)) {
+    if (!kind && tier == Tier::kHot && needs_snapshot_for_memory(view, manifest, partition)) {
       kind = pb::JOB_KIND_SNAPSHOT;
     }
     if (!kind) continue;

@@ -369,23 +369,22 @@ TEST_F(LargePlannerTest, EvictionRaisesTheUploadLimitOnceEveryResponsiveReplicaR
   EXPECT_EQ(current.upload_limit(), upload_limit + evicted_row_count);
 }
 
-TEST_F(LargePlannerTest, ReplicaThatCannotEvictGetsSnapshotsAfterALargerHandoff) {
-  nodes["hot-0"].can_evict = false;
-  request_handoff(16'000'000);
-  run_for_seconds(200);
-  for (const auto& partition : current.hot().partitions()) {
-    EXPECT_EQ(partition.segments(0).after_position(), 16'000'000);
-  }
-}
-
-TEST_F(LargePlannerTest, RestartedReplicaThatCannotEvictAgainGetsSnapshots) {
+TEST_F(LargePlannerTest, RestartedReplicaThatCannotLoadItsEvictedRowsGetsSnapshots) {
   request_handoff(15'100'000);
   run_for_seconds(60);
   ASSERT_EQ(manifest::get_evicted_position(current), 15'100'000);
-  nodes["hot-0"].can_evict = false;
-  run_for_seconds(200);
-  for (const auto& partition : current.hot().partitions()) {
-    EXPECT_EQ(partition.segments(0).after_position(), 15'100'000);
+  FakeNode& node = nodes["hot-0"];
+  node.is_stalled = true;
+  node.status.set_is_out_of_memory(true);
+  for (pb::SegmentStatus& status : *node.status.mutable_segments()) {
+    status.set_is_ready(false);
+    status.clear_reusable_memory_bytes();
+  }
+  run_for_seconds(5);
+  EXPECT_GT(current.jobs_size(), 0);
+  for (const pb::Job& job : current.jobs()) {
+    EXPECT_EQ(job.kind(), pb::JOB_KIND_SNAPSHOT);
+    EXPECT_EQ(job.tasks(0).after_position(), 15'100'000);
   }
 }
 
@@ -404,19 +403,15 @@ TEST_F(PlannerTest, SnapshotsAreRarerOnNodesThatLinkFaster) {
   EXPECT_NE(get_snapshot_id(), snapshot_id);
 }
 
-TEST_F(LargePlannerTest, SmallHandoffRewritesNoHotPartitionUntilMemoryIsShort) {
-  nodes["hot-0"].can_evict = false;
+TEST_F(LargePlannerTest, SmallHandoffRewritesNoHotPartitionUntilItsNodesAreOutOfMemory) {
   request_handoff(15'100'000);
   run_for_seconds(60);
   EXPECT_EQ(current.watermark(), 15'100'000);
   EXPECT_EQ(manifest::count_pending_builds(current), 0);
-  std::uint64_t row_count = 0;
   for (const auto& partition : current.hot().partitions()) {
     EXPECT_EQ(partition.segments(0).after_position(), 15'000'000);
-    row_count += manifest::count_built_rows(partition);
   }
-  settings.hot_capacity_rows = (row_count - 10'000) / 4 * 5;
-  planners.clear();
+  for (auto& [name, node] : nodes) node.status.set_is_out_of_memory(node.status.role() == "hot");
   run_for_seconds(100);
   EXPECT_EQ(current.watermark(), 15'100'000);
   for (const auto& partition : current.hot().partitions()) {

@@ -126,7 +126,7 @@ void ResourcePools::add_node(const ClusterView& view, const pb::Manifest& manife
   const bool is_dead = view.is_node_dead(name);
   const std::string disk_name =
       status.disk_id() == 0 ? name : fmt::format("{}/{}", get_host_key(status), status.disk_id());
-  const NodeResources& node = nodes_[name] = {
+  NodeResources& node = nodes_[name] = {
       .status = &status,
       .tier = tier,
       .is_usable = !is_dead && !manifest::contains_name(manifest.draining_nodes(), name),
@@ -135,6 +135,10 @@ void ResourcePools::add_node(const ClusterView& view, const pb::Manifest& manife
   if (!is_dead) {
     node.memory->capacity_bytes =
         std::max<double>(node.memory->capacity_bytes, status.memory_capacity_bytes());
+    // Evicted rows leave room for uploads, but not for another segment.
+    for (const pb::SegmentStatus& segment : status.segments()) {
+      node.add_partition({.memory_bytes = static_cast<double>(segment.reusable_memory_bytes())});
+    }
   }
   node.memory->node_counts[tier] += node.is_usable;
   node.disk->node_counts[tier] += node.is_usable;
