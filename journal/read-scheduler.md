@@ -78,6 +78,11 @@ Beside a busy process in another session, a saturated cold node took 0.49 of a c
 Writing `/proc/self/autogroup` would not work where systemd enables the CPU controller. The price is that
 the cold node also yields to gateways and builders.
 
+At first it yielded whenever it waited for a core. That was wrong: threads at niceness 10 also wait on a machine
+that is 60% busy, and the pauses capped them at a fifth of a core. At 300M images on 8 machines, the mixed peak then
+completed 62% of its cold searches at 56% CPU (measured). Simulated, a thread with a load of 25% that waits as long as it
+runs shed 17% of its reads, with a p99 of 152 ms. It now yields only while `/proc/stat` shows under 5% idle time on its cores.
+
 ## Isolation of keys
 
 `python -m bench.overload --roles hot cold --factors`, in runs of 5 s. Cells are the shares of ordinary

@@ -25,13 +25,15 @@ constexpr double kUsableQuotaShare = 0.9;
 // times as long as it has waited for the core.
 constexpr double kMinYieldingShare = 0.2;
 constexpr double kYieldingFactor = 1 / kMinYieldingShare - 1;
+// With more idle time than this, run-queue delay comes from bursts, and a pause helps no process.
+constexpr double kSaturatedIdleShare = 0.05;
 
 }  // namespace
 
 CpuBudget::CpuBudget(const Options& options)
     : capacity_(std::min(1.0, kUsableQuotaShare * options.quota_share)),
       yields_cpu_(options.yields_cpu),
-      is_limited_(options.yields_cpu || options.quota_share < 1),
+      has_quota_(options.quota_share < 1),
       background_credit_(kMaxBackgroundCredit),
       thread_credit_(kMaxThreadCredit) {}
 
@@ -44,7 +46,7 @@ void CpuBudget::advance_time(Clock::time_point now) {
   background_credit_ =
       std::min(kMaxBackgroundCredit, background_credit_ + get_background_share() * elapsed);
   const double yielding_share =
-      yields_cpu_ ? std::max(kMinYieldingShare, 1 - kYieldingFactor * delay_load_) : 1;
+      is_yielding_ ? std::max(kMinYieldingShare, 1 - kYieldingFactor * delay_load_) : 1;
   thread_credit_ =
       std::min(kMaxThreadCredit, thread_credit_ + std::min(capacity_, yielding_share) * elapsed);
 }
@@ -63,7 +65,11 @@ void CpuBudget::add_ordinary_time(Clock::duration duration) {
 
 void CpuBudget::add_thread_times(Clock::duration cpu_time, Clock::duration run_queue_delay) {
   delay_load_ += run_queue_delay / kAveragingTime;
-  thread_credit_ -= cpu_time;
+  if (has_quota_ || is_yielding_) thread_credit_ -= cpu_time;
+}
+
+void CpuBudget::set_machine_idle_share(double idle_share) {
+  is_yielding_ = yields_cpu_ && idle_share < kSaturatedIdleShare;
 }
 
 Clock::duration CpuBudget::predict_background_duration(Clock::duration cpu_time) const {

@@ -19,7 +19,8 @@ class CpuBudget {
   struct Options {
     // The thread's part of the cgroup's CPU quota, in cores.
     double quota_share = INFINITY;
-    // All reads pause while the thread competes for a core, so that other processes go first.
+    // All reads pause while the thread competes for a core of a saturated machine, so that other
+    // processes go first.
     bool yields_cpu = false;
   };
 
@@ -33,8 +34,12 @@ class CpuBudget {
   void add_ordinary_time(Clock::duration duration);
   // Records the kernel's account of the thread since the last call.
   void add_thread_times(Clock::duration cpu_time, Clock::duration run_queue_delay);
+  // Records the recent idle share of the cores that the thread may use.
+  void set_machine_idle_share(double idle_share);
 
-  bool allows_foreground() const { return !is_limited_ || thread_credit_ > Seconds(); }
+  bool allows_foreground() const {
+    return !(has_quota_ || is_yielding_) || thread_credit_ > Seconds();
+  }
   bool allows_background() const { return allows_foreground() && background_credit_ > Seconds(); }
   // Returns the wall time in which background reads can expect to get `cpu_time`.
   Clock::duration predict_background_duration(Clock::duration cpu_time) const;
@@ -46,7 +51,9 @@ class CpuBudget {
 
   const double capacity_;  // In cores.
   const bool yields_cpu_;
-  const bool is_limited_;  // By thread_credit_.
+  // With either, thread_credit_ limits all reads.
+  const bool has_quota_;
+  bool is_yielding_ = false;
   Clock::time_point updated_at_;
   // Moving averages of shares of wall time.
   double foreground_load_ = 0;

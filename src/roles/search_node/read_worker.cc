@@ -13,6 +13,8 @@ constexpr Clock::duration kTurnDuration = 1ms;
 // of a round share one wakeup. New requests wait for up to this long.
 constexpr Clock::duration kMaxDiskWaitTime = 500us;
 constexpr Clock::duration kThreadClockInterval = 5ms;
+// The kernel counts idle time in ticks of 10 ms.
+constexpr Clock::duration kIdleMeterInterval = 200ms;
 
 }  // namespace
 
@@ -82,11 +84,7 @@ void ReadWorker::run_turn() {
   if (has_backlog_ && !is_stopped_) balance_load();
   if (!blocked_reads_.empty()) poll_disk();
   Clock::time_point now = Clock::now();
-  if (now >= next_sample_at_) {
-    next_sample_at_ = now + kThreadClockInterval;
-    const ThreadTimes times = thread_clock_.read_elapsed_times();
-    queue_.get_cpu_budget().add_thread_times(times.cpu_time, times.run_queue_delay);
-  }
+  if (now >= next_sample_at_) sample_cpu_times(now);
 
   const Deadline turn_end = now + kTurnDuration;
   may_have_runnable_read_ = false;
@@ -103,6 +101,15 @@ void ReadWorker::run_turn() {
   } else if (!queue_.is_empty()) {
     retry_timer_.schedule(now + ReadQueue::kRetryInterval, [this] { schedule_turn(); });
   }
+}
+
+void ReadWorker::sample_cpu_times(Clock::time_point now) {
+  next_sample_at_ = now + kThreadClockInterval;
+  const ThreadTimes times = thread_clock_.read_elapsed_times();
+  queue_.get_cpu_budget().add_thread_times(times.cpu_time, times.run_queue_delay);
+  if (!options_.queue.cpu.yields_cpu || now < next_idle_sample_at_) return;
+  next_idle_sample_at_ = now + kIdleMeterInterval;
+  queue_.get_cpu_budget().set_machine_idle_share(idle_meter_.read_idle_share());
 }
 
 bool ReadWorker::run_time_slice(Read& read, Clock::time_point& now) {

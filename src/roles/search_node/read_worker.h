@@ -56,6 +56,7 @@ class ReadWorker {
   void finish_read(std::unique_ptr<Read> read);
   void schedule_turn();
   void run_turn();
+  void sample_cpu_times(Clock::time_point now);
   // Advances `now`. Returns whether the read was preempted.
   bool run_time_slice(Read& read, Clock::time_point& now);
   void run_fiber(Read& read);
@@ -71,6 +72,8 @@ class ReadWorker {
   Deadline time_slice_end_;
   ThreadClock thread_clock_;
   Deadline next_sample_at_;
+  IdleMeter idle_meter_;
+  Deadline next_idle_sample_at_;
   rpc::Timer retry_timer_;
   bool is_turn_scheduled_ = false;
   bool may_have_runnable_read_ = false;

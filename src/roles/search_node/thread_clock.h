@@ -23,4 +23,15 @@ class ThreadClock {
   ThreadTimes totals_;
 };
 
+// Reads /proc/stat for the cores on which the calling thread may run.
+class IdleMeter {
+ public:
+  // Returns their idle share since the last call, or 1 if the kernel has counted no time.
+  double read_idle_share();
+
+ private:
+  std::int64_t idle_ticks_ = 0;
+  std::int64_t total_ticks_ = 0;
+};
+
 }  // namespace kestrel::search_node
