@@ -111,6 +111,8 @@ std::unique_ptr<HotIndex> HotIndex::create_empty() {
 Result<std::unique_ptr<HotIndex>> HotIndex::load_snapshot(const Path& path) {
   auto data = std::make_unique<IndexData>();
   RETURN_IF_ERROR(read_snapshot_file(path, *data));
+  while (data->regions.run_build_step(*data)) {
+  }
   return std::make_unique<HotIndex>(std::move(data));
 }
 
@@ -154,6 +156,7 @@ std::size_t HotIndex::link_pending_rows(std::size_t max_row_count) {
     }
     calibrator_->update_calibration();
   }
+  data_->regions.run_build_step(*data_);
   return linked_count;
 }
 
@@ -265,6 +268,7 @@ index::IndexUsage HotIndex::get_usage() const {
           data_->states.count_masked(index::ReadView().read_position) - evicted.masked_count,
       .memory_bytes = sizeof(IndexData) + data_->merchant_ordinals.get_memory_bytes() +
                       data_->removed_rows.get_memory_bytes() +
+                      data_->regions.get_lists()->memory_bytes +
                       data_->states.get_memory_bytes(data_->get_row_count()),
       .evicted_row_count = evicted.row_count,
       .reusable_bytes = data_->groups.get_reusable_bytes()};

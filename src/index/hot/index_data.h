@@ -25,6 +25,7 @@
 #include "index/hot/group_store.h"
 #include "index/hot/hash_chains.h"
 #include "index/hot/product_table.h"
+#include "index/hot/region_lists.h"
 #include "index/hot/row_table.h"
 #include "index/hot/run_lists.h"
 
@@ -220,6 +221,7 @@ struct IndexData {
   RunLists categories{std::size_t{1} << 16, kMaxRowCount};
   simd::GrowingArray<MerchantOrdinal> merchant_ordinals{kMaxMerchantCount};  // By merchant index.
   index::RowStates states{kMaxRowCount};
+  RegionListStore regions;
 
   graph::ReadEpochs epochs;
   alignas(64) std::atomic<std::uint32_t> first_row = 0;  // The earlier rows are handed off.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "index/common/page_widening.h"
+#include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
 #include "index/hot/member_scores.h"
 
@@ -14,8 +16,16 @@ namespace {
 constexpr std::size_t kBatchSize = 128;
 constexpr index::WorkUnits kFilteredRowCost = 6;
 constexpr index::WorkUnits kListedNodeCost = 25;
+constexpr index::WorkUnits kRankedRegionCost = 30;
 // The rows of a run that are prefetched, if it is that long, besides the first.
 constexpr std::uint32_t kPrefetchedRowCount = 4;
+
+// A region scan stops at this multiple of the entries and of the regions that it had read at its
+// last near node, plus the two counts. An effort of 2 squares the multiple.
+constexpr float kStopFactor = 1.8F;
+constexpr std::size_t kMinRegionEntryCount = 512;
+constexpr std::size_t kMinRegionCount = 6;
+constexpr std::size_t kNearestNodeCount = 10;
 
 // Its first rows may be evicted, so they cannot tell its value.
 struct Run {
@@ -27,22 +37,23 @@ using Batch = absl::InlinedVector<Run, kBatchSize>;
 // Scores rows in batches whose cache misses overlap. Consecutive rows of one node share its score.
 class RowBatcher {
  public:
-  explicit RowBatcher(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {}
+  explicit RowBatcher(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {
+    nearest_distances_.fill(INFINITY);
+  }
 
   // These two return false once the matcher is stopped.
   bool add_row(std::uint32_t row_index) {
     const std::uint32_t node_index = data_.rows.read_field(row_index, kNodeIndex);
     if (!extend_last_entry(row_index, node_index) && passes_filters(row_index)) {
-      add_entry(row_index, node_index);
+      add_entry({row_index, row_index + 1}, node_index);
     }
     return charge_row();
   }
 
   // Adds the rows from run.first_row on that have run.value in `column`. It may add a few others,
   // which offer_rows filters.
-  bool add_run(Run run, Column column) {
+  bool add_run(Run run, Column column, RowRange range) {
     const RowTable& rows = data_.rows;
-    const RowRange range = matcher_.get_row_range();
     for (std::uint32_t row_index = std::max(run.first_row, range.begin); row_index < range.end;
          ++row_index) {
       const std::uint32_t node_index = rows.read_field(row_index, kNodeIndex);
@@ -50,12 +61,33 @@ class RowBatcher {
         if (rows.read_field(row_index, column) != run.value) break;
         // A listed merchant is visible, so nearly all of its rows pass.
         if (column == kMerchantIndex ? !data_.is_removed(row_index) : passes_filters(row_index))
-          add_entry(row_index, node_index);
+          add_entry({row_index, row_index + 1}, node_index);
       }
       if (!charge_row()) return false;
     }
     return true;
   }
+
+  // Scores the rows of `entries`. Returns false once the matcher is stopped.
+  bool score_entries(std::span<const RegionEntry> entries) {
+    const RowRange range = matcher_.get_row_range();
+    for (const RegionEntry entry : entries) {
+      if (range.contains(entry.first_row)) data_.rows.prefetch_row(entry.first_row);
+    }
+    for (const RegionEntry entry : entries) {
+      RowRange rows{std::max(entry.get_rows().begin, range.begin),
+                    std::min(entry.get_rows().end, range.end)};
+      while (rows.begin < rows.end && data_.is_removed(rows.begin)) ++rows.begin;
+      if (rows.begin < rows.end) add_entry(rows, data_.rows.read_field(rows.begin, kNodeIndex));
+    }
+    score_batch();
+    return matcher_.charge_work(entries.size() * kRowCost);
+  }
+
+  // Returns true if a node since the last call was near: it tightened the bound, was
+  // within the bound whatever the filters, or was among this scan's nearest. The last shows
+  // progress under a tight bound from elsewhere, and for a small limit.
+  bool take_near_flag() { return std::exchange(has_near_node_, false); }
 
   // Returns the number of rows that were compared with the query.
   std::size_t finish_scan() {
@@ -87,9 +119,9 @@ class RowBatcher {
     return true;
   }
 
-  void add_entry(std::uint32_t row_index, std::uint32_t node_index) {
+  void add_entry(RowRange rows, std::uint32_t node_index) {
     if (count_ == kBatchSize) score_batch();
-    row_ranges_[count_] = {row_index, row_index + 1};
+    row_ranges_[count_] = rows;
     node_indexes_[count_++] = node_index;
   }
 
@@ -108,8 +140,12 @@ class RowBatcher {
     for (std::uint32_t rank = 0; rank < count_; ++rank) {
       distance_count_ += row_ranges_[rank].size();
       const graph::Node& node = layer.nodes[node_indexes_[rank]];
-      const float distance =
-          graph::convert_to_length(cosines[rank]) - graph::decode_length(node.radius);
+      const float node_distance = graph::convert_to_length(cosines[rank]);
+      if (node_distance <= std::max(nearest_distances_.back(), matcher_.get_distance_bound())) {
+        graph::add_to_beam(nearest_distances_, node_distance);
+        has_near_node_ = true;
+      }
+      const float distance = node_distance - graph::decode_length(node.radius);
       if (distance > matcher_.get_distance_bound()) continue;
       if (node.radius != 0) data_.groups.prefetch_group(node.payload);
       near_entries[near_count++] = {rank, std::max(distance, 0.0F)};
@@ -155,7 +191,9 @@ class RowBatcher {
         continue;
       }
       if (!passes_filters(row_index)) continue;
+      const float score_bound = matcher_.get_score_bound();
       matcher_.offer_row(data_.rows.read_row(row_index));
+      has_near_node_ |= matcher_.get_score_bound() > score_bound;
       matcher_.charge_work(kCandidateCost);
     }
   }
@@ -167,16 +205,19 @@ class RowBatcher {
   std::size_t count_ = 0;      // Of the two arrays.
   std::size_t row_count_ = 0;  // Not charged yet.
   std::size_t distance_count_ = 0;
+  std::array<float, kNearestNodeCount> nearest_distances_;
+  bool has_near_node_ = false;
 };
 
-void add_runs(const Batch& runs, Column column, RowMatcher& matcher, RowBatcher& batcher) {
+void add_runs(const Batch& runs, Column column, RowRange range, RowMatcher& matcher,
+              RowBatcher& batcher) {
   const RowTable& rows = matcher.get_data().rows;
   for (const Run run : runs) {
     rows.prefetch_row(run.first_row);
     rows.prefetch_row(run.first_row + kPrefetchedRowCount);
   }
   for (const Run run : runs) {
-    if (!batcher.add_run(run, column)) return;
+    if (!batcher.add_run(run, column, range)) return;
   }
 }
 
@@ -223,9 +264,11 @@ std::size_t scan_row_range(RowMatcher& matcher) {
 }
 
 std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column,
-                       std::span<const std::uint32_t> list_indexes) {
+                       std::span<const std::uint32_t> list_indexes, std::uint32_t min_row) {
   const IndexData& data = matcher.get_data();
-  const RowRange range = matcher.get_row_range();
+  const RowRange range{std::max(matcher.get_row_range().begin, min_row),
+                       matcher.get_row_range().end};
+  if (range.begin >= range.end) return 0;
   RowBatcher batcher(matcher);
   Batch runs;
   for (const std::uint32_t list_index : list_indexes) {
@@ -236,15 +279,60 @@ std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column
       if (column != kMerchantIndex) data.states.prefetch_row(first_row);
       runs.push_back({first_row, value});
       if (runs.size() == kBatchSize) {
-        add_runs(runs, column, matcher, batcher);
+        add_runs(runs, column, range, matcher, batcher);
         runs.clear();
       }
       return matcher.charge_work(kRowCost / 2) && first_row > range.begin;
     });
     if (matcher.is_stopped()) break;
   }
-  add_runs(runs, column, matcher, batcher);
+  add_runs(runs, column, range, matcher, batcher);
   return batcher.finish_scan();
+}
+
+std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
+                              std::span<const RegionList* const> lists) {
+  std::vector<float> cosines(centroids.size());
+  simd::compute_cosines(matcher.get_components(), centroids.data(), sizeof(simd::Int8Vector),
+                        centroids.size(), cosines.data());
+  std::vector<graph::ScoredNode> regions;
+  regions.reserve(centroids.size());
+  for (std::uint32_t region = 0; region < centroids.size(); ++region)
+    regions.push_back({region, std::max(1 - cosines[region], 0.0F)});
+  std::sort(regions.begin(), regions.end());
+  matcher.charge_work(centroids.size() * kRankedRegionCost);
+
+  const index::SearchQuery& query = matcher.get_query();
+  const float stop_factor = std::pow(
+      kStopFactor, query.effort * index::compute_page_widening(query.excluded_product_ids.size()));
+  RowBatcher batcher(matcher);
+  absl::InlinedVector<RegionEntry, kBatchSize> batch;
+  std::size_t entry_count = 0;
+  std::size_t region_count = 0;  // Of those with entries.
+  std::size_t end_entry_count = kMinRegionEntryCount;
+  std::size_t end_region_count = kMinRegionCount;
+  for (const graph::ScoredNode region : regions) {
+    if (entry_count >= end_entry_count && region_count >= end_region_count) break;
+    if (!matcher.charge_work(lists.size() * kFilteredRowCost)) break;
+    region_count += std::ranges::any_of(
+        lists, [&](const RegionList* list) { return !list->get_entries(region.index).empty(); });
+    for (const RegionList* list : lists) {
+      for (const RegionEntry entry : list->get_entries(region.index)) {
+        matcher.get_data().rows.prefetch_block(entry.first_row);
+        batch.push_back(entry);
+        ++entry_count;
+        if (batch.size() < kBatchSize) continue;
+        if (!batcher.score_entries(batch)) return centroids.size() + batcher.finish_scan();
+        batch.resize(0);
+        if (batcher.take_near_flag()) {
+          end_entry_count = stop_factor * entry_count + kMinRegionEntryCount;
+          end_region_count = stop_factor * region_count + kMinRegionCount;
+        }
+      }
+    }
+  }
+  batcher.score_entries(batch);
+  return centroids.size() + batcher.finish_scan();
 }
 
 }  // namespace kestrel::hot

@@ -1,5 +1,5 @@
-// Exact searches of one index. Each returns the number of distances that it computed, and ends
-// early if the matcher is stopped.
+// Scans of one index, all exact but the last. Each returns the number of distances that it
+// computed, and ends early if the matcher is stopped.
 #pragma once
 
 #include "index/hot/row_matcher.h"
@@ -10,8 +10,12 @@ namespace kestrel::hot {
 std::size_t scan_nodes(RowMatcher& matcher);
 // Reads the rows of the matcher's range.
 std::size_t scan_row_range(RowMatcher& matcher);
-// Reads the rows of some of `lists`, which list the runs of `column`.
+// Reads the rows from `min_row` on of some of `lists`, which list the runs of `column`.
 std::size_t scan_lists(RowMatcher& matcher, const RunLists& lists, Column column,
-                       std::span<const std::uint32_t> list_indexes);
+                       std::span<const std::uint32_t> list_indexes, std::uint32_t min_row = 0);
+// Reads the regions of `lists` in the order of their centroids' distances, until it has gone about
+// twice as far as the last region with a near node.
+std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vector> centroids,
+                              std::span<const RegionList* const> lists);
 
 }  // namespace kestrel::hot

@@ -1,6 +1,7 @@
 #include "index/hot/search_planner.h"
 
 #include <cmath>
+#include <limits>
 
 #include "index/hot/graph_search.h"
 #include "index/hot/row_scanner.h"
@@ -19,6 +20,11 @@ constexpr double kFilterExponent = 0.55;
 // If the typical graph search costs more than the scan, an easy query still gets this fraction.
 constexpr WorkUnits kScanWorkPerTrialWork = 6;
 
+// A region scan typically costs as much as an exact scan of this many rows, plus this fraction of
+// the listed ones.
+constexpr std::size_t kMinRegionRowCount = 3000;
+constexpr std::size_t kListedRowsPerScannedRow = 28;
+
 // The lists of one column that pass its filter.
 struct ListSelection {
   std::vector<std::uint32_t> list_indexes;
@@ -28,6 +34,15 @@ struct ListSelection {
     list_indexes.push_back(list_index);
     row_count += lists.get_row_count(list_index);
   }
+};
+
+// Divides the selected merchants by whether they have a region list.
+struct RegionPlan {
+  std::shared_ptr<const RegionLists> source;
+  std::vector<const RegionList*> lists;
+  std::vector<std::uint32_t> listed_merchants;
+  std::vector<std::uint32_t> other_merchants;
+  WorkUnits work = std::numeric_limits<WorkUnits>::max();
 };
 
 class IndexSearch {
@@ -51,6 +66,10 @@ class IndexSearch {
   }
 
  private:
+  simd::Int8Vector encode_query() const {
+    return simd::quantize_vector(encode_half_vector(query_.vector));
+  }
+
   std::size_t get_min_row_count() const {
     return std::min<std::size_t>(
         {matcher_.get_eligible_row_count(), merchants_.row_count, categories_.row_count});
@@ -64,9 +83,11 @@ class IndexSearch {
                kMemberCost / 10;
   }
 
-  WorkUnits get_scan_work() const {
+  WorkUnits get_exact_scan_work() const {
     return std::min(get_node_scan_work(), get_min_row_count() * kScannedRowCost);
   }
+
+  WorkUnits get_scan_work() const { return std::min(get_exact_scan_work(), region_plan_.work); }
 
   // Returns 0 if the scan is cheaper for any query.
   WorkUnits get_max_graph_work() const {
@@ -87,6 +108,7 @@ class IndexSearch {
 
   std::size_t run_cheapest_scan() {
     const std::size_t row_count = get_min_row_count();
+    if (region_plan_.work < get_exact_scan_work()) return scan_regions();
     if (get_node_scan_work() < row_count * kScannedRowCost) return scan_nodes(matcher_);
     matcher_.get_collector().assume_hidden_neighbors();
     if (row_count == matcher_.get_eligible_row_count()) return scan_row_range(matcher_);
@@ -95,9 +117,45 @@ class IndexSearch {
                : scan_lists(matcher_, data_.categories, kCategoryId, categories_.list_indexes);
   }
 
+  std::size_t scan_regions() {
+    matcher_.get_collector().assume_hidden_neighbors();
+    const RegionPlan& plan = region_plan_;
+    std::size_t distance_count = scan_near_regions(matcher_, plan.source->centroids, plan.lists);
+    distance_count += scan_lists(matcher_, data_.merchants, kMerchantIndex, plan.listed_merchants,
+                                 plan.source->end_row);
+    distance_count += scan_lists(matcher_, data_.merchants, kMerchantIndex, plan.other_merchants);
+    // A single vector lies in the first region, and may have many copies of other merchants.
+    const std::optional<VectorId> vector_id = data_.find_vector(encode_query());
+    if (vector_id && data_.is_group(vector_id->node_index))
+      matcher_.offer_copies(*vector_id, data_.get_vector_rows(*vector_id));
+    return distance_count;
+  }
+
+  void plan_region_scan() {
+    if (query_.is_exhaustive || merchants_.row_count < RegionLists::kMinMerchantRowCount) return;
+    RegionPlan& plan = region_plan_;
+    plan.source = data_.regions.get_lists();
+    const auto& lists = plan.source->lists_by_merchant;
+    std::size_t listed_row_count = 0;
+    for (const std::uint32_t merchant_index : merchants_.list_indexes) {
+      const auto entry = lists.find(merchant_index);
+      if (entry == lists.end()) {
+        plan.other_merchants.push_back(merchant_index);
+        continue;
+      }
+      plan.listed_merchants.push_back(merchant_index);
+      plan.lists.push_back(&entry->second);
+      listed_row_count += entry->second.row_count;
+    }
+    if (listed_row_count == 0) return;
+    plan.work =
+        kScannedRowCost * (merchants_.row_count - std::min(listed_row_count, merchants_.row_count) +
+                           kMinRegionRowCount + listed_row_count / kListedRowsPerScannedRow);
+  }
+
   // Returns false if a scan must follow.
   bool search_graph() {
-    const simd::Int8Vector code = simd::quantize_vector(encode_half_vector(query_.vector));
+    const simd::Int8Vector code = encode_query();
     GraphSearch search(matcher_, calibration_, {data_.rows_by_vector, hash_vector(code)});
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
@@ -143,7 +201,7 @@ class IndexSearch {
       if (const auto index = data_.merchants.find_list(merchant_id)) add_if_visible(*index);
     }
     matcher_.charge_work(query_.merchant_ids.size() * kRowCost);
-    if (!query_.merchant_ids.empty()) return;
+    if (!query_.merchant_ids.empty()) return plan_region_scan();
     for (std::uint32_t index = 0; index < merchant_count; ++index) add_if_visible(index);
     matcher_.charge_work(merchant_count * kListedMerchantCost);
   }
@@ -155,6 +213,7 @@ class IndexSearch {
   index::SearchStatistics& statistics_;
   ListSelection merchants_;
   ListSelection categories_;
+  RegionPlan region_plan_;
   bool has_selected_merchants_ = false;
 };
 

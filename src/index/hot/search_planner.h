@@ -1,8 +1,9 @@
-// Chooses between the graph and the exact scans for one index.
+// Chooses between the graph and the scans for one index.
 //
-// The cost of each scan is known, and the share of rows that pass the filters predicts that of the
-// graph search. But those rows may all be far from the query. So a graph search runs only until it
-// has cost as much as the cheapest scan, which then takes over: at most twice the better plan.
+// The cost of each scan is about known, and the share of rows that pass the filters predicts that
+// of the graph search. But those rows may all be far from the query. So a graph search runs only
+// until it has cost as much as the cheapest scan, which then takes over: at most twice the better
+// plan.
 #pragma once
 
 #include "index/common/hit_collector.h"
