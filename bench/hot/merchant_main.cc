@@ -52,7 +52,7 @@ void measure_searches(const HotIndex& index, std::size_t max_merchant_count,
     std::vector<MerchantId> merchant_ids(1 + query_index % max_merchant_count);
     for (MerchantId& id : merchant_ids) id = data.merchants.get_key(draw_row()[kMerchantIndex]);
     std::ranges::sort(merchant_ids);
-    merchant_ids.erase(std::ranges::unique(merchant_ids).begin(), merchant_ids.end());
+    merchant_ids.erase(std::unique(merchant_ids.begin(), merchant_ids.end()), merchant_ids.end());
     for (const MerchantId id : merchant_ids)
       row_count += data.merchants.get_row_count(data.merchants.find_list(id).value()) / query_count;
     MerchantFilter visibility = MerchantFilter::make_unrestricted();
