@@ -1,7 +1,7 @@
 """Shows that the checker detects broken servers: python3 -m tests.faults.mutants DIRECTORY.
 
-Each mutant is one substitution in a copy of the source tree. All run through the same faults as
-the unchanged build, which must pass.
+Each mutant is one substitution in a copy of the source tree. It runs through the same faults, or
+the same import, as the unchanged build, which must pass.
 """
 
 import argparse
@@ -17,6 +17,7 @@ from tests.checker.check import check_history
 from tests.checker.report import Bounds, Report, Violation
 from tests.checker.workload import Workload
 from tests.faults.injectors import FAULTS
+from tests.faults.operations_campaign import run_operations_campaign
 from tests.harness.handoff_steps import hold_handoff
 from tests.harness.isolated_cluster import IsolatedCluster
 from tests.harness.processes import CORE_COUNT, REPOSITORY_ROOT, run_command
@@ -27,6 +28,7 @@ class Mutation(NamedTuple):
     original: str
     replacement: str
     expected_violation: Violation
+    needs_import: bool = False
 
     def apply_to(self, source: str) -> str:
         if (count := source.count(self.original)) != 1:
@@ -71,6 +73,35 @@ MUTATIONS = {
         "outcomes[tier] = tier == Tier::kCold ? TierOutcome{RangeStatus::kCovered}"
         " : active_tiers_[tier]->get_outcome();",
         Violation.OVERSTATED_COVERAGE,
+    ),
+    "import_undoes_deletes": Mutation(
+        "src/cluster/manifest/task_factory.cc",
+        "row_set.set_reflected_position(0);",
+        "row_set.set_reflected_position(last_position + 1'000'000);",
+        Violation.REMOVED_ITEM_SHOWN,
+        needs_import=True,
+    ),
+    "import_undoes_relistings": Mutation(
+        "src/cluster/record/import_overrides.cc",
+        "return relisted_product_ids_.contains(item.owner_id);",
+        "return false;",
+        Violation.LOST_WRITE,
+        needs_import=True,
+    ),
+    "import_undoes_revocations": Mutation(
+        "src/cluster/record/import_overrides.cc",
+        "revocations_.emplace(merchant_id, id);",
+        "revocations_.emplace(0, id);",
+        Violation.LOST_WRITE,
+        needs_import=True,
+    ),
+    "aborted_import_keeps_its_rules": Mutation(
+        "src/cluster/log_client/log_state.cc",
+        "finish_staging(pending_import_id,",
+        "if (staged_rules && !manifest->has_pending_import()) rules = *staged_rules;\n  "
+        "finish_staging(pending_import_id,",
+        Violation.HIDDEN_ITEM_SHOWN,
+        needs_import=True,
     ),
 }
 
@@ -132,6 +163,10 @@ def check_binary(binary: Path, directory: Path) -> Report:
     return check_history(workload.history, Bounds(searchable_p95_s=math.inf), is_only_writer=True)
 
 
+def check_import(binary: Path, directory: Path) -> Report:
+    return run_operations_campaign(directory, ["import"], seed=1, binary=binary)[0]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser()
     parser.add_argument("directory", type=Path, help="new directory for the build and clusters")
@@ -142,8 +177,14 @@ def main() -> int:
     shutil.copytree(REPOSITORY_ROOT, tree, ignore=shutil.ignore_patterns(".*", "build", "dist"))
     run_command("cmake", "-S", tree, "--preset=release")
     failure_count = 0
-    for name, mutation in {"unchanged": None, **MUTATIONS}.items():
-        report = check_binary(build_binary(tree, mutation, arguments.jobs), directory / name)
+    runs = [
+        ("unchanged", None, False),
+        ("unchanged_import", None, True),
+        *((name, mutation, mutation.needs_import) for name, mutation in MUTATIONS.items()),
+    ]
+    for name, mutation, needs_import in runs:
+        check = check_import if needs_import else check_binary
+        report = check(build_binary(tree, mutation, arguments.jobs), directory / name)
         counts = {str(kind): len(messages) for kind, messages in report.violations.items()}
         is_expected = mutation.expected_violation in counts if mutation else not counts
         print(f"{name}: {'as expected' if is_expected else 'UNEXPECTED'} {counts}", flush=True)

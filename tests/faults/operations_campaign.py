@@ -37,6 +37,7 @@ from tests.faults.peak_load import WrongAnswerError, run_peak_load
 from tests.faults.store_faults import STORE_FAULTS, SwitchedStore
 from tests.harness.isolated_cluster import IsolatedCluster, SharedHostCluster
 from tests.harness.polling import wait_until
+from tests.harness.processes import KESTREL_BINARY
 
 SETTINGS = {
     "partition.max_rows": MAX_PARTITION_ROWS,
@@ -163,6 +164,7 @@ def run_operations_campaign(
     should_trim: bool = True,
     bounds: Bounds = DEFAULT_BOUNDS,
     shares_hosts: bool = True,
+    binary: Path = KESTREL_BINARY,
 ) -> list[Report]:
     """Return the reports of the history and of each restored backup.
 
@@ -173,7 +175,7 @@ def run_operations_campaign(
     node_counts = {"log": log_replica_count, "hot": 3, "cold": 3, "builder": 2}
     load_errors = []
     cluster_type = SharedHostCluster if shares_hosts else IsolatedCluster
-    with cluster_type(directory / "cluster", settings, node_counts) as cluster:
+    with cluster_type(directory / "cluster", settings, node_counts, binary=binary) as cluster:
         workload = Workload(cluster.gateways, seed)
         session = OperatorSession(cluster, store, workload, seed)
         shared_host_count = count_shared_hosts(session)
