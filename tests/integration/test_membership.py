@@ -1,6 +1,8 @@
 """Nodes are added, drained, replaced, repaired and restarted while clients keep working."""
 
+import json
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -53,6 +55,41 @@ def test_every_node_of_a_role_is_replaced(start_cluster, role):
     counts = gateway.count_images()
     cluster.restart_nodes(*(node.name for node in cluster.nodes.values() if node.pid))
     assert gateway.count_images() == counts
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_replacement_of_a_dead_log_replica_may_restart_once_it_votes(start_cluster, is_leader):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    gateway = cluster.gateway
+    leader = gateway.get_log_leader()
+    old_name = next(name for name in cluster.get_node_names("log") if (name == leader) == is_leader)
+    position = gateway.delete_images([1])
+    cluster.kill_nodes(old_name)
+    address, _ = cluster.provision_node("new-log", "log")
+    arguments = ("node", "replace", old_name, "new-log", "--address", address)
+
+    def get_votes():
+        status = wait_until(lambda: json.loads(cluster.run_cli("status", "--json")), "status")
+        members = status.get("cluster", {}).get("members", ())
+        return {member["name"]: member.get("is_voter", False) for member in members}
+
+    # The command ends while it waits for the replica, whose addition the log then completes.
+    with subprocess.Popen(
+        [cluster.binary, *arguments, "--config", cluster.config_path],
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as command:
+        try:
+            assert any("caught up and votes" in line for line in command.stderr)
+            wait_until(lambda: "new-log" in get_votes(), "the addition of new-log")
+        finally:
+            command.kill()
+    cluster.start_nodes("new-log")
+    wait_until(lambda: get_votes().get("new-log"), "the vote of new-log")
+    cluster.restart_nodes("new-log")
+    assert wait_until(lambda: gateway.delete_images([2]), "a write") > position
+    cluster.run_cli(*arguments)
+    assert get_votes() == dict.fromkeys(set(cluster.get_node_names("log")) - {old_name}, True)
 
 
 def test_replacement_gateway_serves_the_catalog(start_cluster):

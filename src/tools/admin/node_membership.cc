@@ -202,6 +202,17 @@ Status NodeMembership::remove_log_member(const std::string& name) {
   return client_.remove_member(name, deadline_);
 }
 
+// A replica that is added beside a dead voter raises the quorum. If it then restarts, its recovery
+// waits for the dead one, which the others can no longer remove.
+Status NodeMembership::remove_log_member_if_silent(const std::string& name) {
+  ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, get_complete_status(client_, deadline_));
+  const auto node = std::ranges::find(cluster.nodes(), name, &pb::NodeStatus::name);
+  if (node != cluster.nodes().end() && !summary::is_node_silent(*node)) return {};
+  const Status status = remove_log_member(name);
+  // Too few voters would remain until its replacement votes.
+  return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ? Status() : status;
+}
+
 Result<std::set<std::uint64_t>> NodeMembership::find_certificate_serials(const std::string& name) {
   std::set<std::uint64_t> serials;
   ASSIGN_OR_RETURN(const pb::ClusterStatus cluster, get_complete_status(client_, deadline_));
@@ -245,6 +256,10 @@ Status NodeMembership::replace_node(const std::string& old_name, config::NodeDef
   if (node.name == old_name) return absl::InvalidArgumentError("the new node needs a new name");
   ASSIGN_OR_RETURN(const config::NodeConfig old_node, cluster_.find_node(old_name));
   node.role = old_node.role;
+  if (node.role == Role::kLog) {
+    RETURN_IF_ERROR(write_node_config(node));
+    RETURN_IF_ERROR(remove_log_member_if_silent(old_name));
+  }
   RETURN_IF_ERROR(add_node(node));
   RETURN_IF_ERROR(wait_until(node.name + " is ready", [&](const auto& cluster, const auto&) {
     return is_ready(cluster, node.name);

@@ -31,6 +31,7 @@ class NodeMembership {
   // configuration.
   Status remove_node(const std::string& name);
   // Adds `node` with the role of `old_name`, waits until it is ready, and removes `old_name`.
+  // A silent log replica loses its membership first.
   Status replace_node(const std::string& old_name, config::NodeDefinition node);
 
  private:
@@ -43,6 +44,7 @@ class NodeMembership {
   Status write_node_config(const config::NodeDefinition& node);
   Status add_log_member(const std::string& name, const std::string& address);
   Status remove_log_member(const std::string& name);
+  Status remove_log_member_if_silent(const std::string& name);
 
   const Path config_path_;
   config::ClusterConfig cluster_;
