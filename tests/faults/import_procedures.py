@@ -5,6 +5,7 @@ import itertools
 import os
 import time
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -147,23 +148,27 @@ class FirstImport:
             expect_refusal(session, ": vector", *arguments)
             arguments = make_arguments(session, content | {"images": rows}, has_default_mode=False)
             expect_refusal(session, "--merchant-mode", *arguments)
-            self._run_aborted_attempt(content)
+            for step in ("Staging", "Building partitions"):
+                self._run_aborted_attempt(content, step)
             cluster.resume_nodes(*builder_names)
         self._send_conflicting_writes()
         time.sleep(FRESHNESS_BOUND_S + 1)  # Answers of the last second must not mention an import.
 
-    def _run_aborted_attempt(self, content: Json) -> None:
-        """Abort an import once it is pending."""
+    def _run_aborted_attempt(self, content: Json, step: str) -> None:
+        """Abort an import once it is pending and has printed `step`."""
         session, started_at = self._session, time.monotonic()
         with session.start_command(
             *make_arguments(session, content), *PARTITION_OPTIONS
         ) as command:
             wait_until(
                 lambda: (
-                    "pending_import" in session.get_status()["manifest"]
+                    (
+                        step in command.read_output()
+                        and "pending_import" in session.get_status()["manifest"]
+                    )
                     or command.process.poll() is not None
                 ),
-                "a pending import",
+                step,
                 TIMEOUT_S,
             )
             if session.random.random() < 0.5:
@@ -273,13 +278,16 @@ def import_files(session: OperatorSession) -> None:
     run_later_import(session)
 
 
-def check_uploaded_states(gateway: Gateway, states: dict[int, MerchantState]) -> None:
+def find_upload_differences(gateway: Gateway, states: dict[int, MerchantState]) -> Iterator[str]:
+    """Yield a message for each merchant of a later import that differs from its expected state."""
+
     def read_resource(path: str) -> Json:
         return wait_until(lambda: gateway.call_endpoint("GET", path), path)
 
     for merchant_id, state in states.items():
         rules = parse_rules(read_resource(f"/v1/merchants/{merchant_id}/visibility"))
-        assert rules == state.rules, f"{merchant_id=}: {rules}, expected {state.rules}"
+        if rules != state.rules:
+            yield f"{merchant_id=}: {rules}, expected {state.rules}"
         expected = {
             (key, row.product_id, state.is_listed(key)) for key, row in state.images.items()
         }
@@ -287,4 +295,5 @@ def check_uploaded_states(gateway: Gateway, states: dict[int, MerchantState]) ->
             (int(image["image_id"]), int(image["product_id"]), image["listed"])
             for image in read_resource(f"/v1/merchants/{merchant_id}/images")["images"]
         }
-        assert actual == expected, f"absent={expected - actual} unexpected={actual - expected}"
+        if actual != expected:
+            yield f"absent={expected - actual} unexpected={actual - expected}"

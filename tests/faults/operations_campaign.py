@@ -23,7 +23,7 @@ from tests.faults.backup_procedures import (
 )
 from tests.faults.campaign import Round, run_round
 from tests.faults.export_procedures import check_exports, export_during_faults
-from tests.faults.import_procedures import check_uploaded_states, import_files
+from tests.faults.import_procedures import find_upload_differences, import_files
 from tests.faults.key_procedures import create_key, revoke_keys
 from tests.faults.mechanism_counts import (
     count_filtered_reads,
@@ -151,7 +151,6 @@ def erase_derived_state(session: OperatorSession) -> None:
     cluster.wait_until_ready(TIMEOUT_S)
     new_count = sum(cluster.gateway.count_images(position))
     assert new_count == image_count, f"{new_count=}, but {image_count=} before the restart"
-    check_uploaded_states(cluster.gateway, session.uploaded_states)
     create_backup(session)  # Reads every record of the log and its archive.
     wait_until(lambda: cluster.gateway.get_status().get("healthy"), "a healthy status", TIMEOUT_S)
 
@@ -187,12 +186,17 @@ def run_operations_campaign(
                     load_errors.append(f"kestrel bench: {error}")
                 workload.stop_clients()
                 erase_derived_state(session)
+                differences = list(
+                    find_upload_differences(cluster.gateway, session.uploaded_states)
+                )
         finally:
             save_history(workload.history, directory / "history.jsonl")
             print(f"faults={session.fault_counts.total()}", dict(session.fault_counts))
     reports = [check_history(workload.history, bounds, is_only_writer=False)]
     for message in load_errors:
         reports[0].add_violation(Violation.WRONG_ANSWER, None, message)
+    for message in differences:
+        reports[0].add_violation(Violation.LOST_WRITE, None, f"--as-uploads: {message}")
     check_exports(session, reports[0])
     reports[0].counts.update(
         count_logged_events(cluster),
