@@ -18,9 +18,9 @@ inline SegmentId get_fake_segment_id(Tier tier, int partition_index) {
   return 100 * (tier + 1) + partition_index;
 }
 
-// Partition i of each tier has its centroid on axis i and replicas on nodes i and i + 1, modulo
-// `node_count`. Nodes are named hot-N and cold-N.
-inline pb::Manifest make_fake_manifest(int node_count = 2) {
+// Partition i of each tier has its centroid on axis i and replicas on node i and the next ones,
+// modulo `node_count`. Nodes are named hot-N and cold-N.
+inline pb::Manifest make_fake_manifest(int node_count = 2, int replica_count = 2) {
   pb::Manifest manifest;
   manifest.set_version(1);
   manifest.set_watermark(900);
@@ -40,8 +40,8 @@ inline pb::Manifest make_fake_manifest(int node_count = 2) {
       pb::Partition& partition = *layout.add_partitions();
       partition.set_id(get_fake_segment_id(tier, index));
       partition.add_segments()->set_id(partition.id());
-      partition.add_replicas(get_name(index));
-      partition.add_replicas(get_name(index + 1));
+      for (int offset = 0; offset < replica_count; ++offset)
+        partition.add_replicas(get_name(index + offset));
       root.add_child_ids(partition.id());
       std::array<std::int16_t, kDimension> centroid = {};
       centroid[index] = 8192;
@@ -71,7 +71,9 @@ struct FakeNode {
 
 class FakeSearchCluster : private Transport {
  public:
-  explicit FakeSearchCluster(const pb::Manifest& manifest = make_fake_manifest()) {
+  explicit FakeSearchCluster(const pb::Manifest& manifest = make_fake_manifest(),
+                             std::vector<std::string> local_names = {})
+      : coordinator(*this, 1, std::move(local_names)) {
     set_manifest(manifest);
     append_record(1000);
     confirm_periodically();
@@ -124,7 +126,7 @@ class FakeSearchCluster : private Transport {
   }
 
   Instant now = {Clock::time_point(std::chrono::seconds(10)), 10'000, 10'000};
-  ReadCoordinator coordinator{*this, 1};
+  ReadCoordinator coordinator;
   std::map<std::string, FakeNode> nodes;
   std::vector<std::uint64_t> cancelled_ids;
   // If set, it adds the images of a response, and may prune.

@@ -13,6 +13,11 @@ std::size_t count_host_nodes(const ClusterConfig& cluster, const NodeConfig& nod
   });
 }
 
+// The nodes of `kestrel local` have one host, but stand for separate machines.
+bool is_same_machine(const NodeConfig& left, const NodeConfig& right) {
+  return left.machine == right.machine && left.get_host() == right.get_host();
+}
+
 }  // namespace
 
 void limit_default_memory(ClusterConfig& cluster) {
@@ -28,11 +33,17 @@ void limit_default_memory(ClusterConfig& cluster) {
 }
 
 bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node) {
-  // The nodes of `kestrel local` have one host, but stand for separate machines.
   return node.role == Role::kCold && std::ranges::any_of(cluster.nodes, [&](const auto& other) {
-           return other.role == Role::kHot && other.machine == node.machine &&
-                  other.get_host() == node.get_host();
+           return other.role == Role::kHot && is_same_machine(other, node);
          });
+}
+
+std::vector<std::string> list_local_names(const ClusterConfig& cluster, const NodeConfig& node) {
+  std::vector<std::string> names;
+  for (const NodeConfig& other : cluster.nodes) {
+    if (is_same_machine(other, node)) names.push_back(other.name);
+  }
+  return names;
 }
 
 }  // namespace kestrel::config

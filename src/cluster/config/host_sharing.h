@@ -13,4 +13,7 @@ void limit_default_memory(ClusterConfig& cluster);
 // True for a cold node that competes with a hot node for cores.
 bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node);
 
+// Returns the names of the nodes on the machine of `node`, including its own.
+std::vector<std::string> list_local_names(const ClusterConfig& cluster, const NodeConfig& node);
+
 }  // namespace kestrel::config

@@ -40,7 +40,7 @@ struct Worker {
   Reports& reports;
   rpc::EventLoop& loop;
   RequestMetrics& metrics;
-  ReadDriver reads{loop, services.context.credentials, services.cluster};
+  ReadDriver reads{loop, services.context, services.cluster};
   log_client::LogClient appends{services.context, &loop};  // Saves two thread wakeups per write.
   http::JsonReader json;
 };

@@ -1,5 +1,6 @@
 #include "roles/gateway/read_driver.h"
 
+#include "cluster/config/host_sharing.h"
 #include "cluster/proto/search_methods.h"
 
 namespace kestrel::gateway {
@@ -12,12 +13,13 @@ constexpr std::size_t kMaxReusedResponseBytes = 64 << 10;
 
 }  // namespace
 
-ReadDriver::ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials,
+ReadDriver::ReadDriver(rpc::EventLoop& loop, const config::NodeContext& context,
                        const ClusterState& cluster)
     : loop_(loop),
-      credentials_(std::move(credentials)),
+      credentials_(context.credentials),
       cluster_(cluster),
-      coordinator_(*this, std::random_device()()),
+      coordinator_(*this, std::random_device()(),
+                   config::list_local_names(context.cluster, context.node)),
       timer_(loop) {
   loop_.post_task([this] { schedule_wakeup(); });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/config/node_context.h"
 #include "io/rpc/channel.h"
 #include "roles/gateway/cluster_state.h"
 
@@ -10,7 +11,7 @@ namespace kestrel::gateway {
 // has stopped.
 class ReadDriver final : private query::Transport {
  public:
-  ReadDriver(rpc::EventLoop& loop, rpc::Credentials credentials, const ClusterState& cluster);
+  ReadDriver(rpc::EventLoop& loop, const config::NodeContext& context, const ClusterState& cluster);
 
   // See query::ReadCoordinator.
   std::optional<query::ReadId> start_read(query::ReadSpec spec, query::ReadCallback callback);

@@ -145,7 +145,7 @@ void TierRecallMonitor::publish_reports() {
 
 RecallMonitor::RecallMonitor(const config::NodeContext& context, log_client::LogClient& log,
                              const ClusterState& cluster, recall::RecentQueries& queries)
-    : reads_(loop_, context.credentials, cluster) {
+    : reads_(loop_, context, cluster) {
   for (const Tier tier : kTiers)
     tiers_.emplace_back(tier, context, log, cluster, queries, loop_, reads_);
 }

@@ -21,6 +21,10 @@ constexpr auto kNegligibleLag = 2ms;
 constexpr auto kHighLag = 100ms + log_client::kMaxPollInterval;
 // A node is assumed to apply a record within this time of the gateway, plus its last known lag.
 constexpr auto kApplyMargin = 30ms;
+// The weight of a preferred node's outstanding attempts and of the fixed part of its cost. It gets
+// all of a loop's attempts, so several are outstanding even if none waits. See
+// journal/local-replica.md.
+constexpr double kPreferredWeight = 0.125;
 
 }  // namespace
 
@@ -97,11 +101,13 @@ bool NodeHealth::has_unready_segment(std::span<const SegmentId> segment_ids) con
   });
 }
 
-double NodeHealth::estimate_cost(Clock::duration suspect_delay, Clock::time_point now) const {
+double NodeHealth::estimate_cost(bool is_preferred, Clock::duration suspect_delay,
+                                 Clock::time_point now) const {
   // The mean loses weight with age, so a node that was slow is tried again.
   const double age = Seconds(now - latency_updated_at_).count();
-  const Seconds latency = Seconds(mean_latency_) / (1 + 4 * age) + suspect_delay / 2;
-  return (1 + outstanding_count_) * latency.count();
+  const double weight = is_preferred ? kPreferredWeight : 1;
+  const Seconds latency = Seconds(mean_latency_) / (1 + 4 * age) + weight * suspect_delay / 2;
+  return (1 + weight * outstanding_count_) * latency.count();
 }
 
 LogPosition NodeHealth::estimate_position(const PositionHistory& history,

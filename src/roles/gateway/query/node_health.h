@@ -17,6 +17,7 @@ struct NodeEndpoint {
   std::size_t id;  // Dense, and constant for one name and address.
   std::string name;
   std::string address;
+  bool is_local = false;  // It runs on the gateway's machine.
 };
 
 // A partition is read from a replica of the lowest rank that it has.
@@ -67,8 +68,10 @@ class NodeHealth {
   NodeRank get_rank(Clock::duration suspect_delay, double random_fraction,
                     Clock::time_point now) const;
   bool has_unready_segment(std::span<const SegmentId> segment_ids) const;
-  // A relative estimate of the latency of one more attempt.
-  double estimate_cost(Clock::duration suspect_delay, Clock::time_point now) const;
+  // A relative estimate of the latency of one more attempt. A preferred node costs less, until it
+  // is slower than the others or has many more outstanding attempts.
+  double estimate_cost(bool is_preferred, Clock::duration suspect_delay,
+                       Clock::time_point now) const;
   // Returns a position that the node has very probably applied.
   LogPosition estimate_position(const PositionHistory& history, LogPosition preferred_position,
                                 Clock::time_point now) const;

@@ -25,8 +25,9 @@ bool is_congested(const pb::ReadResponse& response, Clock::duration timeout) {
 
 }  // namespace
 
-ReadCoordinator::ReadCoordinator(Transport& transport, std::uint64_t seed)
-    : transport_(transport), seed_(seed) {
+ReadCoordinator::ReadCoordinator(Transport& transport, std::uint64_t seed,
+                                 std::vector<std::string> local_names)
+    : transport_(transport), local_names_(std::move(local_names)), seed_(seed) {
   for (const Tier tier : kTiers) policies_[tier].random.seed(mix_bits(mix_bits(seed) + tier));
 }
 
@@ -37,9 +38,11 @@ void ReadCoordinator::set_topology(std::shared_ptr<const Topology> topology) {
       return health.get_endpoint().name == node.name &&
              health.get_endpoint().address == node.address;
     });
-    view->nodes.push_back(known != nodes_.end() ? &*known
-                                                : &nodes_.emplace_back(NodeEndpoint{
-                                                      nodes_.size(), node.name, node.address}));
+    const bool is_local = std::ranges::count(local_names_, node.name) > 0;
+    view->nodes.push_back(
+        known != nodes_.end()
+            ? &*known
+            : &nodes_.emplace_back(NodeEndpoint{nodes_.size(), node.name, node.address, is_local}));
   }
   view->topology = std::move(topology);
   view_ = std::move(view);

@@ -36,7 +36,9 @@ class Transport {
 
 class ReadCoordinator {
  public:
-  ReadCoordinator(Transport& transport, std::uint64_t seed);
+  // `local_names` are those of the nodes on the gateway's machine.
+  ReadCoordinator(Transport& transport, std::uint64_t seed,
+                  std::vector<std::string> local_names = {});
 
   // The topology must reflect every record in the history whenever another method is called.
   void set_topology(std::shared_ptr<const Topology> topology);
@@ -111,6 +113,7 @@ class ReadCoordinator {
   void send_probes(Clock::time_point now);
 
   Transport& transport_;
+  const std::vector<std::string> local_names_;
   FreshnessTracker freshness_;
   PositionHistory history_;
   std::deque<NodeHealth> nodes_;  // Indexed by NodeEndpoint::id.

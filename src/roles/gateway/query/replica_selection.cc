@@ -14,13 +14,14 @@ struct Candidate {
   double cost;
   absl::InlinedVector<ReplicaChoice*, 8> choices;  // Those for which it has the lowest rank.
 
-  double compute_benefit() const {
+  double compute_weight() const {
     double weight = 0;
     for (const ReplicaChoice* choice : choices) {
       if (choice->node == nullptr && (!choice->is_optional || weight > 0)) weight += choice->weight;
     }
-    return weight / cost;
+    return weight;
   }
+  double compute_benefit() const { return compute_weight() / cost; }
 };
 
 class Selection {
@@ -62,6 +63,18 @@ class Selection {
     }
   }
 
+  // A local node is preferred unless another one serves more, which may save a request.
+  void estimate_costs() {
+    double max_weight = 0;
+    for (const Candidate& candidate : candidates_)
+      max_weight = std::max(max_weight, candidate.compute_weight());
+    for (Candidate& candidate : candidates_) {
+      const bool is_preferred =
+          candidate.node->get_endpoint().is_local && candidate.compute_weight() >= max_weight;
+      candidate.cost *= candidate.node->estimate_cost(is_preferred, options_.suspect_delay, now_);
+    }
+  }
+
   void assign_nodes() {
     while (!candidates_.empty()) {
       const Candidate& best =
@@ -81,8 +94,7 @@ class Selection {
       Candidate& candidate = candidates_.emplace_back();
       candidate.node = node;
       candidate.rank = node->get_rank(options_.suspect_delay, draw_fraction(), now_);
-      candidate.cost =
-          node->estimate_cost(options_.suspect_delay, now_) * (1 + kCostJitter * draw_fraction());
+      candidate.cost = 1 + kCostJitter * draw_fraction();
     }
     return index;
   }
@@ -105,6 +117,7 @@ void select_replicas(std::span<ReplicaChoice> choices, std::span<NodeHealth* con
     choice.is_optional ? selection.add_optional_choice(choice, nodes)
                        : selection.add_choice(choice, nodes);
   }
+  selection.estimate_costs();
   selection.assign_nodes();
 }
 

@@ -204,5 +204,95 @@ TEST_P(LostMachineTest, NearlyEveryAnswerIsCompleteAndTimely) {
 INSTANTIATE_TEST_SUITE_P(, LostMachineTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Refusing" : "Silent"; });
 
+// Eight machines with a replica of every hot partition. The gateway shares one with hot-0.
+class LocalReplicaCluster : public FakeSearchCluster {
+ public:
+  static constexpr int kMachineCount = 8;
+  static constexpr Clock::duration kServiceTime = 400us;
+
+  struct Report {
+    double local_share;
+    double p99_latency_ms;
+  };
+
+  explicit LocalReplicaCluster(bool has_preference = true)
+      : FakeSearchCluster(make_fake_manifest(kMachineCount, kMachineCount),
+                          {has_preference ? "hot-0" : ""}) {
+    for (auto& [name, node] : nodes) {
+      node.latency = name == "hot-0" ? 300us : 2ms;
+      node.mean_extra_latency = name == "hot-0" ? 500us : 2ms;
+      node.service_time = kServiceTime;
+    }
+  }
+
+  // Both loads are Poisson processes, in units of one node's capacity. Each remote node gets
+  // `remote_load` from other gateways. Expects complete answers.
+  Report run_load(double load, double remote_load, std::chrono::duration<double> duration) {
+    for (auto& [name, node] : nodes) node.requests.clear();
+    std::vector<double> latencies_ms;
+    const double total_load = load + (kMachineCount - 1) * remote_load;
+    for (const auto end = now.steady + duration; now.steady < end;) {
+      advance_time(1ns * std::llround(kServiceTime / 1ns *
+                                      std::exponential_distribution(total_load)(random_)));
+      if (!std::bernoulli_distribution(load / total_load)(random_)) {
+        FakeNode& node = nodes[fmt::format("hot-{}", 1 + random_() % (kMachineCount - 1))];
+        node.busy_until = std::max(node.busy_until, now.steady) + node.service_time;
+        continue;
+      }
+      start_read(make_search(TierSelection::kHotOnly), [&, start = now.steady](const auto& result) {
+        EXPECT_FALSE(result->coverage.is_partial());
+        latencies_ms.push_back((now.steady - start) / 1.0ms);
+      });
+    }
+    advance_time(400ms);
+    std::ranges::sort(latencies_ms);
+    return {1.0 * nodes["hot-0"].requests.size() / latencies_ms.size(),
+            latencies_ms[latencies_ms.size() * 99 / 100]};
+  }
+
+ private:
+  std::mt19937 random_{1};
+};
+
+TEST(LocalReplicaTest, EquallyLoadedMachinesAnswerLocallyAndSooner) {
+  for (const double load : {0.02, 0.3, 0.8}) {
+    const auto report = LocalReplicaCluster().run_load(load, load, 2s / load);
+    EXPECT_GT(report.local_share, 0.9) << load;
+    EXPECT_LT(report.p99_latency_ms,
+              LocalReplicaCluster(false).run_load(load, load, 2s / load).p99_latency_ms)
+        << load;
+  }
+}
+
+TEST(LocalReplicaTest, SlowerMachinePassesOnWhatItCannotServe) {
+  LocalReplicaCluster cluster;
+  cluster.nodes["hot-0"].service_time *= 2;
+  const auto report = cluster.run_load(0.7, 0.7, 3s);
+  EXPECT_NEAR(report.local_share, 0.65, 0.07);
+  EXPECT_LT(report.p99_latency_ms, 15);
+}
+
+TEST(LocalReplicaTest, NodeWithAHighLatencyIsAvoided) {
+  LocalReplicaCluster cluster;
+  cluster.nodes["hot-0"].latency = 20ms;
+  EXPECT_LT(cluster.run_load(0.6, 0.6, 3s).local_share, 0.15);
+}
+
+TEST(LocalReplicaTest, SingleGatewaySpreadsItsLoad) {
+  const auto report = LocalReplicaCluster().run_load(6, 0, 2s);
+  EXPECT_LT(report.local_share, 0.18);
+  EXPECT_LT(report.p99_latency_ms, 25);
+}
+
+TEST(LocalReplicaTest, PausedNodeIsHedgedAndEjectedAndThenPreferredAgain) {
+  LocalReplicaCluster cluster;
+  cluster.run_load(0.6, 0.6, 2s);
+  cluster.nodes["hot-0"].paused_until = cluster.now.steady + 3s;
+  EXPECT_LT(cluster.run_load(0.6, 0.6, 2s).p99_latency_ms, 20);
+  EXPECT_LT(cluster.nodes["hot-0"].requests.size(), 20);
+  cluster.run_load(0.6, 0.6, 3s);
+  EXPECT_GT(cluster.run_load(0.6, 0.6, 1s).local_share, 0.9);
+}
+
 }  // namespace
 }  // namespace kestrel::query
