@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <random>
 
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
@@ -38,6 +39,29 @@ TEST(BalancingTest, LargestPartitionIsNearTheMean) {
   const std::vector<HalfVector> sample = make_sample();
   for (const int partition_count : {2, 3, 24}) {
     EXPECT_LT(train_and_measure(sample, partition_count).back(), 1.03) << partition_count;
+  }
+}
+
+TEST(BalancingTest, DenseClusterOfDistinctVectorsIsDivided) {
+  for (const std::uint64_t seed : {1, 2, 3, 4}) {
+    std::vector<HalfVector> sample = make_sample();
+    sample.resize(4000);
+    std::mt19937_64 random(seed);
+    std::normal_distribution<float> normal;
+    Vector center;
+    std::ranges::generate(center, [&] { return normal(random); });
+    std::generate_n(sample.begin(), sample.size() * 92 / 100, [&] {
+      Vector vector = center;
+      for (float& component : vector) component += 0.08F * normal(random);
+      const float norm =
+          std::sqrt(std::inner_product(vector.begin(), vector.end(), vector.begin(), 0.0F));
+      for (float& component : vector) component /= norm;
+      return encode_half_vector(vector);
+    });
+    for (const int partition_count : {2, 4, 8}) {
+      EXPECT_LT(train_and_measure(sample, partition_count).back() / partition_count, 0.6)
+          << "seed=" << seed << " partition_count=" << partition_count;
+    }
   }
 }
 

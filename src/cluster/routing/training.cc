@@ -17,6 +17,8 @@ using Points = std::vector<FixedPointVector>;
 
 constexpr int kMaxIterationCount = 40;
 constexpr std::size_t kChunkSize = 8192;
+// A cell with more of the points than this is a dense cluster among outliers.
+constexpr double kDominantCellShare = 0.75;
 
 // k-means++ seeding. Returns fewer than `count` centroids if `points` has fewer distinct values.
 Points seed_centroids(const Points& points, std::size_t count) {
@@ -60,6 +62,37 @@ Points compute_cluster_means(const Points& points, const Points& centroids,
   return means;
 }
 
+// k-means. Returns fewer than `count` centroids if `points` has fewer distinct values.
+Points cluster_points(const Points& points, std::size_t count, std::size_t thread_count) {
+  Points candidates = seed_centroids(points, count);
+  if (candidates.size() < count) return candidates;
+  // Keeps the last centroids that were verified to leave no cluster empty. The seeds never do.
+  Points centroids;
+  for (int iteration = 0; iteration < kMaxIterationCount && candidates != centroids; ++iteration) {
+    Points means = compute_cluster_means(points, candidates, thread_count);
+    if (means.empty()) break;
+    centroids = std::exchange(candidates, std::move(means));
+  }
+  return centroids;
+}
+
+// k-means spends its centroids on the outliers around a dense cluster, and no boundary then passes
+// through that cluster for balancing to move. So this clusters the half of the points nearest to
+// it.
+Points divide_dominant_cell(Points points, Points centroids, std::size_t thread_count) {
+  std::vector<std::size_t> counts(centroids.size());
+  for (const FixedPointVector& point : points) ++counts[find_nearest_centroid(point, centroids)];
+  const auto largest = std::ranges::max_element(counts);
+  if (*largest <= points.size() * kDominantCellShare) return centroids;
+  const FixedPointVector& center = centroids[largest - counts.begin()];
+  std::ranges::stable_sort(points, {},
+                           [&](auto& point) { return compute_squared_distance(point, center); });
+  const Points core(points.begin(), points.begin() + std::ssize(points) / 2);
+  Points core_centroids = cluster_points(core, centroids.size(), thread_count);
+  if (core_centroids.size() < centroids.size()) return centroids;
+  return balance_centroids(points, std::move(core_centroids), thread_count);
+}
+
 // Recursive bisection along the direction between two distant centroids, so that every contiguous
 // range is a compact group.
 void order_by_similarity(std::span<FixedPointVector> centroids) {
@@ -85,20 +118,14 @@ Result<pb::RoutingNode> train_routing_node(PartitionId partition_id,
                                            std::size_t thread_count, std::uint64_t row_count) {
   Points points(sample.size());
   std::ranges::transform(sample, points.begin(), convert_to_fixed_point);
-  Points candidates = seed_centroids(points, child_ids.size());
-  if (candidates.size() < child_ids.size()) {
+  Points centroids = cluster_points(points, child_ids.size(), thread_count);
+  if (centroids.size() < child_ids.size()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "partition_id={}: {} distinct vectors cannot fill {} partitions",
-                      partition_id, candidates.size(), child_ids.size());
-  }
-  // Keeps the last centroids that were verified to leave no cluster empty. The seeds never do.
-  Points centroids;
-  for (int iteration = 0; iteration < kMaxIterationCount && candidates != centroids; ++iteration) {
-    Points means = compute_cluster_means(points, candidates, thread_count);
-    if (means.empty()) break;
-    centroids = std::exchange(candidates, std::move(means));
+                      partition_id, centroids.size(), child_ids.size());
   }
   centroids = balance_centroids(points, std::move(centroids), thread_count);
+  centroids = divide_dominant_cell(points, std::move(centroids), thread_count);
   order_by_similarity(centroids);
 
   pb::RoutingNode node;
