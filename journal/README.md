@@ -68,7 +68,8 @@ are single runs on a loaded machine, and show only large effects.
 
 - [handoff](handoff.md): Handoff, snapshots, merges and splits
 - [handoff-cost](handoff-cost.md): Handoffs that cost what they move
-- [eviction](eviction.md): Eviction and deltas
+- [eviction](eviction.md): Eviction by copying, and deltas
+- [in-place-eviction](in-place-eviction.md): Eviction in place
 - [manifest-deltas](manifest-deltas.md): Manifest updates that cost their size
 - [placement](placement.md): Placement, repair and control traffic
 - [memory-limit](memory-limit.md): Staying within `node.memory_mb`, and serving before linking

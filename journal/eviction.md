@@ -12,6 +12,8 @@ replicas' links after a power loss. Each build read the log's whole range again.
 
 ## Eviction
 
+[Eviction in place](in-place-eviction.md) has replaced the design of this section.
+
 | Option | Verdict |
 |---|---|
 | Rewrite the snapshot on a builder | 9 to 16 core-us per held row, and 800 B of store traffic. Kept as the fallback for a node without spare memory, and for snapshots of which an eighth is handed off |
