@@ -13,7 +13,7 @@ namespace kestrel::index {
 // Random 64-bit IDs and categories add the rest.
 inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
 // The peak memory of a build, its input rows included.
-inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {820, 480};
+inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {330, 480};
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 
 // The largest share of node.memory_mb that indexes may use.

@@ -1,5 +1,7 @@
 #include "index/graph/bulk_linker.h"
 
+#include <ranges>
+
 #include "base/lease.h"
 #include "base/parallel.h"
 #include "index/graph/graph_walk.h"
@@ -31,10 +33,13 @@ void for_each_node(const Layer& layer, std::size_t thread_count, const Body& bod
 }
 
 void add_forward_edges(Layer& layer, const NeighborLists& lists, std::size_t thread_count) {
-  for_each_node(layer, thread_count, [&](std::uint32_t index) {
-    std::vector<std::uint32_t> candidates(lists.counts[index]);
-    std::ranges::transform(lists.get_neighbors(index), candidates.begin(), &Neighbor::index);
-    layer.set_edges(index, prune_edges(layer, index, candidates, kForwardDegree));
+  run_in_parallel(thread_count, lists.counts.size(), kChunkSize, [&](auto begin, auto end, auto) {
+    for (auto index = lists.first_owner + begin; index < lists.first_owner + end; ++index) {
+      std::vector<std::uint32_t> candidates(lists.get_neighbors(index).size());
+      std::ranges::transform(lists.get_neighbors(index), candidates.begin(), &Neighbor::index);
+      layer.set_edges(index, prune_edges(layer, index, candidates, kForwardDegree));
+      layer.update_edge_length(index);
+    }
   });
 }
 
@@ -67,13 +72,15 @@ void add_reverse_edges(Layer& layer, std::size_t thread_count) {
 
 // A node that many lists hold covers many others, so it gets the first chance.
 void promote_nodes(SearchGraph& graph, std::size_t layer_index, const NeighborLists& lists) {
-  std::vector<std::uint32_t> list_counts(lists.counts.size());
-  for (std::uint32_t index = 0; index < list_counts.size(); ++index) {
+  std::vector<std::uint32_t> list_counts(graph.layers[layer_index].nodes.size());
+  const auto owners =
+      std::views::iota(std::size_t{lists.first_owner}, lists.first_owner + lists.counts.size());
+  for (const std::uint32_t index : owners) {
     for (const Neighbor& neighbor : lists.get_neighbors(index)) ++list_counts[neighbor.index];
   }
   std::vector<ScoredNode> neighbors;
   for (std::uint32_t pass = kPromotionPassCount; pass-- > 0;) {
-    for (std::uint32_t index = 0; index < list_counts.size(); ++index) {
+    for (const std::uint32_t index : owners) {
       if (std::min(list_counts[index] / kListsPerPass, kPromotionPassCount - 1) != pass) continue;
       neighbors.clear();
       for (const Neighbor& neighbor : lists.get_neighbors(index)) {
@@ -82,6 +89,27 @@ void promote_nodes(SearchGraph& graph, std::size_t layer_index, const NeighborLi
       promote_if_uncovered(graph, layer_index, index, neighbors);
     }
   }
+}
+
+// Holds the neighbor lists of one range of nodes at a time.
+void link_layer(SearchGraph& graph, std::size_t layer_index, std::size_t thread_count,
+                std::size_t max_list_bytes) {
+  Layer& layer = graph.layers[layer_index];
+  const std::size_t node_count = layer.nodes.size();
+  const std::size_t range_count =
+      node_count * kNeighborCount * sizeof(Neighbor) / max_list_bytes + 1;
+  NeighborOptions options{.neighbor_count = kNeighborCount,
+                          .leaves_per_vector = node_count < kMinLargeLayerSize
+                                                   ? kLeavesPerVector
+                                                   : kLeavesPerVectorOfLargeLayer,
+                          .owner_count = node_count / range_count + 1,
+                          .thread_count = thread_count};
+  for (; options.first_owner < node_count; options.first_owner += options.owner_count) {
+    const NeighborLists lists = build_neighbor_lists(layer.vectors.get_span(), options);
+    add_forward_edges(layer, lists, thread_count);
+    promote_nodes(graph, layer_index, lists);
+  }
+  add_reverse_edges(layer, thread_count);
 }
 
 bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::uint32_t index) {
@@ -97,18 +125,9 @@ bool is_found_by_search(const SearchGraph& graph, std::size_t layer_index, std::
 
 }  // namespace
 
-void link_all_nodes(SearchGraph& graph, std::size_t thread_count) {
+void link_all_nodes(SearchGraph& graph, std::size_t thread_count, std::size_t max_list_bytes) {
   for (std::size_t layer_index = 0; layer_index < kLayerCount; ++layer_index) {
-    Layer& layer = graph.layers[layer_index];
-    const std::uint32_t leaves_per_vector =
-        layer.nodes.size() < kMinLargeLayerSize ? kLeavesPerVector : kLeavesPerVectorOfLargeLayer;
-    const NeighborLists lists =
-        build_neighbor_lists(layer.vectors.get_span(), {.neighbor_count = kNeighborCount,
-                                                        .leaves_per_vector = leaves_per_vector,
-                                                        .thread_count = thread_count});
-    add_forward_edges(layer, lists, thread_count);
-    add_reverse_edges(layer, thread_count);
-    promote_nodes(graph, layer_index, lists);
+    link_layer(graph, layer_index, thread_count, max_list_bytes);
   }
   OnlineLinker linker(graph);
   for (std::size_t layer_index = kLayerCount; layer_index-- > 0;) {

@@ -29,38 +29,35 @@ std::uint32_t insert_row(std::span<const simd::Int8Vector> codes, std::uint32_t 
 
 }  // namespace
 
-DuplicateGroups group_duplicates(std::span<const ImageRow> rows, std::size_t thread_count) {
-  simd::HugeArray<simd::Int8Vector> codes(rows.size());
-  Slots slots(2 * rows.size());
+DuplicateGroups group_duplicates(std::span<simd::Int8Vector> vectors, std::size_t thread_count) {
+  Slots slots(2 * vectors.size());
   // Holds each row's slot index until the groups are numbered.
-  simd::HugeArray<std::uint32_t> indexes(rows.size());
-  run_in_parallel(thread_count, rows.size(), kChunkSize, [&](auto begin, auto end, auto) {
+  simd::HugeArray<std::uint32_t> indexes(vectors.size());
+  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t row = begin; row < end; ++row) {
-      codes[row] = simd::quantize_vector(rows[row].vector);
-      indexes[row] = compute_checksum(view_array_bytes(codes[row])) % slots.size();
+      indexes[row] = compute_checksum(view_array_bytes(vectors[row])) % slots.size();
     }
   });
-  run_in_parallel(thread_count, rows.size(), kChunkSize, [&](auto begin, auto end, auto) {
+  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t row = begin; row < end; ++row) __builtin_prefetch(&slots[indexes[row]]);
     for (std::size_t row = begin; row < end; ++row) {
-      indexes[row] = insert_row(codes, row, indexes[row], slots);
+      indexes[row] = insert_row(vectors, row, indexes[row], slots);
     }
   });
-  run_in_parallel(thread_count, rows.size(), kChunkSize, [&](auto begin, auto end, auto) {
+  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
     for (std::size_t row = begin; row < end; ++row) indexes[row] = slots[indexes[row]] - 1;
   });
 
   std::vector<std::uint32_t> first_rows;
-  for (std::size_t row = 0; row < rows.size(); ++row) {
+  first_rows.reserve(vectors.size());
+  for (std::size_t row = 0; row < vectors.size(); ++row) {
     const bool is_first = indexes[row] == row;
     indexes[row] = is_first ? first_rows.size() : indexes[indexes[row]];
-    if (is_first) first_rows.push_back(row);
+    if (!is_first) continue;
+    if (first_rows.size() < row) vectors[first_rows.size()] = vectors[row];
+    first_rows.push_back(row);
   }
-  simd::HugeArray<simd::Int8Vector> vectors(first_rows.size());
-  run_in_parallel(thread_count, vectors.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    for (std::size_t group = begin; group < end; ++group) vectors[group] = codes[first_rows[group]];
-  });
-  return {.vectors = std::move(vectors), .group_indexes = std::move(indexes)};
+  return {.first_indexes = std::move(first_rows), .group_indexes = std::move(indexes)};
 }
 
 }  // namespace kestrel::graph

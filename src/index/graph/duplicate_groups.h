@@ -2,20 +2,20 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
-#include "base/image_row.h"
 #include "index/simd/huge_array.h"
 #include "index/simd/quantization.h"
 
 namespace kestrel::graph {
 
-// The distinct quantized vectors of a set of rows. Groups are numbered by their first row.
+// Groups equal vectors. Groups are numbered by their first member.
 struct DuplicateGroups {
-  simd::HugeArray<simd::Int8Vector> vectors;     // One per group.
-  simd::HugeArray<std::uint32_t> group_indexes;  // One per row.
+  std::vector<std::uint32_t> first_indexes;      // One per group.
+  simd::HugeArray<std::uint32_t> group_indexes;  // One per vector.
 };
 
-// Quantizes `rows` and groups those with equal codes. Deterministic.
-DuplicateGroups group_duplicates(std::span<const ImageRow> rows, std::size_t thread_count);
+// Also moves the vector of each group to the group's index in `vectors`. Deterministic.
+DuplicateGroups group_duplicates(std::span<simd::Int8Vector> vectors, std::size_t thread_count);
 
 }  // namespace kestrel::graph

@@ -27,6 +27,7 @@ class ListBuilder {
   // Puts each member in about `leaf_count` leaves, and scores those leaves.
   void process_cluster(const Cluster& members, std::size_t leaf_count, std::uint64_t seed,
                        std::size_t thread_count) {
+    if (std::ranges::none_of(members, [&](auto index) { return is_owner(index); })) return;
     if (members.size() <= simd::kMaxColumnCount) return score_leaf(members);
     SplitOptions options{.leader_count = members.size() * leaf_count / kMeanLeafSize,
                          .fanout = leaf_count,
@@ -51,24 +52,30 @@ class ListBuilder {
   }
 
  private:
+  bool is_owner(std::uint32_t index) const {
+    return index - lists_.first_owner < lists_.counts.size();
+  }
+
   void score_leaf(const Cluster& members) {
     constexpr std::size_t kPrefetchDistance = 4;
     if (members.size() < 2) return;
+    Cluster owners = members;
+    std::erase_if(owners, [&](std::uint32_t index) { return !is_owner(index); });
     const std::vector<simd::Int8Vector> leaf = gather_vectors(vectors_, members);
-    const auto nearest = std::make_unique_for_overwrite<simd::NearestColumns[]>(leaf.size());
-    simd::find_nearest_columns(leaf, leaf, nearest.get());
-    for (std::size_t index = 0; index < members.size(); ++index) {
-      if (index + kPrefetchDistance < members.size())
-        prefetch_list(members[index + kPrefetchDistance]);
-      merge_neighbors(members[index], members, nearest[index]);
+    const auto nearest = std::make_unique_for_overwrite<simd::NearestColumns[]>(owners.size());
+    simd::find_nearest_columns(gather_vectors(vectors_, owners), leaf, nearest.get());
+    for (std::size_t index = 0; index < owners.size(); ++index) {
+      if (index + kPrefetchDistance < owners.size())
+        prefetch_list(owners[index + kPrefetchDistance] - lists_.first_owner);
+      merge_neighbors(owners[index], members, nearest[index]);
     }
   }
 
-  [[gnu::always_inline]] void prefetch_list(std::size_t owner) const {
-    __builtin_prefetch(&lists_.counts[owner]);
-    __builtin_prefetch(&mutexes_[owner % kMutexCount]);
+  [[gnu::always_inline]] void prefetch_list(std::size_t list_index) const {
+    __builtin_prefetch(&lists_.counts[list_index]);
+    __builtin_prefetch(&mutexes_[list_index % kMutexCount]);
     for (std::size_t slot = 0; slot < lists_.capacity; slot += 64 / sizeof(Neighbor)) {
-      __builtin_prefetch(&lists_.neighbors[owner * lists_.capacity + slot]);
+      __builtin_prefetch(&lists_.neighbors[list_index * lists_.capacity + slot]);
     }
   }
 
@@ -77,9 +84,10 @@ class ListBuilder {
                        const simd::NearestColumns& nearest) {
     constexpr std::uint64_t kEndKey = UINT64_MAX;
     const std::size_t capacity = lists_.capacity;
-    Neighbor* list = &lists_.neighbors[owner * capacity];
-    const std::lock_guard lock(mutexes_[owner % kMutexCount]);
-    const std::size_t old_count = lists_.counts[owner];
+    const std::size_t list_index = owner - lists_.first_owner;
+    Neighbor* list = &lists_.neighbors[list_index * capacity];
+    const std::lock_guard lock(mutexes_[list_index % kMutexCount]);
+    const std::size_t old_count = lists_.counts[list_index];
     std::uint64_t old_keys[simd::kNearestColumnCount + 1];
     std::memcpy(old_keys, list, old_count * sizeof(Neighbor));
     old_keys[old_count] = kEndKey;
@@ -108,7 +116,7 @@ class ListBuilder {
       old_rank += old_key <= new_key;
       new_rank += new_key <= old_key;
     }
-    if (count != old_count) lists_.counts[owner] = count;
+    if (count != old_count) lists_.counts[list_index] = count;
   }
 
   std::span<const simd::Int8Vector> vectors_;
@@ -125,10 +133,12 @@ NeighborLists build_neighbor_lists(std::span<const simd::Int8Vector> vectors,
                     options.leaves_per_vector >= 1 && options.leaves_per_vector <= 64,
                 "neighbor_count={} and leaves_per_vector={} must be in [1, 64]",
                 options.neighbor_count, options.leaves_per_vector);
-  NeighborLists lists{
-      .capacity = options.neighbor_count,
-      .neighbors = simd::HugeArray<Neighbor>(vectors.size() * options.neighbor_count),
-      .counts = simd::HugeArray<std::uint8_t>(vectors.size())};
+  const std::size_t list_count =
+      std::min(options.owner_count, vectors.size() - options.first_owner);
+  NeighborLists lists{.capacity = options.neighbor_count,
+                      .first_owner = options.first_owner,
+                      .neighbors = simd::HugeArray<Neighbor>(list_count * options.neighbor_count),
+                      .counts = simd::HugeArray<std::uint8_t>(list_count)};
   ListBuilder(vectors, lists)
       .process_cluster(make_full_cluster(vectors.size()), options.leaves_per_vector, 0,
                        options.thread_count);

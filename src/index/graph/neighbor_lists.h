@@ -17,12 +17,13 @@ struct Neighbor {
 
 struct NeighborLists {
   std::uint32_t capacity = 0;
-  simd::HugeArray<Neighbor> neighbors;   // `capacity` slots per vector.
-  simd::HugeArray<std::uint8_t> counts;  // The used slots of each vector.
+  std::uint32_t first_owner = 0;         // The index of the vector that has the first list.
+  simd::HugeArray<Neighbor> neighbors;   // `capacity` slots per list.
+  simd::HugeArray<std::uint8_t> counts;  // The used slots of each list.
 
   // Nearest first, without the vector itself.
   std::span<const Neighbor> get_neighbors(std::size_t index) const {
-    return {&neighbors[index * capacity], counts[index]};
+    return {&neighbors[(index - first_owner) * capacity], counts[index - first_owner]};
   }
 };
 
@@ -30,11 +31,15 @@ struct NeighborOptions {
   std::uint32_t neighbor_count = 32;  // At most 64.
   // The number of leaves that each vector joins. Build time is proportional to it.
   std::uint32_t leaves_per_vector = 12;
+  // The range of vectors that get a list. Their neighbors may be any vectors.
+  std::uint32_t first_owner = 0;
+  std::size_t owner_count = UINT32_MAX;
   std::size_t thread_count = 1;
 };
 
 // `vectors` should be distinct; see group_duplicates. The result does not depend on the thread
-// count or the instruction set. Needs about 50 B per vector besides the result.
+// count, the instruction set or the range of owners. Needs about 35 B per vector besides the
+// result.
 NeighborLists build_neighbor_lists(std::span<const simd::Int8Vector> vectors,
                                    const NeighborOptions& options);
 

@@ -12,33 +12,36 @@
 namespace kestrel::graph {
 namespace {
 
-std::vector<ImageRow> make_rows(std::size_t row_count) {
-  std::vector<ImageRow> rows(row_count);
-  for (ImageId id = 0; id < row_count; ++id) rows[id] = synthetic::make_image_row(id, id + 1, 0);
-  return rows;
+std::vector<simd::Int8Vector> make_vectors(std::size_t count) {
+  std::vector<simd::Int8Vector> vectors(count);
+  for (ImageId id = 0; id < count; ++id) {
+    vectors[id] = simd::quantize_vector(synthetic::make_image_row(id, id + 1, 0).vector);
+  }
+  vectors.resize(group_duplicates(vectors, 2).first_indexes.size());
+  return vectors;
 }
 
 TEST(DuplicateGroupsTest, NumbersGroupsByFirstRow) {
-  const std::vector<ImageRow> distinct = make_rows(3);
-  const std::vector rows = {distinct[0], distinct[1], distinct[0], distinct[2], distinct[1]};
-  const DuplicateGroups groups = group_duplicates(rows, 2);
+  const std::vector<simd::Int8Vector> distinct = make_vectors(3);
+  std::vector vectors = {distinct[0], distinct[1], distinct[0], distinct[2], distinct[1]};
+  const DuplicateGroups groups = group_duplicates(vectors, 2);
   EXPECT_EQ(Cluster(groups.group_indexes.begin(), groups.group_indexes.end()),
             (Cluster{0, 1, 0, 2, 1}));
-  ASSERT_EQ(groups.vectors.size(), 3);
-  EXPECT_EQ(groups.vectors[2], simd::quantize_vector(distinct[2].vector));
+  EXPECT_EQ(groups.first_indexes, (Cluster{0, 1, 3}));
+  vectors.resize(3);
+  EXPECT_EQ(vectors, distinct);
 }
 
 TEST(NeighborListsTest, TinyInputsListEveryOtherVector) {
   for (const std::size_t size : {0, 1, 2, 9}) {
-    const NeighborLists lists =
-        build_neighbor_lists(group_duplicates(make_rows(size), 1).vectors, {});
+    const NeighborLists lists = build_neighbor_lists(make_vectors(size), {});
     ASSERT_EQ(lists.counts.size(), size);
     for (const std::uint8_t count : lists.counts) EXPECT_EQ(count, size - 1);
   }
 }
 
 TEST(NeighborListsTest, FindsMostExactNeighborsInOrder) {
-  const auto vectors = group_duplicates(make_rows(40'000), 4).vectors;
+  const auto vectors = make_vectors(40'000);
   const NeighborLists lists = build_neighbor_lists(vectors, {.thread_count = 4});
   std::size_t found_count = 0;
   for (std::uint32_t index = 0; index < 100 * 300; index += 300) {
@@ -61,9 +64,22 @@ TEST(NeighborListsTest, FindsMostExactNeighborsInOrder) {
 }
 
 TEST(NeighborListsTest, ResultDoesNotDependOnThreadCount) {
-  const auto vectors = group_duplicates(make_rows(5000), 1).vectors;
+  const auto vectors = make_vectors(5000);
   EXPECT_TRUE(view_array_bytes(build_neighbor_lists(vectors, {.thread_count = 1}).neighbors) ==
               view_array_bytes(build_neighbor_lists(vectors, {.thread_count = 4}).neighbors));
+}
+
+TEST(NeighborListsTest, RangeOfOwnersGetsTheSameLists) {
+  const auto vectors = make_vectors(20'000);
+  const NeighborLists all = build_neighbor_lists(vectors, {.thread_count = 2});
+  const NeighborLists some =
+      build_neighbor_lists(vectors, {.first_owner = 7000, .owner_count = 3000, .thread_count = 2});
+  ASSERT_EQ(some.counts.size(), 3000);
+  for (std::size_t owner = 7000; owner < 10'000; ++owner) {
+    ASSERT_TRUE(view_array_bytes(some.get_neighbors(owner)) ==
+                view_array_bytes(all.get_neighbors(owner)))
+        << "owner=" << owner;
+  }
 }
 
 TEST(NeighborListsTest, TerminatesWhenAllDistancesTie) {

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <cerrno>
+#include <cstdint>
 
 #include "base/status.h"
 
@@ -32,7 +33,10 @@ void advise_huge_pages(void* address, std::size_t byte_count) {
 }
 
 void release_pages(void* address, std::size_t byte_count) {
-  ::madvise(address, byte_count / kPageBytes * kPageBytes, MADV_DONTNEED);
+  const std::size_t offset = -reinterpret_cast<std::uintptr_t>(address) % kPageBytes;
+  if (byte_count <= offset) return;
+  ::madvise(static_cast<char*>(address) + offset, (byte_count - offset) / kPageBytes * kPageBytes,
+            MADV_DONTNEED);
 }
 
 }  // namespace kestrel::simd

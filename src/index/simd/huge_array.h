@@ -21,8 +21,7 @@ void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes);
 // Lets the kernel use huge pages within the first `byte_count` bytes of a mapping.
 void advise_huge_pages(void* address, std::size_t byte_count);
 
-// Returns the whole pages within the first `byte_count` bytes of a mapping to the kernel. They read
-// as zeros afterwards.
+// Returns the whole pages within a range of private memory to the kernel. They then read as zero.
 void release_pages(void* address, std::size_t byte_count);
 
 // Move-only. Converts implicitly to std::span.

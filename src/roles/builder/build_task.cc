@@ -52,8 +52,7 @@ Result<std::vector<ImageRow>> load_segment_rows(const TaskContext& context,
 }
 
 // Appends a segment to the last partition of `result`.
-Status add_segment(const TaskContext& context, std::span<const ImageRow> rows,
-                   pb::TaskResult& result) {
+Status add_segment(const TaskContext& context, std::vector<ImageRow> rows, pb::TaskResult& result) {
   const pb::BuildSpec& spec = context.task.build();
   std::uint64_t segment_count = 0;
   for (const pb::Partition& output : result.partitions()) segment_count += output.segments_size();
@@ -65,7 +64,7 @@ Status add_segment(const TaskContext& context, std::span<const ImageRow> rows,
   }
   ASSIGN_OR_RETURN(*result.mutable_partitions()->rbegin()->add_segments(),
                    write_segment(context, spec.first_segment_id() + segment_count,
-                                 get_through_position(context), rows));
+                                 get_through_position(context), std::move(rows)));
   return {};
 }
 
@@ -90,8 +89,8 @@ Status add_segments_by_position(const TaskContext& context, const RowFilter& fil
     part.task.mutable_build()->set_through_position(end_position);
     part.task.set_log_after_position(
         std::max(context.task.log_after_position(), part.task.after_position()));
-    ASSIGN_OR_RETURN(const std::vector<ImageRow> rows, load_segment_rows(part, filter));
-    RETURN_IF_ERROR(add_segment(part, rows, result));
+    ASSIGN_OR_RETURN(std::vector<ImageRow> rows, load_segment_rows(part, filter));
+    RETURN_IF_ERROR(add_segment(part, std::move(rows), result));
     part.task.set_after_position(end_position);
   }
   return {};
@@ -101,11 +100,11 @@ Status add_segments_by_position(const TaskContext& context, const RowFilter& fil
 Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
                   pb::TaskResult& result) {
   result.add_partitions()->set_id(partition_id);
-  const Result<std::vector<ImageRow>> rows = load_segment_rows(context, filter);
+  Result<std::vector<ImageRow>> rows = load_segment_rows(context, filter);
   if (absl::IsResourceExhausted(rows.status()) && !context.task.build().is_hot()) {
     return add_segments_by_position(context, filter, result);
   }
-  return rows.ok() ? add_segment(context, *rows, result) : rows.status();
+  return rows.ok() ? add_segment(context, *std::move(rows), result) : rows.status();
 }
 
 bool accept_row(const ImageRow&) { return true; }

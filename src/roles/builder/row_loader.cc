@@ -8,6 +8,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/routing/router.h"
+#include "roles/builder/segment_writer.h"
 #include "roles/builder/task_input.h"
 
 namespace kestrel::builder {
@@ -133,11 +134,17 @@ Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFil
                                           *context.state.manifest, context.task.build())));
   std::vector<ImageRow> rows;
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
+  const std::uint64_t bytes_per_row =
+      std::min<std::uint64_t>(2 * sizeof(ImageRow), get_build_bytes_per_row(context.task));
   rows.reserve(std::min(2 * context.task.estimated_row_count(),
-                        context.memory_budget_bytes / sizeof(ImageRow) / 2));
+                        context.memory_budget_bytes / bytes_per_row));
   const auto add_stored_rows = [&](std::span<const ImageRow> input) {
-    std::ranges::copy_if(input, std::back_inserter(rows), std::cref(filter));
-    return check_memory(context, 2 * rows.size() * sizeof(ImageRow));
+    for (const ImageRow& row : input) {
+      if (!filter(row)) continue;
+      RETURN_IF_ERROR(check_memory(context, (rows.size() + 1) * bytes_per_row));
+      rows.push_back(row);
+    }
+    return Status();
   };
   const auto add_logged_rows = [&](std::span<const ImageRow> input) {
     for (const ImageRow& row : input) {

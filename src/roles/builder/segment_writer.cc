@@ -30,19 +30,20 @@ Status check_positions(const TaskContext& context, std::span<const ImageRow> row
                     context.task.build().partition_id(), *repeated);
 }
 
+// A hot build empties `rows`.
 Result<std::unique_ptr<index::SegmentIndex>> build_and_open_index(const TaskContext& context,
-                                                                  std::span<const ImageRow> rows,
+                                                                  std::vector<ImageRow>& rows,
                                                                   const Path& path) {
   if (context.task.build().is_hot()) {
-    RETURN_IF_ERROR(hot::build_snapshot(rows, path, context.thread_count));
+    RETURN_IF_ERROR(hot::build_snapshot(std::move(rows), path, context.thread_count));
     return hot::HotIndex::load_snapshot(path);
   }
   RETURN_IF_ERROR(cold::build_segment(rows, path, context.thread_count));
   return cold::ColdSegment::open(path);
 }
 
-Status build_index_file(const TaskContext& context, std::span<const ImageRow> rows,
-                        const Path& path) {
+Status build_index_file(const TaskContext& context, std::vector<ImageRow>& rows, const Path& path) {
+  const std::uint64_t expected_count = rows.size();
   const std::lock_guard lock(context.compute_mutex);
   // The next build's budget assumes that this one's memory has returned to the kernel.
   const absl::Cleanup release_memory = [] { ::malloc_trim(0); };
@@ -53,9 +54,9 @@ Status build_index_file(const TaskContext& context, std::span<const ImageRow> ro
   if (absl::IsDataLoss(index.status())) return absl::InternalError(index.status().message());
   RETURN_IF_ERROR(index.status());
   const std::uint64_t row_count = (*index)->get_usage().row_count;
-  if (row_count != rows.size()) {
+  if (row_count != expected_count) {
     return make_error(StatusCode::kInternal, "built index has row_count={}, expected {}", row_count,
-                      rows.size());
+                      expected_count);
   }
   spdlog::info("built index: attempt_id={} row_count={} seconds={:.2f}", context.task.attempt_id(),
                row_count, stopwatch);
@@ -63,7 +64,7 @@ Status build_index_file(const TaskContext& context, std::span<const ImageRow> ro
 }
 
 Result<pb::ObjectReference> write_index_file(const TaskContext& context, const std::string& key,
-                                             std::span<const ImageRow> rows) {
+                                             std::vector<ImageRow>& rows) {
   const Path path = context.temporary_directory / Path(key).filename();
   const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
   RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
@@ -101,7 +102,7 @@ std::uint64_t get_build_bytes_per_row(const pb::Task& task) {
 }
 
 Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,
-                                  LogPosition through_position, std::span<const ImageRow> rows) {
+                                  LogPosition through_position, std::vector<ImageRow> rows) {
   const pb::Task& task = context.task;
   pb::Segment segment;
   segment.set_id(segment_id);
@@ -119,6 +120,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   auto row_set = std::async(std::launch::async, [&] {
     return write_row_set(context, key_prefix, through_position, rows);
   });
+  if (task.build().is_hot()) row_set.wait();
   const std::string key = key_prefix + (task.build().is_hot() ? ".hot" : ".cold");
   ASSIGN_OR_RETURN(*segment.mutable_index_file(), write_index_file(context, key, rows));
   segment.set_format_version(

@@ -13,6 +13,6 @@ std::uint64_t get_build_bytes_per_row(const pb::Task& task);
 // Builds and verifies the index file of `rows`, and stores it with their row files. Both are
 // durable on return. `rows` must reflect context.state.position.
 Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,
-                                  LogPosition through_position, std::span<const ImageRow> rows);
+                                  LogPosition through_position, std::vector<ImageRow> rows);
 
 }  // namespace kestrel::builder
