@@ -69,7 +69,8 @@ class SizedClusterFixture : public PlannerFixture {
   void import_rows(std::uint64_t row_count, std::uint64_t recent_row_count,
                    double sampled_bytes_per_row) {
     run_for_seconds(5);
-    const ImportLimits limits = compute_import_limits(current, row_count, sampled_bytes_per_row);
+    const ImportLimits limits =
+        compute_import_limits(current, row_count, recent_row_count, sampled_bytes_per_row);
     const std::uint64_t hot_row_count = std::min(recent_row_count, limits.max_hot_row_count);
     ASSERT_TRUE(check_cold_capacity(current, row_count - hot_row_count).ok());
     pb::Manifest next = current;
@@ -142,9 +143,13 @@ class SizedClusterFixture : public PlannerFixture {
  private:
   pb::TierLayout make_layout(std::uint64_t partition_count, pb::Manifest& next) {
     pb::TierLayout layout;
+    layout.mutable_routing()->set_root_id(manifest::allocate_ids(next));
+    if (partition_count == 1) {
+      layout.add_partitions()->set_id(next.last_id());
+      return layout;
+    }
     pb::RoutingNode& root = *layout.mutable_routing()->add_nodes();
-    root.set_id(manifest::allocate_ids(next));
-    layout.mutable_routing()->set_root_id(root.id());
+    root.set_id(next.last_id());
     std::vector<std::int16_t> components(partition_count * kDimension);
     for (std::int16_t& component : components) component = random_() % 1000;
     root.set_centroids(std::string(view_array_bytes(components)));
@@ -157,7 +162,9 @@ class SizedClusterFixture : public PlannerFixture {
 
   void complete_built_segment(Tier tier, pb::Segment& segment) const override {
     // Training leaves the partitions of an import this uneven.
-    if (current.has_pending_import()) {
+    if (current.has_pending_import() &&
+        manifest::get_staged_layout(*manifest::find_job(current, pb::JOB_KIND_IMPORT), tier)
+                .partitions_size() > 1) {
       segment.set_row_count(segment.row_count() * (0.93 + mix_bits(segment.id()) % 141 / 1000.0));
     }
     segment.set_format_version(index::kFormatVersion[tier]);
@@ -192,8 +199,8 @@ class SizedClusterFixture : public PlannerFixture {
         segment.set_memory_bytes(segment.row_count() * memory_bytes_per_row[tier]);
       if (segment.is_ready()) count_searches(status.name(), tier, segment);
       machine.memory_bytes[tier] += segment.memory_bytes();
-      // A hot node deletes its loaded snapshots when the disk is short.
-      if (tier == kCold || !segment.is_ready()) cached_bytes += byte_count;
+      // A hot node stores its snapshots only while the disk has room to spare.
+      if (tier == kCold) cached_bytes += byte_count;
     }
     machine.disk_bytes += cached_bytes - status.cached_bytes();
     status.set_cached_bytes(cached_bytes);

@@ -29,7 +29,7 @@ struct Settings {
   std::uint64_t log_voter_timeout_s = 180;
 
   // Partitions and builds.
-  std::uint64_t partition_max_rows = 16'000'000;
+  std::uint64_t partition_max_rows = 120'000'000;
   std::uint64_t partition_replicas = 2;
   // Splits by a hash of the vector, which balances skewed traffic perfectly. Off because every
   // search then visits every partition. Turn it on only to repeat the comparison in

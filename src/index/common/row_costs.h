@@ -16,6 +16,12 @@ inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
 inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {330, 480};
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 
+// What a builder's tasks may use together. The rest is for its code, the manifest, the change cache
+// and log buffers.
+inline std::uint64_t compute_build_budget_bytes(std::uint64_t memory_bytes) {
+  return memory_bytes - std::clamp<std::uint64_t>(64 << 20, memory_bytes / 8, memory_bytes / 4);
+}
+
 // The largest share of node.memory_mb that indexes may use.
 inline constexpr double kIndexMemoryShare = 0.92;
 

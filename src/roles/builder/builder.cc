@@ -12,6 +12,7 @@
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/tasks.h"
+#include "index/common/row_costs.h"
 #include "roles/builder/result_reporter.h"
 #include "roles/builder/segment_writer.h"
 #include "roles/builder/shuffle_task.h"
@@ -126,10 +127,8 @@ class Builder {
   }
 
   std::uint64_t get_memory_bytes() const { return context_.node.settings.node_memory_mb << 20; }
-  // Leaves room for the code, the manifest, the change cache and log buffers.
   std::uint64_t get_memory_budget_bytes() const {
-    const std::uint64_t memory_bytes = get_memory_bytes();
-    return memory_bytes - std::clamp<std::uint64_t>(64 << 20, memory_bytes / 8, memory_bytes / 4);
+    return index::compute_build_budget_bytes(get_memory_bytes());
   }
 
   // The next three methods require mutex_.

@@ -94,9 +94,9 @@ pb::TierLayout make_staged_layout(pb::RoutingNode root, pb::Manifest& manifest) 
 Result<planner::ImportLimits> compute_limits(const ImportContext& context, const InputScan& scan,
                                              const DistinctRows& rows, const pb::Manifest& manifest,
                                              pb::ImportPlan& plan) {
-  const planner::ImportLimits limits = planner::compute_import_limits(
-      manifest, rows.row_count, index::kResidentBytesPerRow[Tier::kHot]);
   const std::uint64_t hot_row_count = rows.row_count - rows.aged_row_count;
+  const planner::ImportLimits limits = planner::compute_import_limits(
+      manifest, rows.row_count, hot_row_count, index::kResidentBytesPerRow[Tier::kHot]);
   if (hot_row_count <= limits.max_hot_row_count &&
       limits.count_partitions(Tier::kHot, hot_row_count) <= 1) {
     return limits;
@@ -105,7 +105,7 @@ Result<planner::ImportLimits> compute_limits(const ImportContext& context, const
   ASSIGN_OR_RETURN(const std::uint32_t byte_count,
                    measure_hot_bytes_per_row(std::move(sample), context.options.thread_count));
   plan.set_hot_bytes_per_row(byte_count);
-  return planner::compute_import_limits(manifest, rows.row_count, byte_count);
+  return planner::compute_import_limits(manifest, rows.row_count, hot_row_count, byte_count);
 }
 
 // Sets the plan's tiers and the roots. The newest `hot_count` imported rows are hot.

@@ -2,26 +2,28 @@
 
 #include <cmath>
 #include <map>
+#include <numeric>
+#include <ranges>
 
 #include "index/common/row_costs.h"
+#include "roles/controller/planner/partition_size.h"
 #include "roles/controller/planner/resource_pools.h"
 
 namespace kestrel::planner {
 namespace {
 
-// Leaves a builder room for the input of its next task and for growth before a split.
-constexpr double kBuildMemoryFraction = 0.75;
+// Leaves a builder room for the rows that arrive before a build starts.
+constexpr double kBuildBudgetFraction = 0.97;
+// Somewhat less than each index format can hold.
+constexpr PerTier<std::uint64_t> kMaxPartitionRows = {120'000'000, 60'000'000};
 // Two six-hour evenings at 1,500 uploads per second.
 constexpr std::uint64_t kMaxHeadroomRows = 65'000'000;
 // Twice the largest upload, which could otherwise be refused without a handoff ever being due.
 constexpr std::uint64_t kMinHeadroomRows = 2000;
-// A partition may take at most this share of a node's memory, and of its disk.
-constexpr double kMaxPartitionMemoryShare = 1.0 / 8;
-constexpr double kMaxPartitionDiskShare = 1.0 / 6;
-constexpr double kUnlimited = 1e18;
 // For stabilize_limit, as fractions.
 constexpr double kPartitionLimitTolerance = 1.0 / 32;
 constexpr double kCapacityTolerance = 1.0 / 256;
+constexpr double kFreeDiskTolerance = 1.0 / 16;
 constexpr double kMemoryLimitTolerance = 1.0 / 64;
 
 std::vector<const pb::NodeStatus*> list_usable_nodes(const ClusterView& view,
@@ -48,83 +50,141 @@ std::uint64_t stabilize_limit(std::uint64_t current, double measured, double tol
   return std::max(measured - tolerance / 2, 0.0);
 }
 
-double get_partition_max_bytes(const ResourcePools& pools, Tier tier) {
-  double max_bytes = kUnlimited;
-  for (const auto& [name, pool] : pools.get_memory_pools()) {
-    if (pool.node_counts[tier] == 0) continue;
-    max_bytes = std::min(max_bytes, pool.capacity_bytes * kMaxPartitionMemoryShare);
-  }
-  return max_bytes;
+std::uint64_t get_allowed_max_rows(const ClusterView& view, Tier tier) {
+  return std::min(view.settings.partition_max_rows, kMaxPartitionRows[tier]);
 }
 
-std::uint64_t get_configured_max_rows(const ClusterView& view, const pb::Manifest& manifest,
-                                      Tier tier) {
+std::uint64_t get_buildable_max_rows(const ClusterView& view, const pb::Manifest& manifest,
+                                     Tier tier) {
   return std::max<std::uint64_t>(
-      std::min(view.settings.partition_max_rows, get_build_limit_rows(view, manifest, tier)), 2);
-}
-
-// Uses a disk's size and not its free space: one that fills for a while must not cause splits.
-std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Manifest& manifest,
-                                         const ResourcePools& pools, Tier tier) {
-  const Footprint row = compute_row_footprint(tier, pools.get_total(tier));
-  double max_rows = get_partition_max_bytes(pools, tier) / row.memory_bytes;
-  for (const auto& [name, node] : pools.get_nodes()) {
-    const std::uint64_t disk_bytes = node.status->disk_size_bytes();
-    if (node.tier != tier || !node.is_usable || disk_bytes == 0) continue;
-    max_rows = std::min(max_rows, disk_bytes * kMaxPartitionDiskShare / row.disk_bytes);
-  }
-  return std::clamp<std::uint64_t>(stabilize_limit(manifest::get_partition_max_rows(manifest, tier),
-                                                   max_rows, max_rows * kPartitionLimitTolerance),
-                                   2, get_configured_max_rows(view, manifest, tier));
+      std::min(get_allowed_max_rows(view, tier), get_build_limit_rows(view, manifest, tier)), 2);
 }
 
 // The memory for swapping a partition that has grown to its limit.
 double get_swap_bytes(const ClusterView& view, const ResourcePool& pool) {
   const Tier tier = pool.node_counts[Tier::kHot] > 0 ? Tier::kHot : Tier::kCold;
-  return std::min<double>(pool.capacity_bytes * kMaxPartitionMemoryShare,
-                          view.settings.partition_max_rows * index::kResidentBytesPerRow[tier]);
+  return std::min<double>(pool.capacity_bytes * kMemoryReserveShare,
+                          get_allowed_max_rows(view, tier) * index::kResidentBytesPerRow[tier]);
 }
 
-// Returns what get_bytes(pool), over the pools of `tier`, offers to each replica of the tier.
+double get_usable_bytes(const ClusterView& view, const ResourcePool& pool) {
+  return pool.capacity_bytes - get_swap_bytes(view, pool);
+}
+
+using PoolMember = ResourcePool* NodeResources::*;
+
+// Returns the sum of get_bytes(node), which is that of its `pool`, for each machine of `tier`, in
+// ascending order.
 template <typename Function>
-double sum_replica_bytes(const ClusterView& view, const ResourcePools& pools, Tier tier,
-                         const Function& get_bytes) {
+std::vector<double> list_machine_bytes(const ResourcePools& pools, Tier tier, PoolMember pool,
+                                       const Function& get_bytes) {
   std::map<std::string, double> machine_bytes;
   for (const auto& [name, node] : pools.get_nodes()) {
     if (node.tier != tier || !node.is_usable) continue;
     machine_bytes[node.status->machine()] +=
-        std::max(get_bytes(*node.memory), 0.0) / node.memory->node_counts[tier];
+        std::max<double>(get_bytes(node), 0) / (node.*pool)->node_counts[tier];
   }
-  double total_bytes = 0;
-  double largest_bytes = 0;
-  for (const auto& [machine, byte_count] : machine_bytes) {
-    total_bytes += byte_count;
-    largest_bytes = std::max(largest_bytes, byte_count);
-  }
+  std::vector<double> byte_counts;
+  std::ranges::copy(std::views::values(machine_bytes), std::back_inserter(byte_counts));
+  std::ranges::sort(byte_counts);
+  return byte_counts;
+}
+
+double divide_among_replicas(const ClusterView& view, std::span<const double> machine_bytes) {
+  const double total_bytes = std::reduce(machine_bytes.begin(), machine_bytes.end());
   const std::uint64_t replica_count =
       std::min(view.settings.partition_replicas, machine_bytes.size());
   if (replica_count <= 1) return total_bytes;
   // One machine holds at most one replica of each row, however large it is.
-  return std::min(total_bytes / replica_count, (total_bytes - largest_bytes) / (replica_count - 1));
+  return std::min(total_bytes / replica_count,
+                  (total_bytes - machine_bytes.back()) / (replica_count - 1));
+}
+
+// Returns what get_bytes(pool), over the memory pools of `tier`, offers to each of its replicas.
+template <typename Function>
+double sum_replica_bytes(const ClusterView& view, const ResourcePools& pools, Tier tier,
+                         const Function& get_bytes) {
+  return divide_among_replicas(
+      view, list_machine_bytes(pools, tier, &NodeResources::memory,
+                               [&](const NodeResources& node) { return get_bytes(*node.memory); }));
+}
+
+template <typename Function>
+pb::PoolSizes measure_pools(const ClusterView& view, const ResourcePools& pools, Tier tier,
+                            PoolMember pool, const Function& get_bytes) {
+  pb::PoolSizes sizes;
+  for (const auto& [name, node] : pools.get_nodes()) {
+    if (node.tier != tier || !node.is_usable) continue;
+    const std::uint64_t byte_count = get_bytes(node);
+    if (sizes.smallest_bytes() == 0 || (byte_count > 0 && byte_count < sizes.smallest_bytes()))
+      sizes.set_smallest_bytes(byte_count);
+  }
+  std::vector<double> machine_bytes = list_machine_bytes(pools, tier, pool, get_bytes);
+  if (machine_bytes.size() > view.settings.partition_replicas) machine_bytes.pop_back();
+  sizes.set_degraded_bytes(divide_among_replicas(view, machine_bytes));
+  return sizes;
+}
+
+pb::PoolSizes measure_free_disks(const ClusterView& view, const ResourcePools& pools,
+                                 const pb::PoolSizes& current) {
+  const auto stabilize = [](std::uint64_t current_bytes, double measured_bytes) {
+    return stabilize_limit(current_bytes, measured_bytes, measured_bytes * kFreeDiskTolerance);
+  };
+  pb::PoolSizes sizes =
+      measure_pools(view, pools, Tier::kCold, &NodeResources::disk,
+                    [](const NodeResources& node) { return node.disk->capacity_bytes; });
+  sizes.set_smallest_bytes(stabilize(current.smallest_bytes(), sizes.smallest_bytes()));
+  sizes.set_degraded_bytes(stabilize(current.degraded_bytes(), sizes.degraded_bytes()));
+  return sizes;
 }
 
 pb::MemoryCapacity compute_memory_capacity(const ClusterView& view, const pb::Manifest& manifest,
                                            const ResourcePools& pools) {
-  const auto get_usable_bytes = [&](const ResourcePool& pool) {
-    return pool.capacity_bytes - get_swap_bytes(view, pool);
-  };
+  const auto get_pool_bytes = std::bind_front(get_usable_bytes, std::cref(view));
   const auto get_shared_bytes = [&](const ResourcePool& pool) {
-    return pool.node_counts[Tier::kCold] > 0 ? get_usable_bytes(pool) : 0;
+    return pool.node_counts[Tier::kCold] > 0 ? get_pool_bytes(pool) : 0;
+  };
+  const auto measure_memory = [&](Tier tier) {
+    return measure_pools(view, pools, tier, &NodeResources::memory,
+                         [&](const NodeResources& node) { return get_pool_bytes(*node.memory); });
   };
   pb::MemoryCapacity capacity;
-  capacity.set_hot_bytes(sum_replica_bytes(view, pools, Tier::kHot, get_usable_bytes));
-  capacity.set_cold_bytes(sum_replica_bytes(view, pools, Tier::kCold, get_usable_bytes));
+  capacity.set_hot_bytes(sum_replica_bytes(view, pools, Tier::kHot, get_pool_bytes));
+  capacity.set_cold_bytes(sum_replica_bytes(view, pools, Tier::kCold, get_pool_bytes));
   const std::uint64_t shared_bytes = sum_replica_bytes(view, pools, Tier::kHot, get_shared_bytes);
   capacity.set_total_bytes(capacity.hot_bytes() + capacity.cold_bytes() - shared_bytes);
-  capacity.set_hot_partition_max_bytes(get_partition_max_bytes(pools, Tier::kHot));
-  capacity.set_hot_partition_max_rows(get_configured_max_rows(view, manifest, Tier::kHot));
+  capacity.set_hot_partition_max_rows(get_buildable_max_rows(view, manifest, Tier::kHot));
+  capacity.set_cold_partition_max_rows(get_buildable_max_rows(view, manifest, Tier::kCold));
+  *capacity.mutable_hot_memory() = measure_memory(Tier::kHot);
+  *capacity.mutable_cold_memory() = measure_memory(Tier::kCold);
+  *capacity.mutable_cold_disk() =
+      measure_free_disks(view, pools, manifest.memory_capacity().cold_disk());
   capacity.set_hot_max_rows(view.settings.hot_capacity_rows);
   return capacity;
+}
+
+bool has_dead_replica(const ClusterView& view, const pb::Manifest& manifest) {
+  return std::ranges::any_of(
+      manifest.nodes(), [&](const pb::SearchNode& node) { return view.is_node_dead(node.name()); });
+}
+
+// Requires the manifest's new memory_capacity.
+std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Manifest& manifest,
+                                         const ResourcePools& pools, Tier tier) {
+  // Uses a disk's size and not its free space: one that fills for a while must not cause splits.
+  pb::MemoryCapacity capacity = manifest.memory_capacity();
+  *capacity.mutable_cold_disk() =
+      measure_pools(view, pools, Tier::kCold, &NodeResources::disk,
+                    [](const NodeResources& node) { return node.status->disk_size_bytes(); });
+  const std::uint64_t current_rows = manifest::get_partition_max_rows(manifest, tier);
+  double max_rows = compute_fitting_partition_rows(
+      capacity, tier, compute_row_footprint(tier, pools.get_total(tier)),
+      {pools.get_total(Tier::kHot), pools.get_total(Tier::kCold)});
+  // Splits that prepare for the next loss wait for the repair of this one.
+  if (has_dead_replica(view, manifest)) max_rows = std::max<double>(max_rows, current_rows);
+  return std::clamp<std::uint64_t>(
+      stabilize_limit(current_rows, max_rows, max_rows * kPartitionLimitTolerance), 2,
+      get_buildable_max_rows(view, manifest, tier));
 }
 
 // Present rows count with their real size. Further rows are expected to be like them, but even rows
@@ -202,14 +262,15 @@ std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& 
     builder_bytes = std::max(builder_bytes, node->memory_capacity_bytes());
   }
   if (builder_bytes == 0) return UINT64_MAX;
-  return builder_bytes * kBuildMemoryFraction / index::kBuildBytesPerRow[tier];
+  return index::compute_build_budget_bytes(builder_bytes) * kBuildBudgetFraction /
+         index::kBuildBytesPerRow[tier];
 }
 
-std::uint64_t get_required_builder_bytes(const pb::Task& task) {
+std::uint64_t get_required_budget_bytes(const pb::Task& task) {
   // A shuffle streams its rows.
   if (task.has_shuffle()) return 0;
   return task.estimated_row_count() * index::kBuildBytesPerRow[manifest::get_tier(task.build())] /
-         kBuildMemoryFraction;
+         kBuildBudgetFraction;
 }
 
 std::uint64_t compute_headroom_rows(std::uint64_t capacity_rows) {
@@ -224,10 +285,10 @@ std::uint64_t get_hot_headroom_rows(const pb::Manifest& manifest) {
 void update_limits(const ClusterView& view, pb::Manifest& manifest) {
   if (!is_any_node_unknown(view, manifest)) {
     const ResourcePools pools(view, manifest);
+    *manifest.mutable_memory_capacity() = compute_memory_capacity(view, manifest, pools);
     manifest.set_cold_partition_max_rows(
         compute_partition_max_rows(view, manifest, pools, Tier::kCold));
     manifest.set_partition_max_rows(compute_partition_max_rows(view, manifest, pools, Tier::kHot));
-    *manifest.mutable_memory_capacity() = compute_memory_capacity(view, manifest, pools);
     manifest.set_hot_capacity_rows(compute_hot_capacity_rows(view, manifest, pools));
     update_hot_memory_limits(view, pools, manifest);
   }

@@ -4,12 +4,14 @@
 
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/capacity.h"
+#include "roles/controller/planner/partition_size.h"
 
 namespace kestrel::planner {
 namespace {
 
 // The mean partition's fraction of its limit, which leaves room for imbalance and growth.
 constexpr double kPartitionFill = 0.8;
+constexpr double kSinglePartitionFill = 0.9;
 constexpr double kColdBytesPerRow = index::kResidentBytesPerRow[Tier::kCold];
 
 // The hot rows that fit beside `spare_bytes` of free memory and the other rows in the cold tier.
@@ -20,34 +22,48 @@ double count_fitting_rows(const pb::MemoryCapacity& capacity, double row_count,
       std::max(hot_bytes_per_row - kColdBytesPerRow, 1.0);
   const double hot_count = (capacity.hot_bytes() - spare_bytes) / hot_bytes_per_row;
   // Cold rows take nothing from the hot tier unless the tiers share memory.
-  const bool is_shared = capacity.total_bytes() < capacity.hot_bytes() + capacity.cold_bytes();
-  return std::max(is_shared ? std::min(hot_count, beside_cold_count) : hot_count, 0.0);
+  return std::max(is_memory_shared(capacity) ? std::min(hot_count, beside_cold_count) : hot_count,
+                  0.0);
+}
+
+std::uint64_t compute_max_hot_rows(const pb::Manifest& manifest, std::uint64_t row_count,
+                                   double hot_bytes_per_row) {
+  const pb::MemoryCapacity& capacity = manifest.memory_capacity();
+  if (capacity.hot_bytes() == 0 || capacity.hot_max_rows() > 0)
+    return manifest.hot_capacity_rows() - get_hot_headroom_rows(manifest);
+  // Later uploads may be of any shape.
+  const double headroom_bytes =
+      compute_headroom_rows(count_fitting_rows(capacity, row_count, hot_bytes_per_row, 0)) *
+      index::kResidentBytesPerRow[Tier::kHot];
+  return count_fitting_rows(capacity, row_count, hot_bytes_per_row, headroom_bytes);
 }
 
 }  // namespace
 
 std::uint64_t ImportLimits::count_partitions(Tier tier, std::uint64_t row_count) const {
+  if (row_count <= partition_max_rows[tier] * kSinglePartitionFill) return row_count > 0 ? 1 : 0;
   return std::ceil(row_count / (partition_max_rows[tier] * kPartitionFill));
 }
 
 ImportLimits compute_import_limits(const pb::Manifest& manifest, std::uint64_t row_count,
-                                   double hot_bytes_per_row) {
-  ImportLimits limits{.max_hot_row_count =
-                          manifest.hot_capacity_rows() - get_hot_headroom_rows(manifest)};
-  for (const Tier tier : kTiers) {
-    limits.partition_max_rows[tier] = manifest::get_partition_max_rows(manifest, tier);
-  }
+                                   std::uint64_t recent_row_count, double hot_bytes_per_row) {
+  ImportLimits limits{compute_max_hot_rows(manifest, row_count, hot_bytes_per_row)};
+  const std::uint64_t hot_row_count = std::min(recent_row_count, limits.max_hot_row_count);
+  const PerTier<Footprint> rows = {Footprint{1, hot_bytes_per_row},
+                                   compute_row_footprint(Tier::kCold, {})};
+  const PerTier<Footprint> totals = {rows[Tier::kHot] * hot_row_count,
+                                     rows[Tier::kCold] * (row_count - hot_row_count)};
   const pb::MemoryCapacity& capacity = manifest.memory_capacity();
-  if (capacity.hot_bytes() == 0) return limits;
-  limits.partition_max_rows[Tier::kHot] = std::clamp<std::uint64_t>(
-      capacity.hot_partition_max_bytes() / hot_bytes_per_row, 2, capacity.hot_partition_max_rows());
-  if (capacity.hot_max_rows() > 0) return limits;
-  // Later uploads may be of any shape.
-  const double headroom_bytes =
-      compute_headroom_rows(count_fitting_rows(capacity, row_count, hot_bytes_per_row, 0)) *
-      index::kResidentBytesPerRow[Tier::kHot];
-  limits.max_hot_row_count =
-      count_fitting_rows(capacity, row_count, hot_bytes_per_row, headroom_bytes);
+  const PerTier<std::uint64_t> buildable_rows = {capacity.hot_partition_max_rows(),
+                                                 capacity.cold_partition_max_rows()};
+  for (const Tier tier : kTiers) {
+    limits.partition_max_rows[tier] =
+        buildable_rows[tier] == 0
+            ? manifest::get_partition_max_rows(manifest, tier)
+            : std::clamp<std::uint64_t>(
+                  compute_fitting_partition_rows(capacity, tier, rows[tier], totals), 2,
+                  buildable_rows[tier]);
+  }
   return limits;
 }
 

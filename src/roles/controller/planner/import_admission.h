@@ -14,9 +14,10 @@ struct ImportLimits {
   std::uint64_t count_partitions(Tier tier, std::uint64_t row_count) const;
 };
 
-// For `row_count` rows in both tiers together, of which each hot one takes `hot_bytes_per_row`.
+// For `row_count` rows in both tiers together, of which `recent_row_count` are new enough to be
+// hot.
 ImportLimits compute_import_limits(const pb::Manifest& manifest, std::uint64_t row_count,
-                                   double hot_bytes_per_row);
+                                   std::uint64_t recent_row_count, double hot_bytes_per_row);
 
 // Returns kResourceExhausted if the cold nodes' memory cannot hold every replica of the rows.
 Status check_cold_capacity(const pb::Manifest& manifest, std::uint64_t cold_row_count);

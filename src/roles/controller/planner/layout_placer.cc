@@ -25,8 +25,14 @@ constexpr int kMaxRepairLoadsPerNode = 4;
 // Moves count as equal for balance down to this share of the highest saving.
 constexpr double kMinSavingShare = 0.75;
 // An extra replica is added below the first fill of a node, and given up above the second.
-constexpr double kMaxFillForExtraReplica = 0.7;
-constexpr double kMaxFillWithExtraReplica = 0.8;
+constexpr double kMaxFillForExtraReplica = 0.8;
+constexpr double kMaxFillWithExtraReplica = 0.9;
+// Every machine gets the whole hot tier, and so answers hot searches by itself, if the tier and the
+// cold partitions take at most the first share of each pool. It keeps them up to the second.
+constexpr double kMaxFillForFullReplication = 0.625;
+constexpr double kMaxFillWithFullReplication = 0.75;
+// A smaller tier gains replicas only when it is busy.
+constexpr double kMinFullyReplicatedRows = 1'000'000;
 
 struct Host {
   NodeResources* node = nullptr;
@@ -59,6 +65,7 @@ class LayoutPlacer {
         footprints_(std::move(footprints)),
         swapped_ids_(std::move(swapped_ids)),
         graph_(layout, add_hosts(tier, pools)) {
+    is_fully_replicated_ = tier == Tier::kHot && should_replicate_fully();
     for (int index = 0; index < partitions_.size(); ++index) {
       const pb::Partition& partition = partitions_[index];
       const double byte_count = footprints_[index].memory_bytes +
@@ -116,6 +123,24 @@ class LayoutPlacer {
     return host_machines;
   }
 
+  bool should_replicate_fully() const {
+    Footprint total;
+    bool has_more_replicas = true;
+    for (int index = 0; index < partitions_.size(); ++index) {
+      total += footprints_[index];
+      has_more_replicas &= std::cmp_greater(partitions_[index].replicas_size(),
+                                            base_count_ + partitions_[index].extra_replica_count());
+    }
+    const double max_fill =
+        has_more_replicas ? kMaxFillWithFullReplication : kMaxFillForFullReplication;
+    return total.row_count >= kMinFullyReplicatedRows &&
+           std::ranges::all_of(hosts_, [&](const Host& host) {
+             const ResourcePool& pool = *host.node->memory;
+             return total.memory_bytes + pool.used_bytes[Tier::kCold] <=
+                    pool.capacity_bytes * max_fill;
+           });
+  }
+
   void record_replica(int index, const std::string& name, bool is_pending) {
     if (!is_retained(partitions_[index], name)) return;
     const auto host = host_indexes_.find(name);
@@ -142,6 +167,7 @@ class LayoutPlacer {
   }
 
   std::size_t get_target_count(int index) const {
+    if (is_fully_replicated_) return std::max(machine_count_, base_count_);
     return std::clamp(machine_count_, base_count_,
                       base_count_ + partitions_[index].extra_replica_count());
   }
@@ -213,6 +239,14 @@ class LayoutPlacer {
     std::vector<int> candidates = list_hosts([&](int host) {
       return has_capacity_for(index, host, count_retained(index) + 1) && can_accept(index, host);
     });
+    const bool is_repair = std::ranges::any_of(
+        partition.replicas(), [&](const std::string& name) { return view_.is_node_dead(name); });
+    if (candidates.empty() && is_repair && count_retained(index) < base_count_) {
+      candidates = list_hosts([&](int host) {
+        return hosts_[host].node->has_capacity_for_repair(footprints_[index]) &&
+               can_accept(index, host);
+      });
+    }
     // A node refuses what it cannot hold, and reports that. Nothing would report no replica at all.
     if (candidates.empty() && count_retained(index) == 0 && partition.replicas().empty()) {
       candidates = list_hosts([&](int host) { return can_accept(index, host); });
@@ -224,9 +258,7 @@ class LayoutPlacer {
     const auto is_loading = [&](int host) {
       return hosts_[host].pending_count >= kMaxRepairLoadsPerNode;
     };
-    const auto is_dead = [&](const std::string& name) { return view_.is_node_dead(name); };
-    if (std::ranges::any_of(partition.replicas(), is_dead) &&
-        !std::ranges::all_of(candidates, is_loading)) {
+    if (is_repair && !std::ranges::all_of(candidates, is_loading)) {
       std::erase_if(candidates, is_loading);
     }
     assign_replica(index, select_host(index, std::move(candidates)));
@@ -367,6 +399,7 @@ class LayoutPlacer {
   std::vector<Host> hosts_;
   absl::flat_hash_map<std::string, int> host_indexes_;
   std::size_t machine_count_ = 0;
+  bool is_fully_replicated_ = false;
   HostBalance balance_;
   ReplicaGraph graph_;  // Last, because its initializer fills the members above.
 };

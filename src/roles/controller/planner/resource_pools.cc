@@ -24,16 +24,16 @@ constexpr RoleAllowance kRoleAllowances[] = {{"log", 1.0 / 8, 4ULL << 30},
                                              {"hot", 0},
                                              {"cold", 0}};
 // A partition can exceed its limit until it is split. A far larger one must not block all others.
-constexpr double kMaxReserveShare = 0.25;
+constexpr double kMaxDiskReserveShare = 0.25;
 // A pool accepts a partition only this far below the level at which it must give one up. A handoff
 // adds cold rows before it frees hot ones, and a disk's free space is measured during downloads.
 constexpr double kMemoryHysteresisShare = 1.0 / 32;
-constexpr double kDiskHysteresisPerReserve = 0.5;
 // The search nodes keep this share of a host whose other nodes claim more than the rest.
 constexpr double kMinSearchMemoryShare = 0.25;
 
-bool fits_in_pool(const ResourcePool& pool, double added_bytes, double max_fill) {
-  return pool.get_used_bytes() + added_bytes + std::max(pool.reserve_bytes, added_bytes) <=
+bool fits_in_pool(const ResourcePool& pool, double added_bytes, double reserve_share,
+                  double max_fill) {
+  return pool.get_used_bytes() + added_bytes + pool.reserve_bytes * reserve_share <=
          pool.capacity_bytes * max_fill;
 }
 
@@ -42,9 +42,9 @@ bool is_pool_overfull(const ResourcePool& pool, double reserve_share, double max
          pool.capacity_bytes * max_fill;
 }
 
-void raise_reserve(ResourcePool& pool, double partition_bytes) {
-  pool.reserve_bytes = std::max(pool.reserve_bytes,
-                                std::min(partition_bytes, pool.capacity_bytes * kMaxReserveShare));
+void raise_reserve(ResourcePool& pool, double partition_bytes, double max_share) {
+  pool.reserve_bytes =
+      std::max(pool.reserve_bytes, std::min(partition_bytes, pool.capacity_bytes * max_share));
 }
 
 }  // namespace
@@ -70,13 +70,18 @@ void NodeResources::mark_leaving(const Footprint& footprint) {
 }
 
 bool NodeResources::has_capacity_for(const Footprint& footprint, double max_fill) const {
-  return fits_in_pool(*memory, footprint.memory_bytes, max_fill - kMemoryHysteresisShare) &&
-         (tier == Tier::kHot || fits_in_pool(*disk, footprint.disk_bytes, max_fill));
+  return fits_in_pool(*memory, footprint.memory_bytes, 1, max_fill - kMemoryHysteresisShare) &&
+         (tier == Tier::kHot || fits_in_pool(*disk, footprint.disk_bytes, 1, max_fill));
+}
+
+bool NodeResources::has_capacity_for_repair(const Footprint& footprint) const {
+  return fits_in_pool(*memory, footprint.memory_bytes, 1, 1) &&
+         (tier == Tier::kHot || fits_in_pool(*disk, footprint.disk_bytes, kMinDiskReserveShare, 1));
 }
 
 bool NodeResources::is_overfull(double max_fill) const {
   return is_pool_overfull(*memory, 1, max_fill) ||
-         (tier == Tier::kCold && is_pool_overfull(*disk, 1 - kDiskHysteresisPerReserve, max_fill));
+         (tier == Tier::kCold && is_pool_overfull(*disk, kMinDiskReserveShare, max_fill));
 }
 
 ResourcePools::ResourcePools(const ClusterView& view, const pb::Manifest& manifest) {
@@ -208,8 +213,8 @@ void ResourcePools::add_layout(Tier tier, const pb::TierLayout& layout,
   }
   for (auto& [name, node] : nodes_) {
     if (node.tier != tier || !node.is_usable) continue;
-    raise_reserve(*node.memory, largest.memory_bytes);
-    raise_reserve(*node.disk, largest.disk_bytes);
+    raise_reserve(*node.memory, largest.memory_bytes, kMemoryReserveShare);
+    if (tier == Tier::kCold) raise_reserve(*node.disk, largest.disk_bytes, kMaxDiskReserveShare);
   }
 }
 

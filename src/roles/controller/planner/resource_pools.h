@@ -11,6 +11,12 @@
 
 namespace kestrel::planner {
 
+// The share of a memory pool that stays free for the copy of a partition that is being replaced. A
+// larger copy waits until a replica has unloaded the original (replica_unloading.h).
+inline constexpr double kMemoryReserveShare = 1.0 / 8;
+// A disk keeps at least this share of its reserve, even if it restores a lost replica.
+inline constexpr double kMinDiskReserveShare = 0.5;
+
 struct ResourcePool {
   double capacity_bytes = 0;
   // For the second copy of the largest partition while it is replaced.
@@ -37,6 +43,8 @@ struct NodeResources {
   void mark_leaving(const Footprint& footprint);
   // True if the partition and the reserves fit in `max_fill` of both pools.
   bool has_capacity_for(const Footprint& footprint, double max_fill = 1) const;
+  // Like has_capacity_for, but it may leave the pools at the level at which they are overfull.
+  bool has_capacity_for_repair(const Footprint& footprint) const;
   // True if what stays and the reserve exceed `max_fill` of a pool.
   bool is_overfull(double max_fill = 1) const;
 };
@@ -50,7 +58,6 @@ class ResourcePools {
   // Every search node that has sent a heartbeat, by name.
   std::map<std::string, NodeResources>& get_nodes() { return nodes_; }
   const std::map<std::string, NodeResources>& get_nodes() const { return nodes_; }
-  const std::map<std::string, ResourcePool>& get_memory_pools() const { return memory_pools_; }
   // Counts what a job other than an import stages, on the nodes of `partition`.
   void add_staged_bytes(Tier tier, const pb::Partition& partition, double memory_bytes);
   // One replica of each committed and imported partition.

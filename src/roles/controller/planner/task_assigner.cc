@@ -2,6 +2,7 @@
 
 #include "base/version.h"
 #include "cluster/manifest/tasks.h"
+#include "index/common/row_costs.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/job_policy.h"
 
@@ -49,17 +50,19 @@ bool is_builder_silent(const ClusterView& view, const pb::Task& task) {
 }
 
 BuilderQueue* select_builder(BuilderQueues& queues, const pb::Job& job, const pb::Task& task) {
-  std::uint64_t largest_memory_bytes = 0;
+  const auto get_budget_bytes = [](const BuilderQueue& queue) {
+    return index::compute_build_budget_bytes(queue.status->memory_capacity_bytes());
+  };
+  std::uint64_t largest_bytes = 0;
   for (const auto& [name, queue] : queues) {
-    largest_memory_bytes = std::max(largest_memory_bytes, queue.status->memory_capacity_bytes());
+    largest_bytes = std::max(largest_bytes, get_budget_bytes(queue));
   }
   // A split builds its children one at a time, so it may fit the largest builder even if the whole
   // partition does not.
-  const std::uint64_t required_bytes =
-      std::min(get_required_builder_bytes(task), largest_memory_bytes);
+  const std::uint64_t required_bytes = std::min(get_required_budget_bytes(task), largest_bytes);
   std::vector<BuilderQueue*> candidates;
   for (auto& [name, queue] : queues) {
-    if (queue.status->memory_capacity_bytes() >= required_bytes) candidates.push_back(&queue);
+    if (get_budget_bytes(queue) >= required_bytes) candidates.push_back(&queue);
   }
   if (candidates.empty()) return nullptr;
   if (task.failure_count() > 0) {

@@ -1,0 +1,47 @@
+#include "roles/controller/planner/partition_size.h"
+
+#include <cmath>
+
+#include "roles/controller/planner/resource_pools.h"
+
+namespace kestrel::planner {
+namespace {
+
+// A node that answers searches downloads this in seven minutes. A hot partition of this size also
+// has fewer nodes than its graph allows, on any data.
+constexpr double kMaxFileBytes = 13.5e9;
+// The shares of the smallest pool that a partition may take however full the cluster is.
+constexpr double kMinMemoryShare = 1.0 / 7;
+constexpr double kMinDiskShare = 1.0 / 6;
+
+// Some pool has at least the mean share free, so a partition of that size can always be restored.
+double compute_fitting_bytes(const pb::PoolSizes& sizes, double used_bytes, double min_share,
+                             double bytes_per_partition_byte) {
+  if (sizes.smallest_bytes() == 0) return HUGE_VAL;
+  const double free_share = 1 - used_bytes / std::max<double>(sizes.degraded_bytes(), 1);
+  return sizes.smallest_bytes() * std::max(free_share / bytes_per_partition_byte, min_share);
+}
+
+}  // namespace
+
+bool is_memory_shared(const pb::MemoryCapacity& capacity) {
+  return capacity.total_bytes() < capacity.hot_bytes() + capacity.cold_bytes();
+}
+
+double compute_fitting_partition_rows(const pb::MemoryCapacity& capacity, Tier tier,
+                                      const Footprint& row, const PerTier<Footprint>& totals) {
+  const double used_bytes = is_memory_shared(capacity)
+                                ? totals[Tier::kHot].memory_bytes + totals[Tier::kCold].memory_bytes
+                                : totals[tier].memory_bytes;
+  const double memory_bytes =
+      compute_fitting_bytes(tier == Tier::kHot ? capacity.hot_memory() : capacity.cold_memory(),
+                            used_bytes, kMinMemoryShare, 1);
+  // A hot node needs no disk for its snapshots.
+  if (tier == Tier::kHot) return std::min(memory_bytes, kMaxFileBytes) / row.memory_bytes;
+  const double disk_bytes = compute_fitting_bytes(capacity.cold_disk(), totals[tier].disk_bytes,
+                                                  kMinDiskShare, 1 + kMinDiskReserveShare);
+  return std::min(memory_bytes / row.memory_bytes,
+                  std::min(disk_bytes, kMaxFileBytes) / row.disk_bytes);
+}
+
+}  // namespace kestrel::planner
