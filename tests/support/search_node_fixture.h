@@ -76,8 +76,8 @@ class SearchNodeFixture : public testing::Test {
     for (ImageId image_id = 0; image_id < kRowCount; ++image_id)
       rows[image_id] = make_row(image_id);
     const Path path = directory.get_path() / "built.index";
-    EXPECT_OK(
-        (options.tier == Tier::kHot ? hot::build_snapshot : cold::build_segment)(rows, path, 1));
+    EXPECT_OK(options.tier == Tier::kHot ? hot::build_snapshot(rows, path, 1)
+                                         : cold::build_segment(rows, path, 1));
     const store::ObjectDigest digest = options.store->upload_file("index", path).value();
     return parse_text<pb::ObjectReference>(fmt::format("key: 'index' size_bytes: {} checksum: {}",
                                                        digest.size_bytes, digest.checksum));

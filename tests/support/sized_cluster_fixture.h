@@ -59,6 +59,19 @@ class SizedClusterFixture : public PlannerFixture {
     }
   }
 
+  // Adds a node of a role other than hot and cold to a machine, with the default memory.
+  void add_role(const std::string& role, int machine_index) {
+    const std::string machine = fmt::format("machine-{}", machine_index);
+    pb::NodeStatus& status = nodes[role + "-on-" + machine].status;
+    status = nodes.at(fmt::format("hot-{}", machine_index)).status;
+    status.set_name(role + "-on-" + machine);
+    status.set_role(role);
+    status.set_address(machine + ":" + role);
+    status.set_incarnation(nodes.size());
+    if (role == "gateway" || role == "builder")
+      status.set_memory_capacity_bytes(status.memory_capacity_bytes() / 4);
+  }
+
   void set_machine_silent(const std::string& machine, bool is_silent) {
     for (auto& [name, node] : nodes) {
       if (node.status.machine() == machine) node.is_silent = is_silent;
@@ -178,7 +191,7 @@ class SizedClusterFixture : public PlannerFixture {
     if (found == machines.end()) return;
     status.set_cpu_seconds(status.cpu_seconds() +
                            cpu_share * status.thread_count() * kStepMs / 1000);
-    if (status.role() == "gateway") return;
+    if (status.role() != "hot" && status.role() != "cold") return;
     Machine& machine = found->second;
     const Tier tier = status.role() == "hot" ? kHot : kCold;
     const auto previous = std::exchange(downloads_[status.name()], {});

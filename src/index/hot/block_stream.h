@@ -1,15 +1,19 @@
+// A sequence of blocks, each followed by its checksum, which is seeded with the block's offset.
 #pragma once
 
+#include "base/byte_source.h"
 #include "base/bytes.h"
 #include "base/file.h"
 #include "index/simd/growing_array.h"
 
 namespace kestrel::hot {
 
-// A sequence of blocks, each followed by its checksum, which is seeded with the block's offset.
-class BlockStream {
+// A block is still in the CPU cache when its checksum is verified.
+inline constexpr std::size_t kMaxBlockBytes = 1 << 20;
+
+class BlockWriter {
  public:
-  explicit BlockStream(const File& file) : file_(file) {}
+  explicit BlockWriter(const File& file) : file_(file) {}
 
   Status write_bytes(std::string_view bytes) {
     for (std::size_t begin = 0; begin < bytes.size(); begin += kMaxBlockBytes) {
@@ -22,13 +26,35 @@ class BlockStream {
     return {};
   }
 
+  template <typename T>
+  Status write_array(const simd::GrowingArray<T>& array) {
+    RETURN_IF_ERROR(write_bytes(view_object_bytes<std::uint64_t>(array.size())));
+    return write_bytes(view_array_bytes(array));
+  }
+
+ private:
+  const File& file_;
+  std::uint64_t offset_ = 0;
+};
+
+class BlockReader {
+ public:
+  explicit BlockReader(const ByteSource& source) : source_(source) {}
+
+  // Reads the start of the next block unverified. The next read_bytes must get the same buffer.
+  Status read_prefix(void* buffer, std::size_t size) {
+    prefix_size_ = size;
+    return source_.read_next(buffer, size);
+  }
+
   Status read_bytes(void* buffer, std::size_t size) {
     for (std::size_t begin = 0; begin < size; begin += kMaxBlockBytes) {
       char* block = static_cast<char*>(buffer) + begin;
       const std::size_t block_size = std::min(size - begin, kMaxBlockBytes);
+      const std::size_t prefix_size = std::exchange(prefix_size_, 0);
       std::uint64_t expected = 0;
-      RETURN_IF_ERROR(file_.read_at(offset_, block, block_size));
-      RETURN_IF_ERROR(file_.read_at(offset_ + block_size, &expected, sizeof(expected)));
+      RETURN_IF_ERROR(source_.read_next(block + prefix_size, block_size - prefix_size));
+      RETURN_IF_ERROR(source_.read_next(&expected, sizeof(expected)));
       const std::uint64_t actual = compute_checksum({block, block_size}, offset_);
       if (actual != expected) {
         return make_corruption_error(
@@ -37,12 +63,6 @@ class BlockStream {
       offset_ += block_size + sizeof(expected);
     }
     return {};
-  }
-
-  template <typename T>
-  Status write_array(const simd::GrowingArray<T>& array) {
-    RETURN_IF_ERROR(write_bytes(view_object_bytes<std::uint64_t>(array.size())));
-    return write_bytes(view_array_bytes(array));
   }
 
   template <typename T>
@@ -58,21 +78,19 @@ class BlockStream {
   }
 
   Status verify_end_of_file() const {
-    ASSIGN_OR_RETURN(const std::uint64_t size, file_.get_size());
-    return size == offset_ ? Status() : make_corruption_error("unexpected trailing bytes");
+    return source_.size_bytes == offset_ ? Status()
+                                         : make_corruption_error("unexpected trailing bytes");
   }
 
   Status make_corruption_error(std::string_view reason) const {
-    return make_error(StatusCode::kDataLoss, "hot snapshot {} at offset={}: {}",
-                      file_.get_path().string(), offset_, reason);
+    return make_error(StatusCode::kDataLoss, "hot snapshot {} at offset={}: {}", source_.name,
+                      offset_, reason);
   }
 
  private:
-  // A block is still in the CPU cache when its checksum is verified.
-  static constexpr std::size_t kMaxBlockBytes = 1 << 20;
-
-  const File& file_;
+  const ByteSource& source_;
   std::uint64_t offset_ = 0;
+  std::size_t prefix_size_ = 0;
 };
 
 }  // namespace kestrel::hot

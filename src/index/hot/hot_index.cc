@@ -116,6 +116,12 @@ Result<std::unique_ptr<HotIndex>> HotIndex::load_snapshot(const Path& path) {
   return std::make_unique<HotIndex>(std::move(data));
 }
 
+Result<std::unique_ptr<HotIndex>> HotIndex::read_snapshot(const ByteSource& source) {
+  auto data = std::make_unique<IndexData>();
+  RETURN_IF_ERROR(hot::read_snapshot(source, *data));
+  return std::make_unique<HotIndex>(std::move(data));
+}
+
 HotIndex::HotIndex(std::unique_ptr<IndexData> data)
     : data_(std::move(data)),
       applier_(std::make_unique<ChangeApplier>(*data_)),

@@ -5,6 +5,7 @@
 #include <span>
 #include <stop_token>
 
+#include "base/byte_source.h"
 #include "base/file.h"
 #include "index/common/segment_index.h"
 
@@ -22,6 +23,7 @@ class HotIndex final : public index::SegmentIndex {
   // Reads and verifies the whole file, which is not needed afterwards. Returns kDataLoss for a
   // corrupt or truncated file, and kUnimplemented for an unknown version.
   static Result<std::unique_ptr<HotIndex>> load_snapshot(const Path& path);
+  static Result<std::unique_ptr<HotIndex>> read_snapshot(const ByteSource& source);
   explicit HotIndex(std::unique_ptr<IndexData> data);
   ~HotIndex() override;
 

@@ -17,17 +17,17 @@ struct Header {
   float neighbor_distance;
 };
 
-// Precedes the checksum, whose position a later version may change.
-Status check_version(const File& file, const BlockStream& stream) {
-  Header header{};
-  RETURN_IF_ERROR(file.read_at(0, &header, offsetof(Header, item_bits)));
+// Checks the version before the checksum, whose position a later version may change.
+Status read_header(const ByteSource& source, BlockReader& stream, Header& header) {
+  RETURN_IF_ERROR(stream.read_prefix(&header, offsetof(Header, item_bits)));
   if (header.magic != kMagic) return stream.make_corruption_error("wrong magic number");
-  if (header.version >= 1 && header.version <= kVersion) return {};
+  if (header.version >= 1 && header.version <= kVersion)
+    return stream.read_bytes(&header, sizeof(header));
   return make_error(StatusCode::kUnimplemented, "hot snapshot {} has version={}, expected 1 to {}",
-                    file.get_path().string(), header.version, kVersion);
+                    source.name, header.version, kVersion);
 }
 
-Status read_arrays(BlockStream& stream, const Header& header, IndexData& data) {
+Status read_arrays(BlockReader& stream, const Header& header, IndexData& data) {
   Calibration calibration;
   Status status = stream.read_bytes(&calibration, sizeof(calibration));
   data.calibration.store(calibration);
@@ -52,7 +52,7 @@ Status write_snapshot_file(IndexData& data, const Path& path) {
     if (!data.states.is_searchable(row_index, 0)) delisted_rows.push_back(row_index);
   }
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
-  BlockStream stream(file);
+  BlockWriter stream(file);
   Status status = stream.write_bytes(
       view_object_bytes(Header{kMagic, kVersion, HashChains::kItemBits, data.neighbor_distance}));
   if (status.ok()) status = stream.write_bytes(view_object_bytes(data.calibration.load()));
@@ -64,12 +64,10 @@ Status write_snapshot_file(IndexData& data, const Path& path) {
   return file.sync();
 }
 
-Status read_snapshot_file(const Path& path, IndexData& data) {
-  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
-  BlockStream stream(file);
-  RETURN_IF_ERROR(check_version(file, stream));
+Status read_snapshot(const ByteSource& source, IndexData& data) {
+  BlockReader stream(source);
   Header header{};
-  RETURN_IF_ERROR(stream.read_bytes(&header, sizeof(header)));
+  RETURN_IF_ERROR(read_header(source, stream, header));
   data.neighbor_distance = header.neighbor_distance;
   RETURN_IF_ERROR(header.version == 1 ? convert_v1_arrays(stream, data)
                                       : read_arrays(stream, header, data));
@@ -80,6 +78,16 @@ Status read_snapshot_file(const Path& path, IndexData& data) {
   for (const std::uint32_t row_index : delisted_rows.get_span())
     data.states.initialize_delisted(row_index);
   return stream.verify_end_of_file();
+}
+
+Status read_snapshot_file(const Path& path, IndexData& data) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const std::uint64_t size_bytes, file.get_size());
+  std::uint64_t offset = 0;
+  const auto read_next = [&](void* buffer, std::size_t size) {
+    return file.read_at(std::exchange(offset, offset + size), buffer, size);
+  };
+  return read_snapshot({path.string(), size_bytes, read_next}, data);
 }
 
 }  // namespace kestrel::hot

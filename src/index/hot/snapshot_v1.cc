@@ -58,7 +58,7 @@ struct V1Arrays {
 };
 
 // Reads the vectors and edges. The nodes get their payloads and radii later.
-Status read_layer(BlockStream& stream, graph::Layer& layer,
+Status read_layer(BlockReader& stream, graph::Layer& layer,
                   std::vector<std::uint32_t>* first_members) {
   Array<V1Node> nodes(layer.nodes.capacity());
   RETURN_IF_ERROR(stream.read_array(layer.vectors));
@@ -89,7 +89,7 @@ Status read_layer(BlockStream& stream, graph::Layer& layer,
   return {};
 }
 
-Status read_arrays(BlockStream& stream, graph::SearchGraph& graph, V1Arrays& arrays) {
+Status read_arrays(BlockReader& stream, graph::SearchGraph& graph, V1Arrays& arrays) {
   for (std::size_t level = 0; level < kV1LayerCount; ++level) {
     RETURN_IF_ERROR(
         read_layer(stream, graph.layers[level], level == 0 ? &arrays.first_members : nullptr));
@@ -177,7 +177,7 @@ void convert_rows(const V1Arrays& arrays, std::span<const VectorId> member_ids, 
 
 }  // namespace
 
-Status convert_v1_arrays(BlockStream& stream, IndexData& data) {
+Status convert_v1_arrays(BlockReader& stream, IndexData& data) {
   data.calibration.store(kV1Calibration);
   V1Arrays arrays;
   RETURN_IF_ERROR(read_arrays(stream, data.graph, arrays));

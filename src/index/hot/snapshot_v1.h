@@ -8,6 +8,6 @@
 namespace kestrel::hot {
 
 // Reads the arrays that precede the delisted rows into an empty `data`.
-Status convert_v1_arrays(BlockStream& stream, IndexData& data);
+Status convert_v1_arrays(BlockReader& stream, IndexData& data);
 
 }  // namespace kestrel::hot

@@ -64,6 +64,29 @@ TEST_F(DirectoryStoreTest, FileOfSeveralPartsIsDownloadedOnlyIfIntact) {
   EXPECT_TRUE(read_file(local_path).value() == bytes);
 }
 
+TEST_F(DirectoryStoreTest, StreamDeliversPartsInOrderAndVerifiesTheObject) {
+  std::string bytes;
+  for (int number = 0; number < 100; ++number) bytes += std::to_string(number);
+  ASSERT_OK(store->put_object("a", bytes));
+  const auto stream_bytes = [&](std::string& output) {
+    return stream_parts(
+        "a", {bytes.size(), compute_checksum(bytes)},
+        [&](const ByteSource& source) {
+          RETURN_IF_ERROR(source.read_next(output.data(), 3));
+          return source.read_next(output.data() + 3, output.size() - 3);
+        },
+        [&](auto offset, auto size) { return store->get_object_range("a", offset, size); }, 16);
+  };
+  std::string output(bytes.size(), '\0');
+  ASSERT_OK(stream_bytes(output));
+  EXPECT_EQ(output, bytes);
+  output.resize(bytes.size() + 1);
+  EXPECT_EQ(stream_bytes(output).code(), StatusCode::kDataLoss);
+  output.resize(20);
+  flip_file_byte(root / "a", bytes.size() - 1);
+  EXPECT_EQ(stream_bytes(output).code(), StatusCode::kDataLoss);
+}
+
 TEST_F(DirectoryStoreTest, RootThatDisappearsIsAnOutage) {
   ASSERT_OK(store->put_object("a", "abc"));
   std::filesystem::rename(root, local_path);

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/byte_source.h"
 #include "io/store/object_store.h"
 
 namespace kestrel::store {
@@ -23,6 +24,11 @@ using RangeReader = std::function<Result<std::string>(std::uint64_t offset, std:
 // ObjectStore::download_file, with each part read by `read_range`.
 Status download_parts(const std::string& key, const ObjectDigest& expected, const Path& target,
                       const RangeReader& read_range, std::uint64_t part_bytes = kPartBytes);
+// Like download_parts, but passes the object to `consume` instead of a file, and holds a few parts
+// at a time. Verifies the object unless `consume` fails with a code other than kUnimplemented.
+Status stream_parts(const std::string& key, const ObjectDigest& expected,
+                    const std::function<Status(const ByteSource&)>& consume,
+                    const RangeReader& read_range, std::uint64_t part_bytes = kPartBytes);
 
 Result<std::string> read_file_range(const File& file, std::uint64_t offset, std::uint64_t size);
 Result<ObjectDigest> compute_file_digest(const File& file);

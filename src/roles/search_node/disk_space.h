@@ -1,5 +1,5 @@
 // Measurements for sharing a disk between the tiers. A cold node needs its index files. A hot node
-// keeps its snapshots only to restart faster, and deletes them when the disk is short.
+// keeps its snapshots only to restart faster, and does without them when the disk is short.
 #pragma once
 
 #include "base/file.h"

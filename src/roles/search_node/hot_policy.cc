@@ -76,6 +76,23 @@ class HotPolicy final : public SegmentPolicy {
   void fill_metrics(pb::NodeStatus& status) const override { evictor_.fill_metrics(status); }
 
  private:
+  Result<std::shared_ptr<hot::HotIndex>> load_index(const SegmentAssignment& assignment) {
+    if (!assignment.segment.has_index_file()) return hot::HotIndex::create_empty();
+    std::shared_ptr<hot::HotIndex> index;
+    const auto open_file = [&](const Path& path) -> Status {
+      ASSIGN_OR_RETURN(index, hot::HotIndex::load_snapshot(path));
+      return {};
+    };
+    const auto read_object = [&](const ByteSource& source) -> Status {
+      ASSIGN_OR_RETURN(index, hot::HotIndex::read_snapshot(source));
+      return {};
+    };
+    RETURN_IF_ERROR(context_.cache.lacks_space_for(assignment.segment, disk_reserve_bytes_)
+                        ? context_.cache.stream_file(assignment, read_object)
+                        : context_.cache.open_file(assignment, open_file));
+    return index;
+  }
+
   Status open_segment(const SegmentAssignment& assignment, SegmentLoad& load,
                       const std::stop_token& stop_token) {
     ASSIGN_OR_RETURN(const auto router, routers_.get_router(*assignment.routing));
@@ -84,13 +101,7 @@ class HotPolicy final : public SegmentPolicy {
                         "partition_id={} is not a leaf of its routing tree",
                         assignment.partition_id);
     }
-    std::shared_ptr<hot::HotIndex> index;
-    RETURN_IF_ERROR(context_.cache.open_file(assignment, [&](const Path& path) -> Status {
-      ASSIGN_OR_RETURN(index, assignment.segment.has_index_file()
-                                  ? hot::HotIndex::load_snapshot(path)
-                                  : hot::HotIndex::create_empty());
-      return {};
-    }));
+    ASSIGN_OR_RETURN(const auto index, load_index(assignment));
     const auto segment =
         std::make_shared<HotSegment>(assignment.segment, assignment.partition_id, router, index);
     load.set_segment(segment);
@@ -109,7 +120,7 @@ class HotPolicy final : public SegmentPolicy {
   DeltaStore delta_store_;
   SegmentEvictor evictor_;
   LogPosition watermark_ = 0;
-  std::uint64_t disk_reserve_bytes_ = 0;
+  std::atomic<std::uint64_t> disk_reserve_bytes_ = 0;
 };
 
 }  // namespace

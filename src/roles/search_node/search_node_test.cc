@@ -379,6 +379,22 @@ TEST_F(ColdNodeTest, CorruptPageIsNotCoveredAndIsRepaired) {
   EXPECT_THAT(search_image_ids(1, position), testing::AllOf(Contains(2), Not(Contains(1))));
 }
 
+TEST_F(HotNodeTest, SnapshotLoadsFromTheStoreIfTheDiskIsShort) {
+  // The disk must keep room for this file of another node.
+  manifest.mutable_cold()->add_partitions()->add_segments()->mutable_index_file()->set_size_bytes(
+      1ULL << 60);
+  start_node();
+  EXPECT_THAT(search_image_ids(1, state.position), Contains(1));
+  EXPECT_THAT(list_cached_files(), testing::IsEmpty());
+  node.reset();
+  overwrite_file(directory.get_path() / "store" / "index");
+  create_node();
+  EXPECT_TRUE(wait_until([&] {
+    const pb::NodeStatus status = get_status();
+    return status.segments_size() == 1 && status.segments(0).is_object_corrupt();
+  }));
+}
+
 TEST_F(HotNodeTest, AnswersOnlyAboveWatermark) {
   get_layout().mutable_partitions(0)->mutable_segments(0)->set_after_position(50);
   start_node();

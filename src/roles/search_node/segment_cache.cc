@@ -5,7 +5,6 @@
 #include <bit>
 #include <set>
 
-#include "io/store/file_transfer.h"
 #include "roles/search_node/disk_space.h"
 
 namespace kestrel::search_node {
@@ -56,6 +55,21 @@ Status SegmentCache::open_file(const SegmentAssignment& assignment,
   RETURN_IF_ERROR(verify_file(path, assignment.segment.index_file()));
   status.SetPayload(kUnknownVersionPayload, {});
   return status;
+}
+
+Status SegmentCache::stream_file(const SegmentAssignment& assignment,
+                                 const std::function<Status(const ByteSource&)>& read) {
+  const pb::ObjectReference& object = assignment.segment.index_file();
+  Status status = store::stream_parts(object.key(), {object.size_bytes(), object.checksum()}, read,
+                                      make_range_reader(assignment), get_part_bytes());
+  if (absl::IsUnimplemented(status)) status.SetPayload(kUnknownVersionPayload, {});
+  return attribute_to_object(status);
+}
+
+bool SegmentCache::lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const {
+  return needs_download(segment) && (!create_directories_durably(options_.cache_directory).ok() ||
+                                     measure_free_bytes(options_.cache_directory) <
+                                         segment.index_file().size_bytes() + reserve_bytes);
 }
 
 bool SegmentCache::needs_download(const pb::Segment& segment) const {
@@ -116,16 +130,23 @@ Status SegmentCache::download_file(const SegmentAssignment& assignment) {
                       "disk is full: directory={} free_bytes={} required_bytes={}",
                       options_.cache_directory.string(), free_bytes, object.size_bytes());
   }
-  const store::ObjectDigest digest{object.size_bytes(), object.checksum()};
-  // Eight loads with four streams each then buffer at most 1/32 of the node's memory.
-  const std::uint64_t part_bytes = std::clamp<std::uint64_t>(
-      std::bit_floor(options_.memory_limit_bytes / 1024), 64 << 10, store::kPartBytes);
-  const auto read_range = [&](std::uint64_t offset, std::uint64_t size) {
+  return store::download_parts(object.key(), {object.size_bytes(), object.checksum()}, path,
+                               make_range_reader(assignment), get_part_bytes());
+}
+
+store::RangeReader SegmentCache::make_range_reader(const SegmentAssignment& assignment) {
+  return [this, &assignment](std::uint64_t offset, std::uint64_t size) {
+    const std::string& key = assignment.segment.index_file().key();
     // Searches may be waiting for a live segment.
-    return assignment.is_live ? options_.store->get_object_range(object.key(), offset, size)
-                              : pacer_.read_range(*options_.store, object.key(), offset, size);
+    return assignment.is_live ? options_.store->get_object_range(key, offset, size)
+                              : pacer_.read_range(*options_.store, key, offset, size);
   };
-  return store::download_parts(object.key(), digest, path, read_range, part_bytes);
+}
+
+// Eight loads with four streams each then buffer at most 1/32 of the node's memory.
+std::uint64_t SegmentCache::get_part_bytes() const {
+  return std::clamp<std::uint64_t>(std::bit_floor(options_.memory_limit_bytes / 1024), 64 << 10,
+                                   store::kPartBytes);
 }
 
 }  // namespace kestrel::search_node

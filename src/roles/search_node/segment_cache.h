@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "io/store/file_transfer.h"
 #include "roles/search_node/download_pacer.h"
 #include "roles/search_node/segment_assignment.h"
 
@@ -25,6 +26,11 @@ class SegmentCache {
   // to `open`, which returns kUnimplemented for an unknown format version. Blocks.
   Status open_file(const SegmentAssignment& assignment,
                    const std::function<Status(const Path&)>& open);
+  // Like open_file, but reads the store's object without caching it.
+  Status stream_file(const SegmentAssignment& assignment,
+                     const std::function<Status(const ByteSource&)>& read);
+  // True if a download would leave less than `reserve_bytes` free.
+  bool lacks_space_for(const pb::Segment& segment, std::uint64_t reserve_bytes) const;
   DownloadPacer& get_pacer() { return pacer_; }
   bool needs_download(const pb::Segment& segment) const;
   Path get_checkpoint_path(const pb::Segment& segment) const;
@@ -39,6 +45,8 @@ class SegmentCache {
  private:
   Path get_path(const pb::Segment& segment) const;
   Status download_file(const SegmentAssignment& assignment);
+  store::RangeReader make_range_reader(const SegmentAssignment& assignment);
+  std::uint64_t get_part_bytes() const;
 
   const NodeOptions& options_;
   DownloadPacer pacer_;

@@ -112,13 +112,16 @@ double sum_replica_bytes(const ClusterView& view, const ResourcePools& pools, Ti
 template <typename Function>
 pb::PoolSizes measure_pools(const ClusterView& view, const ResourcePools& pools, Tier tier,
                             PoolMember pool, const Function& get_bytes) {
-  pb::PoolSizes sizes;
+  std::vector<double> pool_bytes;
   for (const auto& [name, node] : pools.get_nodes()) {
-    if (node.tier != tier || !node.is_usable) continue;
-    const std::uint64_t byte_count = get_bytes(node);
-    if (sizes.smallest_bytes() == 0 || (byte_count > 0 && byte_count < sizes.smallest_bytes()))
-      sizes.set_smallest_bytes(byte_count);
+    if (node.tier == tier && node.is_usable && get_bytes(node) > 0)
+      pool_bytes.push_back(get_bytes(node));
   }
+  pb::PoolSizes sizes;
+  if (pool_bytes.empty()) return sizes;
+  std::ranges::sort(pool_bytes);
+  sizes.set_smallest_bytes(pool_bytes[0]);
+  sizes.set_median_bytes(pool_bytes[pool_bytes.size() / 2]);
   std::vector<double> machine_bytes = list_machine_bytes(pools, tier, pool, get_bytes);
   if (machine_bytes.size() > view.settings.partition_replicas) machine_bytes.pop_back();
   sizes.set_degraded_bytes(divide_among_replicas(view, machine_bytes));
@@ -134,6 +137,7 @@ pb::PoolSizes measure_free_disks(const ClusterView& view, const ResourcePools& p
       measure_pools(view, pools, Tier::kCold, &NodeResources::disk,
                     [](const NodeResources& node) { return node.disk->capacity_bytes; });
   sizes.set_smallest_bytes(stabilize(current.smallest_bytes(), sizes.smallest_bytes()));
+  sizes.set_median_bytes(stabilize(current.median_bytes(), sizes.median_bytes()));
   sizes.set_degraded_bytes(stabilize(current.degraded_bytes(), sizes.degraded_bytes()));
   return sizes;
 }

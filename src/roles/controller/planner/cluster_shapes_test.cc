@@ -57,7 +57,8 @@ class ClusterShapeTest : public SizedClusterFixture,
     const double row_count = GetParam().row_count;
     EXPECT_EQ(current.watermark() / 1000, row_count * 0.75 / 1000);
     EXPECT_LT(count_rows(kHot) + get_hot_headroom_rows(current), current.hot_capacity_rows());
-    EXPECT_EQ(current.hot().routing().nodes_size() + current.cold().routing().nodes_size(), 2);
+    EXPECT_EQ(current.hot().routing().nodes_size(), current.hot().partitions_size() > 1 ? 1 : 0);
+    EXPECT_EQ(current.cold().routing().nodes_size(), 1);
     double stored_bytes = 0;
     for (const auto& [name, machine] : machines) stored_bytes += sum_stored_bytes(name);
     EXPECT_LT(sum_downloaded_bytes(), 1.03 * stored_bytes);
@@ -118,6 +119,7 @@ TEST_P(ClusterShapeTest, FitsAndRepairsTheLossOfAMachine) {
 INSTANTIATE_TEST_SUITE_P(
     Shapes, ClusterShapeTest,
     testing::Values(ClusterShape{"300M_on_7", 7, kSmallDiskMachine, 300'000'000},
+                    ClusterShape{"300M_on_8", 8, kSmallDiskMachine, 300'000'000},
                     ClusterShape{"3B_on_42", 42, kSmallMachine, 3 * kBillion, 180},
                     ClusterShape{"3B_on_64", 64, {2, 7.7, 24}, 3 * kBillion},
                     ClusterShape{"3B_on_16", 16, kProductionMachine, 3 * kBillion}),
@@ -144,7 +146,9 @@ class SharedMachineTest : public SizedClusterFixture {
 };
 
 TEST_F(SharedMachineTest, BusyTierWithFewPartitionsGainsReplicasAndConverges) {
-  add_machines(7, kSmallDiskMachine);
+  add_machines(7, {8, 19, 24, /*has_gateway=*/true});  // No machine holds the whole hot tier.
+  settings.partition_max_rows = 16'000'000;
+  planners.clear();
   import_rows(300'000'000, 75'000'000, 150);
   std::uint64_t rate = 10'000;
   for (const auto& partition : current.hot().partitions()) {
@@ -160,6 +164,25 @@ TEST_F(SharedMachineTest, BusyTierWithFewPartitionsGainsReplicasAndConverges) {
   const std::uint64_t version = current.version();
   run_for_seconds(600);
   EXPECT_EQ(current.version(), version);
+}
+
+TEST_F(SharedMachineTest, EveryMachineHoldsAHotTierThatFitsUntilItHasGrown) {
+  add_machines(8, kSmallDiskMachine);
+  for (int index = 0; index < 3; ++index) add_role("log", index);
+  import_rows(300'000'000, 75'000'000, 153);
+  run_for_seconds(100);
+  ASSERT_EQ(current.hot().partitions_size(), 1);
+  EXPECT_EQ(current.hot().partitions(0).replicas_size(), 8);
+  EXPECT_LE(current.cold().partitions_size(), 12);
+  EXPECT_TRUE(is_settled());
+
+  for (int step = 0; step < 14; ++step) {
+    upload_rows(5'000'000);
+    run_for_seconds(1);
+    ASSERT_TRUE(run_until([&] { return is_settled(); }, 1200));
+  }
+  EXPECT_EQ(count_rows(kHot) / 10'000'000, 14);
+  for (const auto& partition : current.hot().partitions()) EXPECT_EQ(partition.replicas_size(), 2);
 }
 
 TEST_F(SharedMachineTest, FullClusterBalancesSearchesByMovingFewReplicas) {

@@ -12,7 +12,7 @@ namespace kestrel::planner {
 struct Footprint {
   double row_count = 0;
   double memory_bytes = 0;
-  // A hot node needs this space only while it loads the partition.
+  // A hot node uses this space only if it is spare.
   double disk_bytes = 0;
 
   Footprint& operator+=(const Footprint& other);

@@ -11,7 +11,8 @@ namespace kestrel::planner {
 namespace {
 
 // Each task adds a row set to every build, so a task gets at least this fraction of the partition
-// limit: 500,000 rows by default.
+// limit, or kMaxRowsPerTask rows.
+constexpr std::uint64_t kMaxRowsPerTask = 500'000;
 constexpr std::uint64_t kTasksPerPartitionLimit = 32;
 constexpr std::uint32_t kMaxDividedFailureCount = 2;
 
@@ -61,7 +62,8 @@ void plan_shuffle(const ClusterView& view, const pb::Manifest& manifest,
                   const pb::HandoffRequest& request, pb::Job& job) {
   const pb::Task task = manifest::make_shuffle_task(manifest, request);
   const std::uint64_t task_count = std::min<std::uint64_t>(
-      task.estimated_row_count() * kTasksPerPartitionLimit / manifest.partition_max_rows(),
+      task.estimated_row_count() * kTasksPerPartitionLimit /
+          std::min(manifest.partition_max_rows(), kMaxRowsPerTask * kTasksPerPartitionLimit),
       view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs).size());
   const std::vector<pb::Task> tasks = manifest::divide_shuffle_task(task, task_count);
   job.mutable_tasks()->Assign(tasks.begin(), tasks.end());

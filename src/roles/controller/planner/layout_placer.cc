@@ -32,7 +32,7 @@ constexpr double kMaxFillWithExtraReplica = 0.9;
 constexpr double kMaxFillForFullReplication = 0.625;
 constexpr double kMaxFillWithFullReplication = 0.75;
 // A smaller tier gains replicas only when it is busy.
-constexpr double kMinFullyReplicatedRows = 1'000'000;
+constexpr double kMinFullyReplicatedRows = 10'000'000;
 
 struct Host {
   NodeResources* node = nullptr;

@@ -10,16 +10,24 @@ namespace {
 // A node that answers searches downloads this in seven minutes. A hot partition of this size also
 // has fewer nodes than its graph allows, on any data.
 constexpr double kMaxFileBytes = 13.5e9;
-// The shares of the smallest pool that a partition may take however full the cluster is.
-constexpr double kMinMemoryShare = 1.0 / 7;
-constexpr double kMinDiskShare = 1.0 / 6;
+
+struct PoolRule {
+  double min_share;  // Of the smallest pool, however full the cluster is.
+  double max_share;  // Of the median pool.
+  // The share of the free space that a partition may take.
+  double free_share;
+};
+// Memory pools are measured without their reserve. Most should have room for a second copy.
+constexpr PoolRule kMemoryRule = {kMemoryReserveShare / (1 - kMemoryReserveShare),
+                                  0.5 / (1 - kMemoryReserveShare), 1};
+constexpr PoolRule kDiskRule = {1.0 / 6, 1.0 / 3, 1 / (1 + kMinDiskReserveShare)};
 
 // Some pool has at least the mean share free, so a partition of that size can always be restored.
-double compute_fitting_bytes(const pb::PoolSizes& sizes, double used_bytes, double min_share,
-                             double bytes_per_partition_byte) {
+double compute_fitting_bytes(const pb::PoolSizes& sizes, double used_bytes, const PoolRule& rule) {
   if (sizes.smallest_bytes() == 0) return HUGE_VAL;
   const double free_share = 1 - used_bytes / std::max<double>(sizes.degraded_bytes(), 1);
-  return sizes.smallest_bytes() * std::max(free_share / bytes_per_partition_byte, min_share);
+  return std::min(sizes.smallest_bytes() * std::max(free_share * rule.free_share, rule.min_share),
+                  sizes.median_bytes() * rule.max_share);
 }
 
 }  // namespace
@@ -33,13 +41,12 @@ double compute_fitting_partition_rows(const pb::MemoryCapacity& capacity, Tier t
   const double used_bytes = is_memory_shared(capacity)
                                 ? totals[Tier::kHot].memory_bytes + totals[Tier::kCold].memory_bytes
                                 : totals[tier].memory_bytes;
-  const double memory_bytes =
-      compute_fitting_bytes(tier == Tier::kHot ? capacity.hot_memory() : capacity.cold_memory(),
-                            used_bytes, kMinMemoryShare, 1);
+  const double memory_bytes = compute_fitting_bytes(
+      tier == Tier::kHot ? capacity.hot_memory() : capacity.cold_memory(), used_bytes, kMemoryRule);
   // A hot node needs no disk for its snapshots.
   if (tier == Tier::kHot) return std::min(memory_bytes, kMaxFileBytes) / row.memory_bytes;
-  const double disk_bytes = compute_fitting_bytes(capacity.cold_disk(), totals[tier].disk_bytes,
-                                                  kMinDiskShare, 1 + kMinDiskReserveShare);
+  const double disk_bytes =
+      compute_fitting_bytes(capacity.cold_disk(), totals[tier].disk_bytes, kDiskRule);
   return std::min(memory_bytes / row.memory_bytes,
                   std::min(disk_bytes, kMaxFileBytes) / row.disk_bytes);
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "index/common/format_version.h"
+#include "index/common/row_costs.h"
 #include "support/planner_fixture.h"
 
 namespace kestrel::planner {
@@ -451,7 +452,8 @@ TEST_F(PlannerTest, SmallHotNodesDoNotLimitColdPartitions) {
   settings.partition_max_rows = 16'000'000;
   nodes["hot-0"].status.set_memory_capacity_bytes(1 << 30);
   run_for_seconds(1);
-  EXPECT_LT(manifest::get_partition_max_rows(current, Tier::kHot), 2'000'000);
+  EXPECT_LT(manifest::get_partition_max_rows(current, Tier::kHot),
+            (1 << 30) / index::kResidentBytesPerRow[Tier::kHot]);
   EXPECT_EQ(manifest::get_partition_max_rows(current, Tier::kCold), 16'000'000);
 }
 
