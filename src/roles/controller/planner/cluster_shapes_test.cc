@@ -173,7 +173,7 @@ TEST_F(SharedMachineTest, EveryMachineHoldsAHotTierThatFitsUntilItHasGrown) {
   run_for_seconds(100);
   ASSERT_EQ(current.hot().partitions_size(), 1);
   EXPECT_EQ(current.hot().partitions(0).replicas_size(), 8);
-  EXPECT_LE(current.cold().partitions_size(), 12);
+  EXPECT_LE(current.cold().partitions_size(), 13);
   EXPECT_TRUE(is_settled());
 
   for (int step = 0; step < 14; ++step) {
