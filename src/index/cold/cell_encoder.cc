@@ -108,17 +108,19 @@ class CellEncoder {
     ExtentBuilder group_extent(
         tree.group_tiles, group,
         last_cell.first_row + last_cell.row_count - resident_.cells[first_cell].first_row);
+    std::vector<CellSample> samples;
     for (std::uint32_t cell = first_cell; cell < end_cell; ++cell) {
       if (resident_.cells[cell].row_count == 0) continue;
       ASSIGN_OR_RETURN(std::vector<Vector> vectors, read_cell(resident_.cells[cell]));
       ExtentBuilder cell_extent(tree.get_cell_tiles(group), cell - first_cell, vectors.size());
       cell_extent.add_rows(vectors);
       cell_extent.write_extent(&tree.cell_extents[tree.groups[group].first_tile]);
+      samples.push_back(cell_extent.sample_rows(vectors));
       group_extent.add_rows(vectors);
       encode_cell(cell, vectors, min_cosines);
     }
-    smooth_cosine_variances(
-        {&tree.cell_extents[tree.groups[group].first_tile], tree.get_cell_tiles(group).size()});
+    smooth_cosine_variances(samples, {&tree.cell_extents[tree.groups[group].first_tile],
+                                      tree.get_cell_tiles(group).size()});
     group_extent.write_extent(tree.group_extents.data());
     return {};
   }

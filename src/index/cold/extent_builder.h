@@ -1,6 +1,7 @@
 // Measures how the rows of one cell or group lie around its centroid.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -16,9 +17,16 @@ float measure_cosine_variance(std::span<const Vector> first, std::span<const Vec
 
 simd::HugeArray<simd::ExtentTile> make_empty_extents(std::size_t tile_count);
 
-// Gives each of a group's cells the median of their cosine variances. A single cell's value says
-// more about the clumps that it happens to hold than about the directions of its other rows.
-void smooth_cosine_variances(std::span<simd::ExtentTile> cell_extents);
+struct CellSample {
+  Vector centroid;
+  std::array<Vector, 16> rows;
+};
+
+// Gives all cells of a group one cosine variance: the median over the cells, between two rows of a
+// cell or, if that is much lower, between a row of the cell and one of another. Rows that repeat a
+// few photos have high cosines with each other, but not with a query from outside their cell.
+void smooth_cosine_variances(std::span<const CellSample> samples,
+                             std::span<simd::ExtentTile> cell_extents);
 
 class ExtentBuilder {
  public:
@@ -28,6 +36,8 @@ class ExtentBuilder {
 
   void add_rows(std::span<const Vector> vectors);
   void write_extent(simd::ExtentTile* tiles) const;
+  // Requires that `vectors` is not empty.
+  CellSample sample_rows(std::span<const Vector> vectors) const;
 
  private:
   const Vector centroid_;

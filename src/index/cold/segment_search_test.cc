@@ -21,7 +21,7 @@ class SegmentSearchTest : public ColdSegmentFixture {
   double measure_recall(const std::function<void(SearchQuery&, std::uint64_t)>& configure_query) {
     double expected_count = 0;
     double found_count = 0;
-    mean_read_count_ = 0;
+    mean_read_count_ = mean_distance_count_ = 0;
     for (std::uint64_t seed = 0; seed < 100; ++seed) {
       SearchQuery query = make_query(synthetic::embed_query(mix_bits(seed) % rows_.size(), seed));
       configure_query(query, seed);
@@ -29,6 +29,7 @@ class SegmentSearchTest : public ColdSegmentFixture {
       const auto actual_hits = search_index(query);
       EXPECT_EQ(actual_hits.size(), expected_hits.size()) << "seed=" << seed;
       mean_read_count_ += statistics_.page_read_count / 100.0;
+      mean_distance_count_ += statistics_.distance_count / 100.0;
       expected_count += expected_hits.size();
       for (const index::Hit& hit : actual_hits) {
         EXPECT_TRUE(passes_merchant_filters(query, hit.merchant_id) &&
@@ -43,6 +44,7 @@ class SegmentSearchTest : public ColdSegmentFixture {
   }
 
   double mean_read_count_ = 0;
+  double mean_distance_count_ = 0;
 };
 
 TEST_F(SegmentSearchTest, SmallSegmentsAreExact) {
@@ -184,6 +186,25 @@ TEST_F(SegmentSearchTest, CalibrationWidensTheScanForUniformData) {
   EXPECT_GE(measure_recall(
                 [&](SearchQuery& query, auto seed) { query.vector = make_uniform_vector(~seed); }),
             kMinRecall);
+}
+
+TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
+  constexpr std::size_t kItemCount = kLargeRowCount / 20;
+  std::vector<ImageRow> rows = make_rows(kLargeRowCount);
+  for (ImageRow& row : rows) {
+    // A few items have thousands of copies, and most have a few.
+    const double quantile = static_cast<double>(row.image_id) / kLargeRowCount;
+    const auto item = static_cast<ImageId>(std::pow(kItemCount, quantile));
+    row.product_id = row.image_id;
+    row.vector =
+        encode_half_vector(perturb_vector(synthetic::embed_image(4 * item), 0.03, row.image_id));
+  }
+  add_segment(rows);
+  const auto make_absent_item = [](SearchQuery& query, auto seed) {
+    query.vector = synthetic::embed_image(4 * (kItemCount + seed));
+  };
+  EXPECT_GE(measure_recall(make_absent_item), kMinRecall);
+  EXPECT_LT(mean_distance_count_, kLargeRowCount / 6);
 }
 
 TEST_F(SegmentSearchTest, FiltersKeepRecall) {

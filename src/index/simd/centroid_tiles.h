@@ -51,7 +51,8 @@ struct alignas(64) ExtentTile {
   // The range of the rows' distances from the centroid. kEmptyClusterNorm if there is no row.
   float min_norms[kCentroidsPerTile];
   float max_norms[kCentroidsPerTile];
-  // The mean squared cosine between two rows' offsets: the inverse of their effective dimension.
+  // The mean squared cosine between the offsets of a row and of a query: the inverse of their
+  // effective dimension.
   float cosine_variances[kCentroidsPerTile];
 };
 inline constexpr float kEmptyClusterNorm = 1000;
