@@ -1,5 +1,6 @@
 #include "index/cold/code_scanner.h"
 
+#include <cstring>
 #include <utility>
 
 #include "index/cold/arrays.h"
@@ -14,10 +15,6 @@ constexpr float kMinScoreSignDeviationCount = 4;
 // A member is assumed to lie toward the query with a probability of at least exp(-kMemberWidth).
 constexpr float kMemberWidth = 3.5F;
 constexpr float kMinScoreMemberWidth = 8;
-// The pool's bound is refreshed after this many nodes of each stage.
-constexpr std::uint32_t kMaxRangeNodeCount = 512;
-constexpr std::size_t kMaxPendingNodeCount = 64;
-constexpr std::size_t kExpansionBatchSize = 16;
 constexpr std::size_t kMaxDeferredNodeCount = 512;
 constexpr std::size_t kMaxRangesPerScan = 24;
 constexpr std::size_t kSeenBlockTableSize = 2048;
@@ -50,10 +47,12 @@ CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& quer
       filter_(filter),
       source_(source),
       pool_(pool),
-      is_cell_scanned_(resident_.cells.size()) {
+      is_cell_scanned_(resident_.cells.size()),
+      scanned_chunks_(resident_.nodes.chunks.size() / 64 + 1) {
   ranges_.reserve(kMaxRangesPerScan);
-  pending_nodes_.reserve(kMaxPendingNodeCount + kMaxRangeNodeCount);
-  near_nodes_.reserve(kMaxPendingNodeCount + kMaxRangeNodeCount);
+  near_nodes_.reserve(2 * kMaxPendingNodeCount);
+  located_nodes_.reserve(kExpansionBatchSize);
+  near_rows_.reserve(2 * simd::kMaxCodeBatchSize);
   deferred_nodes_.reserve(kMaxDeferredNodeCount);
 }
 
@@ -72,7 +71,12 @@ CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& quer
       &resident_.magnitudes[node_index * byte_count + 3 * sizeof(simd::SignCode) - 1]);
 }
 
-simd::CodeLocation CodeScanner::locate_code(const NodeLocation& location) const {
+[[gnu::always_inline]] inline void CodeScanner::prefetch_chunks(
+    const NodeLocation& location) const {
+  prefetch_bytes(&resident_.nodes.get_chunk(location.nearby_row), 2 * sizeof(NodeTable::Chunk));
+}
+
+inline simd::CodeLocation CodeScanner::locate_code(const NodeLocation& location) const {
   return {
       &resident_.centroids[location.cell_index], &resident_.signs[location.node_index],
       &resident_.magnitudes[location.node_index * codebook_.nodes.format.get_magnitude_bytes()]};
@@ -104,19 +108,35 @@ void CodeScanner::update_margins() {
   member_width_ = margins_.nodes * (is_bounded_by_min_score_ ? kMinScoreMemberWidth : kMemberWidth);
 }
 
-bool CodeScanner::widen_estimate(DistanceEstimate& estimate, float max_distance) const {
+inline bool CodeScanner::widen_estimate(DistanceEstimate& estimate, float max_distance) const {
   estimate.deviation *= margins_.rows;
   // Such a row is read whatever the bound is.
-  if (estimate.may_be_identical) {
+  if (estimate.may_be_identical != 0) [[unlikely]] {
     estimate.deviation = std::max(estimate.deviation, estimate.distance);
   }
   return estimate.distance - CandidatePool::kMaxDeviationCount * estimate.deviation <= max_distance;
+}
+
+inline bool CodeScanner::may_hold_hit(DistanceEstimate estimate, float max_distance,
+                                      float max_node_distance) const {
+  return (static_cast<int>(widen_estimate(estimate, max_distance)) |
+          static_cast<int>(estimate.point_distance <= max_node_distance)) != 0;
+}
+
+void CodeScanner::mark_scanned(const Cell& cell) {
+  const std::uint32_t end_chunk = (cell.first_row + cell.row_count) / NodeTable::kRowsPerChunk;
+  for (std::uint32_t chunk = divide_rounding_up(cell.first_row, NodeTable::kRowsPerChunk);
+       chunk < end_chunk; chunk = (chunk | 63) + 1) {
+    const std::uint32_t count = std::min(end_chunk - chunk, 64U);
+    scanned_chunks_[chunk / 64] |= UINT64_MAX >> (64 - count) << chunk % 64;
+  }
 }
 
 void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool are_nearest_cells) {
   for (const std::uint32_t cell_index : cell_indexes) {
     prefetch_bytes(&resident_.cells[cell_index], sizeof(Cell));
   }
+  score_pending_nodes(/*scores_all=*/true);
   if (!has_queued_cells()) {
     ranges_.clear();
     next_range_index_ = 0;
@@ -124,6 +144,7 @@ void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool 
   for (const std::uint32_t cell_index : cell_indexes) {
     const Cell& cell = resident_.cells[cell_index];
     is_cell_scanned_[cell_index] = true;
+    mark_scanned(cell);
     if (cell.sole_merchant_index != kMixedMerchants &&
         !filter_.is_visible(cell.sole_merchant_index) && has_scored_nearest_rows()) {
       ++rejected_count_;
@@ -142,23 +163,25 @@ void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool 
 void CodeScanner::scan_queued_cells() {
   const std::size_t end_index = std::min(ranges_.size(), next_range_index_ + kMaxRangesPerScan);
   prefetch_range(next_range_index_);
+  prefetch_range(next_range_index_ + 1);
+  advance_pipeline();
   update_margins();
   // The exponent keeps the first stage selective at a high effort.
   const float deviation_count =
       (is_bounded_by_min_score_ ? kMinScoreSignDeviationCount : kSignDeviationCount) *
       std::pow(margins_.nodes, 0.7F);
   while (next_range_index_ < end_index) {
-    prefetch_range(next_range_index_ + 1);
-    if (pending_nodes_.size() >= kMaxPendingNodeCount) score_pending_nodes();
+    prefetch_range(next_range_index_ + 2);
+    if (pending_count_ >= kMaxPendingNodeCount) score_pending_nodes(/*scores_all=*/false);
     scan_range(ranges_[next_range_index_++], deviation_count);
   }
-  score_pending_nodes();
 }
 
 void CodeScanner::scan_range(const NodeRange& range, float deviation_count) {
   const Cell& cell = resident_.cells[range.cell_index];
   SignBounds bounds{.max_distance = get_max_distance(), .deviation_count = deviation_count};
-  bounds.node_excess = compute_max_node_distance(cell, bounds.max_distance) - bounds.max_distance;
+  const float max_node_distance = compute_max_node_distance(cell, bounds.max_distance);
+  bounds.node_excess = max_node_distance - bounds.max_distance;
   if (range.is_nearest_cell) bounds.own_row_offset = get_max_member_offset(cell);
   const simd::SignTest test = codebook_.nodes.make_sign_test(
       rotated_query_, resident_.centroids[range.cell_index], cell.norm_scale, bounds);
@@ -170,13 +193,15 @@ void CodeScanner::scan_range(const NodeRange& range, float deviation_count) {
   constexpr int kFractionBits = 24;
   const std::uint64_t rows_per_node =
       (std::uint64_t{cell.row_count} << kFractionBits) / cell.node_count;
+  NodeLocation* location =
+      &pending_nodes_[std::exchange(pending_count_, pending_count_ + match_count)];
   for (const std::uint32_t match : std::span(matches).first(match_count)) {
     const std::uint32_t node = range.first_node + match;
     const std::uint32_t row =
         cell.first_row + ((node - cell.first_node) * rows_per_node >> kFractionBits);
-    pending_nodes_.push_back({node, range.cell_index, row, kWholeBlock});
+    *location++ = {node, range.cell_index, row, kWholeBlock, max_node_distance};
     if (filters_first) {
-      prefetch_bytes(&resident_.nodes.get_chunk(row), 2 * sizeof(NodeTable::Chunk));
+      prefetch_chunks(location[-1]);
       filter_.prefetch_tag(row);
     } else {
       prefetch_magnitudes(node);
@@ -187,22 +212,22 @@ void CodeScanner::scan_range(const NodeRange& range, float deviation_count) {
 }
 
 void CodeScanner::remove_failing_nodes() {
-  work_ += pending_nodes_.size() * kTagCost;
-  for (NodeLocation& location : pending_nodes_) {
+  std::span<NodeLocation> locations(pending_nodes_.data(), pending_count_);
+  work_ += locations.size() * kTagCost;
+  for (NodeLocation& location : locations) {
     location.nearby_row =
         resident_.nodes.select_rows(location.node_index, location.nearby_row).first_row;
     filter_.prefetch_tag(location.nearby_row);
   }
   // This pass has no unpredictable branch, so its cache misses overlap.
   std::size_t kept_count = 0;
-  for (const NodeLocation location : pending_nodes_) {
+  for (const NodeLocation location : locations) {
     const RowTag tag = resident_.get_tag(location.nearby_row);
-    pending_nodes_[kept_count] = location;
+    locations[kept_count] = location;
     kept_count += static_cast<int>(tag.has_older_copy) | filter_.is_visible(tag.owner_index);
   }
-  rejected_count_ += pending_nodes_.size() - kept_count;
-  pending_nodes_.resize(kept_count);
-  for (const NodeLocation& location : pending_nodes_) {
+  locations = locations.first(kept_count);
+  for (const NodeLocation& location : locations) {
     filter_.prefetch_row(location.nearby_row);
     prefetch_magnitudes(location.node_index);
   }
@@ -214,137 +239,176 @@ void CodeScanner::remove_failing_nodes() {
     }
     return false;
   };
-  rejected_count_ += std::erase_if(pending_nodes_, std::not_fn(may_pass));
-  accepted_count_ += pending_nodes_.size();
+  kept_count =
+      std::remove_if(locations.begin(), locations.end(), std::not_fn(may_pass)) - locations.begin();
+  rejected_count_ += std::exchange(pending_count_, kept_count) - kept_count;
+  accepted_count_ += kept_count;
 }
 
-void CodeScanner::score_pending_nodes() {
-  if (is_filter_selective()) remove_failing_nodes();
-  work_ += pending_nodes_.size() * kMagnitudeCost;
-  for (std::span remaining = pending_nodes_; !remaining.empty();) {
-    const auto batch = remaining.first(std::min(remaining.size(), kMaxPendingNodeCount));
+void CodeScanner::score_pending_nodes(bool scores_all) {
+  if (is_filter_selective()) {
+    remove_failing_nodes();
+    scores_all = true;
+  }
+  std::span<const NodeLocation> remaining(pending_nodes_.data(), pending_count_);
+  while (remaining.size() >= (scores_all ? 1 : simd::kMaxCodeBatchSize)) {
+    const auto batch = remaining.first(std::min(remaining.size(), simd::kMaxCodeBatchSize));
+    score_nodes(batch);
     remaining = remaining.subspan(batch.size());
-    std::array<simd::CodeLocation, kMaxPendingNodeCount> codes;
-    std::array<simd::CodeProducts, kMaxPendingNodeCount> products;
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      codes[index] = locate_code(batch[index]);
-    }
-    simd::multiply_codes(rotated_query_, codebook_.nodes.format, {codes.data(), batch.size()},
-                         products.data());
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      const NodeLocation& location = batch[index];
-      const float norm = resident_.cells[location.cell_index].norm_scale.decode_norm(
-          resident_.norms[location.node_index]);
-      near_nodes_.push_back({location, codebook_.nodes.estimate_distance(products[index], norm)});
-    }
   }
-  pending_nodes_.clear();
-  remove_far_nodes(near_nodes_);
-  for (const ScoredNode& node : near_nodes_) {
-    prefetch_bytes(&resident_.nodes.get_chunk(node.location.nearby_row),
-                   2 * sizeof(NodeTable::Chunk));
+  pending_count_ = remaining.size();
+  std::memmove(pending_nodes_.data(), remaining.data(), remaining.size_bytes());
+  expand_surplus_nodes();
+  if (deferred_nodes_.size() >= kMaxDeferredNodeCount) expand_deferred_nodes();
+}
+
+void CodeScanner::score_nodes(std::span<const NodeLocation> locations) {
+  work_ += locations.size() * kMagnitudeCost;
+  std::array<simd::CodeLocation, simd::kMaxCodeBatchSize> codes;
+  std::array<float, simd::kMaxCodeBatchSize> norms{};
+  for (std::size_t index = 0; index < locations.size(); ++index) {
+    codes[index] = locate_code(locations[index]);
+    norms[index] = decode_norm(locations[index]);
   }
-  // The best nodes come first, so that they raise the bound for the others.
-  const auto get_distance = [](const ScoredNode& node) { return node.estimate.distance; };
-  for (std::span remaining = near_nodes_; !remaining.empty();) {
+  std::array<DistanceEstimate, simd::kMaxCodeBatchSize> estimates;
+  codebook_.nodes.estimate_distances(rotated_query_, {codes.data(), locations.size()}, norms.data(),
+                                     estimates.data());
+  const float max_distance = get_max_distance();
+  // A branch here would be unpredictable.
+  std::array<std::uint32_t, simd::kMaxCodeBatchSize> kept_indexes;
+  std::size_t kept_count = 0;
+  for (std::size_t index = 0; index < locations.size(); ++index) {
+    kept_indexes[kept_count] = index;
+    kept_count +=
+        may_hold_hit(estimates[index], max_distance, locations[index].max_distance) ? 1 : 0;
+  }
+  for (const std::uint32_t index : std::span(kept_indexes).first(kept_count)) {
+    const bool is_near = estimates[index].distance <= max_distance;
+    if (is_near) prefetch_chunks(locations[index]);
+    (is_near ? near_nodes_ : deferred_nodes_).push_back({locations[index], estimates[index]});
+  }
+}
+
+// A bound that admits this many nodes is about to rise. The best nodes raise it for the others.
+void CodeScanner::expand_surplus_nodes() {
+  while (near_nodes_.size() > kExpansionBatchSize) {
+    std::ranges::nth_element(near_nodes_, near_nodes_.end() - kExpansionBatchSize, std::greater(),
+                             [](const ScoredNode& node) { return node.estimate.distance; });
+    advance_pipeline();
+    while (!located_nodes_.empty() || !near_rows_.empty()) advance_rows();
     const float max_distance = get_max_distance();
-    const auto first_doubtful =
-        std::partition(remaining.begin(), remaining.end(),
-                       [&](const ScoredNode& node) { return get_distance(node) <= max_distance; });
-    deferred_nodes_.insert(deferred_nodes_.end(), first_doubtful, remaining.end());
-    remaining = remaining.first(first_doubtful - remaining.begin());
-    const auto batch = remaining.first(std::min(remaining.size(), kExpansionBatchSize));
-    if (batch.size() < remaining.size()) {
-      std::ranges::nth_element(remaining, batch.end(), {}, get_distance);
-    }
-    expand_nodes(batch);
-    remaining = remaining.subspan(batch.size());
+    const auto first_doubtful = std::partition(
+        near_nodes_.begin(), near_nodes_.end(),
+        [&](const ScoredNode& node) { return node.estimate.distance <= max_distance; });
+    deferred_nodes_.insert(deferred_nodes_.end(), first_doubtful, near_nodes_.end());
+    near_nodes_.erase(first_doubtful, near_nodes_.end());
   }
-  near_nodes_.clear();
-  if (deferred_nodes_.size() >= kMaxDeferredNodeCount) flush_nodes();
 }
 
-void CodeScanner::remove_far_nodes(std::vector<ScoredNode>& nodes) {
+void CodeScanner::expand_deferred_nodes() {
   update_margins();
   const float max_distance = get_max_distance();
-  std::size_t kept_count = 0;
   std::uint32_t cell_index = UINT32_MAX;
   float max_node_distance = 0;
-  for (const ScoredNode node : nodes) {
+  std::size_t kept_count = 0;
+  for (ScoredNode node : deferred_nodes_) {
     if (node.location.cell_index != cell_index) {
       cell_index = node.location.cell_index;
       max_node_distance = compute_max_node_distance(resident_.cells[cell_index], max_distance);
     }
-    DistanceEstimate estimate = node.estimate;
-    nodes[kept_count] = node;
-    kept_count += static_cast<int>(widen_estimate(estimate, max_distance)) |
-                  (estimate.point_distance <= max_node_distance);
+    deferred_nodes_[kept_count] = node;
+    kept_count += may_hold_hit(node.estimate, max_distance, max_node_distance) ? 1 : 0;
   }
-  nodes.resize(kept_count);
+  near_nodes_.insert(near_nodes_.begin(), deferred_nodes_.begin(),
+                     deferred_nodes_.begin() + kept_count);
+  deferred_nodes_.clear();
+  while (near_nodes_.size() > kExpansionBatchSize) advance_pipeline();
+}
+
+void CodeScanner::drain_pipeline() {
+  score_pending_nodes(/*scores_all=*/true);
+  while (!near_nodes_.empty() || !located_nodes_.empty() || !near_rows_.empty()) advance_pipeline();
 }
 
 void CodeScanner::flush_nodes() {
-  remove_far_nodes(deferred_nodes_);
-  for (std::size_t begin = 0; begin < deferred_nodes_.size(); begin += kExpansionBatchSize) {
-    expand_nodes(
-        std::span(deferred_nodes_)
-            .subspan(begin, std::min(kExpansionBatchSize, deferred_nodes_.size() - begin)));
-  }
-  deferred_nodes_.clear();
+  drain_pipeline();
+  expand_deferred_nodes();
+  drain_pipeline();
 }
 
-void CodeScanner::expand_nodes(std::span<const ScoredNode> nodes) {
-  std::array<NodeRows, kExpansionBatchSize> rows;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const NodeLocation& location = nodes[index].location;
-    const auto [first_row, row_count] = rows[index] =
-        resident_.nodes.select_rows(location.node_index, location.nearby_row);
-    filter_.prefetch_row(first_row);
-    if (row_count == 1) continue;
-    const std::size_t byte_count = codebook_.get_member_bytes();
-    prefetch_bytes(&resident_.member_codes[resident_.nodes.count_members(first_row) * byte_count],
-                   row_count * byte_count + sizeof(simd::SignCode));
+void CodeScanner::advance_pipeline() {
+  const std::size_t first_index =
+      near_nodes_.size() - std::min(near_nodes_.size(), kExpansionBatchSize);
+  for (std::size_t index = first_index - std::min(first_index, kExpansionBatchSize);
+       index < first_index; ++index) {
+    prefetch_chunks(near_nodes_[index].location);
   }
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (rows[index].row_count == 1) {
-      add_row(rows[index].first_row, nodes[index].estimate);
-    } else {
-      score_members(nodes[index].location, rows[index]);
+  advance_rows();
+  for (const ScoredNode& node : std::span(near_nodes_).subspan(first_index)) {
+    const NodeLocation& location = node.location;
+    const NodeRows rows = resident_.nodes.select_rows(location.node_index, location.nearby_row);
+    if (rows.row_count == 1) {
+      queue_row(rows.first_row, node.estimate, get_max_distance());
+      continue;
+    }
+    const std::size_t byte_count = codebook_.get_member_bytes();
+    const std::uint8_t* const codes =
+        &resident_.member_codes[resident_.nodes.count_members(rows.first_row) * byte_count];
+    prefetch_bytes(codes, rows.row_count * byte_count + sizeof(simd::SignCode));
+    prefetch_magnitudes(location.node_index);
+    __builtin_prefetch(&resident_.signs[location.node_index]);
+    located_nodes_.push_back({location, rows, codes});
+  }
+  near_nodes_.resize(first_index);
+}
+
+void CodeScanner::advance_rows() {
+  const std::size_t row_count = near_rows_.size();
+  for (const RowEstimate& row : near_rows_) filter_.prefetch_owner(row.row_index);
+  if (!located_nodes_.empty()) score_located_nodes();
+  for (const RowEstimate& row : std::span(near_rows_).first(row_count)) {
+    ++(source_.add_row(row) ? accepted_count_ : rejected_count_);
+  }
+  near_rows_.erase(near_rows_.begin(), near_rows_.begin() + row_count);
+}
+
+void CodeScanner::score_located_nodes() {
+  std::array<simd::FixedPointVector, kExpansionBatchSize> origins;
+  std::array<simd::CodeLocation, simd::kMaxCodeBatchSize> codes;
+  std::array<float, simd::kMaxCodeBatchSize> norms{};
+  std::array<std::uint32_t, simd::kMaxCodeBatchSize> row_indexes;
+  const std::size_t byte_count = codebook_.get_member_bytes();
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < located_nodes_.size(); ++index) {
+    const auto& [location, rows, member_codes] = located_nodes_[index];
+    simd::decode_point(codebook_.nodes.format, locate_code(location), decode_norm(location),
+                       origins[index]);
+    const simd::NormScale norm_scale = resident_.cells[location.cell_index].member_norm_scale;
+    for (std::uint32_t member = 0; member < rows.row_count; ++member) {
+      const std::uint8_t* const code = member_codes + member * byte_count;
+      codes[count] = {&origins[index], code, code + sizeof(simd::SignCode)};
+      norms[count] = norm_scale.decode_norm(code[byte_count - 1]);
+      row_indexes[count] = rows.first_row + member;
+      count += location.slot_mask >> row_indexes[count] % kRowsPerBlock & 1;
     }
   }
+  std::array<DistanceEstimate, simd::kMaxCodeBatchSize> estimates;
+  codebook_.members.estimate_distances(rotated_query_, {codes.data(), count}, norms.data(),
+                                       estimates.data());
+  const float max_distance = get_max_distance();
+  for (std::size_t index = 0; index < count; ++index) {
+    queue_row(row_indexes[index], estimates[index], max_distance);
+  }
+  code_count_ += count;
+  work_ += located_nodes_.size() * kRandomAccessCost + count * kMagnitudeCost;
+  located_nodes_.clear();
 }
 
-void CodeScanner::score_members(const NodeLocation& location, NodeRows rows) {
-  const Cell& cell = resident_.cells[location.cell_index];
-  simd::FixedPointVector origin;
-  simd::decode_point(codebook_.nodes.format, locate_code(location),
-                     cell.norm_scale.decode_norm(resident_.norms[location.node_index]), origin);
-  const std::size_t byte_count = codebook_.get_member_bytes();
-  const std::uint8_t* const first_code =
-      &resident_.member_codes[resident_.nodes.count_members(rows.first_row) * byte_count];
-  std::array<simd::CodeLocation, kRowsPerBlock> codes;
-  for (std::size_t index = 0; index < rows.row_count; ++index) {
-    const std::uint8_t* const code = first_code + index * byte_count;
-    codes[index] = {&origin, code, code + sizeof(simd::SignCode)};
-  }
-  std::array<simd::CodeProducts, kRowsPerBlock> products;
-  simd::multiply_codes(rotated_query_, codebook_.members.format, {codes.data(), rows.row_count},
-                       products.data());
-  for (std::uint32_t index = 0; index < rows.row_count; ++index) {
-    const std::uint32_t row = rows.first_row + index;
-    if ((location.slot_mask >> row % kRowsPerBlock & 1) == 0) continue;
-    const float norm = cell.member_norm_scale.decode_norm(first_code[(index + 1) * byte_count - 1]);
-    add_row(row, codebook_.members.estimate_distance(products[index], norm));
-  }
-  code_count_ += rows.row_count;
-  work_ += kRandomAccessCost + rows.row_count * kMagnitudeCost;
-}
-
-void CodeScanner::add_row(std::uint32_t row_index, DistanceEstimate estimate) {
-  if (!widen_estimate(estimate, get_max_distance())) return;
-  const bool passes =
-      source_.add_row({row_index, 1 - estimate.distance / 2, estimate.deviation / 2});
-  ++(passes ? accepted_count_ : rejected_count_);
+inline void CodeScanner::queue_row(std::uint32_t row_index, DistanceEstimate estimate,
+                                   float max_distance) {
+  if (!widen_estimate(estimate, max_distance)) return;
+  filter_.prefetch_row(row_index);
+  near_rows_.push_back({row_index, 1 - estimate.distance / 2, estimate.deviation / 2});
 }
 
 void CodeScanner::queue_blocks(std::span<const Edge> edges) {
@@ -354,6 +418,8 @@ void CodeScanner::queue_blocks(std::span<const Edge> edges) {
   }
   for (const Edge& edge : edges) {
     const std::uint32_t block = edge.get_block_index();
+    const std::uint32_t chunk = block * kRowsPerBlock / NodeTable::kRowsPerChunk;
+    if ((scanned_chunks_[chunk / 64] >> chunk % 64 & 1) != 0) continue;
     if (std::exchange(seen_blocks_[block % kSeenBlockTableSize], block + 1) == block + 1) continue;
     prefetch_bytes(&resident_.nodes.get_chunk(block * kRowsPerBlock), sizeof(NodeTable::Chunk));
     queued_blocks_.push_back(block);
@@ -361,19 +427,23 @@ void CodeScanner::queue_blocks(std::span<const Edge> edges) {
 }
 
 void CodeScanner::scan_queued_blocks() {
+  update_margins();
   for (const std::uint32_t block : queued_blocks_) {
     prefetch_bytes(&resident_.cells[resident_.nodes.get_chunk(block * kRowsPerBlock).first_cell],
                    sizeof(Cell));
   }
   for (const std::uint32_t block : queued_blocks_) queue_block(block * kRowsPerBlock, kWholeBlock);
   queued_blocks_.clear();
-  score_pending_nodes();
+  drain_pipeline();
 }
 
 void CodeScanner::queue_block(std::uint32_t first_row, std::uint32_t slot_mask) {
   const std::uint32_t cell_index = resident_.find_cell(first_row);
   if (is_cell_scanned_[cell_index]) return;
-  if (pending_nodes_.size() >= 2 * kMaxPendingNodeCount) score_pending_nodes();
+  if (pending_count_ + kRowsPerBlock > 2 * kMaxPendingNodeCount)
+    score_pending_nodes(/*scores_all=*/false);
+  const float max_distance =
+      compute_max_node_distance(resident_.cells[cell_index], get_max_distance());
   prefetch_bytes(&resident_.centroids[cell_index], sizeof(simd::FixedPointVector));
   if (is_filter_selective()) filter_.prefetch_tag(first_row);
   std::uint32_t node = resident_.nodes.count_nodes(first_row);
@@ -384,7 +454,7 @@ void CodeScanner::queue_block(std::uint32_t first_row, std::uint32_t slot_mask) 
     row += rows.row_count;
     if ((get_slot_mask(rows) & slot_mask) == 0) continue;
     prefetch_magnitudes(node);
-    pending_nodes_.push_back({node, cell_index, rows.first_row, slot_mask});
+    pending_nodes_[pending_count_++] = {node, cell_index, rows.first_row, slot_mask, max_distance};
     ++code_count_;
   }
   work_ += kRandomAccessCost;
@@ -393,6 +463,7 @@ void CodeScanner::queue_block(std::uint32_t first_row, std::uint32_t slot_mask) 
 void CodeScanner::scan_rows(std::span<const std::uint32_t> row_indexes) {
   constexpr std::size_t kPrefetchDistance = 32;
   accepted_count_ = rejected_count_ = 0;
+  update_margins();
   const auto find_chunk = [&](std::size_t index) {
     const std::uint32_t row = row_indexes[std::min(index, row_indexes.size() - 1)];
     return &resident_.nodes.get_chunk(resident_.is_graph_row(row) ? row : 0);
@@ -409,7 +480,7 @@ void CodeScanner::scan_rows(std::span<const std::uint32_t> row_indexes) {
     }
     queue_block(block * kRowsPerBlock, slot_mask);
   }
-  score_pending_nodes();
+  drain_pipeline();
 }
 
 }  // namespace kestrel::cold

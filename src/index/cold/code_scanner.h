@@ -3,8 +3,12 @@
 //
 // The first stage tests the signs of a cell's nodes. The second scores the remaining nodes with
 // their magnitudes, and the third the members of the near ones. Edges and lists skip the first.
+//
+// Cache misses dominate the cost. So the stages form a pipeline: each step prefetches what the next
+// one needs, and leaves its batch in a queue while other work proceeds.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -37,8 +41,10 @@ class CodeScanner {
   // Scores the queued blocks outside the scanned cells.
   void scan_queued_blocks();
   void scan_rows(std::span<const std::uint32_t> row_indexes);
-  // The scans defer the nodes that are unlikely to raise the bound, since a later bound eliminates
-  // most of them. This completes those, and must precede a choice of pages.
+  // Completes the nodes in the pipeline that are likely to raise the bound.
+  void drain_pipeline();
+  // Also completes the others, which the scans defer because a later bound eliminates most of them.
+  // Must precede a choice of pages.
   void flush_nodes();
 
   std::uint64_t get_code_count() const { return code_count_; }
@@ -50,6 +56,11 @@ class CodeScanner {
   bool is_filter_highly_selective() const { return rejected_count_ > 12 * accepted_count_; }
 
  private:
+  // The pool's bound is refreshed after this many nodes of each stage.
+  static constexpr std::uint32_t kMaxRangeNodeCount = 512;
+  static constexpr std::size_t kMaxPendingNodeCount = simd::kMaxCodeBatchSize;
+  static constexpr std::size_t kExpansionBatchSize = simd::kMaxCodeBatchSize / kRowsPerBlock;
+
   // Consecutive nodes of one cell.
   struct NodeRange {
     std::uint32_t first_node;
@@ -63,6 +74,7 @@ class CodeScanner {
     std::uint32_t cell_index;
     std::uint32_t nearby_row;  // See NodeTable::select_rows.
     std::uint32_t slot_mask;   // The rows of its block that may be scored.
+    float max_distance;        // The result of compute_max_node_distance for an earlier bound.
   };
 
   struct ScoredNode {
@@ -70,10 +82,21 @@ class CodeScanner {
     DistanceEstimate estimate;
   };
 
+  struct LocatedNode {
+    NodeLocation location;
+    NodeRows rows;
+    const std::uint8_t* member_codes;
+  };
+
   // Until then, hidden rows get an estimate too, for HitCollector::add_hidden_score.
   bool has_scored_nearest_rows() const { return code_count_ > 1024; }
   void prefetch_range(std::size_t range_index) const;
   void prefetch_magnitudes(std::uint32_t node_index) const;
+  void prefetch_chunks(const NodeLocation& location) const;
+  float decode_norm(const NodeLocation& location) const {
+    return resident_.cells[location.cell_index].norm_scale.decode_norm(
+        resident_.norms[location.node_index]);
+  }
   simd::CodeLocation locate_code(const NodeLocation& location) const;
   // The squared distance of the admission bound. Finite, but above every estimate without a bound.
   float get_max_distance() const {
@@ -85,18 +108,30 @@ class CodeScanner {
   // Applies margins_.rows. Returns false if a row with this estimate cannot be a hit.
   bool widen_estimate(DistanceEstimate& estimate, float max_distance) const;
 
+  // Returns false if the node cannot have a row within max_distance.
+  bool may_hold_hit(DistanceEstimate estimate, float max_distance, float max_node_distance) const;
+
   void scan_range(const NodeRange& range, float deviation_count);
   // Adds the nodes of some rows of a block to pending_nodes_, unless their cell is scanned.
   void queue_block(std::uint32_t first_row, std::uint32_t slot_mask);
   void remove_failing_nodes();
-  // Runs the second stage on pending_nodes_, and clears them.
-  void score_pending_nodes();
-  // Removes the nodes that the present bound eliminates.
-  void remove_far_nodes(std::vector<ScoredNode>& nodes);
-  // Runs the third stage on at most kExpansionBatchSize nodes.
-  void expand_nodes(std::span<const ScoredNode> nodes);
-  void score_members(const NodeLocation& location, NodeRows rows);
-  void add_row(std::uint32_t row_index, DistanceEstimate estimate);
+  // Runs the second stage on pending_nodes_, and removes them. Leaves the last ones if they are
+  // not a whole batch and `scores_all` is false.
+  void score_pending_nodes(bool scores_all);
+  void score_nodes(std::span<const NodeLocation> locations);
+  // Expands the best of near_nodes_ until a batch at most is left.
+  void expand_surplus_nodes();
+  // Expands those of deferred_nodes_ that the present bound does not eliminate.
+  void expand_deferred_nodes();
+  // Advances each queue of the third stage by one step, and starts on up to kExpansionBatchSize of
+  // near_nodes_.
+  void advance_pipeline();
+  // The same without new nodes: adds near_rows_ to the pool, and scores located_nodes_.
+  void advance_rows();
+  // Appends the near rows of located_nodes_ to near_rows_.
+  void score_located_nodes();
+  void queue_row(std::uint32_t row_index, DistanceEstimate estimate, float max_distance);
+  void mark_scanned(const Cell& cell);
 
   const ResidentSections& resident_;
   const Codebook& codebook_;
@@ -111,9 +146,15 @@ class CodeScanner {
   std::vector<bool> is_cell_scanned_;
   std::vector<NodeRange> ranges_;
   std::size_t next_range_index_ = 0;
-  std::vector<NodeLocation> pending_nodes_;
-  std::vector<ScoredNode> near_nodes_;
+  // One bit per chunk of the NodeTable, set if it lies within one scanned cell.
+  std::vector<std::uint64_t> scanned_chunks_;
+  // The queues of the pipeline, in order.
+  std::array<NodeLocation, 2 * kMaxPendingNodeCount + kMaxRangeNodeCount> pending_nodes_;
+  std::size_t pending_count_ = 0;
   std::vector<ScoredNode> deferred_nodes_;
+  std::vector<ScoredNode> near_nodes_;
+  std::vector<LocatedNode> located_nodes_;
+  std::vector<RowEstimate> near_rows_;
   std::vector<std::uint32_t> queued_blocks_;
   std::vector<std::uint32_t> seen_blocks_;  // A direct-mapped cache: an eviction only repeats work.
   std::uint64_t code_count_ = 0;

@@ -17,21 +17,9 @@
 
 namespace kestrel::cold {
 
-// The error of one stage's estimate of offset . direction, measured on the segment's own rows.
-struct CodeAccuracy {
-  float mean_cosine;  // Between a direction and its code.
-  float min_cosine;   // Over every row of the segment.
-  // Standard deviations per unit of the offset's components along and across the direction.
-  float parallel_deviation;
-  float orthogonal_deviation;
-};
-
-struct DistanceEstimate {
-  float distance;  // Squared.
-  float deviation;
-  bool may_be_identical;  // Never false for a row with the query's own vector.
-  float point_distance;   // Squared, to the result of simd::decode_point.
-};
+using simd::CodeAccuracy;
+using simd::DistanceEstimate;
+using simd::kIdenticalDistance;
 
 // Which nodes of a cell must pass the first stage. Distances are squared.
 struct SignBounds {
@@ -48,11 +36,6 @@ struct CodeCosines {
   float sign_cosine = 1;
   float code_cosine = 1;
 };
-
-// Vectors this near have the score 1.
-inline constexpr float kIdenticalDistance = 0.004F;
-// The relative error of simd::NormScale over its widest range.
-inline constexpr float kMaxNormError = 0.04F;
 
 // Stored as is. The const methods are thread-safe.
 struct ResidualQuantizer {
@@ -76,28 +59,11 @@ struct ResidualQuantizer {
                                 const simd::FixedPointVector& centroid, simd::NormScale norm_scale,
                                 const SignBounds& bounds) const;
 
-  DistanceEstimate estimate_distance(const simd::CodeProducts& products, float norm) const {
-    constexpr float kUnit = 1 / simd::kFixedPointScale;
-    // Of float32 arithmetic, and per unit of squared distance, of the reported score itself.
-    constexpr float kRoundingVariance = 1e-12F;
-    constexpr float kScoreVariance = 1e-8F;
-    const float squared_offset = static_cast<float>(products.squared_offset) * (kUnit * kUnit);
-    const float projection = static_cast<float>(products.offset_times_code) * kUnit /
-                             std::sqrt(static_cast<float>(products.squared_code));
-    const float distance =
-        squared_offset + norm * (norm - 2 * projection / code_accuracy.mean_cosine);
-    const float parallel_error = code_accuracy.parallel_deviation * projection;
-    const float variance = parallel_error * parallel_error +
-                           code_accuracy.orthogonal_deviation * code_accuracy.orthogonal_deviation *
-                               std::abs(squared_offset - projection * projection);
-    const float offset = std::sqrt(squared_offset);
-    const bool may_be_identical =
-        projection + kIdenticalDistance >= code_accuracy.min_cosine * offset &&
-        std::abs(offset - norm) <= kMaxNormError * norm + kIdenticalDistance;
-    return {distance,
-            std::sqrt(4 * norm * norm * variance + kScoreVariance * std::abs(distance) +
-                      kRoundingVariance),
-            may_be_identical, squared_offset + norm * (norm - 2 * projection)};
+  // Writes one estimate for each of at most simd::kMaxCodeBatchSize codes. Does not prefetch.
+  void estimate_distances(const simd::FixedPointVector& query,
+                          std::span<const simd::CodeLocation> locations, const float* norms,
+                          DistanceEstimate* estimates) const {
+    simd::estimate_distances(query, format, code_accuracy, locations, norms, estimates);
   }
 
   Vector axis_deviations;  // Of a direction's components; a unit vector.

@@ -68,6 +68,21 @@ class ColdKernelTest : public testing::TestWithParam<simd::InstructionSet> {
     return products;
   }
 
+  std::vector<DistanceEstimate> estimate_distances(const Vector& query) const {
+    const auto rotated_query = convert_to_fixed_point(basis_.rotate_vector(query));
+    std::vector<DistanceEstimate> estimates(kVectorCount);
+    for (std::size_t first = 0; first < kVectorCount; first += simd::kMaxCodeBatchSize) {
+      std::vector<simd::CodeLocation> locations;
+      std::vector<float> norms;
+      for (auto row = first; row < std::min(first + simd::kMaxCodeBatchSize, kVectorCount); ++row) {
+        locations.push_back(locate_code(row));
+        norms.push_back(norm_scale_.decode_norm(norms_[row]));
+      }
+      quantizer_.estimate_distances(rotated_query, locations, norms.data(), &estimates[first]);
+    }
+    return estimates;
+  }
+
   std::vector<std::uint32_t> scan_signs(const Vector& query, float max_distance,
                                         std::optional<float> own_row_offset = {}) const {
     const simd::SignTest test =
@@ -107,10 +122,9 @@ TEST_P(ColdKernelTest, EstimatesAreUnbiasedWithThePredictedDeviationAtAnyScale) 
     double squared_sum = 0;
     for (std::size_t seed = 0; seed < kQueryCount; ++seed) {
       const Vector query = perturb_vector(center_, radius, ~seed);
-      const auto products = multiply_codes(query);
+      const auto estimates = estimate_distances(query);
       for (std::size_t row = 0; row < kVectorCount; ++row) {
-        const auto [distance, deviation, may_be_identical, point_distance] =
-            quantizer_.estimate_distance(products[row], norm_scale_.decode_norm(norms_[row]));
+        const auto [distance, deviation, may_be_identical, point_distance] = estimates[row];
         const double error = (distance - compute_distance(query, row)) / deviation;
         sum += error;
         squared_sum += error * error;
@@ -140,7 +154,7 @@ TEST_P(ColdKernelTest, SignsKeepTheNearRowsAndRejectMostOthers) {
 
 TEST_P(ColdKernelTest, DecodedPointsLieNearTheirVectors) {
   const std::vector<simd::FixedPointVector> points = decode_points();
-  const std::vector<simd::CodeProducts> products = multiply_codes(center_);
+  const std::vector<DistanceEstimate> estimates = estimate_distances(center_);
   for (std::size_t row = 0; row < kVectorCount; ++row) {
     const float norm = norm_scale_.decode_norm(norms_[row]);
     const auto compute_point_distance = [&](const Vector& vector) {
@@ -149,8 +163,7 @@ TEST_P(ColdKernelTest, DecodedPointsLieNearTheirVectors) {
       return compute_dot_product(offset, offset);
     };
     EXPECT_LT(compute_point_distance(vectors_[row]), 0.08 * norm * norm);
-    EXPECT_NEAR(quantizer_.estimate_distance(products[row], norm).point_distance,
-                compute_point_distance(center_), 1e-3);
+    EXPECT_NEAR(estimates[row].point_distance, compute_point_distance(center_), 1e-3);
   }
 }
 
@@ -171,6 +184,7 @@ TEST_P(ColdKernelTest, EveryStageEqualsThePortableKernels) {
     simd::set_instruction_set(GetParam());
     const auto actual_matches = scan_signs(vectors_[0], 0.3F);
     const auto actual_products = multiply_codes(vectors_[0]);
+    const auto actual_estimates = estimate_distances(vectors_[0]);
     const auto actual_points = decode_points();
     EXPECT_EQ(scan_signs(vectors_[0], 4).size(), kVectorCount);
     simd::set_instruction_set(simd::InstructionSet::kPortable);
@@ -178,6 +192,8 @@ TEST_P(ColdKernelTest, EveryStageEqualsThePortableKernels) {
                 testing::AllOf(testing::Gt(10), testing::Lt(kVectorCount - 10)));
     EXPECT_EQ(actual_matches, scan_signs(vectors_[0], 0.3F));
     EXPECT_TRUE(view_array_bytes(actual_products) == view_array_bytes(multiply_codes(vectors_[0])));
+    EXPECT_TRUE(view_array_bytes(actual_estimates) ==
+                view_array_bytes(estimate_distances(vectors_[0])));
     EXPECT_TRUE(view_array_bytes(actual_points) == view_array_bytes(decode_points()));
   }
 }

@@ -52,6 +52,11 @@ class SegmentFilter {
     prefetch_tag(row_index);
     masks_.prefetch_row(row_index);
   }
+  // Reads the row's tag.
+  [[gnu::always_inline]] void prefetch_owner(std::uint32_t row_index) const {
+    __builtin_prefetch(resident_.ordinals_by_owner.data() +
+                       resident_.get_tag(row_index).owner_index);
+  }
 
   // Returns the cheapest plan for the query's merchants, categories or time range, if it has any.
   std::optional<ListPlan> plan_query_list() const;

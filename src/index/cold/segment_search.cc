@@ -26,7 +26,7 @@ constexpr float kEdgeSourceRadius = 1.25F;
 constexpr float kUsualHitCount = 10;
 // See CandidatePool::is_bounded_by_min_score.
 constexpr float kMinScoreSlack = 1.1F;
-constexpr std::size_t kCellsPerStep = 16;
+constexpr std::size_t kCellsPerStep = 24;
 constexpr std::size_t kShortListRowCount = 4096;
 constexpr std::size_t kListedRowsPerStep = 1024;
 constexpr WorkUnits kSegmentCost = 3000;
@@ -182,6 +182,7 @@ class Search {
       if (should_list_rows(segment)) return list_rows(segment);
       segment.scanner.queue_cells(segment.frontier.pop_nearest_cells(), /*are_nearest_cells=*/true);
       segment.scanner.scan_queued_cells();
+      segment.scanner.drain_pipeline();
     }
     segment.frontier.queue_clusters(segment.compute_scan_distance(pool_.get_admission_bound()));
   }

@@ -23,6 +23,8 @@ using MinDistanceKernel = void(const CentroidKey* keys, const ExtentTile* extent
 using CodeProductKernel = void(const FixedPointVector& query, const CodeFormat& format,
                                const CodeLocation* locations, std::size_t count,
                                CodeProducts* products);
+using EstimateKernel = void(const CodeProducts* products, const float* norms, std::size_t count,
+                            CodeAccuracy accuracy, DistanceEstimate* estimates);
 using PointKernel = void(const CodeFormat& format, const CodeLocation& location, float norm,
                          FixedPointVector& point);
 using HalfProductKernel = void(const float* query, const std::uint8_t* vectors, std::size_t count,
@@ -33,9 +35,10 @@ KeyDifferenceKernel find_min_difference_avx2, find_min_difference_avx512;
 SignScanKernel scan_signs_avx2, scan_signs_avx512;
 SignWeightKernel prepare_sign_weights_avx2, prepare_sign_weights_avx512;
 MinDistanceKernel estimate_tile_distances_avx2, estimate_tile_distances_avx512;
-// Cache misses dominate, so AVX-512 machines use these kernels too.
-CodeProductKernel multiply_codes_avx2;
-PointKernel decode_point_avx2;
+CodeProductKernel multiply_codes_avx2, multiply_codes_avx512;
+EstimateKernel convert_products_avx2, convert_products_avx512;
+PointKernel decode_point_avx2, decode_point_avx512;
+// Cache misses dominate, so AVX-512 machines use this kernel too.
 HalfProductKernel multiply_half_vectors_avx2;
 
 }  // namespace kestrel::simd

@@ -178,6 +178,11 @@ void multiply_codes_avx2(const FixedPointVector& query, const CodeFormat& format
   }
 }
 
+void convert_products_avx2(const CodeProducts* products, const float* norms, std::size_t count,
+                           CodeAccuracy accuracy, DistanceEstimate* estimates) {
+  convert_products(products, norms, count, accuracy, estimates);
+}
+
 void decode_point_avx2(const CodeFormat& format, const CodeLocation& location, float norm,
                        FixedPointVector& point) {
   __m256i parts[kDimension / 16];

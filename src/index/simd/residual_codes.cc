@@ -109,14 +109,23 @@ std::size_t scan_signs(const SignTest& test, const SignCode* signs, const std::u
 
 void multiply_codes(const FixedPointVector& query, const CodeFormat& format,
                     std::span<const CodeLocation> locations, CodeProducts* products) {
-  select_kernel(multiply_codes_portable, multiply_codes_avx2, multiply_codes_avx2)(
+  select_kernel(multiply_codes_portable, multiply_codes_avx2, multiply_codes_avx512)(
       query, format, locations.data(), locations.size(), products);
+}
+
+void estimate_distances(const FixedPointVector& query, const CodeFormat& format,
+                        const CodeAccuracy& accuracy, std::span<const CodeLocation> locations,
+                        const float* norms, DistanceEstimate* estimates) {
+  std::array<CodeProducts, kMaxCodeBatchSize> products;
+  multiply_codes(query, format, locations, products.data());
+  select_kernel(convert_products, convert_products_avx2, convert_products_avx512)(
+      products.data(), norms, locations.size(), accuracy, estimates);
 }
 
 void decode_point(const CodeFormat& format, const CodeLocation& location, float norm,
                   FixedPointVector& point) {
-  select_kernel(decode_point_portable, decode_point_avx2, decode_point_avx2)(format, location, norm,
-                                                                             point);
+  select_kernel(decode_point_portable, decode_point_avx2, decode_point_avx512)(format, location,
+                                                                               norm, point);
 }
 
 void multiply_half_vectors(const Vector& query, const std::uint8_t* vectors, std::size_t count,

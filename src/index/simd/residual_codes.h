@@ -81,12 +81,38 @@ struct CodeProducts {
   std::int32_t offset_times_code;
   std::int32_t squared_code;
   std::int32_t squared_offset;
-  std::int32_t unused;
+  std::int32_t zero;  // A loop that reads every field is vectorized without a scalar remainder.
 };
 
 // Writes one result for each location. Does not prefetch.
 void multiply_codes(const FixedPointVector& query, const CodeFormat& format,
                     std::span<const CodeLocation> locations, CodeProducts* products);
+
+// The error of one stage's estimate of offset . direction, measured on the segment's own rows.
+struct CodeAccuracy {
+  float mean_cosine;  // Between a direction and its code.
+  float min_cosine;   // Over every row of the segment.
+  // Standard deviations per unit of the offset's components along and across the direction.
+  float parallel_deviation;
+  float orthogonal_deviation;
+};
+
+struct DistanceEstimate {
+  float distance;  // Squared.
+  float deviation;
+  std::int32_t may_be_identical;  // 0 or 1. Never 0 for a row with the query's own vector.
+  float point_distance;           // Squared, to the result of decode_point.
+};
+
+// Vectors this near have the score 1.
+inline constexpr float kIdenticalDistance = 0.004F;
+inline constexpr std::size_t kMaxCodeBatchSize = 64;
+
+// Estimates the distance of the point at `norms[i]` from each origin, in the direction that its
+// code stands for. Takes at most kMaxCodeBatchSize locations. Does not prefetch.
+void estimate_distances(const FixedPointVector& query, const CodeFormat& format,
+                        const CodeAccuracy& accuracy, std::span<const CodeLocation> locations,
+                        const float* norms, DistanceEstimate* estimates);
 
 // Writes the point at about the distance `norm` from the origin, in the direction of the code.
 void decode_point(const CodeFormat& format, const CodeLocation& location, float norm,
