@@ -48,6 +48,7 @@ class SearchLoadTest : public testing::TestWithParam<double>, public FakeSearchC
     const std::size_t axis = random_() % kFakePartitionCount;
     vector[axis] = 0.71F;
     vector[(axis + 1) % kFakePartitionCount] = 0.704F;
+    if (class_index == kRandomClass) spec.timeout = random_timeout;
     spec.request.set_client_id(client_id);
     spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
     spec.request.mutable_search()->set_buyer_id(100 * class_index + random_() % 100);
@@ -105,6 +106,7 @@ class SearchLoadTest : public testing::TestWithParam<double>, public FakeSearchC
     }
   }
 
+  Clock::duration random_timeout = ReadSpec().timeout;
   std::array<Outcomes, std::size(kClasses)> by_class;
   std::array<Outcomes, 3> by_client;
   std::array<double, std::size(kClasses)> cpu_seconds = {};
@@ -220,6 +222,17 @@ TEST_P(SearchLoadTest, OverloadKeepsTheCapacityAndAnotherKeysSearches) {
         << factor;
     EXPECT_GE(by_client[2].complete_count, 0.95 * by_client[2].started_count) << factor;
   }
+}
+
+TEST_P(SearchLoadTest, FloodOfRandomVectorsLeavesMostOfItsKeysOrdinarySearchesComplete) {
+  const double capacity = measure_capacity();
+  random_timeout = 3s;
+  std::function<void()> run_client = [&] {
+    if (!start_search(1, kRandomClass, run_client)) schedule_event(25ms, run_client);
+  };
+  for (int index = 0; index < 64; ++index) run_client();
+  run_load(capacity / 2, 0, 6s);
+  EXPECT_GE(by_class[0].complete_count, 0.65 * by_class[0].started_count);
 }
 
 TEST_P(SearchLoadTest, RandomVectorsAreCompleteOnceTheClusterIsIdle) {

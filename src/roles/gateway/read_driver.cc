@@ -35,6 +35,11 @@ std::optional<query::ReadId> ReadDriver::start_read(query::ReadSpec spec,
   return read_id;
 }
 
+void ReadDriver::cancel_read(query::ReadId read_id) {
+  coordinator_.cancel_read(read_id, Clock::now());
+  schedule_wakeup();
+}
+
 query::ReadCoordinator& ReadDriver::get_coordinator() {
   cluster_.synchronize_coordinator(coordinator_, cluster_version_);
   return coordinator_;

@@ -15,7 +15,7 @@ class ReadDriver final : private query::Transport {
 
   // See query::ReadCoordinator.
   std::optional<query::ReadId> start_read(query::ReadSpec spec, query::ReadCallback callback);
-  void cancel_read(query::ReadId read_id) { coordinator_.cancel_read(read_id, Clock::now()); }
+  void cancel_read(query::ReadId read_id);
   // Brings the coordinator up to date with the cluster state first.
   query::ReadCoordinator& get_coordinator();
 

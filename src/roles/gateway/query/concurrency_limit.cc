@@ -17,21 +17,29 @@ constexpr std::size_t kMinLimit = 2;
 }  // namespace
 
 bool ConcurrencyLimit::is_idle(Clock::time_point now) const {
-  return read_count_ == 0 && now > interval_end_ + kLimitDuration;
+  return read_count_ == 0 && waiting_ids_.empty() && now > interval_end_ + kLimitDuration;
 }
 
 void ConcurrencyLimit::add_read() { peak_read_count_ = std::max(peak_read_count_, ++read_count_); }
 
-void ConcurrencyLimit::add_response(bool is_congested, Clock::time_point now) {
+void ConcurrencyLimit::add_response(Congestion congestion, Clock::time_point now) {
   ++response_count_;
-  congested_count_ += is_congested;
+  delayed_count_ += congestion != Congestion::kNone;
+  shed_count_ += congestion == Congestion::kShed;
   if (now >= interval_end_) finish_interval(now);
+}
+
+std::optional<ReadId> ConcurrencyLimit::take_waiting_read(Clock::time_point now) {
+  if (waiting_ids_.empty() || !has_free_slot(now)) return std::nullopt;
+  return waiting_ids_.extract(std::prev(waiting_ids_.end())).value();
 }
 
 void ConcurrencyLimit::finish_interval(Clock::time_point now) {
   const bool is_limited = now < limited_until_;
-  // A node that serves under a tenth of the reads sheds its own overload.
-  const bool is_congested = 10 * congested_count_ > response_count_;
+  // A delay on a minority of the nodes loses no answer, and a node that serves under a tenth of the
+  // reads sheds its own overload.
+  const bool is_congested =
+      2 * delayed_count_ > response_count_ || 10 * shed_count_ > response_count_;
   if (!is_congested) congested_interval_count_ = 0;
   if (!is_congested) {
     limit_ += 1 + std::min(limit_, peak_read_count_) / 8;
@@ -43,7 +51,7 @@ void ConcurrencyLimit::finish_interval(Clock::time_point now) {
   }
   interval_end_ = now + kInterval;
   peak_read_count_ = read_count_;
-  response_count_ = congested_count_ = 0;
+  response_count_ = delayed_count_ = shed_count_ = 0;
 }
 
 }  // namespace kestrel::query

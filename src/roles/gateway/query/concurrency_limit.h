@@ -1,8 +1,16 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
 #include "base/types.h"
 
 namespace kestrel::query {
+
+using ReadId = std::uint64_t;  // A newer read has a larger one.
+
+enum class Congestion : std::uint8_t { kNone, kDelayed, kShed };
 
 // Limits the reads that one API key has in progress in a tier on one event loop, so that its queues
 // on the nodes stay short but never empty. Without it, each node sheds different searches, and
@@ -25,7 +33,13 @@ class ConcurrencyLimit {
   bool is_idle(Clock::time_point now) const;
   void add_read();
   void remove_read() { --read_count_; }
-  void add_response(bool is_congested, Clock::time_point now);
+  void add_response(Congestion congestion, Clock::time_point now);
+
+  void add_waiting_read(ReadId read_id) { waiting_ids_.insert(read_id); }
+  void remove_waiting_read(ReadId read_id) { waiting_ids_.erase(read_id); }
+  // Returns the newest waiting read if a slot is free. It has the most time left, and a closed-loop
+  // flood stays behind it instead of competing for every slot.
+  std::optional<ReadId> take_waiting_read(Clock::time_point now);
 
  private:
   void finish_interval(Clock::time_point now);
@@ -33,13 +47,15 @@ class ConcurrencyLimit {
   std::size_t read_count_ = 0;
   std::size_t limit_ = 0;
   Deadline limited_until_;
+  absl::btree_set<ReadId> waiting_ids_;
   std::size_t congested_interval_count_ = 0;  // Consecutive.
 
   // The current interval.
   Deadline interval_end_;
   std::size_t peak_read_count_ = 0;
   std::size_t response_count_ = 0;
-  std::size_t congested_count_ = 0;
+  std::size_t delayed_count_ = 0;  // Includes shed_count_.
+  std::size_t shed_count_ = 0;
 };
 
 }  // namespace kestrel::query

@@ -108,6 +108,42 @@ TEST_P(OverloadTest, BurstWaitsBeforeTheNodesLimitsWouldFailIt) {
 
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadTest, testing::Values(3, 10));
 
+// One of many loops, which sends 150 searches per second to eight mostly idle cold nodes. The
+// parameter is how many of them stall for 80 of every 100 ms, as beside a busy hot node.
+class StallingNodeTest : public testing::TestWithParam<int>, public FakeSearchCluster {
+ protected:
+  StallingNodeTest() : FakeSearchCluster(make_fake_manifest(8)) {
+    for (int index = 0; index < 8; ++index) {
+      FakeNode& node = nodes[fmt::format("cold-{}", index)];
+      node.mean_extra_latency = 10ms;
+      if (index < GetParam()) schedule_event(index * 13ms, [&] { stall_periodically(node); });
+    }
+  }
+
+  void stall_periodically(FakeNode& node) {
+    node.busy_until = now.steady + 80ms;
+    schedule_event(100ms, [&] { stall_periodically(node); });
+  }
+};
+
+TEST_P(StallingNodeTest, QueueDelayWithinTheTimeoutLosesNoColdRange) {
+  constexpr int kSearchCount = 5000;
+  std::mt19937 random(1);
+  int complete_count = 0;
+  for (int index = 0; index < kSearchCount; ++index) {
+    ReadSpec spec = make_search();
+    Vector vector = {};
+    vector[random() % kFakePartitionCount] = 1;
+    spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+    start_read(spec, [&](const auto& result) { complete_count += result->coverage.is_full(); });
+    advance_time(1us * std::llround(1e6 * std::exponential_distribution(150.0)(random)));
+  }
+  advance_time(400ms);
+  EXPECT_GE(complete_count, 0.999 * kSearchCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, StallingNodeTest, testing::Values(3, 8));
+
 constexpr std::uint64_t kOrdinaryWork = 1'000'000;
 
 std::uint64_t learn_allowance(

@@ -16,11 +16,12 @@ constexpr Clock::duration kMinCongestionDelay = 20ms;
 constexpr Clock::duration kMinPollInterval = 250us;
 constexpr Clock::duration kMaxPollInterval = 20ms;
 
-// Whether the request waited in its node's queue for more than a tenth of its timeout.
-bool is_congested(const pb::ReadResponse& response, Clock::duration timeout) {
-  return std::chrono::microseconds(response.queue_delay_us()) >
-             std::max(timeout / 10, kMinCongestionDelay) ||
-         std::ranges::count(response.outcomes(), pb::TARGET_OUTCOME_OVERLOADED) > 0;
+Congestion get_congestion(const pb::ReadResponse& response, Clock::duration timeout) {
+  if (std::ranges::count(response.outcomes(), pb::TARGET_OUTCOME_OVERLOADED) > 0)
+    return Congestion::kShed;
+  const std::chrono::microseconds delay(response.queue_delay_us());
+  return delay > std::max(timeout / 10, kMinCongestionDelay) ? Congestion::kDelayed
+                                                             : Congestion::kNone;
 }
 
 }  // namespace
@@ -98,7 +99,7 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
     freshness_.observe_log_time(response->applied_time_ms());
     attempt.node->observe_position(response->applied_position(), history_, now.steady);
     policies_[attempt.tier].concurrency_limits[attempt.client_id].add_response(
-        is_congested(*response, attempt.deadline - attempt.sent_at), now.steady);
+        get_congestion(*response, attempt.deadline - attempt.sent_at), now.steady);
     attempt.node->observe_answer(attempt.sent_at);
     // A cancelled attempt is incomplete, but leaving out the late ones would bias the delays.
     if (latency && (*latency > attempt.hedge_delay->get_hedge_delay() ||
@@ -171,10 +172,11 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   }
   ReadPlan& plan = *read.plan;
   plan.advance_clock(now.steady);
-  update_slots(read, plan, now.steady);
+  update_slots(entry->first, read, plan, now.steady);
   if (!plan.is_finished()) {
     send_attempts(entry->first, read, plan, now.steady);
-    Deadline wakeup = plan.get_next_wakeup();
+    Deadline wakeup =
+        std::min(plan.get_next_wakeup(), read.slot_wait_deadline.value_or(Deadline::max()));
     for (const auto& deadline : read.slot_deadlines)
       wakeup = std::min(wakeup, deadline.value_or(Deadline::max()));
     return schedule_read(entry, wakeup);
@@ -188,7 +190,7 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   if (is_deepened) deepen_search(*read.spec.request.mutable_search());
   if (is_deepened ||
       should_replan(read, result.coverage, &plan.get_topology() != get_topology(), now)) {
-    drop_plan(read, now.steady);
+    drop_plan(entry->first, read, now.steady);
     return advance_read(entry, now);
   }
   if (!freshness_.is_fresh(result.coverage.read_position, now)) {
@@ -198,25 +200,43 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
   finish_read(entry, std::move(result), now.steady);
 }
 
-void ReadCoordinator::update_slots(Read& read, ReadPlan& plan, Clock::time_point now) {
+void ReadCoordinator::update_slots(ReadId read_id, Read& read, ReadPlan& plan,
+                                   Clock::time_point now) {
   for (const Tier tier : kTiers) {
     TierRead* tier_read = plan.find_tier(tier);
     if (tier_read == nullptr) continue;
     if (tier_read->is_finished() || now >= read.slot_deadlines[tier].value_or(Deadline::max())) {
-      release_slot(read, tier);
-    } else if (!std::exchange(read.is_admitted[tier], true)) {
-      ConcurrencyLimit& limit = policies_[tier].concurrency_limits[read.spec.request.client_id()];
-      // can_start_read() has applied the hot tier's limit.
-      if (tier == kCold && !limit.has_free_slot(now)) return plan.shed_cold_tier(now);
-      read.slot_deadlines[tier] = now + ConcurrencyLimit::kMaxSlotDuration;
-      limit.add_read();
+      release_slot(read_id, read, tier, now);
+      continue;
     }
+    if (read.is_admitted[tier]) continue;
+    ConcurrencyLimit& limit = policies_[tier].concurrency_limits[read.spec.request.client_id()];
+    // can_start_read() has applied the hot tier's limit.
+    if (tier == kCold && !limit.has_free_slot(now)) {
+      read.slot_wait_deadline =
+          read.slot_wait_deadline.value_or(now + (tier_read->get_next_wakeup() - now) / 2);
+      if (now < *read.slot_wait_deadline) return limit.add_waiting_read(read_id);
+      release_slot(read_id, read, tier, now);
+      return plan.shed_cold_tier(now);
+    }
+    if (std::exchange(read.slot_wait_deadline, std::nullopt)) limit.remove_waiting_read(read_id);
+    read.is_admitted[tier] = true;
+    read.slot_deadlines[tier] = now + ConcurrencyLimit::kMaxSlotDuration;
+    limit.add_read();
+    wake_waiting_read(limit, now);
   }
 }
 
-void ReadCoordinator::release_slot(Read& read, Tier tier) {
-  if (!std::exchange(read.slot_deadlines[tier], std::nullopt)) return;
-  policies_[tier].concurrency_limits[read.spec.request.client_id()].remove_read();
+void ReadCoordinator::release_slot(ReadId read_id, Read& read, Tier tier, Clock::time_point now) {
+  const bool was_waiting = tier == kCold && std::exchange(read.slot_wait_deadline, std::nullopt);
+  if (!was_waiting && !std::exchange(read.slot_deadlines[tier], std::nullopt)) return;
+  ConcurrencyLimit& limit = policies_[tier].concurrency_limits[read.spec.request.client_id()];
+  was_waiting ? limit.remove_waiting_read(read_id) : limit.remove_read();
+  wake_waiting_read(limit, now);
+}
+
+void ReadCoordinator::wake_waiting_read(ConcurrencyLimit& limit, Clock::time_point now) {
+  if (const auto read_id = limit.take_waiting_read(now)) schedule_read(reads_.find(*read_id), now);
 }
 
 Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
@@ -273,8 +293,8 @@ void ReadCoordinator::send_attempts(ReadId read_id, Read& read, ReadPlan& plan,
   }
 }
 
-void ReadCoordinator::drop_plan(Read& read, Clock::time_point now) {
-  for (const Tier tier : kTiers) release_slot(read, tier);
+void ReadCoordinator::drop_plan(ReadId read_id, Read& read, Clock::time_point now) {
+  for (const Tier tier : kTiers) release_slot(read_id, read, tier, now);
   read.is_admitted = {};
   read.plan.reset();
   for (const AttemptId attempt_id : read.attempt_ids) {
@@ -308,7 +328,7 @@ bool ReadCoordinator::should_replan(const Read& read, const Coverage& coverage,
 void ReadCoordinator::finish_read(ReadMap::iterator entry, Result<ReadResult> result,
                                   Clock::time_point now) {
   const ReadCallback callback = std::move(entry->second.callback);
-  drop_plan(entry->second, now);
+  drop_plan(entry->first, entry->second, now);
   wakeups_.erase({entry->second.wakeup, entry->first});
   reads_.erase(entry);
   callback(std::move(result));

@@ -19,7 +19,6 @@
 namespace kestrel::query {
 
 using AttemptId = std::uint64_t;
-using ReadId = std::uint64_t;
 
 // Implemented by the driver, which answers each call exactly once, never from inside it, with
 // handle_read_response() or handle_probe_response(). A lost message is answered with an error.
@@ -54,7 +53,7 @@ class ReadCoordinator {
   bool is_connecting(Clock::time_point now) const;
 
   // False while the client overloads the hot tier. The driver then delays or refuses new reads. If
-  // it overloads the cold tier, the reads beyond its limit answer without that tier.
+  // it overloads the cold tier, the reads beyond its limit wait, and then answer without that tier.
   bool can_start_read(ClientId client_id, Clock::time_point now) const;
   // Runs `callback` exactly once, possibly inside this call, unless the read is cancelled. The
   // callback may start reads. Returns nothing if the read has already finished.
@@ -80,6 +79,7 @@ class ReadCoordinator {
     PerTier<bool> is_admitted = {};  // Whether it may send attempts to the tier.
     // Set while it counts toward the tier's concurrency limit.
     PerTier<std::optional<Deadline>> slot_deadlines;
+    std::optional<Deadline> slot_wait_deadline;  // Set while it waits for a cold slot.
     absl::InlinedVector<AttemptId, 4> attempt_ids;
   };
   using ReadMap = std::pmr::map<ReadId, Read>;
@@ -100,12 +100,15 @@ class ReadCoordinator {
   void advance_read(ReadMap::iterator entry, const Instant& now);
   // Leaves the plan absent if the read must wait.
   Status plan_read(Read& read, const Instant& now);
-  // Takes a slot in each tier that has started, or sheds the tier. Releases used slots.
-  void update_slots(Read& read, ReadPlan& plan, Clock::time_point now);
-  void release_slot(Read& read, Tier tier);
+  // Takes a slot in each tier that has started, waits for one, or sheds the tier. Releases used
+  // slots.
+  void update_slots(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
+  // Also ends a wait for the slot.
+  void release_slot(ReadId read_id, Read& read, Tier tier, Clock::time_point now);
+  void wake_waiting_read(ConcurrencyLimit& limit, Clock::time_point now);
   void send_attempts(ReadId read_id, Read& read, ReadPlan& plan, Clock::time_point now);
   // Releases the plan's slots and cancels its outstanding attempts.
-  void drop_plan(Read& read, Clock::time_point now);
+  void drop_plan(ReadId read_id, Read& read, Clock::time_point now);
   bool should_replan(const Read& read, const Coverage& coverage, bool is_topology_outdated,
                      const Instant& now) const;
   void finish_read(ReadMap::iterator entry, Result<ReadResult> result, Clock::time_point now);
