@@ -86,7 +86,8 @@ Result<OpenTier> open_tier(std::span<const ImageRow> rows, const Options& option
 // Routes and widens as a gateway does. Nodes share only the initial `hits`.
 Result<index::SearchStatistics> search_tier(const OpenTier& tier, const SearchQuery& query,
                                             index::HitCollector& hits) {
-  const routing::Route route = tier.router->route_query(encode_half_vector(query.vector));
+  const routing::Route route = tier.router->route_query(encode_half_vector(query.vector),
+                                                        query.merchant_ids.empty() ? 1 : HUGE_VALF);
   const index::HitCollector seeds = hits;
   index::SearchStatistics statistics;
   const auto search_partitions = [&](std::size_t begin, std::size_t end) {
@@ -142,7 +143,7 @@ Status measure_filters(const dataset::Dataset& data, const Options& options,
                                      {.visibility = &visibility}, search));
   }
   const std::vector<MerchantId> merchant_ids = rank_merchants(data.rows);
-  for (const std::size_t rank : {1, 30, 100, 20'000}) {
+  for (const std::size_t rank : {1, 2, 10, 30, 100, 20'000}) {
     RETURN_IF_ERROR(measure_merchants(fmt::format("merchant of rank {}", rank), data, options,
                                       {merchant_ids[std::min(rank, merchant_ids.size()) - 1]},
                                       search));

@@ -5,6 +5,7 @@
 
 #include "index/cold/calibration.h"
 #include "index/cold/cell_frontier.h"
+#include "index/cold/chunk_selection.h"
 #include "index/cold/code_scanner.h"
 #include "index/cold/scan_width.h"
 #include "index/common/row_filter.h"
@@ -27,6 +28,7 @@ constexpr float kUsualHitCount = 10;
 // See CandidatePool::is_bounded_by_min_score.
 constexpr float kMinScoreSlack = 1.1F;
 constexpr std::size_t kCellsPerStep = 24;
+constexpr std::size_t kSelectedCellsPerStep = 128;
 constexpr std::size_t kShortListRowCount = 4096;
 constexpr std::size_t kListedRowsPerStep = 1024;
 constexpr WorkUnits kSegmentCost = 3000;
@@ -89,8 +91,16 @@ struct SegmentSearch {
     return std::max(distance, border);
   }
 
+  // True if the query names merchants whose lists are resident, but too long to score whole.
+  bool should_select_chunks() const {
+    return !is_exhaustive && !has_planned_by_visibility && list_plan &&
+           list_plan->kind == kByMerchant && list_plan->ranges.empty() &&
+           list_plan->row_count > kShortListRowCount;
+  }
+
   WorkUnits get_work() const {
-    return kSegmentCost + scanner.get_work() + frontier.get_scored_centroid_count() * kCentroidCost;
+    return kSegmentCost + scanner.get_work() + (chunks ? chunks->get_work() : 0) +
+           frontier.get_scored_centroid_count() * kCentroidCost;
   }
 
   SearchTarget& target;
@@ -104,6 +114,7 @@ struct SegmentSearch {
   CodeScanner scanner;
   CellFrontier frontier;
   std::optional<ListPlan> list_plan;
+  std::optional<ChunkSelection> chunks;
   bool has_planned_by_visibility = false;
   bool is_listed = false;  // Every passing row has been scored, so cells and edges add nothing.
 };
@@ -178,7 +189,9 @@ class Search {
   }
 
   void start_segment(SegmentSearch& segment) {
-    if (segment.target.routing_gap <= 0) {
+    if (segment.target.routing_gap <= 0 && segment.should_select_chunks()) {
+      scan_selected_rows(segment, segment.frontier.pop_nearest_cells());
+    } else if (segment.target.routing_gap <= 0) {
       if (should_list_rows(segment)) return list_rows(segment);
       segment.scanner.queue_cells(segment.frontier.pop_nearest_cells(), /*are_nearest_cells=*/true);
       segment.scanner.scan_queued_cells();
@@ -219,7 +232,21 @@ class Search {
     segment.target.status.Update(rows.status());
     if (!rows.ok()) return;
     if (plan.kind == kByTime) segment.source.set_time_exact();
-    for (std::span remaining = *rows; !remaining.empty();) {
+    scan_rows(segment, *rows);
+  }
+
+  void scan_selected_rows(SegmentSearch& segment, std::span<const std::uint32_t> cell_indexes) {
+    if (!segment.chunks) {
+      hits_.assume_hidden_neighbors();
+      segment.chunks.emplace(segment.file, segment.filter,
+                             segment.list_plan.value().merchant_indexes);
+      scan_rows(segment, segment.chunks->list_copy_rows());
+    }
+    scan_rows(segment, segment.chunks->list_cell_rows(cell_indexes));
+  }
+
+  void scan_rows(SegmentSearch& segment, std::span<const std::uint32_t> rows) {
+    for (std::span remaining = rows; !remaining.empty();) {
       const auto step = remaining.first(std::min(kListedRowsPerStep, remaining.size()));
       if (!charge_budget(step.size() * index::kScannedDistanceCost)) return;
       segment.scanner.scan_rows(step);
@@ -245,7 +272,12 @@ class Search {
       }
     }
     if (nearest == nullptr) return false;
-    if (should_list_rows(*nearest)) {
+    if (nearest->should_select_chunks()) {
+      scan_selected_rows(*nearest,
+                         nearest->frontier.pop_cells(
+                             kSelectedCellsPerStep, nearest->compute_scan_distance(score_bound),
+                             nearest->compute_scan_distance(pool_.get_admission_bound())));
+    } else if (should_list_rows(*nearest)) {
       list_rows(*nearest);
     } else {
       nearest->scanner.queue_cells(
@@ -360,7 +392,7 @@ class Search {
 
   void collect_edges(SegmentSearch& segment, const RowPage& page, const PageScores& scores,
                      float min_source_score) const {
-    if (segment.is_listed || segment.is_exhaustive) return;
+    if (segment.is_listed || segment.is_exhaustive || segment.chunks) return;
     if (trial_widths_ && segment.target.routing_gap > 0) return;
     const RowFormat& format = segment.file.header.row_format;
     for (std::size_t block = 0; block < format.get_blocks_per_page(); ++block) {

@@ -262,6 +262,31 @@ TEST_F(SegmentSearchTest, MerchantListNeedsNoReadsPerSegment) {
   EXPECT_LT(mean_read_count_, 22);
 }
 
+TEST_F(SegmentSearchTest, LongMerchantListsAreScoredOnlyInNearCells) {
+  std::vector<ImageRow> rows = make_rows(160'000);
+  for (ImageRow& row : rows) row.merchant_id = mix_bits(row.product_id) % 100;
+  // The older of two rows with one vector is a copy, which lies in no cell.
+  const std::array<MerchantId, 8> merchant_ids = {0, 1, 2, 3, 4, 5, 6, 7};
+  rows.front().merchant_id = merchant_ids.front();
+  rows.back().merchant_id = 99;
+  rows.back().vector = rows.front().vector;
+  const ColdSegment& segment = add_segment(rows);
+  SearchQuery copy_query = make_query(decode_half_vector(rows.front().vector));
+  copy_query.merchant_ids = merchant_ids;
+  const ListPlan plan = SegmentFilter(segment, copy_query).plan_query_list().value();
+  ASSERT_EQ(plan.merchant_indexes.size(), merchant_ids.size());
+  EXPECT_EQ(search_index(copy_query).at(0).image_id, rows.front().image_id);
+  EXPECT_LT(statistics_.distance_count, plan.row_count / 5);
+  for (const std::uint32_t limit : {1, 10, 100}) {
+    EXPECT_GE(measure_recall([&](SearchQuery& query, auto) {
+                query.merchant_ids = merchant_ids;
+                query.limit = limit;
+              }),
+              kMinRecall)
+        << "limit=" << limit;
+  }
+}
+
 TEST_F(SegmentSearchTest, MerchantListsFitWithOnePhotoPerProductAndCategories) {
   std::vector<ImageRow> rows = make_rows(400'000);
   for (ImageRow& row : rows) {
