@@ -284,7 +284,7 @@ void CodeScanner::score_nodes(std::span<const NodeLocation> locations) {
   }
   for (const std::uint32_t index : std::span(kept_indexes).first(kept_count)) {
     const bool is_near = estimates[index].distance <= max_distance;
-    if (is_near) prefetch_chunks(locations[index]);
+    prefetch_chunks(locations[index]);
     (is_near ? near_nodes_ : deferred_nodes_).push_back({locations[index], estimates[index]});
   }
 }
@@ -339,10 +339,6 @@ void CodeScanner::flush_nodes() {
 void CodeScanner::advance_pipeline() {
   const std::size_t first_index =
       near_nodes_.size() - std::min(near_nodes_.size(), kExpansionBatchSize);
-  for (std::size_t index = first_index - std::min(first_index, kExpansionBatchSize);
-       index < first_index; ++index) {
-    prefetch_chunks(near_nodes_[index].location);
-  }
   advance_rows();
   for (const ScoredNode& node : std::span(near_nodes_).subspan(first_index)) {
     const NodeLocation& location = node.location;

@@ -25,10 +25,17 @@ Status read_header(const File& file, SegmentHeader& header) {
 }
 
 Status read_sections(SegmentFile& segment) {
+  std::size_t byte_count = 0;
+  for (const SectionExtent& extent : segment.header.sections) {
+    byte_count += simd::HugeArena::round_up_to_pages(extent.byte_count);
+  }
+  simd::HugeArena arena(byte_count);
   Status status;
   const SectionExtent* extent = segment.header.sections.data();
-  segment.resident.visit_sections([&](auto& array) {
-    if (status.ok()) status = segment.read_section(*extent++, array);
+  segment.resident.visit_sections([&]<typename T>(simd::HugeArray<T>& array) {
+    if (!status.ok()) return;
+    array = arena.take_array<T>(extent->byte_count / sizeof(T));
+    status = segment.read_section_bytes(*extent++, array.data(), view_array_bytes(array).size());
   });
   segment.resident.tag_format = segment.header.tag_format;
   segment.resident.graph_row_count = segment.header.graph_row_count;

@@ -39,4 +39,15 @@ void release_pages(void* address, std::size_t byte_count) {
             MADV_DONTNEED);
 }
 
+void* HugeArena::take_bytes(std::size_t byte_count) {
+  if (byte_count == 0) return nullptr;
+  const std::size_t size = remainder_.size();
+  const std::size_t taken_size = round_up_to_pages(byte_count);
+  KESTREL_CHECK(taken_size <= size, "byte_count={} remaining_bytes={}", byte_count, size);
+  char* const address = remainder_.elements_.release();
+  remainder_.elements_ = {taken_size < size ? address + taken_size : nullptr,
+                          MappingDeleter{size - taken_size}};
+  return address;
+}
+
 }  // namespace kestrel::simd

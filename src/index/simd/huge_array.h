@@ -49,7 +49,36 @@ class HugeArray {
   const T& operator[](std::size_t index) const { return data()[index]; }
 
  private:
+  friend class HugeArena;
+
   std::unique_ptr<T, MappingDeleter> elements_;
+};
+
+// Places arrays side by side, so that they share huge pages: in a mapping of its own, an array of a
+// few megabytes gets mostly small ones. Each array owns its pages and may outlive the arena.
+class HugeArena {
+ public:
+  // Returns how much of an arena an array of this size takes.
+  static std::size_t round_up_to_pages(std::size_t byte_count) {
+    constexpr std::size_t kPageBytes = 4096;
+    return (byte_count + kPageBytes - 1) / kPageBytes * kPageBytes;
+  }
+
+  explicit HugeArena(std::size_t byte_count) : remainder_(byte_count) {}
+
+  template <typename T>
+  HugeArray<T> take_array(std::size_t size) {
+    HugeArray<T> array;
+    array.elements_ = {static_cast<T*>(take_bytes(size * sizeof(T))),
+                       MappingDeleter{size * sizeof(T)}};
+    return array;
+  }
+
+ private:
+  // Returns null for 0 bytes. Aborts if the arena is too small.
+  void* take_bytes(std::size_t byte_count);
+
+  HugeArray<char> remainder_;
 };
 
 }  // namespace kestrel::simd
