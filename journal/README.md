@@ -41,6 +41,7 @@ are single runs on a loaded machine, and show only large effects.
 - [tail-latency](tail-latency.md): Hedging and the read position
 - [overload](overload.md): Goodput beyond capacity
 - [work-budget](work-budget.md): Bounding expensive searches
+- [local-replica](local-replica.md): Preferring the replica on the gateway's machine, and the gateway's wakeups
 - [one-allowance](one-allowance.md): Replacing the gateway's classification of queries
 - [read-scheduler](read-scheduler.md): One scheduler per core, and what counts as idle capacity
 - [cold-fibers](cold-fibers.md): Cold searches as fibers

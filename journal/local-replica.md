@@ -27,3 +27,27 @@ saturated, and its queue doubles the p99.
 The local node is preferred only if no other one serves more of the round's partitions. Otherwise, with two
 replicas, a local request would often be added to the remote one instead of replacing it. This rule is reasoned,
 not measured. A cost of zero, with no fixed part, makes the set cover loop forever.
+
+## The gateway's wakeups
+
+Without the batch timer and the loop scaler, a search cost a gateway 189 us instead of 107 on real machines.
+Measured here with `perf` at 3,750 hot searches per second and 4 loops, the kernel has 62% of the samples, and
+37% are in switching to and waking threads. No user-space function has over 1.5%. Each search needs two
+`recvfrom`, two `sendto` and one `epoll_pwait2` per wakeup. Instruction counters were not available.
+
+Measured with `overload_client`, plain HTTP and 100,000 images, on 3 cores of a busy 32-vCPU virtual machine.
+Cells are the range of three alternating runs of 2 s, per search. The times are noisy.
+
+| Gateway | Context switches at 3,750/s | CPU us | Hot node's switches | Context switches at 6,250/s | CPU us |
+|---|---|---|---|---|---|
+| 4 loops | 1.72 to 1.79 | 115 to 129 | 0.97 to 1.06 | 1.28 to 1.44 | 69 to 92 |
+| 4 loops, `SCHED_BATCH` | 1.45 to 1.80 | 83 to 127 | 0.66 to 0.82 | 1.03 to 1.39 | 54 to 87 |
+| **2 loops** | 1.46 to 1.50 | 97 to 102 | 0.85 to 0.91 | 0.83 to 1.06 | 51 to 81 |
+| 1 loop | 0.99 to 1.02 | 83 to 85 | 0.50 to 0.51 | 0.62 to 0.80 | 47 to 63 |
+
+A gateway on a hot node's machine now has 2 loops for 8 cores. One is cheaper still, but leaves little reserve for a
+machine's loss, and a large body would delay every search. `SCHED_BATCH` saves the gateway nothing reliable.
+
+Not measured: a node's loop receives what one gateway loop sends, so with local replicas two of its eight loops
+receive most reads and must move many (`reads_moved_total`). Several connections to a local node would avoid the
+moves, at the price of more wakeups.

@@ -68,6 +68,25 @@ bursts of random vectors then cost up to 1% of the ordinary searches their cold 
 | Half the allowance for the first node of a wide search | 3 of 12 seeds fail |
 | **The same, and a limit after 400 ms** | None of 12 fails |
 
-One loss remains. When a closed-loop flood of expensive searches uses the same key, 10% of the ordinary cold
+One loss remained. When a closed-loop flood of expensive searches uses the same key, 10% of the ordinary cold
 searches were complete in `bench.overload`, against 65% in 0.2.0: a refused flood repeats at once, and wins half
 of the slots.
+
+## Waiting for a slot after all
+
+At 300M images on real machines, only 62% of the mixed peak's `tiers=all` searches were complete, with 36 of
+64 cores busy. The simulation above had one loop for the whole cluster. A real loop sends about 150 cold
+searches per second, so its limit is probably 2 to 4, which random arrivals often exceed. Delays on one
+node in eight were enough to start the limit.
+
+Two changes were made together, and not measured apart. A limit now needs delays in most replies, or refusals in
+a tenth. And a search waits for a slot for half of its remaining time, newest first: a closed-loop flood then
+sits in the queue instead of competing for every slot.
+
+| Complete ordinary searches | Before | After |
+|---|---|---|
+| `StallingNodeTest`, 3 and 8 of 8 nodes, simulated | 66%, 29% | 100%, 100% |
+| `SearchLoadTest`, a flood of the same key, 20% and 100% `tiers=all`, simulated | 69%, 40% | 92%, 70% |
+| The cold scenario of `bench.overload`, a flood of the same key, one run on 3 cores | 10% to 14% (4 cores) | 77% |
+
+The price: under cold overload, an answer without that tier arrives about 150 ms later.

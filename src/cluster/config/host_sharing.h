@@ -13,6 +13,9 @@ void limit_default_memory(ClusterConfig& cluster);
 // True for a cold node that competes with a hot node for cores.
 bool should_yield_to_hot_node(const ClusterConfig& cluster, const NodeConfig& node);
 
+// Applies the default of gateway.threads, which is lower on the machine of a hot node.
+std::uint64_t choose_gateway_loop_count(const ClusterConfig& cluster, const NodeConfig& node);
+
 // Returns the names of the nodes on the machine of `node`, including its own.
 std::vector<std::string> list_local_names(const ClusterConfig& cluster, const NodeConfig& node);
 

@@ -50,6 +50,14 @@ TEST_F(ProvisioningTest, SearchRoleDefinesBothTiersOnOneHost) {
   EXPECT_EQ(cold.data_directory, "/disk/s-cold");
   EXPECT_TRUE(cold.shares_memory);
   EXPECT_TRUE(should_yield_to_hot_node(cluster, cold));
+
+  NodeConfig gateway = cluster.find_node("gateway-0").value();
+  gateway.settings.node_threads = 8;
+  EXPECT_EQ(list_local_names(cluster, gateway).size(), 4);
+  EXPECT_EQ(choose_gateway_loop_count(cluster, gateway), 2);
+  gateway.machine = "other";
+  EXPECT_TRUE(list_local_names(cluster, gateway).empty());
+  EXPECT_EQ(choose_gateway_loop_count(cluster, gateway), 4);
   EXPECT_FALSE(should_yield_to_hot_node(cluster, cluster.find_node("cold-0").value()));
   EXPECT_EQ(cluster.find_node("builder-0")->settings.node_memory_mb, get_usable_memory_mb() / 4);
   EXPECT_EQ(cluster.find_node("gateway-0")->settings.node_memory_mb, get_usable_memory_mb() / 4);

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cluster/config/host_sharing.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/record/decoding.h"
@@ -22,8 +23,6 @@ constexpr auto kConfirmationInterval = std::chrono::milliseconds(100);
 // Short, because a confirmation's age counts from the first attempt.
 constexpr auto kConfirmationTimeout = std::chrono::seconds(1);
 constexpr auto kMaxListenDelay = std::chrono::seconds(2);
-// One loop serves tens of thousands of searches per second, and each loop probes every node.
-constexpr std::uint64_t kMaxDefaultLoopCount = 4;
 // Parsing the largest body takes a tenth of this.
 constexpr std::uint64_t kMemoryMbPerLargeParse = 1000;
 
@@ -48,11 +47,6 @@ Result<http::ServerOptions> make_server_options(const config::NodeContext& conte
     options.always_use_tls = true;
   }
   return options;
-}
-
-std::uint64_t choose_loop_count(const config::Settings& settings) {
-  if (settings.gateway_threads > 0) return settings.gateway_threads;
-  return std::min(settings.node_threads, kMaxDefaultLoopCount);
 }
 
 // Takes at least kConfirmationInterval.
@@ -88,7 +82,8 @@ Status run_gateway(const config::NodeContext& context) {
   ClusterState cluster;
   log_client::LogClient log(context);
   rpc::EventLoop admin_loop;
-  std::deque<rpc::EventLoop> loops(choose_loop_count(context.node.settings));
+  std::deque<rpc::EventLoop> loops(
+      config::choose_gateway_loop_count(context.cluster, context.node));
   std::deque<RequestMetrics> loop_metrics;
   const LogMonitor log_monitor(log, context.cluster, cluster);
   recall::RecentQueries recent_queries;
