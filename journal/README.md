@@ -99,6 +99,7 @@ are single runs on a loaded machine, and show only large effects.
 - [simulation](simulation.md): Deterministic simulation
 - [fault-testing](fault-testing.md): The history checker and fault campaigns
 - [operations-campaign](operations-campaign.md): The guarantees during operator procedures
+- [import-check](import-check.md): The history checker's model of the bulk import
 - [code-audit](code-audit.md): Bugs found by reading release 0.1.0
 - [review-of-safety-changes](review-of-safety-changes.md): Review of changed tests and new safety code
 - [final-checks](final-checks.md): The large runs before release 0.2.0
