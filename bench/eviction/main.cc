@@ -45,7 +45,8 @@ void report_index(std::string_view design, const HotIndex& index, std::span<cons
       "\"upper_nodes\": {}}}\n",
       design, rows.front().position - 1, dataset::compute_recall(data, expected, actual),
       distance_count / actual.size(), search_us, 1.0 * index.get_usage().memory_bytes / rows.size(),
-      index.get_data().calibration.load().margin,
+      index.get_data().calibration.load().get_margin(
+          index.get_data().calibration.load().near_distance),
       index.get_data().graph.layers[1].get_node_count());
 }
 

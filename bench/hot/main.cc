@@ -1,4 +1,6 @@
 // Measures the build time, memory, recall and search time of one hot index. Prints JSON Lines.
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <ctime>
@@ -75,14 +77,14 @@ Result<std::unique_ptr<HotIndex>> create_index(std::span<const ImageRow> rows,
         append_and_link(rows.subspan(built_count), options.dataset.thread_count, *index));
   }
   const IndexData& data = index->get_data();
+  const Calibration calibration = data.calibration.load();
 
   fmt::print(
       "{{\"load_seconds\": {:.2f}, \"memory_bytes_per_row\": {:.1f}, \"nodes\": {}, "
-      "\"upper_nodes\": {}, \"margin\": {:.3f}, \"far_margin\": {:.3f}, \"scanned_layer\": {}}}\n",
+      "\"upper_nodes\": {}, \"margins\": [{:.3f}], \"scanned_layers\": [{}]}}\n",
       load_time.count(), static_cast<double>(index->get_usage().memory_bytes) / rows.size(),
       data.graph.layers[0].nodes.size(), data.graph.layers[1].nodes.size(),
-      data.calibration.load().margin, data.calibration.load().far_margin,
-      data.calibration.load().scanned_layer);
+      fmt::join(calibration.margins, ", "), fmt::join(calibration.scanned_layers, ", "));
   return index;
 }
 

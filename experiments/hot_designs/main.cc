@@ -63,7 +63,7 @@ Status run_benchmark(const dataset::DatasetOptions& options, const Path& snapsho
                    [&](RowMatcher& matcher) { return search_with_fixed_beam(matcher, width); });
   }
   measure_design("full radius", workload, *index, [](RowMatcher& matcher) {
-    return search_with_full_radius(matcher, hot::Calibration().margin);
+    return search_with_full_radius(matcher, hot::Calibration::kDefaultMargin);
   });
   const CellIndex cells(index->get_data(), options.thread_count);
   for (const std::size_t count : {64, 256}) {

@@ -4,6 +4,7 @@
 
 #include "base/lease.h"
 #include "base/parallel.h"
+#include "index/graph/edge_refinement.h"
 #include "index/graph/graph_walk.h"
 #include "index/graph/neighbor_lists.h"
 #include "index/graph/online_linker.h"
@@ -138,6 +139,7 @@ void link_all_nodes(SearchGraph& graph, std::size_t thread_count, std::size_t ma
       linker.link_node(layer_index, index);
     });
   }
+  refine_edges(graph, thread_count);
 }
 
 }  // namespace kestrel::graph

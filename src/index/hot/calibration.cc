@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -11,54 +12,60 @@
 namespace kestrel::hot {
 namespace {
 
-enum SampleKind : std::size_t { kStoredPhoto, kMeanOfPhotos, kRandomVector, kKindCount };
-using Samples = std::deque<CalibrationSample>;
-using SamplesByKind = std::array<Samples, kKindCount>;
+struct SampleKind {
+  // The weight of an unrelated photo is log-uniform in this range. Infinity means a random vector.
+  float min_weight;
+  float max_weight;
+  // Leaves room for the sampling error, for queries unlike the samples and for routing.
+  float max_miss_share;
+};
+// A mixture of two photos is harder than most real queries, and a stored photo is easier. A random
+// vector has its hits in many partitions, each of which searches under a tighter bound than here.
+constexpr std::array<SampleKind, 6> kKinds = {{{0, 0, 0.018F},
+                                               {0.03F, 0.3F, 0.02F},
+                                               {0, 0, 0.018F},
+                                               {0.3F, 1, 0.024F},
+                                               {1, 1, 0.024F},
+                                               {INFINITY, INFINITY, 0.012F}}};
 
-constexpr std::array<float, CalibrationSample::kMarginCount> kMargins = {Calibration::kMinMargin,
-                                                                         0.12F,
-                                                                         0.14F,
-                                                                         0.16F,
-                                                                         0.18F,
-                                                                         0.205F,
-                                                                         0.235F,
-                                                                         0.27F,
-                                                                         0.31F,
-                                                                         0.36F,
-                                                                         0.42F};
-constexpr std::array<std::uint32_t, CalibrationSample::kLayerChoiceCount> kScannedLayers = {
+constexpr std::array<float, CalibrationSample::kMarginCount> kMargins = {
+    0.06F, 0.08F, 0.1F, 0.12F, 0.14F, 0.16F, 0.18F, 0.205F, 0.235F, 0.27F, 0.31F, 0.36F, 0.42F};
+constexpr std::array<std::uint8_t, CalibrationSample::kLayerChoiceCount> kScannedLayers = {
     graph::kLayerCount, 3, 2, 1};
 // A higher margin costs too much to serve the few near queries that need it.
-constexpr float kMaxNearMargin = 0.27F;
-// The work of a search doubles with about this much more margin.
-constexpr float kMarginPerDoubling = 0.05F;
+constexpr std::size_t kMaxNearStep = 9;
+constexpr float kMaxNearMargin = kMargins[kMaxNearStep];
+// The work of a search grows exponentially with its margin, at a rate that this one measures.
+constexpr float kProbedMargin = 0.18F;
+// Work up to this costs less than the search's messages, so it is not worth saving.
+constexpr double kNegligibleWork = 20'000;
+constexpr double kScanWorkPerNegligibleWork = 8;
 constexpr std::uint32_t kLimit = 10;
-// Leaves room for the sampling error, for queries unlike the samples and for routing.
-// The mean of two photos is harder than most real queries, and a stored photo is easier. A far
-// query has its hits in many partitions, each of which searches under a tighter bound than here.
-constexpr std::array<double, kKindCount> kMaxMissShares = {0.018, 0.024, 0.012};
 constexpr float kTieTolerance = 1e-5F;
-constexpr std::size_t kSamplesPerKind = 160;
-// A build this large takes twice as many near samples, because its searches have less recall to
-// spare.
-constexpr std::size_t kMinDoubledRowCount = 2'000'000;
+constexpr std::size_t kSampleCount = 600;
+// A build this large takes more samples, because its searches have less recall to spare.
+constexpr std::size_t kMinLargeRowCount = 2'000'000;
+constexpr std::size_t kLargeSampleCount = 1800;
+// A bin uses its own samples, and further ones up to this fraction of all.
+constexpr std::size_t kSamplesPerWindowSample = 6;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
 constexpr std::size_t kMinSampleCount = 16;
 // An exhaustive search beyond this work is reading copies of one photo, and tells nothing of the
 // graph.
 constexpr index::WorkUnits kMaxWork = 1'000'000;
 constexpr index::WorkUnits kMaxWorkPerNode = 400;
+// Misses come in groups of about this many, so their variance is this multiple of their number.
+constexpr double kMissesPerMissingQuery = 3;
 // An online sample is due after this many linked nodes, and after these shares of the nodes.
 constexpr std::uint32_t kMinNodesPerSample = 32;
-constexpr std::uint32_t kSamplesPerAddedNodes = kKindCount * kSamplesPerKind;
+constexpr std::uint32_t kSamplesPerAddedNodes = kSampleCount;
 constexpr std::uint32_t kSamplesPerAllNodes = 4096;
 
 Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
 }
 
-CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
-                                std::span<const std::uint32_t> scanned_layers) {
+CalibrationSample measure_query(const IndexData& data, index::SearchQuery query) {
   const index::Scorer scorer(query.vector);
   const index::WorkUnits max_work =
       kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
@@ -83,19 +90,22 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
     distance_count = search.get_visited_count();
     return hits.is_full() ? hits.get_hits() : expected;  // The planner scans after a short result.
   };
-  CalibrationSample sample{.last_hit_distance = graph::convert_to_length(expected.back().score)};
+  CalibrationSample sample{};
+  search_hits(Calibration::make_uniform(kProbedMargin));
+  sample.probed_distance_count = distance_count;
   // A higher margin or a lower layer is assumed to miss no more.
-  for (std::size_t choice = 0; choice < scanned_layers.size(); ++choice) {
+  for (std::size_t choice = 0; choice < kScannedLayers.size(); ++choice) {
     for (std::size_t step = 0; step < kMargins.size(); ++step) {
       if (choice > 0 && sample.miss_counts[choice - 1][step] == 0) break;
-      const std::size_t found_count =
-          std::ranges::count_if(search_hits({.margin = kMargins[step],
-                                             .far_margin = kMargins[step],
-                                             .scanned_layer = scanned_layers[choice]}),
-                                [&](const index::Hit& hit) {
-                                  return hit.score >= expected.back().score - kTieTolerance;
-                                });
-      if (choice + step == 0) sample.min_distance_count = distance_count;
+      const std::vector<index::Hit> hits =
+          search_hits(Calibration::make_uniform(kMargins[step], kScannedLayers[choice]));
+      const std::size_t found_count = std::ranges::count_if(hits, [&](const index::Hit& hit) {
+        return hit.score >= expected.back().score - kTieTolerance;
+      });
+      if (choice + step == 0) {
+        sample.bound = get_max_distance(hits.back().score);
+        sample.min_distance_count = distance_count;
+      }
       if (choice == 0) sample.sufficient_distance_count = distance_count;
       if (found_count >= expected.size()) break;
       sample.miss_counts[choice][step] = expected.size() - found_count;
@@ -104,7 +114,6 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query,
   return sample;
 }
 
-// The kind is sample_index % kKindCount. A random vector has one choice: the current scanned layer.
 // Returns nothing if it draws a removed row.
 std::optional<CalibrationSample> measure_sample(const IndexData& data, RowRange rows,
                                                 std::size_t sample_index) {
@@ -123,95 +132,155 @@ std::optional<CalibrationSample> measure_sample(const IndexData& data, RowRange 
                            .limit = kLimit,
                            .visibility = &visibility,
                            .excluded_product_ids = {&product_id, 1}};
-  if (sample_index % kKindCount == kRandomVector) {
-    std::array<double, kDimension> components{};
+  const SampleKind& kind = kKinds[sample_index % kKinds.size()];
+  std::array<double, kDimension> components{};
+  if (std::isinf(kind.min_weight)) {
     for (std::size_t axis = 0; axis < kDimension; ++axis) {
       components[axis] = std::popcount(mix_bits(sample_index * kDimension + axis)) - 32;
     }
-    query.vector = normalize_vector(components).value_or(query.vector);
-    return measure_query(data, query, std::array{data.calibration.load().scanned_layer});
+  } else if (kind.min_weight > 0) {
+    const double fraction = static_cast<double>(mix_bits(~sample_index)) * 0x1p-64;
+    const double weight = kind.min_weight * std::pow(kind.max_weight / kind.min_weight, fraction);
+    std::ranges::transform(query.vector, get_row_vector(data, *other_row), components.begin(),
+                           [=](float own, float other) { return own + weight * other; });
   }
-  if (sample_index % kKindCount == kMeanOfPhotos) {
-    const Vector other = get_row_vector(data, *other_row);
-    std::array<double, kDimension> sum{};
-    std::ranges::transform(query.vector, other, sum.begin(), std::plus());
-    query.vector = normalize_vector(sum).value_or(other);
-  }
-  return measure_query(data, query, kScannedLayers);
+  query.vector = normalize_vector(components).value_or(query.vector);
+  CalibrationSample sample = measure_query(data, query);
+  sample.max_miss_count = kLimit * kind.max_miss_share;
+  sample.min_weight = kind.min_weight;
+  return sample;
 }
 
-// Interpolates between the margins, so that sampling noise moves the result only a little. Returns
-// more than the last margin, by the excess share of misses, if none suffices.
-float select_margin(const SamplesByKind& samples_by_kind, SampleKind kind, std::size_t choice) {
-  const Samples& samples = samples_by_kind[kind];
-  const double max_miss_share = kMaxMissShares[kind];
-  const double hit_count = kLimit * std::max(samples.size(), kMinSampleCount);
-  double previous_share = 0;
+// Returns the margin at which the misses exceed the target by `deviation_count` standard
+// deviations. Interpolates, so that sampling noise moves the result only a little. Returns more
+// than the last margin, by the excess share of misses, if none suffices.
+float select_margin(std::span<const CalibrationSample> samples, std::size_t choice,
+                    double deviation_count) {
+  if (samples.empty()) return kMargins[0];
+  double max_miss_count = 0;
+  for (const CalibrationSample& sample : samples) max_miss_count += sample.max_miss_count;
+  max_miss_count *= std::max(1.0 * kMinSampleCount / samples.size(), 1.0);
+  max_miss_count += deviation_count * std::sqrt(kMissesPerMissingQuery * max_miss_count);
+  // Misses that remain at the highest near margin must not make every search pay for it.
+  double remaining_count = 0;
+  for (const CalibrationSample& sample : samples) {
+    if (std::isfinite(sample.min_weight))
+      remaining_count += sample.miss_counts.back()[kMaxNearStep];
+  }
+  max_miss_count = std::max(max_miss_count, remaining_count + max_miss_count / 2);
+  double previous_count = 0;
   for (std::size_t step = 0; step < kMargins.size(); ++step) {
-    double miss_share = 0;
-    for (const auto& sample : samples) miss_share += sample.miss_counts[choice][step] / hit_count;
-    if (miss_share <= max_miss_share) {
+    double miss_count = 0;
+    for (const CalibrationSample& sample : samples) miss_count += sample.miss_counts[choice][step];
+    if (miss_count <= max_miss_count) {
       if (step == 0) return kMargins[0];
       return std::lerp(kMargins[step], kMargins[step - 1],
-                       (max_miss_share - miss_share) / (previous_share - miss_share));
+                       (max_miss_count - miss_count) / (previous_count - miss_count));
     }
-    previous_share = miss_share;
+    previous_count = miss_count;
   }
-  return kMargins.back() + previous_share - max_miss_share;
+  return kMargins.back() + (previous_count - max_miss_count) / (kLimit * samples.size());
 }
 
-float find_distance_quantile(const Samples& samples, double quantile) {
-  if (samples.empty()) return 0;
-  std::vector<float> distances;
-  for (const CalibrationSample& sample : samples) distances.push_back(sample.last_hit_distance);
-  std::ranges::sort(distances);
-  return distances[static_cast<std::size_t>(quantile * distances.size())];
-}
-
-Calibration select_calibration(const IndexData& data, const SamplesByKind& samples) {
+// Sets one bin to the cheapest settings that suffice. Requires that the higher bins are set.
+void calibrate_bin(const IndexData& data, std::span<CalibrationSample> samples,
+                   double deviation_count, std::size_t bin, Calibration& calibration) {
   double graph_work = 0;
-  for (const CalibrationSample& sample : samples[kStoredPhoto]) {
-    graph_work +=
-        1.0 * kWalkCostPerDistance * sample.min_distance_count / samples[kStoredPhoto].size();
+  double probed_work = 0;
+  for (const CalibrationSample& sample : samples) {
+    graph_work += 1.0 * kWalkCostPerDistance * sample.min_distance_count / samples.size();
+    probed_work += 1.0 * kWalkCostPerDistance * sample.probed_distance_count / samples.size();
   }
-  Calibration best;
-  double min_work = INFINITY;
-  for (std::size_t choice = 0; choice < kScannedLayers.size(); ++choice) {
-    const float margin = std::max(select_margin(samples, kStoredPhoto, choice),
-                                  select_margin(samples, kMeanOfPhotos, choice));
-    const std::size_t scanned_count =
-        choice == 0 ? 0 : data.graph.layers[kScannedLayers[choice]].nodes.size();
-    const double work = graph_work * std::exp2((margin - kMargins[0]) / kMarginPerDoubling) +
-                        scanned_count * kScannedNodeCost;
-    if (work >= min_work) continue;
-    min_work = work;
-    best = {.margin = std::min(margin, kMaxNearMargin), .scanned_layer = kScannedLayers[choice]};
+  // Easy samples must not hide the misses of the means of two photos, or of random vectors.
+  std::ranges::sort(samples, {}, &CalibrationSample::min_weight);
+  const auto select_kind = [&](float min_weight) -> std::span<const CalibrationSample> {
+    return {std::ranges::lower_bound(samples, min_weight, {}, &CalibrationSample::min_weight),
+            std::ranges::upper_bound(samples, min_weight, {}, &CalibrationSample::min_weight)};
+  };
+  const double margin_per_doubling =
+      (kProbedMargin - kMargins[0]) / std::log2(std::max(probed_work / graph_work, 1.1));
+  // In a small index it stays far below the work at which the planner scans instead.
+  const double negligible_work =
+      std::min(kNegligibleWork, 1.0 * data.get_bottom_layer().get_node_count() * kScannedNodeCost /
+                                    kScanWorkPerNegligibleWork);
+  const bool is_near = bin <= Calibration::convert_to_bin(calibration.near_distance);
+  const auto get_scan_work = [&](std::size_t choice) -> double {
+    return choice == 0 ? 0
+                       : data.graph.layers[kScannedLayers[choice]].nodes.size() * kScannedNodeCost;
+  };
+  // A query unlike the samples may lie between clusters at any bound. So a cheap search keeps the
+  // scan of the next bin, and uses the margin that costs little.
+  std::size_t choice = 0;
+  while (bin + 1 < Calibration::kBinCount &&
+         kScannedLayers[choice] > calibration.scanned_layers[bin + 1] &&
+         get_scan_work(choice + 1) < std::max(graph_work, negligible_work) / 2) {
+    ++choice;
   }
-  for (const CalibrationSample& sample : samples[kStoredPhoto]) {
-    best.distance_count += sample.sufficient_distance_count / samples[kStoredPhoto].size();
+  const float min_margin = std::min<float>(
+      kMargins[0] + margin_per_doubling * std::log2(negligible_work / graph_work), kProbedMargin);
+  // Among negligible costs, the choice that needs the lowest margin has the most to spare.
+  for (std::pair<double, float> min_cost(INFINITY, 0); choice < kScannedLayers.size(); ++choice) {
+    const float margin = std::max({select_margin(samples, choice, deviation_count),
+                                   select_margin(select_kind(1), choice, deviation_count + 1),
+                                   select_margin(select_kind(INFINITY), choice, deviation_count)});
+    const double work = graph_work * std::exp2((margin - kMargins[0]) / margin_per_doubling) +
+                        get_scan_work(choice);
+    const std::pair cost(std::max(work, negligible_work), margin);
+    if (cost >= min_cost) continue;
+    min_cost = cost;
+    calibration.margins[bin] =
+        std::clamp(margin, min_margin, is_near ? kMaxNearMargin : kMargins.back());
+    calibration.scanned_layers[bin] = kScannedLayers[choice];
   }
-  best.far_margin =
-      std::clamp(select_margin(samples, kRandomVector, 0), best.margin, kMargins.back());
-  best.near_distance = find_distance_quantile(samples[kStoredPhoto], 0.9);
-  best.far_distance =
-      std::max(best.near_distance, find_distance_quantile(samples[kRandomVector], 0.25));
-  return best;
+}
+
+Calibration select_calibration(const IndexData& data, std::vector<CalibrationSample> samples,
+                               double deviation_count) {
+  Calibration calibration = Calibration::make_uniform();
+  std::erase_if(samples, [](const CalibrationSample& sample) { return sample.bound == 0; });
+  if (samples.empty()) return calibration;
+  std::ranges::sort(samples, {}, &CalibrationSample::bound);
+  const std::size_t stored_count =
+      std::ranges::count(samples, 0.0F, &CalibrationSample::min_weight);
+  for (std::size_t rank = 0; const CalibrationSample& sample : samples) {
+    if (sample.min_weight > 0) continue;
+    // Few searches end below the default margin, because GraphSearch extends a short walk.
+    const double default_count =
+        sample.min_distance_count *
+        std::pow(1.0 * sample.probed_distance_count / std::max(sample.min_distance_count, 1U),
+                 (Calibration::kDefaultMargin - kMargins[0]) / (kProbedMargin - kMargins[0]));
+    calibration.distance_count +=
+        std::max<std::size_t>(sample.sufficient_distance_count, default_count) / stored_count;
+    if (rank++ == stored_count * 9 / 10) calibration.near_distance = sample.bound;
+  }
+  const std::size_t window_size = samples.size() / kSamplesPerWindowSample + 1;
+  for (std::size_t bin = Calibration::kBinCount; bin-- > 0;) {
+    const auto get_offset = [=](const CalibrationSample& sample) {
+      return std::abs(Calibration::convert_to_bin(sample.bound) - bin);
+    };
+    std::ranges::sort(samples, {}, get_offset);
+    const std::size_t own_count =
+        std::ranges::upper_bound(samples, 0.5F, {}, get_offset) - samples.begin();
+    calibrate_bin(data, std::span(samples).first(std::max(own_count, window_size)), deviation_count,
+                  bin, calibration);
+  }
+  // A search that has missed its own cluster has a higher bound than its bin's.
+  std::inclusive_scan(calibration.scanned_layers.begin(), calibration.scanned_layers.end(),
+                      calibration.scanned_layers.begin(), std::ranges::min);
+  return calibration;
 }
 
 }  // namespace
 
 void calibrate_index(IndexData& data, std::size_t thread_count) {
   if (data.rows.size() == 0) return;
-  SamplesByKind samples;
-  for (const SampleKind kind : {kStoredPhoto, kMeanOfPhotos, kRandomVector}) {
-    const bool is_doubled = kind != kRandomVector && data.rows.size() >= kMinDoubledRowCount;
-    samples[kind].resize(kSamplesPerKind * (is_doubled ? 2 : 1));
-    run_in_parallel(thread_count, samples[kind].size(), 1, [&](std::size_t index, auto, auto) {
-      samples[kind][index] = measure_sample(data, {0, data.rows.size()}, index * kKindCount + kind)
-                                 .value_or(CalibrationSample());
-    });
-    data.calibration.store(select_calibration(data, samples));
-  }
+  std::vector<CalibrationSample> samples(data.rows.size() < kMinLargeRowCount ? kSampleCount
+                                                                              : kLargeSampleCount);
+  run_in_parallel(thread_count, samples.size(), 1, [&](std::size_t index, auto, auto) {
+    samples[index] =
+        measure_sample(data, {0, data.rows.size()}, index).value_or(CalibrationSample());
+  });
+  data.calibration.store(select_calibration(data, std::move(samples), 0));
 }
 
 OnlineCalibrator::OnlineCalibrator(IndexData& data)
@@ -240,20 +309,25 @@ void OnlineCalibrator::update_calibration() {
   if (!sample) return;
   sample->node_count = node_count;
   lock.lock();
-  Samples& samples = recent_samples_[sample_index % kKindCount];
-  samples.push_back(*sample);
+  recent_samples_.push_back(*sample);
   // A much smaller index needed less margin.
-  while (samples.size() > kSamplesPerKind || samples.front().node_count < node_count / 2) {
-    samples.pop_front();
+  while (recent_samples_.size() > kSampleCount ||
+         recent_samples_.front().node_count < node_count / 2) {
+    recent_samples_.pop_front();
   }
-  Calibration selected = select_calibration(data_, recent_samples_);
-  selected.margin = std::max(selected.margin, initial_calibration_.margin);
-  selected.far_margin = std::max(selected.far_margin, initial_calibration_.far_margin);
-  selected.scanned_layer = std::min(selected.scanned_layer, initial_calibration_.scanned_layer);
+  // The settings never fall below the initial ones, so sampling noise alone would raise them. While
+  // those describe most rows, only a significant excess of misses does.
+  const double deviation_count = 3.0 * (rows.begin - first_row) / (rows.end - first_row);
+  Calibration selected =
+      select_calibration(data_, {recent_samples_.begin(), recent_samples_.end()}, deviation_count);
+  for (std::size_t bin = 0; bin < Calibration::kBinCount; ++bin) {
+    selected.margins[bin] = std::max(selected.margins[bin], initial_calibration_.margins[bin]);
+    selected.scanned_layers[bin] =
+        std::min(selected.scanned_layers[bin], initial_calibration_.scanned_layers[bin]);
+  }
   if (rows.begin - first_row > rows.size()) {
     selected.distance_count = initial_calibration_.distance_count;
     selected.near_distance = initial_calibration_.near_distance;
-    selected.far_distance = initial_calibration_.far_distance;
   }
   data_.calibration.store(selected);
 }

@@ -1,10 +1,9 @@
 // Derives the Calibration of an index from its own rows.
 //
-// A sample is a query that the index has not seen. It is searched exhaustively, and then with
-// ascending margins. There are two kinds of near sample: a stored photo with its product excluded,
-// and the mean of two unrelated photos, which stands for a query without a match. The index uses
-// the cheapest scanned layer and margin at which both kinds reach the target recall. Random
-// vectors, the third kind, then set the margin for far queries.
+// A sample is a query that the index has not seen: a stored photo without its product, that photo
+// moved towards an unrelated one, or a random vector. It is searched exhaustively, and then with
+// ascending margins. Each bin gets the cheapest scanned layer and margin at which the samples
+// with the most similar bounds reach the target recall.
 #pragma once
 
 #include <deque>
@@ -16,14 +15,17 @@ namespace kestrel::hot {
 
 struct CalibrationSample {
   static constexpr std::size_t kLayerChoiceCount = 4;
-  static constexpr std::size_t kMarginCount = 11;
+  static constexpr std::size_t kMarginCount = 13;
 
   std::array<std::array<std::uint8_t, kMarginCount>, kLayerChoiceCount> miss_counts;
-  float last_hit_distance;
+  float max_miss_count;      // Its share of the target.
+  float min_weight;          // Of the unrelated photo, for its kind. 0 for a stored photo.
   std::uint32_t node_count;  // Of the index at the time.
-  // With the first choice: at the lowest margin, and at the first that found every hit.
+  // The next two describe the cheapest search, whose bound also selects a real search's bin.
+  float bound;
   std::uint32_t min_distance_count;
-  std::uint32_t sufficient_distance_count;
+  std::uint32_t probed_distance_count;      // At a fixed higher margin.
+  std::uint32_t sufficient_distance_count;  // Of the first search that found every hit.
 };
 
 // Sets data.calibration for all rows of `data`, whose nodes must be linked.
@@ -47,7 +49,7 @@ class OnlineCalibrator {
   std::mutex mutex_;  // Guards the fields below.
   std::uint32_t sampled_node_count_;
   std::size_t sample_count_ = 0;
-  std::array<std::deque<CalibrationSample>, 3> recent_samples_;  // By kind.
+  std::deque<CalibrationSample> recent_samples_;
 };
 
 }  // namespace kestrel::hot

@@ -170,7 +170,7 @@ TEST_F(DataShapesTest, ExtendsTheWalkIfTheMarginIsTooSmallForTheQuery) {
   generate_rows(200'000);
   create_index(data_.rows.size());
   for (Vector& query : data_.queries) query = add_noise(query, 0.9);
-  const Calibration calibration{.margin = 0.01F, .far_margin = 0.01F};
+  const Calibration calibration = Calibration::make_uniform(0.01F);
   EXPECT_GE(measure_graph_recall(calibration), 0.96);
   query_.effort = 0.5F;  // Disables the extension. GraphSearch does not scale the margin.
   EXPECT_LT(measure_graph_recall(calibration), 0.94);

@@ -22,8 +22,14 @@ constexpr float kGainAllowance = 0.15F;
 // The beam carries a search to the query's neighborhood when the bound is already tight.
 // Where a typical search is long, edges guide it poorly, and the beam is wider.
 constexpr std::size_t kMinBeamWidth = 12;
-constexpr std::size_t kMaxBeamWidth = 128;
+constexpr std::size_t kMaxBeamWidth = 256;
 constexpr std::size_t kDistancesPerBeamNode = 100;
+// The few hits of a secondary partition lie at its boundary, where they have fewer near neighbors.
+// So its beam is wider, and its near nodes reach at least this margin beyond the bound.
+constexpr std::size_t kDistancesPerSecondaryBeamNode = 50;
+constexpr float kMinSecondaryNearMargin = 0.15F;
+// The calibration relies on extend_walk, which needs several hits. This margin replaces it.
+constexpr float kUnextendedMargin = 0.015F;
 // The mean gain of fewer groups counts for less, because only high gains make a far group near.
 constexpr float kMinGainCount = 8;
 // A search that starts with a full result stops at that bound, even if every node here is beyond
@@ -73,8 +79,9 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
   update_limits();
   const auto distance_count = static_cast<std::size_t>(calibration.distance_count *
                                                        std::min(matcher.get_query().effort, 1.0F));
-  const std::size_t beam_width =
-      std::clamp(distance_count / kDistancesPerBeamNode, kMinBeamWidth, kMaxBeamWidth);
+  const std::size_t beam_width = std::clamp(
+      distance_count / (is_secondary_ ? kDistancesPerSecondaryBeamNode : kDistancesPerBeamNode),
+      kMinBeamWidth, kMaxBeamWidth);
   walk_->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width, limits_);
 }
 
@@ -157,8 +164,10 @@ bool GraphSearch::add_unlinked_nodes() {
 }
 
 bool GraphSearch::scan_upper_layer() {
-  if (calibration_.scanned_layer >= graph::kLayerCount) return false;
-  walk_->scan_upper_layer(std::exchange(calibration_.scanned_layer, graph::kLayerCount));
+  const std::uint8_t layer_index = calibration_.get_scanned_layer(limits_.bound);
+  if (layer_index >= scanned_layer_) return false;
+  scanned_layer_ = layer_index;
+  walk_->scan_upper_layer(layer_index);
   return true;
 }
 
@@ -171,7 +180,12 @@ void GraphSearch::open_group(const graph::ReachedNode& group) {
 }
 
 void GraphSearch::add_near_node(const OpenedNode& node) {
-  if (node.distance <= limits_.bound * (1 + margin_)) buffers_->near_nodes.push_back(node);
+  if (node.distance <= limits_.bound * (1 + get_near_margin()))
+    buffers_->near_nodes.push_back(node);
+}
+
+float GraphSearch::get_near_margin() const {
+  return is_secondary_ ? std::max(margin_, kMinSecondaryNearMargin) : margin_;
 }
 
 float GraphSearch::get_high_gain() const {
@@ -191,7 +205,7 @@ float GraphSearch::compute_shared_bound_margin() const {
   if (nodes.size() <= rank) return 0;
   std::ranges::nth_element(nodes, nodes.begin() + rank, {}, &OpenedNode::distance);
   const float excess = nodes[rank].distance / limits_.bound - 1;
-  return std::max(std::min(excess, 2 * (margin_ - excess)), 0.0F);
+  return std::max(std::min(excess + kUnextendedMargin, 2 * (get_near_margin() - excess)), 0.0F);
 }
 
 void GraphSearch::update_weights() {
@@ -200,8 +214,9 @@ void GraphSearch::update_weights() {
   high_gain_ = get_high_gain();
   limits_ = {.bound = bound, .margin = margin_};
   if (std::isfinite(bound)) {
-    std::erase_if(buffers_->near_nodes,
-                  [&](const OpenedNode& node) { return node.distance > bound * (1 + margin_); });
+    std::erase_if(buffers_->near_nodes, [&](const OpenedNode& node) {
+      return node.distance > bound * (1 + get_near_margin());
+    });
     float inner_count = 0;
     float total_inner_count = 0;
     const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();

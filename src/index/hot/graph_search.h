@@ -60,6 +60,7 @@ class GraphSearch {
   bool scan_upper_layer();
   void open_group(const graph::ReachedNode& group);
   void add_near_node(const OpenedNode& node);
+  float get_near_margin() const;
   float get_high_gain() const;
   float compute_shared_bound_margin() const;
   // Returns false if the walk has expanded enough neighbors of the hits.
@@ -73,8 +74,9 @@ class GraphSearch {
   Lease<Buffers> buffers_;
   CandidateQueue queue_;
   HashChains::ChainPrefetcher prefetcher_;
-  Calibration calibration_;  // scanned_layer is reset by the scan.
-  float margin_ = 0;         // The calibrated margin for the current bound.
+  const Calibration calibration_;
+  float margin_ = 0;  // The calibrated margin for the current bound.
+  std::uint8_t scanned_layer_ = graph::kLayerCount;
   bool is_secondary_;
   float expanded_distance_ = 0;  // Set by extend_walk.
   index::WorkUnits charged_work_ = 0;

@@ -304,8 +304,7 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     const auto guard = data.epochs.enter_read();
     Calibration calibration = data.calibration.load();
-    calibration.margin *= effort;
-    calibration.far_margin *= effort;
+    calibration.scale_margins(effort);
     target.status = search_index(data, query, calibration, hits, statistics);
   }
   return statistics;

@@ -22,6 +22,7 @@
 #include "index/graph/online_linker.h"
 #include "index/graph/read_epochs.h"
 #include "index/graph/search_graph.h"
+#include "index/hot/calibration_table.h"
 #include "index/hot/group_store.h"
 #include "index/hot/hash_chains.h"
 #include "index/hot/product_table.h"
@@ -64,49 +65,6 @@ struct AliasPayload {
 };
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector);
-
-// The settings of graph searches that depend on the data. See calibration.h.
-struct Calibration {
-  static constexpr float kMinMargin = 0.1F;
-
-  // See graph::WalkLimits. A search uses `margin` if its bound is at most near_distance, far_margin
-  // from far_distance on, and a linear interpolation between them.
-  float margin = kMinMargin;
-  float far_margin = kMinMargin;
-  float near_distance = 0;
-  float far_distance = 0;
-  // The upper layer that a search scans once it has a bound, or kLayerCount for none. Edges give no
-  // direction towards a second cluster that is as near as the first.
-  std::uint32_t scanned_layer = graph::kLayerCount;
-  // The mean distance count at which an unfiltered search finds every hit. 0 if it is unknown.
-  std::uint32_t distance_count = 0;
-
-  float get_margin(float bound) const {
-    if (bound <= near_distance) return margin;
-    if (bound >= far_distance) return far_margin;
-    return std::lerp(margin, far_margin, (bound - near_distance) / (far_distance - near_distance));
-  }
-};
-
-// A reader that overlaps a writer may get fields of both values.
-class SharedCalibration {
- public:
-  SharedCalibration() { store({}); }
-
-  Calibration load() const {
-    Words words;
-    std::ranges::copy(words_, words.begin());
-    return std::bit_cast<Calibration>(words);
-  }
-  void store(const Calibration& calibration) {
-    std::ranges::copy(std::bit_cast<Words>(calibration), words_.begin());
-  }
-
- private:
-  using Words = std::array<std::uint32_t, sizeof(Calibration) / sizeof(std::uint32_t)>;
-
-  std::array<std::atomic<std::uint32_t>, std::tuple_size_v<Words>> words_;
-};
 
 struct NodeContent {
   std::uint32_t payload;

@@ -27,10 +27,21 @@ Status read_header(const ByteSource& source, BlockReader& stream, Header& header
                     source.name, header.version, kVersion);
 }
 
+Result<Calibration> read_calibration(BlockReader& stream, const Header& header) {
+  if (header.version == 2) {
+    TwoPointCalibration points;
+    RETURN_IF_ERROR(stream.read_bytes(&points, sizeof(points)));
+    return points.convert_to_bins();
+  }
+  Calibration calibration{};
+  RETURN_IF_ERROR(stream.read_bytes(&calibration, sizeof(calibration)));
+  return calibration;
+}
+
 Status read_arrays(BlockReader& stream, const Header& header, IndexData& data) {
-  Calibration calibration;
-  Status status = stream.read_bytes(&calibration, sizeof(calibration));
+  ASSIGN_OR_RETURN(const Calibration calibration, read_calibration(stream, header));
   data.calibration.store(calibration);
+  Status status;
   data.visit_arrays([&](auto& array) {
     if (status.ok()) status = stream.read_array(array);
   });
