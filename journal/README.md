@@ -9,6 +9,7 @@ are single runs on a loaded machine, and show only large effects.
 - [hot-index](hot-index.md): The first hot index, with one graph node per product
 - [hot-recall](hot-recall.md): A calibrated stop rule for any data, in less memory
 - [hot-speed](hot-speed.md): Cache lines per hop, and what shortened a walk
+- [large-graphs](large-graphs.md): Ways to partition compared; edges by rank; calibration by bound
 - [crowded-groups](crowded-groups.md): Originals among reposts, later pages and category filters
 - [named-merchants](named-merchants.md): Lists by region for searches of large merchants
 - [hot-alternatives](hot-alternatives.md): Profile and roofline; scanning cells and codes on edges, both rejected

@@ -1,0 +1,77 @@
+# A few large hot graphs
+
+A hot search took 9,600 distances in 9 partitions of 75M images, and 46,000 in 142 partitions of 750M.
+Counts here are measured on AMD EPYC (Zen 5) virtual machines.
+
+## Ways to partition
+
+`partition_designs_benchmark` searches product centroids with a plain best-first walk, and gives every
+later partition the bound of the earlier ones. An edge between partitions is taken from the whole graph,
+so the joined designs are shown at their best. Cells are distances at recall 0.95 / 0.965 / 0.98.
+
+```sh
+partition_designs_benchmark --images 75000000 --partitions 9 --queries 2000
+partition_designs_benchmark --images 750000000 --partitions 142 --built-partitions 20
+```
+
+| Design | 75M, 2.3 partitions per search | 750M, 5.0 |
+|---|---|---|
+| Separate partitions, beam 48 in the later ones | 4,390 / 5,370 / 7,530 | 10,320 / 12,840 / 18,340 |
+| The same, beam 12 | 4,660 / 5,910 / 8,300 | 11,140 / 14,430 / 21,060 |
+| Later partitions entered through edges from the earlier walks | 3,150 / 4,020 / 5,880 | 5,790 / 7,490 / 10,880 |
+| **One graph** | 2,870 / 3,570 / 4,970 | 5,650 / 7,460 / 10,450 |
+| Partitions joined by edges, pruned to the usual degree | 2,830 / 3,500 / 4,830 | 5,290 / 6,830 / 9,340 |
+| Partitions joined by additional edges | 2,730 / 3,350 / 4,520 | 4,550 / 5,640 / 8,180 |
+
+**Large partitions were built.** At 75M they are within 10% of the best design, the search is unchanged,
+and they need no second kind of edge. Joined partitions need node indexes that span indexes, about 1,000
+core-seconds of linking after each restart (estimated), and a repair whenever a partition leaves a node.
+
+The other rows matter at 750M, where repair limits a partition to a fraction of a machine. Additional
+edges leave each partition's own graph intact, so recall would never depend on them; they would cost
+about 5 B per image (estimated). Entering a remote partition by edges is nearly as good as one graph,
+but its edges would have to name rows, because replicas number their nodes differently. Neither is built.
+
+**Wrong guess:** that later partitions waste their beam. A smaller one costs more at equal recall,
+because their few hits lie at the boundary and have few edges from near nodes.
+
+## Better edges
+
+The joined designs beat the one graph, which they should not. The neighbor lists of a bulk build miss
+more neighbors as the layer grows, so a large graph was worse than its pieces. On 10M rows of
+`dense-750m`, distances at recall 0.975, fitted over three efforts:
+
+| Edges | Distances |
+|---|---|
+| Pruned lists, then the pruned union with their reverse (0.2.0) | 6,570 |
+| The same, from the results of a search with beam 64 | 6,080 |
+| **Those, but the union is cut by rank; a reverse edge counts 1.5 times its rank** | 5,510 |
+| A reverse edge counts 0.5, 1, 2 or 3 times | 5,820; 5,540; 5,500; 5,800 |
+| Pruning factor 1.05 or 1.4, instead of 1.2 | 5,650; 5,510 |
+
+The pass costs 43 core-us per node. I hoped that it would repair a cheaper first graph: with 8 leaves per
+vector instead of 25 the result was 5,990. Verifying after the pass, instead of before, undid most of
+the gain, because each repaired node prunes its neighbors' edges by distance again. Online links do that
+too, so a graph that uploads have replaced has the old quality.
+
+## Calibration by bound
+
+One margin and one scanned layer served a whole partition, and its hardest kind of sample chose them. On
+`reposts` every search scanned 32,000 upper nodes for the sake of queries between clusters. The settings
+now depend on the search's own bound, in bins of a third of an octave.
+
+What failed on the way:
+
+- The margin's floor of 0.06 left `seasons` with 1.7% of its queries below 0.5. They resemble no sample.
+  A bin now keeps margin and scans that cost under about 1,000 distances.
+- I assumed that work doubles per 0.05 of margin. On thin manifolds it barely grows, and the model chose
+  a scan instead. Each sample now measures the growth.
+- Counting a failed query's misses four times raised the cost everywhere, and fixed neither case.
+- Easy samples in a bin hid ties between two clusters (0.93). Means of photos and random vectors must
+  now reach their targets alone.
+- Lower margins rely more on the extension of short walks, which a secondary partition lacks:
+  `one-photo` in 8 partitions fell to 0.972, and a secondary partition's only hit on isotropic data to 0.935.
+  It now gets a wider beam and margin.
+
+`listings` lacks the best match in 2% to 3% of its answers, before and after. Those are isolated photos at
+a distance of 0.7 to 0.8, not originals among copies.
