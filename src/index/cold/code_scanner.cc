@@ -291,10 +291,15 @@ void CodeScanner::score_nodes(std::span<const NodeLocation> locations) {
 
 // A bound that admits this many nodes is about to rise. The best nodes raise it for the others.
 void CodeScanner::expand_surplus_nodes() {
-  while (near_nodes_.size() > kExpansionBatchSize) {
-    std::ranges::nth_element(near_nodes_, near_nodes_.end() - kExpansionBatchSize, std::greater(),
-                             [](const ScoredNode& node) { return node.estimate.distance; });
-    advance_pipeline();
+  // The photos of one large product raise no bound, so the steps grow.
+  for (std::size_t step = kExpansionBatchSize; near_nodes_.size() > kExpansionBatchSize;
+       step *= 8) {
+    const std::size_t remaining_count = near_nodes_.size() - std::min(step, near_nodes_.size());
+    if (remaining_count > 0) {
+      std::ranges::nth_element(near_nodes_, near_nodes_.begin() + remaining_count, std::greater(),
+                               [](const ScoredNode& node) { return node.estimate.distance; });
+    }
+    while (near_nodes_.size() > remaining_count) advance_pipeline();
     while (!located_nodes_.empty() || !near_rows_.empty()) advance_rows();
     const float max_distance = get_max_distance();
     const auto first_doubtful = std::partition(
