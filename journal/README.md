@@ -23,6 +23,7 @@ are single runs on a loaded machine, and show only large effects.
 - [cold-codes](cold-codes.md): Codes and pages of format 2
 - [cold-nodes](cold-nodes.md): One scanned code per product
 - [cold-stop-rules](cold-stop-rules.md): When a cold search stops
+- [cold-scan-cost](cold-scan-cost.md): The cost of a cold scan, and reposts
 
 ## Routing and recall
 

@@ -99,7 +99,8 @@ Both prototypes ran on one partition of 10.7M rows, without filters, tuned on 1,
 - Edge codes score 2,200 vectors instead of 9,200 at recall 0.986, but take 1.5 times the hops. Their memory
   would raise 3B images from 16 to an estimated 22 search machines.
 
-Both are rejected. The scan's fixed blocks would suit the cold index, which took 22 ns per code.
+Both are rejected. The scan's fixed blocks seemed to suit the cold index, which took 22 ns per code,
+but [its first stage was not the cost](cold-scan-cost.md).
 
 ### The code in `experiments/cell_scan`
 
