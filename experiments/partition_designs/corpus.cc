@@ -65,6 +65,7 @@ std::vector<bool> select_partitions(std::span<const Query> queries, const Corpus
   std::vector<double> sorted = weights;
   std::ranges::sort(sorted, std::greater());
   std::vector<bool> are_built;
+  are_built.reserve(weights.size());
   for (const double weight : weights) {
     are_built.push_back(weight >= sorted[std::min(options.built_count, sorted.size()) - 1]);
   }

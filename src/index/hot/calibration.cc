@@ -213,7 +213,7 @@ void calibrate_bin(const IndexData& data, std::span<CalibrationSample> samples,
   std::size_t choice = 0;
   while (bin + 1 < Calibration::kBinCount &&
          kScannedLayers[choice] > calibration.scanned_layers[bin + 1] &&
-         get_scan_work(choice + 1) < std::max(graph_work, negligible_work) / 2) {
+         graph_work + get_scan_work(choice + 1) < negligible_work) {
     ++choice;
   }
   const float min_margin = std::min<float>(
