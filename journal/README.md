@@ -28,6 +28,7 @@ are single runs on a loaded machine, and show only large effects.
 ## Routing and recall
 
 - [routing](routing.md): Choosing the partitions of a search
+- [large-partitions](large-partitions.md): Building, sizing and replicating partitions as large as a machine
 - [partition-sizes](partition-sizes.md): Balancing and joining partitions
 - [seeded-search](seeded-search.md): Passing one node's hits to the next
 - [merchant-cap](merchant-cap.md): `max_per_merchant` across partitions

@@ -197,9 +197,12 @@ class SizedClusterFixture : public PlannerFixture {
     const auto previous = std::exchange(downloads_[status.name()], {});
     double cached_bytes = 0;
     machine.memory_bytes[tier] = 0;
+    status.set_applied_position(log.position);
+    status.set_is_out_of_memory(false);
     for (pb::SegmentStatus& segment : *status.mutable_segments()) {
       const auto [download, is_new] = downloads_[status.name()].try_emplace(segment.segment_id());
       if (!is_new) continue;
+      if (tier == kHot && !may_load_hot_segment(machine, status, segment)) continue;
       double& byte_count = download->second;
       if (previous.contains(segment.segment_id())) byte_count = previous.at(segment.segment_id());
       const double added_bytes =
@@ -218,6 +221,25 @@ class SizedClusterFixture : public PlannerFixture {
     machine.disk_bytes += cached_bytes - status.cached_bytes();
     status.set_cached_bytes(cached_bytes);
     status.set_disk_free_bytes(std::max(machine.shape.disk_gb * 1e9 - machine.disk_bytes, 0.0));
+  }
+
+  // A hot node refuses a rewrite that does not fit, and unloads the original if it is told to.
+  bool may_load_hot_segment(const Machine& machine, pb::NodeStatus& status,
+                            pb::SegmentStatus& segment) const {
+    const auto* committed =
+        manifest::find_by_id(current.hot().partitions(), segment.partition_id());
+    if (committed != nullptr && committed->segments(0).id() == segment.segment_id()) {
+      if (!manifest::contains_name(committed->unloaded_replicas(), status.name())) return true;
+    } else if (current.has_pending_import() ||
+               machine.memory_bytes[kHot] + machine.memory_bytes[kCold] + segment.disk_bytes() <=
+                   machine.shape.memory_gib * (1 << 30) * index::kIndexMemoryShare) {
+      return true;
+    } else {
+      segment.set_is_out_of_memory(true);
+      status.set_is_out_of_memory(true);
+    }
+    segment.set_is_ready(false);
+    return false;
   }
 
   // The replicas of a partition share its searches equally.

@@ -57,7 +57,7 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
       partition.clear_replicas();
       partition.clear_pending_replicas();
       partition.clear_leaving_replica();
-      partition.clear_unloaded_replica();
+      partition.clear_unloaded_replicas();
     }
   }
   manifest::install_admin_key(next, absl::HexStringToBytes(cluster.admin_key_sha256),

@@ -73,7 +73,7 @@ class MemoryLimitTest : public SearchNodeFixture {
     ASSERT_TRUE(wait_until([&] { return get_status().is_out_of_memory(); }));
     EXPECT_TRUE(get_status().segments(1).is_out_of_memory());
     EXPECT_THAT(list_ready_ids(), ElementsAre(1));
-    get_layout().mutable_partitions(0)->set_unloaded_replica("node");
+    get_layout().mutable_partitions(0)->add_unloaded_replicas("node");
     commit_manifest();
     ASSERT_TRUE(wait_until_served(2));
     EXPECT_THAT(list_ready_ids(), ElementsAre(2));

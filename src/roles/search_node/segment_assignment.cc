@@ -28,7 +28,8 @@ std::vector<SegmentAssignment> list_assignments(const std::shared_ptr<const pb::
              .partition_id = partition.id(),
              .is_live = is_live,
              .is_superseded = is_superseded,
-             .is_unloaded = is_superseded && partition.unloaded_replica() == node_name,
+             .is_unloaded =
+                 is_superseded && std::ranges::count(partition.unloaded_replicas(), node_name) > 0,
              .routing = {manifest, &tree}});
       }
     }

@@ -14,6 +14,7 @@ struct ClusterShape {
   MachineShape machine;
   std::uint64_t row_count;
   double cold_disk_bytes_per_row = 213;
+  bool has_all_roles = false;  // Otherwise log replicas and builders have machines of their own.
 };
 
 constexpr MachineShape kSmallDiskMachine = {8, 31, 24, /*has_gateway=*/true};
@@ -28,6 +29,13 @@ class ClusterShapeTest : public SizedClusterFixture,
     const ClusterShape& shape = GetParam();
     cold_disk_bytes_per_row = shape.cold_disk_bytes_per_row;
     add_machines(shape.machine_count, shape.machine);
+    if (shape.has_all_roles) {
+      std::erase_if(nodes, [](const auto& node) { return node.second.status.role() == "builder"; });
+      int machine_index = 0;
+      for (const char* role : {"log", "log", "log", "gateway", "gateway", "builder", "builder"}) {
+        add_role(role, machine_index++);
+      }
+    }
     import_rows(shape.row_count, shape.row_count / 4, 150);
     ASSERT_TRUE(run_until([&] { return is_settled(); }, 600));
     run_for_seconds(5);
@@ -122,7 +130,7 @@ INSTANTIATE_TEST_SUITE_P(
                     ClusterShape{"300M_on_8", 8, kSmallDiskMachine, 300'000'000},
                     ClusterShape{"3B_on_42", 42, kSmallMachine, 3 * kBillion, 180},
                     ClusterShape{"3B_on_64", 64, {2, 7.7, 24}, 3 * kBillion},
-                    ClusterShape{"3B_on_16", 16, kProductionMachine, 3 * kBillion}),
+                    ClusterShape{"3B_on_16", 16, kProductionMachine, 3 * kBillion, 213, true}),
     [](const auto& info) { return info.param.name; });
 
 class SharedMachineTest : public SizedClusterFixture {

@@ -119,8 +119,8 @@ bool is_blocking_eviction(const ClusterView& view, const pb::Manifest& manifest,
   // A replica that has made room is about to finish the job.
   const pb::Partition* source =
       manifest::find_by_id(manifest.hot().partitions(), job.partition_id());
-  if (source != nullptr && !source->unloaded_replica().empty()) {
-    return is_out_of_memory(source->unloaded_replica());
+  if (source != nullptr && !source->unloaded_replicas().empty()) {
+    return std::ranges::all_of(source->unloaded_replicas(), is_out_of_memory);
   }
   return std::ranges::any_of(job.staged_hot().partitions(), [&](const pb::Partition& partition) {
     return std::ranges::any_of(partition.replicas(), is_out_of_memory);

@@ -6,6 +6,8 @@
 #include "cluster/manifest/task_factory.h"
 #include "cluster/routing/adjacency.h"
 #include "cluster/routing/joining.h"
+#include "roles/controller/planner/partition_size.h"
+#include "roles/controller/planner/resource_pools.h"
 
 namespace kestrel::planner {
 namespace {
@@ -13,6 +15,11 @@ namespace {
 // Joined partitions have at most this share of the partition limit, so that no split follows, and
 // of their peak rows, so that partitions that were made small on purpose stay.
 constexpr double kMaxJoinedShare = 0.5;
+// Partitions of this mean size also join without having shrunk, because the limit has risen. All
+// children of a node may then reach the first share of the limit, and some of them the second.
+constexpr std::uint64_t kMinLargePartitionRows = 2'000'000;
+constexpr double kMaxShareOfAllChildren = 0.9;
+constexpr double kMaxShareOfSomeChildren = 0.75;
 // A peak is recorded again once it has grown by this factor.
 constexpr double kPeakGrowth = 1.125;
 constexpr TimeMs kMaxSearchIntervalMs = 10'000;
@@ -34,6 +41,51 @@ struct Group {
   }
 };
 
+// Decides which groups of a tier may join.
+class JoinRule {
+ public:
+  JoinRule(const ClusterView& view, const pb::Manifest& manifest, Tier tier)
+      : manifest_(manifest),
+        tier_(tier),
+        pools_(view, manifest),
+        row_(compute_row_footprint(tier, pools_.get_total(tier))),
+        max_rows_(manifest::get_partition_max_rows(manifest, tier)),
+        fitting_rows_(std::min<double>(
+            max_rows_, compute_fitting_partition_rows(
+                           manifest.memory_capacity(), tier, row_,
+                           {pools_.get_total(Tier::kHot), pools_.get_total(Tier::kCold)}))) {}
+
+  bool may_join(const Group& group, double max_share) const {
+    return group.has_shrunk(max_rows_) ||
+           (manifest_.feature_level() >= kLargePartitionLevel &&
+            group.row_count >= kMinLargePartitionRows * group.ids.size() &&
+            group.row_count <= max_share * fitting_rows_ && fits_on_replicas(group));
+  }
+
+ private:
+  // Search nodes of a lower level hold at most 2^26 rows in a hot partition.
+  static constexpr std::uint32_t kLargePartitionLevel = 2;
+
+  bool fits_on_replicas(const Group& group) const {
+    const auto has_capacity = [&](const std::string& name) {
+      const auto node = pools_.get_nodes().find(name);
+      return node != pools_.get_nodes().end() && node->second.is_usable &&
+             node->second.has_capacity_for_repair(row_ * group.row_count);
+    };
+    const auto& partitions = manifest::get_layout(manifest_, tier_).partitions();
+    return std::ranges::all_of(group.ids, [&](PartitionId id) {
+      return std::ranges::all_of(manifest::find_by_id(partitions, id)->replicas(), has_capacity);
+    });
+  }
+
+  const pb::Manifest& manifest_;
+  const Tier tier_;
+  const ResourcePools pools_;
+  const Footprint row_;
+  const std::uint64_t max_rows_;
+  const double fitting_rows_;  // Unlike max_rows_, it follows the free disk space.
+};
+
 // A group of one for each partition that no job or repair is changing.
 std::map<PartitionId, Group> list_idle_partitions(const ClusterView& view,
                                                   const pb::Manifest& manifest, Tier tier) {
@@ -51,18 +103,19 @@ std::map<PartitionId, Group> list_idle_partitions(const ClusterView& view,
   return groups;
 }
 
-// Starts with each of `siblings` that has shrunk, and adds the nearest ones that fit.
+// Starts with each of `siblings` that may join, and adds the nearest ones that fit.
 std::optional<Group> find_nearby_group(const pb::RoutingTree& tree,
-                                       const std::vector<Group>& siblings, std::uint64_t max_rows) {
+                                       const std::vector<Group>& siblings, const JoinRule& rule) {
   std::vector<PartitionId> ids(siblings.size());
   std::ranges::transform(siblings, ids.begin(), [](const Group& group) { return group.ids[0]; });
   std::vector<std::vector<int>> neighbors;
   for (std::size_t index = 0; index < siblings.size(); ++index) {
     Group group = siblings[index];
-    if (!group.has_shrunk(max_rows)) continue;
+    if (!rule.may_join(group, kMaxShareOfSomeChildren)) continue;
     if (neighbors.empty()) neighbors = routing::list_nearest_partitions(tree, ids, ids.size());
     for (const int neighbor : neighbors[index]) {
-      if (Group sum = group + siblings[neighbor]; sum.has_shrunk(max_rows)) group = std::move(sum);
+      if (Group sum = group + siblings[neighbor]; rule.may_join(sum, kMaxShareOfSomeChildren))
+        group = std::move(sum);
     }
     if (group.ids.size() > 1) return group;
   }
@@ -71,7 +124,7 @@ std::optional<Group> find_nearby_group(const pb::RoutingTree& tree,
 
 std::optional<Group> find_group(const ClusterView& view, const pb::Manifest& manifest, Tier tier) {
   const pb::RoutingTree& tree = manifest::get_layout(manifest, tier).routing();
-  const std::uint64_t max_rows = manifest::get_partition_max_rows(manifest, tier);
+  const JoinRule rule(view, manifest, tier);
   const std::map<PartitionId, Group> idle_partitions = list_idle_partitions(view, manifest, tier);
   const bool can_join_some = routing::can_join_some_children(tree);
   for (const pb::RoutingNode& node : tree.nodes()) {
@@ -82,12 +135,12 @@ std::optional<Group> find_group(const ClusterView& view, const pb::Manifest& man
       const auto sibling = idle_partitions.find(id);
       if (sibling != idle_partitions.end()) all = all + siblings.emplace_back(sibling->second);
     }
-    if (siblings.size() == child_ids.size() && all.has_shrunk(max_rows)) {
+    if (siblings.size() == child_ids.size() && rule.may_join(all, kMaxShareOfAllChildren)) {
       all.joined_id = node.id();
       return all;
     }
     if (!can_join_some) continue;
-    if (auto group = find_nearby_group(tree, siblings, max_rows)) return group;
+    if (auto group = find_nearby_group(tree, siblings, rule)) return group;
   }
   return std::nullopt;
 }

@@ -1,4 +1,5 @@
-// Joins sibling partitions that have shrunk. Not thread-safe.
+// Joins sibling partitions that have shrunk, or that the partition limit has outgrown. Not
+// thread-safe.
 //
 // A join is a job with one build task, whose input is that of all its partitions. Its staged tree
 // is set from the start, so that the builder can route logged rows. The nodes of its first

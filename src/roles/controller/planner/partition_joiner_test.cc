@@ -96,5 +96,25 @@ TEST_F(ImportedJoinTest, FlatTreeJoinsInGroupsOnlyAfterItHasShrunk) {
   EXPECT_TRUE(is_settled());
 }
 
+TEST_F(ImportedJoinTest, LargePartitionsJoinAfterAnUpgradeHasRaisedTheLimit) {
+  settings.partition_max_rows = 16'000'000;
+  add_machines(8, {8, 31, 1000});
+  import_rows(300'000'000, 75'000'000, 150);
+  edit_manifest([](pb::Manifest& next) { next.set_feature_level(manifest::kJoinLevel); });
+  settings = {};
+  planners.clear();
+  run_for_seconds(700);
+  ASSERT_EQ(current.hot().partitions_size(), 6);
+  ASSERT_EQ(current.cold().partitions_size(), 18);
+  edit_manifest([](pb::Manifest& next) { next.set_feature_level(kFeatureLevel); });
+  run_for_seconds(2000);
+  EXPECT_EQ(current.hot().partitions_size(), 1);
+  EXPECT_LE(current.cold().partitions_size(), 7);
+  EXPECT_TRUE(is_settled());
+  const std::uint64_t version = current.version();
+  run_for_seconds(700);
+  EXPECT_EQ(current.version(), version);
+}
+
 }  // namespace
 }  // namespace kestrel::planner

@@ -17,9 +17,12 @@ struct PoolRule {
   // The share of the free space that a partition may take.
   double free_share;
 };
-// Memory pools are measured without their reserve. Most should have room for a second copy.
-constexpr PoolRule kMemoryRule = {kMemoryReserveShare / (1 - kMemoryReserveShare),
-                                  0.5 / (1 - kMemoryReserveShare), 1};
+// Most nodes should have room for a second copy of a partition. A cold one always needs that, so it
+// must fit in the reserve. Memory pools are measured without their reserve.
+constexpr double kPoolShare = 1 / (1 - kMemoryReserveShare);
+constexpr PerTier<PoolRule> kMemoryRules = {
+    PoolRule{kPoolShare / 8, kPoolShare / 2, 1},
+    PoolRule{kPoolShare * kMemoryReserveShare, kPoolShare / 2, 1}};
 constexpr PoolRule kDiskRule = {1.0 / 6, 1.0 / 3, 1 / (1 + kMinDiskReserveShare)};
 
 // Some pool has at least the mean share free, so a partition of that size can always be restored.
@@ -41,8 +44,9 @@ double compute_fitting_partition_rows(const pb::MemoryCapacity& capacity, Tier t
   const double used_bytes = is_memory_shared(capacity)
                                 ? totals[Tier::kHot].memory_bytes + totals[Tier::kCold].memory_bytes
                                 : totals[tier].memory_bytes;
-  const double memory_bytes = compute_fitting_bytes(
-      tier == Tier::kHot ? capacity.hot_memory() : capacity.cold_memory(), used_bytes, kMemoryRule);
+  const double memory_bytes =
+      compute_fitting_bytes(tier == Tier::kHot ? capacity.hot_memory() : capacity.cold_memory(),
+                            used_bytes, kMemoryRules[tier]);
   // A hot node needs no disk for its snapshots.
   if (tier == Tier::kHot) return std::min(memory_bytes, kMaxFileBytes) / row.memory_bytes;
   const double disk_bytes =

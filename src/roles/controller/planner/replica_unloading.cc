@@ -1,5 +1,7 @@
 #include "roles/controller/planner/replica_unloading.h"
 
+#include <set>
+
 #include "cluster/manifest/layout.h"
 
 namespace kestrel::planner {
@@ -22,21 +24,31 @@ bool will_keep_serving(const ClusterView& view, const std::string& name,
   });
 }
 
-// Takes the lowest name, so that the partitions that an import replaces choose the same node.
-std::string select_replica(const ClusterView& view, const pb::Partition& partition,
-                           const pb::Job& job) {
-  std::string selected;
+// Unloads replicas until half of them can load the replacement, so that as many serve after the
+// commit as before it. Takes the lowest names, so that the partitions that an import replaces
+// choose the same nodes.
+void select_replicas(const ClusterView& view, const pb::Job& job, pb::Partition& partition) {
+  const auto is_unloaded = [&](const std::string& name) {
+    return manifest::contains_name(partition.unloaded_replicas(), name);
+  };
+  std::set<std::string> waiting_names;
+  std::size_t responsive_count = 0;
   for (const std::string& name : partition.replicas()) {
-    if (!is_waiting_for_memory(view, name, job) || (!selected.empty() && selected < name)) continue;
+    responsive_count += view.nodes.is_responsive(name) ? 1 : 0;
+    if (!is_unloaded(name) && is_waiting_for_memory(view, name, job)) waiting_names.insert(name);
+  }
+  std::size_t waiting_count = waiting_names.size();
+  for (const std::string& name : waiting_names) {
+    if (!partition.unloaded_replicas().empty() && 2 * waiting_count <= responsive_count + 1) return;
     const auto is_other_serving = [&](const std::string& other) {
-      return other != name && will_keep_serving(view, other, partition, job);
+      return other != name && !is_unloaded(other) && will_keep_serving(view, other, partition, job);
     };
     if (std::ranges::any_of(partition.replicas(), is_other_serving) ||
         view.nodes.lacks_memory_for(name, partition)) {
-      selected = name;
+      partition.add_unloaded_replicas(name);
+      --waiting_count;
     }
   }
-  return selected;
 }
 
 }  // namespace
@@ -44,13 +56,11 @@ std::string select_replica(const ClusterView& view, const pb::Partition& partiti
 void update_unloaded_replicas(const ClusterView& view, pb::Manifest& manifest) {
   for (pb::Partition& partition : *manifest.mutable_hot()->mutable_partitions()) {
     const pb::Job* job = manifest::find_superseding_job(manifest, partition.id());
-    const std::string& name = partition.unloaded_replica();
-    if (job == nullptr) {
-      partition.clear_unloaded_replica();
-    } else if (!manifest::contains_name(partition.replicas(), name) ||
-               !view.nodes.is_responsive(name)) {
-      partition.set_unloaded_replica(select_replica(view, partition, *job));
-    }
+    manifest::erase_matching(*partition.mutable_unloaded_replicas(), [&](const std::string& name) {
+      return job == nullptr || !manifest::contains_name(partition.replicas(), name) ||
+             !view.nodes.is_responsive(name);
+    });
+    if (job != nullptr) select_replicas(view, *job, partition);
   }
 }
 
@@ -58,7 +68,7 @@ bool needs_handoff_for_swap(const ClusterView& view, const pb::Manifest& manifes
   return std::ranges::any_of(manifest.hot().partitions(), [&](const pb::Partition& partition) {
     const pb::Job* job = manifest::find_superseding_job(manifest, partition.id());
     if (job == nullptr || job->tasks(0).after_position() < manifest.watermark() ||
-        !partition.unloaded_replica().empty()) {
+        !partition.unloaded_replicas().empty()) {
       return false;
     }
     std::vector<std::string> names(partition.replicas().begin(), partition.replicas().end());

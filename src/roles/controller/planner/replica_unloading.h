@@ -1,12 +1,12 @@
 // Makes room for a staged hot segment on nodes that cannot hold it beside the one that it replaces.
-// One replica unloads the old segment while another serves it until the commit.
+// Up to half of the replicas unload the old segment while the others serve it until the commit.
 #pragma once
 
 #include "roles/controller/planner/cluster_view.h"
 
 namespace kestrel::planner {
 
-// Sets and clears the unloaded_replica of each hot partition.
+// Sets and clears the unloaded_replicas of each hot partition.
 void update_unloaded_replicas(const ClusterView& view, pb::Manifest& manifest);
 
 // True if the only replica of a partition lacks the memory for a rewrite that omits all handed-off

@@ -12,7 +12,8 @@ class ReplicaUnloadingTest : public PlannerFixture {
     if (status.role() != "hot") return;
     status.set_applied_position(status.name() == lagging_name_ ? 0 : log.position);
     status.set_is_out_of_memory(false);
-    const bool has_unloaded = get_partition().unloaded_replica() == status.name();
+    const bool has_unloaded =
+        manifest::contains_name(get_partition().unloaded_replicas(), status.name());
     for (pb::SegmentStatus& segment : *status.mutable_segments()) {
       if (manifest::find_by_id(current.hot().partitions(), segment.partition_id())) {
         if (has_unloaded) segment.set_is_ready(false);
@@ -25,8 +26,7 @@ class ReplicaUnloadingTest : public PlannerFixture {
   }
 
   void finish_step() override {
-    if (current.hot().partitions().empty() || get_partition().unloaded_replica().empty()) return;
-    unloaded_names_.insert(get_partition().unloaded_replica());
+    for (const auto& name : get_partition().unloaded_replicas()) unloaded_names_.insert(name);
   }
 
   const pb::Partition& get_partition() const {
@@ -43,8 +43,17 @@ TEST_F(ReplicaUnloadingTest, OneReplicaMakesRoomForASplit) {
   EXPECT_GT(current.hot().partitions_size(), 1);
   EXPECT_THAT(unloaded_names_, testing::ElementsAre("hot-0"));
   for (const auto& partition : current.hot().partitions())
-    EXPECT_EQ(partition.unloaded_replica(), "");
+    EXPECT_THAT(partition.unloaded_replicas(), testing::IsEmpty());
   EXPECT_EQ(current.watermark(), 0);
+}
+
+TEST_F(ReplicaUnloadingTest, HalfOfManyReplicasMakeRoom) {
+  settings.partition_replicas = 7;
+  add_nodes("hot", 5);
+  add_nodes("cold", 5);
+  start_with_rows(150'000);
+  EXPECT_GT(current.hot().partitions_size(), 1);
+  EXPECT_THAT(unloaded_names_, testing::ElementsAre("hot-0", "hot-1", "hot-2"));
 }
 
 TEST_F(ReplicaUnloadingTest, LaggingReplicaIsNotReliedOn) {

@@ -12,8 +12,8 @@
 namespace kestrel::planner {
 
 // The share of a memory pool that stays free for the copy of a partition that is being replaced. A
-// larger copy waits until a replica has unloaded the original (replica_unloading.h).
-inline constexpr double kMemoryReserveShare = 1.0 / 8;
+// larger hot copy waits until a replica has unloaded the original (replica_unloading.h).
+inline constexpr double kMemoryReserveShare = 1.0 / 16;
 // A disk keeps at least this share of its reserve, even if it restores a lost replica.
 inline constexpr double kMinDiskReserveShare = 0.5;
 
