@@ -1,7 +1,5 @@
 #include "index/graph/bulk_linker.h"
 
-#include <ranges>
-
 #include "base/lease.h"
 #include "base/parallel.h"
 #include "index/graph/edge_refinement.h"
@@ -74,14 +72,13 @@ void add_reverse_edges(Layer& layer, std::size_t thread_count) {
 // A node that many lists hold covers many others, so it gets the first chance.
 void promote_nodes(SearchGraph& graph, std::size_t layer_index, const NeighborLists& lists) {
   std::vector<std::uint32_t> list_counts(graph.layers[layer_index].nodes.size());
-  const auto owners =
-      std::views::iota(std::size_t{lists.first_owner}, lists.first_owner + lists.counts.size());
-  for (const std::uint32_t index : owners) {
+  const std::size_t end = lists.first_owner + lists.counts.size();
+  for (std::uint32_t index = lists.first_owner; index < end; ++index) {
     for (const Neighbor& neighbor : lists.get_neighbors(index)) ++list_counts[neighbor.index];
   }
   std::vector<ScoredNode> neighbors;
   for (std::uint32_t pass = kPromotionPassCount; pass-- > 0;) {
-    for (const std::uint32_t index : owners) {
+    for (std::uint32_t index = lists.first_owner; index < end; ++index) {
       if (std::min(list_counts[index] / kListsPerPass, kPromotionPassCount - 1) != pass) continue;
       neighbors.clear();
       for (const Neighbor& neighbor : lists.get_neighbors(index)) {

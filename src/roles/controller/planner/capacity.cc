@@ -3,7 +3,6 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <ranges>
 
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/partition_size.h"
@@ -85,7 +84,8 @@ std::vector<double> list_machine_bytes(const ResourcePools& pools, Tier tier, Po
         std::max<double>(get_bytes(node), 0) / (node.*pool)->node_counts[tier];
   }
   std::vector<double> byte_counts;
-  std::ranges::copy(std::views::values(machine_bytes), std::back_inserter(byte_counts));
+  byte_counts.reserve(machine_bytes.size());
+  for (const auto& [machine, byte_count] : machine_bytes) byte_counts.push_back(byte_count);
   std::ranges::sort(byte_counts);
   return byte_counts;
 }
