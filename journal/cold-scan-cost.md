@@ -51,6 +51,11 @@ Recall went from 0.9843 to 0.9852 and from 0.9850 to 0.9848, with equal reads.
 - No gain: prefetching 1, 2 or 3 cells ahead. Allocation is 1% of the benchmark's time, and stays. In a
   lightly loaded node it is 5%, requests included.
 
+**The pipeline biased the calibration.** A secondary probe starts without a bound, so a late bound gave it
+free cells that a seeded search does not get. With that, and 24 cells per step instead of 16, `listings` in 7
+partitions got secondary widths of up to 9 instead of 12, and its seeded recall fell from 0.979 to 0.972.
+Steps are 16 cells again, and calibration drains the pipeline after each: 0.978. The times above are with 24.
+
 A buyer who sees a tenth gained only 4% from the pipeline. That search tests the tags of 8,900 nodes at
 about 26 ns each, as much as their magnitudes would cost, so the order of the two does not matter.
 

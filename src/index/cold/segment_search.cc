@@ -27,7 +27,7 @@ constexpr float kEdgeSourceRadius = 1.25F;
 constexpr float kUsualHitCount = 10;
 // See CandidatePool::is_bounded_by_min_score.
 constexpr float kMinScoreSlack = 1.1F;
-constexpr std::size_t kCellsPerStep = 24;
+constexpr std::size_t kCellsPerStep = 16;
 constexpr std::size_t kSelectedCellsPerStep = 128;
 constexpr std::size_t kShortListRowCount = 4096;
 constexpr std::size_t kListedRowsPerStep = 1024;
@@ -285,6 +285,9 @@ class Search {
                                       nearest->compute_scan_distance(pool_.get_admission_bound())),
           /*are_nearest_cells=*/false);
       nearest->scanner.scan_queued_cells();
+      // A search without seeds scans further while its bound is in the pipeline. Calibration must
+      // not rely on that.
+      if (trial_widths_) nearest->scanner.drain_pipeline();
     }
     return true;
   }
