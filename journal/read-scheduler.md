@@ -29,8 +29,8 @@ of the busy cores.
 
 ## Which searches go on beyond their allowance
 
-The node cannot know a search's size, so whatever it grants a mildly expensive search it also grants a
-random vector. These options were rejected by calculation, not built:
+Without a [prediction](#predicted-work), whatever a node grants a mildly expensive search it also grants a
+huge one. These options were rejected by calculation, not built:
 
 | Option | Fault |
 |---|---|
@@ -59,6 +59,27 @@ allowance. A random vector is only a few allowances large at this size, so the s
 
 Known limit: below a tenth of ordinary load, expensive searches that need more than the idle capacity
 are stopped by each node separately, and part of their work is wasted.
+
+## Predicted work
+
+At 300M images, each random vector still spent its allowance and then ended partial. It also drained the bucket that
+searches of named merchants need. An index now declares the work of a far query, and a busy thread stops it at once.
+
+A prediction from the bound alone would also stop filtered searches, whose early bound is loose. So the index first requires
+that the query is far from all rows, visible or not, on its calibrated scale from near queries (0) to random vectors (1).
+
+| Measured, on the reference corpus | Hot | Cold |
+|---|---|---|
+| Threshold on that scale | 0.7 | 0.5 |
+| Highest ordinary query, also with `limit` 100 or a tenth visible, in one partition of 12M rows | 0.57 of 1,000 | -0.18 of 200 |
+| Random vectors there: 5th percentile, median | 0.73, 1.04 | 0.61, 1.32 |
+| Ordinary searches beyond the threshold, with 5M images in 9 partitions per tier | 4 of about 50,000 | 3 of about 10,000 |
+| Work of a random vector in the 12M partition, in units; work before the prediction | 6.4M; about 0.4M | 3.0M; 0.1M |
+| Prediction | An eighth of a scan | Sampled cells within the bound: 0.28 to 1.2 times the work (5% to 95%) |
+
+The hot figures used a calibrated distance of random vectors, 0.996 in the 12M partition. The code derives it from the node count
+instead, as 0.972, and uses 0.75, which is the same threshold there. Ordinary searches beyond the threshold stop only if their prediction also exceeds twice the allowance. The hot fraction comes
+from one corpus. The saving at 300M images is **not measured** here.
 
 ## CPU quotas and shared machines
 

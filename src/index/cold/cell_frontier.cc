@@ -140,6 +140,31 @@ std::span<const std::uint32_t> CellFrontier::pop_cells(std::size_t max_count, fl
   return popped_cells_;
 }
 
+void CellFrontier::estimate_cell_distances(std::uint32_t group) {
+  cell_keys_.clear();
+  score_cells(group);
+  cell_distances_.resize(cell_keys_.size());
+  simd::estimate_min_distances(cell_keys_.data(), tree_.get_cell_extents(group), scan_width_,
+                               distance_error_, cell_distances_.data());
+}
+
+float CellFrontier::estimate_cell_share(float distance) {
+  constexpr std::size_t kSampledGroupCount = 32;
+  const std::size_t group_count = tree_.groups.size() - 1;
+  const std::size_t sample_count = std::min(kSampledGroupCount, group_count);
+  float near_count = 0;
+  float cell_count = 0;
+  for (std::size_t sample = 0; sample < sample_count; ++sample) {
+    const std::size_t group = sample * group_count / sample_count;
+    cell_count += tree_.groups[group + 1].first_cell - tree_.groups[group].first_cell;
+    if (group_distances_[group] > distance) continue;
+    estimate_cell_distances(group);
+    near_count += std::ranges::count_if(
+        cell_distances_, [=](float cell_distance) { return cell_distance <= distance; });
+  }
+  return near_count / std::max(cell_count, 1.0F);
+}
+
 void CellFrontier::open_groups(float max_distance) {
   for (std::size_t index = 0; index <= popped_groups_.size(); ++index) {
     if (index < popped_groups_.size()) {
@@ -148,11 +173,7 @@ void CellFrontier::open_groups(float max_distance) {
     }
     if (index == 0) continue;
     const std::uint32_t group = popped_groups_[index - 1];
-    cell_keys_.clear();
-    score_cells(group);
-    cell_distances_.resize(cell_keys_.size());
-    simd::estimate_min_distances(cell_keys_.data(), tree_.get_cell_extents(group), scan_width_,
-                                 distance_error_, cell_distances_.data());
+    estimate_cell_distances(group);
     queue_range(cell_distances_, tree_.groups[group].first_cell, max_distance);
   }
   popped_groups_.clear();

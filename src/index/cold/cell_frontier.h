@@ -41,6 +41,9 @@ class CellFrontier {
   std::span<const std::uint32_t> pop_cells(std::size_t max_count, float distance,
                                            float max_distance);
 
+  // Estimates the share of all cells that lie within `distance`, from a sample of the groups.
+  float estimate_cell_share(float distance);
+
   // The estimate for the nearest cell.
   float get_nearest_distance() const { return nearest_distance_; }
   std::size_t get_scored_centroid_count() const { return scored_centroid_count_; }
@@ -50,6 +53,8 @@ class CellFrontier {
   void score_cells(std::uint32_t group);
   // Returns the group, and the cell's index within it, for an index into the nearest groups' keys.
   std::pair<std::uint32_t, std::uint32_t> locate_nearest_key(std::uint32_t index) const;
+  // Replaces cell_keys_ and cell_distances_ with those of the group.
+  void estimate_cell_distances(std::uint32_t group);
   void open_groups(float max_distance);
   void queue_range(std::span<const float> distances, std::uint32_t first_id, float max_distance);
 

@@ -42,4 +42,9 @@ float choose_scan_width(const ScanWidths& widths, const ResidentSections& reside
                    std::min(far_share, 1.0F));
 }
 
+bool is_far_query(const ScanWidths& widths, const CellFrontier& frontier) {
+  return widths.far_distance > widths.near_distance &&
+         frontier.get_centroid_distance() > (widths.near_distance + widths.far_distance) / 2;
+}
+
 }  // namespace kestrel::cold

@@ -17,4 +17,7 @@ float choose_scan_width(const ScanWidths& widths, const ResidentSections& reside
                         const CellFrontier& frontier, const Vector& query, float visible_share,
                         bool is_secondary, bool shares_bound);
 
+// Whether the query's nearest cell lies over halfway from widths.near_distance to far_distance.
+bool is_far_query(const ScanWidths& widths, const CellFrontier& frontier);
+
 }  // namespace kestrel::cold

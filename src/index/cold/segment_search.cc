@@ -35,6 +35,10 @@ constexpr WorkUnits kSegmentCost = 3000;
 constexpr WorkUnits kCentroidCost = 4;
 // Evaluating one merchant's visibility.
 constexpr WorkUnits kMerchantCost = 2;
+// After this much work, the bound of a far query predicts its scan.
+constexpr WorkUnits kPredictionWork = 100'000;
+// The work of a scan per code, with its share of cells, candidates and reads.
+constexpr WorkUnits kPredictedCodeCost = 2;
 
 // Reads cost more than the scan, so a low effort mostly saves reads.
 float get_scan_effort(const SearchQuery& query) {
@@ -164,6 +168,7 @@ class Search {
     }
     while (true) {
       while (charge_budget() && !pool_.needs_early_read() && scan_next_cells()) {
+        if (!has_declared_work_ && charged_work_ >= kPredictionWork) declare_far_work();
       }
       if (is_stopped_) return;
       for (SegmentSearch& segment : segments_) segment.scanner.flush_nodes();
@@ -186,6 +191,21 @@ class Search {
     is_stopped_ = true;
     for (SearchTarget& target : targets_) target.status.Update(status);
     return false;
+  }
+
+  // Filters only move the bound, so they never make a query far. A list ends the scan early.
+  void declare_far_work() {
+    has_declared_work_ = true;
+    if (query_.is_exhaustive) return;
+    for (SegmentSearch& segment : segments_) {
+      if (segment.target.routing_gap > 0 || segment.list_plan || segment.is_listed ||
+          !is_far_query(segment.widths, segment.frontier)) {
+        continue;
+      }
+      const float share = segment.frontier.estimate_cell_share(
+          segment.compute_scan_distance(pool_.predict_score_bound()));
+      declare_work(query_, share * segment.file.resident.signs.size() * kPredictedCodeCost);
+    }
   }
 
   void start_segment(SegmentSearch& segment) {
@@ -417,6 +437,7 @@ class Search {
   SearchStatistics statistics_;
   WorkUnits charged_work_ = 0;
   bool is_stopped_ = false;
+  bool has_declared_work_ = false;
   // Of the current round.
   std::vector<PageRead> reads_;
   std::vector<SegmentSearch*> read_segments_;

@@ -360,6 +360,23 @@ TEST_F(SegmentSearchTest, FarQueryScansWiderUnderABoundOfOtherSegments) {
   EXPECT_EQ(choose_scan_width(widths, resident, frontier, vector, 1, false, true), 4);
 }
 
+TEST_F(SegmentSearchTest, OnlyFarQueriesDeclareTheirWork) {
+  add_segment(make_rows(4 * kLargeRowCount));
+  std::array<int, 2> declaration_counts{};
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const bool is_random = seed % 2 == 1;
+    SearchQuery query = make_query(is_random ? perturb_vector({}, 1, seed)
+                                             : synthetic::embed_query(seed * 1000, seed));
+    query.limit = 100;
+    index::WorkBudget budget(Deadline::max(), nullptr,
+                             [&](index::WorkUnits) { ++declaration_counts[is_random ? 1 : 0]; });
+    query.budget = &budget;
+    search_unchecked(query);
+  }
+  EXPECT_EQ(declaration_counts[0], 0);
+  EXPECT_GT(declaration_counts[1], 50);
+}
+
 TEST_F(SegmentSearchTest, WorkLimitInterruptsAnOversizedCell) {
   std::vector<ImageRow> rows = make_rows(kLargeRowCount);
   const Vector center = synthetic::embed_image(0);

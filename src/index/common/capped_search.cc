@@ -48,10 +48,12 @@ class CappedSearch {
   bool run_pass(SearchQuery query, HitCollector& hits) {
     const Status interruption = absl::FailedPreconditionError("a merchant dominates the search");
     WorkUnits charged_work = 0;
-    WorkBudget budget(Deadline::max(), [&](WorkUnits work) {
+    const auto checkpoint = [&](WorkUnits work) {
       RETURN_IF_ERROR(charge_work(query_, work - std::exchange(charged_work, work)));
       return hits.get_dominant_merchant() ? interruption : Status();
-    });
+    };
+    WorkBudget budget(Deadline::max(), checkpoint,
+                      [this](WorkUnits work) { declare_work(query_, work); });
     query.budget = &budget;
     std::vector<SearchTarget> targets(targets_.begin(), targets_.end());
     const SearchStatistics statistics = search_function_(query, targets, hits);

@@ -46,6 +46,10 @@ inline Status charge_work(const SearchQuery& query, WorkUnits work) {
   return query.budget->get_status();
 }
 
+inline void declare_work(const SearchQuery& query, WorkUnits partition_work) {
+  if (query.budget != nullptr) query.budget->declare_work(partition_work);
+}
+
 struct Hit {
   ImageId image_id;
   ProductId product_id;

@@ -21,11 +21,16 @@ class WorkBudget {
   // Receives the total work so far, and returns an error to stop the search. It may switch to
   // other searches on the same thread.
   using Checkpoint = std::function<Status(WorkUnits)>;
+  // Receives the argument of declare_work(). To stop the search, the next checkpoint must fail.
+  using PredictionHandler = std::function<void(WorkUnits)>;
   // The work between two comparisons with the deadline and two calls of the checkpoint.
   static constexpr WorkUnits kCheckpointInterval = 20'000;
 
-  explicit WorkBudget(Deadline deadline = Deadline::max(), Checkpoint checkpoint = nullptr)
-      : deadline_(deadline), checkpoint_(std::move(checkpoint)) {}
+  explicit WorkBudget(Deadline deadline = Deadline::max(), Checkpoint checkpoint = nullptr,
+                      PredictionHandler prediction_handler = nullptr)
+      : deadline_(deadline),
+        checkpoint_(std::move(checkpoint)),
+        prediction_handler_(std::move(prediction_handler)) {}
 
   // Returns false if the search must stop, and from then on. An index calls it before it starts, at
   // least every few tens of microseconds, and before each round of disk reads. It holds no lock and
@@ -34,6 +39,14 @@ class WorkBudget {
   [[nodiscard]] bool charge_work(WorkUnits work) {
     spent_work_ += work;
     return spent_work_ < next_checkpoint_work_ || run_checkpoint();
+  }
+
+  // An index calls this early in the query's own partition, if the query is about as far from all
+  // rows as a random vector. Such a query needs every partition, and about `partition_work` in
+  // each. The next charge_work() reports whether the search goes on.
+  void declare_work(WorkUnits partition_work) {
+    if (prediction_handler_) prediction_handler_(partition_work);
+    next_checkpoint_work_ = 0;
   }
 
   // OK, kDeadlineExceeded or the checkpoint's error, such as make_work_limit_error().
@@ -45,6 +58,7 @@ class WorkBudget {
 
   Deadline deadline_;
   Checkpoint checkpoint_;
+  PredictionHandler prediction_handler_;
   WorkUnits spent_work_ = 0;
   WorkUnits next_checkpoint_work_ = 0;
   Status status_;

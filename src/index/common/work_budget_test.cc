@@ -30,6 +30,20 @@ TEST(WorkBudgetTest, StaysStoppedAfterTheCheckpointFails) {
   EXPECT_TRUE(is_work_limit_error(budget.get_status()));
 }
 
+TEST(WorkBudgetTest, DeclaredWorkCanStopTheNextCharge) {
+  WorkUnits declared_work = 0;
+  WorkBudget budget(
+      Deadline::max(),
+      [&](WorkUnits total) {
+        return declared_work > 0 ? make_work_limit_error(total, 1) : Status();
+      },
+      [&](WorkUnits work) { declared_work = work; });
+  EXPECT_TRUE(budget.charge_work(0));
+  budget.declare_work(7);
+  EXPECT_EQ(declared_work, 7);
+  EXPECT_FALSE(budget.charge_work(0));
+}
+
 TEST(WorkBudgetTest, ExpiredDeadlineStopsTheFirstCharge) {
   WorkBudget budget(Clock::now());
   EXPECT_FALSE(budget.charge_work(0));

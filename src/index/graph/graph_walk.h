@@ -79,6 +79,7 @@ class GraphWalk {
   bool is_visited(std::uint32_t index) const {
     return (bottom_->visited_words[index / 32] >> index % 32 & 1) != 0;
   }
+  float get_nearest_distance() const { return nearest_distance_; }
   // These count from start_search, over all layers.
   std::size_t get_distance_count() const { return distance_count_; }
   std::size_t get_scanned_count() const { return scanned_count_; }  // Not part of the above.

@@ -305,7 +305,8 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
     const auto guard = data.epochs.enter_read();
     Calibration calibration = data.calibration.load();
     calibration.scale_margins(effort);
-    target.status = search_index(data, query, calibration, hits, statistics);
+    target.status =
+        search_index(data, query, calibration, target.routing_gap <= 0, hits, statistics);
   }
   return statistics;
 }

@@ -20,10 +20,26 @@ constexpr double kFilterExponent = 0.55;
 // If the typical graph search costs more than the scan, an easy query still gets this fraction.
 constexpr WorkUnits kScanWorkPerTrialWork = 6;
 
+// A query is far if, after this multiple of the typical graph work, its nearest node is still this
+// share of the way from Calibration::near_distance to the far distance. Its walk then costs at
+// least this fraction of a scan.
+constexpr WorkUnits kPredictionWorkFactor = 4;
+constexpr float kMinFarShare = 0.75F;
+constexpr WorkUnits kScanWorkPerFarWork = 8;
+// No query is far unless the far distance exceeds near_distance by this share.
+constexpr float kMinFarRange = 0.1F;
+
 // A region scan typically costs as much as an exact scan of this many rows, plus this fraction of
 // the listed ones.
 constexpr std::size_t kMinRegionRowCount = 3000;
 constexpr std::size_t kListedRowsPerScannedRow = 28;
+
+// Returns the distance of a random vector's tenth nearest node, if the nodes were spread uniformly.
+// About a tenth of (1 - cosine^2)^((kDimension - 1) / 2) of them exceed such a cosine.
+float estimate_far_distance(std::size_t node_count) {
+  const double tail = 100.0 / std::max<std::size_t>(node_count, 100);
+  return graph::convert_to_length(std::sqrt(1 - std::pow(tail, 2.0 / (kDimension - 1))));
+}
 
 // The lists of one column that pass its filter.
 struct ListSelection {
@@ -47,13 +63,14 @@ struct RegionPlan {
 
 class IndexSearch {
  public:
-  IndexSearch(RowMatcher& matcher, const Calibration& calibration,
+  IndexSearch(RowMatcher& matcher, const Calibration& calibration, bool is_primary,
               index::SearchStatistics& statistics)
       : matcher_(matcher),
         data_(matcher.get_data()),
         query_(matcher.get_query()),
         calibration_(calibration),
-        statistics_(statistics) {}
+        statistics_(statistics),
+        may_declare_work_(is_primary) {}
 
   void run_search() {
     if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
@@ -89,6 +106,23 @@ class IndexSearch {
 
   WorkUnits get_scan_work() const { return std::min(get_exact_scan_work(), region_plan_.work); }
 
+  // The margin must suffice for nearly all queries, so a search costs about twice the mean need.
+  WorkUnits get_typical_graph_work() const {
+    return std::max(kMinGraphWork, 2 * kWalkCostPerDistance * calibration_.distance_count);
+  }
+
+  // The walk ignores filters, so neither they nor the limit make a query far.
+  void declare_far_work(const GraphSearch& search) {
+    if (matcher_.get_spent_work() < kPredictionWorkFactor * get_typical_graph_work()) return;
+    may_declare_work_ = false;
+    const float range = estimate_far_distance(data_.get_bottom_layer().get_node_count()) -
+                        calibration_.near_distance;
+    if (calibration_.near_distance > 0 && range > kMinFarRange * calibration_.near_distance &&
+        search.get_nearest_distance() > calibration_.near_distance + kMinFarShare * range) {
+      declare_work(query_, get_scan_work() / kScanWorkPerFarWork);
+    }
+  }
+
   // Returns 0 if the scan is cheaper for any query.
   WorkUnits get_max_graph_work() const {
     const auto get_share = [&](double row_count) {
@@ -96,11 +130,8 @@ class IndexSearch {
     };
     const double share = get_share(matcher_.get_eligible_row_count()) *
                          get_share(merchants_.row_count) * get_share(categories_.row_count);
-    // The margin must suffice for nearly all queries, so a search costs about twice the mean need.
-    const WorkUnits graph_work =
-        std::max(kMinGraphWork, 2 * kWalkCostPerDistance * calibration_.distance_count);
     const double break_even_work = get_scan_work() * std::pow(share, kFilterExponent);
-    if (graph_work < break_even_work) return get_scan_work();
+    if (get_typical_graph_work() < break_even_work) return get_scan_work();
     return kMinGraphWork < break_even_work / kScanWorkPerTrialWork
                ? get_scan_work() / kScanWorkPerTrialWork
                : 0;
@@ -164,6 +195,7 @@ class IndexSearch {
            matcher_.get_spent_work() < get_max_graph_work()) {
       has_converged = search.run_until(std::min(work_limit, get_max_graph_work()));
       if (!has_converged && matcher_.are_most_rows_hidden()) select_merchants();
+      if (!has_converged && may_declare_work_) declare_far_work(search);
       work_limit *= 2;
     }
     statistics_.distance_count += search.get_distance_count();
@@ -215,16 +247,17 @@ class IndexSearch {
   ListSelection categories_;
   RegionPlan region_plan_;
   bool has_selected_merchants_ = false;
+  bool may_declare_work_;
 };
 
 }  // namespace
 
 Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    const Calibration& calibration, index::HitCollector& hits,
+                    const Calibration& calibration, bool is_primary, index::HitCollector& hits,
                     index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
   RowMatcher matcher(data, query, scorer, hits);
-  IndexSearch(matcher, calibration, statistics).run_search();
+  IndexSearch(matcher, calibration, is_primary, statistics).run_search();
   return matcher.is_stopped() ? query.budget->get_status() : Status();
 }
 

@@ -12,8 +12,9 @@
 namespace kestrel::hot {
 
 // Adds to `hits` and `statistics`. Fails only if the query's budget stops the search.
+// `is_primary` means that the query's own vector belongs to this partition.
 Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    const Calibration& calibration, index::HitCollector& hits,
+                    const Calibration& calibration, bool is_primary, index::HitCollector& hits,
                     index::SearchStatistics& statistics);
 
 }  // namespace kestrel::hot

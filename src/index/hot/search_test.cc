@@ -161,6 +161,29 @@ TEST_F(SearchTest, BudgetStopsALongSearch) {
   }
 }
 
+TEST_F(SearchTest, OnlyFarQueriesDeclareTheirWorkInTheirOwnPartition) {
+  generate_rows(200'000);
+  create_index(data_.rows.size());
+  query_.limit = 100;
+  const auto count_declarations = [&](std::span<const Vector> vectors, float routing_gap) {
+    std::size_t count = 0;
+    for (const Vector& vector : vectors) {
+      index::WorkBudget budget(Deadline::max(), nullptr, [&](index::WorkUnits) { ++count; });
+      query_.vector = vector;
+      query_.budget = &budget;
+      index::HitCollector hits(query_.limit, true);
+      index::SearchTarget target{.index = index_.get(), .routing_gap = routing_gap};
+      search_indexes(query_, {&target, 1}, hits);
+    }
+    return count;
+  };
+  std::vector<Vector> axes(kDimension);
+  for (std::size_t axis = 0; axis < kDimension; ++axis) axes[axis][axis] = 1;
+  EXPECT_EQ(count_declarations(data_.queries, 0), 0);
+  EXPECT_GT(count_declarations(axes, 0), axes.size() / 2);
+  EXPECT_EQ(count_declarations(axes, 0.1F), 0);
+}
+
 TEST_F(SearchTest, TimeFilterHoldsForOrderedAndUnorderedTimes) {
   generate_rows(kRowCount / 2);
   query_.min_uploaded_at_ms = 5000;

@@ -19,6 +19,8 @@ constexpr Seconds kMaxThreadCredit{0.02};
 // because a search needs idle capacity on all of its nodes, or the work of each is wasted.
 constexpr double kMaxIdleLoad = 0.1;
 constexpr double kMinShare = 0.02;
+// An expensive search is rare if the thread has had no other one for this long.
+constexpr std::chrono::seconds kRareSearchInterval{1};
 // The rest of a CPU quota is left for sockets, the log and bursts.
 constexpr double kUsableQuotaShare = 0.9;
 // What a thread that yields keeps of a core that another process would use entirely. It pauses four
@@ -76,6 +78,12 @@ Clock::duration CpuBudget::predict_background_duration(Clock::duration cpu_time)
   return std::chrono::duration_cast<Clock::duration>(
       std::max<Seconds>((cpu_time - background_credit_) / get_background_share(),
                         cpu_time / std::max(kMinShare, 1 - foreground_load_)));
+}
+
+bool CpuBudget::admit_expensive_search(Clock::duration cpu_time, Clock::duration timeout) {
+  const bool is_rare =
+      updated_at_ >= std::exchange(next_rare_search_at_, updated_at_ + kRareSearchInterval);
+  return is_rare || ordinary_load_ + delay_load_ < kMaxIdleLoad || cpu_time < kMinShare * timeout;
 }
 
 double CpuBudget::get_background_share() const {

@@ -43,6 +43,9 @@ class CpuBudget {
   bool allows_background() const { return allows_foreground() && background_credit_ > Seconds(); }
   // Returns the wall time in which background reads can expect to get `cpu_time`.
   Clock::duration predict_background_duration(Clock::duration cpu_time) const;
+  // Returns whether a search that is predicted to need `cpu_time` goes on. A busy thread admits it
+  // only within a long `timeout`, or if such searches are rare.
+  bool admit_expensive_search(Clock::duration cpu_time, Clock::duration timeout);
 
  private:
   using Seconds = std::chrono::duration<double>;
@@ -55,6 +58,7 @@ class CpuBudget {
   const bool has_quota_;
   bool is_yielding_ = false;
   Clock::time_point updated_at_;
+  Clock::time_point next_rare_search_at_;
   // Moving averages of shares of wall time.
   double foreground_load_ = 0;
   double ordinary_load_ = 0;

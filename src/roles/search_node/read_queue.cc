@@ -22,6 +22,8 @@ constexpr int kLateDivisor = 20;
 // their timeout are refused. A backlog that drains sooner, such as after a stall, loses nothing.
 constexpr int kSheddingDivisor = 2;
 constexpr auto kOverloadDuration = 250ms;
+// A prediction below this multiple of the allowance stops no read.
+constexpr index::WorkUnits kPredictionMargin = 2;
 
 bool has_waited(const ReadQueue::Entry& entry, int timeout_divisor, Clock::time_point now) {
   return now - entry.arrived_at > (entry.deadline - entry.arrived_at) / timeout_divisor;
@@ -98,6 +100,16 @@ void ReadQueue::charge_time(Entry& entry, Clock::duration cpu_time) {
   }
 }
 
+void ReadQueue::review_prediction(Entry& entry, index::WorkUnits search_work,
+                                  Clock::time_point now) {
+  if (!entry.allowance || entry.stop_reason || search_work / kPredictionMargin <= *entry.allowance)
+    return;
+  if (!cpu_budget_.admit_expensive_search(std::chrono::nanoseconds(search_work),
+                                          entry.deadline - now)) {
+    entry.stop_reason = pb::TARGET_OUTCOME_WORK_LIMIT;
+  }
+}
+
 void ReadQueue::remove_read(Entry& entry) {
   if (!entry.is_started) {
     entry.client->queued.erase(std::ranges::find(entry.client->queued, &entry));
@@ -106,7 +118,8 @@ void ReadQueue::remove_read(Entry& entry) {
   }
   std::erase(started_, &entry);
   --entry.client->started_count;
-  if (entry.is_concurrent && entry.allowance && !entry.is_background())
+  if (entry.is_concurrent && entry.allowance && !entry.is_background() &&
+      entry.stop_reason != pb::TARGET_OUTCOME_WORK_LIMIT)
     cpu_budget_.add_ordinary_time(entry.cpu_time);
 }
 

@@ -53,7 +53,9 @@ class ReadQueue {
     std::optional<pb::TargetOutcome> stop_reason;
     Client* client = nullptr;
 
-    bool is_over_allowance() const { return allowance && spent_work > *allowance; }
+    bool is_over_allowance() const {
+      return (allowance && spent_work > *allowance) || stop_reason == pb::TARGET_OUTCOME_WORK_LIMIT;
+    }
     bool is_background() const;
     // How long it should run before the next take_read().
     Clock::duration get_time_slice() const;
@@ -67,6 +69,9 @@ class ReadQueue {
   // none may run now, which can change with time alone: ask again after kRetryInterval.
   Entry* take_read(Clock::time_point now);
   void charge_time(Entry& entry, Clock::duration cpu_time);
+  // Sets the stop_reason of a started read if `search_work`, which is predicted for all nodes of
+  // its search, is far beyond its allowance and the thread cannot spare that much.
+  void review_prediction(Entry& entry, index::WorkUnits search_work, Clock::time_point now);
   void remove_read(Entry& entry);
 
   // Returns the oldest read of the client with the most that have not started, or null.

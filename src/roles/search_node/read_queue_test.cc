@@ -20,6 +20,7 @@ struct Stream {
   Clock::duration timeout = 300ms;
   std::optional<index::WorkUnits> allowance = 4'000'000;
   bool is_low_priority = false;
+  bool declares_cost = false;  // After 0.2 ms of CPU time.
 
   Clock::time_point next_arrival_time;
   std::size_t pending_count = 0;
@@ -60,8 +61,11 @@ class ReadQueueTest : public testing::Test {
         continue;
       }
       const Clock::duration remaining = read->stream->cost - read->cpu_time;
-      const Clock::duration time =
-          read->stop_reason ? 0us : std::min(remaining, read->get_time_slice());
+      Clock::duration time = read->stop_reason ? 0us : std::min(remaining, read->get_time_slice());
+      if (read->stream->declares_cost && !read->stop_reason && read->spent_work == 0) {
+        time = 200us;
+        queue.review_prediction(*read, read->stream->cost / 1ns, now);
+      }
       now += (1 + delay_ratio) * time;
       read->spent_work += time / 1ns;
       read->stream->cpu_time += time;
@@ -146,6 +150,37 @@ TEST_F(ReadQueueTest, UnderLoadExpensiveSearchesStopNearTheirAllowanceAndMildOne
   EXPECT_EQ(mild.get_complete_share(), 1);
   EXPECT_GT(expensive.outcome_counts[pb::TARGET_OUTCOME_WORK_LIMIT], 700);
   EXPECT_LT(expensive.cpu_time / expensive.get_total_count(), 5.5ms);
+}
+
+TEST_F(ReadQueueTest, UnderLoadPredictedExpensiveSearchesStopAtOnceAndLeaveTheCreditToOthers) {
+  Stream ordinary{.rate = 3500};
+  Stream mild{.cost = 7ms, .rate = 3, .declares_cost = true};
+  Stream expensive{.cost = 100ms, .rate = 40, .declares_cost = true};
+  run_streams({&ordinary, &mild, &expensive});
+  EXPECT_EQ(ordinary.get_complete_share(), 1);
+  EXPECT_EQ(mild.get_complete_share(), 1);
+  EXPECT_GT(expensive.outcome_counts[pb::TARGET_OUTCOME_WORK_LIMIT], 700);
+  EXPECT_LT(expensive.cpu_time / expensive.get_total_count(), 0.5ms);
+}
+
+TEST_F(ReadQueueTest, PredictedExpensiveSearchesCompleteOnAnIdleThread) {
+  Stream sequential{.cost = 250ms, .connection_count = 1, .declares_cost = true};
+  run_streams({&sequential});
+  EXPECT_EQ(sequential.get_complete_share(), 1);
+}
+
+TEST_F(ReadQueueTest, UnderLoadPredictedExpensiveSearchesCompleteIfRare) {
+  Stream ordinary{.rate = 3500};
+  Stream expensive{.cost = 50ms, .rate = 0.3, .declares_cost = true};
+  run_streams({&ordinary, &expensive});
+  EXPECT_GE(expensive.latencies.size(), 3);
+}
+
+TEST_F(ReadQueueTest, UnderLoadPredictedExpensiveSearchesCompleteWithinALongTimeout) {
+  Stream ordinary{.rate = 3500};
+  Stream expensive{.cost = 20ms, .connection_count = 1, .timeout = 3s, .declares_cost = true};
+  run_streams({&ordinary, &expensive});
+  EXPECT_EQ(expensive.get_complete_share(), 1);
 }
 
 TEST_F(ReadQueueTest, FloodOfAnotherClientLeavesOrdinarySearchesComplete) {

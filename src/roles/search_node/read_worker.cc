@@ -133,10 +133,13 @@ bool ReadWorker::run_time_slice(Read& read, Clock::time_point& now) {
 }
 
 void ReadWorker::run_fiber(Read& read) {
-  index::WorkBudget budget(read.deadline, [this, &read](index::WorkUnits spent_work) {
+  const auto checkpoint = [this, &read](index::WorkUnits spent_work) {
     read.spent_work = spent_work;
     if (!read.stop_reason && Clock::now() >= time_slice_end_) fibers_->yield_fiber(*read.fiber);
     return read.stop_reason ? absl::CancelledError("the scheduler stopped the read") : Status();
+  };
+  index::WorkBudget budget(read.deadline, checkpoint, [this, &read](index::WorkUnits work) {
+    queue_.review_prediction(read, work * read.request.partition_count(), Clock::now());
   });
   options_.execute_read(read, budget);
   read.spent_work = budget.get_spent_work();

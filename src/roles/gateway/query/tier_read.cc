@@ -151,6 +151,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(remaining - margin).count());
   if (request.has_search()) {
     request.set_work_allowance(attempt.work_allowance);
+    request.set_partition_count(route_.partitions.size());
     // A node finds its best rows more reliably without min_score, so the first round omits it.
     write_seeds(tier_, hits_.images, round_count_ > 1 ? spec_.min_score : std::nullopt,
                 *request.mutable_search());
@@ -266,7 +267,10 @@ void TierRead::record_work(Clock::time_point now) const {
   const Failure failure = get_outcome().failure;
   if (spent_work_ > 0 && spec_.request.search().merchant_ids().empty() &&
       (failure == Failure::kNone || failure == Failure::kWorkLimit)) {
-    policy_.allowance.add_search(spent_work_, spec_.request.client_id(), now);
+    // A search that was stopped by a prediction has spent little, but would have been expensive.
+    const std::uint64_t work =
+        failure == Failure::kNone ? spent_work_ : std::max(spent_work_, work_allowance_);
+    policy_.allowance.add_search(work, spec_.request.client_id(), now);
   }
 }
 
