@@ -29,7 +29,9 @@ class HistoryCheck:
         self.log = WriteLog(self.history, self.report, max_position)
         self.upload_times = UploadTimes(self.history, self.log.bulk_import, self.report)
         bulk_import = self.log.bulk_import
-        self.import_check = bulk_import and ImportCheck(self.history, bulk_import, self.report)
+        self.import_check = None
+        if bulk_import and bulk_import.commit_position <= max_position:
+            self.import_check = ImportCheck(self.history, bulk_import, self.report)
         self.image_id_by_vector = {
             tuple(image["vector"]): image["image_id"]
             for exchange in self.history
