@@ -167,3 +167,54 @@ Further runs on 2 cores, at `819d3ac` or `48b752a`, without a violation:
 | `test_handoff.py`, `rolling_upgrade.py`, `mutants.py` | Equivalent |
 | `test_year.py` | Was weaker: 3 months instead of 5, and no assertion of a cold split. Restored, with a partition size at which that split happens |
 | The simulation's mutant of joins | Added and then removed; a unit test checks the same line |
+
+## Third check, after the new import, scheduler and eviction
+
+[import-check.md](import-check.md) describes the checker's new model and procedure.
+
+### Findings
+
+The code of both faults was unchanged since release 0.2.0.
+
+| # | Finding | Cause | State |
+|---|---|---|---|
+| 10 | Seed 14: a hot partition grew to 91,000 rows at a limit of 30,000, and was never split | 60,000 of its 66,000 rows were distinct vectors around one center. k-means++ gave the other centroids to the outliers, so no boundary crossed the cluster for balancing to move, and the builder took the rows for identical. Earlier runs had more outliers, because their load was ten times higher | Fixed: if one cell has over 75% of the sample, training clusters the half nearest to it. In 12 generated cases, 6 had left 92% in one child; now none leaves 60% |
+| 11 | Seed 13: the log stopped for good during `node replace` of a dead replica of three | The new replica voted before the dead one was removed, which made four voters. It then restarted. Two of four cannot commit its rejoin, and the dead one answers no poll | Fixed: the command first removes a silent replica, which leaves two voters that both hold every commit. Removing first in every case was rejected, because it gives up a live replica while the new one catches up |
+
+A replica that dies after the command has started still leaves that state, if the new one restarts
+before the removal. These are two failures of three replicas, which is the documented limit.
+
+### Runs
+
+Measured with `python3 -m tests.faults.operations_campaign DIRECTORY` on shared cores of a 32-vCPU AMD
+EPYC virtual machine. Runs on 3 cores have a tenth of the peak load.
+
+| Server | Options | Cores | Load average | Faults | Searchable, p95 | Result |
+|---|---|---|---|---|---|---|
+| `d6b77c7` | `--seed 14 --duration 420 --log-replicas 5 --no-trim` | 3 | 33 to 64 | 188 | | **Fail:** finding 10; ended before the read-back |
+| `a4f6de4` | `--seed 1 --duration 0 --import-first`, 2 more procedures | 3 | 55 to 76 | 23 | 0.25 s | Pass |
+| `a4f6de4` | `--seed 2 --duration 0`, 3 procedures | 3 | 55 to 76 | 39 | 0.27 s | Pass |
+| `d5bdaa0` | `--seed 13 --duration 480 --no-trim` | 3 | 55 to 58 | 65 | | **Fail:** finding 11; ended before the read-back |
+| `fc9b68a` | `--seed 21 --duration 420 --log-replicas 5 --import-first` | 4 | 46 to 70 | 194 | 2.53 s | Pass |
+| `cec26c5` | Seed 14 as above, after both fixes | 4 | 48 to 71 | 179 | 0.73 s | Pass |
+| `6ae3fc8` | Seed 13 as above, after both fixes | 3 | 52 to 82 | 252 | 0.76 s | Pass |
+| `92039ba` | `--seed 22 --duration 480 --import-first` | 4 | 53 to 93 | 198 | 0.97 s | Pass |
+
+The last three had eviction in place, with 391, 226 and 686 evictions. The four long runs that passed
+checked 70,069 writes and 520,768 hits, and restored 11 backups. A seed fixes no timing, and the second
+run of seed 14 had the full load, so the evidence for each fix is its own test, which fails without it.
+
+Finding 9 is smaller, not gone: a replica with 979 damaged ranges fetched them in 32 s, and voted
+after 47 s. Finding 8 did not recur, but seed 13 was repeated only at a tenth of the load.
+
+### Third reading of changed tests
+
+| Test | Verdict |
+|---|---|
+| The deleted test that a short stall sheds no read | Had no replacement, and no longer held: 20 reads were shed after 200 ms at half load. Fixed in `29e1723`, with the test |
+| The deleted tests of equal shares of idle capacity, and of a stopped search in both tiers | Had no replacement, and still hold. Restored |
+| The feature level's tests | No longer covered a write with a version. Restored in `write_admission_test.cc`; `tests.upgrade.feature_gate` sends no field of the new level before it rises |
+| The allowance's estimator | Its limits rose fourfold with the allowance itself |
+| `SmallHotNodesDoNotLimitColdPartitions` | Looser for the hot limit, 4.5M rows instead of 2M, since eviction needs no copy. Its subject, the cold limit, is unchanged |
+| Tests of compaction, loop scaling, the batch timer, start positions and 0.1.0 processes | Replaced by tests of the new mechanism, or gone with their code |
+| The other changes up to `0ec5fd7` | Equivalent or stricter |
