@@ -10,12 +10,18 @@ namespace {
 
 LogPosition resolve_watermark(const RecordHistory& history, const pb::Task& task) {
   const pb::HandoffRequest& request = task.shuffle().request();
-  LogPosition position = request.max_position();
-  while (request.has_before_time_ms() && position > task.after_position() &&
-         history.get_time_ms(position) >= request.before_time_ms()) {
-    --position;
+  LogPosition high = request.max_position();
+  if (!request.has_before_time_ms()) return high;
+  // A binary search, because the range can include the reserved positions.
+  for (LogPosition low = task.after_position(); low < high;) {
+    const LogPosition middle = high - (high - low) / 2;
+    if (history.get_time_ms(middle) < request.before_time_ms()) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
   }
-  return position;
+  return high;
 }
 
 }  // namespace
