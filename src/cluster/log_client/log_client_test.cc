@@ -166,7 +166,7 @@ TEST_F(LogClientTest, FollowerLeavesAReplicaThatAnswersButLags) {
 // FakeReplica reports no feature level and accepts everything, as release 0.1.0 does.
 TEST_F(LogClientTest, NewFieldIsNeverSentToALeaderOfTheLastRelease) {
   pb::Write write = make_mode_write();
-  write.mutable_change_visibility()->set_requires_no_mode(true);
+  write.add_versions(1);
   EXPECT_EQ(client.append(write, {.deadline = make_deadline(60s)}).value().outcome(),
             pb::APPEND_OUTCOME_UPGRADE_PENDING);
   EXPECT_EQ(first.request_id_hash, 0);
