@@ -66,7 +66,7 @@ What failed on the way:
   A bin now keeps margin and scans that cost under about 1,000 distances.
 - I assumed that work doubles per 0.05 of margin. On thin manifolds it barely grows, and the model chose
   a scan instead. Each sample now measures the growth.
-- Counting a failed query's misses four times raised the cost everywhere, and fixed neither case.
+- A target for the mean let 0.9% of those queries fail. A failed sample's misses now count four times.
 - Easy samples in a bin hid ties between two clusters (0.93). Means of photos and random vectors must
   now reach their targets alone.
 - Lower margins rely more on the extension of short walks, which a secondary partition lacks:

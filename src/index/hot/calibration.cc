@@ -41,6 +41,8 @@ constexpr float kProbedMargin = 0.18F;
 constexpr double kNegligibleWork = 20'000;
 constexpr double kScanWorkPerNegligibleWork = 8;
 constexpr std::uint32_t kLimit = 10;
+// A result that lacks over half of its hits is useless, so its misses count this many times.
+constexpr std::size_t kFailureWeight = 4;
 constexpr float kTieTolerance = 1e-5F;
 constexpr std::size_t kSampleCount = 600;
 // A build this large takes more samples, because its searches have less recall to spare.
@@ -108,7 +110,9 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query)
       }
       if (choice == 0) sample.sufficient_distance_count = distance_count;
       if (found_count >= expected.size()) break;
-      sample.miss_counts[choice][step] = expected.size() - found_count;
+      const std::size_t miss_count = expected.size() - found_count;
+      sample.miss_counts[choice][step] =
+          miss_count * (miss_count > found_count ? kFailureWeight : 1);
     }
   }
   return sample;
@@ -217,7 +221,7 @@ void calibrate_bin(const IndexData& data, std::span<CalibrationSample> samples,
     ++choice;
   }
   const float min_margin = std::min<float>(
-      kMargins[0] + margin_per_doubling * std::log2(negligible_work / graph_work), kProbedMargin);
+      kMargins[0] + margin_per_doubling * std::log2(negligible_work / graph_work), kMaxNearMargin);
   // Among negligible costs, the choice that needs the lowest margin has the most to spare.
   for (std::pair<double, float> min_cost(INFINITY, 0); choice < kScannedLayers.size(); ++choice) {
     const float margin = std::max({select_margin(samples, choice, deviation_count),
