@@ -115,3 +115,4 @@ are single runs on a loaded machine, and show only large effects.
 - [scale](scale.md): 300 million images on separate machines
 - [shared-machines-100m](shared-machines-100m.md): 100 million images on eight shared machines
 - [endpoint-timing](endpoint-timing.md): The load generator, and each endpoint against release 0.1.0
+- [comparison-with-0.2.0](comparison-with-0.2.0.md): One machine, overload and each endpoint against release 0.2.0
