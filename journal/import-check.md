@@ -61,4 +61,4 @@ built by hand and passed to `check_import`):
 | Undoes revocations | 26 `lost_write`, 14 `hidden_item_shown` |
 | Keeps an aborted import's rules | 53 `hidden_item_shown`, 46 `lost_write`, 813 `overstated_coverage`, 14 `wrong_answer` |
 
-The runs of the whole campaign are in [operations-campaign.md](operations-campaign.md#third-check).
+The runs of the whole campaign are in [operations-campaign.md](operations-campaign.md#third-check-after-the-new-import-scheduler-and-eviction).
