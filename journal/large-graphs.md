@@ -60,10 +60,32 @@ One margin and one scanned layer served a whole partition, and its hardest kind 
 `reposts` every search scanned 32,000 upper nodes for the sake of queries between clusters. The settings
 now depend on the search's own bound, in bins of a third of an octave.
 
+Cells are recall / distances for queries with a match, against exhaustive search of the same index.
+Corpora have 1M rows unless stated. The last column has the better edges too.
+
+| Corpus | 0.2.0 with crowded groups split | First bins alone | Final |
+|---|---|---|---|
+| `reference`, 2M | 0.989 / 1,740 | 0.984 / 1,580 | 0.986 / 1,590 |
+| `dense-750m`, 10M | 0.980 / 7,580 | 0.981 / 7,980 | 0.976 / 6,480 |
+| `one-photo` | 0.990 / 2,410 | 0.983 / 2,080 | 0.983 / 1,960 |
+| `reposts` | 0.998 / 33,500 | 0.999 / 7,170 | 1.000 / 9,900 |
+| `drift` | 1.000 / 11,000 | | 1.000 / 1,740 |
+| `brands` | 0.999 / 7,970 | | 0.990 / 3,440 |
+| `listings` | 0.988 / 5,640 | | 0.984 / 3,390 |
+| `turntables` | 0.991 / 8,610 | | 0.988 / 6,380 |
+| `long-tail` | 0.994 / 13,800 | | 0.990 / 13,950 |
+| 3M, with items of 2,000 to 20,000 edited reposts | 0.994 / 3,530 | | 0.984 / 2,390 |
+
+Only `reposts` was measured again after the failure weight below. Its queries without a match still scan
+the upper layer, at 39,000 distances. In the last corpus, queries for the reposted items themselves had
+a recall of 0.981 to 1.000 before this change.
+
 What failed on the way:
 
 - The margin's floor of 0.06 left `seasons` with 1.7% of its queries below 0.5. They resemble no sample.
-  A bin now keeps margin and scans that cost under about 1,000 distances.
+  A bin now keeps margin and scans while the whole search costs under about 1,000 distances. Without the
+  last condition the scan doubled the distances on `one-photo`, and in a small index the margin made the
+  planner scan every row.
 - I assumed that work doubles per 0.05 of margin. On thin manifolds it barely grows, and the model chose
   a scan instead. Each sample now measures the growth.
 - A target for the mean let 0.9% of those queries fail. A failed sample's misses now count four times.
