@@ -34,8 +34,13 @@ void commit_import(const pb::Job& job, pb::Manifest& manifest) {
 
 void commit_handoff(const pb::Job& job, pb::Manifest& manifest) {
   for (const auto& staged : job.staged_cold().partitions()) {
-    *manifest::find_by_id(*manifest.mutable_cold()->mutable_partitions(), staged.id())
-         ->mutable_segments() = staged.segments();
+    auto& partitions = *manifest.mutable_cold()->mutable_partitions();
+    if (auto* partition = manifest::find_by_id(partitions, staged.id())) {
+      *partition->mutable_segments() = staged.segments();
+    } else {
+      // No cold partition splits during a handoff. If one has, the log refuses this manifest.
+      *partitions.Add() = staged;
+    }
   }
   const pb::TaskResult& shuffle = job.tasks(0).result();
   manifest.set_watermark(shuffle.watermark());
