@@ -73,3 +73,23 @@ and not measured, because `bench.overload` needs 4 idle cores.
 |---|---|
 | One refusal rate instead of three | In [overload.md](overload.md), 4,000 per second on a saturated loop gave shares of 0.72 and 0.76, and the fast rate cut client timeouts from 1,366 to 295 per second |
 | No slots: beyond one limit, close the oldest connection of the largest flow | A pool above the limit would get resets instead of 429, and keeping refused connections open raised the share from 0.4 to between 0.5 and 0.7 |
+
+## Overload without the timer
+
+On an idle machine, `python -m bench.overload --roles gateway --factors 3 10` gave 30,000 complete answers per
+second and shares of 0.79 and 0.75, against 35,000 to 38,000 answers in 0.2.0. I guessed smaller batches or
+per-request accounting, and found neither. Measured on 6 cores of the 32-vCPU machine:
+
+| Measurement | 0.2.0 | Current |
+|---|---|---|
+| Both gateways on one core at once, load average about 45: CPU per answer with 256, 1,500 and 4,000 connections, us | 25.7, 33.1, 34.3 | 25.3, 32.7, 33.9 |
+| Five alternating runs of 4 s, 4,000 connections: answers per second | 38,000 to 49,000 | 34,000 to 51,000 |
+| The same runs: TCP segments per second to other nodes | 444 to 485 | 459 to 498 |
+| `bench.overload --roles gateway --factors 3`, otherwise idle: answers per second (share) | 32,400 (0.68), 36,200 (0.76) | 41,500 (0.82), 45,400 (0.98) |
+| The same with `--clients 4 -- --connections=1500 --timeout-s=1` | 26,300 (0.63) | 32,100 (**0.74**) |
+
+In the first row, no symbol's share of the profile differs by more than 0.3 points with 1,500 connections. Both
+versions pay about 30% more per answer there than with 256, which by itself gives a share of 0.77. Cache misses on
+the connections' state are the likely cause; the machine has no hardware counters to confirm it. 0.2.0's published
+shares above 1 had a capacity of about 25,000, probably lowered by its timer. **The lower rate did not reproduce
+and is not explained, and 6,000 connections still miss 0.8.** Nothing was changed.

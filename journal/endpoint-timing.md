@@ -165,3 +165,20 @@ The reasons follow from the design, and were not confirmed by a profile.
 | Last day | The hot index scores far more images for a narrow time range than for a plain search |
 | Metrics | There are more series |
 | List 100, largest merchant | Unknown, and seen in one run |
+
+## Bulk writes against 0.2.0
+
+One comparison showed 7.4 instead of 4.7 ms for a delisting of 1,000 products, and 15% more for uploads. Neither
+reproduced clearly. Measured on 6 otherwise idle cores with 100,000 images, in three alternating rounds of 100
+delistings and 20 uploads from a sequential Python client, with 1,000 items each:
+
+| | 0.2.0 | Current |
+|---|---|---|
+| Delisting, median, ms | 2.97, 2.96, 3.20 | 3.13, 2.31, 2.77 |
+| Delisting, mean, ms | 6.9, 6.9, 7.1 | 6.8, 7.6, 6.6 |
+| Delisting, CPU of all log replicas, ms | 4.7, 4.9, 5.1 | 5.1, 4.1, 4.6 |
+| Upload, median, ms | 7.3, 5.7, 6.5 | 7.9, 5.6, 6.9 |
+| Upload, CPU of all log replicas, ms | 7.7, 7.4, 8.5 | 8.9, 7.5, 9.5 |
+
+The log's CPU per upload may be 10% higher; it was not profiled. Larger corpora and `PUT` of a product's images
+were not measured.
