@@ -10,6 +10,7 @@ are single runs on a loaded machine, and show only large effects.
 - [hot-recall](hot-recall.md): A calibrated stop rule for any data, in less memory
 - [hot-speed](hot-speed.md): Cache lines per hop, and what shortened a walk
 - [large-graphs](large-graphs.md): Ways to partition compared; edges by rank; calibration by bound
+- [300m-large-partitions](300m-large-partitions.md): Release 0.2.0, the scheduler and one hot graph on the same machines
 - [crowded-groups](crowded-groups.md): Originals among reposts, later pages and category filters
 - [named-merchants](named-merchants.md): Lists by region for searches of large merchants
 - [hot-alternatives](hot-alternatives.md): Profile and roofline; scanning cells and codes on edges, both rejected
