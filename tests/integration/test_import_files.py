@@ -170,4 +170,4 @@ def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_c
     cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", timeout_s=120)
     hot_count, cold_count = cluster.gateway.count_images()
     assert hot_count + cold_count == len(images)
-    assert 1000 < hot_count < 2200
+    assert 2200 < hot_count < 4700  # The build budget of 1.5 MB holds 4,766 rows.

@@ -153,13 +153,13 @@ Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampl
 Result<std::uint64_t> count_buildable_hot_rows(std::span<const ImageRow> sample,
                                                const ClusterState& cluster,
                                                const PreparedImport& prepared) {
-  // A build fails above the first share of the builder's memory. The second leaves room to grow.
-  constexpr double kMaxMemoryShare = 0.85;
-  constexpr double kTargetMemoryShare = 0.6;
+  // Shares of the build budget. The first allows for sampling error, and the second for growth.
+  constexpr double kMaxMemoryShare = 0.97;
+  constexpr double kTargetMemoryShare = 0.7;
   const std::uint64_t hot_count = prepared.plan.row_count() - prepared.plan.cold_row_count();
   const double rows_per_sample = 1.0 * prepared.plan.row_count() / sample.size();
   const double share_per_sample =
-      rows_per_sample * index::kBuildBytesPerRow[Tier::kHot] / cluster.builder_memory_bytes;
+      rows_per_sample * index::kBuildBytesPerRow[Tier::kHot] / cluster.build_budget_bytes;
   pb::RoutingTree tree;
   tree.set_root_id(1);
   if (!prepared.roots[Tier::kHot].child_ids().empty())

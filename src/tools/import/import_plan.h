@@ -24,8 +24,8 @@ struct ClusterState {
   const pb::Manifest& manifest;
   LogPosition position = 0;  // The log's.
   RecordReader read_records;
-  TimeMs cutoff_time_ms = 0;                        // That of DistinctRows::aged_row_count.
-  std::uint64_t builder_memory_bytes = UINT64_MAX;  // Of the largest builder.
+  TimeMs cutoff_time_ms = 0;                      // That of DistinctRows::aged_row_count.
+  std::uint64_t build_budget_bytes = UINT64_MAX;  // Of the largest builder.
 };
 
 // Aged rows go to the cold tier, and so do the next oldest if the rest would exceed the hot

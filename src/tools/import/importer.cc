@@ -8,6 +8,7 @@
 
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "index/common/row_costs.h"
 #include "tools/import/catalog_import.h"
 #include "tools/import/import_files.h"
 #include "tools/import/import_plan.h"
@@ -52,13 +53,13 @@ bool are_files_written(const pb::Manifest& manifest) {
 }
 
 // Returns the maximum value if no builder is known.
-std::uint64_t find_max_builder_memory(const pb::ClusterStatus& status) {
+std::uint64_t find_max_build_budget(const pb::ClusterStatus& status) {
   std::uint64_t memory_bytes = 0;
   for (const pb::NodeStatus& node : status.nodes()) {
     if (node.role() == "builder")
       memory_bytes = std::max(memory_bytes, node.memory_capacity_bytes());
   }
-  return memory_bytes > 0 ? memory_bytes : UINT64_MAX;
+  return memory_bytes > 0 ? index::compute_build_budget_bytes(memory_bytes) : UINT64_MAX;
 }
 
 bool has_hot_capacity(const pb::Manifest& manifest) { return manifest.hot_capacity_rows() > 0; }
@@ -217,7 +218,7 @@ class Importer {
     ASSIGN_OR_RETURN(PreparedImport prepared,
                      prepare_import(context, input.scan, input.rows,
                                     {state.manifest(), state.commit_position(), read_records_,
-                                     cutoff_time_ms, find_max_builder_memory(status)}));
+                                     cutoff_time_ms, find_max_build_budget(status)}));
     if (cluster_.cluster.settings.partition_hash_routing) {
       for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
     }
