@@ -43,12 +43,13 @@ def test_run_after_a_killed_run_is_exact_and_avoids_a_dead_gateway(cluster):
             process.kill()
     cluster.kill_nodes("gateway-0")
 
-    report = json.loads(run_bench(cluster).stdout)
+    result = run_bench(cluster)
 
+    report = json.loads(result.stdout)
     assert report["violations"]["total"] == 0, report["violation_examples"]
     assert report["writes"]["acknowledged"] == report["writes"]["scheduled"] > 0
     for searches in (report["searches"]["hot"], report["searches"]["all"]):
-        assert searches["failed"] == 0
+        assert searches["failed"] == 0, result.stderr
         assert searches["recall"] >= 0.95
 
 
@@ -62,7 +63,7 @@ def test_mixed_peak_checks_every_class(cluster):
     searches = report["searches"]
     assert len(searches) == 13
     for name, results in searches.items():
-        assert results["failed"] == 0, name
+        assert results["failed"] == 0, f"{name}: {result.stderr.decode()}"
         assert results["recall"] >= 0.9, name
     total_count = sum(searches[name]["scheduled"] for name in ("hot", "all", "random"))
     restricted_count = sum(searches[f"{tiers}_restricted"]["scheduled"] for tiers in ("hot", "all"))

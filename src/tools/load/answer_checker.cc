@@ -69,6 +69,11 @@ bool affects_image(const CatalogWrite& write, ImageId image_id) {
   }
 }
 
+bool is_image_affected(ImageId image_id, std::span<const CatalogWrite> writes) {
+  return std::ranges::any_of(
+      writes, [&](const CatalogWrite& write) { return affects_image(write, image_id); });
+}
+
 std::optional<Violation> find_hit_violation(const CatalogModel& model,
                                             const AnsweredSearch& answered, const AnswerHit& hit) {
   const auto& [search, answer] = answered;
@@ -103,6 +108,17 @@ std::optional<Violation> find_hit_violation(const CatalogModel& model,
   return std::nullopt;
 }
 
+std::optional<Violation> find_not_found_violation(const CatalogModel& model, const Search& search) {
+  const LogPosition oldest_position =
+      model.find_acknowledged_position(search.scheduled_time - kFreshnessBound);
+  if (!model.is_visible_since(search.image_id, search.buyer_id, oldest_position)) {
+    return std::nullopt;
+  }
+  return Violation{ViolationKind::kFalseCoverage,
+                   fmt::format("404 for a visible query image: image_id={} buyer_id={}",
+                               search.image_id, search.buyer_id)};
+}
+
 }  // namespace
 
 std::optional<Violation> find_violation(const CatalogModel& model, const AnsweredSearch& answered,
@@ -128,11 +144,8 @@ std::optional<Violation> find_violation(const CatalogModel& model, const Answere
       return Violation{ViolationKind::kWrongHit,
                        fmt::format("repeated, unsorted or excess hit: image_id={}", hit->image_id)};
     }
-    const auto affects_hit = [&](const CatalogWrite& write) {
-      return affects_image(write, hit->image_id);
-    };
     if (hit->image_id >= kFirstForeignImageId ||
-        std::ranges::any_of(unresolved_writes, affects_hit)) {
+        is_image_affected(hit->image_id, unresolved_writes)) {
       continue;
     }
     if (auto violation = find_hit_violation(model, answered, *hit)) return violation;
@@ -165,6 +178,15 @@ std::optional<AnsweredSearch> AnswerChecker::check_reply(const Search& search,
   return answered;
 }
 
+void AnswerChecker::check_not_found_reply(const Search& search) {
+  const auto violation = find_not_found_violation(model_, search);
+  if (!violation) return;
+  const std::lock_guard lock(mutex_);
+  if (deferred_not_found_searches_.size() == kMaxDeferredAnswerCount)
+    return count_violation(*violation);
+  deferred_not_found_searches_.push_back(search);
+}
+
 void AnswerChecker::report_violations(std::span<const CatalogWrite> unresolved_writes,
                                       pb::LoadReport& report) {
   const std::lock_guard lock(mutex_);
@@ -177,6 +199,12 @@ void AnswerChecker::report_violations(std::span<const CatalogWrite> unresolved_w
     count_violation(*violation);
   }
   deferred_answers_.clear();
+  for (const Search& search : deferred_not_found_searches_) {
+    if (is_image_affected(search.image_id, unresolved_writes)) continue;
+    if (const auto violation = find_not_found_violation(model_, search))
+      count_violation(*violation);
+  }
+  deferred_not_found_searches_.clear();
 
   auto& violations = *report.mutable_violations();
   for (std::size_t kind = 0; kind < counts_.size(); ++kind) {

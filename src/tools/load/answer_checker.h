@@ -18,7 +18,7 @@ enum class ViolationKind {
   kHidden,         // The buyer may not see a hit's merchant at as_of_position.
   kStale,          // as_of_position omits a write acknowledged 4 s before the search.
   kWrongTier,      // A hit's tier contradicts the watermark, or was not requested.
-  kFalseCoverage,  // The ranges or flags are inconsistent, or a complete answer is short.
+  kFalseCoverage,  // The ranges or flags are inconsistent, or an answer lacks images.
   kWrongHit,       // A hit is unknown, repeated, out of order, or has a wrong field.
   kMalformed,      // The reply cannot be parsed.
 };
@@ -41,6 +41,8 @@ class AnswerChecker {
 
   // Parses and checks the body of a 200 reply. Returns nothing if it is malformed.
   std::optional<AnsweredSearch> check_reply(const Search& search, const std::string& body);
+  // Checks a 404 reply to a search by image ID, which has no as_of_position.
+  void check_not_found_reply(const Search& search);
   // Sets `violations` and `violation_examples`, for every reply since construction.
   void report_violations(std::span<const CatalogWrite> unresolved_writes, pb::LoadReport& report);
 
@@ -51,6 +53,7 @@ class AnswerChecker {
   const CatalogModel& model_;
   std::mutex mutex_;  // Guards the fields below.
   std::vector<AnsweredSearch> deferred_answers_;
+  std::vector<Search> deferred_not_found_searches_;
   std::size_t deferred_answer_total_ = 0;
   std::array<std::uint32_t, static_cast<std::size_t>(ViolationKind::kMalformed) + 1> counts_{};
   std::vector<std::string> examples_;

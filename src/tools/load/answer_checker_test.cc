@@ -171,6 +171,33 @@ TEST_F(AnswerCheckerTest, JudgesReplyAfterLateAcknowledgement) {
   EXPECT_EQ(report.violations().at("wrong_hit"), 0);
 }
 
+TEST_F(AnswerCheckerTest, JudgesNotFoundReplyAfterLateAcknowledgement) {
+  AnswerChecker checker(model);
+  const auto count_violations = [&](std::span<const CatalogWrite> unresolved_writes = {}) {
+    pb::LoadReport report;
+    checker.report_violations(unresolved_writes, report);
+    return report.violations().at("false_coverage");
+  };
+  Search search{.buyer_id = kBuyerId,
+                .scheduled_time = now,
+                .kind = SearchKind::kByImageId,
+                .image_id = hit.image_id};
+  const CatalogWrite delisting{WriteKind::kDelist, hit.product_id};
+  checker.check_not_found_reply(search);
+  EXPECT_EQ(count_violations({&delisting, 1}), 0);
+  checker.check_not_found_reply(search);
+  EXPECT_EQ(count_violations(), 1);
+
+  checker.check_not_found_reply(search);
+  model.add_write(delisting, 8500, now);
+  model.add_write({WriteKind::kDelist, hit.product_id, 0, /*clears_flag=*/true}, 8600, now);
+  EXPECT_EQ(count_violations(), 1);
+
+  search.scheduled_time += kFreshnessBound + 1ms;
+  checker.check_not_found_reply(search);
+  EXPECT_EQ(count_violations(), 2);
+}
+
 TEST_F(AnswerCheckerTest, RecallCountsMissedProductsWithEveryInstructionSet) {
   model.add_write({WriteKind::kUpload, kCorpus.image_count, 500}, kReadPosition, now);
   model.add_write({WriteKind::kUpload, kCorpus.image_count + 500, 500}, kReadPosition + 500, now);

@@ -83,6 +83,31 @@ ImageState CatalogModel::get_image_state(ImageId image_id, BuyerId buyer_id,
   return {is_hidden ? Visibility::kHidden : Visibility::kVisible, *position};
 }
 
+bool CatalogModel::is_visible_since(ImageId image_id, BuyerId buyer_id,
+                                    LogPosition position) const {
+  const MerchantId merchant_id = synthetic::get_merchant_id(image_id);
+  std::vector<LogPosition> positions = {
+      std::max(position, corpus_.first_position + corpus_.image_count - 1)};
+  for (const CatalogWrite& flag : std::initializer_list<CatalogWrite>{
+           {WriteKind::kDelete, image_id},
+           {WriteKind::kDelist, synthetic::get_product_id(image_id)},
+           {WriteKind::kSuspend, merchant_id},
+           {WriteKind::kBlockBuyer, merchant_id, buyer_id},
+           {WriteKind::kExcludeRegion, merchant_id, get_region_index(buyer_id)},
+           {WriteKind::kApproveBuyer, merchant_id, buyer_id}}) {
+    const std::shared_lock lock(mutex_);
+    const FlagHistories& histories = flags_by_kind_[static_cast<std::size_t>(flag.kind)];
+    const auto entry = histories.find({flag.subject, flag.argument});
+    if (entry == histories.end()) continue;
+    for (const FlagChange& change : entry->second) {
+      if (change.position > positions[0]) positions.push_back(change.position);
+    }
+  }
+  return std::ranges::all_of(positions, [&](LogPosition as_of_position) {
+    return get_image_state(image_id, buyer_id, as_of_position).visibility == Visibility::kVisible;
+  });
+}
+
 LogPosition CatalogModel::find_acknowledged_position(Clock::time_point time) const {
   const std::shared_lock lock(mutex_);
   const auto next = std::ranges::lower_bound(acknowledgements_, time, {}, &Acknowledgement::time);

@@ -56,6 +56,8 @@ class CatalogModel {
   std::vector<AcknowledgedWrite> list_writes(std::size_t skipped_count) const;
 
   ImageState get_image_state(ImageId image_id, BuyerId buyer_id, LogPosition as_of_position) const;
+  // True if the buyer sees the image at every position from `position` on that follows the import.
+  bool is_visible_since(ImageId image_id, BuyerId buyer_id, LogPosition position) const;
   // Returns the highest position that was acknowledged before `time`, or 0.
   LogPosition find_acknowledged_position(Clock::time_point time) const;
   // A lower bound on the imported products above `after_position` that were never removed.

@@ -1,5 +1,7 @@
 #include "tools/load/search_driver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -25,19 +27,6 @@ PoolSize select_pool_size(const BenchOptions& options, std::size_t gateway_count
                               kTotalPoolSize.minimum, kTotalPoolSize.maximum);
   return {minimum / options.search_thread_count,
           kTotalPoolSize.maximum / options.search_thread_count};
-}
-
-// True if the query image is removed or hidden now, or was at the oldest position that the search
-// may read.
-bool may_lack_query_image(const CatalogModel& model, const Search& search) {
-  const auto is_invisible = [&](LogPosition position) {
-    return model.get_image_state(search.image_id, search.buyer_id, position).visibility !=
-           Visibility::kVisible;
-  };
-  const LogPosition oldest_position =
-      model.find_acknowledged_position(search.scheduled_time - kFreshnessBound);
-  return search.kind == SearchKind::kByImageId &&
-         (is_invisible(kLatestPosition) || (oldest_position > 0 && is_invisible(oldest_position)));
 }
 
 }  // namespace
@@ -90,6 +79,9 @@ void SearchDriver::handle_reply(const GeneratedSearch& generated, const Result<H
   const Search& search = generated.search;
   const Clock::duration latency = Clock::now() - search.scheduled_time;
   const unsigned status_code = reply.ok() ? reply->status_code : 0;
+  if (status_code == 404 && search.kind == SearchKind::kByImageId) {
+    return context_.checker.check_not_found_reply(search);
+  }
   SearchOutcome outcome =
       status_code == 429 || status_code == 503 ? SearchOutcome::kRefused : SearchOutcome::kFailed;
   const std::optional<AnsweredSearch> answered =
@@ -100,7 +92,10 @@ void SearchDriver::handle_reply(const GeneratedSearch& generated, const Result<H
   }
   if (search.scheduled_time < schedule_.measurement_time) return;
 
-  if (status_code == 404 && may_lack_query_image(context_.model, search)) return;
+  if (outcome == SearchOutcome::kFailed && logged_status_codes_.insert(status_code).second) {
+    spdlog::warn("search failed: {}", reply.ok() ? fmt::format("{} {}", status_code, reply->body)
+                                                 : reply.status().ToString());
+  }
 
   const auto second =
       (search.scheduled_time - schedule_.measurement_time) / std::chrono::seconds(1);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "tools/load/arrival_process.h"
 #include "tools/load/bench_context.h"
@@ -37,6 +38,7 @@ class SearchDriver {
   GatewayClient client_;
   std::unique_ptr<ArrivalProcess> arrivals_;
   SearchResults results_;
+  std::set<unsigned> logged_status_codes_;  // Of failed searches. 0 is no reply.
 };
 
 }  // namespace kestrel::load
