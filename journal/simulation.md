@@ -70,6 +70,14 @@ a row that two partitions hold.
 The last row is the weak spot of random schedules. The second and third of its mutants survived 3,000
 seeds, and the first was never expected to fall to chance, so each has a scripted schedule.
 
+## Versions
+
+One seed in five adds versioned writes of all five kinds for four IDs, which the log finds stale six times
+in ten. The other seeds keep their schedules, so the rare seeds that detect some mutants still do. A model
+judges each entry's response and record, and all replicas must give equal responses. Four more mutants
+(an equal version applies; a snapshot or a restore omits versions; a record keeps stale items) are
+detected at seed 5 or 10.
+
 ## Fuzzing
 
 Random bytes never pass a checksum. Disabling checksums in the fuzz build was rejected: the index

@@ -1,6 +1,5 @@
 #include "simulation/cluster_simulation.h"
 
-#include "base/bytes.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
@@ -65,6 +64,7 @@ class ClusterSimulation {
     settings.controller_join_delay_s = seed % 3 == 0 ? 600 : 0.5;
     cluster_.reserves_positions = seed % 4 != 0;
     is_handoff_continuous_ = settings.handoff_age_days < 1;
+    has_versioned_writes_ = has_versioned_writes(seed);
     add_nodes(settings);
   }
 
@@ -76,6 +76,7 @@ class ClusterSimulation {
     change.set_mode(pb::MERCHANT_MODE_PUBLIC);
     append_until_decided(write, ++write_count_);
     repeat_until_healed(200, &ClusterSimulation::append_random_write);
+    if (has_versioned_writes_) repeat_until_healed(300, &ClusterSimulation::append_versioned_write);
     repeat_until_healed(3000, &ClusterSimulation::send_operator_request);
     repeat_until_healed(scheduler_.draw_option({400, 1500}), &ClusterSimulation::inject_node_fault);
     scheduler_.repeat_task(1000, [this] { collect_garbage(); });
@@ -149,15 +150,14 @@ class ClusterSimulation {
         write.mutable_delete_images()->add_ids(image_id);
         continue;
       }
-      Vector vector;
-      for (float& component : vector) component = scheduler_.draw_percent(50) ? 0.125F : -0.125F;
-      pb::ImageUpload& upload = *write.mutable_upload_images();
-      upload.add_image_ids(image_id);
-      upload.add_product_ids(write_count_);
-      upload.add_merchant_ids(kMerchantId);
-      upload.mutable_vectors()->append(view_array_bytes(encode_half_vector(vector)));
+      add_random_image(scheduler_, image_id, write_count_, kMerchantId,
+                       *write.mutable_upload_images());
     }
     append_until_decided(write, write_count_);
+  }
+
+  void append_versioned_write() {
+    append_until_decided(draw_versioned_write(scheduler_), ++write_count_);
   }
 
   void send_operator_request() {
@@ -247,6 +247,7 @@ class ClusterSimulation {
   std::uint64_t write_count_ = 0;
   std::set<std::uint64_t> decided_keys_;
   bool is_handoff_continuous_ = false;
+  bool has_versioned_writes_ = false;
   bool is_healed_ = false;
 };
 

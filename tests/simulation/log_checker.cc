@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -126,9 +127,25 @@ void LogChecker::check_applied_entry(const replica::CommittedEntry& entry,
 void LogChecker::check_applied_record(const pb::Record& record) {
   if (record.first_position() == get_last_position() + 1) {
     records_[record.last_position()] = {record.SerializeAsString(), applied_entries_.size()};
+    new_records_.push_back(record);
   } else {
     check_stored_records({record}, record.first_position() - 1);
   }
+}
+
+void LogChecker::check_response(raft::Index index, const std::string& response,
+                                Counters& counters) {
+  if (index <= responses_.size()) {
+    check_property(response == responses_[index - 1], "replicas gave different responses: index={}",
+                   index);
+    return;
+  }
+  responses_.push_back(response);
+  pb::LogCommand command;
+  pb::AppendResponse parsed_response;
+  if (!command.ParseFromString(applied_entries_[index - 1].command)) return;
+  parsed_response.ParseFromString(response);
+  version_checker_.check_entry(command, parsed_response, std::exchange(new_records_, {}), counters);
 }
 
 void LogChecker::check_stored_records(const std::vector<pb::Record>& records,

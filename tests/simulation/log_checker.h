@@ -7,6 +7,7 @@
 #include "roles/log/raft/consensus.h"
 #include "roles/log/replica/state_machine.h"
 #include "simulation/simulated_file_system.h"
+#include "simulation/versioned_writes.h"
 
 namespace kestrel::simulation {
 
@@ -28,6 +29,8 @@ class LogChecker {
   void check_applied_entry(const replica::CommittedEntry& entry, TimeMs true_wall_time_ms);
   // For the records that the last applied entry produced.
   void check_applied_record(const pb::Record& record);
+  // For the response to an entry, after its records.
+  void check_response(raft::Index index, const std::string& response, Counters& counters);
   // For records that were read back, from the one that holds after_position + 1.
   void check_stored_records(const std::vector<pb::Record>& records,
                             LogPosition after_position) const;
@@ -58,6 +61,9 @@ class LogChecker {
   std::vector<std::string> voters_;
   std::vector<replica::CommittedEntry> applied_entries_;
   std::map<LogPosition, Record> records_;  // By last position.
+  std::vector<std::string> responses_;
+  std::vector<pb::Record> new_records_;  // Since the last of responses_.
+  VersionChecker version_checker_;
 };
 
 }  // namespace kestrel::simulation

@@ -27,6 +27,7 @@ class LogSimulation {
  public:
   explicit LogSimulation(std::uint64_t seed)
       : scheduler_(seed),
+        has_versioned_writes_(has_versioned_writes(seed)),
         has_long_silence_(seed % 2 == 1 && scheduler_.draw_percent(4)),
         log_(scheduler_, seed % 2 == 0 ? 3 : 5, 2, draw_options(scheduler_, has_long_silence_)),
         faults_(scheduler_, log_, scheduler_.draw_option({100, 300, 1000})) {
@@ -66,7 +67,9 @@ class LogSimulation {
     archive::Archive archive(context_.store);
     pb::RecordList chunk;
     for (auto count = scheduler_.draw_between(1, 40); count > 0; --count) {
-      const pb::Write write = backup_records_.empty() ? make_first_manifest_write() : draw_write();
+      pb::Write write = backup_records_.empty() ? make_first_manifest_write() : draw_write();
+      if (has_versioned_writes_ && backup_records_.size() == 1)
+        write = make_restored_versioned_write();
       const LogPosition position =
           backup_records_.empty() ? 0 : backup_records_.back().last_position();
       *chunk.add_records() = backup_records_.emplace_back(log::make_record(write, {position}, 1));
@@ -126,7 +129,8 @@ class LogSimulation {
         continue;
       }
       pb::LogCommand command;
-      *command.mutable_write() = draw_write();
+      const bool is_versioned = has_versioned_writes_ && scheduler_.draw_percent(50);
+      *command.mutable_write() = is_versioned ? draw_versioned_write(scheduler_) : draw_write();
       pb::AppendIdentity& identity = *command.mutable_identity();
       identity.set_request_id(fmt::format("{:016}", ++command_count_));
       identity.set_deadline_ms(INT64_MAX);
@@ -270,6 +274,7 @@ class LogSimulation {
   }
 
   Scheduler scheduler_;
+  const bool has_versioned_writes_;
   const bool has_long_silence_;
   SimulatedLog log_;
   LogFaultInjector faults_;

@@ -25,12 +25,16 @@ void RecordHistory::add_record(const pb::Record& record) {
   LogPosition position = record.first_position();
   for (const ImageId id : record.write().delete_images().ids())
     mask_positions_[id].insert(position++);
+  for (const ProductId id : record.write().delete_products().ids())
+    product_mask_positions_[id].insert(position++);
   if (!record.write().has_upload_images()) return;
   const pb::ImageUpload& upload = record.write().upload_images();
-  check_property(upload_tags_.insert(upload.product_ids(0)).second,
+  std::set<LogPosition>& product_masks = product_mask_positions_[upload.product_ids(0)];
+  if (upload.replaces_product()) product_masks.insert(position);
+  check_property(upload.replaces_product() || upload_tags_.insert(upload.product_ids(0)).second,
                  "a retried upload was applied twice: position={}", position);
   for (int index = 0; index < upload.image_ids_size(); ++index, ++position) {
-    Row& row = rows_[position] = {upload.image_ids(index)};
+    Row& row = rows_[position] = {upload.image_ids(index), upload.product_ids(index)};
     std::memcpy(&row.vector, &upload.vectors()[index * sizeof(HalfVector)], sizeof(HalfVector));
     mask_positions_[row.image_id].insert(position);
   }
@@ -57,9 +61,13 @@ Rows RecordHistory::list_uploaded_rows(LogPosition after_position,
 
 bool RecordHistory::is_masked(LogPosition row, LogPosition after_position,
                               LogPosition through_position) const {
-  const std::set<LogPosition>& positions = mask_positions_.at(get_row(row).image_id);
-  const auto mask = positions.upper_bound(std::max(row, after_position));
-  return mask != positions.end() && *mask <= through_position;
+  const auto has_mask = [&](const std::set<LogPosition>& positions) {
+    const auto mask = positions.upper_bound(std::max(row, after_position));
+    return mask != positions.end() && *mask <= through_position;
+  };
+  const Row& stored_row = get_row(row);
+  return has_mask(mask_positions_.at(stored_row.image_id)) ||
+         has_mask(product_mask_positions_.at(stored_row.product_id));
 }
 
 void RecordHistory::check_read(const query::ReadResult& result, bool is_count,

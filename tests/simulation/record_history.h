@@ -19,11 +19,12 @@ class RecordHistory {
  public:
   struct Row {
     ImageId image_id;
+    ProductId product_id;
     HalfVector vector;
   };
 
-  // Every replica reports every record. Throws Violation if they disagree, or if an upload, which
-  // the workload tags with a unique product ID, is applied twice.
+  // Every replica reports every record. Throws Violation if they disagree, or if an unversioned
+  // upload, which the workload tags with a unique product ID, is applied twice.
   void add_record(const pb::Record& record);
   void add_acknowledgement(LogPosition position, TimeMs time_ms);
 
@@ -47,6 +48,7 @@ class RecordHistory {
   std::map<LogPosition, pb::Record> records_;  // By last position.
   std::map<LogPosition, Row> rows_;
   std::map<ImageId, std::set<LogPosition>> mask_positions_;
+  std::map<ProductId, std::set<LogPosition>> product_mask_positions_;
   std::set<ProductId> upload_tags_;
   // The highest position acknowledged by each time.
   std::map<TimeMs, LogPosition> acknowledged_positions_{{INT64_MIN, 0}};

@@ -121,7 +121,9 @@ std::string ReplicaProcess::apply_entry(const replica::CommittedEntry& entry) {
   ++applied_index_;
   check_property(entry.index == applied_index_, "an entry was skipped: index={}", applied_index_);
   log_.get_checker().check_applied_entry(entry, scheduler_.get_true_wall_time_ms());
-  return state_machine_.apply_entry(entry);
+  std::string response = state_machine_.apply_entry(entry);
+  log_.get_checker().check_response(entry.index, response, scheduler_.counters);
+  return response;
 }
 
 replica::SnapshotWriter ReplicaProcess::capture_snapshot() {
