@@ -62,6 +62,8 @@ constexpr double kMissesPerMissingQuery = 3;
 constexpr std::uint32_t kMinNodesPerSample = 32;
 constexpr std::uint32_t kSamplesPerAddedNodes = kSampleCount;
 constexpr std::uint32_t kSamplesPerAllNodes = 4096;
+// A selection costs more than a sample of a small index, so it waits for this fraction of new ones.
+constexpr std::size_t kSamplesPerNewSample = 32;
 
 Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
@@ -319,6 +321,8 @@ void OnlineCalibrator::update_calibration() {
          recent_samples_.front().node_count < node_count / 2) {
     recent_samples_.pop_front();
   }
+  if (++new_sample_count_ * kSamplesPerNewSample < recent_samples_.size()) return;
+  new_sample_count_ = 0;
   // The settings never fall below the initial ones, so sampling noise alone would raise them. While
   // those describe most rows, only a significant excess of misses does.
   const double deviation_count = 3.0 * (rows.begin - first_row) / (rows.end - first_row);

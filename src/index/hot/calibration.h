@@ -49,6 +49,7 @@ class OnlineCalibrator {
   std::mutex mutex_;  // Guards the fields below.
   std::uint32_t sampled_node_count_;
   std::size_t sample_count_ = 0;
+  std::size_t new_sample_count_ = 0;  // Since the last selection.
   std::deque<CalibrationSample> recent_samples_;
 };
 

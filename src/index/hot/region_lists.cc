@@ -16,6 +16,8 @@ constexpr std::size_t kIterationCount = 4;
 // New lists are due when the appended rows exceed this count and this fraction of the index.
 constexpr std::uint32_t kMinAppendedRowCount = 16'384;
 constexpr std::uint32_t kRowsPerAppendedRow = 32;
+// New centroids, which cost more than the lists of a small index, are due after this fraction.
+constexpr std::uint32_t kRowsPerUntrainedRow = 4;
 constexpr std::size_t kRowsPerStep = 16'384;
 // The lists' memory limit, about 1% of that of the index.
 constexpr double kMaxBytesPerNode = 1.4;
@@ -113,7 +115,12 @@ void RegionListStore::start_build(const IndexData& data) {
   if (merchants.empty() || first_row >= next_->end_row ||
       max_memory_bytes_ < simd::kMaxColumnCount * sizeof(simd::Int8Vector))
     return;
-  next_->centroids = train_centroids(data, {first_row, next_->end_row});
+  next_->centroids = get_lists()->centroids;
+  if (next_->centroids.empty() ||
+      next_->end_row - trained_end_row_ > data.get_row_count() / kRowsPerUntrainedRow) {
+    next_->centroids = train_centroids(data, {first_row, next_->end_row});
+    trained_end_row_ = next_->end_row;
+  }
   next_->memory_bytes = next_->centroids.size() * sizeof(simd::Int8Vector);
   if (next_->centroids.empty()) return;
   std::ranges::sort(merchants);

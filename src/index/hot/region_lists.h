@@ -62,6 +62,7 @@ class RegionListStore {
   std::mutex build_mutex_;  // Guards the fields below.
   std::shared_ptr<RegionLists> next_;
   std::vector<std::uint32_t> pending_merchants_;  // The largest is last.
+  std::uint32_t trained_end_row_ = 0;  // The centroids were trained on the rows below it.
   std::size_t max_memory_bytes_ = 0;
 };
 
