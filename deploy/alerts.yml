@@ -193,6 +193,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A {{ $labels.tier }} partition has no ready replica."
+      - alert: KestrelVersionTableNearlyFull
+        expr: max(kestrel_node_log_log_versions) > 38e6
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log holds {{ $value | humanize }} versions. Versioned uploads stop at 41.25M."
       - alert: KestrelDiskSpaceLow
         expr: max by (node) (kestrel_node_disk_free_bytes) < 10e9
         for: 5m

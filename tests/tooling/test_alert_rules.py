@@ -179,6 +179,14 @@ CASES = {
         'tier="hot"',
         make_gateway_views("kestrel_unavailable_partitions", 'tier="hot"', 0, 1),
     ),
+    "VersionTableNearlyFull": (
+        300,
+        "",
+        {
+            'kestrel_node_log_log_versions{node="log-0"}': make_gauge(35_400_000, 39_000_000),
+            'kestrel_node_log_log_versions{node="log-1"}': make_gauge(35_400_000, 0),
+        },
+    ),
     "DiskSpaceLow": (
         300,
         'node="log-0"',
