@@ -1,5 +1,7 @@
 #include "endpoints/case_timer.h"
 
+#include <thread>
+
 #include "tools/load/latency_histogram.h"
 
 namespace kestrel::endpoints {
@@ -13,6 +15,7 @@ Status CaseTimer::run_case(const TimedCase& timed_case) {
   load::LatencyHistogram latencies;
   for (std::size_t index = 0; index < timed_case.request_count; ++index) {
     const load::HttpRequest request = timed_case.make_request(index);
+    std::this_thread::sleep_for(timed_case.idle_duration);
     const Clock::time_point start_time = Clock::now();
     ASSIGN_OR_RETURN(const std::string body, context_.api.send_request(request));
     latencies.add_latency(Clock::now() - start_time);

@@ -15,6 +15,7 @@ struct TimedCase {
   std::function<Status(const std::string& body)> check_reply = [](const auto&) { return Status(); };
   // Returns the row's last column.
   std::function<std::string()> describe_result = [] { return ""; };
+  Clock::duration idle_duration{};  // Before each request. Not timed.
 };
 
 // Sends each case's requests one at a time, and prints their latency as a Markdown table row. The

@@ -12,6 +12,9 @@ using load::HttpRequest;
 
 constexpr std::size_t kReadCount = 256;
 constexpr std::size_t kWriteCount = 100;
+// Reports are polled at intervals. Back to back, they would time the pause between renderings.
+constexpr std::size_t kReportCount = 20;
+constexpr std::chrono::milliseconds kReportInterval{50};
 // The images, products and merchants that the write cases create start here.
 constexpr std::uint64_t kFirstOwnId = load::kFirstForeignImageId + (1ULL << 61);
 
@@ -19,6 +22,7 @@ struct ReadCase {
   std::string name;
   HttpRequest request;
   std::string expected_text;
+  bool is_report = false;
 };
 
 struct WriteCase {
@@ -77,15 +81,20 @@ Status time_catalog_reads(CaseTimer& timer) {
       {"list 1,000, largest merchant", {"GET", "/v1/merchants/1/images?limit=1000"}, "image_id"},
       {"merchant rules", {"GET", "/v1/merchants/1/visibility"}, "mode"},
       {"count", {"POST", "/v1/count", "{}"}, R"("partial":false)"},
-      {"status", {"GET", "/v1/status"}, "watermark"},
-      {"keys", {"GET", "/v1/admin/keys"}, "scopes"},
-      {"metrics", {"GET", "/metrics"}, "kestrel_"},
+      {"status", {"GET", "/v1/status"}, "watermark", /*is_report=*/true},
+      {"keys", {"GET", "/v1/admin/keys"}, "scopes", /*is_report=*/true},
+      {"metrics", {"GET", "/metrics"}, "kestrel_", /*is_report=*/true},
       {"readiness", {"GET", "/readyz"}, ""}};
   for (const ReadCase& read_case : cases) {
     if (!timer.is_selected("read " + read_case.name)) continue;
-    RETURN_IF_ERROR(timer.run_case(
-        {"read " + read_case.name, kReadCount, [&](std::size_t) { return read_case.request; },
-         [&](const std::string& body) { return require_text(body, read_case.expected_text); }}));
+    TimedCase timed_case{
+        "read " + read_case.name, kReadCount, [&](std::size_t) { return read_case.request; },
+        [&](const std::string& body) { return require_text(body, read_case.expected_text); }};
+    if (read_case.is_report) {
+      timed_case.request_count = kReportCount;
+      timed_case.idle_duration = kReportInterval;
+    }
+    RETURN_IF_ERROR(timer.run_case(timed_case));
   }
   if (!timer.is_selected("read image")) return {};
   const auto make_lookup = [&](std::size_t index) {
