@@ -221,8 +221,11 @@ class IndexSearch {
   // Idempotent.
   void select_merchants() {
     if (std::exchange(has_selected_merchants_, true)) return;
-    merchants_.row_count = 0;
     const std::size_t merchant_count = data_.merchant_ordinals.size();
+    // Testing every merchant can cost more than the scan of a short time range that it may shorten.
+    if (query_.merchant_ids.empty() && get_scan_work() < merchant_count * kListedMerchantCost)
+      return;
+    merchants_.row_count = 0;
     const auto add_if_visible = [&](std::uint32_t merchant_index) {
       if (merchant_index < merchant_count &&
           query_.visibility->contains(data_.merchant_ordinals[merchant_index])) {
