@@ -25,10 +25,12 @@ class FairQueue {
     Item item;
   };
 
-  // A client's items leave in order of arrival until the oldest has waited for `max_fifo_delay`.
-  // Then the newest leaves first: under overload, some are served at once instead of all late.
-  explicit FairQueue(Clock::duration max_fifo_delay = Clock::duration::max())
-      : max_fifo_delay_(max_fifo_delay) {}
+  // A client's items leave in order of arrival until the oldest has waited for `max_fifo_delay`, or
+  // there are more than `max_fifo_length`. Then the newest leaves first: under overload, some are
+  // served at once instead of all late.
+  explicit FairQueue(Clock::duration max_fifo_delay = Clock::duration::max(),
+                     std::size_t max_fifo_length = SIZE_MAX)
+      : max_fifo_delay_(max_fifo_delay), max_fifo_length_(max_fifo_length) {}
 
   bool is_empty() const { return size_ == 0; }
   std::size_t get_size() const { return size_; }
@@ -53,7 +55,8 @@ class FairQueue {
       selected = queue;
     }
     if (selected == queues_.end()) return std::nullopt;
-    const bool is_fifo = now - selected->front().enqueued_at <= max_fifo_delay_;
+    const bool is_fifo = selected->size() <= max_fifo_length_ &&
+                         now - selected->front().enqueued_at <= max_fifo_delay_;
     Entry entry = std::move(is_fifo ? selected->front() : selected->back());
     is_fifo ? selected->pop_front() : selected->pop_back();
     --size_;
@@ -80,6 +83,7 @@ class FairQueue {
   static ClientId get_client_id(const Queue& queue) { return queue.front().client_id; }
 
   Clock::duration max_fifo_delay_;
+  std::size_t max_fifo_length_;
   std::list<Queue> queues_;  // The least recently served first.
   std::size_t size_ = 0;
 };

@@ -42,6 +42,12 @@ TEST(FairQueueTest, DelayedClientIsServedNewestFirst) {
   EXPECT_THAT(pop_items(queue, kStart + 11ms, [](ClientId) { return 0; }), ElementsAre(12, 11, 10));
 }
 
+TEST(FairQueueTest, LongQueueIsServedNewestFirst) {
+  FairQueue<int> queue(10ms, /*max_fifo_length=*/2);
+  for (const int item : {10, 11, 12, 13}) queue.push_item(1, item, kStart);
+  EXPECT_THAT(pop_items(queue, kStart, [](ClientId) { return 0; }), ElementsAre(13, 12, 10, 11));
+}
+
 TEST(FairQueueTest, TakesTheOldestMatchingEntries) {
   FairQueue<int> queue = make_queue({10, 11, 12, 20, 31, 32});
   const auto is_even = [](const auto& entry) { return entry.item % 2 == 0; };

@@ -19,7 +19,7 @@ constexpr auto kSaturatedRefusalInterval = 600us;
 // refusal, refusals are sent within kFastRefusalDelay, which keeps the whole wait below a client
 // timeout of 1 s. This ends after kFastRefusalDuration in which the usual rate was enough.
 constexpr auto kFastRefusalDuration = 10s;
-constexpr Clock::duration kFastRefusalDelay = 600ms;
+constexpr Clock::duration kFastRefusalDelay = 700ms;
 constexpr Clock::duration kMinRefusalInterval = 100us;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;

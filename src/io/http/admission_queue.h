@@ -37,7 +37,9 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
     std::uint64_t round_number;
   };
   struct ClassState {
-    FairQueue<WaitingRequest> waiting{/*max_fifo_delay=*/std::chrono::milliseconds(150)};
+    // Serving thousands of connections in rotation would find each one's state outside the caches.
+    FairQueue<WaitingRequest> waiting{/*max_fifo_delay=*/std::chrono::milliseconds(150),
+                                      /*max_fifo_length=*/512};
     ClientCounts in_progress;
     std::size_t in_progress_bytes = 0;
   };

@@ -307,7 +307,10 @@ void Connection::handle_input(std::size_t byte_count) {
 
 void Connection::handle_input_end() {
   has_input_ended_ = true;
-  if (is_reading() || phase_ == Phase::kDraining) close();
+  if (is_reading() || phase_ == Phase::kDraining) return close();
+  shard_.loop->post_after(kMinCancelledReadAge, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) self->check_timeout(Clock::now());
+  });
 }
 
 }  // namespace kestrel::http

@@ -17,7 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kAcceptPauseDuration = 1ms;
-constexpr auto kSweepInterval = 100ms;
+// A sweep has several cache misses for each connection.
+constexpr auto kSweepInterval = 500ms;
 constexpr auto kCertificateCheckInterval = 1s;
 // Accepting pauses while about this many connections are on their way to a loop.
 constexpr std::size_t kMaxUnstartedCount = 512;

@@ -11,8 +11,13 @@ using namespace std::chrono_literals;
 // A read has this much CPU time before it is preempted or moves to the background.
 constexpr Clock::duration kFirstTimeSlice = 1ms;
 constexpr Clock::duration kTimeSlice = 250us;
-// A read ranks as if it had arrived this multiple of its CPU time later, and its client's usage
-// grows by this multiple after the first time slice.
+// A foreground read is due after this part of its timeout, so a client's reads with long timeouts
+// cannot make those with short ones expire.
+constexpr int kDueDivisor = 3;
+// Shorter timeouts rank equally. Among default searches, the expensive ones have the least left.
+constexpr Clock::duration kMinRankedTimeout = 500ms;
+// A read's due time is postponed by this multiple of its CPU time, and its client's usage grows by
+// this multiple after the first time slice.
 constexpr int kCpuTimePenalty = 4;
 constexpr auto kUsageHalfLife = 25ms;
 // A read that has waited for this part of its timeout is late, and may take a background read's
@@ -27,6 +32,12 @@ constexpr index::WorkUnits kPredictionMargin = 2;
 
 bool has_waited(const ReadQueue::Entry& entry, int timeout_divisor, Clock::time_point now) {
   return now - entry.arrived_at > (entry.deadline - entry.arrived_at) / timeout_divisor;
+}
+
+Deadline get_due_time(const ReadQueue::Entry* entry) {
+  const Deadline time = entry->arrived_at + kCpuTimePenalty * entry->cpu_time;
+  if (entry->is_background()) return time;
+  return time + std::max(entry->deadline - entry->arrived_at, kMinRankedTimeout) / kDueDivisor;
 }
 
 }  // namespace
@@ -44,7 +55,8 @@ bool ReadQueue::add_read(Entry& entry) {
   if (client == clients_.end()) client = clients_.insert(client, {.id = entry.client_id});
   if (queued_count_ + client->queued.size() >= options_.queue_limit) return false;
   entry.client = &*client;
-  client->queued.push_back(&entry);
+  client->queued.insert(
+      std::ranges::upper_bound(client->queued, get_due_time(&entry), {}, get_due_time), &entry);
   ++queued_count_;
   return true;
 }
@@ -77,7 +89,8 @@ ReadQueue::Entry* ReadQueue::take_read(Clock::time_point now) {
     next->client->queued.pop_front();
     --queued_count_;
     ++next->client->started_count;
-    started_.push_back(next);
+    started_.insert(std::ranges::upper_bound(started_, next->arrived_at, {}, &Entry::arrived_at),
+                    next);
   }
   return next;
 }
@@ -85,7 +98,7 @@ ReadQueue::Entry* ReadQueue::take_read(Clock::time_point now) {
 bool ReadQueue::precedes_read(const Entry& first, const Entry& second) {
   const auto get_rank = [](const Entry& entry) {
     return std::tuple(entry.is_low_priority || entry.is_background(), entry.client->usage,
-                      entry.arrived_at + kCpuTimePenalty * entry.cpu_time);
+                      get_due_time(&entry));
   };
   return get_rank(first) < get_rank(second);
 }

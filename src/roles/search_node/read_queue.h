@@ -19,7 +19,7 @@ namespace kestrel::search_node {
 // run in this order:
 // 1. The foreground before the background, which also needs credit in the CpuBudget.
 // 2. The client that has recently used the least CPU time.
-// 3. The earliest arrival, which is postponed by a multiple of the read's own CPU time.
+// 3. The earliest due time: the arrival, plus a part of the timeout and a multiple of the CPU time.
 //
 // A started read holds a slot, and with it memory. A client may start another read while it holds
 // fewer slots than are free, but only one while a client with less usage queues for the disk.
@@ -74,7 +74,7 @@ class ReadQueue {
   void review_prediction(Entry& entry, index::WorkUnits search_work, Clock::time_point now);
   void remove_read(Entry& entry);
 
-  // Returns the oldest read of the client with the most that have not started, or null.
+  // Returns the next read of the client with the most that have not started, or null.
   Entry* find_movable_read() const;
   // Calls visit(Entry&) for each read. It may set stop_reason.
   template <typename Visit>
@@ -93,7 +93,7 @@ class ReadQueue {
  private:
   struct Client {
     ClientId id;
-    std::deque<Entry*> queued;  // Not started, in order of arrival.
+    std::deque<Entry*> queued;  // Not started, in order of due time.
     std::size_t started_count = 0;
     Clock::duration usage = {};                // Halves periodically.
     Deadline overloaded_at = Deadline::max();  // Unless its queue becomes short before then.

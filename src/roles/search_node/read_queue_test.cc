@@ -132,6 +132,15 @@ TEST_F(ReadQueueTest, ConcurrentExpensiveSearchesCompleteWithinALongTimeout) {
   EXPECT_GT(concurrent.cpu_time / kDuration, 0.9);
 }
 
+TEST_F(ReadQueueTest, FloodWithLongTimeoutsLeavesSearchesOfTheSameKeyComplete) {
+  Stream ordinary{.rate = 2500};
+  Stream flood{.cost = 3ms, .connection_count = 128, .timeout = 3s};
+  run_streams({&ordinary, &flood});
+  EXPECT_EQ(ordinary.get_complete_share(), 1);
+  EXPECT_EQ(flood.get_complete_share(), 1);
+  EXPECT_GT(flood.cpu_time / kDuration, 0.45);
+}
+
 TEST_F(ReadQueueTest, OccasionalExpensiveSearchCompletesUnderLoad) {
   Stream ordinary{.rate = 1500};
   Stream expensive{.cost = 50ms, .rate = 0.3};
