@@ -111,8 +111,6 @@ std::unique_ptr<HotIndex> HotIndex::create_empty() {
 Result<std::unique_ptr<HotIndex>> HotIndex::load_snapshot(const Path& path) {
   auto data = std::make_unique<IndexData>();
   RETURN_IF_ERROR(read_snapshot_file(path, *data));
-  while (data->regions.run_build_step(*data)) {
-  }
   return std::make_unique<HotIndex>(std::move(data));
 }
 
@@ -125,7 +123,10 @@ Result<std::unique_ptr<HotIndex>> HotIndex::read_snapshot(const ByteSource& sour
 HotIndex::HotIndex(std::unique_ptr<IndexData> data)
     : data_(std::move(data)),
       applier_(std::make_unique<ChangeApplier>(*data_)),
-      calibrator_(std::make_unique<OnlineCalibrator>(*data_)) {}
+      calibrator_(std::make_unique<OnlineCalibrator>(*data_)) {
+  while (data_->regions.run_build_step(*data_)) {
+  }
+}
 HotIndex::~HotIndex() = default;
 
 Status HotIndex::append_rows(std::span<const ImageRow> rows) {

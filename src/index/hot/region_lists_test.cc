@@ -28,6 +28,17 @@ class RegionListsTest : public HotIndexFixture {
     query_.visibility = &filter_;
   }
 
+  // As a node does whose disk has no room for the snapshot.
+  std::unique_ptr<HotIndex> stream_snapshot() const {
+    const std::string bytes = read_file(snapshot_path_).value();
+    std::size_t offset = 0;
+    const auto read_next = [&](void* buffer, std::size_t size) {
+      offset += bytes.copy(static_cast<char*>(buffer), size, offset);
+      return Status();
+    };
+    return HotIndex::read_snapshot({"snapshot", bytes.size(), read_next}).value();
+  }
+
   std::uint32_t get_listed_row_count() const {
     const IndexData& data = index_->get_data();
     const auto lists = data.regions.get_lists();
@@ -61,6 +72,10 @@ class RegionListsTest : public HotIndexFixture {
 
 TEST_F(RegionListsTest, SearchesListedAndAppendedRowsUnderEveryFilter) {
   create_index(kRowCount * 19 / 20);
+  const std::uint32_t loaded_row_count = get_listed_row_count();
+  auto loaded_index = std::exchange(index_, stream_snapshot());
+  ASSERT_EQ(get_listed_row_count(), loaded_row_count);
+  index_ = std::move(loaded_index);
   restrict_visibility();
   const auto accept_row = [](const ImageRow&) { return true; };
   ASSERT_GT(get_listed_row_count(), kRowCount / 25);
