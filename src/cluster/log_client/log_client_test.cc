@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "base/version.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/proto/log_methods.h"
 #include "support/log_writes.h"
@@ -25,6 +26,7 @@ class FakeReplica {
     });
     add_method(log_methods::kConfirm, [this](auto&, auto& response) {
       response.set_commit_position(position);
+      response.set_feature_level(kPreviousFeatureLevel);
       response.set_log_time_ms(time_ms);
     });
     add_method(log_methods::kAppend, [this](auto& request, auto& response) {
@@ -163,7 +165,7 @@ TEST_F(LogClientTest, FollowerLeavesAReplicaThatAnswersButLags) {
   EXPECT_TRUE(wait_until([&] { return follower.get_state().value_or(LogState()).position == 3; }));
 }
 
-// FakeReplica reports no feature level and accepts everything, as release 0.1.0 does.
+// FakeReplica reports the level of the last release, and accepts everything.
 TEST_F(LogClientTest, NewFieldIsNeverSentToALeaderOfTheLastRelease) {
   pb::Write write = make_mode_write();
   write.add_versions(1);

@@ -452,8 +452,16 @@ TEST_F(PlannerTest, SmallHotNodesDoNotLimitColdPartitions) {
   settings.partition_max_rows = 16'000'000;
   nodes["hot-0"].status.set_memory_capacity_bytes(1 << 30);
   run_for_seconds(1);
-  EXPECT_LT(manifest::get_partition_max_rows(current, Tier::kHot),
-            (1 << 30) / index::kResidentBytesPerRow[Tier::kHot]);
+  // The other node is empty, so a partition may take the small one's indexes less their reserve.
+  constexpr double kFittingRowCount = (1 << 30) * 0.92 * 15 / 16 / 236;
+  EXPECT_LE(manifest::get_partition_max_rows(current, Tier::kHot), kFittingRowCount);
+  EXPECT_GE(manifest::get_partition_max_rows(current, Tier::kHot), 0.95 * kFittingRowCount);
+  EXPECT_EQ(manifest::get_partition_max_rows(current, Tier::kCold), 16'000'000);
+
+  // Two copies must fit in the indexes of the median node.
+  nodes["hot-1"].status.set_memory_capacity_bytes(1 << 30);
+  run_for_seconds(1);
+  EXPECT_LE(manifest::get_partition_max_rows(current, Tier::kHot), (1 << 30) * 0.92 / 2 / 236);
   EXPECT_EQ(manifest::get_partition_max_rows(current, Tier::kCold), 16'000'000);
 }
 
