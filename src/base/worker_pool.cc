@@ -31,11 +31,6 @@ bool WorkerPool::try_submit(std::function<void()> task) {
   return true;
 }
 
-std::size_t WorkerPool::get_queue_length() const {
-  const std::lock_guard lock(mutex_);
-  return tasks_.size();
-}
-
 void WorkerPool::run_tasks(std::size_t thread_index) {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {

@@ -20,7 +20,6 @@ class WorkerPool {
 
   // Returns false, and drops `task`, if queue_limit tasks are waiting.
   bool try_submit(std::function<void()> task);
-  std::size_t get_queue_length() const;
 
  private:
   void run_tasks(std::size_t thread_index);

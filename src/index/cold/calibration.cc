@@ -196,7 +196,7 @@ class Calibrator {
     return search_with_widths(query, segment_, widths, probe.is_secondary, hits);
   }
 
-  // Returns false if the search was cut short.
+  // Returns false if the search was truncated.
   Result<bool> search_within_allowance(const Probe& probe, ScanWidths widths,
                                        index::HitCollector& hits) const {
     const index::WorkUnits allowance = 1'000'000 + kMaxWorkPerRow * row_count_;

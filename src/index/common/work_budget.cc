@@ -14,7 +14,7 @@ bool WorkBudget::run_checkpoint() {
 
 Status make_work_limit_error(WorkUnits spent_work, WorkUnits allowance) {
   return make_error(StatusCode::kAborted,
-                    "the search was cut short at spent_work={} with allowance={}", spent_work,
+                    "the search was truncated at spent_work={} with allowance={}", spent_work,
                     allowance);
 }
 

@@ -69,7 +69,7 @@ class WorkBudget {
   return budget == nullptr || budget->charge_work(work);
 }
 
-// The status of a target whose search exceeded its allowance and was cut short.
+// The status of a target whose search exceeded its allowance and was truncated.
 Status make_work_limit_error(WorkUnits spent_work, WorkUnits allowance);
 inline bool is_work_limit_error(const Status& status) { return absl::IsAborted(status); }
 

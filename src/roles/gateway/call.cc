@@ -1,6 +1,5 @@
 #include "roles/gateway/call.h"
 
-#include "cluster/manifest/feature_level.h"
 #include "roles/gateway/preconditions.h"
 
 namespace kestrel::gateway {
@@ -27,9 +26,6 @@ void Call::start_read(query::ReadSpec spec,
                       std::function<void(const query::ReadResult&)> done) const {
   spec.request.set_client_id(client_id);
   ReadDriver& reads = worker->reads;
-  const Status feature_status = manifest::check_read_features(
-      spec.request, reads.get_coordinator().get_topology()->manifest.feature_level());
-  if (!feature_status.ok()) return send_error(409, "conflict", get_message(feature_status));
   const auto read_id = reads.start_read(
       std::move(spec),
       [call = *this, done = std::move(done)](const Result<query::ReadResult>& result) {

@@ -71,7 +71,7 @@ void ReadScheduler::submit_read(pb::ReadRequest request, rpc::Callback<pb::ReadR
   read->client_id = get_client_id(request);
   read->arrived_at = Clock::now();
   read->deadline = read->arrived_at + std::chrono::microseconds(request.timeout_us());
-  // Only a search can be cut short: the other reads are useless unless they are complete.
+  // Only a search can be truncated: the other reads are useless unless they are complete.
   if (request.has_search() && request.has_work_allowance())
     read->allowance = request.work_allowance();
   read->is_low_priority = request.search().is_exhaustive();
