@@ -106,6 +106,7 @@ are single runs on a loaded machine, and show only large effects.
 - [import-check](import-check.md): The history checker's model of the bulk import
 - [code-audit](code-audit.md): Bugs found by reading release 0.1.0
 - [review-of-safety-changes](review-of-safety-changes.md): Review of changed tests and new safety code
+- [review-before-0.3.0](review-before-0.3.0.md): Review of the tests, code and documented limits that changed since 0.2.0
 - [final-checks](final-checks.md): The large runs before release 0.2.0
 - [continuous-integration](continuous-integration.md): The duration of CI
 

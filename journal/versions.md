@@ -42,4 +42,19 @@ therefore forgets nothing early. A restore replays the times of the records in t
 | `log_position` if all are stale | The current one, so that a read with it sees the write that won |
 | A retry with an idempotency key | Must return the first `stale_ids`: judged again, its applied items would be stale. Keys store them |
 | A full table | Refuses uploads first. Otherwise the busiest kind of write would block versioned removals |
-| Versions of imported rows | None. A feed that starts before the snapshot delivers the newest event of everything that it touches |
+| Versions of imported rows | At first none; see below |
+
+## Versions in exports
+
+"A feed that starts before the snapshot delivers the newest event of everything that it touches" was wrong for a queue
+that redelivers. If version 7 is delivered before the export and version 6 again after it, the new cluster applies 6 for good.
+An integration test relisted 1,000 of 1,000 delisted products that way. Exports now hold the versions.
+
+| Question | Answer and reason |
+|---|---|
+| The higher of the imported and the stored version? | The stored one. A write with version 3 has beaten the import's state, so storing 7 would refuse the event that repairs it. A feed that may never deliver 7 again must therefore wait for the commit |
+| Send them after the commit? | No. The cluster commits without the command, which would leave a catalog without its versions |
+| Apply them before it? | No. After an abort they would refuse events whose state was never imported. They are staged like delistings |
+| Restart their 7 days? | No. 35M imported versions and the next two days of a feed would fill the table, so they keep their age |
+
+Not measured: the time and memory for 35M versions. The 60 B per version in the manual are calculated.

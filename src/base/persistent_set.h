@@ -38,6 +38,20 @@ class PersistentSet {
   std::size_t get_size() const { return root_ ? root_->item_count : 0; }
   bool contains(const Item& item) const { return find_item(item).has_value(); }
 
+  // Takes O(log^2 size) time.
+  std::size_t count_items_below(const Item& item) const {
+    std::size_t begin = 0;
+    for (std::size_t end = get_size(); begin < end;) {
+      const std::size_t middle = begin + (end - begin) / 2;
+      if (list_items(middle, 1).front() < item) {
+        begin = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    return begin;
+  }
+
   std::optional<Item> find_item(const Item& item) const {
     if (!root_ || root_->last_item < item) return std::nullopt;
     const Node* node = root_.get();

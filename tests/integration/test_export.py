@@ -225,6 +225,7 @@ def test_damaged_export_is_refused(tmp_path, name, text, expected_message):
         ("--visibility", '{"merchant_id": 9, "blocked": [1]}', "row 2: blocked: unknown field"),
         ("--visibility", '{"merchant_id": 1, "mode": "suspended"}', "merchant 1 has another mode"),
         ("--delisted", '{"product_id": 1.5}', "row 2: product_id: "),
+        ("--versions", '{"type": "photos", "id": 1, "version": 1}', "row 2: type: "),
     ],
 )
 def test_invalid_state_file_is_refused(tmp_path, option, line, expected_message):

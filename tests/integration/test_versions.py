@@ -78,6 +78,34 @@ def test_other_items_apply_and_a_retry_gets_the_first_reply(module_cluster, gate
     assert post_products(gateway, "delist", product_ids, headers, versions=[9] * 4).status == 409
 
 
+@pytest.mark.parametrize("options", [(), ("--as-uploads",)])
+def test_redelivered_events_undo_nothing_after_an_export_and_import(
+    start_cluster, tmp_path, options
+):
+    source, target = start_cluster(), start_cluster()
+    rules_path = "/v1/merchants/1/visibility"
+    source.gateway.call_endpoint("PUT", rules_path, {"mode": "suspended", "version": 7})
+    put_images(source.gateway, 1, [1], version=7)
+    post_products(source.gateway, "delete", [2], versions=[7])
+    delisted_ids = [1, *range(10, 11_000), 2**64 - 1]
+    batches = [delisted_ids[index : index + 1000] for index in range(0, len(delisted_ids), 1000)]
+    for batch in batches:
+        post_products(source.gateway, "delist", batch, versions=[7] * len(batch))
+    for shard in ("1/2", "0/2"):
+        source.run_cli("export", "--output", tmp_path / "export", "--shard", shard)
+    target.run_cli("import", "--export", tmp_path / "export", *options)
+
+    gateway = target.gateway
+    for batch in batches:
+        reply = post_products(gateway, "relist", batch, versions=[6] * len(batch)).body
+        assert reply["stale_ids"] == list(map(str, batch))
+    assert put_images(gateway, 2, [2], version=7).body["stale_ids"] == ["2"]
+    reply = gateway.call_endpoint("PUT", rules_path, {"mode": "public", "version": 6})
+    assert reply["stale_ids"] == ["1"]
+    assert put_images(gateway, 1, [3], version=8).body["stale_ids"] == []
+    assert (get_listing(gateway, 1), get_listing(gateway, 2)) == ({3: False}, {})
+
+
 def test_rejected_write_stores_no_version(gateway, item_id):
     assert put_images(gateway, item_id, [item_id], merchant_id=item_id, version=9).status == 409
     assert put_images(gateway, item_id, [item_id], version=1).body["stale_ids"] == []

@@ -31,6 +31,22 @@ Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
   return state;
 }
 
+template <typename M>
+Result<typename M::Response> read_list_page(ReplicaSet& replicas, const M& method,
+                                            pb::StatePageRequest request, std::uint64_t min_id,
+                                            LogPosition min_position, Deadline deadline) {
+  request.set_cursor(min_id);
+  request.set_min_position(min_position);
+  while (true) {
+    const std::string address = replicas.get_read_address();
+    auto page =
+        replicas.call_replica(address, method, request, make_deadline(5 * kBulkReadTimeout));
+    if (page.ok() || Clock::now() >= deadline) return page;
+    replicas.skip_read_address(address);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 }  // namespace
 
 LogClient::LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
@@ -106,17 +122,15 @@ Result<LogState> LogClient::get_state(Deadline deadline, bool with_rules) {
 
 Result<pb::IdList> LogClient::list_delisted_products(ProductId min_id, LogPosition min_position,
                                                      Deadline deadline) {
+  return read_list_page(*replicas_, log_methods::kListDelisted, {}, min_id, min_position, deadline);
+}
+
+Result<pb::VersionList> LogClient::list_versions(pb::VersionKind kind, std::uint64_t min_id,
+                                                 LogPosition min_position, Deadline deadline) {
   pb::StatePageRequest request;
-  request.set_cursor(min_id);
-  request.set_min_position(min_position);
-  while (true) {
-    const std::string address = replicas_->get_read_address();
-    auto page = replicas_->call_replica(address, log_methods::kListDelisted, request,
-                                        make_deadline(5 * kBulkReadTimeout));
-    if (page.ok() || Clock::now() >= deadline) return page;
-    replicas_->skip_read_address(address);
-    std::this_thread::sleep_for(kRetryDelay);
-  }
+  request.set_version_kind(kind);
+  return read_list_page(*replicas_, log_methods::kListVersions, request, min_id, min_position,
+                        deadline);
 }
 
 Result<pb::Manifest> LogClient::update_manifest(const ManifestEditor& edit, Deadline deadline,

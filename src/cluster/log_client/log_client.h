@@ -86,6 +86,9 @@ class LogClient {
   // position, which is at least `min_position`.
   Result<pb::IdList> list_delisted_products(ProductId min_id, LogPosition min_position,
                                             Deadline deadline);
+  // The same for the stored versions. Requires manifest::kVersionLevel.
+  Result<pb::VersionList> list_versions(pb::VersionKind kind, std::uint64_t min_id,
+                                        LogPosition min_position, Deadline deadline);
 
   // Reads the manifest, calls `edit` and appends the result, again after each version conflict.
   // Returns the committed manifest, or the current one if `edit` changed nothing. Returns the

@@ -1,2 +1,1 @@
-kestrel_add_library(manifest DEPENDS kestrel_base kestrel_proto_record kestrel_proto_search
-                    kestrel_routing)
+kestrel_add_library(manifest DEPENDS kestrel_base kestrel_proto_record kestrel_routing)

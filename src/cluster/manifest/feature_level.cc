@@ -22,14 +22,9 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
   return check_fields(
       {
           {"importing rules or delistings", kImportLevel, write.has_import_origin()},
-          {"version", 2, !write.versions().empty()},
+          {"version", kVersionLevel, !write.versions().empty() || write.has_import_versions()},
       },
       feature_level);
-}
-
-Status check_read_features(const pb::ReadRequest& /*request*/, std::uint32_t feature_level) {
-  // Search nodes of the previous release answer every read of this one correctly.
-  return check_fields({}, feature_level);
 }
 
 Status check_feature(std::string_view name, std::uint32_t required_level,

@@ -12,7 +12,6 @@
 #include "base/status.h"
 #include "base/version.h"
 #include "cluster/proto/record.pb.h"
-#include "cluster/proto/search.pb.h"
 
 namespace kestrel::manifest {
 
@@ -24,6 +23,7 @@ inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are delt
 inline constexpr std::uint32_t kJoinLevel = 1;      // A routing node may repeat a child.
 inline constexpr std::uint32_t kKeyOwnerLevel = 2;  // Idempotency keys belong to an API key.
 inline constexpr std::uint32_t kImportLevel = 2;    // Reserved positions, and imported writes.
+inline constexpr std::uint32_t kVersionLevel = 2;   // Writes may have versions.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.
@@ -39,8 +39,5 @@ Status check_feature(std::string_view name, std::uint32_t required_level,
 // Returns kFailedPrecondition, which names the field, if `write` needs more than `feature_level`.
 // The client checks this as well as the leader, which may be of an earlier release.
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level);
-
-// The same for a read, which a search node of an earlier release would answer wrongly.
-Status check_read_features(const pb::ReadRequest& request, std::uint32_t feature_level);
 
 }  // namespace kestrel::manifest

@@ -25,6 +25,8 @@ inline constexpr Method<pb::ReadRecordsRequest, pb::ReadRecordsResponse> kReadRe
 inline constexpr Method<pb::StatePageRequest, pb::StatePage> kGetStatePage{"log.GetStatePage"};
 // The lowest delisted product IDs >= cursor, at any position >= min_position.
 inline constexpr Method<pb::StatePageRequest, pb::IdList> kListDelisted{"log.ListDelisted"};
+// The same for the stored versions of version_kind.
+inline constexpr Method<pb::StatePageRequest, pb::VersionList> kListVersions{"log.ListVersions"};
 
 // Served by every replica.
 inline constexpr Method<pb::EmptyMessage, pb::ReplicaDescription> kDescribe{"log.Describe"};

@@ -32,6 +32,7 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
     case pb::Write::kRelistProducts:
       return make_changes(RowChange::kRelistProduct, write.relist_products().ids());
     case pb::Write::kChangeVisibility:
+    case pb::Write::kImportVersions:
     case pb::Write::kUpdateManifest:
     case pb::Write::KIND_NOT_SET:
       break;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/record/versions.h"
+
 namespace kestrel::record {
 namespace {
 
@@ -13,6 +15,7 @@ bool has_override(const pb::VisibilityChange& change) {
 }  // namespace
 
 bool is_valid_imported_write(const pb::Write& write) {
+  if (write.has_import_versions()) return is_valid_version_list(write.import_versions());
   return write.has_delist_products() ||
          (write.has_change_visibility() &&
           std::ranges::none_of(write.change_visibility().changes(), has_override));
@@ -20,6 +23,7 @@ bool is_valid_imported_write(const pb::Write& write) {
 
 std::vector<std::uint32_t> remove_imported_items(
     pb::Write& write, absl::FunctionRef<bool(const ImportedItem&)> is_removed) {
+  if (write.has_import_versions()) return {};
   std::vector<std::uint32_t> removed_indexes;
   std::uint32_t item_count = 0;
   const auto visit_item = [&](const ImportedItem& item) {

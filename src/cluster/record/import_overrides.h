@@ -23,7 +23,7 @@ struct ImportedItem {
   std::string_view region = {};
 };
 
-// Whether `write` only delists products, or only sets modes and adds to lists.
+// Whether `write` only delists products, stores versions, or sets modes and adds to lists.
 bool is_valid_imported_write(const pb::Write& write);
 
 // Calls `is_removed` once for each item of such a write, in a fixed order that stored indexes

@@ -19,6 +19,17 @@ std::vector<std::uint64_t> list_versioned_ids(const pb::Write& write) {
   return ids;
 }
 
+pb::VersionKind get_version_kind(const pb::Write& write) {
+  if (write.has_upload_images() || write.has_delete_products()) return pb::VERSION_KIND_IMAGES;
+  return write.has_change_visibility() ? pb::VERSION_KIND_RULES : pb::VERSION_KIND_LISTING;
+}
+
+bool is_valid_version_list(const pb::VersionList& list) {
+  return pb::VersionKind_IsValid(list.kind()) && list.versions_size() == list.ids_size() &&
+         list.ages_hours_size() == list.ids_size() &&
+         std::ranges::adjacent_find(list.ids(), std::greater_equal()) == list.ids().end();
+}
+
 void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write) {
   if (indexes.empty()) return;
   pb::IdList& list = *(write.has_delete_products()   ? write.mutable_delete_products()

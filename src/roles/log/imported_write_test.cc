@@ -258,6 +258,46 @@ TEST(ImportedWriteTest, WriteThatWasCheckedBeforeTheWindowIsRejected) {
   EXPECT_TRUE(log.machine->get_summary().delisted_products.contains(1));
 }
 
+pb::Write make_version_import(std::uint64_t import_id, std::initializer_list<ProductId> ids) {
+  pb::Write write;
+  write.mutable_import_origin()->set_import_id(import_id);
+  pb::VersionList& list = *write.mutable_import_versions();
+  list.set_kind(pb::VERSION_KIND_LISTING);
+  list.mutable_ids()->Add(ids.begin(), ids.end());
+  list.mutable_versions()->Resize(ids.size(), 7);
+  list.mutable_ages_hours()->Resize(ids.size(), 0);
+  return write;
+}
+
+TEST(ImportedWriteTest, VersionsApplyAtTheCommitOrNeverAndReplaceNone) {
+  for (const bool commits : {false, true}) {
+    LogFixture log;
+    const auto is_applied = [&](ProductId product_id, std::uint64_t version) {
+      pb::Write write = make_listing_write(product_id, true);
+      write.add_versions(version);
+      const LogPosition position = log.follower.position;
+      log.apply_live_write(write);
+      return log.follower.position > position;
+    };
+    EXPECT_TRUE(is_applied(1, 3));
+    const std::uint64_t import_id = log.start_import();
+    EXPECT_EQ(log.apply_write(make_version_import(import_id, {2, 2})), pb::APPEND_OUTCOME_INVALID);
+    ASSERT_EQ(log.apply_write(make_version_import(import_id, {1, 2, 3})),
+              pb::APPEND_OUTCOME_ACCEPTED);
+    log.restart_machine();
+    EXPECT_TRUE(is_applied(2, 3));
+    log.finish_import(commits);
+    // The state of these two is that of version 3, so version 7 must still apply.
+    for (const ProductId product_id : {1, 2}) {
+      EXPECT_FALSE(is_applied(product_id, 3));
+      EXPECT_TRUE(is_applied(product_id, 7));
+    }
+    EXPECT_EQ(is_applied(3, 7), !commits);
+    EXPECT_TRUE(is_applied(3, 8));
+    log.expect_derivable_records();
+  }
+}
+
 TEST(ImportedWriteTest, OnlyAnImportThatWritesItsFilesStagesAndOnlyAdds) {
   LogFixture log;
   const auto apply_staged = [&](pb::Write write, std::uint64_t import_id) {

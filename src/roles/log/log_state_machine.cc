@@ -101,7 +101,7 @@ pb::AppendResponse LogStateMachine::apply_command(pb::LogCommand& command,
                                                   const replica::CommittedEntry& entry) {
   if (command.has_restored_records())
     return apply_restored_records(*command.mutable_restored_records());
-  versions_.advance_time(entry.time_ms);
+  advance_version_time(entry.time_ms);
   if (command.has_open_log()) {
     is_open_ = true;
     return make_acceptance(state_.position);
@@ -164,7 +164,7 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
 }
 
 pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
-  if (write.has_import_origin()) {
+  if (write.has_import_origin() || write.has_import_versions()) {
     if (auto rejection = remove_overridden_items(write)) return *rejection;
   }
   if (!write.has_update_manifest() && count_positions(write) == 0)
@@ -191,7 +191,7 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
 pb::AppendResponse LogStateMachine::apply_restored_records(pb::RecordList& list) {
   if (is_open_) return make_rejection(pb::APPEND_OUTCOME_INVALID, "the log is already open");
   for (pb::Record& record : *list.mutable_records()) {
-    versions_.advance_time(record.time_ms());
+    advance_version_time(record.time_ms());
     const Status status = commit_record(std::move(record));
     KESTREL_CHECK(status.ok() || entry_records_->empty(), "inconsistent records in the backup: {}",
                   get_message(status));
@@ -238,8 +238,9 @@ std::optional<pb::AppendResponse> LogStateMachine::check_manifest_update(
 }
 
 std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::Write& write) {
-  if (!record::is_valid_imported_write(write)) {
-    return make_rejection(pb::APPEND_OUTCOME_INVALID, "an import only adds rules and delistings");
+  if (!write.has_import_origin() || !record::is_valid_imported_write(write)) {
+    return make_rejection(pb::APPEND_OUTCOME_INVALID,
+                          "an import only adds rules, delistings and versions");
   }
   const pb::ImportOrigin origin = write.import_origin();
   // Builds start once the files are written, and must see every staged delisting.
@@ -248,6 +249,13 @@ std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::W
                                   job == nullptr || job->import_plan().are_files_written())) {
     return make_rejection(pb::APPEND_OUTCOME_INVALID,
                           fmt::format("import_id={} is not staging", origin.import_id()));
+  }
+  if (write.has_import_versions()) {
+    const VersionTable& table =
+        origin.import_id() != 0 && staged_versions_ ? *staged_versions_ : versions_;
+    const Status status = table.check_import(write.import_versions());
+    if (status.ok()) return std::nullopt;
+    return make_rejection(pb::APPEND_OUTCOME_NO_SPACE, get_message(status));
   }
   const auto overrides = overrides_.collect_overrides(origin.checked_position());
   if (!overrides) {
@@ -278,6 +286,11 @@ void LogStateMachine::stamp_delisted_images(pb::ImageUpload& upload) {
   *entry_edit_.mutable_staged_delistings() = upload.staged_delistings();
 }
 
+void LogStateMachine::advance_version_time(TimeMs time_ms) {
+  versions_.advance_time(time_ms);
+  if (staged_versions_) staged_versions_->advance_time(time_ms);
+}
+
 Status LogStateMachine::commit_record(pb::Record record) {
   const std::uint64_t pending_import_id = state_.manifest->pending_import().id();
   // A replica that has loaded a snapshot of an earlier level knows none of its overrides.
@@ -304,7 +317,9 @@ Status LogStateMachine::commit_record(pb::Record record) {
   } else {
     overrides_ = OverrideWindow(state_.position);
   }
-  versions_.add_versions(write);
+  log_client::edit_copies(write, versions_, staged_versions_,
+                          [&](VersionTable& table) { table.add_versions(write); });
+  log_client::finish_staging(pending_import_id, *state_.manifest, versions_, staged_versions_);
   entry_records_->push_back(std::move(record));
   return {};
 }
@@ -320,10 +335,15 @@ void LogStateMachine::publish_changes() {
       if (staged_rules_) retired_summary_.staged_rules = staged_rules_;
       adopt_computed_rules(*computed, *state_.manifest, rules_, staged_rules_);
     }
-    summary_ = {state_,           rules_,
-                is_open_,         requests_.get_size(),
-                keys_.get_size(), delisted_products_,
-                staged_rules_,    versions_.get_size()};
+    summary_ = {state_,
+                rules_,
+                is_open_,
+                requests_.get_size(),
+                keys_.get_size(),
+                delisted_products_,
+                staged_rules_,
+                versions_.get_size(),
+                versions_.get_view()};
   }
   if (listener_) listener_(*entry_records_, state_.position);
   entry_records_ = std::make_shared<std::vector<pb::Record>>();
@@ -370,6 +390,7 @@ replica::SnapshotWriter LogStateMachine::capture_snapshot() {
   parts.push_back(requests_.capture_snapshot());
   parts.push_back(keys_.capture_snapshot());
   parts.push_back(versions_.capture_snapshot());
+  if (staged_versions_) parts.push_back(staged_versions_->capture_snapshot(/*is_staged=*/true));
   return [parts = std::move(parts), is_open = is_open_](const replica::BlockSink& sink) {
     for (const SnapshotPart& write_part : parts) {
       RETURN_IF_ERROR(write_part([&](pb::LogSnapshotBlock block) {
@@ -388,6 +409,8 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   requests_ = {};
   keys_ = {};
   versions_.clear_versions();
+  const VersionTable empty_versions = versions_;
+  staged_versions_.reset();
   std::vector<pb::IndexBlock> index_blocks;
   ProductSetLoader delisted;
   std::optional<ProductSetLoader> staged_delisted;
@@ -410,7 +433,12 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
     for (auto& item : *block.mutable_index_blocks()) index_blocks.push_back(std::move(item));
     for (auto& request : *block.mutable_requests()) requests_.add_request(std::move(request));
     if (block.has_key_generation()) keys_.restore_generation(block.key_generation());
-    if (block.has_version_block()) versions_.restore_block(block.version_block());
+    if (block.are_versions_staged()) {
+      if (!staged_versions_) staged_versions_ = empty_versions;
+      staged_versions_->restore_block(block.version_block());
+    } else if (block.has_version_block()) {
+      versions_.restore_block(block.version_block());
+    }
   }
   rules_ = DeferredRules(std::exchange(state_.rules, LogState().rules), state_.position);
   staged_rules_.reset();

@@ -27,6 +27,7 @@ struct StateSummary {
   ProductSet delisted_products;
   std::optional<DeferredRules> staged_rules = std::nullopt;
   std::size_t version_count = 0;
+  VersionTable::View versions = {};
 };
 
 // Returns the rejection, if any.
@@ -79,6 +80,7 @@ class LogStateMachine final : public replica::StateMachine {
   std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
   std::optional<pb::AppendResponse> remove_overridden_items(pb::Write& write);
   void stamp_delisted_images(pb::ImageUpload& upload);
+  void advance_version_time(TimeMs time_ms);
   Status commit_record(pb::Record record);
   void publish_changes();
 
@@ -91,6 +93,7 @@ class LogStateMachine final : public replica::StateMachine {
   // See log_client/staged_copy.h.
   std::optional<DeferredRules> staged_rules_;
   std::optional<ProductSet> staged_delisted_products_;
+  std::optional<VersionTable> staged_versions_;
   OverrideWindow overrides_;
   RequestTable requests_;
   KeyTable keys_;

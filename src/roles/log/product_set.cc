@@ -3,7 +3,6 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include <array>
-#include <numeric>
 
 namespace kestrel::log {
 namespace {
@@ -46,16 +45,7 @@ void ProductSet::edit_ids(std::span<const ProductId> product_ids, bool is_insert
 }
 
 std::vector<ProductId> ProductSet::list_ids(ProductId min_id, std::size_t limit) const {
-  std::size_t begin = 0;
-  for (std::size_t end = get_size(); begin < end;) {
-    const std::size_t middle = std::midpoint(begin, end);
-    if (ids_.list_items(middle, 1).front() < min_id) {
-      begin = middle + 1;
-    } else {
-      end = middle;
-    }
-  }
-  return ids_.list_items(begin, limit);
+  return ids_.list_items(ids_.count_items_below(min_id), limit);
 }
 
 SnapshotPart ProductSet::capture_snapshot(bool is_staged) const {

@@ -7,6 +7,7 @@
 namespace kestrel::log {
 namespace {
 
+constexpr std::size_t kListPageSize = 100'000;
 Status check_position(const LogState& state, const pb::StatePageRequest& request) {
   if (state.position >= request.min_position()) return {};
   return make_error(StatusCode::kUnavailable, "applied_position={} precedes min_position={}",
@@ -37,14 +38,25 @@ ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
   server.add_handler(log_methods::kListDelisted, [this](const auto& request, const auto& respond) {
     state_workers_.submit_request(respond, [this, request] { return list_delisted(request); });
   });
+  server.add_handler(log_methods::kListVersions, [this](const auto& request, const auto& respond) {
+    state_workers_.submit_request(respond, [this, request]() -> Result<pb::VersionList> {
+      ASSIGN_OR_RETURN(const StateSummary summary, get_checked_summary(request));
+      return summary.versions.list_versions(request.version_kind(), request.cursor(),
+                                            kListPageSize);
+    });
+  });
+}
+
+Result<StateSummary> ReadService::get_checked_summary(const pb::StatePageRequest& request) const {
+  RETURN_IF_ERROR(check_serving());
+  StateSummary summary = state_machine_.get_summary();
+  RETURN_IF_ERROR(check_position(summary.state, request));
+  return summary;
 }
 
 Result<pb::IdList> ReadService::list_delisted(const pb::StatePageRequest& request) const {
-  constexpr std::size_t kPageSize = 100'000;
-  RETURN_IF_ERROR(check_serving());
-  const StateSummary summary = state_machine_.get_summary();
-  RETURN_IF_ERROR(check_position(summary.state, request));
-  const auto ids = summary.delisted_products.list_ids(request.cursor(), kPageSize);
+  ASSIGN_OR_RETURN(const StateSummary summary, get_checked_summary(request));
+  const auto ids = summary.delisted_products.list_ids(request.cursor(), kListPageSize);
   pb::IdList page;
   page.mutable_ids()->Add(ids.begin(), ids.end());
   return page;

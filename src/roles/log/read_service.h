@@ -19,6 +19,7 @@ class ReadService {
   Status check_serving() const;
   void read_records(const pb::ReadRecordsRequest& request, const TailCache::Responder& respond);
   Result<pb::ReadRecordsResponse> read_stored_records(const pb::ReadRecordsRequest& request) const;
+  Result<StateSummary> get_checked_summary(const pb::StatePageRequest& request) const;
   Result<pb::IdList> list_delisted(const pb::StatePageRequest& request) const;
   Result<LogState> select_state(const pb::StatePageRequest& request);
 

@@ -41,7 +41,7 @@ std::uint64_t count_positions(const pb::Write& write) {
   return write.upload_images().image_ids_size() + write.delete_images().ids_size() +
          write.delete_products().ids_size() + write.delete_merchants().ids_size() +
          write.delist_products().ids_size() + write.relist_products().ids_size() +
-         write.change_visibility().changes_size();
+         write.change_visibility().changes_size() + (write.has_import_versions() ? 1 : 0);
 }
 
 pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs entry_time_ms) {

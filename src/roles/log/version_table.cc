@@ -17,9 +17,6 @@ constexpr std::size_t kSweptEntriesPerVersion = 64;
 constexpr std::size_t kSweptEntriesPerHour = 1 << 16;
 constexpr std::size_t kEntriesPerBlock = 100'000;
 
-// Snapshots store these values.
-enum Kind : std::uint8_t { kImages = 0, kListing = 1, kRules = 2 };
-
 }  // namespace
 
 void VersionTable::advance_time(TimeMs time_ms) {
@@ -38,11 +35,23 @@ void VersionTable::advance_time(TimeMs time_ms) {
 }
 
 std::vector<VersionTable::Entry> VersionTable::make_entries(const pb::Write& write) const {
-  const bool has_images = write.has_upload_images() || write.has_delete_products();
-  const Kind kind = has_images ? kImages : write.has_change_visibility() ? kRules : kListing;
+  if (write.has_import_versions()) return make_imported_entries(write.import_versions());
+  const std::uint16_t kind = record::get_version_kind(write);
   std::vector<Entry> entries;
   for (int index = 0; const std::uint64_t id : record::list_versioned_ids(write))
     entries.push_back({id, write.versions(index++), kind, get_hour()});
+  return entries;
+}
+
+std::vector<VersionTable::Entry> VersionTable::make_imported_entries(
+    const pb::VersionList& list) const {
+  std::vector<Entry> entries;
+  for (int index = 0; index < list.ids_size(); ++index) {
+    const Entry entry{list.ids(index), list.versions(index),
+                      static_cast<std::uint16_t>(list.kind()),
+                      static_cast<std::uint16_t>(get_hour() - list.ages_hours(index))};
+    if (list.ages_hours(index) < kRetentionHours && !find_entry(entry)) entries.push_back(entry);
+  }
   return entries;
 }
 
@@ -68,8 +77,17 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
     item->second = std::max(item->second.value_or(0), version);
     ++index;
   }
-  const std::size_t max_count = max_count_ - (write.has_upload_images() ? max_count_ / 16 : 0);
-  if (new_count == 0 || size_ + new_count <= max_count) return stale_indexes;
+  RETURN_IF_ERROR(
+      check_capacity(new_count, max_count_ - (write.has_upload_images() ? max_count_ / 16 : 0)));
+  return stale_indexes;
+}
+
+Status VersionTable::check_import(const pb::VersionList& list) const {
+  return check_capacity(make_imported_entries(list).size(), max_count_);
+}
+
+Status VersionTable::check_capacity(std::size_t new_count, std::size_t max_count) const {
+  if (new_count == 0 || size_ + new_count <= max_count) return {};
   return make_error(
       StatusCode::kResourceExhausted,
       "the version table is full (version_count={} limit={}): retry after older "
@@ -78,7 +96,7 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
 }
 
 void VersionTable::add_versions(const pb::Write& write) {
-  if (write.versions().empty()) return;
+  if (write.versions().empty() && !write.has_import_versions()) return;
   const std::vector<Entry> entries = make_entries(write);
   std::vector<EntrySet::Edit> edits;
   // Of equal IDs, the set keeps the last item, which has the highest version.
@@ -96,10 +114,6 @@ void VersionTable::add_versions(const pb::Write& write) {
 
 std::uint16_t VersionTable::get_hour() const {
   return elapsed_ms_ / kHourMs % (1 << kHourBitCount);
-}
-
-std::size_t VersionTable::get_age_hours(const Entry& entry) const {
-  return (get_hour() - entry.hour) & ((1 << kHourBitCount) - 1);
 }
 
 std::optional<VersionTable::Entry> VersionTable::find_entry(const Entry& key) const {
@@ -123,10 +137,37 @@ void VersionTable::sweep_entries(std::size_t entry_count) {
   sweep_index_ += entry_count - edits.size();
 }
 
-SnapshotPart VersionTable::capture_snapshot() const {
-  return [table = *this](const SnapshotSink& sink) {
-    for (std::size_t index = 0; index < table.entries_.get_size(); index += kEntriesPerBlock) {
+VersionTable::View VersionTable::get_view() const {
+  View view;
+  view.entries_ = entries_;
+  view.hour_ = get_hour();
+  return view;
+}
+
+pb::VersionList VersionTable::View::list_versions(pb::VersionKind kind, std::uint64_t min_id,
+                                                  std::size_t limit) const {
+  pb::VersionList list;
+  list.set_kind(kind);
+  for (std::size_t index =
+           entries_.count_items_below({.id = min_id, .kind = static_cast<std::uint16_t>(kind)});
+       index < entries_.get_size(); index += limit) {
+    for (const Entry& entry : entries_.list_items(index, limit)) {
+      if (entry.kind != kind || std::cmp_equal(list.ids_size(), limit)) return list;
+      if (entry.get_age_hours(hour_) >= kRetentionHours) continue;
+      list.add_ids(entry.id);
+      list.add_versions(entry.version);
+      list.add_ages_hours(entry.get_age_hours(hour_));
+    }
+  }
+  return list;
+}
+
+SnapshotPart VersionTable::capture_snapshot(bool is_staged) const {
+  return [table = *this, is_staged](const SnapshotSink& sink) {
+    const std::size_t end = std::max<std::size_t>(table.entries_.get_size(), is_staged ? 1 : 0);
+    for (std::size_t index = 0; index < end; index += kEntriesPerBlock) {
       pb::LogSnapshotBlock block;
+      block.set_are_versions_staged(is_staged);
       pb::VersionBlock& stored = *block.mutable_version_block();
       stored.set_elapsed_ms(table.elapsed_ms_);
       stored.set_last_time_ms(table.last_time_ms_);

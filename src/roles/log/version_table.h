@@ -27,16 +27,23 @@ class VersionTable {
   // that of an earlier item. Returns kInvalidArgument if the versions do not match the items, and
   // kResourceExhausted if the others do not fit. The last sixteenth of the table takes no uploads.
   Result<std::vector<std::uint32_t>> find_stale_items(const pb::Write& write) const;
+  // Returns kResourceExhausted if the versions that a valid `list` would add do not fit.
+  Status check_import(const pb::VersionList& list) const;
   // Stores the versions of a record's write, whatever the limit.
   void add_versions(const pb::Write& write);
 
   std::size_t get_size() const { return size_; }
-  SnapshotPart capture_snapshot() const;
+  class View;
+  View get_view() const;
+
+  // Writes at least one block if `is_staged`.
+  SnapshotPart capture_snapshot(bool is_staged = false) const;
   void restore_block(const pb::VersionBlock& block);
   void clear_versions() { *this = VersionTable(max_count_); }
 
  private:
   static constexpr int kHourBitCount = 14;
+  static constexpr std::size_t kRetentionHours = 170;
 
   struct [[gnu::packed]] Entry {
     std::uint64_t id = 0;
@@ -44,6 +51,9 @@ class VersionTable {
     std::uint16_t kind : 2 = 0;
     std::uint16_t hour : kHourBitCount = 0;  // The low bits of get_hour() at its write.
 
+    std::size_t get_age_hours(std::uint16_t current_hour) const {
+      return (current_hour - hour) & ((1 << kHourBitCount) - 1);
+    }
     bool operator<(const Entry& other) const {
       return kind != other.kind ? kind < other.kind : id < other.id;
     }
@@ -56,9 +66,12 @@ class VersionTable {
 
   // Returns one entry for each version of `write`, or none if they do not match its items.
   std::vector<Entry> make_entries(const pb::Write& write) const;
+  // Returns the unexpired entries of `list` whose item has no stored version.
+  std::vector<Entry> make_imported_entries(const pb::VersionList& list) const;
+  Status check_capacity(std::size_t new_count, std::size_t max_count) const;
   std::uint16_t get_hour() const;
-  std::size_t get_age_hours(const Entry& entry) const;
-  bool is_expired(const Entry& entry) const { return get_age_hours(entry) >= hour_counts_.size(); }
+  std::size_t get_age_hours(const Entry& entry) const { return entry.get_age_hours(get_hour()); }
+  bool is_expired(const Entry& entry) const { return get_age_hours(entry) >= kRetentionHours; }
   std::optional<Entry> find_entry(const Entry& key) const;
   void count_entry(const Entry& entry);
   // Frees the expired ones of the next `entry_count` entries.
@@ -68,10 +81,24 @@ class VersionTable {
   EntrySet entries_;
   std::size_t sweep_index_ = 0;
   // The unexpired entries, by age and in total.
-  std::deque<std::size_t> hour_counts_ = std::deque<std::size_t>(170);
+  std::deque<std::size_t> hour_counts_ = std::deque<std::size_t>(kRetentionHours);
   std::size_t size_ = 0;
   TimeMs elapsed_ms_ = 0;  // Since the table was last empty.
   TimeMs last_time_ms_ = 0;
+};
+
+// The versions at one time. Cheap to copy, and thread-safe.
+class VersionTable::View {
+ public:
+  // Returns the unexpired versions with the `limit` lowest IDs >= min_id.
+  pb::VersionList list_versions(pb::VersionKind kind, std::uint64_t min_id,
+                                std::size_t limit) const;
+
+ private:
+  friend class VersionTable;
+
+  EntrySet entries_;
+  std::uint16_t hour_ = 0;
 };
 
 }  // namespace kestrel::log

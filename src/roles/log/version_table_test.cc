@@ -35,6 +35,35 @@ VersionTable restore_table(const SnapshotPart& write_snapshot) {
   return table;
 }
 
+TEST(VersionTableTest, ListedVersionsKeepTheirAgeInAnotherTable) {
+  TimeMs time_ms = 0;
+  const auto advance_hours = [&](VersionTable& table, int hour_count) {
+    for (int step = 0; step < 6 * hour_count; ++step) table.advance_time(time_ms += kStepMs);
+  };
+  VersionTable source;
+  for (const ProductId product_id : {1, 2, 3}) {
+    source.add_versions(make_delisting(product_id, 7));
+    advance_hours(source, 60);
+  }
+  const VersionTable::View view = source.get_view();
+  EXPECT_THAT(view.list_versions(pb::VERSION_KIND_IMAGES, 0, 9).ids(), testing::IsEmpty());
+  EXPECT_THAT(view.list_versions(pb::VERSION_KIND_LISTING, 0, 1).ids(), testing::ElementsAre(2));
+  EXPECT_THAT(view.list_versions(pb::VERSION_KIND_LISTING, 3, 9).ids(), testing::ElementsAre(3));
+
+  pb::Write write;
+  *write.mutable_import_versions() = view.list_versions(pb::VERSION_KIND_LISTING, 0, 9);
+  EXPECT_EQ(VersionTable(1).check_import(write.import_versions()).code(),
+            StatusCode::kResourceExhausted);
+  VersionTable target(2);
+  target.add_versions(write);
+  EXPECT_OK(target.check_import(write.import_versions()));
+  advance_hours(target, 48);
+  EXPECT_TRUE(is_stale(target, 2, 7));
+  advance_hours(target, 2);
+  EXPECT_FALSE(is_stale(target, 2, 7));
+  EXPECT_TRUE(is_stale(target, 3, 7));
+}
+
 // Runs for 830 days, in which the stored hours wrap.
 TEST(VersionTableTest, MatchesAModelAcrossExpiryAndSnapshots) {
   struct Stored {

@@ -21,6 +21,8 @@ inline void add_import_file_options(CLI::App& command, CLI::App& source_group,
       ->excludes(synthetic);
   command.add_option("--delisted", options.delisted_paths, "JSON Lines files of delisted products")
       ->excludes(synthetic);
+  command.add_option("--versions", options.version_paths, "JSON Lines files of stored versions")
+      ->excludes(synthetic);
   command.add_flag("--keep-existing-rules", options.keeps_existing_rules,
                    "Ignore the files' rules for merchants that have a mode in the cluster");
   command.add_flag("--allow-missing-times", options.parsing.allows_missing_times,

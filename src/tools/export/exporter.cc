@@ -39,8 +39,10 @@ Status publish_files(const Path& directory, std::span<const Path> state_paths,
   if (descriptor.shard_index == 0) {
     descriptor.rules_bytes = std::filesystem::file_size(state_paths[0]);
     descriptor.delisted_bytes = std::filesystem::file_size(state_paths[1]);
+    descriptor.versions_bytes = std::filesystem::file_size(state_paths[2]);
     std::filesystem::rename(state_paths[0], directory / import_file::kRulesFileName);
     std::filesystem::rename(state_paths[1], directory / import_file::kDelistedFileName);
+    std::filesystem::rename(state_paths[2], directory / import_file::kVersionsFileName);
   }
   // An import of *.npy with *.csv rejects a subset, because that lacks .csv files.
   for (const char* extension : {".npy", ".csv"}) {
@@ -67,10 +69,11 @@ Result<ExportDescriptor> export_catalog(const config::ClusterContext& cluster,
     return make_temporary_path(directory / (make_part_prefix(options.shard_index) + name));
   };
   const std::array state_paths = {make_state_path(import_file::kRulesFileName),
-                                  make_state_path(import_file::kDelistedFileName)};
+                                  make_state_path(import_file::kDelistedFileName),
+                                  make_state_path(import_file::kVersionsFileName)};
   SharedExport shared(client, *cluster.store, options.shard_index, options.shard_count);
   const auto create_plan = [&](backup::ManifestPin& pin) {
-    return export_state(client, pin, state_paths[0], state_paths[1]);
+    return export_state(client, pin, state_paths[0], state_paths[1], state_paths[2]);
   };
   ASSIGN_OR_RETURN(const pb::ExportPlan plan, shared.open_plan(create_plan, state_paths));
   if (options.shard_index > 0) remove_unfinished_parts(options);

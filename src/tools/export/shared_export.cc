@@ -53,6 +53,10 @@ Result<pb::ExportPlan> SharedExport::open_plan(const PlanFactory& create_plan,
   ASSIGN_OR_RETURN(const std::string bytes, store_.get_object(key));
   pb::ExportPlan plan;
   RETURN_IF_ERROR(archive::decode_envelope(kPlanMagic, key, bytes, plan));
+  if (plan.state_files_size() != std::ssize(state_paths)) {
+    return absl::FailedPreconditionError(
+        "another release started this export; wait 30 minutes, or use another shard count");
+  }
   for (std::size_t index = 0; shard_index_ == 0 && index < state_paths.size(); ++index) {
     const pb::ObjectReference& object = plan.state_files().at(index);
     RETURN_IF_ERROR(store_.download_file(object.key(), {object.size_bytes(), object.checksum()},

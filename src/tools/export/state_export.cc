@@ -3,8 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include "base/bytes.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/record/decoding.h"
+#include "cluster/record/versions.h"
 #include "roles/gateway/api_values.h"
+#include "tools/import/file/state_files.h"
 
 namespace kestrel::catalog_export {
 namespace {
@@ -126,28 +129,73 @@ Status write_rules(const visibility::RuleSet& rules, const Path& path) {
   return writer.finish_file();
 }
 
+Status write_version(pb::VersionKind kind, std::uint64_t id, std::uint64_t version,
+                     std::uint64_t age_hours, LineWriter& writer) {
+  http::JsonWriter line;
+  line.begin_object().add_key("type").add_string(import_file::kVersionKindNames[kind]);
+  line.add_key("id").add_id(id).add_key("version").add_id(version);
+  return writer.add_line(line.add_key("age_hours").add_number(age_hours).end_object());
+}
+
+Status write_stored_versions(log_client::LogClient& client, const log_client::LogState& state,
+                             LineWriter& writer) {
+  if (state.manifest->feature_level() < manifest::kVersionLevel) return {};
+  for (const auto kind :
+       {pb::VERSION_KIND_IMAGES, pb::VERSION_KIND_LISTING, pb::VERSION_KIND_RULES}) {
+    std::uint64_t min_id = 0;
+    do {
+      ASSIGN_OR_RETURN(
+          const pb::VersionList page,
+          client.list_versions(kind, min_id, state.position, make_deadline(kLogTimeout)));
+      if (page.ids().empty()) break;
+      for (int index = 0; index < page.ids_size(); ++index) {
+        RETURN_IF_ERROR(write_version(kind, page.ids(index), page.versions(index),
+                                      page.ages_hours(index), writer));
+      }
+      min_id = *page.ids().rbegin() + 1;
+    } while (min_id != 0);
+  }
+  return {};
+}
+
+// An import keeps the highest version of an item, so these supersede the stored ones.
+Status write_record_versions(const pb::Write& write, LineWriter& writer) {
+  for (int index = 0; const std::uint64_t id : record::list_versioned_ids(write)) {
+    RETURN_IF_ERROR(write_version(record::get_version_kind(write), id, write.versions(index++),
+                                  /*age_hours=*/0, writer));
+  }
+  return {};
+}
+
 }  // namespace
 
 // The log serves only its current state, so this reads the state first, chooses the position
 // afterwards, and applies the records in between.
 Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::ManifestPin& pin,
-                                    const Path& rules_path, const Path& delisted_path) {
+                                    const Path& rules_path, const Path& delisted_path,
+                                    const Path& versions_path) {
   ASSIGN_OR_RETURN(log_client::LogState state, client.get_state(make_deadline(kLogTimeout)));
   ASSIGN_OR_RETURN(const DelistedScan scan,
                    scan_delisted_products(client, state.position, delisted_path));
+  LineWriter versions;
+  RETURN_IF_ERROR(versions.open_file(versions_path));
+  RETURN_IF_ERROR(write_stored_versions(client, state, versions));
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
   if (pinned.manifest().has_pending_import() ||
       pinned.manifest().import_id() != state.manifest->import_id()) {
     return absl::FailedPreconditionError("a bulk import is in progress; export after it commits");
   }
   ListingChanges changes;
+  const auto apply_record = [&](const pb::Record& record) {
+    add_listing_changes(record.write(), changes);
+    RETURN_IF_ERROR(write_record_versions(record.write(), versions));
+    return state.apply_record(record);
+  };
   RETURN_IF_ERROR(client.read_records({.after_position = state.position,
                                        .through_position = pinned.commit_position(),
                                        .with_vectors = false},
-                                      [&](const pb::Record& record) {
-                                        add_listing_changes(record.write(), changes);
-                                        return state.apply_record(record);
-                                      }));
+                                      apply_record));
+  RETURN_IF_ERROR(versions.finish_file());
   RETURN_IF_ERROR(write_rules(*state.rules, rules_path));
   RETURN_IF_ERROR(write_delisted_products(scan, changes, delisted_path));
   pb::ExportPlan plan;

@@ -95,7 +95,8 @@ class CatalogImport {
     while (true) {
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
-      if (write.delist_products().ids().empty() && write.change_visibility().changes().empty())
+      if (!write.has_import_versions() && write.delist_products().ids().empty() &&
+          write.change_visibility().changes().empty())
         return {};
       *write.mutable_import_origin() = origin_;
       Status status = append_write(client_, write, "");

@@ -1,4 +1,4 @@
-// Sends an import's rules and delistings to the log, as older than every write in it.
+// Sends an import's rules, delistings and versions to the log, as older than every write in it.
 #pragma once
 
 #include "cluster/log_client/log_client.h"

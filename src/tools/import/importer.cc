@@ -308,11 +308,12 @@ class Importer {
     }
     if (const std::string& state = source_.get_catalog_state().fingerprint;
         state != manifest.imported_state_fingerprint()) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "these rows were imported with other --visibility, --delisted or "
-                        "--merchant-mode arguments (\"{}\", now \"{}\"), and the new ones were not "
-                        "applied. Send the differences through the API",
-                        manifest.imported_state_fingerprint(), state);
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "these rows were imported with other --visibility, --delisted, --versions or "
+          "--merchant-mode arguments (\"{}\", now \"{}\"), and the new ones were not "
+          "applied. Send the differences through the API",
+          manifest.imported_state_fingerprint(), state);
     }
     if (row_count) {
       fmt::print("Imported {} images in {:.1f} s.\n", *row_count, stopwatch_);

@@ -31,7 +31,7 @@ struct RowBlock {
   std::uint64_t last_line_number = 0;
 };
 
-// The rules and delistings that are imported with the rows.
+// The rules, delistings and versions that are imported with the rows.
 struct CatalogState {
   // Each passes record::is_valid_imported_write. Whatever hides items precedes what shows them.
   std::vector<pb::Write> writes;

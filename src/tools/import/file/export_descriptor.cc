@@ -40,6 +40,7 @@ void read_descriptor(const JsonValue& body, ExportDescriptor& descriptor) {
       {"shard_count", kRequired, read_into(descriptor.shard_count)},
       {"visibility_bytes", kRequired, read_into(descriptor.rules_bytes)},
       {"delisted_bytes", kRequired, read_into(descriptor.delisted_bytes)},
+      {"versions_bytes", http::kOptional, read_into(descriptor.versions_bytes)},
       {"parts", kRequired, [&](auto& value) { value.read_array(0, SIZE_MAX, read_part); }},
   });
 }
@@ -63,6 +64,11 @@ Status add_shard_files(const Path& directory, const ExportDescriptor& shard,
         add_state_file(directory / kRulesFileName, shard.rules_bytes, options.rules_paths));
     RETURN_IF_ERROR(add_state_file(directory / kDelistedFileName, shard.delisted_bytes,
                                    options.delisted_paths));
+    // Release 0.2.0 did not write this file.
+    if (shard.versions_bytes > 0) {
+      RETURN_IF_ERROR(add_state_file(directory / kVersionsFileName, shard.versions_bytes,
+                                     options.version_paths));
+    }
   }
   for (const ExportPart& part : shard.parts) {
     options.csv_paths.push_back(directory / (part.name + ".csv"));
@@ -92,6 +98,7 @@ Status write_export_descriptor(const Path& directory, const ExportDescriptor& de
   writer.add_key("shard_count").add_number(descriptor.shard_count);
   writer.add_key("visibility_bytes").add_number(descriptor.rules_bytes);
   writer.add_key("delisted_bytes").add_number(descriptor.delisted_bytes);
+  writer.add_key("versions_bytes").add_number(descriptor.versions_bytes);
   writer.add_key("parts").begin_array();
   for (const ExportPart& part : descriptor.parts) {
     writer.begin_object().add_key("name").add_string(part.name);

@@ -12,6 +12,7 @@ struct FileSourceOptions;
 
 inline constexpr const char* kRulesFileName = "visibility.jsonl";
 inline constexpr const char* kDelistedFileName = "delisted.jsonl";
+inline constexpr const char* kVersionsFileName = "versions.jsonl";
 
 // The files NAME.npy and NAME.csv.
 struct ExportPart {
@@ -25,9 +26,10 @@ struct ExportDescriptor {
   TimeMs time_ms = 0;
   std::uint64_t shard_index = 0;
   std::uint64_t shard_count = 1;
-  // Only shard 0 has these two files.
+  // Only shard 0 has these three files.
   std::uint64_t rules_bytes = 0;
   std::uint64_t delisted_bytes = 0;
+  std::uint64_t versions_bytes = 0;
   std::vector<ExportPart> parts = {};
 };
 

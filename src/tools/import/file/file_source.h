@@ -16,6 +16,7 @@ struct FileSourceOptions {
   // See read_catalog_state.
   std::vector<std::string> rules_paths = {};
   std::vector<std::string> delisted_paths = {};
+  std::vector<std::string> version_paths = {};
   bool keeps_existing_rules = false;
 };
 

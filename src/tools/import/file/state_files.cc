@@ -1,5 +1,6 @@
 #include "tools/import/file/state_files.h"
 
+#include <deque>
 #include <map>
 
 #include "base/bytes.h"
@@ -111,12 +112,60 @@ Result<std::size_t> read_delistings(const std::vector<std::string>& paths,
   return product_count;
 }
 
+struct VersionLine {
+  pb::VersionKind kind = {};
+  std::uint32_t age_hours = 0;
+  std::uint64_t id = 0;
+  std::uint64_t version = 0;
+};
+
+// Keeps the highest version of each item, and returns the item count.
+Result<std::size_t> read_versions(const std::vector<std::string>& paths,
+                                  std::vector<pb::Write>& writes) {
+  std::deque<VersionLine> lines;
+  for (const std::string& path : paths) {
+    RETURN_IF_ERROR(visit_lines(path, [&](const http::JsonValue& object) {
+      VersionLine& line = lines.emplace_back();
+      const auto read_kind = [&](const http::JsonValue& value) {
+        line.kind = static_cast<pb::VersionKind>(value.read_choice(kVersionKindNames));
+      };
+      object.read_object({
+          {"type", http::kRequired, read_kind},
+          {"id", http::kRequired, [&](auto& value) { line.id = value.read_id(); }},
+          {"version", http::kRequired, [&](auto& value) { line.version = value.read_id(); }},
+          {"age_hours", http::kOptional,
+           [&](auto& value) { line.age_hours = value.read_integer(0, UINT32_MAX); }},
+      });
+    }));
+  }
+  std::ranges::sort(lines, {}, [](const VersionLine& line) {
+    return std::tuple(line.kind, line.id, ~line.version, line.age_hours);
+  });
+  std::size_t item_count = 0;
+  for (pb::VersionList* list = nullptr; !lines.empty(); lines.pop_front()) {
+    const VersionLine& line = lines.front();
+    const bool is_same_kind = list != nullptr && list->kind() == line.kind;
+    if (is_same_kind && *list->ids().rbegin() == line.id) continue;
+    if (!is_same_kind || list->ids_size() == kMaxItemsPerWrite) {
+      list = writes.emplace_back().mutable_import_versions();
+      list->set_kind(line.kind);
+    }
+    list->add_ids(line.id);
+    list->add_versions(line.version);
+    list->add_ages_hours(line.age_hours);
+    ++item_count;
+  }
+  return item_count;
+}
+
 }  // namespace
 
 Result<bulk_import::CatalogState> read_catalog_state(const FileSourceOptions& options) {
   bulk_import::CatalogState state{{}, options.merchant_mode, options.keeps_existing_rules};
   ASSIGN_OR_RETURN(const auto product_count, read_delistings(options.delisted_paths, state.writes));
   ASSIGN_OR_RETURN(const auto merchant_count, read_rules(options.rules_paths, state.writes));
+  ASSIGN_OR_RETURN(const auto version_count, read_versions(options.version_paths, state.writes));
+  if (version_count > 0) fmt::print("Read {} versions.\n", version_count);
   std::uint64_t checksum = 0;
   for (const pb::Write& write : state.writes) {
     checksum = compute_checksum(write.SerializeAsString(), checksum);

@@ -6,6 +6,9 @@
 
 namespace kestrel::import_file {
 
+// By pb::VersionKind.
+inline constexpr std::array<std::string_view, 3> kVersionKindNames = {"images", "listing", "rules"};
+
 // The lists of several lines of one merchant are combined. Prints a summary.
 Result<bulk_import::CatalogState> read_catalog_state(const FileSourceOptions& options);
 
