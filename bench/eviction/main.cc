@@ -7,6 +7,7 @@
 #include "dataset/ground_truth.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/index_data.h"
+#include "index/hot/search_planner.h"
 #include "index/hot/snapshot_builder.h"
 
 namespace kestrel::hot {
@@ -22,6 +23,34 @@ struct Options {
 };
 
 double get_cpu_time_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+// Prints recall and distances at fixed margins, which compares graphs without the noise of their
+// calibrations. A query without a match is not searched, and counts as exact.
+void report_margins(const HotIndex& index, const dataset::Dataset& data,
+                    const dataset::SearchResults& expected) {
+  const dataset::SampledMerchantFilter visibility;
+  // At this effort a search does not extend its walk beyond the margin.
+  index::SearchQuery query{.visibility = &visibility, .effort = 0.5F};
+  for (const float margin : {0.0F, 0.03F, 0.06F, 0.09F, 0.12F, 0.15F, 0.2F}) {
+    dataset::SearchResults actual = expected;
+    index::SearchStatistics statistics;
+    std::size_t search_count = 0;
+    for (std::size_t query_index = 0; query_index < actual.size(); ++query_index) {
+      if (!dataset::has_match(query_index)) continue;
+      query.vector = data.queries[query_index];
+      index::HitCollector hits(query.limit, query.group_by_product);
+      // Only a work budget makes a search fail.
+      search_index(index.get_data(), query, Calibration::make_uniform(margin), /*is_primary=*/true,
+                   hits, statistics)
+          .IgnoreError();
+      actual[query_index] = hits.get_hits();
+      ++search_count;
+    }
+    fmt::print("{{\"fixed_margin\": {}, \"recall\": {:.4f}, \"distances\": {}}}\n", margin,
+               dataset::compute_recall(data, expected, actual),
+               statistics.distance_count / search_count);
+  }
+}
 
 // Prints the recall of `index`, which holds `rows`.
 void report_index(std::string_view design, const HotIndex& index, std::span<const ImageRow> rows,
@@ -48,6 +77,7 @@ void report_index(std::string_view design, const HotIndex& index, std::span<cons
       index.get_data().calibration.load().get_margin(
           index.get_data().calibration.load().near_distance),
       index.get_data().graph.layers[1].get_node_count());
+  report_margins(index, data, expected);
 }
 
 Result<std::unique_ptr<HotIndex>> rebuild_index(std::span<const ImageRow> rows,

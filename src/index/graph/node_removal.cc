@@ -14,6 +14,8 @@ constexpr float kAlpha = 1.2F;
 // had.
 constexpr std::size_t kMinOutDegree = kMaxDegree / 2;
 constexpr int kMinInDegree = 3;
+// Each incoming edge of a replacement adds this share to its distance, so that hubs do not grow.
+constexpr float kPenaltyPerInDegree = 0.01F;
 constexpr std::size_t kNodesPerSweepTask = 4096;
 constexpr std::size_t kNodesPerLinkTask = 64;
 
@@ -34,13 +36,20 @@ std::vector<ScoredNode> rank_candidates(const Layer& layer, std::uint32_t owner,
   return ranked;
 }
 
-// Fills `edges` up to `degree` with the nearest candidates, first those that no edge makes
-// redundant.
+// Fills `edges` up to `degree` with the candidates of the lowest penalized distance, first those
+// that no edge makes redundant.
 void add_replacements(const Layer& layer, std::span<const ScoredNode> candidates,
                       std::size_t degree, std::vector<std::uint32_t>& edges) {
+  std::vector<ScoredNode> order(candidates.size());  // Its indexes are into `candidates`.
+  for (std::uint32_t rank = 0; rank < order.size(); ++rank) {
+    const auto [index, distance] = candidates[rank];
+    order[rank] = {rank, distance * (1 + kPenaltyPerInDegree * layer.nodes[index].in_degree)};
+  }
+  std::sort(order.begin(), order.end());
   for (const std::uint32_t index : edges) __builtin_prefetch(&layer.vectors[index]);
   std::array<float, kMaxDegree> cosines{};
-  for (const ScoredNode& candidate : candidates) {
+  for (const ScoredNode& entry : order) {
+    const ScoredNode& candidate = candidates[entry.index];
     if (edges.size() >= degree) return;
     if (std::ranges::count(edges, candidate.index) > 0) continue;
     simd::gather_cosines(simd::widen_to_query(layer.vectors[candidate.index]), layer.vectors.data(),
@@ -51,7 +60,8 @@ void add_replacements(const Layer& layer, std::span<const ScoredNode> candidates
       edges.push_back(candidate.index);
     }
   }
-  for (const ScoredNode& candidate : candidates) {
+  for (const ScoredNode& entry : order) {
+    const ScoredNode& candidate = candidates[entry.index];
     if (edges.size() >= degree) return;
     if (std::ranges::count(edges, candidate.index) == 0) edges.push_back(candidate.index);
   }

@@ -15,15 +15,67 @@ constexpr std::size_t kBeamWidth = 56;
 constexpr WalkLimits kLimits = {.margin = 0.15F};
 constexpr std::size_t kMaxHopCount = 128;
 constexpr std::size_t kMaxUpperHopCount = 32;
-// Pruning leaves free slots, so that most reverse edges are added without pruning.
+// A new node keeps free slots for reverse edges.
 constexpr std::size_t kPrunedDegree = kMaxDegree - 3;
-// Free slots retain the pruned edges whose targets would have fewer incoming edges than this.
+// An edge is dropped last if its target would have fewer incoming edges than this.
 constexpr int kMinInDegree = 3;
+// See select_dropped_edge. At ten times this weight, nodes with long edges become hubs.
+constexpr float kTargetLengthWeight = 3;
+constexpr float kCostPerInDegree = 0.005F;
 // The preceding unlinked nodes that a search also scores. Other threads are linking them.
 constexpr std::uint32_t kMaxConcurrentNodeCount = 64;
 
 bool contains_index(std::span<const std::uint32_t> indexes, std::uint32_t index) {
   return std::ranges::find(indexes, index) != indexes.end();
+}
+
+// Returns the one of `targets` whose edge from `owner` has the highest cost, among those that a
+// nearer target leads to if there are any.
+//
+// A bulk build keeps the edges of low rank at either end (edge_refinement.h). Ranks are not stored,
+// so the cost is the length relative to the other edges of each end. The length alone would favor
+// hubs, and leave nodes in sparse areas without incoming edges.
+std::uint32_t select_dropped_edge(const Layer& layer, std::uint32_t owner,
+                                  std::span<const std::uint32_t> targets) {
+  using Values = std::array<float, kMaxDegree + kPrunedDegree>;
+  const auto compute_cosines = [&](std::uint32_t index) {
+    Values cosines{};
+    simd::gather_cosines(simd::widen_to_query(layer.vectors[index]), layer.vectors.data(), targets,
+                         cosines.data());
+    return cosines;
+  };
+  const auto get_edge_length = [&](std::uint32_t index) {
+    return decode_length(std::max<LengthCode>(layer.nodes[index].edge_length, 1));
+  };
+  for (const std::uint32_t target : targets) {
+    __builtin_prefetch(&layer.vectors[target]);
+    __builtin_prefetch(&layer.nodes[target]);
+  }
+  const EdgeList::Slots slots = layer.edges[owner].load_slots();
+  const Values cosines = compute_cosines(owner);
+  Values costs{};  // Negative for a target with too few incoming edges.
+  for (std::size_t rank = 0; rank < targets.size(); ++rank) {
+    const std::uint32_t target = targets[rank];
+    const int in_degree = layer.nodes[target].in_degree - std::ranges::count(slots, target);
+    const float cost =
+        convert_to_length(cosines[rank]) *
+            (1 / get_edge_length(owner) + kTargetLengthWeight / get_edge_length(target)) +
+        kCostPerInDegree * in_degree;
+    costs[rank] = in_degree < kMinInDegree ? in_degree - kMinInDegree : cost;
+  }
+  const auto find_highest_cost = [&] {
+    return std::max_element(costs.begin(), costs.begin() + targets.size()) - costs.begin();
+  };
+  const std::size_t highest_rank = find_highest_cost();
+  for (std::size_t rank = highest_rank; costs[rank] > 0; rank = find_highest_cost()) {
+    const Values target_cosines = compute_cosines(targets[rank]);
+    for (std::size_t other = 0; other < targets.size(); ++other) {
+      if (other != rank && std::min(cosines[other], target_cosines[other]) >= cosines[rank])
+        return targets[rank];
+    }
+    costs[rank] = 0;
+  }
+  return targets[highest_rank];
 }
 
 }  // namespace
@@ -117,22 +169,12 @@ void OnlineLinker::add_edges(Layer& layer, std::uint32_t owner,
   for (const std::uint32_t target : targets) {
     if (!contains_index(candidates, target)) candidates.push_back(target);
   }
-  if (candidates.size() <= kMaxDegree) {
-    layer.set_edges(owner, candidates);
-    // One more edge among many changes the mean too little to pay for the cache misses.
-    if (4 * candidates.size() > 5 * old_degree) layer.update_edge_length(owner);
-    return;
-  }
-
-  std::vector<std::uint32_t> edges = prune_edges(layer, owner, candidates, kPrunedDegree);
-  for (std::size_t rank = 0; rank < candidates.size() && edges.size() < kMaxDegree; ++rank) {
-    if (contains_index(edges, candidates[rank])) continue;
-    const int remaining_in_degree =
-        layer.nodes[candidates[rank]].in_degree - (rank < old_degree ? 1 : 0);
-    if (remaining_in_degree < kMinInDegree) edges.push_back(candidates[rank]);
-  }
-  layer.set_edges(owner, edges);
-  layer.update_edge_length(owner);
+  const bool has_excess = candidates.size() > kMaxDegree;
+  while (candidates.size() > kMaxDegree)
+    std::erase(candidates, select_dropped_edge(layer, owner, candidates));
+  layer.set_edges(owner, candidates);
+  // One more edge among many changes the mean too little to pay for the cache misses.
+  if (has_excess || 4 * candidates.size() > 5 * old_degree) layer.update_edge_length(owner);
 }
 
 }  // namespace kestrel::graph

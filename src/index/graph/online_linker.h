@@ -43,7 +43,7 @@ class OnlineLinker {
   std::mutex& get_edge_mutex(std::uint32_t owner) {
     return edge_mutexes_[owner % edge_mutexes_.size()];
   }
-  // Adds edges from `owner` to `targets`, and prunes them if there are too many.
+  // Adds edges from `owner` to `targets`, and drops those beyond kMaxDegree.
   void add_edges(Layer& layer, std::uint32_t owner, std::span<const std::uint32_t> targets);
 
   SearchGraph& graph_;
