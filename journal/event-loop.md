@@ -78,3 +78,21 @@ assignment uneven.
 | JSON | simdjson takes 2 to 3% of the gateway and no writer function over 0.7%. Left alone |
 
 What remains at the gateway is flat: 40 to 45% kernel, mostly the one send per client reply.
+
+## The gateway's CPU time at moderate load
+
+**The target of 70 us per search is missed.** On 8 otherwise idle cores (family 25, 4M images, two gateways), a search costs the
+gateway 182 to 192 us at 6,000/s and 92 to 96 us at 20,000/s. One saturated loop needs 21 to 24 us with a single node. All
+figures are measured.
+
+A search already stays on one thread in each process, unless a node has a backlog. At 5,000/s on the shared machine, the kernel has 46%
+of the gateway's samples: `sendto` 25%, `epoll_pwait2` 15% and `recvfrom` 3%. Switching and waking threads are 22 of those points, and
+timers under 1. TLS takes 10%, and no function of ours over 0.6%. So the same code runs several times slower after each wakeup.
+
+| Attempt | Result | Decision |
+|---|---|---|
+| One loop instead of two, 9,000/s on 6 shared cores | 105, 86, 99 us against 132, 134, 101 | Left to `gateway.threads`: see [local-replica.md](local-replica.md) |
+| Huge pages and a larger thread cache for `malloc`, same runs | 131, 127, 123 us | Rejected |
+| A time slice of 0.3 ms for the gateway, one run | 138 us against 137, and twice the p99 | Rejected |
+| `SCHED_BATCH` for gateways and nodes, 8 idle cores, 20,000/s | Equal CPU. Hot p99 13.9, 7.9, 7.0 ms against 15.9, 11.1, 10.1 | Not adopted: such a thread cannot preempt a builder, and that was not measured |
+| The same at 6,000/s | 184, 165, 175 us against 190, 182, 192. Hot p99 4.7, 4.5, 4.1 ms against 3.8, 3.4, 3.4 | |

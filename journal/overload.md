@@ -148,3 +148,32 @@ were one thread against the flood's four. The first row is from the machine abov
 
 Hot searches fell to 92% while the flood's searches began on the loop. With `limit` above 50 sent straight to
 the pool, they were 99.97% complete.
+
+## A saturated gateway without the batch timer
+
+The [comparison with 0.2.0](comparison-with-0.2.0.md) showed shares of 0.79 against 1.13, and blamed the removed batch timer.
+Most of that difference is the denominator: the timer slowed a closed loop, so 0.2.0's capacity was a quarter lower. Its complete
+answers under overload were only about a tenth higher.
+
+No admitted work is wasted: no run had a late or partial answer. The profiles at capacity and under overload have the same
+shape, with `sendto` at 31% to 38% and no function of ours above 2%. At 4,000 connections the queue was about 120 ms long, just
+under the 150 ms that turn it newest first. So all connections were served in rotation, and I attribute the loss to their cache
+misses. There were no hardware counters to confirm that. A Zen 5 machine gave 0.91 with the same code.
+
+Measured at 3 times capacity on an otherwise idle AMD EPYC (family 25) virtual machine. Cells are three runs' complete answers in
+thousands per second, and their shares. The first three rows ran side by side for 8 s, and the last for 16 s in another series.
+
+| Attempt, each on top of the last | 4,000 connections | 6,000 connections, 1 s timeout |
+|---|---|---|
+| Before | 31, 33, 36; 0.71, 0.76, 0.84 | 22, 30, 30; 0.54, 0.70, 0.71 |
+| Newest first after 20 ms | 34, 31, 35; 0.82, 0.74, 0.89 | 23, 26, 28; 0.60, 0.68, 0.63 |
+| Fast refusals within 700 ms instead of 600 | 36, 37, 37; 0.84, 0.87, 0.85 | 28, 22, 30; 0.64, 0.58, 0.66 |
+| Newest first beyond 512 requests instead; a connection sweep every 500 ms instead of 100 | 37, 36, 38; 0.82, 0.74, 0.79 | 27, 28, 28; 0.63, 0.58, 0.56 |
+
+The third row changes nothing at 4,000 connections, so its difference from the second is the noise. A length replaced the 20 ms
+because on a slow machine, those would give 429 to a closed loop of a few dozen connections. A disconnect now starts its own
+timer, so the slower sweep does not delay cancellation.
+
+With a 1 s timeout, each of 5,500 waiting connections needs a refusal within that second, or reconnects. That is 6,500 refusals
+per second, each a receive and a send on a cold socket that wakes a client. At a third to a half of a search each, the
+limit is a share of 0.93 to 0.95 (calculated). Waking clients takes 10% of the profile, and the rest of the gap is spread evenly.

@@ -136,3 +136,16 @@ Shares of capacity at 3 and 10 times, from `python -m bench.overload --roles hot
 |---|---|---|
 | With the gateway of 0.2.0, 10 s | 1.16, 1.04 | 1.02, 1.01 |
 | Final, 8 s | 1.06, 1.01 | 0.97, 1.02 |
+
+## Timeouts in the order of a key's reads
+
+A node cannot tell an expensive search from an ordinary one before it starts, but it knows their timeouts. A foreground read is
+now postponed by a third of its timeout, so a closed-loop flood with long timeouts waits in the queue, as it did in 0.2.0.
+Hot searches beside such a flood of the same key went from 0.72 to 1.00 complete (measured). A flood with default timeouts gains
+nothing from this.
+
+| Version | Fault |
+|---|---|
+| The timeout also orders background reads | One with a short timeout took the thread until its deadline, instead of stopping early |
+| Every difference of timeouts counts | Random vectors reach the cold tier with the least time left, and so went first. Ordinary classes fell to 99.8% complete in `SearchLoadTest` (simulated) |
+| **Timeouts up to 500 ms rank equally** | Chosen. Default searches keep their order |
