@@ -30,6 +30,14 @@ simd::HugeArray<T> copy_to_huge_array(const std::vector<T>& values) {
   }
 }
 
+// For bytes that lie in at most two cache lines. Unlike prefetch_bytes, it has no branch on their
+// alignment, which would be unpredictable.
+template <std::size_t kSize>
+[[gnu::always_inline]] inline void prefetch_record(const void* address) {
+  __builtin_prefetch(address);
+  __builtin_prefetch(static_cast<const char*>(address) + kSize - 1);
+}
+
 template <typename T>
 [[gnu::always_inline]] inline void prefetch_array(std::span<T> elements) {
   prefetch_bytes(elements.data(), elements.size_bytes());

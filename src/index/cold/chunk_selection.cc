@@ -16,10 +16,13 @@ ChunkSelection::ChunkSelection(const SegmentFile& file, const SegmentFilter& fil
     : file_(file),
       filter_(filter),
       chunk_bits_(std::countr_zero(file.resident.merchant_lists.get_rows_per_chunk())),
-      words_((file.get_row_count() >> chunk_bits_) / 64 + 1) {
+      words_((file.get_row_count() >> chunk_bits_) / 64 + 1),
+      merchant_words_(file.resident.get_owner_count() / 64 + 1) {
   std::vector<std::uint32_t> first_rows;
-  for (const std::uint32_t merchant_index : merchant_indexes)
+  for (const std::uint32_t merchant_index : merchant_indexes) {
+    merchant_words_[merchant_index / 64] |= std::uint64_t{1} << merchant_index % 64;
     file.resident.merchant_lists.append_first_rows(merchant_index, first_rows);
+  }
   for (const std::uint32_t first_row : first_rows) {
     const std::uint32_t chunk = first_row >> chunk_bits_;
     words_[chunk / 64] |= std::uint64_t{1} << chunk % 64;
@@ -61,15 +64,26 @@ void ChunkSelection::add_ranges(RowRange range) {
 }
 
 std::span<const std::uint32_t> ChunkSelection::take_visible_rows() {
-  rows_.clear();
+  // Local copies stay in registers while rows are written.
+  const TagFormat tag_format = file_.resident.tag_format;
+  const std::uint8_t* const tags = file_.resident.tags.data();
+  const std::size_t merchant_count = file_.resident.merchant_ids.size();
+  rows_.resize(std::max(rows_.size(), ranges_.size() << chunk_bits_));
+  std::size_t row_count = 0;
   for (const RowRange range : ranges_) {
     for (std::uint32_t row = range.begin; row < range.end; ++row) {
-      if (filter_.is_visible(file_.resident.get_tag(row).owner_index)) rows_.push_back(row);
+      std::uint32_t merchant = tag_format.read_tag(tags, row).owner_index;
+      if (merchant >= merchant_count) [[unlikely]] {
+        merchant = file_.resident.get_merchant_index(merchant);
+      }
+      // A branch here would be unpredictable.
+      rows_[row_count] = row;
+      row_count += merchant_words_[merchant / 64] >> merchant % 64 & 1;
     }
   }
   work_ += ranges_.size() * kTestedChunkCost;
   ranges_.clear();
-  return rows_;
+  return std::span(rows_).first(row_count);
 }
 
 }  // namespace kestrel::cold

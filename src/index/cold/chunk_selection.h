@@ -12,7 +12,7 @@ namespace kestrel::cold {
 // Borrows `file` and `filter`. Not thread-safe.
 class ChunkSelection {
  public:
-  // Requires that the merchants have lists, and that `filter` hides all others.
+  // Requires that the merchants have lists and are visible.
   ChunkSelection(const SegmentFile& file, const SegmentFilter& filter,
                  std::span<const std::uint32_t> merchant_indexes);
 
@@ -35,7 +35,8 @@ class ChunkSelection {
   const SegmentFile& file_;
   const SegmentFilter& filter_;
   const int chunk_bits_;
-  std::vector<std::uint64_t> words_;  // One bit per chunk.
+  std::vector<std::uint64_t> words_;           // One bit per chunk.
+  std::vector<std::uint64_t> merchant_words_;  // One bit per merchant index.
   std::vector<RowRange> ranges_;
   std::vector<std::uint32_t> rows_;
   index::WorkUnits work_ = 0;

@@ -31,10 +31,6 @@ float get_max_member_offset(const Cell& cell) {
   return has_members(cell) ? cell.member_norm_scale.decode_norm(UINT8_MAX) : 0;
 }
 
-std::uint32_t get_slot_mask(NodeRows rows) {
-  return ((1U << rows.row_count) - 1) << rows.first_row % kRowsPerBlock;
-}
-
 }  // namespace
 
 CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& query,
@@ -66,14 +62,12 @@ CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& quer
 [[gnu::always_inline]] inline void CodeScanner::prefetch_magnitudes(
     std::uint32_t node_index) const {
   const std::size_t byte_count = codebook_.nodes.format.get_magnitude_bytes();
-  __builtin_prefetch(&resident_.magnitudes[node_index * byte_count]);
-  __builtin_prefetch(
-      &resident_.magnitudes[node_index * byte_count + 3 * sizeof(simd::SignCode) - 1]);
+  prefetch_record<3 * sizeof(simd::SignCode)>(&resident_.magnitudes[node_index * byte_count]);
 }
 
 [[gnu::always_inline]] inline void CodeScanner::prefetch_chunks(
     const NodeLocation& location) const {
-  prefetch_bytes(&resident_.nodes.get_chunk(location.nearby_row), 2 * sizeof(NodeTable::Chunk));
+  prefetch_record<2 * sizeof(NodeTable::Chunk)>(&resident_.nodes.get_chunk(location.nearby_row));
 }
 
 inline simd::CodeLocation CodeScanner::locate_code(const NodeLocation& location) const {
@@ -151,7 +145,7 @@ void CodeScanner::queue_cells(std::span<const std::uint32_t> cell_indexes, bool 
       work_ += kTagCost;
       continue;
     }
-    prefetch_bytes(&resident_.centroids[cell_index], sizeof(simd::FixedPointVector));
+    prefetch_record<sizeof(simd::FixedPointVector)>(&resident_.centroids[cell_index]);
     for (std::uint32_t offset = 0; offset < cell.node_count; offset += kMaxRangeNodeCount) {
       ranges_.push_back({cell.first_node + offset,
                          std::min(kMaxRangeNodeCount, cell.node_count - offset), cell_index,
@@ -422,66 +416,84 @@ void CodeScanner::queue_blocks(std::span<const Edge> edges) {
     const std::uint32_t chunk = block * kRowsPerBlock / NodeTable::kRowsPerChunk;
     if ((scanned_chunks_[chunk / 64] >> chunk % 64 & 1) != 0) continue;
     if (std::exchange(seen_blocks_[block % kSeenBlockTableSize], block + 1) == block + 1) continue;
-    prefetch_bytes(&resident_.nodes.get_chunk(block * kRowsPerBlock), sizeof(NodeTable::Chunk));
-    queued_blocks_.push_back(block);
+    queued_blocks_.push_back({static_cast<std::uint32_t>(block * kRowsPerBlock), kWholeBlock});
   }
 }
 
 void CodeScanner::scan_queued_blocks() {
+  constexpr std::size_t kPrefetchDistance = 12;
   update_margins();
-  for (const std::uint32_t block : queued_blocks_) {
-    prefetch_bytes(&resident_.cells[resident_.nodes.get_chunk(block * kRowsPerBlock).first_cell],
-                   sizeof(Cell));
+  const std::size_t count = queued_blocks_.size();
+  const auto get_chunk = [&](std::size_t index) {
+    return &resident_.nodes.get_chunk(queued_blocks_[index].first_row);
+  };
+  // An index below 0 wraps around, and fails the comparison with `count`.
+  for (std::size_t index = 0; index < count + 2 * kPrefetchDistance; ++index) {
+    if (index < count) prefetch_record<sizeof(NodeTable::Chunk)>(get_chunk(index));
+    if (index - kPrefetchDistance < count) {
+      prefetch_record<2 * sizeof(Cell)>(
+          &resident_.cells[get_chunk(index - kPrefetchDistance)->first_cell]);
+    }
+    if (index - 2 * kPrefetchDistance < count) {
+      queue_block(queued_blocks_[index - 2 * kPrefetchDistance]);
+    }
   }
-  for (const std::uint32_t block : queued_blocks_) queue_block(block * kRowsPerBlock, kWholeBlock);
   queued_blocks_.clear();
   drain_pipeline();
 }
 
-void CodeScanner::queue_block(std::uint32_t first_row, std::uint32_t slot_mask) {
+void CodeScanner::queue_block(BlockRows block) {
+  const auto [first_row, slot_mask] = block;
   const std::uint32_t cell_index = resident_.find_cell(first_row);
   if (is_cell_scanned_[cell_index]) return;
   if (pending_count_ + kRowsPerBlock > 2 * kMaxPendingNodeCount)
     score_pending_nodes(/*scores_all=*/false);
   const float max_distance =
       compute_max_node_distance(resident_.cells[cell_index], get_max_distance());
-  prefetch_bytes(&resident_.centroids[cell_index], sizeof(simd::FixedPointVector));
+  prefetch_record<sizeof(simd::FixedPointVector)>(&resident_.centroids[cell_index]);
   if (is_filter_selective()) filter_.prefetch_tag(first_row);
-  std::uint32_t node = resident_.nodes.count_nodes(first_row);
-  __builtin_prefetch(&resident_.signs[node]);
-  __builtin_prefetch(&resident_.norms[node]);
-  for (std::uint32_t row = first_row; row < first_row + kRowsPerBlock; ++node) {
-    const NodeRows rows = resident_.nodes.find_rows(row);
-    row += rows.row_count;
-    if ((get_slot_mask(rows) & slot_mask) == 0) continue;
-    prefetch_magnitudes(node);
-    pending_nodes_[pending_count_++] = {node, cell_index, rows.first_row, slot_mask, max_distance};
-    ++code_count_;
+  const std::uint32_t first_node = resident_.nodes.count_nodes(first_row);
+  const std::uint32_t start_mask =
+      resident_.nodes.get_chunk(first_row).start_mask >> first_row % NodeTable::kRowsPerChunk;
+  // A branch on the sizes of the nodes would be unpredictable.
+  NodeLocation* const begin = &pending_nodes_[pending_count_];
+  NodeLocation* end = begin;
+  std::uint32_t node = first_node - 1;
+  std::uint32_t is_unqueued = 0;
+#pragma GCC unroll 4
+  for (std::uint32_t slot = 0; slot < kRowsPerBlock; ++slot) {
+    node += start_mask >> slot & 1;
+    is_unqueued |= start_mask >> slot & 1;
+    *end = {node, cell_index, first_row, slot_mask, max_distance};
+    end += is_unqueued & slot_mask >> slot;
+    is_unqueued &= ~(slot_mask >> slot);
   }
+  __builtin_prefetch(&resident_.signs[begin->node_index]);
+  __builtin_prefetch(&resident_.signs[end[-1].node_index]);
+  __builtin_prefetch(&resident_.norms[begin->node_index]);
+  prefetch_magnitudes(begin->node_index);
+  prefetch_magnitudes(end[-1].node_index);
+  pending_count_ += end - begin;
+  code_count_ += end - begin;
   work_ += kRandomAccessCost;
 }
 
 void CodeScanner::scan_rows(std::span<const std::uint32_t> row_indexes) {
-  constexpr std::size_t kPrefetchDistance = 32;
   accepted_count_ = rejected_count_ = 0;
-  update_margins();
-  const auto find_chunk = [&](std::size_t index) {
-    const std::uint32_t row = row_indexes[std::min(index, row_indexes.size() - 1)];
-    return &resident_.nodes.get_chunk(resident_.is_graph_row(row) ? row : 0);
-  };
-  for (std::size_t index = 0; index < row_indexes.size();) {
-    __builtin_prefetch(find_chunk(index + 2 * kPrefetchDistance));
-    __builtin_prefetch(&resident_.cells[find_chunk(index + kPrefetchDistance)->first_cell]);
-    const std::uint32_t row = resident_.find_graph_row(row_indexes[index++]);
-    const std::uint32_t block = row / kRowsPerBlock;
-    // Takes the following rows of the block along, as the photos of a product are.
-    std::uint32_t slot_mask = 1U << row % kRowsPerBlock;
-    while (index < row_indexes.size() && row_indexes[index] / kRowsPerBlock == block) {
-      slot_mask |= 1U << row_indexes[index++] % kRowsPerBlock;
-    }
-    queue_block(block * kRowsPerBlock, slot_mask);
+  std::size_t count = queued_blocks_.size();
+  queued_blocks_.resize(count + row_indexes.size());
+  // Merges consecutive rows of one block, as the photos of a product are, without a branch.
+  BlockRows block{.first_row = UINT32_MAX};
+  for (const std::uint32_t row_index : row_indexes) {
+    const std::uint32_t row = resident_.find_graph_row(row_index);
+    const std::uint32_t slot = row % kRowsPerBlock;
+    const auto starts_block = static_cast<std::uint32_t>(row - slot != block.first_row);
+    block = {row - slot, (block.slot_mask & (starts_block - 1)) | 1U << slot};
+    count += starts_block;
+    queued_blocks_[count - 1] = block;
   }
-  drain_pipeline();
+  queued_blocks_.resize(count);
+  scan_queued_blocks();
 }
 
 }  // namespace kestrel::cold

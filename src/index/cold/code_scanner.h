@@ -69,6 +69,12 @@ class CodeScanner {
     bool is_nearest_cell;
   };
 
+  // Some rows of one block.
+  struct BlockRows {
+    std::uint32_t first_row;  // Of the block.
+    std::uint32_t slot_mask;  // Not 0.
+  };
+
   struct NodeLocation {
     std::uint32_t node_index;
     std::uint32_t cell_index;
@@ -113,7 +119,7 @@ class CodeScanner {
 
   void scan_range(const NodeRange& range, float deviation_count);
   // Adds the nodes of some rows of a block to pending_nodes_, unless their cell is scanned.
-  void queue_block(std::uint32_t first_row, std::uint32_t slot_mask);
+  void queue_block(BlockRows block);
   void remove_failing_nodes();
   // Runs the second stage on pending_nodes_, and removes them. Leaves the last ones if they are
   // not a whole batch and `scores_all` is false.
@@ -155,7 +161,7 @@ class CodeScanner {
   std::vector<ScoredNode> near_nodes_;
   std::vector<LocatedNode> located_nodes_;
   std::vector<RowEstimate> near_rows_;
-  std::vector<std::uint32_t> queued_blocks_;
+  std::vector<BlockRows> queued_blocks_;
   std::vector<std::uint32_t> seen_blocks_;  // A direct-mapped cache: an eviction only repeats work.
   std::uint64_t code_count_ = 0;
   std::uint64_t accepted_count_ = 0;

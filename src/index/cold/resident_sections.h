@@ -87,9 +87,14 @@ struct ResidentSections {
   // Returns the graph row that has the same vector.
   std::uint32_t find_graph_row(std::uint32_t row_index) const {
     if (is_graph_row(row_index)) return row_index;
-    return std::ranges::upper_bound(duplicate_sets, row_index, {},
-                                    &DuplicateSet::first_copy_row)[-1]
-        .graph_row;
+    // The branches of std::upper_bound would be unpredictable.
+    std::size_t index = 0;
+    for (std::size_t count = duplicate_sets.size(); count > 1; count -= count / 2) {
+      index +=
+          count / 2 *
+          static_cast<std::size_t>(duplicate_sets[index + count / 2].first_copy_row <= row_index);
+    }
+    return duplicate_sets[index].graph_row;
   }
 
   // One code per node, then simd::kCodePaddingCount elements.

@@ -8,6 +8,7 @@
 #include "index/cold/chunk_selection.h"
 #include "index/cold/code_scanner.h"
 #include "index/cold/scan_width.h"
+#include "index/common/page_widening.h"
 #include "index/common/row_filter.h"
 #include "index/common/scorer.h"
 
@@ -29,7 +30,8 @@ constexpr float kUsualHitCount = 10;
 constexpr float kMinScoreSlack = 1.1F;
 constexpr std::size_t kCellsPerStep = 16;
 constexpr std::size_t kSelectedCellsPerStep = 128;
-constexpr std::size_t kShortListRowCount = 4096;
+constexpr std::size_t kMinShortListRowCount = 4096;
+constexpr std::size_t kCellsPerShortListRow = 5;
 constexpr std::size_t kListedRowsPerStep = 1024;
 constexpr WorkUnits kSegmentCost = 3000;
 constexpr WorkUnits kCentroidCost = 4;
@@ -95,11 +97,16 @@ struct SegmentSearch {
     return std::max(distance, border);
   }
 
+  // Scoring this many rows costs less than ranking the many cells that their distant hits admit.
+  std::size_t get_short_list_row_count() const {
+    return std::max(kMinShortListRowCount, file.resident.cells.size() / kCellsPerShortListRow);
+  }
+
   // True if the query names merchants whose lists are resident, but too long to score whole.
   bool should_select_chunks() const {
     return !is_exhaustive && !has_planned_by_visibility && list_plan &&
            list_plan->kind == kByMerchant && list_plan->ranges.empty() &&
-           list_plan->row_count > kShortListRowCount;
+           list_plan->row_count > get_short_list_row_count();
   }
 
   WorkUnits get_work() const {
@@ -235,7 +242,8 @@ class Search {
     }
     if (!segment.list_plan) return false;
     const std::size_t row_count = segment.list_plan->row_count;
-    return row_count <= kShortListRowCount || 2 * work >= segment.list_plan->estimate_cost() ||
+    return row_count <= segment.get_short_list_row_count() ||
+           2 * work >= segment.list_plan->estimate_cost() ||
            (segment.scanner.is_filter_highly_selective() &&
             row_count <= get_max_listed_row_count(segment.file.get_row_count()));
   }
@@ -447,7 +455,9 @@ class Search {
 
 SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarget> targets,
                                  index::HitCollector& hits) {
-  return Search(query, targets, hits, std::nullopt).run_passes();
+  SearchQuery widened_query = query;
+  widened_query.effort *= index::compute_page_widening(query.excluded_product_ids.size());
+  return Search(widened_query, targets, hits, std::nullopt).run_passes();
 }
 
 Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths,

@@ -18,6 +18,7 @@ __m256i add_sign_weights(const SignCode* signs, const __m256i* weights) {
   const __m256i low_bits = load_bytes(signs);
   const __m256i high_bits = _mm256_srli_epi16(low_bits, 4);
   __m256i sums = _mm256_setzero_si256();
+#pragma GCC unroll 4
   for (int bit = 0; bit < 4; ++bit) {
     const __m256i mask = _mm256_set1_epi8(static_cast<char>(1 << bit));
     sums = _mm256_add_epi16(sums, _mm256_maddubs_epi16(low_bits & mask, weights[bit]));
@@ -80,6 +81,19 @@ __m128i add_lanes(__m256i first, __m256i second, __m256i third) {
                                          _mm256_hadd_epi32(third, _mm256_setzero_si256()));
   return _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1));
 }
+
+// The indexes of the set bits of each byte value, ascending.
+struct SetBitTable {
+  constexpr SetBitTable() {
+    for (unsigned value = 0; value < 256; ++value) {
+      for (unsigned bits = value, count = 0; bits != 0; bits &= bits - 1) {
+        indexes[value][count++] = __builtin_ctz(bits);
+      }
+    }
+  }
+  std::uint8_t indexes[256][8]{};
+};
+constexpr SetBitTable kSetBits;
 
 }  // namespace
 
@@ -153,7 +167,12 @@ std::size_t scan_signs_avx2(const SignTest& test, const SignCode* signs, const s
     const __m256 values = norm * (norm - sum_factor * _mm256_cvtepi32_ps(sums) - offset);
     unsigned lanes = _mm256_movemask_ps(_mm256_cmp_ps(values, max_value, _CMP_LE_OQ));
     if (row_count - row < 8) lanes &= (1U << (row_count - row)) - 1;
-    for (; lanes != 0; lanes &= lanes - 1) matches[match_count++] = row + __builtin_ctz(lanes);
+    // A loop over the matches would end unpredictably.
+    _mm256_storeu_si256(
+        reinterpret_cast<__m256i*>(matches + match_count),
+        _mm256_add_epi32(_mm256_cvtepu8_epi32(_mm_loadu_si64(kSetBits.indexes[lanes])),
+                         _mm256_set1_epi32(static_cast<int>(row))));
+    match_count += __builtin_popcount(lanes);
   }
   return match_count;
 }
