@@ -21,6 +21,8 @@ constexpr auto kLateReplyTimeout = std::chrono::seconds(10);
 constexpr std::size_t kMaxOpeningCount = 2;
 constexpr std::size_t kSpareConnectionCount = 4;
 constexpr auto kOpeningTimeout = std::chrono::seconds(3);
+// After it, the pool goes on filling while requests are sent.
+constexpr auto kPoolFillTimeout = std::chrono::seconds(10);
 constexpr auto kReconnectionDelay = std::chrono::milliseconds(200);
 constexpr auto kRecoveryDelay = std::chrono::seconds(1);
 
@@ -56,7 +58,8 @@ void GatewayClient::wait_for_connections() {
   const auto is_opening = [](const Gateway& gateway) {
     return !gateway.opening_connections.empty();
   };
-  for (bool is_ready = false; !is_ready;) {
+  const Deadline deadline = make_deadline(kPoolFillTimeout);
+  for (bool is_ready = false; !is_ready && Clock::now() < deadline;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
     loop_.run_and_wait([&] { is_ready = std::ranges::none_of(gateways_, is_opening); });
   }

@@ -39,8 +39,8 @@ class GatewayClient {
  public:
   GatewayClient(rpc::EventLoop& loop, const GatewayAccess& access, PoolSize pool_size);
 
-  // Blocks until each gateway has its minimum pool or has failed. Must not run on the loop's
-  // thread.
+  // Blocks until each gateway has its minimum pool or has failed, for at most 10 s. Must not run on
+  // the loop's thread.
   void wait_for_connections();
   // Runs `callback` once. A request that is sent gets at least 1 s for its reply.
   void send_request(HttpRequest request, Deadline deadline, ReplyCallback callback);
