@@ -179,7 +179,7 @@ The code of both faults was unchanged since release 0.2.0.
 | # | Finding | Cause | State |
 |---|---|---|---|
 | 10 | Seed 14: a hot partition grew to 91,000 rows at a limit of 30,000, and was never split | 60,000 of its 66,000 rows were distinct vectors around one center. k-means++ gave the other centroids to the outliers, so no boundary crossed the cluster for balancing to move, and the builder took the rows for identical. Earlier runs had more outliers, because their load was ten times higher | Fixed: if one cell has over 75% of the sample, training clusters the half nearest to it. In 12 generated cases, 6 had left 92% in one child; now none leaves 60% |
-| 11 | Seed 13: the log stopped for good during `node replace` of a dead replica of three | The new replica voted before the dead one was removed, which made four voters. It then restarted. Two of four cannot commit its rejoin, and the dead one answers no poll | Fixed: the command first removes a silent replica, which leaves two voters that both hold every commit. Removing first in every case was rejected, because it gives up a live replica while the new one catches up |
+| 11 | Seed 13: the log stopped for good during `node replace` of a dead replica of three | The new replica voted before the dead one was removed, which made four voters. It then restarted. Two of four cannot commit its rejoin, and the dead one answers no poll | Fixed: the command first removes a silent replica, which leaves two voters that both hold every commit. Removing first in every case was rejected, because it gives up a live replica while the new one catches up. The check now repeats until the new one votes, because the old one may die during the command |
 
 A replica that dies after the command has started still leaves that state, if the new one restarts
 before the removal. These are two failures of three replicas, which is the documented limit.

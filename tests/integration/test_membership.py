@@ -58,13 +58,17 @@ def test_every_node_of_a_role_is_replaced(start_cluster, role):
 
 
 @pytest.mark.parametrize("is_leader", [False, True])
-def test_replacement_of_a_dead_log_replica_may_restart_once_it_votes(start_cluster, is_leader):
+@pytest.mark.parametrize("dies_during_command", [False, True])
+def test_replacement_of_a_dead_log_replica_may_restart_once_it_votes(
+    start_cluster, is_leader, dies_during_command
+):
     cluster = start_cluster(cluster_type=ServedCluster)
     gateway = cluster.gateway
     leader = gateway.get_log_leader()
     old_name = next(name for name in cluster.get_node_names("log") if (name == leader) == is_leader)
     position = gateway.delete_images([1])
-    cluster.kill_nodes(old_name)
+    if not dies_during_command:
+        cluster.kill_nodes(old_name)
     address, _ = cluster.provision_node("new-log", "log")
     arguments = ("node", "replace", old_name, "new-log", "--address", address)
 
@@ -82,6 +86,9 @@ def test_replacement_of_a_dead_log_replica_may_restart_once_it_votes(start_clust
         try:
             assert any("caught up and votes" in line for line in command.stderr)
             wait_until(lambda: "new-log" in get_votes(), "the addition of new-log")
+            if dies_during_command:
+                cluster.kill_nodes(old_name)
+                wait_until(lambda: len(get_votes()) == 3, f"the removal of {old_name}")
         finally:
             command.kill()
     cluster.start_nodes("new-log")

@@ -102,14 +102,16 @@ Status NodeMembership::write_node_config(const config::NodeDefinition& node) {
   return {};
 }
 
-Status NodeMembership::add_node(const config::NodeDefinition& node) {
+Status NodeMembership::add_node(const config::NodeDefinition& node,
+                                const std::string& replaced_name) {
   RETURN_IF_ERROR(write_node_config(node));
   fmt::print(stderr,
              "Copy {} to the node's machine, and run there:\n"
              "  kestrel serve --config {} --node {}\n",
              format_node_files(cluster_, config_path_, node.name), config_path_.filename().string(),
              node.name);
-  if (node.role == Role::kLog) RETURN_IF_ERROR(add_log_member(node.name, node.address));
+  if (node.role == Role::kLog)
+    RETURN_IF_ERROR(add_log_member(node.name, node.address, replaced_name));
   ASSIGN_OR_RETURN(const config::NodeConfig added_node, cluster_.find_node(node.name));
   const auto record_addition = [&](pb::ManifestUpdate& update) {
     // Only a controller can write the first manifest, and it records the running nodes.
@@ -122,22 +124,26 @@ Status NodeMembership::add_node(const config::NodeDefinition& node) {
 }
 
 // The leader drops a silent replica that is not added again, also if this process is killed.
-Status NodeMembership::add_log_member(const std::string& name, const std::string& address) {
+Status NodeMembership::add_log_member(const std::string& name, const std::string& address,
+                                      const std::string& replaced_name) {
   Deadline renewal_time;
   bool is_joining = false;
-  Status status = wait_until(name + " has caught up and votes",
-                             [&](const pb::ClusterStatus& cluster, const auto&) -> Result<bool> {
-                               const auto member =
-                                   std::ranges::find(cluster.members(), name, &pb::LogMember::name);
-                               const bool is_listed = member != cluster.members().end();
-                               const bool is_voter = is_listed && member->is_voter();
-                               is_joining = !is_voter && !(is_listed && member->is_demoted());
-                               if (Clock::now() >= renewal_time) {
-                                 RETURN_IF_ERROR(client_.add_member(name, address, deadline_));
-                                 renewal_time = make_deadline(kJoinRenewalInterval);
-                               }
-                               return is_voter;
-                             });
+  Status status = wait_until(
+      name + " has caught up and votes",
+      [&](const pb::ClusterStatus& cluster, const auto&) -> Result<bool> {
+        const auto member = std::ranges::find(cluster.members(), name, &pb::LogMember::name);
+        const bool is_listed = member != cluster.members().end();
+        const bool is_voter = is_listed && member->is_voter();
+        is_joining = !is_voter && !(is_listed && member->is_demoted());
+        if (std::ranges::count(cluster.members(), replaced_name, &pb::LogMember::name) > 0) {
+          RETURN_IF_ERROR(remove_log_member_if_silent(replaced_name));
+        }
+        if (Clock::now() >= renewal_time) {
+          RETURN_IF_ERROR(client_.add_member(name, address, deadline_));
+          renewal_time = make_deadline(kJoinRenewalInterval);
+        }
+        return is_voter;
+      });
   if (!status.ok() && is_joining) {
     client_.remove_member(name, make_deadline(kJoinRenewalInterval)).IgnoreError();
   }
@@ -256,11 +262,7 @@ Status NodeMembership::replace_node(const std::string& old_name, config::NodeDef
   if (node.name == old_name) return absl::InvalidArgumentError("the new node needs a new name");
   ASSIGN_OR_RETURN(const config::NodeConfig old_node, cluster_.find_node(old_name));
   node.role = old_node.role;
-  if (node.role == Role::kLog) {
-    RETURN_IF_ERROR(write_node_config(node));
-    RETURN_IF_ERROR(remove_log_member_if_silent(old_name));
-  }
-  RETURN_IF_ERROR(add_node(node));
+  RETURN_IF_ERROR(add_node(node, old_name));
   RETURN_IF_ERROR(wait_until(node.name + " is ready", [&](const auto& cluster, const auto&) {
     return is_ready(cluster, node.name);
   }));

@@ -19,8 +19,9 @@ class NodeMembership {
         client_(context),
         deadline_(deadline) {}
 
-  // Writes the node's configuration and certificate. For a log replica, waits until it votes.
-  Status add_node(const config::NodeDefinition& node);
+  // Writes the node's configuration and certificate. For a log replica, waits until it votes, and
+  // meanwhile ends the membership of the replica `replaced_name` as soon as that is silent.
+  Status add_node(const config::NodeDefinition& node, const std::string& replaced_name = "");
   // Returns kFailedPrecondition if the other nodes could not take over from `node`, which is not a
   // log replica.
   Status check_remaining_nodes(const config::NodeConfig& node);
@@ -42,7 +43,8 @@ class NodeMembership {
   // The serial of the node's certificate file, and that of its last heartbeat. Not empty.
   Result<std::set<std::uint64_t>> find_certificate_serials(const std::string& name);
   Status write_node_config(const config::NodeDefinition& node);
-  Status add_log_member(const std::string& name, const std::string& address);
+  Status add_log_member(const std::string& name, const std::string& address,
+                        const std::string& replaced_name = "");
   Status remove_log_member(const std::string& name);
   Status remove_log_member_if_silent(const std::string& name);
 
