@@ -118,6 +118,25 @@ TEST_F(RouterTest, QueryAtItsCentroidReachesFarNeighborsIfTheRowsThereAreHidden)
   EXPECT_EQ(measure_routes(*router, queries, sample).partition_count, 1);
 }
 
+TEST_F(RouterTest, QueryAtTheCenterOfATightClusterCrossesABoundaryThatCutsIt) {
+  const auto make_vector = [](std::vector<double> components) {
+    components.resize(kDimension);
+    return normalize_vector(components).value_or(Vector());
+  };
+  // The boundary is the plane on which axis 1 is 0, far from both centroids.
+  std::vector sample(100, encode_half_vector(make_vector({1, 1})));
+  sample.resize(200, encode_half_vector(make_vector({1, -1})));
+  pb::RoutingNode& node = *tree.mutable_nodes(0);
+  node = train_routing_node(1, Ids{2, 3}, sample, 1).value();
+  node.set_boundary_ratio(0.3F);
+  std::vector cluster(5, encode_half_vector(make_vector({1, 0.09, 0.08})));
+  cluster.resize(10, encode_half_vector(make_vector({1, -0.01, -0.08})));
+
+  EXPECT_EQ(
+      measure_routes(*Router::create(tree).value(), {make_vector({1, 0.04})}, cluster).covered_share,
+      1);
+}
+
 TEST_F(RouterTest, OnlyAnExactRouteCoversTheNeighborsInEverySubset) {
   const std::vector<Vector> queries = make_queries();
   std::vector<HalfVector> subset;
