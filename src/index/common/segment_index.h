@@ -72,6 +72,7 @@ class SegmentIndex {
 struct SearchTarget {
   const SegmentIndex* index;
   float routing_gap = 0;  // See routing::RankedPartition.
+  float max_score = 1;    // Routing would skip this index if the last hit scored higher.
   Status status;          // Output: OK only if the search of this index finished.
 };
 

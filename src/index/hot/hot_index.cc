@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/bytes.h"
 #include "index/common/page_widening.h"
@@ -100,6 +101,23 @@ std::vector<ImageRow> list_lowest_images(const IndexData& data, const VisitRows&
   for (std::size_t rank = 0; rank < rows.size(); ++rank)
     rows[rank] = make_image_row(data, matches[rank].second, view);
   return rows;
+}
+
+// A walk costs about the same however few hits it finds, and a partition that routing nearly skipped
+// holds a twentieth of the hits of an adjacent one. So it gets less effort, unless filters or a far
+// query spread the hits over many partitions. A later page needs its full effort everywhere.
+float compute_effort_share(const index::SearchQuery& query, const index::SearchTarget& target,
+                           const index::HitCollector& hits, float near_distance) {
+  constexpr float kMinEffortShare = 0.5F;
+  constexpr float kMaxBoundPerNearDistance = 1.25F;
+  if (!hits.is_full() || hits.get_hidden_score() > hits.get_score_bound() ||
+      !query.excluded_product_ids.empty() || !query.merchant_ids.empty()) {
+    return 1;
+  }
+  const float bound = graph::convert_to_length(hits.get_score_bound());
+  const float skipping_bound = graph::convert_to_length(target.max_score);
+  if (bound <= skipping_bound || bound > kMaxBoundPerNearDistance * near_distance) return 1;
+  return std::lerp(1.0F, kMinEffortShare, skipping_bound / bound);
 }
 
 }  // namespace
@@ -299,15 +317,17 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
                                        std::span<index::SearchTarget> targets,
                                        index::HitCollector& hits) {
   index::SearchStatistics statistics;
-  const float effort =
-      query.effort * index::compute_page_widening(query.excluded_product_ids.size());
+  const float widening = index::compute_page_widening(query.excluded_product_ids.size());
+  index::SearchQuery target_query = query;
   for (index::SearchTarget& target : targets) {
     const IndexData& data = static_cast<const HotIndex*>(target.index)->get_data();
     const auto guard = data.epochs.enter_read();
     Calibration calibration = data.calibration.load();
-    calibration.scale_margins(effort);
+    target_query.effort =
+        query.effort * compute_effort_share(query, target, hits, calibration.near_distance);
+    calibration.scale_margins(target_query.effort * widening);
     target.status =
-        search_index(data, query, calibration, target.routing_gap <= 0, hits, statistics);
+        search_index(data, target_query, calibration, target.routing_gap <= 0, hits, statistics);
   }
   return statistics;
 }

@@ -184,6 +184,28 @@ TEST_F(SearchTest, OnlyFarQueriesDeclareTheirWorkInTheirOwnPartition) {
   EXPECT_EQ(count_declarations(axes, 0.1F), 0);
 }
 
+TEST_F(SearchTest, NearlySkippedPartitionGetsLessEffortUnlessNeighborsAreHidden) {
+  generate_rows(200'000);
+  create_index(data_.rows.size());
+  const dataset::SearchResults expected = dataset::search_exactly(data_, kThreadCount, 5);
+  const auto count_distances = [&](float score_gap, bool has_hidden_neighbors) {
+    std::size_t count = 0;
+    for (std::size_t rank = 0; rank < expected.size(); ++rank) {
+      const float score = expected[rank].back().score;
+      index::HitCollector hits(query_.limit, true);
+      for (ProductId other = 0; other < query_.limit; ++other)
+        hits.add_seed(data_.rows.size() + other, score);
+      if (has_hidden_neighbors) hits.assume_hidden_neighbors();
+      query_.vector = data_.queries[rank];
+      index::SearchTarget target{.index = index_.get(), .max_score = score + score_gap};
+      count += search_indexes(query_, {&target, 1}, hits).distance_count;
+    }
+    return count;
+  };
+  EXPECT_LT(count_distances(0.01F, false), 0.9 * count_distances(1, false));
+  EXPECT_EQ(count_distances(0.01F, true), count_distances(1, false));
+}
+
 TEST_F(SearchTest, TimeFilterHoldsForOrderedAndUnorderedTimes) {
   generate_rows(kRowCount / 2);
   query_.min_uploaded_at_ms = 5000;

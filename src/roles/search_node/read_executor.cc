@@ -102,6 +102,7 @@ class ReadExecution {
       hits.add_seed(search.seed_keys(index), search.seed_scores(index));
     for (int index = 0; index < search.full_merchant_ids_size(); ++index)
       hits.add_merchant_bound(search.full_merchant_ids(index), search.full_merchant_scores(index));
+    if (search.has_hidden_neighbors()) hits.assume_hidden_neighbors();
     const auto get_max_score = [&](const ReadableTarget& target) {
       const pb::SegmentTarget& requested = request.targets(target.target_index);
       return requested.has_max_score() ? requested.max_score() : INFINITY;
@@ -193,8 +194,10 @@ class ReadExecution {
                        std::span<const ReadableTarget> targets, index::HitCollector& hits) {
     absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
     for (const ReadableTarget& target : targets) {
+      const pb::SegmentTarget& requested = request.targets(target.target_index);
       search_targets.push_back({.index = target.segment->get_index(),
-                                .routing_gap = request.targets(target.target_index).routing_gap()});
+                                .routing_gap = requested.routing_gap(),
+                                .max_score = requested.has_max_score() ? requested.max_score() : 1});
       if (request.client_id() != kRecallClientId) target.segment->count_search();
     }
     const index::SearchStatistics statistics = index::search_under_cap(

@@ -152,6 +152,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
   if (request.has_search()) {
     request.set_work_allowance(attempt.work_allowance);
     request.set_partition_count(route_.partitions.size());
+    request.mutable_search()->set_has_hidden_neighbors(has_hidden_neighbors_);
     // A node finds its best rows more reliably without min_score, so the first round omits it.
     write_seeds(tier_, hits_.images, round_count_ > 1 ? spec_.min_score : std::nullopt,
                 *request.mutable_search());
@@ -201,6 +202,7 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
 void TierRead::widen_route(std::optional<float> bound) {
   if (!hidden_distance_) return;
   route_.widen_for_hidden_rows(*hidden_distance_);
+  has_hidden_neighbors_ = *hidden_distance_ < routing::convert_to_distance(bound.value_or(-1));
   hidden_distance_.reset();
   const std::size_t count = route_.get_widened_count(bound.value_or(-1));
   for (std::size_t index = 0; index < std::min(count, coverage_.targets.size()); ++index) {

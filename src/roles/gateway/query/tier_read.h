@@ -85,6 +85,7 @@ class TierRead {
   std::size_t probable_count_ = 0;        // How many partitions the read will probably need.
   float expected_distance_ = 0;           // To the last hit.
   std::optional<float> hidden_distance_;  // From the own partition's node, until it is applied.
+  bool has_hidden_neighbors_ = false;
   std::uint32_t round_count_ = 0;
   // When a search stops waiting for the bound of its first round.
   Deadline first_round_deadline_ = Deadline::max();
