@@ -62,6 +62,9 @@ constexpr double kMissesPerMissingQuery = 3;
 constexpr std::uint32_t kMinNodesPerSample = 32;
 constexpr std::uint32_t kSamplesPerAddedNodes = kSampleCount;
 constexpr std::uint32_t kSamplesPerAllNodes = 4096;
+// A small index scans a layer only because that costs little. Beyond this multiple of its nodes, the
+// scan remains only if the samples need it.
+constexpr std::uint32_t kMaxGrowthUnderInitialScans = 4;
 // A selection costs more than a sample of a small index, so it waits for this fraction of new ones.
 constexpr std::size_t kSamplesPerNewSample = 32;
 
@@ -330,6 +333,7 @@ void OnlineCalibrator::update_calibration() {
       select_calibration(data_, {recent_samples_.begin(), recent_samples_.end()}, deviation_count);
   for (std::size_t bin = 0; bin < Calibration::kBinCount; ++bin) {
     selected.margins[bin] = std::max(selected.margins[bin], initial_calibration_.margins[bin]);
+    if (node_count > kMaxGrowthUnderInitialScans * initial_node_count_) continue;
     selected.scanned_layers[bin] =
         std::min(selected.scanned_layers[bin], initial_calibration_.scanned_layers[bin]);
   }
