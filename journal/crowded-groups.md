@@ -43,6 +43,21 @@ Two mistakes:
 - Aliases took part in the online estimate of the neighbor distance. They pulled it down until nothing
   was grouped, and `originals` took 172.6 B.
 
+### Memory
+
+**`originals` misses the limit of 2% more memory than 0.2.0**: it now takes 152.9 B built (+3.8%) and 161.6 B
+uploaded (+10%). The reference data takes 144.0 B, as before. Uploads add 84,000 aliases of 144 B, and the limit
+allows 20,000.
+
+| Attempt, 90% uploaded | Aliases | B per image | Recall |
+|---|---|---|---|
+| None | 84,150 | 161.6 | 0.995 |
+| A crowd's photos must be within 0.77 of the distance to the centroid | 69,800 | 159.3 | 0.995 |
+| That, and only nodes count, not the members of groups | 68,900 | 159.2 | 0.991 |
+
+Neither was kept. I expected the second to leave crowds of whole-product copies grouped, and it saved 1% of the
+aliases. One alias per original photo, shared by all its copies, might meet the limit; it is not built.
+
 ## Later pages
 
 A product that one page misses is the best match of every later page, and what hid it once usually

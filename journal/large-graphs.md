@@ -97,3 +97,55 @@ What failed on the way:
 
 `listings` lacks the best match in 2% to 3% of its answers, before and after. Those are isolated photos at
 a distance of 0.7 to 0.8, not originals among copies.
+In most misses no node with an edge to the photo lies within the bound, and the walk is no likelier to find
+it than any other hit. On 1M rows and 1,500 queries, **three attempts failed**:
+
+| Attempt | Best match missing | Distances |
+|---|---|---|
+| None | 1.87% | 4,760 |
+| The calibration counts a missed best match 5 times; 11 times | 1.87%; 1.80% | 4,930; 6,240 |
+| A reverse edge counts 1 times its rank, so isolated photos get more | 1.87% | 4,800 |
+| 0.5 times | 1.80% | 4,790 |
+
+`reposts` and `long-tail` do not overpay in their margins: an effort of 0.8 saves 4% and 2% of the distances, and
+takes `long-tail` without a match from 0.975 to 0.955. Most of its margins are the lowest already. On `reposts`,
+queries near a repost take about 1,200 distances. The 30% with a far last hit scan the upper layer in sequence, so
+the mean search takes 12,500 distances but about the CPU time of 4,800 on `listings`. Both are unchanged.
+
+**A snapshot's scans outlived their reason.** A snapshot of 100,000 rows scanned layer 1 because that cost little,
+and online calibration never went below it. After 900,000 uploads of `originals` a search took 19,400 distances.
+That floor now ends at four times the nodes: 2,060 distances, at a recall of 0.998.
+
+## Effort in later partitions
+
+Measured with the real router and indexes in one process. The corpus is 5.8M rows of `dense-750m` in 8 partitions,
+of which a search reads 3.9; on 750M images in 35 partitions it reads 4.4. The *remoteness* of a partition is
+the bound at which routing would skip it, divided by the search's bound.
+
+| Remoteness | Own | 0 to 0.2 | To 0.4 | To 0.6 | To 0.8 | To 1 |
+|---|---|---|---|---|---|---|
+| Walks per search | 1 | 0.41 | 0.46 | 0.57 | 0.66 | 0.77 |
+| Distances per walk | 4,050 | 4,270 | 4,070 | 3,820 | 3,390 | 2,800 |
+| True hits per walk | 6.9 | 3.0 | 1.7 | 1.0 | 0.43 | 0.17 |
+
+| Change | Recall | Distances |
+|---|---|---|
+| None | 0.9811 | 14,190 |
+| Routing ratios times 0.9; 0.8 | 0.9764; 0.9691 | 13,110; 12,050 |
+| Effort 0.9 everywhere | 0.9735 | 11,780 |
+| No extra margin for a shared bound | 0.9770 | 11,470 |
+| That, and no wider beam | 0.9699 | 10,020 |
+| Effort 0.8 in every later partition | 0.9780 | 11,190 |
+| **Effort falls with remoteness, to 0.5** | 0.9795 | 11,510 |
+
+Routing does not overpay: it is the cheapest recall. The chosen rule on other corpora:
+
+| Corpus, partitions | Before | After |
+|---|---|---|
+| `reference`, 4M rows, 40 | 0.988 / 5,460 | 0.987 / 4,720 |
+| `one-photo`, 16 | 0.985 / 4,890 | 0.983 / 4,340 |
+| `listings`, 8 | 0.984 / 10,850 | 0.983 / 9,990 |
+| `isotropic`, 400,000 rows, 4 | 0.990 / 124,600 | 0.984 / 58,400 |
+
+Applied to every search, it cost delisted neighborhoods 0.005 and random vectors 0.013. So it excludes far queries,
+and searches whose filters hid ten products within the bound. The gateway passes that report on to later nodes.

@@ -39,8 +39,8 @@ upload followed. They now also link the remainder once a second.
 
 ## Open
 
-- `brands`, hot, after the split, queries without a match: 0.948 in 1.0 partitions per search. These
-  queries lie at 6 cluster centers, so they share few distinct neighborhoods. The cause is not known.
+- The fifth page of `drift` lacks its best match in 2% to 3% of hot answers, at a recall of 0.998. Under 1%
+  would allow one lasting miss in 40,000 products. Nothing was tried beyond [crowded-groups.md](crowded-groups.md).
 - Delisted neighborhoods are the weakest class in both tiers, at 0.964 to 0.975 on most corpora.
 - The suite has not run with 250 partitions through real nodes; only the router's tests have.
 - The CPU column includes the nodes' idle work, because one client sends one search at a time. A cold

@@ -234,6 +234,23 @@ In partitions of 4,000 rows, a buyer who sees a tenth is served by lists, and as
 The cold tier gains less: hidden neighborhoods on `reference` stay at 0.969. `brands` without a match has
 0.957 before and after. Nothing was measured at the density of 300M images, where `routing_benchmark` has no filters.
 
+## Queries at the center of a tight cluster
+
+`brands` without a match had 0.954 in 16 partitions. Ten offline trainings all kept at least 0.9995, so I
+read the centroids of the failing cluster. Balancing had cut two brands among three cells each, whose
+centroids were 0.6 to 0.7 away. A query at a cluster's center has its hits on all sides, 0.09 away, and needed
+boundaries beyond 0.03. The ratio of 0.31 describes stored rows, whose neighbors lie on their own side.
+
+A boundary within a tenth of the centroid distance now gets twice the ratio. Ordinary searches cross such a
+boundary anyway. Measured once each; `brands` through real nodes, the others in one process:
+
+| Corpus, partitions | Before: recall, partitions per search | After |
+|---|---|---|
+| `brands` without a match, 16, uploaded | 0.954, 2.0 | 0.993, 2.2 |
+| The same after a snapshot | 0.965, 2.0 | 0.999, 2.2 |
+| `reference`, 40 | 0.988, 5.59 | The same |
+| `reposts`, 8 | 0.995, 2.03 | 0.995, 2.06 |
+
 ## Splits
 
 Retraining flat k-means moves rows between all partitions. A tree makes a split local: one

@@ -1,4 +1,4 @@
-"""Replaces the result tables of docs/recall.md with the output of `python -m bench.recall --json`."""
+"""Replaces the tables of docs/recall.md with the output of `python -m bench.recall --json`."""
 
 import argparse
 import json
@@ -35,7 +35,9 @@ def list_best_match_cells(rows: list[Json]) -> list[str]:
 
 
 def replace_table(document: str, header_prefix: str, cells_by_label: dict[str, list[str]]) -> str:
-    body = "".join(f"| {' | '.join([label, *cells])} |\n" for label, cells in cells_by_label.items())
+    body = "".join(
+        f"| {' | '.join([label, *cells])} |\n" for label, cells in cells_by_label.items()
+    )
     pattern = rf"^({re.escape(header_prefix)}.*\n.*\n)(\|.*\n)*"
     document, count = re.subn(pattern, lambda match: match[1] + body, document, flags=re.MULTILINE)
     if count != 1:

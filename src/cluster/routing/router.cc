@@ -29,9 +29,9 @@ constexpr float kRatioGrowthPerLevel = 0.03F;
 // The calibration holds for hits on the scale of the rows around the query, which is at most its
 // distance to its centroid. For farther hits the bound applies, less this share of that scale.
 constexpr float kBoundDiscount = 0.7F;
-// A boundary within this share of the centroid distance is in doubt only if the hits lie in a cluster
-// far smaller than a cell. The hits of a query at its center spread wider than those of any row, so
-// such a boundary gets a multiple of the ratio.
+// A boundary within this share of the centroid distance is in doubt only if the hits lie in a
+// cluster far smaller than a cell. The hits of a query at its center spread wider than those of any
+// row, so such a boundary gets a multiple of the ratio.
 constexpr float kNearBoundaryShare = 0.1F;
 constexpr float kNearBoundaryWidening = 2;
 // The first round assumes this distance to the last hit.
@@ -222,7 +222,8 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
     const float bounded = separation.boundary_distance + kBoundDiscount * centroid_distance;
     const bool is_near = separation.boundary_distance < kNearBoundaryShare * centroid_distance;
     const float min_hit_distance =
-        std::clamp(calibrated / (is_near ? kNearBoundaryWidening * widening : widening), separation.boundary_distance, bounded);
+        std::clamp(calibrated / (is_near ? kNearBoundaryWidening * widening : widening),
+                   separation.boundary_distance, bounded);
     sort_keys.push_back(make_sort_key(min_hit_distance, separation.gap == 0, index));
   }
   std::ranges::sort(sort_keys);

@@ -132,9 +132,9 @@ TEST_F(RouterTest, QueryAtTheCenterOfATightClusterCrossesABoundaryThatCutsIt) {
   std::vector cluster(5, encode_half_vector(make_vector({1, 0.09, 0.08})));
   cluster.resize(10, encode_half_vector(make_vector({1, -0.01, -0.08})));
 
-  EXPECT_EQ(
-      measure_routes(*Router::create(tree).value(), {make_vector({1, 0.04})}, cluster).covered_share,
-      1);
+  EXPECT_EQ(measure_routes(*Router::create(tree).value(), {make_vector({1, 0.04})}, cluster)
+                .covered_share,
+            1);
 }
 
 TEST_F(RouterTest, OnlyAnExactRouteCoversTheNeighborsInEverySubset) {

@@ -62,8 +62,8 @@ constexpr double kMissesPerMissingQuery = 3;
 constexpr std::uint32_t kMinNodesPerSample = 32;
 constexpr std::uint32_t kSamplesPerAddedNodes = kSampleCount;
 constexpr std::uint32_t kSamplesPerAllNodes = 4096;
-// A small index scans a layer only because that costs little. Beyond this multiple of its nodes, the
-// scan remains only if the samples need it.
+// A small index scans a layer only because that costs little. Beyond this multiple of its nodes,
+// the scan remains only if the samples need it.
 constexpr std::uint32_t kMaxGrowthUnderInitialScans = 4;
 // A selection costs more than a sample of a small index, so it waits for this fraction of new ones.
 constexpr std::size_t kSamplesPerNewSample = 32;

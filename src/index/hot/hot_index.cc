@@ -103,9 +103,10 @@ std::vector<ImageRow> list_lowest_images(const IndexData& data, const VisitRows&
   return rows;
 }
 
-// A walk costs about the same however few hits it finds, and a partition that routing nearly skipped
-// holds a twentieth of the hits of an adjacent one. So it gets less effort, unless filters or a far
-// query spread the hits over many partitions. A later page needs its full effort everywhere.
+// A walk costs about the same however few hits it finds, and a partition that routing nearly
+// skipped holds a twentieth of the hits of an adjacent one. So it gets less effort, unless filters
+// or a far query spread the hits over many partitions. A later page needs its full effort
+// everywhere.
 float compute_effort_share(const index::SearchQuery& query, const index::SearchTarget& target,
                            const index::HitCollector& hits, float near_distance) {
   constexpr float kMinEffortShare = 0.5F;

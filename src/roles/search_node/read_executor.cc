@@ -195,9 +195,10 @@ class ReadExecution {
     absl::InlinedVector<index::SearchTarget, kInlineTargetCount> search_targets;
     for (const ReadableTarget& target : targets) {
       const pb::SegmentTarget& requested = request.targets(target.target_index);
-      search_targets.push_back({.index = target.segment->get_index(),
-                                .routing_gap = requested.routing_gap(),
-                                .max_score = requested.has_max_score() ? requested.max_score() : 1});
+      search_targets.push_back(
+          {.index = target.segment->get_index(),
+           .routing_gap = requested.routing_gap(),
+           .max_score = requested.has_max_score() ? requested.max_score() : 1});
       if (request.client_id() != kRecallClientId) target.segment->count_search();
     }
     const index::SearchStatistics statistics = index::search_under_cap(
