@@ -36,7 +36,7 @@ std::unique_ptr<hot::IndexData> build_ungrouped_index(std::span<const ImageRow> 
     const simd::FineVector vector = simd::quantize_finely(row.vector);
     const simd::Int8Vector code = simd::get_coarse_code(vector);
     const std::optional<hot::VectorId> existing = data->find_vector(code);
-    data->add_row(row, existing ? *existing : hot::VectorId{data->add_node(code, {&vector, 1}), 0},
+    data->add_row(row, existing ? *existing : hot::VectorId{data->add_node({.vector = code}), 0},
                   vector);
   }
   graph::link_all_nodes(data->graph, thread_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -25,6 +26,24 @@ void run_in_parallel(std::size_t thread_count, std::size_t item_count, std::size
     threads.emplace_back(run_chunks, index);
   }
   run_chunks(0);
+}
+
+// Sorts in place, and not stably. Every pass over `elements` is sequential.
+template <typename T, typename Projection>
+void sort_in_parallel(std::size_t thread_count, std::span<T> elements,
+                      const Projection& projection) {
+  constexpr std::size_t kMinParallelSize = 1 << 14;
+  if (std::ranges::is_sorted(elements, {}, projection)) return;
+  if (thread_count <= 1 || elements.size() < kMinParallelSize) {
+    std::ranges::sort(elements, {}, projection);
+    return;
+  }
+  const std::size_t left_thread_count = thread_count / 2;
+  const std::size_t left_size = elements.size() * left_thread_count / thread_count;
+  std::ranges::nth_element(elements, elements.begin() + left_size, {}, projection);
+  const std::jthread left_thread(
+      [&] { sort_in_parallel(left_thread_count, elements.first(left_size), projection); });
+  sort_in_parallel(thread_count - left_thread_count, elements.subspan(left_size), projection);
 }
 
 }  // namespace kestrel

@@ -95,19 +95,19 @@ def test_repeated_builds_stay_within_the_memory_budget_and_leave_no_files(start_
 def test_more_identical_vectors_than_a_builder_can_hold_reach_the_cold_tier(start_cluster):
     cluster = start_cluster({"builder:node.memory_mb": 2})
     gateway = cluster.gateway
-    images = make_images(range(12_000))
+    images = make_images(range(20_000))  # The build budget of 1.5 MB holds 7,864 hot rows.
     images = [image | {"vector": images[0]["vector"]} for image in images]
     cluster.pause_nodes("builder-0")
     position = fill_tiers(cluster, [], images)
     cluster.resume_nodes("builder-0")
     # pending_builds is 0 until the controller has seen the rows and planned their first build.
-    wait_until(lambda: gateway.count_images(position)[1] > 6000, "unrequested handoffs", 120)
+    wait_until(lambda: gateway.count_images(position)[1] > 10_000, "unrequested handoffs", 120)
     gateway.wait_for_builds()
-    assert gateway.count_images(position)[1] > 6000
+    assert gateway.count_images(position)[1] > 10_000
     gateway.run_handoff(position)
     gateway.run_rebuild()
-    assert gateway.count_images(position) == (0, 12_000)
-    assert get_hit_ids(gateway.search_until_complete(images[0]["vector"]))[0] == 11_999
+    assert gateway.count_images(position) == (0, 20_000)
+    assert get_hit_ids(gateway.search_until_complete(images[0]["vector"]))[0] == 19_999
 
 
 def test_hot_nodes_that_run_out_of_memory_say_so_and_keep_applying_removals(start_cluster):

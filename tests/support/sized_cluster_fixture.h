@@ -68,6 +68,7 @@ class SizedClusterFixture : public PlannerFixture {
     status.set_role(role);
     status.set_address(machine + ":" + role);
     status.set_incarnation(nodes.size());
+    status.set_disk_size_bytes(machines.at(machine).shape.disk_gb * 1e9);
     if (role == "gateway" || role == "builder")
       status.set_memory_capacity_bytes(status.memory_capacity_bytes() / 4);
   }

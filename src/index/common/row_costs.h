@@ -12,8 +12,12 @@ namespace kestrel::index {
 // The memory of a loaded index. A hot row takes 150 with four photos per product and 213 with one.
 // Random 64-bit IDs and categories add the rest.
 inline constexpr PerTier<std::uint64_t> kResidentBytesPerRow = {236, 33};
-// The peak memory of a build, its input rows included.
-inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {330, 480};
+// The peak memory of a build, its input rows included. A hot build then uses scratch files.
+inline constexpr PerTier<std::uint64_t> kBuildBytesPerRow = {200, 480};
+// The same for a hot build without scratch files, which a builder prefers if it has the memory.
+inline constexpr std::uint64_t kInMemoryHotBuildBytesPerRow = 330;
+// The peak disk space of a hot build: its scratch files and its snapshot together.
+inline constexpr std::uint64_t kHotBuildDiskBytesPerRow = 240;
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 
 // What a builder's tasks may use together. The rest is for its code, the manifest, the change cache

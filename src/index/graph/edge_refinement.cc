@@ -18,10 +18,11 @@ constexpr std::size_t kPrefetchDistance = 8;
 // The targets of each node's edges, by rank and then by node. An unused rank has the node itself.
 using RankedEdges = std::array<simd::HugeArray<std::uint32_t>, kMaxDegree>;
 
-RankedEdges rank_edges(const SearchGraph& graph, std::size_t thread_count) {
+RankedEdges rank_edges(const SearchGraph& graph, std::size_t thread_count,
+                       const simd::ScratchSpace& scratch) {
   const Layer& layer = graph.layers[0];
   RankedEdges ranked;
-  for (auto& targets : ranked) targets = simd::HugeArray<std::uint32_t>(layer.nodes.size());
+  for (auto& targets : ranked) targets = scratch.make_array<std::uint32_t>(layer.nodes.size());
   run_in_parallel(thread_count, layer.nodes.size(), kChunkSize, [&](auto begin, auto end, auto) {
     const Lease<GraphWalk> walk;
     for (std::uint32_t index = begin; index < end; ++index) {
@@ -48,6 +49,7 @@ void add_edge(Layer& layer, std::uint32_t owner, std::uint32_t target) {
 
 // Sets the edges of the nodes [begin, end).
 void merge_edges(const RankedEdges& ranked, std::uint32_t begin, std::uint32_t end, Layer& layer) {
+  for (std::uint32_t index = begin; index < end; ++index) layer.edges[index].clear_slots(index);
   std::vector<std::uint32_t> sources;
   for (std::size_t rank = 0, reverse_rank = 0; reverse_rank < kMaxDegree;) {
     if (rank < kMaxDegree && rank + 1 <= kReverseRankFactor * (reverse_rank + 1)) {
@@ -72,14 +74,11 @@ void merge_edges(const RankedEdges& ranked, std::uint32_t begin, std::uint32_t e
 
 }  // namespace
 
-void refine_edges(SearchGraph& graph, std::size_t thread_count) {
-  const RankedEdges ranked = rank_edges(graph, thread_count);
+void refine_edges(SearchGraph& graph, std::size_t thread_count, const simd::ScratchSpace& scratch) {
+  const RankedEdges ranked = rank_edges(graph, thread_count, scratch);
   Layer& layer = graph.layers[0];
   const std::size_t node_count = layer.nodes.size();
   for (std::uint32_t index = 0; index < node_count; ++index) {
-    EdgeList::Slots slots;
-    slots.fill(index);
-    layer.edges[index].store_slots(slots);
     layer.nodes[index].in_degree.store(0, std::memory_order_relaxed);
   }
   run_in_parallel(thread_count, node_count, node_count / thread_count + 1,

@@ -19,16 +19,20 @@ constexpr std::size_t kMutexCount = 4096;
 // integer, then order by distance and index.
 std::uint64_t get_sort_key(Neighbor neighbor) { return std::bit_cast<std::uint64_t>(neighbor); }
 
-class ListBuilder {
- public:
-  ListBuilder(std::span<const simd::Int8Vector> vectors, NeighborLists& lists)
-      : vectors_(vectors), lists_(lists), mutexes_(kMutexCount) {}
+struct LeafSplitter {
+  std::span<const simd::Int8Vector> vectors;
+  std::uint32_t first_owner;
+  std::size_t owner_count;
+  LeafVisitor visit;
 
-  // Puts each member in about `leaf_count` leaves, and scores those leaves.
+  // Puts each member in about `leaf_count` leaves, and visits those leaves.
   void process_cluster(const Cluster& members, std::size_t leaf_count, std::uint64_t seed,
                        std::size_t thread_count) {
-    if (std::ranges::none_of(members, [&](auto index) { return is_owner(index); })) return;
-    if (members.size() <= simd::kMaxColumnCount) return score_leaf(members);
+    const auto is_owner = [&](std::uint32_t index) {
+      return index >= first_owner && index - first_owner < owner_count;
+    };
+    if (members.size() < 2 || std::ranges::none_of(members, is_owner)) return;
+    if (members.size() <= simd::kMaxColumnCount) return visit(members);
     SplitOptions options{.leader_count = members.size() * leaf_count / kMeanLeafSize,
                          .fanout = leaf_count,
                          .iteration_count = 1,
@@ -37,30 +41,32 @@ class ListBuilder {
     if (options.leader_count > simd::kMaxColumnCount) {
       options.leader_count = simd::kMaxColumnCount;
       // The top level leaves a part of the fanout to the next.
-      if (members.size() == vectors_.size() && leaf_count > 2) {
+      if (members.size() == vectors.size() && leaf_count > 2) {
         options.fanout = std::ceil(std::sqrt(leaf_count));
         options.leader_count = std::min<std::size_t>(
             options.leader_count, members.size() * options.fanout / (8 * kMeanLeafSize));
         options.iteration_count = 4;
       }
     }
-    std::vector<Cluster> clusters = split_cluster(vectors_, members, options);
+    std::vector<Cluster> clusters = split_cluster(vectors, members, options);
     run_in_parallel(thread_count, clusters.size(), 1, [&](auto index, auto, auto) {
       const Cluster cluster = std::move(clusters[index]);
       process_cluster(cluster, leaf_count / options.fanout, mix_bits(seed) + index, 1);
     });
   }
+};
 
- private:
-  bool is_owner(std::uint32_t index) const {
-    return index - lists_.first_owner < lists_.counts.size();
-  }
+class ListBuilder {
+ public:
+  ListBuilder(std::span<const simd::Int8Vector> vectors, NeighborLists& lists)
+      : vectors_(vectors), lists_(lists), mutexes_(kMutexCount) {}
 
   void score_leaf(const Cluster& members) {
     constexpr std::size_t kPrefetchDistance = 4;
-    if (members.size() < 2) return;
     Cluster owners = members;
-    std::erase_if(owners, [&](std::uint32_t index) { return !is_owner(index); });
+    std::erase_if(owners, [&](std::uint32_t index) {
+      return index - lists_.first_owner >= lists_.counts.size();
+    });
     const std::vector<simd::Int8Vector> leaf = gather_vectors(vectors_, members);
     const auto nearest = std::make_unique_for_overwrite<simd::NearestColumns[]>(owners.size());
     simd::find_nearest_columns(gather_vectors(vectors_, owners), leaf, nearest.get());
@@ -71,6 +77,7 @@ class ListBuilder {
     }
   }
 
+ private:
   [[gnu::always_inline]] void prefetch_list(std::size_t list_index) const {
     __builtin_prefetch(&lists_.counts[list_index]);
     __builtin_prefetch(&mutexes_[list_index % kMutexCount]);
@@ -126,6 +133,12 @@ class ListBuilder {
 
 }  // namespace
 
+void visit_leaves(std::span<const simd::Int8Vector> vectors, const NeighborOptions& options,
+                  LeafVisitor visit) {
+  LeafSplitter{vectors, options.first_owner, options.owner_count, visit}.process_cluster(
+      make_full_cluster(vectors.size()), options.leaves_per_vector, 0, options.thread_count);
+}
+
 NeighborLists build_neighbor_lists(std::span<const simd::Int8Vector> vectors,
                                    const NeighborOptions& options) {
   KESTREL_CHECK(options.neighbor_count >= 1 &&
@@ -139,9 +152,8 @@ NeighborLists build_neighbor_lists(std::span<const simd::Int8Vector> vectors,
                       .first_owner = options.first_owner,
                       .neighbors = simd::HugeArray<Neighbor>(list_count * options.neighbor_count),
                       .counts = simd::HugeArray<std::uint8_t>(list_count)};
-  ListBuilder(vectors, lists)
-      .process_cluster(make_full_cluster(vectors.size()), options.leaves_per_vector, 0,
-                       options.thread_count);
+  ListBuilder builder(vectors, lists);
+  visit_leaves(vectors, options, [&](const Cluster& members) { builder.score_leaf(members); });
   run_in_parallel(options.thread_count, lists.neighbors.size(), 1 << 16,
                   [&](auto begin, auto end, auto) {
                     for (std::size_t slot = begin; slot < end; ++slot) {

@@ -2,9 +2,12 @@
 // are split recursively into small overlapping leaves, and all pairs of a leaf are scored.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 
+#include "index/graph/clustering.h"
 #include "index/simd/huge_array.h"
 #include "index/simd/quantization.h"
 
@@ -36,6 +39,13 @@ struct NeighborOptions {
   std::size_t owner_count = UINT32_MAX;
   std::size_t thread_count = 1;
 };
+
+using LeafVisitor = absl::FunctionRef<void(const Cluster&)>;
+
+// Calls `visit`, on several threads, for each leaf that has an owner. A leaf has 2 to
+// simd::kMaxColumnCount members.
+void visit_leaves(std::span<const simd::Int8Vector> vectors, const NeighborOptions& options,
+                  LeafVisitor visit);
 
 // `vectors` should be distinct; see group_duplicates. The result does not depend on the thread
 // count, the instruction set or the range of owners. Needs about 35 B per vector besides the

@@ -33,9 +33,7 @@ std::uint32_t Layer::add_node(const simd::Int8Vector& vector, std::uint32_t payl
   }
   KESTREL_CHECK(index < nodes.capacity(), "capacity={}", nodes.capacity());
   vectors[index] = vector;
-  EdgeList::Slots slots;
-  slots.fill(index);
-  edges[index].store_slots(slots);
+  edges[index].clear_slots(index);
   Node& node = nodes[index];
   node.payload.store(payload, std::memory_order_relaxed);
   node.radius = radius;

@@ -61,6 +61,11 @@ class EdgeList {
     return slots;
   }
   void store_slots(const Slots& slots);
+  void clear_slots(std::uint32_t owner) {
+    Slots slots;
+    slots.fill(owner);
+    store_slots(slots);
+  }
   [[gnu::always_inline]] void prefetch_slots() const {
     __builtin_prefetch(&words_.front());
     __builtin_prefetch(&words_.back());

@@ -26,10 +26,18 @@ class BlockWriter {
     return {};
   }
 
+  // Releases the pages of `array` as it writes them.
   template <typename T>
-  Status write_array(const simd::GrowingArray<T>& array) {
+  Status move_array(simd::GrowingArray<T>& array) {
+    constexpr std::size_t kBytesPerRelease = 16 * kMaxBlockBytes;
     RETURN_IF_ERROR(write_bytes(view_object_bytes<std::uint64_t>(array.size())));
-    return write_bytes(view_array_bytes(array));
+    const std::string_view bytes = view_array_bytes(array);
+    for (std::size_t begin = 0; begin < bytes.size(); begin += kBytesPerRelease) {
+      const std::string_view part = bytes.substr(begin, kBytesPerRelease);
+      RETURN_IF_ERROR(write_bytes(part));
+      simd::release_pages(reinterpret_cast<char*>(array.data()) + begin, part.size());
+    }
+    return {};
   }
 
  private:
@@ -67,14 +75,20 @@ class BlockReader {
 
   template <typename T>
   Status read_array(simd::GrowingArray<T>& array) {
-    std::uint64_t size = 0;
-    RETURN_IF_ERROR(read_bytes(&size, sizeof(size)));
-    if (size > array.capacity()) {
-      return make_corruption_error(
-          fmt::format("array size={} exceeds capacity={}", size, array.capacity()));
+    RETURN_IF_ERROR(read_array_size(array));
+    return read_bytes(array.data(), array.size() * sizeof(T));
+  }
+
+  // Like read_array, but discards the elements after verifying them.
+  template <typename T>
+  Status skip_array(simd::GrowingArray<T>& array) {
+    RETURN_IF_ERROR(read_array_size(array));
+    std::string block;
+    for (std::size_t size = array.size() * sizeof(T); size > 0; size -= block.size()) {
+      block.resize(std::min(size, kMaxBlockBytes));
+      RETURN_IF_ERROR(read_bytes(block.data(), block.size()));
     }
-    array.resize(size);
-    return read_bytes(array.data(), size * sizeof(T));
+    return {};
   }
 
   Status verify_end_of_file() const {
@@ -88,6 +102,18 @@ class BlockReader {
   }
 
  private:
+  template <typename T>
+  Status read_array_size(simd::GrowingArray<T>& array) {
+    std::uint64_t size = 0;
+    RETURN_IF_ERROR(read_bytes(&size, sizeof(size)));
+    if (size > array.capacity()) {
+      return make_corruption_error(
+          fmt::format("array size={} exceeds capacity={}", size, array.capacity()));
+    }
+    array.resize(size);
+    return {};
+  }
+
   const ByteSource& source_;
   std::uint64_t offset_ = 0;
   std::size_t prefix_size_ = 0;

@@ -48,6 +48,7 @@ constexpr std::size_t kSampleCount = 600;
 // A build this large takes more samples, because its searches have less recall to spare.
 constexpr std::size_t kMinLargeRowCount = 2'000'000;
 constexpr std::size_t kLargeSampleCount = 1800;
+constexpr std::size_t kSamplesPerScan = 18;
 // A bin uses its own samples, and further ones up to this fraction of all.
 constexpr std::size_t kSamplesPerWindowSample = 6;
 // With fewer samples, the missing ones count as perfect, so one miss does not decide the margin.
@@ -72,20 +73,48 @@ Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
 }
 
-CalibrationSample measure_query(const IndexData& data, index::SearchQuery query) {
-  const index::Scorer scorer(query.vector);
-  const index::WorkUnits max_work =
-      kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
-  index::WorkBudget budget(Deadline::max(), [&](index::WorkUnits work) {
-    return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
-  });
-  index::HitCollector exact_hits(query.limit, query.group_by_product);
-  query.budget = &budget;
-  RowMatcher exact_matcher(data, query, scorer, exact_hits);
-  scan_nodes(exact_matcher);
-  if (exact_matcher.is_stopped() || !exact_hits.is_full()) return {};
+index::WorkUnits get_max_work(const IndexData& data) {
+  return kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
+}
+
+struct SampleQuery {
+  Vector vector;
+  ProductId excluded_product_id;
+  LogPosition read_position;
+  SampleKind kind;
+};
+
+// The state of a sample's exhaustive search. Its fields refer to each other, so it must not move.
+struct ExactSearch {
+  ExactSearch(const IndexData& data, const SampleQuery& sample_query)
+      : sample(sample_query),
+        budget(Deadline::max(),
+               [max_work = get_max_work(data)](index::WorkUnits work) {
+                 return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
+               }),
+        matcher(data, query, scorer, hits) {}
+
+  const SampleQuery sample;
+  index::WorkBudget budget;
+  const MerchantFilter visibility = MerchantFilter::make_unrestricted();
+  const index::SearchQuery query{.vector = sample.vector,
+                                 .view = {.read_position = sample.read_position},
+                                 .limit = kLimit,
+                                 .visibility = &visibility,
+                                 .excluded_product_ids = {&sample.excluded_product_id, 1},
+                                 .budget = &budget};
+  const index::Scorer scorer{query.vector};
+  index::HitCollector hits{query.limit, query.group_by_product};
+  RowMatcher matcher;
+};
+
+CalibrationSample measure_query(const IndexData& data, ExactSearch& exact) {
+  if (exact.matcher.is_stopped() || !exact.hits.is_full()) return {};
+  const index::Scorer& scorer = exact.scorer;
+  const index::WorkUnits max_work = get_max_work(data);
+  index::SearchQuery query = exact.query;
   query.budget = nullptr;
-  const std::vector<index::Hit>& expected = exact_hits.get_hits();
+  const std::vector<index::Hit>& expected = exact.hits.get_hits();
 
   // Without the planner, whose scan would hide the misses of a small index.
   std::size_t distance_count = 0;
@@ -124,8 +153,8 @@ CalibrationSample measure_query(const IndexData& data, index::SearchQuery query)
 }
 
 // Returns nothing if it draws a removed row.
-std::optional<CalibrationSample> measure_sample(const IndexData& data, RowRange rows,
-                                                std::size_t sample_index) {
+std::optional<SampleQuery> draw_query(const IndexData& data, RowRange rows,
+                                      std::size_t sample_index) {
   const auto draw_row = [&](std::uint64_t key) {
     const std::uint32_t row_index = rows.begin + mix_bits(key) % rows.size();
     return data.is_removed(row_index) ? std::nullopt : std::optional(data.rows.read_row(row_index));
@@ -133,15 +162,9 @@ std::optional<CalibrationSample> measure_sample(const IndexData& data, RowRange 
   const std::optional<StoredRow> drawn_row = draw_row(2 * sample_index);
   const std::optional<StoredRow> other_row = draw_row(2 * sample_index + 1);
   if (!drawn_row || !other_row) return std::nullopt;
-  const StoredRow& row = *drawn_row;
-  const ProductId product_id = row[kProductId];
-  const MerchantFilter visibility = MerchantFilter::make_unrestricted();
-  index::SearchQuery query{.vector = get_row_vector(data, row),
-                           .view = {.read_position = data.rows.read_field(rows.end - 1, kPosition)},
-                           .limit = kLimit,
-                           .visibility = &visibility,
-                           .excluded_product_ids = {&product_id, 1}};
   const SampleKind& kind = kKinds[sample_index % kKinds.size()];
+  SampleQuery query{get_row_vector(data, *drawn_row), (*drawn_row)[kProductId],
+                    data.rows.read_field(rows.end - 1, kPosition), kind};
   std::array<double, kDimension> components{};
   if (std::isinf(kind.min_weight)) {
     for (std::size_t axis = 0; axis < kDimension; ++axis) {
@@ -154,10 +177,30 @@ std::optional<CalibrationSample> measure_sample(const IndexData& data, RowRange 
                            [=](float own, float other) { return own + weight * other; });
   }
   query.vector = normalize_vector(components).value_or(query.vector);
-  CalibrationSample sample = measure_query(data, query);
-  sample.max_miss_count = kLimit * kind.max_miss_share;
-  sample.min_weight = kind.min_weight;
-  return sample;
+  return query;
+}
+
+// Measures the samples from `first_index` on. Their exhaustive searches take turns on each block of
+// nodes, which is then read from memory once. A sample that draws a removed row is left out.
+std::vector<CalibrationSample> measure_samples(const IndexData& data, RowRange rows,
+                                               std::size_t first_index, std::size_t count) {
+  constexpr std::uint32_t kNodesPerBlock = 2048;
+  std::deque<ExactSearch> searches;
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    if (const auto query = draw_query(data, rows, index)) searches.emplace_back(data, *query);
+  }
+  const std::uint32_t node_count = data.get_bottom_layer().nodes.size();
+  for (std::uint32_t begin = 0; begin < node_count; begin += kNodesPerBlock) {
+    for (ExactSearch& search : searches) scan_nodes(search.matcher, begin, begin + kNodesPerBlock);
+  }
+  std::vector<CalibrationSample> samples;
+  for (ExactSearch& search : searches) {
+    const SampleKind& kind = search.sample.kind;
+    CalibrationSample& sample = samples.emplace_back(measure_query(data, search));
+    sample.max_miss_count = kLimit * kind.max_miss_share;
+    sample.min_weight = kind.min_weight;
+  }
+  return samples;
 }
 
 // Returns the margin at which the misses exceed the target by `deviation_count` standard
@@ -285,9 +328,9 @@ void calibrate_index(IndexData& data, std::size_t thread_count) {
   if (data.rows.size() == 0) return;
   std::vector<CalibrationSample> samples(data.rows.size() < kMinLargeRowCount ? kSampleCount
                                                                               : kLargeSampleCount);
-  run_in_parallel(thread_count, samples.size(), 1, [&](std::size_t index, auto, auto) {
-    samples[index] =
-        measure_sample(data, {0, data.rows.size()}, index).value_or(CalibrationSample());
+  run_in_parallel(thread_count, samples.size(), kSamplesPerScan, [&](auto begin, auto end, auto) {
+    std::ranges::copy(measure_samples(data, {0, data.rows.size()}, begin, end - begin),
+                      &samples[begin]);
   });
   data.calibration.store(select_calibration(data, std::move(samples), 0));
 }
@@ -314,11 +357,11 @@ void OnlineCalibrator::update_calibration() {
   sampled_node_count_ += interval;
   const std::size_t sample_index = sample_count_++;
   lock.unlock();
-  std::optional<CalibrationSample> sample = measure_sample(data_, rows, sample_index);
-  if (!sample) return;
-  sample->node_count = node_count;
+  std::vector<CalibrationSample> samples = measure_samples(data_, rows, sample_index, 1);
+  if (samples.empty()) return;
+  samples[0].node_count = node_count;
   lock.lock();
-  recent_samples_.push_back(*sample);
+  recent_samples_.push_back(samples[0]);
   // A much smaller index needed less margin.
   while (recent_samples_.size() > kSampleCount ||
          recent_samples_.front().node_count < node_count / 2) {

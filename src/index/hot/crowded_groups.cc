@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/lease.h"
 #include "base/parallel.h"
 #include "index/graph/graph_walk.h"
 #include "index/graph/neighbor_lists.h"
+#include "index/simd/nearest_columns.h"
 
 namespace kestrel::hot {
 namespace {
@@ -13,7 +15,6 @@ namespace {
 // A group is crowded by this many nearer photos of other products. The beam of any walk passes
 // through fewer.
 constexpr std::uint32_t kCrowdSize = 8;
-constexpr std::uint32_t kNeighborCount = 12;
 // A crowd is tight, so its photos share most leaves.
 constexpr std::uint32_t kLeavesPerPhoto = 2;
 // The nodes of a crowd are about this many radii from the centroid at most, because their offset
@@ -80,34 +81,70 @@ bool is_crowded(const IndexData& data, std::uint32_t group_index, const simd::In
   return false;
 }
 
+// Returns each photo's distance (1 - cosine) to the centroid of its group.
+simd::HugeArray<float> measure_centroid_distances(const Photos& photos, const PhotoGroups& groups,
+                                                  std::size_t thread_count) {
+  constexpr std::size_t kChunkSize = 4096;
+  simd::HugeArray<float> distances(photos.vectors.size());
+  run_in_parallel(thread_count, groups.size(), kChunkSize, [&](auto begin, auto end, auto) {
+    for (std::size_t group = begin; group < end; ++group) {
+      const std::span<const std::uint32_t> members = groups.get_members(group);
+      if (members.size() == 1) continue;
+      const simd::Int16Query centroid = simd::widen_to_query(compute_node_vector(photos, members));
+      for (const std::uint32_t photo : members) {
+        distances[photo] = 1 - simd::compute_cosine(centroid, photos.vectors[photo]);
+      }
+    }
+  });
+  return distances;
+}
+
+// Returns, for each photo, the photos of other products that are nearer than its centroid. Each
+// sets one bit by its hash, so a photo that several leaves contain counts once.
+simd::HugeArray<std::atomic<std::uint64_t>> find_crowds(const Photos& photos,
+                                                        const PhotoGroups& groups,
+                                                        std::size_t thread_count) {
+  const simd::HugeArray<float> distances = measure_centroid_distances(photos, groups, thread_count);
+  simd::HugeArray<std::atomic<std::uint64_t>> crowds(photos.vectors.size());
+  const auto score_leaf = [&](const graph::Cluster& members) {
+    const std::vector<simd::Int8Vector> leaf = graph::gather_vectors(photos.vectors, members);
+    for (const std::uint32_t photo : members) __builtin_prefetch(&distances[photo]);
+    const auto nearest = std::make_unique_for_overwrite<simd::NearestColumns[]>(leaf.size());
+    simd::find_nearest_columns(leaf, leaf, nearest.get());
+    const std::size_t rank_count = std::min<std::size_t>(leaf.size(), simd::kNearestColumnCount);
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      const std::uint32_t photo = members[index];
+      std::uint64_t crowd = 0;
+      for (std::size_t rank = 0;
+           rank < rank_count && nearest[index].get_distance(rank) < distances[photo]; ++rank) {
+        const std::uint32_t other = members[nearest[index].get_column(rank)];
+        if (other == photo || photos.product_ids[other] == photos.product_ids[photo]) continue;
+        std::uint64_t bit = std::uint64_t{1} << mix_bits(other) % 64;
+        while ((crowd & bit) != 0) bit = std::rotl(bit, 1);
+        crowd |= bit;
+      }
+      if (crowd != 0) crowds[photo] |= crowd;
+    }
+  };
+  graph::visit_leaves(photos.vectors,
+                      {.leaves_per_vector = kLeavesPerPhoto, .thread_count = thread_count},
+                      score_leaf);
+  return crowds;
+}
+
 }  // namespace
 
 PhotoGroups split_crowded_groups(const Photos& photos, const PhotoGroups& groups,
                                  std::size_t thread_count) {
-  constexpr std::size_t kChunkSize = 4096;
   if (groups.size() == photos.vectors.size()) return groups;
-  const graph::NeighborLists lists =
-      graph::build_neighbor_lists(photos.vectors, {.neighbor_count = kNeighborCount,
-                                                   .leaves_per_vector = kLeavesPerPhoto,
-                                                   .thread_count = thread_count});
-  std::vector<std::uint8_t> are_crowded(groups.size());
-  run_in_parallel(thread_count, groups.size(), kChunkSize, [&](auto begin, auto end, auto) {
-    for (std::size_t group = begin; group < end; ++group) {
-      const std::span<const std::uint32_t> members = groups.get_members(group);
-      const simd::Int16Query centroid = simd::widen_to_query(compute_node_vector(photos, members));
-      are_crowded[group] = std::ranges::any_of(members, [&](std::uint32_t photo) {
-        const float cosine = simd::compute_cosine(centroid, photos.vectors[photo]);
-        return std::ranges::count_if(lists.get_neighbors(photo), [&](graph::Neighbor neighbor) {
-                 return neighbor.cosine > cosine &&
-                        photos.product_ids[neighbor.index] != photos.product_ids[photo];
-               }) >= kCrowdSize;
-      });
-    }
-  });
+  const auto crowds = find_crowds(photos, groups, thread_count);
   PhotoGroups result{.members = groups.members};
   for (std::size_t group = 0; group < groups.size(); ++group) {
     const std::uint32_t end = groups.offsets[group + 1];
-    while (are_crowded[group] != 0 && result.offsets.back() + 1 < end) {
+    const bool has_crowd = std::ranges::any_of(groups.get_members(group), [&](auto photo) {
+      return std::cmp_greater_equal(std::popcount(crowds[photo].load()), kCrowdSize);
+    });
+    while (has_crowd && result.offsets.back() + 1 < end) {
       result.offsets.push_back(result.offsets.back() + 1);
     }
     result.offsets.push_back(end);

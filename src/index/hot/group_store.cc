@@ -4,11 +4,6 @@
 #include <cstring>
 
 namespace kestrel::hot {
-namespace {
-
-constexpr std::size_t kMaxWordsPerMember = 2 + sizeof(simd::MemberCode) / sizeof(std::uint32_t);
-
-}  // namespace
 
 const char* GroupView::get_tail(std::size_t member) const {
   std::size_t bit_count = 0;
@@ -21,26 +16,27 @@ std::size_t GroupStore::get_free_member_count() const {
   return (words_.capacity() - words_.size()) / kMaxWordsPerMember;
 }
 
-std::uint32_t GroupStore::add_group(const simd::Int8Vector& base,
-                                    std::span<const simd::FineVector> members,
-                                    std::uint32_t owner_word) {
-  std::array<std::uint32_t, kMaxMemberCount * kMaxWordsPerMember> words{};
-  auto* scale_bytes = reinterpret_cast<std::uint8_t*>(words.data());
-  std::uint32_t* owner_words = &words[count_scale_words(members.size())];
+EncodedGroup encode_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members) {
+  EncodedGroup group;
+  auto* scale_bytes = reinterpret_cast<std::uint8_t*>(group.words.data());
+  std::uint32_t* owner_words = &group.words[count_scale_words(members.size())];
   auto* heads = reinterpret_cast<simd::MemberHead*>(owner_words + members.size());
   auto* end = reinterpret_cast<std::uint8_t*>(heads + members.size());
   for (std::size_t member = 0; member < members.size(); ++member) {
     const simd::MemberCode code = simd::encode_member(base, members[member]);
     scale_bytes[2 * member] = code.scale.gain;
     scale_bytes[2 * member + 1] = code.scale.shift | members.size() << 4;
-    owner_words[member] = owner_word;
     heads[member] = code.head;
     std::memcpy(end, code.tail.data(), code.scale.shift * simd::kTailBytesPerBit);
     end += code.scale.shift * simd::kTailBytesPerBit;
   }
-  const std::uint32_t word_count = (end - scale_bytes) / sizeof(std::uint32_t);
-  const std::uint32_t offset = allocate_words(word_count);
-  std::memcpy(&words_[offset], words.data(), end - scale_bytes);
+  group.word_count = (end - scale_bytes) / sizeof(std::uint32_t);
+  return group;
+}
+
+std::uint32_t GroupStore::add_group(const EncodedGroup& group) {
+  const std::uint32_t offset = allocate_words(group.word_count);
+  std::copy_n(group.words.begin(), group.word_count, &words_[offset]);
   return offset;
 }
 

@@ -53,13 +53,23 @@ class GroupView {
   const std::uint32_t* owner_words_;
 };
 
+inline constexpr std::size_t kMaxWordsPerMember =
+    2 + sizeof(simd::MemberCode) / sizeof(std::uint32_t);
+
+struct EncodedGroup {
+  std::uint32_t word_count = 0;
+  std::array<std::uint32_t, kMaxMemberCount * kMaxWordsPerMember> words{};
+};
+
+// Requires 1 to kMaxMemberCount members. Leaves the owner words zero.
+EncodedGroup encode_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members);
+
 class GroupStore {
  public:
   // The number of further members that are certain to fit.
   std::size_t get_free_member_count() const;
-  // Returns the group's offset. Requires 1 to kMaxMemberCount members.
-  std::uint32_t add_group(const simd::Int8Vector& base, std::span<const simd::FineVector> members,
-                          std::uint32_t owner_word);
+  // Returns the group's offset.
+  std::uint32_t add_group(const EncodedGroup& group);
   // Lets add_group reuse the words of a group that no reader holds.
   void release_group(std::uint32_t offset);
   std::size_t get_reusable_bytes() const { return free_word_count_ * sizeof(std::uint32_t); }

@@ -49,7 +49,7 @@ VectorIds add_vectors(std::span<const ImageRow> rows, std::span<const simd::Fine
     members.clear();
     for (const std::uint32_t photo : photo_indexes) members.push_back(vectors[first_rows[photo]]);
     const std::uint32_t node_index =
-        data.add_node(compute_node_vector(photos, photo_indexes), members);
+        data.add_node(encode_node(compute_node_vector(photos, photo_indexes), members));
     for (std::uint32_t member = 0; member < photo_indexes.size(); ++member) {
       vector_ids.at(view_array_bytes(new_codes[photo_indexes[member]])) = {node_index, member};
     }

@@ -47,25 +47,37 @@ std::uint64_t hash_vector(const simd::Int8Vector& vector) {
   return compute_checksum(view_array_bytes(vector));
 }
 
-NodeContent IndexData::store_members(const simd::Int8Vector& centroid,
-                                     std::span<const simd::FineVector> members) {
-  const auto no_rows = std::bit_cast<std::uint32_t>(VectorRows());
-  if (members.size() <= 1) return {no_rows, 0};
-  const simd::Int16Query center = simd::widen_to_query(centroid);
+EncodedNode encode_members(const simd::Int8Vector& base,
+                           std::span<const simd::FineVector> members) {
+  if (members.size() <= 1) return {.vector = base};
+  const simd::Int16Query center = simd::widen_to_query(base);
   float min_cosine = 1;
   for (const simd::FineVector& member : members) {
     min_cosine = std::min(min_cosine, simd::compute_fine_cosine(center, member));
   }
-  return {groups.add_group(centroid, members, no_rows),
-          graph::encode_length(graph::convert_to_length(min_cosine))};
+  return {base, graph::encode_length(graph::convert_to_length(min_cosine)),
+          encode_group(base, members)};
 }
 
-std::uint32_t IndexData::add_node(const simd::Int8Vector& centroid,
-                                  std::span<const simd::FineVector> members) {
-  const simd::Int8Vector base =
-      members.size() > 1 ? simd::adjust_base(centroid, members) : centroid;
-  const NodeContent content = store_members(base, members);
-  return graph.layers[0].add_node(base, content.payload, content.radius);
+EncodedNode encode_node(const simd::Int8Vector& centroid,
+                        std::span<const simd::FineVector> members) {
+  return encode_members(members.size() > 1 ? simd::adjust_base(centroid, members) : centroid,
+                        members);
+}
+
+std::uint32_t IndexData::store_members(const EncodedNode& node) {
+  if (node.radius == 0) return std::bit_cast<std::uint32_t>(node.vector_rows[0]);
+  const std::uint32_t offset = groups.add_group(node.group);
+  const GroupView group = groups.get_group(offset);
+  for (std::size_t member = 0; member < group.get_scales().size(); ++member) {
+    group.get_owner_word(member).store(std::bit_cast<std::uint32_t>(node.vector_rows[member]),
+                                       std::memory_order_relaxed);
+  }
+  return offset;
+}
+
+std::uint32_t IndexData::add_node(const EncodedNode& node) {
+  return graph.layers[0].add_node(node.vector, store_members(node), node.radius);
 }
 
 void IndexData::add_alias_nodes(std::uint32_t group_index) {
@@ -88,22 +100,29 @@ bool IndexData::has_alias_nodes(std::uint32_t group_index) const {
 }
 
 void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector) {
-  const std::uint32_t row_index = rows.size();
-  const StoredRow previous = row_index == 0 ? StoredRow() : rows.read_row(row_index - 1);
-  KESTREL_CHECK(row_index == 0 || row.position > previous[kPosition],
-                "position={} previous_position={}", row.position, previous[kPosition]);
   const bool is_member = is_group(vector_id.node_index);
   const bool has_refinement = !is_member || decode_member(*this, vector_id) != vector;
   VectorRows vector_rows = get_vector_rows(vector_id);
   vector_rows.is_irregular |= is_member && has_refinement;
   if (vector_rows.newest_row != kNoRow) {
     const StoredRow older_copy = rows.read_row(vector_rows.newest_row);
-    vector_rows.has_copies = 1;
-    vector_rows.is_irregular |= decode_time(older_copy[kUploadTime]) > row.uploaded_at_ms ||
-                                get_fine_vector(older_copy) != vector;
+    vector_rows.record_copy(decode_time(older_copy[kUploadTime]), row.uploaded_at_ms,
+                            get_fine_vector(older_copy) == vector);
   }
-  vector_rows.newest_row = row_index;
+  vector_rows.newest_row = rows.size();
+  const simd::FineRefinement refinement = simd::get_fine_refinement(vector);
+  append_to_row_tables(row, vector_id, hash_vector(simd::get_coarse_code(vector)),
+                       has_refinement ? &refinement : nullptr);
+  store_vector_rows(vector_id, vector_rows, *this);
+}
 
+void IndexData::append_to_row_tables(const ImageRow& row, VectorId vector_id,
+                                     std::uint64_t vector_hash,
+                                     const simd::FineRefinement* refinement) {
+  const std::uint32_t row_index = rows.size();
+  const StoredRow previous = row_index == 0 ? StoredRow() : rows.read_row(row_index - 1);
+  KESTREL_CHECK(row_index == 0 || row.position > previous[kPosition],
+                "position={} previous_position={}", row.position, previous[kPosition]);
   const std::uint32_t merchant_index = merchants.add_key(row.merchant_id);
   if (merchant_index == merchant_ordinals.size()) {
     merchant_ordinals.push_back(assign_merchant_ordinal(row.merchant_id));
@@ -111,10 +130,10 @@ void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::Fin
   removed_rows.resize(row_index / 64 + 1);
   if (row.is_delisted != 0) states.initialize_delisted(row_index);
   const std::size_t refinement_index = refinements.size();
-  if (has_refinement) refinements.push_back(simd::get_fine_refinement(vector));
+  if (refinement != nullptr) refinements.push_back(*refinement);
   rows.add_row({row.image_id, row.product_id, row.position, encode_time(row.uploaded_at_ms),
                 merchant_index, row.category_id, vector_id.node_index, vector_id.member_index,
-                refinement_index, has_refinement ? 1U : 0U});
+                refinement_index, refinement != nullptr ? 1U : 0U});
 
   merchants.add_row(merchant_index, row_index,
                     row_index == 0 || previous[kMerchantIndex] != merchant_index);
@@ -124,10 +143,9 @@ void IndexData::add_row(const ImageRow& row, VectorId vector_id, const simd::Fin
     return mix_bits(rows.read_field(item, kImageId));
   });
   products.add_row(row_index);
-  rows_by_vector.add_item(hash_vector(simd::get_coarse_code(vector)), [&](std::uint32_t item) {
+  rows_by_vector.add_item(vector_hash, [&](std::uint32_t item) {
     return is_removed(item) ? 0 : hash_vector(get_code(read_vector_id(rows, item)));
   });
-  store_vector_rows(vector_id, vector_rows, *this);
 }
 
 void IndexData::reserve_rows(std::size_t row_count) {

@@ -54,6 +54,12 @@ struct VectorRows {
   std::uint32_t has_copies : 1 = 0;
   // The rows differ in their refinements, or an older one has a later upload time.
   std::uint32_t is_irregular : 1 = 0;
+
+  // Sets the flags for a further row. The parameters compare it with newest_row.
+  void record_copy(TimeMs older_time_ms, TimeMs time_ms, bool has_equal_refinement) {
+    has_copies = 1;
+    is_irregular |= older_time_ms > time_ms || !has_equal_refinement;
+  }
 };
 
 // The payload of an alias. A VectorRows never has its flag, because kNoRow has fewer bits.
@@ -66,10 +72,20 @@ struct AliasPayload {
 
 std::uint64_t hash_vector(const simd::Int8Vector& vector);
 
-struct NodeContent {
-  std::uint32_t payload;
-  graph::LengthCode radius;
+// A node that is ready to be added. Encoding it needs no index, so any thread can do that.
+struct EncodedNode {
+  simd::Int8Vector vector;
+  graph::LengthCode radius = 0;
+  EncodedGroup group;                                   // Empty without a radius.
+  std::array<VectorRows, kMaxMemberCount> vector_rows;  // By member.
 };
+
+// Codes 1 to kMaxMemberCount `members` against `base`, which becomes the node's vector.
+EncodedNode encode_members(const simd::Int8Vector& base, std::span<const simd::FineVector> members);
+// Likewise, with the base near `centroid` that gives the shortest codes. `centroid` is the code of
+// a single member.
+EncodedNode encode_node(const simd::Int8Vector& centroid,
+                        std::span<const simd::FineVector> members);
 
 struct EvictedCounts {
   std::uint32_t row_count = 0;
@@ -79,13 +95,10 @@ struct EvictedCounts {
 struct IndexData {
   // Returns kResourceExhausted unless this many more rows and nodes are certain to fit.
   Status validate_capacity(std::size_t row_count, std::size_t node_count) const;
-  // Stores `members` as a group if there are several.
-  NodeContent store_members(const simd::Int8Vector& centroid,
-                            std::span<const simd::FineVector> members);
-  // Adds an unlinked node for 1 to kMaxMemberCount vectors with new codes, and returns its index.
-  // `centroid` is the code of a single member.
-  std::uint32_t add_node(const simd::Int8Vector& centroid,
-                         std::span<const simd::FineVector> members);
+  // Stores the group of `node`, if it has one, and returns the node's payload.
+  std::uint32_t store_members(const EncodedNode& node);
+  // Adds an unlinked node for vectors with new codes, and returns its index.
+  std::uint32_t add_node(const EncodedNode& node);
   // Adds an unlinked alias for each member of a group, unless it has them or is removed. These two
   // may be called by any thread.
   void add_alias_nodes(std::uint32_t group_index);
@@ -93,6 +106,10 @@ struct IndexData {
   // Requires that the position exceeds all others. `vector` replaces row.vector, and has the code
   // of `vector_id`.
   void add_row(const ImageRow& row, VectorId vector_id, const simd::FineVector& vector);
+  // The part of add_row that leaves the vector's VectorRows unchanged. `refinement` is null if the
+  // row has that of its group's member.
+  void append_to_row_tables(const ImageRow& row, VectorId vector_id, std::uint64_t vector_hash,
+                            const simd::FineRefinement* refinement);
   // Speeds up add_row for the first `row_count` rows. Requires that there are no rows or readers.
   void reserve_rows(std::size_t row_count);
   void prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash) const;
@@ -154,6 +171,11 @@ struct IndexData {
       visit(layer.edges);
       visit(layer.nodes);
     }
+    visit_row_arrays(visit);
+  }
+  // Likewise for the arrays outside the graph.
+  template <typename Visit>
+  void visit_row_arrays(const Visit& visit) {
     groups.visit_arrays(visit);
     visit(refinements);
     rows.visit_arrays(visit);

@@ -35,14 +35,15 @@ float find_neighbor_distance(const Photos& photos, std::size_t photo_index) {
 
 }  // namespace
 
-PhotoGroups group_photos(const Photos& photos, float neighbor_distance) {
+PhotoGroups group_photos(const Photos& photos, float neighbor_distance, std::size_t thread_count) {
   // Keeps the time linear for a product with very many photos.
   constexpr std::size_t kMaxComparisonCount = 32;
   const float min_cosine = 1 - kMaxRelativeDistance * neighbor_distance;
   PhotoGroups groups{.members = graph::make_full_cluster(photos.vectors.size())};
   std::vector<std::uint32_t>& members = groups.members;
   const auto get_product_id = [&](std::uint32_t photo) { return photos.product_ids[photo]; };
-  std::ranges::stable_sort(members, {}, get_product_id);
+  sort_in_parallel(thread_count, std::span(members),
+                   [&](std::uint32_t photo) { return std::pair(get_product_id(photo), photo); });
   for (std::size_t begin = 0, end = 0; begin < members.size(); begin = end) {
     const simd::Int16Query first_photo = simd::widen_to_query(photos.vectors[members[begin]]);
     const std::size_t last_rank = std::min(members.size(), begin + kMaxComparisonCount);

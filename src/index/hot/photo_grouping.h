@@ -31,7 +31,8 @@ struct PhotoGroups {
   }
 };
 
-PhotoGroups group_photos(const Photos& photos, float neighbor_distance);
+PhotoGroups group_photos(const Photos& photos, float neighbor_distance,
+                         std::size_t thread_count = 1);
 // Returns the code of a single member, or the centroid of several.
 simd::Int8Vector compute_node_vector(const Photos& photos, std::span<const std::uint32_t> members);
 

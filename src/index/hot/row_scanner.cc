@@ -223,13 +223,13 @@ void add_runs(const Batch& runs, Column column, RowRange range, RowMatcher& matc
 
 }  // namespace
 
-std::size_t scan_nodes(RowMatcher& matcher) {
+std::size_t scan_nodes(RowMatcher& matcher, std::uint32_t first_node, std::uint32_t end_node) {
   const graph::Layer& layer = matcher.get_data().get_bottom_layer();
-  const std::uint32_t node_count = layer.nodes.size();
+  const std::uint32_t node_count = std::min<std::size_t>(end_node, layer.nodes.size());
   const float max_radius = graph::decode_length(layer.max_radius);
   CandidateQueue queue(matcher);
   std::array<float, kBatchSize> cosines;
-  std::uint32_t begin = 0;
+  std::uint32_t begin = first_node;
   while (begin < node_count && !matcher.is_stopped()) {
     const std::uint32_t count = std::min<std::uint32_t>(kBatchSize, node_count - begin);
     layer.compute_cosines(matcher.get_components(), begin, {cosines.data(), count});
@@ -247,7 +247,7 @@ std::size_t scan_nodes(RowMatcher& matcher) {
                         (queue.get_member_count() - member_count) * kMemberCost);
     begin += count;
   }
-  return begin + queue.get_member_count();
+  return begin - first_node + queue.get_member_count();
 }
 
 std::size_t scan_row_range(RowMatcher& matcher) {

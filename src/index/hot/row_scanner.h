@@ -6,8 +6,10 @@
 
 namespace kestrel::hot {
 
-// Reads every node in storage order, and opens those that the triangle inequality cannot exclude.
-std::size_t scan_nodes(RowMatcher& matcher);
+// Reads the nodes [first_node, end_node) in storage order, and opens those that the triangle
+// inequality cannot exclude.
+std::size_t scan_nodes(RowMatcher& matcher, std::uint32_t first_node = 0,
+                       std::uint32_t end_node = UINT32_MAX);
 // Reads the rows of the matcher's range.
 std::size_t scan_row_range(RowMatcher& matcher);
 // Reads the rows from `min_row` on of some of `lists`, which list the runs of `column`.

@@ -7,20 +7,24 @@
 
 #include "base/file.h"
 #include "base/image_row.h"
+#include "index/simd/scratch_space.h"
 
 namespace kestrel::hot {
 
 // Writes `rows` to `path`, replacing any file there, and syncs the file but not its directory.
 // The rows may be in any order and may be empty; their positions must be distinct. Blocks, and
-// uses up to `thread_count` threads. After an error the caller removes the incomplete file.
+// uses about `thread_count` threads. After an error the caller removes the incomplete file.
 //
-// The memory of `rows` is released as they are encoded, so the peak stays within
-// index::kBuildBytesPerRow.
-Status build_snapshot(std::vector<ImageRow> rows, const Path& path, std::size_t thread_count);
+// Each stage releases its input as it reads it. If `scratch` uses files and holds `rows`, only the
+// 8-bit codes and later the graph are in memory, within index::kBuildBytesPerRow. Otherwise the
+// peak is within index::kInMemoryHotBuildBytesPerRow.
+Status build_snapshot(std::pmr::vector<ImageRow> rows, const Path& path, std::size_t thread_count,
+                      const simd::ScratchSpace& scratch);
 
 inline Status build_snapshot(std::span<const ImageRow> rows, const Path& path,
-                             std::size_t thread_count) {
-  return build_snapshot(std::vector(rows.begin(), rows.end()), path, thread_count);
+                             std::size_t thread_count, const Path& scratch_directory = {}) {
+  simd::ScratchSpace scratch(scratch_directory);
+  return build_snapshot({rows.begin(), rows.end(), &scratch}, path, thread_count, scratch);
 }
 
 }  // namespace kestrel::hot

@@ -55,6 +55,15 @@ Status read_arrays(BlockReader& stream, const Header& header, IndexData& data) {
   return status;
 }
 
+// The result borrows `file`.
+Result<ByteSource> make_file_source(const File& file) {
+  ASSIGN_OR_RETURN(const std::uint64_t size_bytes, file.get_size());
+  return ByteSource{file.get_path().string(), size_bytes,
+                    [&file, offset = std::uint64_t{0}](void* buffer, std::size_t size) mutable {
+                      return file.read_at(std::exchange(offset, offset + size), buffer, size);
+                    }};
+}
+
 }  // namespace
 
 Status write_snapshot_file(IndexData& data, const Path& path) {
@@ -67,11 +76,11 @@ Status write_snapshot_file(IndexData& data, const Path& path) {
   Status status = stream.write_bytes(
       view_object_bytes(Header{kMagic, kVersion, HashChains::kItemBits, data.neighbor_distance}));
   if (status.ok()) status = stream.write_bytes(view_object_bytes(data.calibration.load()));
-  data.visit_arrays([&](const auto& array) {
-    if (status.ok()) status = stream.write_array(array);
+  data.visit_arrays([&](auto& array) {
+    if (status.ok()) status = stream.move_array(array);
   });
   RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(stream.write_array(delisted_rows));
+  RETURN_IF_ERROR(stream.move_array(delisted_rows));
   return file.sync();
 }
 
@@ -93,12 +102,28 @@ Status read_snapshot(const ByteSource& source, IndexData& data) {
 
 Status read_snapshot_file(const Path& path, IndexData& data) {
   ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const std::uint64_t size_bytes, file.get_size());
-  std::uint64_t offset = 0;
-  const auto read_next = [&](void* buffer, std::size_t size) {
-    return file.read_at(std::exchange(offset, offset + size), buffer, size);
-  };
-  return read_snapshot({path.string(), size_bytes, read_next}, data);
+  ASSIGN_OR_RETURN(const ByteSource source, make_file_source(file));
+  return read_snapshot(source, data);
+}
+
+Result<std::uint64_t> verify_snapshot_file(const Path& path) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const ByteSource source, make_file_source(file));
+  BlockReader stream(source);
+  Header header{};
+  RETURN_IF_ERROR(read_header(source, stream, header));
+  RETURN_IF_ERROR(read_calibration(stream, header).status());
+  // Its arrays get their sizes but no contents.
+  const auto data = std::make_unique<IndexData>();
+  Status status;
+  data->visit_arrays([&](auto& array) {
+    if (status.ok()) status = stream.skip_array(array);
+  });
+  RETURN_IF_ERROR(status);
+  simd::GrowingArray<std::uint32_t> delisted_rows(data->rows_by_image.size());
+  RETURN_IF_ERROR(stream.skip_array(delisted_rows));
+  RETURN_IF_ERROR(stream.verify_end_of_file());
+  return data->rows_by_image.size();
 }
 
 }  // namespace kestrel::hot

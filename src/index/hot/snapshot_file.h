@@ -7,11 +7,15 @@
 
 namespace kestrel::hot {
 
-// Requires that every node is linked and no row is masked. Syncs the file.
+// Requires that every node is linked and no row is masked. Syncs the file. Releases the arrays of
+// `data`, which can then only be destroyed.
 Status write_snapshot_file(IndexData& data, const Path& path);
 // Requires an empty `data`. Returns kDataLoss for a corrupt or truncated file, and
 // kUnimplemented for an unknown version.
 Status read_snapshot(const ByteSource& source, IndexData& data);
 Status read_snapshot_file(const Path& path, IndexData& data);
+// Verifies every checksum of a file of the current version, in constant memory. Returns its row
+// count.
+Result<std::uint64_t> verify_snapshot_file(const Path& path);
 
 }  // namespace kestrel::hot

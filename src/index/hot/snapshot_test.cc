@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "index/hot/index_data.h"
+#include "index/hot/snapshot_file.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -30,6 +31,7 @@ TEST_F(SnapshotTest, KeepsEveryFieldOfUnorderedRows) {
 TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
   generate_rows(3);
   create_index(3);
+  EXPECT_EQ(verify_snapshot_file(snapshot_path_).value(), 3);
   const std::string original = *read_file(snapshot_path_);
   const File file = *File::open(snapshot_path_, O_WRONLY);
   for (std::size_t offset = 0; offset < original.size(); offset += 3) {
@@ -38,12 +40,14 @@ TEST_F(SnapshotTest, DetectsCorruptBytesAndWrongLength) {
     ASSERT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(),
               is_version ? StatusCode::kUnimplemented : StatusCode::kDataLoss)
         << "offset=" << offset;
+    ASSERT_FALSE(verify_snapshot_file(snapshot_path_).ok()) << "offset=" << offset;
     ASSERT_OK(file.write_at(0, original));
   }
   for (const std::size_t size : {original.size() + 1, original.size() - 1, std::size_t{0}}) {
     ASSERT_OK(file.truncate(size));
     EXPECT_EQ(HotIndex::load_snapshot(snapshot_path_).status().code(), StatusCode::kDataLoss)
         << "size=" << size;
+    EXPECT_FALSE(verify_snapshot_file(snapshot_path_).ok()) << "size=" << size;
   }
 }
 

@@ -129,8 +129,8 @@ std::vector<VectorId> convert_nodes(const V1Arrays& arrays, IndexData& data) {
       members.push_back(simd::combine_codes(arrays.member_vectors[member],
                                             arrays.rows[arrays.member_rows[member]].refinement));
     }
-    const NodeContent content = data.store_members(bottom.vectors[index], members);
-    bottom.nodes[index].payload = content.payload;
+    const EncodedNode content = encode_members(bottom.vectors[index], members);
+    bottom.nodes[index].payload = data.store_members(content);
     bottom.nodes[index].radius = content.radius;
   }
   for (std::size_t level = 1; level < kV1LayerCount; ++level) {

@@ -35,8 +35,10 @@ void advise_huge_pages(void* address, std::size_t byte_count) {
 void release_pages(void* address, std::size_t byte_count) {
   const std::size_t offset = -reinterpret_cast<std::uintptr_t>(address) % kPageBytes;
   if (byte_count <= offset) return;
-  ::madvise(static_cast<char*>(address) + offset, (byte_count - offset) / kPageBytes * kPageBytes,
-            MADV_DONTNEED);
+  char* const begin = static_cast<char*>(address) + offset;
+  const std::size_t size = (byte_count - offset) / kPageBytes * kPageBytes;
+  ::madvise(begin, size, MADV_REMOVE);  // Applies only to a file.
+  ::madvise(begin, size, MADV_DONTNEED);
 }
 
 void* HugeArena::take_bytes(std::size_t byte_count) {

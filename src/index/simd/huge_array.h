@@ -21,7 +21,8 @@ void* map_huge_pages(std::size_t byte_count, std::size_t small_page_bytes);
 // Lets the kernel use huge pages within the first `byte_count` bytes of a mapping.
 void advise_huge_pages(void* address, std::size_t byte_count);
 
-// Returns the whole pages within a range of private memory to the kernel. They then read as zero.
+// Frees the whole pages within a range of private memory or of a scratch file. They then read as
+// zero.
 void release_pages(void* address, std::size_t byte_count);
 
 // Move-only. Converts implicitly to std::span.

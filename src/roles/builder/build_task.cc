@@ -5,10 +5,12 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/tasks.h"
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
+#include "index/common/row_costs.h"
 #include "roles/builder/row_loader.h"
 #include "roles/builder/segment_writer.h"
 
@@ -32,28 +34,20 @@ Result<RowSample> sample_rows(const TaskContext& context, const RowFilter& filte
   const std::uint64_t sample_size = std::min(
       routing::kTrainingSampleSize, context.memory_budget_bytes / sizeof(ImageRow) / 8 + 1);
   const std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;
-  RowSample sample;
-  ASSIGN_OR_RETURN(sample.rows, load_rows(context, [&](const ImageRow& row) {
-                     return mix_bits(row.position) % stride == 0 && filter(row);
-                   }));
-  sample.estimated_row_count = sample.rows.size() * stride;
-  return sample;
-}
-
-Result<std::vector<ImageRow>> load_segment_rows(const TaskContext& context,
-                                                const RowFilter& filter) {
-  ASSIGN_OR_RETURN(std::vector<ImageRow> rows, load_rows(context, filter));
-  RETURN_IF_ERROR(check_memory(context, rows.size() * get_build_bytes_per_row(context.task)));
-  // A handoff then finds the oldest rows in the first row files.
-  if (context.task.build().is_hot() && !std::ranges::is_sorted(rows, {}, &ImageRow::position)) {
-    std::ranges::sort(rows, {}, &ImageRow::position);
-  }
-  return rows;
+  simd::ScratchSpace memory;
+  const auto is_sampled = [&](const ImageRow& row) {
+    return mix_bits(row.position) % stride == 0 && filter(row);
+  };
+  ASSIGN_OR_RETURN(const auto rows, load_rows(context, is_sampled, memory));
+  return RowSample{{rows.begin(), rows.end()}, rows.size() * stride};
 }
 
 // Appends a segment to the last partition of `result`.
-Status add_segment(const TaskContext& context, std::vector<ImageRow> rows, pb::TaskResult& result) {
+Status add_segment(const TaskContext& context, std::pmr::vector<ImageRow> rows,
+                   const simd::ScratchSpace& scratch, pb::TaskResult& result) {
   const pb::BuildSpec& spec = context.task.build();
+  // A handoff then finds the oldest rows in the first row files.
+  if (spec.is_hot()) sort_in_parallel(context.thread_count, std::span(rows), &ImageRow::position);
   std::uint64_t segment_count = 0;
   for (const pb::Partition& output : result.partitions()) segment_count += output.segments_size();
   if (segment_count == manifest::get_max_segment_count(spec)) {
@@ -64,7 +58,7 @@ Status add_segment(const TaskContext& context, std::vector<ImageRow> rows, pb::T
   }
   ASSIGN_OR_RETURN(*result.mutable_partitions()->rbegin()->add_segments(),
                    write_segment(context, spec.first_segment_id() + segment_count,
-                                 get_through_position(context), std::move(rows)));
+                                 get_through_position(context), std::move(rows), scratch));
   return {};
 }
 
@@ -74,7 +68,7 @@ Status add_segments_by_position(const TaskContext& context, const RowFilter& fil
   ASSIGN_OR_RETURN(RowSample sample, sample_rows(context, filter));
   std::ranges::sort(sample.rows, {}, &ImageRow::position);
   const std::uint64_t segment_count = sample.estimated_row_count *
-                                          get_build_bytes_per_row(context.task) /
+                                          index::kBuildBytesPerRow[Tier::kCold] /
                                           (context.memory_budget_bytes * kDividedSegmentFill) +
                                       1;
   std::set<LogPosition> end_positions = {get_through_position(context)};
@@ -89,22 +83,36 @@ Status add_segments_by_position(const TaskContext& context, const RowFilter& fil
     part.task.mutable_build()->set_through_position(end_position);
     part.task.set_log_after_position(
         std::max(context.task.log_after_position(), part.task.after_position()));
-    ASSIGN_OR_RETURN(std::vector<ImageRow> rows, load_segment_rows(part, filter));
-    RETURN_IF_ERROR(add_segment(part, std::move(rows), result));
+    simd::ScratchSpace memory;
+    ASSIGN_OR_RETURN(auto rows, load_rows(part, filter, memory));
+    RETURN_IF_ERROR(add_segment(part, std::move(rows), memory, result));
     part.task.set_after_position(end_position);
   }
   return {};
+}
+
+Status add_segment_with_scratch_files(const TaskContext& context, const RowFilter& filter,
+                                      pb::TaskResult& result) {
+  RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
+  simd::ScratchSpace scratch(context.temporary_directory);
+  ASSIGN_OR_RETURN(auto rows, load_rows(context, filter, scratch));
+  return add_segment(context, std::move(rows), scratch, result);
 }
 
 // Builds the rows that pass `filter` as the next partition of `result`.
 Status add_output(const TaskContext& context, PartitionId partition_id, const RowFilter& filter,
                   pb::TaskResult& result) {
   result.add_partitions()->set_id(partition_id);
-  Result<std::vector<ImageRow>> rows = load_segment_rows(context, filter);
-  if (absl::IsResourceExhausted(rows.status()) && !context.task.build().is_hot()) {
-    return add_segments_by_position(context, filter, result);
+  if (needs_scratch_files(context.task, context.memory_budget_bytes)) {
+    return add_segment_with_scratch_files(context, filter, result);
   }
-  return rows.ok() ? add_segment(context, *std::move(rows), result) : rows.status();
+  simd::ScratchSpace memory;
+  auto rows = load_rows(context, filter, memory);
+  if (absl::IsResourceExhausted(rows.status())) {
+    return context.task.build().is_hot() ? add_segment_with_scratch_files(context, filter, result)
+                                         : add_segments_by_position(context, filter, result);
+  }
+  return rows.ok() ? add_segment(context, *std::move(rows), memory, result) : rows.status();
 }
 
 bool accept_row(const ImageRow&) { return true; }

@@ -57,7 +57,10 @@ MemoryEstimate estimate_memory(const pb::Task& task, std::uint64_t budget_bytes)
     return {.input_bytes =
                 transfer_bytes + std::min(2 * row_bytes, budget_bytes / kShuffleMemoryDivisor)};
   }
-  const std::uint64_t build_bytes = task.estimated_row_count() * get_build_bytes_per_row(task);
+  // Such a build runs alone, and its files are cached in the memory that it does not use.
+  if (needs_scratch_files(task, budget_bytes)) return {.input_bytes = budget_bytes};
+  const std::uint64_t build_bytes =
+      task.estimated_row_count() * get_build_bytes_per_row(task, /*uses_scratch_files=*/false);
   if (is_small_build(task)) return {.input_bytes = transfer_bytes + build_bytes + kSmallBuildBytes};
   return {.input_bytes = transfer_bytes + row_bytes, .compute_bytes = build_bytes - row_bytes};
 }

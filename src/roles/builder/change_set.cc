@@ -60,9 +60,9 @@ void ChangeSet::clear() {
   listing_states_.clear();
 }
 
-void ChangeSet::apply_to_rows(std::vector<ImageRow>& rows) const {
-  if (get_entry_count() == 0) return;
-  std::erase_if(rows, [&](const ImageRow& row) {
+std::size_t ChangeSet::compact_rows(std::span<ImageRow> rows) const {
+  if (get_entry_count() == 0) return rows.size();
+  const auto end = std::remove_if(rows.begin(), rows.end(), [&](const ImageRow& row) {
     const bool is_imported =
         row.position > import_after_position_ && row.position <= import_through_position_;
     const auto is_masked = [&](const Masks& masks, std::uint64_t id) {
@@ -73,12 +73,14 @@ void ChangeSet::apply_to_rows(std::vector<ImageRow>& rows) const {
     return is_masked(image_masks_, row.image_id) || is_masked(product_masks_, row.product_id) ||
            is_masked(merchant_masks_, row.merchant_id);
   });
+  rows = rows.first(end - rows.begin());
   for (ImageRow& row : rows) {
     const auto state = listing_states_.find(row.product_id);
     if (state != listing_states_.end() && row.position < state->second.end_position) {
       row.is_delisted = state->second.is_delisted;
     }
   }
+  return rows.size();
 }
 
 }  // namespace kestrel::builder

@@ -39,9 +39,15 @@ class ChangeSet {
   // Removes the rows that a later delete or upload masks, and sets the listing state of the rest.
   // For a row of such an import, every upload counts as later, and every delete since it began.
   // Applying records that the rows already reflect is harmless if every later record follows.
-  void apply_to_rows(std::vector<ImageRow>& rows) const;
+  template <typename Allocator>
+  void apply_to_rows(std::vector<ImageRow, Allocator>& rows) const {
+    rows.resize(compact_rows(rows));
+  }
 
  private:
+  // Moves the remaining rows to the front, and returns their number.
+  std::size_t compact_rows(std::span<ImageRow> rows) const;
+
   struct Mask {
     LogPosition position : 63;
     bool masks_imported_rows : 1;  // Whatever their position.

@@ -8,6 +8,7 @@
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/routing/router.h"
+#include "index/common/row_costs.h"
 #include "roles/builder/segment_writer.h"
 #include "roles/builder/task_input.h"
 
@@ -16,6 +17,7 @@ namespace {
 
 // Bounds the memory of a replay, however long the log is.
 constexpr std::size_t kMaxChangeSetEntries = 3'000'000;
+constexpr std::uint64_t kMaxReservedRowCount = 1 << 28;
 
 // A Bloom filter of the image, product and merchant IDs of some rows. It passes under 2% of other
 // IDs, so a replay costs little more than one memory access for each.
@@ -45,7 +47,7 @@ class RowIdFilter {
 };
 
 Status replay_changes(const TaskContext& context, LogPosition position,
-                      std::vector<ImageRow>& rows) {
+                      std::pmr::vector<ImageRow>& rows) {
   const LogPosition through_position = context.state.position;
   if (rows.empty() || position >= through_position) return {};
   const pb::Manifest& manifest = *context.state.manifest;
@@ -90,7 +92,7 @@ const pb::Segment* find_continued_snapshot(const TaskContext& context) {
 // Advances `rows`, which `add_rows` appends to, by the snapshot's deltas. Returns their end.
 Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& snapshot,
                                  const row_file::RowVisitor& add_rows,
-                                 std::vector<ImageRow>& rows) {
+                                 std::pmr::vector<ImageRow>& rows) {
   const delta::ChainSource source{
       .read_delta = [&](LogPosition after_position) -> Result<delta::HotDelta> {
         ASSIGN_OR_RETURN(const std::string bytes,
@@ -114,34 +116,53 @@ Result<LogPosition> apply_deltas(const TaskContext& context, const pb::Segment& 
   return position;
 }
 
-}  // namespace
+// The memory or the disk space that limits the rows of a build.
+struct RowLimit {
+  std::string_view resource_name;
+  std::uint64_t available_bytes;
+  std::uint64_t bytes_per_row;
 
-Status check_memory(const TaskContext& context, std::uint64_t required_bytes) {
-  if (required_bytes <= context.memory_budget_bytes) return {};
-  return make_error(StatusCode::kResourceExhausted,
-                    "partition_id={} needs at least {} MB, above the builder's budget of {} MB",
-                    context.task.build().partition_id(), required_bytes >> 20,
-                    context.memory_budget_bytes >> 20);
+  std::uint64_t get_max_row_count() const { return available_bytes / bytes_per_row; }
+};
+
+Result<RowLimit> find_row_limit(const TaskContext& context, bool uses_scratch_files) {
+  const RowLimit memory{"budget", context.memory_budget_bytes,
+                        get_build_bytes_per_row(context.task, uses_scratch_files)};
+  if (!uses_scratch_files) return memory;
+  std::error_code error;
+  const RowLimit disk{"free disk space",
+                      std::filesystem::space(context.temporary_directory, error).available,
+                      index::kHotBuildDiskBytesPerRow};
+  if (error) return make_file_error(error.value(), "statvfs", context.temporary_directory);
+  return std::ranges::min(memory, disk, {}, &RowLimit::get_max_row_count);
 }
+
+}  // namespace
 
 LogPosition get_through_position(const TaskContext& context) {
   const pb::BuildSpec& spec = context.task.build();
   return spec.is_hot() ? context.state.position : spec.through_position();
 }
 
-Result<std::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter) {
+Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const RowFilter& filter,
+                                             simd::ScratchSpace& scratch) {
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(manifest::get_build_routing(
                                           *context.state.manifest, context.task.build())));
-  std::vector<ImageRow> rows;
+  ASSIGN_OR_RETURN(const RowLimit limit, find_row_limit(context, scratch.uses_files()));
+  const std::uint64_t max_row_count = limit.get_max_row_count();
+  std::pmr::vector<ImageRow> rows(&scratch);
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
-  const std::uint64_t bytes_per_row =
-      std::min<std::uint64_t>(2 * sizeof(ImageRow), get_build_bytes_per_row(context.task));
-  rows.reserve(std::min(2 * context.task.estimated_row_count(),
-                        context.memory_budget_bytes / bytes_per_row));
+  rows.reserve(std::min(max_row_count, kMaxReservedRowCount));
   const auto add_stored_rows = [&](std::span<const ImageRow> input) {
     for (const ImageRow& row : input) {
       if (!filter(row)) continue;
-      RETURN_IF_ERROR(check_memory(context, (rows.size() + 1) * bytes_per_row));
+      if (rows.size() == max_row_count) {
+        return make_error(
+            StatusCode::kResourceExhausted,
+            "partition_id={} has more than the {} rows that fit the builder's {} of {} MB",
+            context.task.build().partition_id(), max_row_count, limit.resource_name,
+            limit.available_bytes >> 20);
+      }
       rows.push_back(row);
     }
     return Status();

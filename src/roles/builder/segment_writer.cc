@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <spdlog/stopwatch.h>
 
+#include "base/parallel.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/retention.h"
@@ -13,8 +14,8 @@
 #include "index/cold/segment_builder.h"
 #include "index/common/format_version.h"
 #include "index/common/row_costs.h"
-#include "index/hot/hot_index.h"
 #include "index/hot/snapshot_builder.h"
+#include "index/hot/snapshot_file.h"
 
 namespace kestrel::builder {
 namespace {
@@ -23,37 +24,38 @@ namespace {
 Status check_positions(const TaskContext& context, std::span<const ImageRow> rows) {
   std::vector<LogPosition> positions(rows.size());
   std::ranges::transform(rows, positions.begin(), &ImageRow::position);
-  std::ranges::sort(positions);
+  sort_in_parallel(context.thread_count, std::span(positions), std::identity());
   const auto repeated = std::ranges::adjacent_find(positions);
   if (repeated == positions.end()) return {};
   return make_error(StatusCode::kInternal, "the input of partition_id={} repeats position={}",
                     context.task.build().partition_id(), *repeated);
 }
 
-// A hot build empties `rows`.
-Result<std::unique_ptr<index::SegmentIndex>> build_and_open_index(const TaskContext& context,
-                                                                  std::vector<ImageRow>& rows,
-                                                                  const Path& path) {
+// Returns the row count that the file has. A hot build empties `rows`.
+Result<std::uint64_t> build_and_verify_index(const TaskContext& context,
+                                             std::pmr::vector<ImageRow>& rows, const Path& path,
+                                             const simd::ScratchSpace& scratch) {
   if (context.task.build().is_hot()) {
-    RETURN_IF_ERROR(hot::build_snapshot(std::move(rows), path, context.thread_count));
-    return hot::HotIndex::load_snapshot(path);
+    RETURN_IF_ERROR(hot::build_snapshot(std::move(rows), path, context.thread_count, scratch));
+    return hot::verify_snapshot_file(path);
   }
   RETURN_IF_ERROR(cold::build_segment(rows, path, context.thread_count));
-  return cold::ColdSegment::open(path);
+  ASSIGN_OR_RETURN(const auto segment, cold::ColdSegment::open(path));
+  return segment->get_usage().row_count;
 }
 
-Status build_index_file(const TaskContext& context, std::vector<ImageRow>& rows, const Path& path) {
+Status build_index_file(const TaskContext& context, std::pmr::vector<ImageRow>& rows,
+                        const Path& path, const simd::ScratchSpace& scratch) {
   const std::uint64_t expected_count = rows.size();
   const std::lock_guard lock(context.compute_mutex);
   // The next build's budget assumes that this one's memory has returned to the kernel.
   const absl::Cleanup release_memory = [] { ::malloc_trim(0); };
   RETURN_IF_ERROR(context.check_assignment());
   const spdlog::stopwatch stopwatch;
-  const auto index = build_and_open_index(context, rows, path);
+  const Result<std::uint64_t> result = build_and_verify_index(context, rows, path, scratch);
   // Callers take kDataLoss to mean a corrupt input.
-  if (absl::IsDataLoss(index.status())) return absl::InternalError(index.status().message());
-  RETURN_IF_ERROR(index.status());
-  const std::uint64_t row_count = (*index)->get_usage().row_count;
+  if (absl::IsDataLoss(result.status())) return absl::InternalError(result.status().message());
+  ASSIGN_OR_RETURN(const std::uint64_t row_count, result);
   if (row_count != expected_count) {
     return make_error(StatusCode::kInternal, "built index has row_count={}, expected {}", row_count,
                       expected_count);
@@ -64,11 +66,12 @@ Status build_index_file(const TaskContext& context, std::vector<ImageRow>& rows,
 }
 
 Result<pb::ObjectReference> write_index_file(const TaskContext& context, const std::string& key,
-                                             std::vector<ImageRow>& rows) {
+                                             std::pmr::vector<ImageRow>& rows,
+                                             const simd::ScratchSpace& scratch) {
   const Path path = context.temporary_directory / Path(key).filename();
   const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
   RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
-  RETURN_IF_ERROR(build_index_file(context, rows, path));
+  RETURN_IF_ERROR(build_index_file(context, rows, path, scratch));
   ASSIGN_OR_RETURN(const store::ObjectDigest digest, context.store.upload_file(key, path));
   pb::ObjectReference reference;
   reference.set_key(key);
@@ -97,12 +100,20 @@ Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& 
 
 }  // namespace
 
-std::uint64_t get_build_bytes_per_row(const pb::Task& task) {
-  return index::kBuildBytesPerRow[manifest::get_tier(task.build())];
+std::uint64_t get_build_bytes_per_row(const pb::Task& task, bool uses_scratch_files) {
+  return task.build().is_hot() && !uses_scratch_files
+             ? index::kInMemoryHotBuildBytesPerRow
+             : index::kBuildBytesPerRow[manifest::get_tier(task.build())];
+}
+
+bool needs_scratch_files(const pb::Task& task, std::uint64_t budget_bytes) {
+  return task.build().is_hot() &&
+         task.estimated_row_count() * index::kInMemoryHotBuildBytesPerRow > budget_bytes;
 }
 
 Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_id,
-                                  LogPosition through_position, std::vector<ImageRow> rows) {
+                                  LogPosition through_position, std::pmr::vector<ImageRow> rows,
+                                  const simd::ScratchSpace& scratch) {
   const pb::Task& task = context.task;
   pb::Segment segment;
   segment.set_id(segment_id);
@@ -122,7 +133,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   });
   if (task.build().is_hot()) row_set.wait();
   const std::string key = key_prefix + (task.build().is_hot() ? ".hot" : ".cold");
-  ASSIGN_OR_RETURN(*segment.mutable_index_file(), write_index_file(context, key, rows));
+  ASSIGN_OR_RETURN(*segment.mutable_index_file(), write_index_file(context, key, rows, scratch));
   segment.set_format_version(
       index::kFormatVersion[task.build().is_hot() ? Tier::kHot : Tier::kCold]);
   if (task.build().keeps_row_sets()) *segment.mutable_row_sets() = task.row_sets();

@@ -9,6 +9,7 @@
 #include "cluster/manifest/time_bounds.h"
 #include "cluster/routing/router.h"
 #include "index/cold/cold_segment.h"
+#include "index/common/row_costs.h"
 #include "roles/controller/planner/job_commit.h"
 #include "roles/controller/planner/job_policy.h"
 #include "support/import_rows.h"
@@ -472,6 +473,21 @@ TEST_F(TaskRunnerTest, BuildOfEitherTierRejectsARepeatedPosition) {
     ASSERT_OK(run_attempt(task));
     *task.add_row_sets() = pb::RowSet(task.row_sets(0));
     EXPECT_THAT(get_message(run_attempt(task).status()), testing::HasSubstr("repeats position=1"));
+  }
+}
+
+TEST_F(TaskRunnerTest, HotBuildBeyondTheInMemoryLimitUsesScratchFilesWhateverItsEstimate) {
+  upload_images(0, 900);
+  add_record(1).mutable_delete_images()->add_ids(7);
+  memory_budget_bytes = 900 * index::kBuildBytesPerRow[Tier::kHot];
+  pb::Task task =
+      manifest::make_rewrite_task(current, Tier::kHot, current.hot().partitions(0), false);
+  for (const std::uint64_t estimated_row_count : {0, 900}) {
+    task.set_estimated_row_count(estimated_row_count);
+    const Result<pb::TaskResult> result = run_attempt(task);
+    ASSERT_OK(result);
+    EXPECT_EQ(read_rows(result->partitions(0).segments(0)).size(), 899);
+    EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "temporary"));
   }
 }
 

@@ -159,7 +159,7 @@ Result<std::uint64_t> count_buildable_hot_rows(std::span<const ImageRow> sample,
   const std::uint64_t hot_count = prepared.plan.row_count() - prepared.plan.cold_row_count();
   const double rows_per_sample = 1.0 * prepared.plan.row_count() / sample.size();
   const double share_per_sample =
-      rows_per_sample * index::kBuildBytesPerRow[Tier::kHot] / cluster.build_budget_bytes;
+      rows_per_sample * index::kInMemoryHotBuildBytesPerRow / cluster.build_budget_bytes;
   pb::RoutingTree tree;
   tree.set_root_id(1);
   if (!prepared.roots[Tier::kHot].child_ids().empty())

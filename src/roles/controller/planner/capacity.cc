@@ -261,20 +261,23 @@ std::uint64_t compute_upload_limit(const ClusterView& view, const pb::Manifest& 
 
 std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest,
                                    Tier tier) {
-  std::uint64_t builder_bytes = 0;
+  std::uint64_t limit_rows = 0;
   for (const pb::NodeStatus* node : list_usable_nodes(view, manifest, "builder")) {
-    builder_bytes = std::max(builder_bytes, node->memory_capacity_bytes());
+    limit_rows = std::max(limit_rows, get_builder_limit_rows(*node, tier));
   }
-  if (builder_bytes == 0) return UINT64_MAX;
-  return index::compute_build_budget_bytes(builder_bytes) * kBuildBudgetFraction /
-         index::kBuildBytesPerRow[tier];
+  return limit_rows == 0 ? UINT64_MAX : limit_rows;
 }
 
-std::uint64_t get_required_budget_bytes(const pb::Task& task) {
-  // A shuffle streams its rows.
-  if (task.has_shuffle()) return 0;
-  return task.estimated_row_count() * index::kBuildBytesPerRow[manifest::get_tier(task.build())] /
-         kBuildBudgetFraction;
+std::uint64_t get_builder_limit_rows(const pb::NodeStatus& builder, Tier tier) {
+  // A cold node may share the disk. Its free space would make the limit vary with every build.
+  constexpr double kScratchDiskFraction = 0.125;
+  const double budget_bytes =
+      index::compute_build_budget_bytes(builder.memory_capacity_bytes()) * kBuildBudgetFraction;
+  const double max_row_count = budget_bytes / index::kBuildBytesPerRow[tier];
+  if (tier == Tier::kCold) return max_row_count;
+  return std::clamp(
+      builder.disk_size_bytes() * kScratchDiskFraction / index::kHotBuildDiskBytesPerRow,
+      budget_bytes / index::kInMemoryHotBuildBytesPerRow, max_row_count);
 }
 
 std::uint64_t compute_headroom_rows(std::uint64_t capacity_rows) {

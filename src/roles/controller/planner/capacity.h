@@ -9,8 +9,8 @@ namespace kestrel::planner {
 // The most rows that the largest builder should build as one segment.
 std::uint64_t get_build_limit_rows(const ClusterView& view, const pb::Manifest& manifest,
                                    Tier tier);
-// The budget of a builder for which `task` is within that limit.
-std::uint64_t get_required_budget_bytes(const pb::Task& task);
+// The same for one builder. A hot build may use scratch files if the disk is large enough.
+std::uint64_t get_builder_limit_rows(const pb::NodeStatus& builder, Tier tier);
 
 // The hot capacity that a handoff under memory pressure keeps free.
 std::uint64_t compute_headroom_rows(std::uint64_t capacity_rows);

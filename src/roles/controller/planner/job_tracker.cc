@@ -37,12 +37,13 @@ pb::Partition select_new_segments(const pb::Manifest& manifest, pb::Partition st
 }
 
 void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
-  // Hot snapshots come last, so that they have the fewest live uploads to replay.
   for (const Tier tier : {Tier::kCold, Tier::kHot}) {
     for (const auto& partition : manifest::get_staged_layout(job, tier).partitions()) {
       *job.add_tasks() = manifest::make_import_task(manifest, job, tier, partition.id());
     }
   }
+  // The longest task starts first, so that the others run beside it.
+  std::ranges::stable_sort(*job.mutable_tasks(), std::greater(), &pb::Task::estimated_row_count);
 }
 
 void stage_rewrite(const SwapAdmission& admission, const pb::Manifest& manifest, const pb::Job& job,

@@ -2,7 +2,6 @@
 
 #include "base/version.h"
 #include "cluster/manifest/tasks.h"
-#include "index/common/row_costs.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/job_policy.h"
 
@@ -50,19 +49,20 @@ bool is_builder_silent(const ClusterView& view, const pb::Task& task) {
 }
 
 BuilderQueue* select_builder(BuilderQueues& queues, const pb::Job& job, const pb::Task& task) {
-  const auto get_budget_bytes = [](const BuilderQueue& queue) {
-    return index::compute_build_budget_bytes(queue.status->memory_capacity_bytes());
+  const auto get_limit_rows = [&](const BuilderQueue& queue) {
+    return get_builder_limit_rows(*queue.status, manifest::get_tier(task.build()));
   };
-  std::uint64_t largest_bytes = 0;
+  std::uint64_t max_limit_rows = 0;
   for (const auto& [name, queue] : queues) {
-    largest_bytes = std::max(largest_bytes, get_budget_bytes(queue));
+    max_limit_rows = std::max(max_limit_rows, get_limit_rows(queue));
   }
-  // A split builds its children one at a time, so it may fit the largest builder even if the whole
-  // partition does not.
-  const std::uint64_t required_bytes = std::min(get_required_budget_bytes(task), largest_bytes);
+  // A shuffle streams its rows. A split builds its children one at a time, so it may fit the
+  // largest builder even if the whole partition does not.
+  const std::uint64_t required_rows =
+      task.has_shuffle() ? 0 : std::min(task.estimated_row_count(), max_limit_rows);
   std::vector<BuilderQueue*> candidates;
   for (auto& [name, queue] : queues) {
-    if (get_budget_bytes(queue) >= required_bytes) candidates.push_back(&queue);
+    if (get_limit_rows(queue) >= required_rows) candidates.push_back(&queue);
   }
   if (candidates.empty()) return nullptr;
   if (task.failure_count() > 0) {
