@@ -66,6 +66,8 @@ void Scrubber::scrub_snapshot() {
 void Scrubber::repair_damaged_entries() {
   if (const raft::Index index = context_.storage.get_segments().take_damaged_index()) {
     damaged_index_ = index;
+    // The damage begins in abandoned entries, and reaches one that is still served.
+    if (index < log_.get_first_index()) snapshotter_.abandon_archived_entries(index);
   }
   if (damaged_index_ < log_.get_first_index() || damaged_index_ > log_.get_durable_index()) return;
   const raft::EntryId first_entry = log_.get_id(damaged_index_);

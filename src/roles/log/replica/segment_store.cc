@@ -30,6 +30,16 @@ Result<Frame> read_expected_frame(FrameReader& reader, Index expected_index) {
                     expected_index, frame.sequence);
 }
 
+// Reads on to the frame of `index`, across any damage before it.
+std::optional<Frame> find_frame(FrameReader& reader, Index index) {
+  while (!reader.is_at_end()) {
+    const Result<Frame> frame = reader.read_frame();
+    if (frame.ok() && frame->sequence == index) return *frame;
+    if (!frame.ok()) reader.skip_to_next_magic();
+  }
+  return std::nullopt;
+}
+
 // A failed sync may have dropped dirty pages, so it must not look like a retryable full disk.
 Status forbid_retry(const Status& status) {
   return status.ok() ? status : Status(StatusCode::kDataLoss, status.message());
@@ -361,7 +371,14 @@ Result<raft::Entries> SegmentStore::read_from_checkpoint(Index first_index, Inde
       const std::lock_guard checkpoint_lock(mutex_);
       if (truncation_count == truncation_count_) checkpoints_[location.index] = location.offset;
     }
-    const Result<Frame> frame = read_expected_frame(reader, location.index);
+    Result<Frame> frame = read_expected_frame(reader, location.index);
+    // An entry before `first_index` is never repaired if every peer has trimmed it.
+    if (!frame.ok() && location.index < first_index) {
+      if (const std::optional<Frame> first_frame = find_frame(reader, first_index)) {
+        frame = *first_frame;
+        location.index = first_index;
+      }
+    }
     if (!frame.ok() && !entries.empty()) break;
     RETURN_IF_ERROR(frame.status());
     if (location.index < first_index) continue;

@@ -136,6 +136,16 @@ TEST_F(StorageTest, EntryAtWrongOffsetIsAGap) {
   EXPECT_EQ(read_command(2).value(), 2);
 }
 
+TEST_F(StorageTest, DamagedEntryDoesNotHideLaterEntriesOfItsSegment) {
+  write_three_segments();
+  flip_file_byte(get_segment_path(6), kFrameBytes + 50);
+
+  EXPECT_EQ(read_command(9).value_or(0), 9U);
+  EXPECT_EQ(storage_->get_segments().take_damaged_index(), 0U);
+  EXPECT_TRUE(absl::IsDataLoss(read_command(7).status()));
+  EXPECT_EQ(storage_->get_segments().take_damaged_index(), 7U);
+}
+
 TEST_F(StorageTest, OneScanSufficesToRepairEveryDamagedRange) {
   ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 40, 1)}));
   write_snapshot({1, 40});
