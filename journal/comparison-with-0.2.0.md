@@ -20,6 +20,8 @@ waited less than 3 s. That pair is included everywhere.
 
 ## Findings
 
+The [third series](#third-series) followed the fixes for the last two.
+
 - The highest passing rate on one machine rose by 1.14 times, and the ranges touch.
 - The hot median latency at 6,000/s fell from 4.76 to 1.53 ms. Its target of 1.5 ms was met in one run of three.
 - **An overloaded gateway misses the target of 0.8 of its capacity.** Its capacity rose, but it also completes fewer
@@ -153,3 +155,67 @@ uploads it was 1959 (1935 to 2145) against 2333 (2087 to 2618) in series 1.
 | merchant deletes | 1.18 (1.08 to 1.31) | 1.39 (1.29 to 1.40) | 2.52 (2.21 to 4.48) | 2.84 (2.73 to 3.33) | 402 (307 to 637) | 419 (374 to 445) |
 | delistings | 1.18 (1.01 to 1.34) | 1.32 (1.28 to 1.47) | 4.31 (2.62 to 7.75) | 4.57 (3.98 to 6.16) | 487 (360 to 865) | 595 (517 to 766) |
 | relistings | 1.14 (1.05 to 1.39) | 1.36 (1.31 to 1.36) | 7.01 (6.74 to 10.44) | 5.98 (5.47 to 7.16) | 2769 (1964 to 2853) | 722 (648 to 784) |
+
+## Third series
+
+Profiles of both releases under `--filter write`, one each on four busy cores, gave these causes.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Burst of uploads | It is paced to the linker thread, which spent 13% of its time selecting the settings of 20 bins after each calibration sample | A selection waits until 1/32 of the samples are new |
+| | And 7% on the region lists, whose every rebuild trained centroids | They are kept until a quarter of the rows is new |
+| Last day | The planner tested every merchant before it scanned a day's rows, in 0.2.0 too | It skips that if the scan costs less |
+| Status, keys, metrics | Requests sent back to back wait for the pause between renderings, which protects the log | The benchmark polls every 50 ms |
+
+Wrong guesses: the lookups of equal photos and of crowds, and the log. No function of the log stood out against
+0.2.0, and its total was not higher, so it was left unchanged. The changes were timed only together, and with the
+new [online edges](in-place-eviction.md#edges-by-relative-length).
+
+Five alternating runs each on an otherwise idle machine, from a copy of one import of 2M images, with the servers on 8 vCPUs and the
+client on 4 others. A whole run took 118 CPU-seconds (114 to 124) in 0.2.0, and 111 (107 to 112) afterwards.
+
+| Milliseconds | 0.2.0 | `b6f7d43` |
+|---|---|---|
+| last day, `hot` | 0.92 (0.87 to 1.09) | 0.63 (0.55 to 0.76) |
+| last day, `all` | 0.90 (0.83 to 0.95) | 0.61 (0.52 to 0.78) |
+| last 30 days, `hot` | 0.54 (0.46 to 0.61) | 0.58 (0.53 to 0.68) |
+| last 30 days, `all` | 0.55 (0.49 to 0.60) | 0.56 (0.52 to 0.58) |
+| one day a year ago, `all` | 1.33 (1.14 to 1.39) | **1.79 (1.46 to 2.04)** |
+| 30 days a year ago, `all` | 1.62 (1.52 to 1.72) | 1.61 (1.44 to 1.98) |
+| status | 1.64 (1.56 to 1.87) | 1.78 (1.62 to 1.92) |
+| keys | 1.34 (1.14 to 1.53) | 1.18 (1.14 to 1.33) |
+| metrics | 2.32 (2.19 to 2.40) | 2.54 (2.37 to 2.78) |
+| 1 rule change | 1.25 (1.18 to 1.31) | 1.32 (1.24 to 1.49) |
+| 1 upload | 1.19 (1.06 to 1.36) | 1.23 (1.22 to 1.40) |
+| 1 replacement | 1.18 (1.09 to 1.33) | 1.21 (1.16 to 1.32) |
+| 1 image delete | 1.10 (1.06 to 1.29) | 1.18 (1.12 to 1.34) |
+| 1 upload of a deleted ID | 1.18 (1.07 to 1.24) | 1.19 (1.10 to 1.29) |
+| 1 product delete | 1.21 (1.04 to 1.27) | 1.15 (1.11 to 1.22) |
+| 1 merchant delete | 1.09 (1.03 to 1.28) | 1.15 (1.14 to 1.25) |
+| 1 delisting | 1.17 (1.04 to 1.22) | 1.18 (1.16 to 1.24) |
+| 1 relisting | 1.11 (1.05 to 1.14) | **1.19 (1.16 to 1.25)** |
+| 1,000 rule changes | 6.41 (6.23 to 6.95) | 6.04 (5.69 to 6.48) |
+| 1,000 uploads | 9.55 (9.36 to 10.65) | 9.94 (8.73 to 10.87) |
+| 1,000 replacements | 9.36 (9.27 to 9.84) | 9.18 (8.73 to 9.46) |
+| 1,000 image deletes | 2.73 (2.54 to 3.53) | 2.75 (2.42 to 2.98) |
+| 1,000 uploads of deleted IDs | 10.44 (9.27 to 11.77) | 11.20 (9.36 to 11.65) |
+| 1,000 product deletes | 2.78 (2.35 to 3.75) | 2.92 (2.04 to 3.23) |
+| 1,000 merchant deletes | 2.70 (2.02 to 3.60) | 2.42 (2.19 to 3.33) |
+| 1,000 delistings | 3.79 (2.73 to 5.58) | 5.10 (3.46 to 5.92) |
+| 1,000 relistings | 6.74 (4.95 to 8.91) | 3.86 (2.89 to 5.15) |
+| 100,000 rule changes | 1023 (961 to 1043) | 919 (780 to 1052) |
+| 100,000 uploads | 1929 (1757 to 2050) | **2227 (2155 to 2455)** |
+| 100,000 replacements | 1211 (1138 to 1263) | 1138 (1106 to 1184) |
+| 100,000 image deletes | 343 (294 to 448) | 358 (318 to 405) |
+| 100,000 uploads of deleted IDs | 1227 (1070 to 1380) | 1323 (1176 to 1376) |
+| 100,000 product deletes | 441 (328 to 522) | 428 (318 to 439) |
+| 100,000 merchant deletes | 349 (289 to 480) | 318 (301 to 408) |
+| 100,000 delistings | 492 (383 to 631) | 596 (445 to 719) |
+| 100,000 relistings | 2787 (2302 to 3035) | 503 (403 to 602) |
+
+Three cases remain slower beyond the ranges:
+
+- The burst of uploads, by 15%. The linker thread now also builds region lists, and its new edge rule costs about as much as the old one
+  or somewhat more. It was not profiled again.
+- One day of the cold tier, by 35%. It reads 22 pages instead of 18, in a similar CPU time. Why it reads more is not known.
+- A single relisting, by 0.08 ms, for an unknown reason. Most other single writes have medians 1% to 7% higher, within the ranges.

@@ -84,6 +84,47 @@ Replacing lost edges only by non-redundant ones lowered the mean degree from 19 
 Filling up with the nearest redundant ones keeps the degree, for 1% more distances at most. A large eviction runs in batches of a quarter of
 the nodes, so that a removed node has live neighbors.
 
+## Edges by relative length
+
+A graph that is never rebuilt consists of online links and repairs. The target was the distances of a build within 5%, at equal recall.
+It is **met only on reference data**. `eviction_benchmark` now searches at fixed margins too. The figures are measured after two turnovers in
+steps of 5%, with 2,000 queries, and interpolated to a recall of 0.98, or 0.99 on clustered data. Originals are at margin 0.2.
+
+| Data, window rows | Build | Before | Now | Nodes: build / online |
+|---|---|---|---|---|
+| `dense-750m`, 500,000 | 3,168 | 4,250 | 3,468 | Equal |
+| Reference, 250,000 | 906 | 951 | 952 | Equal |
+| Clustered, 250,000 | 684 | 762 | 780 | Upper layer: 3,128 / 4,137 |
+| `reposts`, 100,000 | 688 | 701 | 780 | Equal |
+| `listings`, 100,000 | 833 | 973 | 973 | 67,592 / 88,964 |
+| `long-tail`, 100,000 | 3,427 | 4,700 | 4,896 | 23,738 / 42,481 |
+| `originals`, 100,000 | 415 | 684 | 677 | 34,467 / 37,041 |
+
+Dense data resembles a large partition, so its gain decided. `reposts` lost 11% here, and 1% at its own calibration. The last three
+have more nodes online, by smaller groups or by aliases, which no edge rule changes.
+
+On dense data, pruning by distance made hubs: the standard deviation of the in-degree was 13.2, against 9.1 in a build. Ranks are not stored,
+so these rules tried to imitate the build's cut by rank:
+
+| Rule, on `dense-750m` | Distances |
+|---|---|
+| A full list is pruned to 19 edges | 4,250 |
+| Repairs prefer targets of low in-degree. Included below | 4,099 |
+| A full list drops one edge, by pruning rank plus in-degree | 3,743 |
+| By length plus in-degree | 3,643 |
+| Also by redundancy; or by a missing reverse edge; or with 300 hops per link | 3,639; 3,581; 3,596 |
+| Repairs stop at 14 edges, and new nodes fill their neighbors' free slots | 3,884 |
+| Also by length relative to the target's edges, with weight 3 | 3,348 |
+| The same in repairs, and 22 edges for a new node; with weight 30 | 3,437; 6,772 |
+| Weight 3, sparing targets with fewer than 3 other incoming edges | 3,506 |
+| **The same, and sparing edges that no nearer target replaces** | 3,468 |
+
+The last two keep outliers reachable and clusters connected. Without the last, `listings` took 1,011. Linking a step took
+0.18 to 1.06 core-s, against 0.13 to 1.19 before: more on four data sets and less on three, on a machine whose load changed such times twofold.
+
+The online calibration varies more than the graphs now differ. Similar dense graphs got margins from 0.12 to 0.17, and so 3,850 to 6,250 distances
+at a recall of 0.977 to 0.993. It has 600 samples, and never goes below the snapshot's settings. That was not changed.
+
 ## Mistakes
 
 - A reused slot is below the node count that a search read at its start, so that load no longer published it. ThreadSanitizer

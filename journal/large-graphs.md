@@ -52,7 +52,8 @@ more neighbors as the layer grows, so a large graph was worse than its pieces. O
 The pass costs 43 core-us per node. I hoped that it would repair a cheaper first graph: with 8 leaves per
 vector instead of 25 the result was 5,990. Verifying after the pass, instead of before, undid most of
 the gain, because each repaired node prunes its neighbors' edges by distance again. Online links do that
-too, so a graph that uploads have replaced has the old quality.
+too, so a graph that uploads have replaced had the old quality, until they
+[changed](in-place-eviction.md#edges-by-relative-length).
 
 ## Calibration by bound
 
