@@ -87,7 +87,7 @@ the nodes, so that a removed node has live neighbors.
 ## Edges by relative length
 
 A graph that is never rebuilt consists of online links and repairs. The target was the distances of a build within 5%, at equal recall.
-It is **met only on reference data**. `eviction_benchmark` now searches at fixed margins too. The figures are measured after two turnovers in
+It is **missed**, on reference data narrowly. `eviction_benchmark` now searches at fixed margins too. The figures are measured after two turnovers in
 steps of 5%, with 2,000 queries, and interpolated to a recall of 0.98, or 0.99 on clustered data. Originals are at margin 0.2.
 
 | Data, window rows | Build | Before | Now | Nodes: build / online |
