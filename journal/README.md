@@ -15,6 +15,7 @@ are single runs on a loaded machine, and show only large effects.
 - [named-merchants](named-merchants.md): Lists by region for searches of large merchants
 - [hot-alternatives](hot-alternatives.md): Profile and roofline; scanning cells and codes on edges, both rejected
 - [bulk-builder](bulk-builder.md): Building graphs from overlapping leaves
+- [large-builds](large-builds.md): The time and memory of a large hot build
 - [peers](peers.md): Comparing fairly with published libraries
 
 ## Cold index

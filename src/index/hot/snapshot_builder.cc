@@ -77,6 +77,10 @@ class SnapshotBuilder {
     }
     graph::link_all_nodes(data_.graph, thread_count_, working_bytes, scratch_);
     rows_added.get();
+    // Calibration's longest walks need buffers for much of the graph, on every thread.
+    graph::Layer& layer = data_.graph.layers[0];
+    scratch_.unload_from_memory(layer.vectors.data(), layer.vectors.get_memory_bytes());
+    scratch_.unload_from_memory(layer.edges.data(), layer.edges.get_memory_bytes());
     calibrate_index(data_, thread_count_);
     return {};
   }

@@ -6,6 +6,18 @@
 #include <cstring>
 
 namespace kestrel::simd {
+namespace {
+
+// Copies the bytes at `address` into the mapping `replacement`, which then moves to `address`.
+void replace_mapping(void* address, void* replacement, std::size_t byte_count) {
+  std::memcpy(replacement, address, byte_count);
+  release_pages(address, byte_count);
+  KESTREL_CHECK(::mremap(replacement, byte_count, byte_count, MREMAP_MAYMOVE | MREMAP_FIXED,
+                         address) == address,
+                "mremap failed: byte_count={} errno={}", byte_count, errno);
+}
+
+}  // namespace
 
 void ScratchSpace::adopt_mapping(void* address, std::size_t byte_count) const {
   if (!uses_files() || byte_count == 0) return;
@@ -21,11 +33,14 @@ void ScratchSpace::adopt_mapping(void* address, std::size_t byte_count) const {
 
 void ScratchSpace::load_into_memory(void* address, std::size_t byte_count) const {
   if (!uses_files() || byte_count == 0) return;
-  void* const copy = std::memcpy(map_huge_pages(byte_count, 0), address, byte_count);
-  release_pages(address, byte_count);
-  KESTREL_CHECK(
-      ::mremap(copy, byte_count, byte_count, MREMAP_MAYMOVE | MREMAP_FIXED, address) == address,
-      "mremap failed: byte_count={} errno={}", byte_count, errno);
+  replace_mapping(address, map_huge_pages(byte_count, 0), byte_count);
+}
+
+void ScratchSpace::unload_from_memory(void* address, std::size_t byte_count) const {
+  if (!uses_files() || byte_count == 0) return;
+  void* const replacement = map_huge_pages(byte_count, 0);
+  adopt_mapping(replacement, byte_count);
+  replace_mapping(address, replacement, byte_count);
 }
 
 void* ScratchSpace::do_allocate(std::size_t byte_count, std::size_t) {

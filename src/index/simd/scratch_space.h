@@ -21,8 +21,10 @@ class ScratchSpace : public std::pmr::memory_resource {
 
   // Takes over the whole mapping of a HugeArray or GrowingArray, which must be all zero.
   void adopt_mapping(void* address, std::size_t byte_count) const;
-  // Moves the first `byte_count` bytes of an adopted mapping into memory, at the same address.
+  // These two move the first `byte_count` bytes of an adopted mapping into memory and back, at the
+  // same address.
   void load_into_memory(void* address, std::size_t byte_count) const;
+  void unload_from_memory(void* address, std::size_t byte_count) const;
 
   template <typename T>
   HugeArray<T> make_array(std::size_t size) const {
