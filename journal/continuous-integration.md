@@ -38,3 +38,14 @@ bounds.
   now waits for that bound.
 - A mount namespace created while the fault tests run keeps their volumes mounted, so the remount
   after a power loss times out.
+
+## Failures before release 0.3.0
+
+| Symptom | Cause | Change |
+|---|---|---|
+| An import of identical vectors hung | The importer compared a partition with the builder's memory, not its budget. A smaller cost per row exposed that | It uses the budget |
+| One failed search in 1 of 16 mixed benchmark runs | A correct 404 for a query image overtook the acknowledgement of its removal | The benchmark judges 404 replies after every write has ended |
+| 2 of 913 answers were partial after a move to a node that had been paused | The controller dropped the only other replica 16 ms after the new one was ready, while gateways still considered it lagging | The old replica stays for 1 s after a silence |
+| With six clusters on four cores, the benchmark did not start in 60 s | Probably its serial TLS handshakes; not confirmed | It waits 10 s for each pool |
+| At that load, no join happened in 60 s | Snapshots fell behind the uploads, so no partition shrank | None: CI gives each cluster four cores |
+| With 1 of 24 shifted ID sequences, `UnderestimatedImportIsServedAndThenHandedOff` overfills a disk by 0.12% | Probably that staging checks memory and no disk space | None |

@@ -369,6 +369,11 @@ class LayoutPlacer {
     std::vector<int> ready_hosts;
     std::ranges::copy_if(graph_.get_hosts(index), std::back_inserter(ready_hosts),
                          [&](int host) { return is_ready(partition, hosts_[host].get_name()); });
+    if (std::ranges::any_of(ready_hosts, [&](int host) {
+          return view_.nodes.has_recently_resumed(hosts_[host].get_name());
+        })) {
+      return;
+    }
     if (ready_hosts.size() >= get_target_count(index)) {
       std::ranges::stable_sort(
           ready_hosts, {}, [&](int host) { return balance_.compute_saving(host, loads_[index]); });

@@ -7,6 +7,8 @@ namespace {
 
 // The most that one gap between observations adds to the observed clock.
 constexpr TimeMs kMaxObservationGapMs = 1000;
+// Gateways probe a node several times within this delay.
+constexpr TimeMs kReadmissionDelayMs = 1000;
 
 // A restarted replica holds evicted rows again for a while, which must start no split or handoff.
 std::uint64_t count_unevicted_rows(std::uint64_t row_count, const pb::Segment& segment) {
@@ -34,6 +36,8 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
     }
     entry.status = status;
     entry.heartbeat_time_ms = observed_time_ms_ - static_cast<TimeMs>(status.age_ms());
+    if (!is_responsive(status.name()))
+      entry.readmission_time_ms = observed_time_ms_ + kReadmissionDelayMs;
     entry.segments.clear();
     for (const auto& segment : entry.status.segments()) {
       entry.segments.emplace(segment.segment_id(), &segment);
@@ -49,6 +53,11 @@ TimeMs NodeTable::get_silence_ms(const std::string& name) const {
 TimeMs NodeTable::get_load_stall_ms(const std::string& name) const {
   const auto entry = entries_.find(name);
   return entry == entries_.end() ? 0 : observed_time_ms_ - entry->second.load_progress_time_ms;
+}
+
+bool NodeTable::has_recently_resumed(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry != entries_.end() && observed_time_ms_ < entry->second.readmission_time_ms;
 }
 
 const pb::NodeStatus* NodeTable::find_status(const std::string& name) const {

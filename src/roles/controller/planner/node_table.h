@@ -38,6 +38,8 @@ class NodeTable {
 
   // How long the node has been loading segments without finishing any.
   TimeMs get_load_stall_ms(const std::string& name) const;
+  // True if the node was unresponsive so recently that gateways may still consider it lagging.
+  bool has_recently_resumed(const std::string& name) const;
 
   // Returns the last heartbeat, or nullptr. Pointers are valid until update_statuses.
   const pb::NodeStatus* find_status(const std::string& name) const;
@@ -63,6 +65,7 @@ class NodeTable {
     pb::NodeStatus status;
     std::map<SegmentId, const pb::SegmentStatus*> segments;  // Point into `status`.
     TimeMs heartbeat_time_ms = 0;                            // On the observed clock.
+    TimeMs readmission_time_ms = 0;
     TimeMs load_progress_time_ms = 0;
   };
 
