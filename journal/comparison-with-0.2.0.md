@@ -219,3 +219,28 @@ Three cases remain slower beyond the ranges:
   or somewhat more. It was not profiled again.
 - One day of the cold tier, by 35%. It reads 22 pages instead of 18, in a similar CPU time. Why it reads more is not known.
 - A single relisting, by 0.08 ms, for an unknown reason. Most other single writes have medians 1% to 7% higher, within the ranges.
+
+## Overload, series 3
+
+After the changes to [admission](overload.md#a-saturated-gateway-without-the-batch-timer) and
+[read order](read-scheduler.md#timeouts-in-the-order-of-a-keys-reads). All scenarios ran side by side with `--duration-s 8`, and
+chose the capacity's connection count in runs of 1 s instead of 3. Cells list the shares of three alternating runs.
+
+| Bottleneck | Factor | 0.2.0 | `888a256` |
+|---|---|---|---|
+| Gateway | 3 | 1.10; 1.28; 1.12 | 0.82; 0.84; 0.93 |
+| | 10 | 1.22; 1.15; 1.22 | **0.78**; 0.97; 0.92 |
+| 6,000 connections | 3 | 0.92; 1.03; 0.94 | 0.90; **0.74**; **0.75** |
+| | 10 | 0.98; 1.04; 1.03 | **0.72**; **0.74**; **0.69** |
+| Hot | 3 | 0.89; 0.92; 0.88 | 0.98; 1.01; 0.97 |
+| | 10 | 0.92; 0.85; 0.87 | 1.06; 1.00; 1.00 |
+| Cold | 3 | 0.99; 0.97; 0.85 | 0.95; 0.91; 1.02 |
+| | 10 | 0.97; 0.87; 0.84 | 0.99; 0.97; 0.99 |
+| Log | 3 | 1.12; 1.16; 1.22 | 1.15; 1.09; 0.98 |
+| | 10 | 0.88; 1.24; 1.07 | 1.14; 1.06; 1.07 |
+| Hot, a flood of the same key; six runs | | 1.00 | 1.00 |
+| Cold, the same | | 0.65 to 0.68 | 0.92 to 0.99 |
+
+The gateways complete about as many searches under overload: 31,000 to 36,000 per second in 0.2.0 against 31,000 to 37,000, and
+25,000 to 31,000 against 25,000 to 30,000 with 6,000 connections. The shares differ because the capacity rose from
+26,000 to 30,000 in 0.2.0 to between 31,000 and 43,000.

@@ -158,7 +158,8 @@ answers under overload were only about a tenth higher.
 No admitted work is wasted: no run had a late or partial answer. The profiles at capacity and under overload have the same
 shape, with `sendto` at 31% to 38% and no function of ours above 2%. At 4,000 connections the queue was about 120 ms long, just
 under the 150 ms that turn it newest first. So all connections were served in rotation, and I attribute the loss to their cache
-misses. There were no hardware counters to confirm that. A Zen 5 machine gave 0.91 with the same code.
+misses. There were no hardware counters to confirm that. Single runs on a shared Zen 5 machine gave 0.91 before these
+changes and 0.76 after them, of capacities of 31,000 and 43,000.
 
 Measured at 3 times capacity on an otherwise idle AMD EPYC (family 25) virtual machine. Cells are three runs' complete answers in
 thousands per second, and their shares. The first three rows ran side by side for 8 s, and the last for 16 s in another series.
