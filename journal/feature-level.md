@@ -80,3 +80,9 @@ stopped both replicas of a partition: 15% to 18% of searches failed.
 | A shorter limit | Nodes would flap under load, and some restart is always faster |
 | **The leader notes that the heartbeat's connection has closed** | Chosen for every status view. 0 of 434 searches failed in the same script (measured once) |
 | **Accept only a heartbeat that arrived after the command began** | Chosen for `kestrel node wait`. It also covers a power loss, and a leader of 0.2.0, which is what search nodes report to during their upgrade |
+
+## New message fields in the manifest
+
+`feature_gate` found that log replicas diverged if a controller of 0.3.0 ran beside a replica of 0.2.0,
+which rejects a delta of the three new `PoolSizes` fields. An earlier run had passed. The planner now omits
+them at level 1. Every new message field of the manifest needs such a gate.

@@ -18,12 +18,13 @@ namespace kestrel::manifest {
 using kestrel::kFeatureLevel;
 
 // The level that each change needs.
-inline constexpr std::uint32_t kTimeJumpLevel = 1;  // A jump of log time does not age keys.
-inline constexpr std::uint32_t kDeltaLevel = 1;     // Manifest updates are deltas.
-inline constexpr std::uint32_t kJoinLevel = 1;      // A routing node may repeat a child.
-inline constexpr std::uint32_t kKeyOwnerLevel = 2;  // Idempotency keys belong to an API key.
-inline constexpr std::uint32_t kImportLevel = 2;    // Reserved positions, and imported writes.
-inline constexpr std::uint32_t kVersionLevel = 2;   // Writes may have versions.
+inline constexpr std::uint32_t kTimeJumpLevel = 1;   // A jump of log time does not age keys.
+inline constexpr std::uint32_t kDeltaLevel = 1;      // Manifest updates are deltas.
+inline constexpr std::uint32_t kJoinLevel = 1;       // A routing node may repeat a child.
+inline constexpr std::uint32_t kKeyOwnerLevel = 2;   // Idempotency keys belong to an API key.
+inline constexpr std::uint32_t kImportLevel = 2;     // Reserved positions, and imported writes.
+inline constexpr std::uint32_t kVersionLevel = 2;    // Writes may have versions.
+inline constexpr std::uint32_t kPoolSizesLevel = 2;  // MemoryCapacity has PoolSizes.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.
