@@ -95,6 +95,36 @@ times the new one, so a group without clumps is unchanged. Existing segments gai
 
 With a factor of 1, `reposts` queries without a match had 0.972 through real nodes, and with 1.3, 0.981.
 
+## Partitions of 20M rows
+
+Measured on a 20.4M-row partition of the 225M corpus at load averages near 15, as the mean of each query's
+fastest run. A seeded search takes 386 us and 13.1 reads, and a neighboring partition under a typical bound
+129 us and 5.4 reads. **The target of halving these was missed**: the roofline above still applies. Two other
+prefetch hints and forced unrolling showed no gain.
+
+Searches of 1 to 20 merchants, drawn by size, lost time in data-dependent branches and short prefetch runs.
+Step 1 tests tags against a bitmap, and queues listed rows through the pipeline of the edges, without those
+branches. Step 2 adds a table for the matches of the AVX2 sign scan, a branch-free search for a copy's graph
+row, and a longer limit for short lists. Recall and reads are unchanged. The binaries ran at the same time
+on one core, on each of three cores.
+
+| CPU us | Before | Step 1 | Step 2 |
+|---|---|---|---|
+| Named merchants | 2,011-2,145 | 1,659-1,807 | 1,841-1,901 |
+| The same, another partition | 677-736 | 444-492 | 577-652 |
+| Seeded | 415-449 | 409-443 | 415-443 |
+| Seeded, AVX2 |  | 539-553 | 489-507 |
+| Random vector, AVX2 |  | 6,221-6,412 | 5,096-5,451 |
+
+Step 2 helps AVX2 scans but costs named merchants part of the first gain. The search for graph rows and the
+longer limit were not measured apart.
+
+Later pages now multiply the effort by `compute_page_widening`. With 500,000 rows, a fifth page lacks its best
+match in 2% of answers instead of 6% on `originals`, and in 8% instead of 12% on `drift`. The target is 1%.
+
+A reported 1% of hidden neighborhoods below recall 0.5 on `originals` did not recur in 3,800 searches at
+100,000 to 500,000 rows. Its cause is unknown.
+
 ## Open
 
 - The CPU time on `reposts` fell only from 589 to 442 us, because a search still reads 52 pages: copies
