@@ -13,7 +13,7 @@ namespace {
 template <typename GetLimits>
 std::size_t walk_graph(hot::RowMatcher& matcher, std::size_t beam_width, GetLimits get_limits) {
   const Lease<graph::GraphWalk> walk;
-  hot::CandidateQueue queue(matcher);
+  hot::CandidateQueue queue(matcher, walk->get_prefetch_batch());
   walk->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width,
                      get_limits());
   for (bool is_active = true; is_active;) {
@@ -93,7 +93,8 @@ std::size_t CellIndex::search_cells(hot::RowMatcher& matcher, std::size_t cell_c
   cell_count = std::min(cell_count, order.size());
   std::ranges::partial_sort(order, order.begin() + cell_count, std::greater(),
                             [&](std::uint32_t cell) { return cosines[cell]; });
-  hot::CandidateQueue queue(matcher);
+  simd::PrefetchBatch prefetches;
+  hot::CandidateQueue queue(matcher, prefetches);
   std::size_t distance_count = centroids_.size();
   for (const std::uint32_t cell : std::span(order).first(cell_count)) {
     const graph::Cluster& members = cells_[cell];

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "index/simd/prefetch_batch.h"
 
 namespace kestrel::index {
 
@@ -65,8 +66,10 @@ class RowStates {
   bool is_searchable(std::uint32_t row_index, LogPosition read_position) const {
     return (get_flags(row_index, read_position) & (kMasked | kDelisted)) == 0;
   }
-  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
-    __builtin_prefetch(&words_[row_index / kRowsPerWord]);
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index,
+                                           Prefetcher&& prefetcher = {}) const {
+    prefetcher.add_address(&words_[row_index / kRowsPerWord]);
   }
 
   // Calls visit(row_index) for the rows in [begin, end) that are masked at every read position.

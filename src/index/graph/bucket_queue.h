@@ -34,7 +34,10 @@ class BucketQueue {
   }
 
   void clear() {
-    std::fill(heads_.begin() + front_bucket_, heads_.end(), kNoSlot);
+    for (std::size_t word = front_bucket_ / 64; word < occupied_words_.size(); ++word) {
+      if (occupied_words_[word] != 0) std::fill_n(&heads_[word * 64], 64, kNoSlot);
+      occupied_words_[word] = 0;
+    }
     front_bucket_ = kLastBucket;
     slot_count_ = 0;
   }
@@ -52,6 +55,7 @@ class BucketQueue {
       const std::uint32_t bucket = get_bucket(cosine);
       links[slot] = heads_[bucket];
       heads_[bucket] = slot++;
+      occupied_words_[bucket / 64] |= std::uint64_t{1} << bucket % 64;
       front_bucket = std::min(front_bucket, bucket);
     }
     slot_count_ = slot;
@@ -60,11 +64,18 @@ class BucketQueue {
 
   // Returns kNoSlot if no bucket up to `max_bucket` has a slot.
   std::uint32_t pop_slot(std::uint32_t max_bucket) {
-    std::uint32_t bucket = front_bucket_;
-    while (bucket < max_bucket && heads_[bucket] == kNoSlot) ++bucket;
+    std::uint32_t word = front_bucket_ / 64;
+    while (word < kLastBucket / 64 && occupied_words_[word] == 0) ++word;
+    const std::uint64_t bits = occupied_words_[word];
+    const std::uint32_t bucket = word * 64 + std::countr_zero(bits);
+    if (bucket > max_bucket) {
+      front_bucket_ = std::max(front_bucket_, max_bucket);
+      return kNoSlot;
+    }
     front_bucket_ = bucket;
-    const std::uint32_t slot = bucket > max_bucket ? kNoSlot : heads_[bucket];
-    if (slot != kNoSlot) heads_[bucket] = links_[slot];
+    const std::uint32_t slot = heads_[bucket];
+    heads_[bucket] = links_[slot];
+    occupied_words_[word] = bits & (bits - static_cast<std::uint64_t>(heads_[bucket] == kNoSlot));
     return slot;
   }
 
@@ -74,7 +85,8 @@ class BucketQueue {
   static constexpr std::int32_t kFirstCode = (127 - 16) << 6;
   static constexpr std::int32_t kLastBucket = 17 << 6;
 
-  std::array<std::uint32_t, kLastBucket + 1> heads_;
+  std::array<std::uint32_t, kLastBucket + 64> heads_;
+  std::array<std::uint64_t, kLastBucket / 64 + 1> occupied_words_{};  // One bit per bucket.
   std::vector<std::uint32_t> links_;
   std::uint32_t front_bucket_ = kLastBucket;  // Every lower bucket is empty.
   std::uint32_t slot_count_ = 0;

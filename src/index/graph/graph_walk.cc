@@ -13,8 +13,8 @@ constexpr std::size_t kMaxScannedLayerSize = 256;
 constexpr std::size_t kUpperBeamWidth = 2;
 // A step expands this fraction of the layer's expanded nodes, within the two limits.
 constexpr std::size_t kMinBatchSize = 4;
-constexpr std::size_t kMaxBatchSize = 16;
-constexpr std::size_t kHopsPerBatchSize = 8;
+constexpr std::size_t kMaxBatchSize = 32;
+constexpr std::size_t kHopsPerBatchSize = 5;
 // A layer's stages overlap once it has expanded this many nodes.
 constexpr std::size_t kMinPipelinedHopCount = 16;
 // A node that is only reached costs this fraction of one that is expanded.
@@ -28,7 +28,6 @@ constexpr std::array<float, 256> kLengths = [] {
   for (std::size_t code = 0; code < lengths.size(); ++code) lengths[code] = decode_length(code);
   return lengths;
 }();
-constexpr std::uint32_t kPrefetchDistance = 96;
 // Clearing one word of a bitmap takes as long as clearing the bits of this many nodes in sequence.
 constexpr std::size_t kNodesPerClearedWord = 64;
 // An edge length counts up to these multiples of the bound, so a far node is rejected unread.
@@ -46,14 +45,6 @@ constexpr float kQueuedDistanceFactor = 1.1F;
 constexpr float kLimitSlackFactor = 1.005F;
 
 }  // namespace
-
-void add_to_beam(std::span<float> beam, float distance) {
-  if (distance >= beam.back()) return;
-  for (std::size_t rank = beam.size() - 1; rank > 0; --rank) {
-    beam[rank] = std::min(beam[rank], std::max(beam[rank - 1], distance));
-  }
-  beam[0] = std::min(beam[0], distance);
-}
 
 void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
                              const simd::Int16Query& query, std::size_t beam_width,
@@ -79,7 +70,6 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
     top_->squared_length_sum = std::numeric_limits<float>::min();
     top_->cubed_length_sum = 0;
     top_->queue.clear();
-    top_->selected.clear();
     top_->expanded.clear();
     top_->deferred.clear();
     top_->beam.assign(level == bottom_index ? beam_width : kUpperBeamWidth, kInfinity);
@@ -135,7 +125,7 @@ void GraphWalk::scan_upper_layer(std::size_t layer_index) {
 }
 
 void GraphWalk::scan_layer(LayerState& state, std::uint32_t slot_count) {
-  score_all_slots(state, state.visited_count);
+  score_all_slots(state);
   const std::uint32_t first_slot = state.visited_count;
   const float min_cosine = convert_to_cosine(get_max_distance(state));
   std::array<float, kMaxScannedLayerSize> cosines;
@@ -152,7 +142,7 @@ void GraphWalk::scan_layer(LayerState& state, std::uint32_t slot_count) {
 
 void GraphWalk::scan_added_nodes(std::uint32_t begin, std::uint32_t end) {
   LayerState& state = *bottom_;
-  score_all_slots(state, state.visited_count);
+  score_all_slots(state);
   const std::uint32_t first_slot = state.visited_count;
   const float min_cosine = convert_to_cosine(get_max_distance(state));
   std::array<float, kMaxScannedLayerSize> cosines;
@@ -183,7 +173,7 @@ bool GraphWalk::expand_upper_layer(LayerState& state, std::size_t max_hop_count)
   expand_deferred_nodes(state);
   while (run_layer_step(state) && state.expanded.size() - previous_count < max_hop_count) {
   }
-  score_all_slots(lower, lower.visited_count);
+  score_all_slots(lower);
   for (const ReachedNode& node : std::span(state.expanded).subspan(previous_count)) {
     const std::uint32_t index = state.layer->nodes[node.index].payload;
     if (index >= lower.node_count || !lower.add_visited_node(index, simd::kTakenCosine)) continue;
@@ -221,11 +211,9 @@ inline GraphWalk::ExpansionRule GraphWalk::make_rule(const LayerState& state) co
                                           limits_.margin * likely_edge_length)};
 }
 
-inline bool GraphWalk::ExpansionRule::accepts_node(const ReachedNode& node) const {
-  const float length =
-      std::min(std::max(node.edge_length, kDiameterFactor * node.radius), max_edge_length);
-  return node.distance <
-         std::max(expanded_distance, bound + radius_weight * node.radius + margin * length);
+inline float GraphWalk::ExpansionRule::get_distance_limit(float radius, float edge_length) const {
+  const float length = std::min(std::max(edge_length, kDiameterFactor * radius), max_edge_length);
+  return std::max(expanded_distance, bound + radius_weight * radius + margin * length);
 }
 
 float GraphWalk::get_max_distance(const LayerState& state) const {
@@ -233,31 +221,31 @@ float GraphWalk::get_max_distance(const LayerState& state) const {
                    &state == bottom_ ? limits_.reached_distance : 0});
 }
 
+float GraphWalk::estimate_hop_distance(const LayerState& state) const {
+  const ExpansionRule rule = make_rule(state);
+  const float edge_length = state.cubed_length_sum / state.squared_length_sum;
+  return std::max(state.beam.back(), rule.get_distance_limit(limits_.max_radius, edge_length));
+}
+
 bool GraphWalk::run_layer_step(LayerState& state) {
-  // A step that is not pipelined may also take the nodes that an earlier one selected.
-  static_assert(kMaxSelectedCount >= 2 * (kMaxBatchSize + 1) * kReachedNodesPerHop);
+  static_assert(kMaxSelectedCount >= kMaxBatchSize * kReachedNodesPerHop);
   const std::size_t hop_count = state.expanded.size();
-  const bool is_pipelined = hop_count >= kMinPipelinedHopCount && !is_descending_;
-  const std::size_t selected_count = state.selected.size();
-  const std::uint32_t visited_count = state.visited_count;
   step_reached_count_ = 0;
-  select_nodes(state, is_descending_ ? kUpperBeamWidth
-                                     : std::clamp(hop_count / kHopsPerBatchSize, kMinBatchSize,
-                                                  kMaxBatchSize));
-  if (state.selected.empty() && state.scored_count == visited_count) return false;
-  reach_nodes(state, is_pipelined ? selected_count : state.selected.size());
-  if (is_pipelined) {
-    score_slots(state, visited_count, visited_count);
-  } else {
-    score_all_slots(state, visited_count);
-  }
+  const std::size_t selected_count = select_nodes(
+      state, is_descending_
+                 ? kUpperBeamWidth
+                 : std::clamp(hop_count / kHopsPerBatchSize, kMinBatchSize, kMaxBatchSize));
+  prefetches_.issue_prefetches();
+  if (selected_count == 0 && state.scored_count == state.visited_count) return false;
+  score_prefetched_slots(state);
+  reach_nodes(state, selected_count);
+  prefetch_first_slots(state);
+  if (hop_count < kMinPipelinedHopCount || is_descending_) score_prefetched_slots(state);
   return true;
 }
 
-void GraphWalk::select_nodes(LayerState& state, std::size_t count) {
-  const float max_hop_distance = std::max(make_rule(state).max_distance, state.beam.back());
-  const float max_distance =
-      std::max(max_hop_distance, &state == bottom_ ? limits_.reached_distance : 0);
+std::size_t GraphWalk::select_nodes(LayerState& state, std::size_t hop_count) {
+  const float max_distance = get_max_distance(state);
   const float min_cosine = std::max(convert_to_cosine(max_distance), -1.0F);
   const float lowest_queued_cosine =
       std::max(convert_to_cosine(kLimitSlackFactor * max_distance), -1.0F);
@@ -266,7 +254,10 @@ void GraphWalk::select_nodes(LayerState& state, std::size_t count) {
   const EdgeList* const edges = state.layer->edges.data();
   std::uint32_t max_bucket =
       BucketQueue::get_bucket(std::max(min_cosine, state.max_unqueued_cosine));
-  for (std::size_t cost = 0; cost < count * kReachedNodesPerHop;) {
+  const float min_hop_cosine = convert_to_cosine(estimate_hop_distance(state));
+  float max_cosine = -1;
+  std::size_t count = 0;
+  for (std::size_t cost = 0; cost < hop_count * kReachedNodesPerHop;) {
     const std::uint32_t slot = state.queue.pop_slot(max_bucket);
     if (slot == BucketQueue::kNoSlot) {
       if (state.max_unqueued_cosine < min_cosine) break;
@@ -280,50 +271,53 @@ void GraphWalk::select_nodes(LayerState& state, std::size_t count) {
     }
     const std::uint32_t tagged_index = state.queued.indexes[slot];
     const std::uint32_t index = tagged_index & ~kEntryFlag;
-    const float distance = convert_to_length(state.queued.cosines[slot]);
-    nearest_distance_ = std::min(nearest_distance_, distance);
-    state.selected.push_back({tagged_index, distance});
-    __builtin_prefetch(nodes + index);
-    if (distance < max_hop_distance) edges[index].prefetch_slots();
-    cost += distance < max_hop_distance ? kReachedNodesPerHop : 1;
+    const float cosine = state.queued.cosines[slot];
+    selected_[count++] = {tagged_index, cosine};
+    prefetches_.add_address(nodes + index);
+    if (cosine > min_hop_cosine) edges[index].prefetch_slots(prefetches_);
+    cost += cosine > min_hop_cosine ? kReachedNodesPerHop : 1;
+    max_cosine = std::max(max_cosine, cosine);
   }
+  if (count > 0) nearest_distance_ = std::min(nearest_distance_, convert_to_length(max_cosine));
+  return count;
 }
 
 void GraphWalk::reach_nodes(LayerState& state, std::size_t count) {
   const ExpansionRule rule = make_rule(state);
   const Node* const nodes = state.layer->nodes.data();
   const std::size_t previous_count = state.expanded.size();
-  // The lists are written without a branch, which could not be predicted.
-  std::array<ReachedNode, kMaxSelectedCount> accepted;
-  std::array<ReachedNode, kMaxSelectedCount> rejected;
-  std::size_t accepted_count = 0;
   float squared_length_sum = state.squared_length_sum;
   float cubed_length_sum = state.cubed_length_sum;
-  const SelectedNode* const selected = state.selected.data();
   for (std::size_t rank = 0; rank < count; ++rank) {
-    const auto [tagged_index, distance] = selected[rank];
+    const auto [tagged_index, cosine] = selected_[rank];
     const std::uint32_t index = tagged_index & ~kEntryFlag;
     const float length = kLengths[nodes[index].edge_length.load(std::memory_order_relaxed)];
     squared_length_sum += length * length;
     cubed_length_sum += length * length * length;
-    const ReachedNode node{index, distance, kLengths[nodes[index].radius],
-                           tagged_index == index ? length : kEntryLengthFactor * length};
-    reached_[rank] = accepted[accepted_count] = rejected[rank - accepted_count] = node;
-    if (distance < state.beam.back()) {
-      add_to_beam(state.beam, distance);
+    reached_[rank] = {index, convert_to_length(cosine), kLengths[nodes[index].radius],
+                      tagged_index == index ? length : kEntryLengthFactor * length};
+  }
+  state.squared_length_sum = squared_length_sum;
+  state.cubed_length_sum = cubed_length_sum;
+  // The lists are written without a branch, which could not be predicted.
+  std::array<ReachedNode, kMaxSelectedCount> accepted;
+  std::array<ReachedNode, kMaxSelectedCount> rejected;
+  std::size_t accepted_count = 0;
+  for (std::size_t rank = 0; rank < count; ++rank) {
+    const ReachedNode& node = reached_[rank];
+    accepted[accepted_count] = rejected[rank - accepted_count] = node;
+    if (node.distance < state.beam.back()) {
+      add_to_beam(state.beam, node.distance);
       ++accepted_count;
     } else {
       accepted_count += rule.accepts_node(node) ? 1 : 0;
     }
   }
-  state.squared_length_sum = squared_length_sum;
-  state.cubed_length_sum = cubed_length_sum;
   state.expanded.insert(state.expanded.end(), accepted.begin(), accepted.begin() + accepted_count);
   state.deferred.insert(state.deferred.end(), rejected.begin(),
                         rejected.begin() + (count - accepted_count));
   step_reached_count_ = count;
   reached_count_ += count;
-  state.selected.erase(state.selected.begin(), state.selected.begin() + count);
   visit_neighbors(state, previous_count);
 }
 
@@ -332,14 +326,14 @@ bool GraphWalk::expand_deferred_nodes(LayerState& state) {
   const std::size_t previous_count = state.expanded.size();
   std::erase_if(state.deferred, [&](const ReachedNode& node) {
     if (!rule.accepts_node(node)) return false;
-    state.layer->edges[node.index].prefetch_slots();
+    state.layer->edges[node.index].prefetch_slots(prefetches_);
     state.expanded.push_back(node);
     return true;
   });
   if (state.expanded.size() == previous_count) return false;
-  const std::uint32_t visited_count = state.visited_count;
+  prefetches_.issue_prefetches();
   visit_neighbors(state, previous_count);
-  score_all_slots(state, visited_count);
+  score_all_slots(state);
   return true;
 }
 
@@ -359,24 +353,31 @@ void GraphWalk::visit_neighbors(LayerState& state, std::size_t begin) {
   std::ignore = state.layer->added_indexes.size();
 }
 
-void GraphWalk::score_slots(LayerState& state, std::uint32_t end, std::uint32_t prefetched_count) {
-  const std::uint32_t begin = std::exchange(state.scored_count, end);
-  std::uint32_t* const indexes = state.visited.indexes.data();
-  std::fill_n(indexes + state.visited_count, simd::kWalkPadding, indexes[0]);
-  kernels_->score_rows(query_, state.layer->vectors.data(), indexes + begin, end - begin,
-                       indexes + prefetched_count, state.visited_count - prefetched_count,
+[[gnu::always_inline]] inline void GraphWalk::prefetch_first_slots(const LayerState& state) {
+  const simd::Int8Vector* const vectors = state.layer->vectors.data();
+  const std::uint32_t* const indexes = state.visited.indexes.data();
+  const std::size_t end =
+      std::min<std::size_t>(state.visited_count, state.scored_count + simd::kPrefetchedRowCount);
+  for (std::size_t slot = state.scored_count; slot < end; ++slot) {
+    __builtin_prefetch(vectors + indexes[slot]);
+  }
+}
+
+void GraphWalk::score_prefetched_slots(LayerState& state) {
+  if (state.scored_count == state.visited_count) return;
+  const std::uint32_t begin = std::exchange(state.scored_count, state.visited_count);
+  const std::uint32_t count = state.visited_count - begin;
+  std::uint32_t* const indexes = &state.visited.indexes[begin];
+  std::fill_n(indexes + count, simd::kWalkPadding, indexes[0]);
+  kernels_->score_rows(query_, state.layer->vectors.data(), indexes, count,
                        &state.visited.cosines[begin]);
-  distance_count_ += end - begin;
+  distance_count_ += count;
   queue_slots(state, begin);
 }
 
-void GraphWalk::score_all_slots(LayerState& state, std::uint32_t prefetched_count) {
-  if (state.scored_count == state.visited_count) return;
-  const std::uint32_t end = std::min(state.visited_count, prefetched_count + kPrefetchDistance);
-  for (; prefetched_count < end; ++prefetched_count) {
-    __builtin_prefetch(&state.layer->vectors[state.visited.indexes[prefetched_count]]);
-  }
-  score_slots(state, state.visited_count, prefetched_count);
+void GraphWalk::score_all_slots(LayerState& state) {
+  prefetch_first_slots(state);
+  score_prefetched_slots(state);
 }
 
 void GraphWalk::queue_slots(LayerState& state, std::uint32_t begin) {

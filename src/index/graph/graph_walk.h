@@ -1,9 +1,9 @@
 // Best-first search of a SearchGraph, as a software pipeline.
 //
 // A node passes three stages, each of which prefetches what the next one reads: it is selected from
-// the queue, its edges are followed, and its neighbors are scored. One step runs the stages on
-// three successive batches, so the core always has cache misses in flight. The first steps of a
-// layer run all stages on one batch, because each of them still changes the direction.
+// the queue, its edges are followed, and its neighbors are scored. A step scores the previous
+// step's neighbors between its other two stages, so cache misses stay in flight. The first steps of
+// a layer run all stages on one batch, because each of them still changes the direction.
 //
 // The upper layers are not only a descent. Their queues stay, and whenever the bottom layer has
 // converged they continue under the same rule, with their own longer edges. That takes a search
@@ -57,6 +57,9 @@ class GraphWalk {
   // Likewise for a whole upper layer. Has no effect unless start_search descended through it.
   void scan_upper_layer(std::size_t layer_index);
 
+  // The next step issues these prefetches together with its own.
+  simd::PrefetchBatch& get_prefetch_batch() { return prefetches_; }
+
   // Advances the bottom layer. Returns false if its pipeline is empty and no node is due.
   bool run_step();
   // Call this after run_step has returned false. It reconsiders the reached nodes under the current
@@ -87,11 +90,11 @@ class GraphWalk {
   std::size_t get_hop_count() const { return hop_count_; }
 
  private:
-  static constexpr std::size_t kMaxSelectedCount = 136;
+  static constexpr std::size_t kMaxSelectedCount = 128;
 
   struct SelectedNode {
     std::uint32_t tagged_index;  // May have kEntryFlag.
-    float distance;
+    float cosine;
   };
   // Nodes and their cosines, by slot. The sizes of the arrays are capacities.
   struct ScoredNodes {
@@ -105,7 +108,7 @@ class GraphWalk {
     std::uint32_t node_count = 0;  // At the start of the search. Later slots are not visited.
     std::uint32_t* visited_words = nullptr;  // A bitmap in visited_words_.
     // Most visited nodes are too far ever to be selected, and stay here. The slots from
-    // scored_count on are prefetched but not scored.
+    // scored_count on are not scored yet.
     ScoredNodes visited;
     std::uint32_t visited_count = 0;
     std::uint32_t scored_count = 0;
@@ -113,7 +116,6 @@ class GraphWalk {
     float max_unqueued_cosine = 0;  // Of the scored nodes.
     ScoredNodes queued;             // An index may have kEntryFlag.
     BucketQueue queue;
-    std::vector<SelectedNode> selected;
     std::vector<ReachedNode> expanded;
     std::vector<ReachedNode> deferred;  // Reached, but beyond the limits at the time.
     // Over the reached nodes. Their quotient is a mean that short edges hardly affect.
@@ -133,26 +135,33 @@ class GraphWalk {
     float expanded_distance;
     float max_distance;  // No farther node is accepted, except for the beam.
 
-    bool accepts_node(const ReachedNode& node) const;
+    float get_distance_limit(float radius, float edge_length) const;
+    bool accepts_node(const ReachedNode& node) const {
+      return node.distance < get_distance_limit(node.radius, node.edge_length);
+    }
   };
 
   ExpansionRule make_rule(const LayerState& state) const;
   bool run_layer_step(LayerState& state);
   bool expand_upper_layer(LayerState& state, std::size_t max_hop_count);
-  void select_nodes(LayerState& state, std::size_t count);
+  // Fills selected_ for about `hop_count` hops, and returns the number of nodes.
+  std::size_t select_nodes(LayerState& state, std::size_t hop_count);
   // Takes the first `count` selected nodes.
   void reach_nodes(LayerState& state, std::size_t count);
   // Returns false if the limits accept none.
   bool expand_deferred_nodes(LayerState& state);
   // Follows the edges of the expanded nodes from `begin` on.
   void visit_neighbors(LayerState& state, std::size_t begin);
-  // Scores the visited slots below `end`, and prefetches those from `prefetched_count` on.
-  void score_slots(LayerState& state, std::uint32_t end, std::uint32_t prefetched_count);
-  void score_all_slots(LayerState& state, std::uint32_t prefetched_count);
+  // Starts on the vectors of the unscored slots. The next method prefetches the others.
+  static void prefetch_first_slots(const LayerState& state);
+  void score_prefetched_slots(LayerState& state);
+  void score_all_slots(LayerState& state);
   // Queues the near nodes among the scored slots from `begin` on.
   void queue_slots(LayerState& state, std::uint32_t begin);
   void clear_visited_nodes();
   void scan_layer(LayerState& state, std::uint32_t slot_count);
+  // A farther node is rarely expanded, so its edges are not prefetched.
+  float estimate_hop_distance(const LayerState& state) const;
   // No farther node is selected.
   float get_max_distance(const LayerState& state) const;
 
@@ -164,6 +173,8 @@ class GraphWalk {
   LayerState* top_ = nullptr;
   const simd::WalkKernels* kernels_ = nullptr;
   simd::HugeArray<std::uint32_t> visited_words_{2 * kMaxNodeCount / 32};  // For all layers.
+  simd::PrefetchBatch prefetches_;
+  std::array<SelectedNode, kMaxSelectedCount> selected_;
   std::array<ReachedNode, kMaxSelectedCount> reached_;
   std::size_t step_reached_count_ = 0;
   float nearest_distance_ = 0;
@@ -174,6 +185,18 @@ class GraphWalk {
 };
 
 // Inserts `distance` into the ascending `beam`, and drops its last element.
-void add_to_beam(std::span<float> beam, float distance);
+inline void add_to_beam(std::span<float> beam, float distance) {
+  using Lanes [[gnu::vector_size(16), gnu::aligned(4), gnu::may_alias]] = float;
+  if (distance >= beam.back()) return;
+  std::size_t end = beam.size();
+  for (; end > 4; end -= 4) {
+    Lanes& lanes = *reinterpret_cast<Lanes*>(&beam[end - 4]);
+    const Lanes previous = *reinterpret_cast<const Lanes*>(&beam[end - 5]);
+    const Lanes shifted = previous > distance ? previous : distance;
+    lanes = lanes < shifted ? lanes : shifted;
+  }
+  for (; end > 1; --end) beam[end - 1] = std::min(beam[end - 1], std::max(beam[end - 2], distance));
+  beam[0] = std::min(beam[0], distance);
+}
 
 }  // namespace kestrel::graph

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "index/simd/growing_array.h"
+#include "index/simd/prefetch_batch.h"
 #include "index/simd/quantization.h"
 #include "index/simd/walk_kernels.h"
 
@@ -66,9 +67,10 @@ class EdgeList {
     slots.fill(owner);
     store_slots(slots);
   }
-  [[gnu::always_inline]] void prefetch_slots() const {
-    __builtin_prefetch(&words_.front());
-    __builtin_prefetch(&words_.back());
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_slots(Prefetcher&& prefetcher = {}) const {
+    prefetcher.add_address(&words_.front());
+    prefetcher.add_address(&words_.back());
   }
 
  private:

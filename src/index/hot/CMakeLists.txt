@@ -1,2 +1,2 @@
 kestrel_add_library(hot DEPENDS kestrel_graph kestrel_index absl::inlined_vector TEST_DEPENDS kestrel_dataset)
-target_compile_options(kestrel_hot PRIVATE -fno-math-errno)
+target_compile_options(kestrel_hot PRIVATE $<$<CONFIG:Release>:-O3> -fno-math-errno)

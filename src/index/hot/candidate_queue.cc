@@ -21,7 +21,8 @@ float find_max_lane(simd::MemberFloats values) {
 
 }  // namespace
 
-CandidateQueue::CandidateQueue(RowMatcher& matcher) : matcher_(matcher), data_(matcher.get_data()) {
+CandidateQueue::CandidateQueue(RowMatcher& matcher, simd::PrefetchBatch& prefetches)
+    : matcher_(matcher), data_(matcher.get_data()), prefetches_(prefetches) {
   clear_buffers();
 }
 
@@ -34,7 +35,7 @@ void CandidateQueue::clear_buffers() {
 
 void CandidateQueue::prefetch_node(std::uint32_t node_index) const {
   const graph::Node& node = data_.get_bottom_layer().nodes[node_index];
-  if (node.radius != 0) data_.groups.prefetch_group(node.payload);
+  if (node.radius != 0) data_.groups.prefetch_group(node.payload, prefetches_);
 }
 
 float CandidateQueue::add_node(std::uint32_t node_index, float distance) {
@@ -109,7 +110,7 @@ bool CandidateQueue::run_step(float min_score) {
   start_candidates(min_score);
   if (stage_begins_[0] == started.size()) return false;
   for (std::uint32_t rank = stage_begins_[2]; rank < end; ++rank) {
-    data_.rows.prefetch_row(started[rank].best_row);
+    data_.rows.prefetch_row(started[rank].best_row, prefetches_);
   }
   for (std::uint32_t rank = stage_begins_[1]; rank < stage_begins_[2]; ++rank) {
     prefetch_fields(started[rank]);
@@ -124,8 +125,7 @@ bool CandidateQueue::run_step(float min_score) {
 
 void CandidateQueue::offer_all_rows() {
   if (buffers_->queued.empty()) return;
-  while (run_step(-1)) {
-  }
+  while (run_step(-1)) prefetches_.issue_prefetches();
   clear_buffers();
 }
 
@@ -137,8 +137,8 @@ void CandidateQueue::start_candidates(float min_score) {
     if (slot == graph::BucketQueue::kNoSlot) break;
     const Candidate& candidate = buffers_->queued[slot];
     if (candidate.max_score < score_bound) continue;
-    data_.rows.prefetch_block(candidate.best_row);
-    data_.states.prefetch_row(candidate.best_row);
+    data_.rows.prefetch_block(candidate.best_row, prefetches_);
+    data_.states.prefetch_row(candidate.best_row, prefetches_);
     buffers_->started.push_back(candidate);
     ++count;
   }
@@ -148,14 +148,14 @@ void CandidateQueue::prefetch_fields(const Candidate& candidate) const {
   if (candidate.max_score < matcher_.get_score_bound()) return;
   const std::uint32_t row_index = candidate.best_row;
   const std::uint32_t merchant_index = data_.rows.read_field(row_index, kMerchantIndex);
-  __builtin_prefetch(&data_.merchant_ordinals[merchant_index]);
-  data_.merchants.prefetch_key(merchant_index);
+  prefetches_.add_address(&data_.merchant_ordinals[merchant_index]);
+  data_.merchants.prefetch_key(merchant_index, prefetches_);
   const VectorId id = candidate.first_id;
   if (!data_.is_group(id.node_index)) {
-    __builtin_prefetch(&data_.refinements[data_.rows.read_field(row_index, kRefinementIndex)]);
+    prefetches_.add_address(&data_.refinements[data_.rows.read_field(row_index, kRefinementIndex)]);
     return;
   }
-  data_.get_group(id.node_index).prefetch_tails(id.member_index);
+  data_.get_group(id.node_index).prefetch_tails(id.member_index, prefetches_);
 }
 
 void CandidateQueue::offer_candidate(const Candidate& candidate) {

@@ -10,10 +10,11 @@ namespace kestrel::hot {
 
 // Takes graph nodes to their rows. A vector waits in a priority queue until the caller expects few
 // better ones, because most early candidates are displaced before anything needs their rows. It
-// then passes a pipeline with one stage for each dependent cache miss. Borrows the matcher.
+// then passes a pipeline with one stage for each dependent cache miss. Borrows its arguments.
 class CandidateQueue {
  public:
-  explicit CandidateQueue(RowMatcher& matcher);
+  // The caller issues `prefetches` between two steps.
+  CandidateQueue(RowMatcher& matcher, simd::PrefetchBatch& prefetches);
 
   void prefetch_node(std::uint32_t node_index) const;
   // Queues the node's vectors that may enter the result. `distance` is that of the node's own
@@ -56,6 +57,7 @@ class CandidateQueue {
 
   RowMatcher& matcher_;
   const IndexData& data_;
+  simd::PrefetchBatch& prefetches_;
   Lease<Buffers> buffers_;
   // The indexes in Buffers::started at which the last three steps began to add, oldest first.
   std::array<std::uint32_t, 3> stage_begins_{};

@@ -19,6 +19,8 @@ constexpr float kMinCountedEdgeLength = 0.5F;
 constexpr std::size_t kMinHighGainCount = 3;
 constexpr std::size_t kGroupsPerHighGain = 24;
 constexpr float kGainAllowance = 0.15F;
+// A radius counts up to this multiple of the weighted mean until its node is read.
+constexpr float kLargeRadiusFactor = 1.1F;
 // The beam carries a search to the query's neighborhood when the bound is already tight.
 // Where a typical search is long, edges guide it poorly, and the beam is wider.
 constexpr std::size_t kMinBeamWidth = 12;
@@ -42,6 +44,7 @@ constexpr std::size_t kMaxSampledHitCount = 8;
 constexpr float kMinExpandedNeighborCount = 4.75F;
 constexpr float kMinCheckedNeighborCount = 3;  // The beam alone expands about this many.
 constexpr float kMaxExtension = 0.25F;
+constexpr int kBisectionStepCount = 9;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
 constexpr std::size_t kUpdateDivisor = 2;
@@ -64,7 +67,7 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
 GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
                          HashChains::ChainPrefetcher prefetcher)
     : matcher_(matcher),
-      queue_(matcher),
+      queue_(matcher, walk_->get_prefetch_batch()),
       prefetcher_(prefetcher),
       calibration_(calibration),
       is_secondary_(matcher.get_collector().is_full() &&
@@ -79,10 +82,10 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
   update_limits();
   const auto distance_count = static_cast<std::size_t>(calibration.distance_count *
                                                        std::min(matcher.get_query().effort, 1.0F));
-  const std::size_t beam_width = std::clamp(
+  beam_width_ = std::clamp(
       distance_count / (is_secondary_ ? kDistancesPerSecondaryBeamNode : kDistancesPerBeamNode),
       kMinBeamWidth, kMaxBeamWidth);
-  walk_->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width, limits_);
+  walk_->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width_, limits_);
 }
 
 bool GraphSearch::run_until(index::WorkUnits max_work) {
@@ -102,11 +105,15 @@ bool GraphSearch::run_step() {
   const bool has_walked = walk_->run_step();
   std::vector<graph::ReachedNode>& groups = buffers_->prefetched_groups;
   const std::size_t group_count = groups.size();
-  for (const graph::ReachedNode& node : walk_->get_reached_nodes()) add_reached_node(node);
-  for (const graph::ReachedNode& group : std::span(groups).first(group_count)) open_group(group);
-  groups.erase(groups.begin(), groups.begin() + group_count);
-  prefetcher_.prefetch_next_link();
-  const bool has_read_rows = queue_.run_step(has_walked ? walk_->get_front_cosine() : -1);
+  for (const graph::ReachedNode& group : groups) open_group(group);
+  groups.clear();
+  add_reached_nodes();
+  prefetcher_.prefetch_next_link(walk_->get_prefetch_batch());
+  // The first hops need no bound, and later ones displace most of their candidates.
+  const bool is_approaching =
+      has_walked && walk_->get_expanded_nodes().size() < beam_width_ - kMinBeamWidth;
+  const bool has_read_rows =
+      !is_approaching && queue_.run_step(has_walked ? walk_->get_front_cosine() : -1);
   if (walk_->get_reached_count() > weighted_node_count_ + weighted_node_count_ / kUpdateDivisor ||
       (limits_.bound == INFINITY && matcher_.get_distance_bound() < INFINITY)) {
     weighted_node_count_ = walk_->get_reached_count();
@@ -123,23 +130,30 @@ bool GraphSearch::resume_search() {
          scan_upper_layer() || extend_walk();
 }
 
-void GraphSearch::add_reached_node(const graph::ReachedNode& node) {
-  if (node.radius == 0) {
-    queue_.add_node(node.index, node.distance);
-    return add_near_node({node.index, node.distance, 0, node.edge_length, false});
-  }
-  graph::add_to_beam(group_beam_, node.distance);
-  max_reached_radius_ = std::max(max_reached_radius_, node.radius);
-  if (may_hold_hit(node)) {
-    queue_.prefetch_node(node.index);
-    buffers_->prefetched_groups.push_back(node);
-  } else {
-    buffers_->deferred_groups.push_back(node);
-    min_deferring_gain_ = std::min(min_deferring_gain_, high_gain_);
+void GraphSearch::add_reached_nodes() {
+  for (const graph::ReachedNode& node : walk_->get_reached_nodes()) {
+    if (node.radius == 0) {
+      if (node.distance <= matcher_.get_distance_bound())
+        queue_.add_node(node.index, node.distance);
+      add_near_node({node.index, node.distance, 0, node.edge_length, false});
+      continue;
+    }
+    graph::add_to_beam(group_beam_, node.distance);
+    max_reached_radius_ = std::max(max_reached_radius_, node.radius);
+    const float weight = (node.radius * node.radius) * (node.radius * node.radius);
+    radius_weight_sum_ += weight;
+    weighted_radius_sum_ += weight * node.radius;
+    if (may_hold_hit(node)) {
+      queue_.prefetch_node(node.index);
+      buffers_->prefetched_groups.push_back(node);
+    } else {
+      buffers_->deferred_groups.push_back(node);
+      min_deferring_gain_ = std::min(min_deferring_gain_, high_gain_);
+    }
   }
 }
 
-bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
+inline bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
   const float weight = group.distance <= group_beam_.back() ? 1 : high_gain_;
   return group.distance - weight * group.radius < limits_.bound;
 }
@@ -179,7 +193,7 @@ void GraphSearch::open_group(const graph::ReachedNode& group) {
   add_near_node({group.index, distance, gain, group.edge_length, true});
 }
 
-void GraphSearch::add_near_node(const OpenedNode& node) {
+inline void GraphSearch::add_near_node(const OpenedNode& node) {
   if (node.distance <= limits_.bound * (1 + get_near_margin()))
     buffers_->near_nodes.push_back(node);
 }
@@ -214,32 +228,41 @@ void GraphSearch::update_weights() {
   high_gain_ = get_high_gain();
   limits_ = {.bound = bound, .margin = margin_};
   if (std::isfinite(bound)) {
-    std::erase_if(buffers_->near_nodes, [&](const OpenedNode& node) {
-      return node.distance > bound * (1 + get_near_margin());
-    });
-    float inner_count = 0;
-    float total_inner_count = 0;
+    std::vector<OpenedNode>& nodes = buffers_->near_nodes;
+    // Neither loop has a branch, which could not be predicted.
+    const float near_distance = bound * (1 + get_near_margin());
+    std::size_t near_count = 0;
+    for (const OpenedNode node : nodes) {
+      nodes[near_count] = node;
+      near_count += node.distance <= near_distance ? 1 : 0;
+    }
+    nodes.resize(near_count);
+    int inner_count = 0;
+    int total_inner_count = 0;
     const std::vector<index::Hit>& hits = matcher_.get_collector().get_hits();
     const float median_distance = hits.empty() ? 0 : get_max_distance(hits[hits.size() / 2].score);
-    float nearer_count = 0;
-    float group_count = 0;
+    int nearer_count = 0;
+    int group_count = 0;
+    float long_edge_length = 0;
     float gain_sum = 0;
     float max_gain = 0;
-    for (const OpenedNode& node : buffers_->near_nodes) {
-      const bool is_counted = node.edge_length > kMinCountedEdgeLength * bound;
-      inner_count += is_counted && node.distance <= bound ? 1 : 0;
-      total_inner_count += node.distance <= bound ? 1 : 0;
-      nearer_count += is_counted && node.distance <= median_distance ? 1 : 0;
-      group_count += node.is_group ? 1 : 0;
+    for (const OpenedNode& node : nodes) {
+      const auto is_counted = static_cast<int>(node.edge_length > kMinCountedEdgeLength * bound);
+      const auto is_inner = static_cast<int>(node.distance <= bound);
+      inner_count += is_counted & is_inner;
+      total_inner_count += is_inner;
+      nearer_count += is_counted & static_cast<int>(node.distance <= median_distance);
+      group_count += static_cast<int>(node.is_group);
       // The nodes of a large tight cluster must not decide how far the walk goes around the others.
-      if (node.distance <= bound)
-        limits_.long_edge_length = std::max(limits_.long_edge_length, node.edge_length);
+      long_edge_length = std::max(
+          long_edge_length, std::bit_cast<float>(std::bit_cast<int>(node.edge_length) & -is_inner));
       gain_sum += node.gain;
       max_gain = std::max(max_gain, node.gain);
     }
+    limits_.long_edge_length = long_edge_length;
     // The largest gain is often that of the query's own photo, and says nothing about the others.
     limits_.radius_weight =
-        std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1, kMinGainCount);
+        std::max(gain_sum - max_gain, 0.0F) / std::max(group_count - 1.0F, kMinGainCount);
     limits_.margin = reduce_margin(margin_, inner_count, nearer_count);
     if (total_inner_count < kFullMarginNodeCount) limits_.margin += compute_shared_bound_margin();
   }
@@ -275,17 +298,24 @@ bool GraphSearch::extend_walk() {
   const auto rank = static_cast<std::size_t>(min_count * sample_count);
   if (count <= rank) return false;
   std::array<float, neighbors.size()> cosines;
+  cosines.fill(-INFINITY);
   simd::gather_cosines(matcher_.get_components(), layer.vectors.data(), {neighbors.data(), count},
                        cosines.data());
-  // Usually the margin has expanded enough of them, and counting is cheaper than selecting.
-  const float expanded_cosine =
-      graph::convert_to_cosine(limits_.bound + limits_.margin * min_edge_length);
-  const std::size_t expanded_count = std::ranges::count_if(
-      std::span(cosines).first(count), [=](float cosine) { return cosine > expanded_cosine; });
-  if (expanded_count > rank) return false;
-  std::nth_element(cosines.begin(), cosines.begin() + rank, cosines.begin() + count,
-                   std::greater());
-  expanded_distance_ = graph::convert_to_length(cosines[rank]);
+  const auto has_enough_neighbors = [&](float distance) {
+    const float min_cosine = graph::convert_to_cosine(distance);
+    std::uint32_t nearer_count = 0;
+    for (const float cosine : cosines) nearer_count += cosine > min_cosine ? 1 : 0;
+    return nearer_count > rank;
+  };
+  float distance = limits_.bound + limits_.margin * min_edge_length;
+  float step = limits_.bound * (1 + kMaxExtension) - distance;
+  if (step <= 0 || has_enough_neighbors(distance)) return false;
+  // Counting has no branch, so a bisection is faster than a selection.
+  for (int iteration = 0; iteration < kBisectionStepCount; ++iteration) {
+    step /= 2;
+    distance += has_enough_neighbors(distance + step) ? 0 : step;
+  }
+  expanded_distance_ = distance;
   update_limits();
   return run_step() || walk_->resume_search();
 }
@@ -297,8 +327,12 @@ void GraphSearch::update_limits() {
   limits_.expanded_distance = std::min(expanded_distance_, bound * (1 + kMaxExtension));
   limits_.follows_nearest_node = !is_secondary_ || (bound > calibration_.near_distance &&
                                                     walk_->get_hop_count() < kMaxFollowingHopCount);
-  // The largest radius of the index is usually an outlier.
-  limits_.max_radius = group_beam_.back() == INFINITY ? max_radius : max_reached_radius_;
+  // The largest radii are usually outliers.
+  limits_.max_radius =
+      group_beam_.back() == INFINITY
+          ? max_radius
+          : std::min(max_reached_radius_,
+                     kLargeRadiusFactor * weighted_radius_sum_ / radius_weight_sum_);
   limits_.reached_distance = std::max(bound + high_gain_ * limits_.max_radius,
                                       std::min(bound + max_radius, group_beam_.back()));
   walk_->set_limits(limits_);

@@ -9,6 +9,8 @@
 // sellers repost the query's photo.
 #pragma once
 
+#include <limits>
+
 #include "base/lease.h"
 #include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
@@ -53,7 +55,7 @@ class GraphSearch {
 
   // Returns false if every stage is idle.
   bool run_step();
-  void add_reached_node(const graph::ReachedNode& node);
+  void add_reached_nodes();
   bool may_hold_hit(const graph::ReachedNode& group) const;
   // These four return false if they have no work.
   bool resume_search();
@@ -80,6 +82,7 @@ class GraphSearch {
   float margin_ = 0;  // The calibrated margin for the current bound.
   std::uint8_t scanned_layer_ = graph::kLayerCount;
   bool is_secondary_;
+  std::size_t beam_width_;
   float expanded_distance_ = 0;  // Set by extend_walk.
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
@@ -90,7 +93,10 @@ class GraphSearch {
   float min_deferring_gain_ = 1;  // No deferred group is due at this gain.
   // The distances of the nearest groups, which are opened whatever the gains are.
   std::array<float, 8> group_beam_;
+  // Over the reached groups. The weight of a radius is its fourth power.
   float max_reached_radius_ = 0;
+  float radius_weight_sum_ = std::numeric_limits<float>::min();
+  float weighted_radius_sum_ = 0;
   // The nodes that were unlinked at the start and have not been scored yet.
   std::uint32_t unlinked_begin_;
   std::uint32_t unlinked_end_;

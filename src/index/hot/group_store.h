@@ -12,6 +12,7 @@
 
 #include "index/simd/growing_array.h"
 #include "index/simd/member_codes.h"
+#include "index/simd/prefetch_batch.h"
 
 namespace kestrel::hot {
 
@@ -34,11 +35,13 @@ class GroupView {
   }
   const char* get_tail(std::size_t member) const;
   // Covers about four members from `first_member` on.
-  [[gnu::always_inline]] void prefetch_tails(std::size_t first_member) const {
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_tails(std::size_t first_member,
+                                             Prefetcher&& prefetcher = {}) const {
     const char* tail = get_tail(first_member);
-    __builtin_prefetch(tail + 32);
-    __builtin_prefetch(tail + 96);
-    __builtin_prefetch(tail + 160);
+    prefetcher.add_address(tail + 32);
+    prefetcher.add_address(tail + 96);
+    prefetcher.add_address(tail + 160);
   }
   std::atomic_ref<std::uint32_t> get_owner_word(std::size_t member) const {
     return std::atomic_ref(const_cast<std::uint32_t&>(owner_words_[member]));
@@ -75,11 +78,13 @@ class GroupStore {
   std::size_t get_reusable_bytes() const { return free_word_count_ * sizeof(std::uint32_t); }
   GroupView get_group(std::uint32_t offset) const { return GroupView(&words_[offset]); }
   // Covers the heads of four members.
-  [[gnu::always_inline]] void prefetch_group(std::uint32_t offset) const {
-    __builtin_prefetch(&words_[offset]);
-    __builtin_prefetch(&words_[offset + 16]);
-    __builtin_prefetch(&words_[offset + 32]);
-    __builtin_prefetch(&words_[offset + 37]);
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_group(std::uint32_t offset,
+                                             Prefetcher&& prefetcher = {}) const {
+    prefetcher.add_address(&words_[offset]);
+    prefetcher.add_address(&words_[offset + 16]);
+    prefetcher.add_address(&words_[offset + 32]);
+    prefetcher.add_address(&words_[offset + 37]);
   }
 
   template <typename Visit>

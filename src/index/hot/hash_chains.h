@@ -14,6 +14,7 @@
 #include <cstdint>
 
 #include "index/simd/growing_array.h"
+#include "index/simd/prefetch_batch.h"
 
 namespace kestrel::hot {
 
@@ -65,11 +66,11 @@ class HashChains {
     }
 
     // Call this repeatedly, some time apart.
-    void prefetch_next_link() {
+    void prefetch_next_link(simd::PrefetchBatch& prefetches) {
       if (link_ == nullptr) return;
       const std::uint32_t link = link_->load(std::memory_order_relaxed);
       link_ = link == 0 ? nullptr : &table_->links_[get_item(link)];
-      __builtin_prefetch(link_);
+      if (link_ != nullptr) prefetches.add_address(link_);
     }
 
    private:

@@ -227,7 +227,8 @@ std::size_t scan_nodes(RowMatcher& matcher, std::uint32_t first_node, std::uint3
   const graph::Layer& layer = matcher.get_data().get_bottom_layer();
   const std::uint32_t node_count = std::min<std::size_t>(end_node, layer.nodes.size());
   const float max_radius = graph::decode_length(layer.max_radius);
-  CandidateQueue queue(matcher);
+  simd::PrefetchBatch prefetches;
+  CandidateQueue queue(matcher, prefetches);
   std::array<float, kBatchSize> cosines;
   std::uint32_t begin = first_node;
   while (begin < node_count && !matcher.is_stopped()) {

@@ -10,6 +10,7 @@
 
 #include "base/types.h"
 #include "index/simd/growing_array.h"
+#include "index/simd/prefetch_batch.h"
 
 namespace kestrel::hot {
 
@@ -83,16 +84,20 @@ class RowTable {
   std::uint32_t narrow_range(TimeRange times, RowRange& range) const;
 
   // A read has two dependent cache misses. Call these in turn, some time apart.
-  [[gnu::always_inline]] void prefetch_block(std::uint32_t row_index) const {
-    __builtin_prefetch(&blocks_[row_index / kRowsPerBlock].minima);
-    __builtin_prefetch(&blocks_[row_index / kRowsPerBlock].first_word);
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_block(std::uint32_t row_index,
+                                             Prefetcher&& prefetcher = {}) const {
+    prefetcher.add_address(&blocks_[row_index / kRowsPerBlock].minima);
+    prefetcher.add_address(&blocks_[row_index / kRowsPerBlock].first_word);
   }
-  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index) const {
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t row_index,
+                                           Prefetcher&& prefetcher = {}) const {
     if (!is_packed(row_index)) return;
     const Block& block = blocks_[row_index / kRowsPerBlock];
     const std::size_t bit = row_index % kRowsPerBlock * block.bit_offsets.back();
-    __builtin_prefetch(&words_[block.first_word + bit / 64]);
-    __builtin_prefetch(&words_[block.first_word + (bit + block.bit_offsets.back()) / 64 + 1]);
+    prefetcher.add_address(&words_[block.first_word + bit / 64]);
+    prefetcher.add_address(&words_[block.first_word + (bit + block.bit_offsets.back()) / 64 + 1]);
   }
 
   template <typename Visit>

@@ -31,8 +31,10 @@ class RunLists {
   std::optional<std::uint32_t> find_list(std::uint64_t key) const;
   std::size_t get_list_count() const { return lists_.size(); }
   std::uint64_t get_key(std::uint32_t list_index) const { return lists_[list_index].key; }
-  [[gnu::always_inline]] void prefetch_key(std::uint32_t list_index) const {
-    __builtin_prefetch(&lists_[list_index]);
+  template <typename Prefetcher = simd::DirectPrefetcher>
+  [[gnu::always_inline]] void prefetch_key(std::uint32_t list_index,
+                                           Prefetcher&& prefetcher = {}) const {
+    prefetcher.add_address(&lists_[list_index]);
   }
   std::uint32_t get_row_count(std::uint32_t list_index) const { return row_counts_[list_index]; }
 

@@ -22,6 +22,8 @@ class WalkKernel {
   using UnalignedWords [[gnu::aligned(4), gnu::may_alias]] = Unsigned;
   static constexpr std::size_t kLaneCount = sizeof(Floats) / sizeof(float);
   static constexpr std::size_t kListWordCount = kEdgeListBytes / sizeof(std::uint32_t);
+  // Shorter runs overlap fewer page walks, and longer ones less arithmetic.
+  static constexpr std::size_t kPrefetchRunLength = 32;
   static_assert(kLaneCount <= kWalkPadding);
 
   template <typename Lanes>
@@ -33,6 +35,19 @@ class WalkKernel {
   template <typename Lanes>
   [[gnu::always_inline]] static void store_lanes(void* address, Lanes lanes) {
     std::memcpy(address, &lanes, sizeof(lanes));
+  }
+
+  // Rounds `count` up to whole vectors.
+  template <typename Element>
+  [[gnu::always_inline]] static void prefetch_elements(const Element* elements,
+                                                       const std::uint32_t* indexes,
+                                                       std::size_t count) {
+    for (std::size_t begin = 0; begin < count; begin += kLaneCount) {
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+        __builtin_prefetch(elements + indexes[begin + lane]);
+      }
+    }
   }
 
   // The first of the kLaneCount words of an edge list that hold the slots from `first_slot` on.
@@ -95,6 +110,8 @@ class WalkKernel {
       store_lanes(word_indexes + begin, indexes / 32);
       store_lanes(bits + begin, (Unsigned{} + 1) << indexes % 32);
     }
+    // Twice as many prefetches as loads can be in flight.
+    prefetch_elements(visited_words, word_indexes, slot_count);
     // Scalar accesses are faster than gather and scatter instructions, and handle repeated words.
     for (std::size_t begin = 0; begin < slot_count; begin += kLaneCount) {
 #pragma GCC unroll 8
@@ -116,17 +133,13 @@ class WalkKernel {
   }
 
   static void score_rows(const Int16Query& query, const Int8Vector* rows,
-                         const std::uint32_t* indexes, std::size_t count,
-                         const std::uint32_t* upcoming_indexes, std::size_t upcoming_count,
-                         float* cosines) {
-    for (std::size_t begin = 0; begin < count || begin < upcoming_count; begin += kLaneCount) {
-      if (begin < upcoming_count) {
-#pragma GCC unroll 8
-        for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-          __builtin_prefetch(rows + upcoming_indexes[begin + lane]);
-        }
+                         const std::uint32_t* indexes, std::size_t count, float* cosines) {
+    for (std::size_t begin = 0; begin < count; begin += kLaneCount) {
+      if (const std::size_t first = begin + kPrefetchedRowCount;
+          begin % kPrefetchRunLength == 0 && first < count) {
+        prefetch_elements(rows, indexes + first,
+                          count - first < kPrefetchRunLength ? count - first : kPrefetchRunLength);
       }
-      if (begin >= count) continue;
       store_lanes(cosines + begin, CosineKernel<Isa>::score_batch(query, [&](std::size_t lane) {
                     return reinterpret_cast<const std::int8_t*>(rows + indexes[begin + lane]);
                   }));

@@ -18,6 +18,7 @@ inline constexpr std::size_t kEdgeCount = 22;
 inline constexpr int kEdgeBits = 26;
 inline constexpr std::size_t kEdgeListBytes = 72;
 inline constexpr std::size_t kMaxOwnerCount = 32;
+inline constexpr std::size_t kPrefetchedRowCount = 32;
 
 // Marks a cosine that take_cosines has taken.
 inline constexpr float kTakenCosine = -2;
@@ -34,11 +35,10 @@ struct WalkKernels {
   std::size_t (*visit_edges)(const void* edge_lists, const std::uint32_t* owners,
                              std::size_t owner_count, std::uint32_t node_count,
                              std::uint32_t* visited_words, std::uint32_t* targets);
-  // Equals gather_cosines, and prefetches the rows of `upcoming_indexes` at an even pace. Requires
-  // valid indexes in the padding of both arrays.
+  // Equals gather_cosines. The caller prefetches the first kPrefetchedRowCount rows. Requires valid
+  // indexes in the padding.
   void (*score_rows)(const Int16Query& query, const Int8Vector* rows, const std::uint32_t* indexes,
-                     std::size_t count, const std::uint32_t* upcoming_indexes,
-                     std::size_t upcoming_count, float* cosines);
+                     std::size_t count, float* cosines);
   // Copies the cosines of at least `min_cosine`, which must exceed kTakenCosine, and their indexes
   // to the last two arguments, and replaces them with kTakenCosine.
   TakenCosines (*take_cosines)(float* cosines, const std::uint32_t* indexes, std::size_t count,

@@ -68,8 +68,7 @@ TEST_P(WalkKernelsTest, ScoresAndTakesRowsOfAnyCount) {
     std::vector<std::uint32_t> indexes(count + kWalkPadding);
     for (std::uint32_t& index : indexes) index = generator_() % rows.size();
     std::vector<float> cosines(indexes.size());
-    get_walk_kernels().score_rows(query, rows.data(), indexes.data(), count, indexes.data(),
-                                  count / 2, cosines.data());
+    get_walk_kernels().score_rows(query, rows.data(), indexes.data(), count, cosines.data());
     std::vector<float> taken_cosines(indexes.size());
     std::vector<std::uint32_t> taken_indexes(indexes.size());
     const TakenCosines taken = get_walk_kernels().take_cosines(
