@@ -180,3 +180,43 @@ exhaustive search as the truth. `hot_benchmark` has similar cases: `--visible-sh
 | Limit 100 | 0.987 | 21,400 | 890 |
 | The query's own 100 nearest products excluded | 0.995 | 43,800 | 1,290 |
 | A random vector | 0.977 | 141,000 | 5,200 |
+
+## A graph far larger than the cache
+
+The target was half the time per search. **It was missed: the measured gain is about 20%.**
+
+A scratch driver alternated variants in one process, on 30M reference rows with 75% of the merchants
+visible, on a loaded Zen 5 virtual machine. The old code took 115 to 310 us for 4,360 distances, depending
+on the load, and 48% to 61% of that for a repeated query. So removing every miss would barely halve it.
+Every resident array of more than 2 MB that was identified had huge pages.
+
+In a 2 GB array a dependent miss costs 306 ns, an independent load 20 and a prefetch 8. With 7 ns of
+arithmetic per line, runs of 8, 32 and 128 prefetches cost 32, 20 and 18 ns per line. The likely cause is that
+a prefetch does not retire before its page walk ends. About 6,000 lines then cost an estimated 50 us.
+
+| Change | Time at 30M | At 2M | Kept |
+|---|---|---|---|
+| All prefetches of a step in one run | 0.94 to 0.98 | 1.03 to 1.07 | Except for vectors, which use runs of 32 |
+| A hash set instead of the visited bitmap | 0.95 to 0.98 | 1.02 to 1.14 | No |
+| A lossy table of 16-bit tags, and an exact set of selected nodes | About 0.93 | Up to 1.3, on reposts | No |
+| The bitmap's words are prefetched before they are tested | 0.89 | 0.93 to 0.95 | Yes |
+| An unread radius counts as 1.1 weighted means, not as the maximum: 390 nodes read instead of 570, at equal recall | 0.91 | 0.90 to 0.98 | Yes |
+| No rows during the first hops of a wide beam | 0.97 | Noise | Yes |
+| Larger steps, fewer edge prefetches, and loops without branches | 0.96 | 0.95 to 1.03 | Yes |
+| A gain allowance of 0.1 | 0.92, with 0.0015 less recall | | No |
+
+Each ratio is to the code before that change, mostly from one run with about 3% of noise. Together the kept
+changes took 112 us against 140 at 30M, 50.5 against 54.2 on 2M reference rows, and 71 against 78 with one photo
+per product, at no lower recall. By mistake, those totals and the lossy table ran with AVX2 against older code
+with AVX-512, which is about 9% faster. The bisection in `extend_walk` was not timed, and
+interleaving searches was not tried.
+
+**Wrong guess:** that page walks dominate. Sampling at 15 kHz nearly doubles a search's time in a virtual machine.
+
+Before these changes, at `e3092d5`, two rounds on a Zen 3 machine gave these CPU microseconds at 2M rows:
+
+| Data | Kestrel at recall 0.95 | SVS | Kestrel at 0.98 | SVS |
+|---|---|---|---|---|
+| Reference | 41.5; 40.5 | 55.2; 48.2 | 58.1; 57.5 | 78.1; 76.2 |
+| One photo | 53.3; 50.1 | 83.4; 75.9 | 78.9; 69.8 | 149.8; 144.3 |
+| Reposts | 122.4; 109.5 | 128.9; 127.6 | 173.9; 140.1 | 347.4; 369.9 |
