@@ -39,7 +39,7 @@ Pairs are `tiers=hot` / `tiers=all`.
 The simulation had passed. On real machines the cold node's pauses and the gateway's limit refused
 ordinary searches at 56% of the cores. [read-scheduler.md](read-scheduler.md),
 [one-allowance.md](one-allowance.md) and [named-merchants.md](named-merchants.md) describe the changes
-that followed. **None of them has a result from real machines.**
+that followed. Their results are in the last section.
 
 ## Import and restart
 
@@ -61,3 +61,25 @@ drift is not measured.
 
 One search machine was lost while the cluster was idle, on `12354ba`. Whether it was withdrawn or ran out
 of memory is unknown.
+
+## On Zen 3 machines
+
+The same layout, with one hot and 11 cold partitions, on slower machines without AVX-512. Release 0.2.0 did not
+run on them, so no ratio to it follows. One machine lost up to 20% of its time to its host, and six other machines
+of ours ran tests during the longer runs.
+
+| Commit | Searches/s; seconds | p99, ms | CPU us (hot, cold, gateway) | Hot distances | Result |
+|---|---|---|---|---|---|
+| `f2118dc` | 30,000; 40 | 19 / 56 | 1,136 (669, 299, 156) | 6,059 | Pass |
+| | Mixed 21,000; 40 | 26 / 63 | 1,707 (1,016, 476, 195) | 58,600 with merchants | Fail: 8% of those partial |
+| `8e6b5e9` | Mixed 28,000; 40 | 45 / 175 | 1,428 (791, 467, 156) | 17,200 with merchants | Fail on ten checks |
+| | 42,000; 30 | 46 / 191 | 937 (532, 280, 118) | 6,132 | Fail |
+| | 35,000; 300, handoff | 30 / 136 | 1,087 (630, 301, 135) | 6,209 | Pass |
+
+- A node that streamed its snapshot had no region lists, and built them during the load. That was a tenth of
+  the hot profile, and the cause of the first mixed failure. No local test had a disk too small for the snapshot.
+- At 35,000/s the machines were evenly loaded and about 20% idle. The tunnels took 1.4 cores of each.
+- The import took 52 minutes. Sharing a store of 32 one-core machines with an import of 750M images was a mistake:
+  it moved about 250 MB/s. The hot task also started last; its build took 670 s. It now starts first.
+- Three more machines were lost, one of them a load generator and one a store machine. So the earlier loss was
+  probably a withdrawal too.

@@ -85,3 +85,13 @@ files trust what a valid checksum covers, by design, so it would report only tha
 an edit script to a valid file instead, and require an error or unchanged answers. In 100 s for each of
 14 targets, from 4,300 inputs (`cold_segment`) to 3.7M (`routing_tree`), the only finding was the
 misplaced block in [replicated-log.md](replicated-log.md). These runs are short.
+
+## 100,000 seeds before 0.3.0
+
+At `9cd9fce`, 100,000 cluster seeds passed, and one of 100,000 log seeds failed: 43795. A replica had a corrupt
+entry that every peer had trimmed, so it abandoned the entries up to the peers' first one. That lay in the same
+segment, and reads reached it by scanning from an earlier offset, through the damage. The archiver could then never
+verify another chunk, so the replica stopped trimming. Nothing was lost.
+
+A read now skips damage before its first entry. Reporting the requested entry as damaged instead would have delayed
+the repair of an earlier one that peers still hold. At `d7c1767`, seeds 1 to 100,002 of both simulations passed.
