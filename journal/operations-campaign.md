@@ -218,3 +218,28 @@ after 47 s. Finding 8 did not recur, but seed 13 was repeated only at a tenth of
 | `SmallHotNodesDoNotLimitColdPartitions` | Looser for the hot limit, 4.5M rows instead of 2M, since eviction needs no copy. Its subject, the cold limit, is unchanged |
 | Tests of compaction, loop scaling, the batch timer, start positions and 0.1.0 processes | Replaced by tests of the new mechanism, or gone with their code |
 | The other changes up to `0ec5fd7` | Equivalent or stricter |
+
+## Fourth check, before release 0.3.0
+
+### Runs
+
+Measured with `python3 -m tests.faults.operations_campaign DIRECTORY` on 8 shared cores each of a
+32-vCPU virtual machine. Each seed ran once. Later commits to `src/` were not part of any run.
+
+| Server | Options | Load average | Faults | Evictions | Searchable, p95 | Result |
+|---|---|---|---|---|---|---|
+| `fdceba9` | `--seed 31 --duration 480 --import-first` | 3 to 22 | 294 | 427 | 0.41 s | Pass |
+| `e3092d5` | `--seed 32 --duration 420 --log-replicas 5` | 5 to 58 | 170 | 251 | 0.53 s | Pass |
+| `e3092d5` | `--seed 33 --duration 420 --import-first` | 5 to 66 | 226 | 299 | 0.33 s | Pass |
+
+They checked 49,310 writes and 344,313 hits, and restored 8 backups. The campaign imports no versions.
+In a separate run without faults, imported versions survived a repeated import, a backup and a restore.
+
+### Findings
+
+Both come from reading `d7c1767`, and were reproduced on a `SegmentStore`, not on a cluster.
+
+| # | Finding | Cause | State |
+|---|---|---|---|
+| 12 | A read returns an entry of a truncated term, if a misplaced copy of it follows a damaged entry | The search behind the damage accepts the first frame with the index | **Open** |
+| 13 | A damaged entry is not repaired if an abandoned, damaged one precedes it since the last checkpoint | The read reports the earlier index, and `locate_entry` does not cross damage | **Open.** The read fails on that replica until the entry is trimmed |
