@@ -241,5 +241,5 @@ Both come from reading `d7c1767`, and were reproduced on a `SegmentStore`, not o
 
 | # | Finding | Cause | State |
 |---|---|---|---|
-| 12 | A read returns an entry of a truncated term, if a misplaced copy of it follows a damaged entry | The search behind the damage accepts the first frame with the index | **Open** |
+| 12 | A read returns an entry of a truncated term, if a misplaced copy of it follows a damaged entry | The search behind the damage accepts the first frame with the index | Fixed: the read fails if the segment has a second frame with that index. It still accepts the copy if the original is damaged too |
 | 13 | A damaged entry is not repaired if an abandoned, damaged one precedes it since the last checkpoint | The read reports the earlier index, and `locate_entry` does not cross damage | **Open.** The read fails on that replica until the entry is trimmed |

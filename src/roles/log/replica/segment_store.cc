@@ -375,6 +375,9 @@ Result<raft::Entries> SegmentStore::read_from_checkpoint(Index first_index, Inde
     // An entry before `first_index` is never repaired if every peer has trimmed it.
     if (!frame.ok() && location.index < first_index) {
       if (const std::optional<Frame> first_frame = find_frame(reader, first_index)) {
+        // Of two frames with one index, either may be a misplaced one of a truncated term.
+        ASSIGN_OR_RETURN(FrameReader suffix, open_reader(location.segment, reader.get_offset()));
+        if (find_frame(suffix, first_index)) return frame.status();
         frame = *first_frame;
         location.index = first_index;
       }

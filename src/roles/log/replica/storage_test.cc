@@ -146,6 +146,19 @@ TEST_F(StorageTest, DamagedEntryDoesNotHideLaterEntriesOfItsSegment) {
   EXPECT_EQ(storage_->get_segments().take_damaged_index(), 7U);
 }
 
+TEST_F(StorageTest, MisplacedEntryBehindADamagedOneIsNotRead) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 5, 1)}));
+  const std::string stale_frame = read_file(get_segment_path(1)).value().substr(4 * kFrameBytes);
+  ASSERT_OK(storage_->get_segments().append_entries(make_entries(4, 5, 2)));
+  std::string bytes = read_file(get_segment_path(1)).value();
+  bytes.replace(2 * kFrameBytes, kFrameBytes, stale_frame);
+  ASSERT_OK(write_file_atomically(get_segment_path(1), bytes));
+  flip_file_byte(get_segment_path(1), kFrameBytes + 50);
+
+  EXPECT_TRUE(absl::IsDataLoss(read_command(5).status()));
+  EXPECT_EQ(storage_->get_segments().take_damaged_index(), 2U);
+}
+
 TEST_F(StorageTest, OneScanSufficesToRepairEveryDamagedRange) {
   ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 40, 1)}));
   write_snapshot({1, 40});
