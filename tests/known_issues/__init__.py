@@ -1,0 +1,1 @@
+"""One strict expected failure for each known issue of the README."""
