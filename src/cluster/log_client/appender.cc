@@ -15,6 +15,16 @@ constexpr std::size_t kIdBytes = 16;
 constexpr std::chrono::hours kMaxTimeout{1};
 // Bounds the log's table of request IDs even while its clock stands still.
 constexpr std::uint64_t kDeadlineEntryCount = 1'000'000;
+// Bounds the drift between the local clock and the leader's.
+constexpr std::chrono::minutes kMaxLeaderTimeAge{1};
+
+Status make_expired_error() {
+  return absl::UnavailableError("the write reached the log after its deadline");
+}
+
+TimeMs to_milliseconds(Clock::duration duration) {
+  return std::chrono::floor<std::chrono::milliseconds>(duration).count();
+}
 
 pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& options) {
   pb::AppendIdentity identity;
@@ -34,7 +44,9 @@ pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& op
 struct Appender::Operation {
   pb::AppendRequest request;
   Deadline deadline;
-  std::function<Result<TimeMs>()> authorize;
+  Deadline attempt_deadline;  // `deadline`, or the end of the authorization if that is earlier.
+  std::function<Result<Authorization>()> authorize;
+  std::optional<TimeMs> max_expiry_log_time_ms;
   rpc::Callback<pb::AppendResponse> done;
   std::size_t attempt_count = 0;
   bool has_confirmation = false;  // One that was requested for this append.
@@ -59,6 +71,7 @@ void Appender::confirm_commit(const pb::ConfirmRequest& request, Deadline deadli
                         [this, done = std::move(done)](Result<pb::CommitConfirmation> response) {
                           if (response.ok()) {
                             clock_sample_ = {response->log_time_ms(), response->entry_index()};
+                            record_leader_time(response->leader_time());
                             feature_level_ = response->feature_level();
                             replicas_.get_credentials()->raise_min_peer_level(
                                 manifest::get_min_peer_level(feature_level_));
@@ -67,9 +80,15 @@ void Appender::confirm_commit(const pb::ConfirmRequest& request, Deadline deadli
                         });
 }
 
+void Appender::record_leader_time(const pb::LeaderTime& time) {
+  leader_time_ = time;
+  leader_time_received_at_ = Clock::now();
+}
+
 void Appender::send_append(const std::shared_ptr<Operation>& operation) {
   const Status support = manifest::check_write_features(operation->request.write(), feature_level_);
-  if (!clock_sample_ || (!support.ok() && !operation->has_confirmation)) {
+  if (!clock_sample_ || Clock::now() - leader_time_received_at_ > kMaxLeaderTimeAge ||
+      (!support.ok() && !operation->has_confirmation)) {
     operation->has_confirmation = true;
     return confirm_commit({}, operation->deadline, [this, operation](const auto& confirmation) {
       confirmation.ok() ? send_append(operation) : operation->done(confirmation.status());
@@ -81,18 +100,33 @@ void Appender::send_append(const std::shared_ptr<Operation>& operation) {
     rejection.set_message(get_message(support));
     return operation->done(std::move(rejection));
   }
-  const Result<TimeMs> max_deadline_ms = operation->authorize ? operation->authorize() : INT64_MAX;
-  if (absl::IsUnavailable(max_deadline_ms.status()) && Clock::now() < operation->deadline) {
+  const Result<Authorization> authorization =
+      operation->authorize ? operation->authorize() : Authorization();
+  if (absl::IsUnavailable(authorization.status()) && Clock::now() < operation->deadline) {
     return replicas_.get_loop().post_after(kRetryDelay,
                                            [this, operation] { send_append(operation); });
   }
-  if (!max_deadline_ms.ok()) return operation->done(max_deadline_ms.status());
-  const auto timeout = std::chrono::floor<std::chrono::milliseconds>(operation->deadline -
-                                                                     clock_sample_->received_at);
+  if (!authorization.ok()) return operation->done(authorization.status());
+  const TimeMs expiry_ms = authorization->expiry_log_time_ms;
+  if (operation->authorize && !operation->max_expiry_log_time_ms)
+    operation->max_expiry_log_time_ms =
+        expiry_ms + to_milliseconds(operation->deadline - Clock::now());
+  // Only log time exposes a machine that was frozen together with its clocks.
+  if (expiry_ms > operation->max_expiry_log_time_ms.value_or(INT64_MAX))
+    return operation->done(make_expired_error());
+  const TimeMs timeout_ms = to_milliseconds(operation->deadline - clock_sample_->received_at);
   pb::AppendIdentity& identity = *operation->request.mutable_identity();
-  identity.set_deadline_ms(
-      std::min(clock_sample_->log_time_ms + timeout.count(), *max_deadline_ms));
+  identity.set_deadline_ms(std::min(clock_sample_->log_time_ms + timeout_ms, expiry_ms));
   identity.set_deadline_entry_index(clock_sample_->entry_index + kDeadlineEntryCount);
+  operation->attempt_deadline = std::min(operation->deadline, authorization->expires_at);
+  send_attempt(operation);
+}
+
+void Appender::send_attempt(const std::shared_ptr<Operation>& operation) {
+  pb::LeaderTime& leader_deadline = *operation->request.mutable_leader_deadline();
+  leader_deadline.set_clock_id(leader_time_.clock_id());
+  leader_deadline.set_time_ms(leader_time_.time_ms() + to_milliseconds(operation->attempt_deadline -
+                                                                       leader_time_received_at_));
   replicas_.call_leader(
       log_methods::kAppend, {operation, &operation->request}, operation->deadline,
       [this, operation](Result<pb::AppendResponse> response) {
@@ -107,17 +141,22 @@ void Appender::handle_response(const std::shared_ptr<Operation>& operation,
   // A refusal without an entry is not remembered, so it says nothing about other attempts.
   const bool has_entry = response.entry_index() != 0;
   if (has_entry) clock_sample_ = {response.log_time_ms(), response.entry_index()};
+  record_leader_time(response.leader_time());
+  response.clear_leader_time();
   const bool is_expired = response.outcome() == pb::APPEND_OUTCOME_EXPIRED;
   if (has_entry && !is_expired) return operation->done(std::move(response));
 
   if (--operation->attempt_count > 0) {
+    // A new leader refuses a deadline on the clock of its predecessor.
+    if (is_expired && !has_entry && Clock::now() < operation->attempt_deadline)
+      return send_attempt(operation);
     return operation->done(
         absl::UnavailableError("the outcome of an attempt sent to an earlier leader is unknown"));
   }
   if (!is_expired) return operation->done(std::move(response));
-  // The log's clock has jumped past the sample. The only attempt was rejected, so a retry is safe.
+  // A clock sample was outdated. The only attempt was rejected, so a retry is safe.
   if (Clock::now() < operation->deadline) return send_append(operation);
-  operation->done(absl::UnavailableError("the write reached the log after its deadline"));
+  operation->done(make_expired_error());
 }
 
 }  // namespace kestrel::log_client

@@ -25,17 +25,23 @@ namespace kestrel::log_client {
 class Appender;
 class ReplicaSet;
 
+// The log must not accept a write after either time.
+struct Authorization {
+  TimeMs expiry_log_time_ms = INT64_MAX;
+  Deadline expires_at = Deadline::max();
+};
+
 struct AppendOptions {
   // The user's key, which the log remembers for 24 hours after an accepted write. Leave it empty
   // if there is none: the client's own retries are deduplicated regardless.
   std::string idempotency_key = {};
   std::uint64_t key_owner = 0;  // See pb::AppendIdentity.
-  // The log does not accept the write after this time, whatever the local wall clock says.
+  // The log does not accept the write after this time, whatever any wall clock says.
   Deadline deadline = make_deadline(std::chrono::seconds(10));
   // Runs on the client's thread before the write is sent, and again after the log has found it
-  // expired. Returns the log time after which the log must not accept it. After kUnavailable the
-  // append waits and asks again; any other error ends it without a write.
-  std::function<Result<TimeMs>()> authorize = nullptr;
+  // expired. After kUnavailable the append waits and asks again; any other error ends it without a
+  // write. So does an authorization that follows the first by more log time than `deadline` allows.
+  std::function<Result<Authorization>()> authorize = nullptr;
   std::string api_key = {};  // See pb::AppendRequest.
 };
 

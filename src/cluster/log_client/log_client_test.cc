@@ -133,16 +133,26 @@ TEST_F(LogClientTest, ExpiredAppendIsNotRenewedAfterAnAttemptWithUnknownOutcome)
 
 TEST_F(LogClientTest, WriteThatArrivesAfterItsAuthorizationExpiredIsAuthorizedAgain) {
   first.time_ms = 7000;
-  std::deque<Result<TimeMs>> answers = {5000, absl::UnavailableError("stale"),
-                                        absl::UnauthenticatedError("revoked")};
+  std::deque<Result<Authorization>> answers = {Authorization{5000}, absl::UnavailableError("stale"),
+                                               absl::UnauthenticatedError("revoked")};
   const auto authorize = [&] {
-    Result<TimeMs> answer = answers.at(0);
+    Result<Authorization> answer = answers.at(0);
     answers.pop_front();
     return answer;
   };
   const auto response =
       client.append(make_delete_write(1), {.deadline = make_deadline(60s), .authorize = authorize});
   EXPECT_EQ(response.status().code(), StatusCode::kUnauthenticated);
+  EXPECT_EQ(first.deadline_ms, 5000);
+}
+
+TEST_F(LogClientTest, AuthorizedWriteIsNotRenewedAfterMoreLogTimeThanItsTimeout) {
+  first.time_ms = 9'000'000;
+  TimeMs expiry_ms = 5000;
+  const auto authorize = [&] { return Authorization{std::exchange(expiry_ms, 9'004'000)}; };
+  const auto response =
+      client.append(make_delete_write(1), {.deadline = make_deadline(60s), .authorize = authorize});
+  EXPECT_EQ(response.status().code(), StatusCode::kUnavailable);
   EXPECT_EQ(first.deadline_ms, 5000);
 }
 

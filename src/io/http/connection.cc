@@ -30,6 +30,8 @@ void skip_empty_lines(boost::beast::flat_buffer& input) {
 
 const Request& Exchange::get_request() const { return connection_->get_request(); }
 
+bool Exchange::is_abandoned() const { return connection_->is_abandoned(Clock::now()); }
+
 bool Exchange::reserve_response_memory(std::size_t byte_count,
                                        const SharedObject& shared_object) const {
   return connection_->reserve_response_memory(byte_count, shared_object);
@@ -58,6 +60,15 @@ void Connection::begin_request() {
   enter_phase(Phase::kIdle, has_slot() ? limits_.idle_timeout : limits_.header_timeout);
   parse_input();
   if (input_.size() == 0) InputBuffers::release_storage(input_);
+}
+
+void Connection::measure_input_delay() {
+  const Clock::time_point now = Clock::now();
+  last_input_age_ = stream_->get_input_age();
+  const bool is_first_read = phase_ == Phase::kIdle && input_.size() == 0;
+  input_delay_ = is_first_read ? last_input_age_
+                               : input_delay_ + std::min(last_input_age_, now - last_read_at_);
+  last_read_at_ = now;
 }
 
 void Connection::parse_input() {
@@ -90,6 +101,10 @@ void Connection::submit_request() {
   phase_ = Phase::kWaiting;
   deadline_ = Deadline::max();
   request_.received_at = Clock::now();
+  // The last read may have included the start of a pipelined request.
+  request_.arrived_at = last_read_at_ - std::exchange(input_delay_, last_input_age_);
+  // Further pipelined requests may have waited in the client's buffer, where their age is unknown.
+  keeps_alive_ &= request_.received_at - request_.arrived_at < kMaxWriteAge;
   const bool holds_slot = has_slot();
   if (holds_slot || is_public() || flow_.request_class == RequestClass::kControl) {
     keeps_alive_ &= holds_slot;  // Without a slot, the idle timeout is shorter than clients expect.
@@ -244,12 +259,14 @@ void Connection::handle_output_sent() {
   wait_for_input();
 }
 
+bool Connection::is_abandoned(Clock::time_point now) const {
+  return stream_->has_peer_closed() && now - request_.arrived_at >= kMinCancelledReadAge;
+}
+
 void Connection::check_timeout(Clock::time_point now) {
   if (is_closed_) return;
-  if (is_read(flow_.request_class) && (is_waiting() || cancel_) && stream_->has_peer_closed() &&
-      now - request_.received_at >= kMinCancelledReadAge) {
+  if (is_read(flow_.request_class) && (is_waiting() || cancel_) && is_abandoned(now))
     return close();
-  }
   if (now < deadline_ || (queued_at_ && phase_ == Phase::kWriting)) return;
   if (phase_ != Phase::kHeaders && phase_ != Phase::kBody) return close();
   refuse_request(make_error_response(408, "request_timeout", "the request was sent too slowly"));
@@ -282,6 +299,7 @@ void Connection::wait_for_input() { has_input_ended_ ? close() : stream_->set_in
 std::span<char> Connection::get_input_space() {
   thread_local std::array<char, kDrainReadBytes> discarded_bytes;
   if (phase_ == Phase::kDraining) return discarded_bytes;
+  measure_input_delay();
   InputBuffers::acquire_storage(input_);
   // Reading no further than the body's end keeps pipelined requests in the kernel's buffer.
   std::size_t byte_count = kHeaderReadBytes;

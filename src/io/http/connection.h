@@ -43,6 +43,7 @@ class Connection final : public rpc::Stream::Listener,
   void start();
   const Request& get_request() const { return request_; }
   const Flow& get_flow() const { return flow_; }
+  bool is_abandoned(Clock::time_point now) const;
   bool reserve_response_memory(std::size_t byte_count, const SharedObject& shared_object);
   std::size_t get_reserved_response_bytes() const { return reserved_response_bytes_; }
   void send_response(const Response& response);
@@ -71,6 +72,8 @@ class Connection final : public rpc::Stream::Listener,
   enum class Phase { kIdle, kHeaders, kBody, kWaiting, kHandling, kWriting, kDraining };
 
   void begin_request();
+  // Call it before each read, because a read lets the client's remaining bytes arrive.
+  void measure_input_delay();
   void parse_input();
   void submit_request();
   void cancel_handler();
@@ -109,6 +112,10 @@ class Connection final : public rpc::Stream::Listener,
   std::size_t reserved_response_bytes_ = 0;
   // Since when it awaits continue_transfer().
   std::optional<Clock::time_point> queued_at_;
+  Clock::time_point last_read_at_;
+  Clock::duration last_input_age_{};
+  Clock::duration
+      input_delay_{};  // For how long the request had unread input, up to last_read_at_.
   int keyless_read_count_ = 0;
   Phase phase_ = Phase::kIdle;
   Deadline deadline_ = Deadline::max();

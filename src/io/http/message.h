@@ -25,7 +25,13 @@ struct Request {
   TagCondition if_none_match = TagCondition::kAbsent;
   std::string body;
   Clock::time_point received_at;  // When the last byte was read.
+  // received_at, less the time for which the request's bytes waited to be read, for example during
+  // a pause of the process. Exact to within one kernel tick.
+  Clock::time_point arrived_at;
 };
+
+// A request must not take effect later than this after Request::arrived_at.
+inline constexpr std::chrono::seconds kMaxWriteAge{5};
 
 // A response with a larger body needs Exchange::reserve_response_memory().
 inline constexpr std::size_t kSmallResponseBytes = 8 << 10;
@@ -88,6 +94,8 @@ class Exchange {
 
   // Valid until send_response().
   const Request& get_request() const;
+  // Whether the client has disconnected. Shutting down its sending side counts only after 100 ms.
+  bool is_abandoned() const;
   // Counts `byte_count` against the server's memory until the response is sent, unless the request
   // has a reservation already. Requests that retain the same `shared_object` count once. Returns
   // false if the flow holds too much; the response should then be a 429.

@@ -125,6 +125,13 @@ void Stream::set_input_paused(bool is_paused) {
   if (std::exchange(is_input_paused_, is_paused) != is_paused) update_watch();
 }
 
+Clock::duration Stream::get_input_age() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 void Stream::write_bytes(std::string_view bytes) {
   Buffers::acquire_storage(output_);
   output_ += bytes;

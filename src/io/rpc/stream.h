@@ -78,6 +78,8 @@ class Stream {
   bool has_unsent_output() const { return !output_.empty() || !wire_output_.empty(); }
   // Also true if input is paused, or some of it is unread.
   bool has_peer_closed() const { return has_peer_closed_; }
+  // The time since the kernel received the newest input, to within one kernel tick.
+  Clock::duration get_input_age() const;
   int get_descriptor() const { return socket_.get_value(); }
   const SSL* get_session() const { return session_.get(); }
   // For an established client.

@@ -64,7 +64,9 @@ Status check_time_has_passed(log_client::LogClient& log, TimeMs before_time_ms) 
 
 // Responds once this gateway has applied the change, so the client's next request observes it.
 void edit_manifest(const Call& call, ManifestEditor edit, http::Response response) {
-  const Deadline deadline = make_deadline(kAdminTimeout);
+  const std::optional<Deadline> change_deadline = call.begin_change(kAdminTimeout);
+  if (!change_deadline) return;
+  const Deadline deadline = *change_deadline;
   const auto finish = call.bind_to_loop(
       [call, deadline, response = std::move(response)](const Result<LogPosition>& position) {
         if (!position.ok()) return send_admin_error(call, position.status());

@@ -22,6 +22,17 @@ bool Call::read_body(http::JsonVisitor visit) const {
   return status.ok();
 }
 
+std::optional<Deadline> Call::begin_change(Clock::duration timeout) const {
+  const Clock::time_point now = Clock::now();
+  const Clock::duration age = now - get_request().arrived_at;
+  if (age < http::kMaxWriteAge && !exchange.is_abandoned())
+    return now + std::min(timeout, http::kMaxWriteAge - age);
+  send_error(503, "log_unavailable",
+             fmt::format("the request waited for {} ms in the gateway, and was not sent to the log",
+                         age / std::chrono::milliseconds(1)));
+  return std::nullopt;
+}
+
 void Call::start_read(query::ReadSpec spec,
                       std::function<void(const query::ReadResult&)> done) const {
   spec.request.set_client_id(client_id);

@@ -57,6 +57,10 @@ struct Call {
   // Returns false, after sending a 400 or 429, if the body is invalid or memory is short.
   [[nodiscard]] bool read_body(http::JsonVisitor visit) const;
 
+  // Returns the deadline of a change that may take `timeout`. Returns nothing, after sending a 503,
+  // if the client may have given up: the change could then undo the client's later ones.
+  std::optional<Deadline> begin_change(Clock::duration timeout) const;
+
   // Calls `done` with a fresh result, unless it sends an error or the client disconnects.
   void start_read(query::ReadSpec spec, std::function<void(const query::ReadResult&)> done) const;
   // Returns false, after sending a 401, if the gateway's manifest no longer holds the key.

@@ -58,12 +58,16 @@ bool ClusterState::is_ready() const {
   return topology_ && freshness_.is_fresh(history_.get_newest().position, read_clocks());
 }
 
-Result<TimeMs> ClusterState::authorize_write(ClientId client_id) const {
+Result<log_client::Authorization> ClusterState::authorize_write(ClientId client_id) const {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(check_key_exists(topology_->manifest, client_id));
   const LogPosition position = history_.get_newest().position;
-  if (!freshness_.is_fresh(position, read_clocks())) return query::make_stale_error();
-  return freshness_.get_expiry_log_time_ms(position);
+  const query::Instant now = read_clocks();
+  if (!freshness_.is_fresh(position, now)) return query::make_stale_error();
+  const std::chrono::milliseconds remaining_time(query::kFreshnessBoundMs -
+                                                 freshness_.get_staleness_ms(position, now));
+  return log_client::Authorization{freshness_.get_expiry_log_time_ms(position),
+                                   now.steady + remaining_time};
 }
 
 LogPosition ClusterState::get_applied_position() const {

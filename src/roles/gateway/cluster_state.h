@@ -3,7 +3,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "cluster/log_client/log_state.h"
+#include "cluster/log_client/log_client.h"
 #include "cluster/log_client/poll_schedule.h"
 #include "cluster/visibility/rule_history.h"
 #include "roles/gateway/key_identity.h"
@@ -43,7 +43,7 @@ class ClusterState {
   bool is_ready() const;
   // Has the contract of log_client::AppendOptions::authorize: the log accepts the write only within
   // the freshness bound of a state that holds the key, however long this process pauses.
-  Result<TimeMs> authorize_write(ClientId client_id) const;
+  Result<log_client::Authorization> authorize_write(ClientId client_id) const;
   LogPosition get_applied_position() const;
   // Blocks until `position` is applied. Returns false at `deadline`.
   bool wait_for_position(LogPosition position, Deadline deadline) const;

@@ -80,13 +80,15 @@ void append_write(const Call& call,
   }
   pb::Write write;
   if (!call.read_body([&](const auto& body) { read_write(body, write); })) return;
+  const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
+  if (!deadline) return;
   WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
                        write.upload_images().replaces_product(), record::list_versioned_ids(write)};
   call.worker->appends.append(
       std::move(write),
       {.idempotency_key = key.value_or(""),
        .key_owner = call.client_id,
-       .deadline = make_deadline(kWriteTimeout),
+       .deadline = *deadline,
        .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
                                     call.client_id)},
       [call, summary = std::move(summary)](const Result<pb::AppendResponse>& response) {

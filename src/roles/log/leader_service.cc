@@ -15,6 +15,10 @@ constexpr std::chrono::milliseconds kPacingInterval{10};
 
 Status make_initializing_error() { return absl::UnavailableError("the log is initializing"); }
 
+pb::AppendResponse make_expired_rejection() {
+  return make_rejection(pb::APPEND_OUTCOME_EXPIRED, "leader_deadline has passed");
+}
+
 replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMessage> respond) {
   return [respond = std::move(respond)](const Status& status) {
     status.ok() ? respond(pb::EmptyMessage()) : respond(status);
@@ -33,7 +37,11 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
       reader_(reader),
       batcher_(replica_loop, {}, std::bind_front(&replica::Replica::propose, &replica)) {
   server.add_handler(log_methods::kAppend, [this](auto request, auto respond) {
-    append_write(std::move(request), std::move(respond));
+    append_write(std::move(request),
+                 [this, respond = std::move(respond)](Result<pb::AppendResponse> response) {
+                   if (response.ok()) *response->mutable_leader_time() = clock_.get_time();
+                   respond(std::move(response));
+                 });
   });
   server.add_handler(
       log_methods::kHeartbeat, [this](auto node, const auto& respond, auto connection) {
@@ -92,6 +100,7 @@ void LeaderService::add_confirmed_handlers(rpc::Server& server) {
         response.set_entry_index(confirmation.index);
         response.set_record_time_ms(state.time_ms);
         response.set_leader_name(name_);
+        *response.mutable_leader_time() = clock_.get_time();
         response.set_feature_level(state.manifest->feature_level());
         respond(std::move(response));
       });
@@ -161,25 +170,32 @@ void LeaderService::append_write(pb::AppendRequest request,
   *command.mutable_identity() = request.identity();
   *command.mutable_write() = std::move(*request.mutable_write());
   std::string bytes = command.SerializeAsString();
+  const Deadline deadline = clock_.get_deadline(request);
+  if (Clock::now() > deadline)
+    return refuse_write(request.identity(), make_expired_rejection(), respond);
   if (pacer_.try_admit_write(cost, Clock::now()))
     return propose_write(std::move(bytes), request.identity(), cost, std::move(respond));
-  replica_loop_.post_task([this, cost, identity = request.identity(), bytes = std::move(bytes),
-                           respond = std::move(respond)]() mutable {
-    queue_write(std::move(bytes), identity, cost, std::move(respond));
+  replica_loop_.post_task([this, cost, deadline, identity = request.identity(),
+                           bytes = std::move(bytes), respond = std::move(respond)]() mutable {
+    queue_write(std::move(bytes), identity, cost, deadline, std::move(respond));
   });
 }
 
 void LeaderService::queue_write(std::string command, const pb::AppendIdentity& identity,
-                                const WriteCost& cost, rpc::Callback<pb::AppendResponse> respond) {
+                                const WriteCost& cost, Deadline deadline,
+                                rpc::Callback<pb::AppendResponse> respond) {
   const pb::AppendResponse rejection = make_rejection(
       pb::APPEND_OUTCOME_UPLOAD_LIMIT, "the nodes are still applying earlier writes");
   // The retry of a decided write costs the nodes nothing, so it does not wait for them.
   if (state_machine_.find_earlier_response(identity))
     return respond_without_entry(identity, rejection, /*may_wait=*/false, respond);
-  auto decide = [this, cost, identity, rejection, bytes = std::move(command),
+  auto decide = [this, cost, deadline, identity, rejection, bytes = std::move(command),
                  respond = std::move(respond)](bool is_admitted) mutable {
-    if (is_admitted) return propose_write(std::move(bytes), identity, cost, std::move(respond));
-    refuse_write(identity, rejection, respond);
+    if (!is_admitted) return refuse_write(identity, rejection, respond);
+    if (Clock::now() <= deadline)
+      return propose_write(std::move(bytes), identity, cost, std::move(respond));
+    pacer_.finish_write(cost, state_machine_.get_summary().state.position, Clock::now());
+    refuse_write(identity, make_expired_rejection(), respond);
   };
   pacer_.submit_write(cost, std::move(decide), Clock::now());
   schedule_pacing();

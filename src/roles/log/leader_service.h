@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/log/leader_clock.h"
 #include "roles/log/log_state_machine.h"
 #include "roles/log/node_table.h"
 #include "roles/log/pending_writes.h"
@@ -27,7 +28,7 @@ class LeaderService {
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
   // Requires the replica's loop.
   void queue_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
-                   rpc::Callback<pb::AppendResponse> respond);
+                   Deadline deadline, rpc::Callback<pb::AppendResponse> respond);
   void schedule_pacing();
   void schedule_idle_command();
   void propose_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
@@ -45,6 +46,7 @@ class LeaderService {
   replica::Replica& replica_;
   const LogStateMachine& state_machine_;
   const RecordReader reader_;
+  const LeaderClock clock_;
   ProposalBatcher batcher_;
   WritePacer pacer_;
   PendingWrites pending_writes_;
