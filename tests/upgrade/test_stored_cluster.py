@@ -21,7 +21,7 @@ from tests.upgrade.stored_cluster import (
 SETTINGS = {"handoff.age_days": 20_000}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
 def recorded(request, tmp_path):
     archive_path = Path(__file__).parents[1] / f"data/cluster-{request.param}.tar.xz"
     run_command("tar", "--extract", "--file", archive_path, "--directory", tmp_path)
