@@ -9,12 +9,14 @@ namespace kestrel::rpc {
 namespace {
 
 static_assert(kFeatureLevel < 10, "a protocol name has one digit");
+static_assert(kFeatureLevel - kPreviousFeatureLevel == 2, "kProtocols lists three levels");
 
 constexpr unsigned char kNameLength = sizeof("kestrel/0") - 1;
 
 // Each name follows its length. The first is preferred.
 constexpr auto kProtocols = std::to_array<unsigned char>(
-    {kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kFeatureLevel,  //
+    {kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kFeatureLevel,      //
+     kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kFeatureLevel - 1,  //
      kNameLength, 'k', 'e', 's', 't', 'r', 'e', 'l', '/', '0' + kPreviousFeatureLevel});
 
 int select_protocol(SSL* /*session*/, const unsigned char** name, unsigned char* name_length,
