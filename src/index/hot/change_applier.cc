@@ -12,7 +12,7 @@ constexpr std::size_t kMinRememberedRowCount = 128;
 
 bool ChangeApplier::mask_image(ImageId image_id, LogPosition position) {
   bool has_masked_row = false;
-  data_.rows_by_image.visit_candidates(mix_bits(image_id), [&](std::uint32_t row_index) {
+  data_.rows_by_image.visit_candidates(hash_id(image_id), [&](std::uint32_t row_index) {
     if (data_.rows.read_field(row_index, kImageId) != image_id ||
         data_.rows.read_field(row_index, kPosition) >= position) {
       return true;

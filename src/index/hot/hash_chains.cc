@@ -1,8 +1,14 @@
 #include "index/hot/hash_chains.h"
 
 #include <array>
+#include <random>
 
 namespace kestrel::hot {
+
+const std::uint64_t kProcessHashSeed = [] {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}();
 
 HashChains::HashChains(std::size_t max_item_count)
     : heads_(max_item_count / kItemsPerBucket + 1), links_(max_item_count) {
@@ -16,10 +22,8 @@ void HashChains::reserve_items(std::size_t item_count) {
 void HashChains::add_item(std::uint64_t hash,
                           absl::FunctionRef<std::uint64_t(std::uint32_t)> get_hash) {
   const std::uint32_t item = links_.size();
-  std::atomic<std::uint32_t>& head = heads_[get_bucket(hash, heads_.size())];
   links_.resize(item + 1);
-  links_[item].store(head.load(std::memory_order_relaxed), std::memory_order_release);
-  head.store(get_tag(hash) << kItemBits | item, std::memory_order_release);
+  link_item(item, hash);
   if (item >= first_item_ + heads_.size() * kItemsPerBucket) split_next_bucket(get_hash);
 }
 
@@ -36,15 +40,16 @@ void HashChains::unlink_items(std::uint64_t hash,
   }
 }
 
-void HashChains::widen_links() {
-  visit_arrays([](auto& links) {
-    for (std::atomic<std::uint32_t>& link : std::span(links.data(), links.size())) {
-      const std::uint32_t narrow = link.load(std::memory_order_relaxed);
-      if (narrow == 0) continue;
-      link.store(get_tag(std::uint64_t{narrow} << 32) << kItemBits | (narrow % (1U << 27) - 1),
-                 std::memory_order_relaxed);
-    }
-  });
+void HashChains::rehash_items(absl::FunctionRef<std::uint64_t(std::uint32_t)> get_hash) {
+  for (auto& head : std::span(heads_.data(), heads_.size()))
+    head.store(0, std::memory_order_relaxed);
+  for (std::uint32_t item = 0; item < links_.size(); ++item) link_item(item, get_hash(item));
+}
+
+void HashChains::link_item(std::uint32_t item, std::uint64_t hash) {
+  std::atomic<std::uint32_t>& head = heads_[get_bucket(hash, heads_.size())];
+  links_[item].store(head.load(std::memory_order_relaxed), std::memory_order_release);
+  head.store(get_tag(hash) << kItemBits | item, std::memory_order_release);
 }
 
 void HashChains::prefetch_bucket(std::uint64_t hash) const {

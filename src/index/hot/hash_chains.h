@@ -13,10 +13,20 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/bytes.h"
 #include "index/simd/growing_array.h"
 #include "index/simd/prefetch_batch.h"
 
 namespace kestrel::hot {
+
+// Tables in memory use a random seed, so that no client can choose keys that share a bucket.
+// Snapshot files use kStoredHashSeed.
+extern const std::uint64_t kProcessHashSeed;
+inline constexpr std::uint64_t kStoredHashSeed = 0;
+
+inline std::uint64_t hash_id(std::uint64_t id, std::uint64_t seed = kProcessHashSeed) {
+  return mix_bits(id ^ seed);
+}
 
 class HashChains {
  public:
@@ -78,8 +88,9 @@ class HashChains {
     const std::atomic<std::uint32_t>* link_ = nullptr;
   };
 
-  // Converts loaded arrays whose links hold 1 + an item in 27 bits. Requires no readers.
-  void widen_links();
+  // Links every item again. Calls get_hash(item) once for each, in ascending order. Requires no
+  // readers and no dropped items.
+  void rehash_items(absl::FunctionRef<std::uint64_t(std::uint32_t)> get_hash);
 
   template <typename Visit>
   void visit_arrays(const Visit& visit) {
@@ -106,6 +117,7 @@ class HashChains {
   }
   // True if a split of `bucket` began after the table had `bucket_count` buckets.
   bool was_split(std::size_t bucket, std::size_t bucket_count) const;
+  void link_item(std::uint32_t item, std::uint64_t hash);
   void split_next_bucket(absl::FunctionRef<std::uint64_t(std::uint32_t)> get_hash);
 
   simd::GrowingArray<std::atomic<std::uint32_t>> heads_;  // One link per bucket.

@@ -231,7 +231,7 @@ void HotIndex::expire_history(LogPosition position) { data_->states.expire_histo
 Result<std::optional<ImageRow>> HotIndex::find_image(ImageId image_id, index::ReadView view) const {
   const auto guard = data_->epochs.enter_read();
   std::optional<ImageRow> match;
-  data_->rows_by_image.visit_candidates(mix_bits(image_id), [&](std::uint32_t row_index) {
+  data_->rows_by_image.visit_candidates(hash_id(image_id), [&](std::uint32_t row_index) {
     if (data_->rows.read_field(row_index, kImageId) != image_id ||
         !is_row_present(*data_, row_index, view))
       return true;

@@ -43,8 +43,8 @@ Status IndexData::validate_capacity(std::size_t row_count, std::size_t node_coun
                     row_count, node_count, free_row_count, free_node_count);
 }
 
-std::uint64_t hash_vector(const simd::Int8Vector& vector) {
-  return compute_checksum(view_array_bytes(vector));
+std::uint64_t hash_vector(const simd::Int8Vector& vector, std::uint64_t seed) {
+  return compute_checksum(view_array_bytes(vector), seed);
 }
 
 EncodedNode encode_members(const simd::Int8Vector& base,
@@ -139,8 +139,8 @@ void IndexData::append_to_row_tables(const ImageRow& row, VectorId vector_id,
                     row_index == 0 || previous[kMerchantIndex] != merchant_index);
   categories.add_row(categories.add_key(row.category_id), row_index,
                      row_index == 0 || previous[kCategoryId] != row.category_id);
-  rows_by_image.add_item(mix_bits(row.image_id), [&](std::uint32_t item) {
-    return mix_bits(rows.read_field(item, kImageId));
+  rows_by_image.add_item(hash_id(row.image_id), [&](std::uint32_t item) {
+    return hash_id(rows.read_field(item, kImageId));
   });
   products.add_row(row_index);
   rows_by_vector.add_item(vector_hash, [&](std::uint32_t item) {
@@ -155,9 +155,19 @@ void IndexData::reserve_rows(std::size_t row_count) {
 }
 
 void IndexData::prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash) const {
-  rows_by_image.prefetch_bucket(mix_bits(row.image_id));
+  rows_by_image.prefetch_bucket(hash_id(row.image_id));
   products.prefetch_product(row.product_id);
   rows_by_vector.prefetch_bucket(vector_hash);
+}
+
+void IndexData::rehash_tables(std::uint64_t seed) {
+  rows_by_image.rehash_items(
+      [&](std::uint32_t item) { return hash_id(rows.read_field(item, kImageId), seed); });
+  products.rehash_runs(seed);
+  rows_by_vector.rehash_items(
+      [&](std::uint32_t item) { return hash_vector(get_code(read_vector_id(rows, item)), seed); });
+  merchants.rehash_keys(seed);
+  categories.rehash_keys(seed);
 }
 
 void IndexData::finish_load() {

@@ -70,7 +70,7 @@ struct AliasPayload {
   std::uint32_t unused : 2 = 0;
 };
 
-std::uint64_t hash_vector(const simd::Int8Vector& vector);
+std::uint64_t hash_vector(const simd::Int8Vector& vector, std::uint64_t seed = kProcessHashSeed);
 
 // A node that is ready to be added. Encoding it needs no index, so any thread can do that.
 struct EncodedNode {
@@ -115,6 +115,9 @@ struct IndexData {
   void prefetch_buckets(const ImageRow& row, std::uint64_t vector_hash) const;
   // Derives the fields that a snapshot does not store.
   void finish_load();
+  // Converts the hash tables between their stored form and the one in memory. Requires no readers
+  // and no evicted rows.
+  void rehash_tables(std::uint64_t seed);
 
   const graph::Layer& get_bottom_layer() const { return graph.layers[0]; }
   bool is_group(std::uint32_t node_index) const {

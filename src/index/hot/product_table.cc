@@ -11,10 +11,18 @@ void ProductTable::add_row(std::uint32_t row_index) {
   if (!starts_run(row_index)) return;
   if (runs_by_product_.size() % kRunsPerSample == 0) sampled_first_rows_.push_back(row_index);
   const auto hash_row = [&](std::uint32_t row) {
-    return mix_bits(rows_.read_field(row, kProductId));
+    return hash_id(rows_.read_field(row, kProductId));
   };
   runs_by_product_.add_item(hash_row(row_index),
                             [&](std::uint32_t run) { return hash_row(find_first_row(run)); });
+}
+
+void ProductTable::rehash_runs(std::uint64_t seed) {
+  std::uint32_t row_index = 0;
+  runs_by_product_.rehash_items([&](std::uint32_t) {
+    while (!starts_run(row_index)) ++row_index;
+    return hash_id(rows_.read_field(row_index++, kProductId), seed);
+  });
 }
 
 // The last row stays, because the next add_row reads it.

@@ -3,7 +3,6 @@
 // and may visit a row twice.
 #pragma once
 
-#include "base/bytes.h"
 #include "index/hot/hash_chains.h"
 #include "index/hot/row_table.h"
 
@@ -21,15 +20,15 @@ class ProductTable {
   // returns the first row that the table still reads.
   void drop_rows(std::uint32_t first_row);
   std::uint32_t release_dropped_runs();
-  void widen_links() { runs_by_product_.widen_links(); }
+  void rehash_runs(std::uint64_t seed);  // See HashChains::rehash_items.
   [[gnu::always_inline]] void prefetch_product(ProductId product_id) const {
-    runs_by_product_.prefetch_bucket(mix_bits(product_id));
+    runs_by_product_.prefetch_bucket(hash_id(product_id));
   }
 
   // Calls visit(row_index) for the product's rows from `first_row` on, in no particular order.
   template <typename Visit>
   void visit_rows(ProductId product_id, std::uint32_t first_row, const Visit& visit) const {
-    runs_by_product_.visit_candidates(mix_bits(product_id), [&](std::uint32_t run_index) {
+    runs_by_product_.visit_candidates(hash_id(product_id), [&](std::uint32_t run_index) {
       const std::uint32_t begin = find_first_row(run_index);
       if (rows_.read_field(begin, kProductId) != product_id) return true;
       std::uint32_t row_index = begin;

@@ -1,7 +1,5 @@
 #include "index/hot/run_lists.h"
 
-#include "base/bytes.h"
-
 namespace kestrel::hot {
 
 RunLists::RunLists(std::size_t max_key_count, std::size_t max_row_count)
@@ -16,8 +14,7 @@ std::uint32_t RunLists::add_key(std::uint64_t key) {
   lists_[list_index].key = key;
   row_counts_.resize(list_index + 1);
   lists_.resize(list_index + 1);
-  lists_by_key_.add_item(mix_bits(key),
-                         [&](std::uint32_t item) { return mix_bits(get_key(item)); });
+  lists_by_key_.add_item(hash_id(key), [&](std::uint32_t item) { return hash_id(get_key(item)); });
   return list_index;
 }
 
@@ -58,9 +55,13 @@ std::vector<std::uint32_t> RunLists::detach_chunks(std::uint32_t list_index,
   return chunk_indexes;
 }
 
+void RunLists::rehash_keys(std::uint64_t seed) {
+  lists_by_key_.rehash_items([&](std::uint32_t item) { return hash_id(get_key(item), seed); });
+}
+
 std::optional<std::uint32_t> RunLists::find_list(std::uint64_t key) const {
   std::optional<std::uint32_t> match;
-  lists_by_key_.visit_candidates(mix_bits(key), [&](std::uint32_t item) {
+  lists_by_key_.visit_candidates(hash_id(key), [&](std::uint32_t item) {
     if (get_key(item) == key) match = item;
     return !match;
   });

@@ -26,7 +26,7 @@ class RunLists {
   // Returns, once, each chunk that holds only runs before the last one that starts at or before
   // `first_row`. Requires that every visit_runs call stops there at the latest.
   std::vector<std::uint32_t> detach_chunks(std::uint32_t list_index, std::uint32_t first_row);
-  void widen_links() { lists_by_key_.widen_links(); }
+  void rehash_keys(std::uint64_t seed);  // See HashChains::rehash_items.
 
   std::optional<std::uint32_t> find_list(std::uint64_t key) const;
   std::size_t get_list_count() const { return lists_.size(); }

@@ -45,13 +45,6 @@ Status read_arrays(BlockReader& stream, const Header& header, IndexData& data) {
   data.visit_arrays([&](auto& array) {
     if (status.ok()) status = stream.read_array(array);
   });
-  if (header.item_bits == 0) {
-    data.rows_by_image.widen_links();
-    data.products.widen_links();
-    data.rows_by_vector.widen_links();
-    data.merchants.widen_links();
-    data.categories.widen_links();
-  }
   return status;
 }
 
@@ -71,6 +64,7 @@ Status write_snapshot_file(IndexData& data, const Path& path) {
   for (std::uint32_t row_index = 0; row_index < data.rows.size(); ++row_index) {
     if (!data.states.is_searchable(row_index, 0)) delisted_rows.push_back(row_index);
   }
+  data.rehash_tables(kStoredHashSeed);
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
   BlockWriter stream(file);
   Status status = stream.write_bytes(
@@ -92,6 +86,7 @@ Status read_snapshot(const ByteSource& source, IndexData& data) {
   RETURN_IF_ERROR(header.version == 1 ? convert_v1_arrays(stream, data)
                                       : read_arrays(stream, header, data));
   data.finish_load();
+  data.rehash_tables(kProcessHashSeed);
 
   simd::GrowingArray<std::uint32_t> delisted_rows(data.rows.size());
   RETURN_IF_ERROR(stream.read_array(delisted_rows));
