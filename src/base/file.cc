@@ -20,7 +20,11 @@ Path get_parent_directory(const Path& path) {
 }  // namespace
 
 Status make_file_error(int error_number, std::string_view operation, const Path& path) {
-  return absl::ErrnoToStatus(error_number, fmt::format("{} path={}", operation, path.string()));
+  const Status status =
+      absl::ErrnoToStatus(error_number, fmt::format("{} path={}", operation, path.string()));
+  // Abseil also maps the errors of a detached device, such as ENXIO, to kNotFound.
+  const bool is_device_error = absl::IsNotFound(status) && error_number != ENOENT;
+  return is_device_error ? absl::UnknownError(status.message()) : status;
 }
 
 Result<File> File::open(const Path& path, int flags) {
@@ -100,6 +104,17 @@ Result<std::string> read_file(const Path& path) {
   std::string bytes(size, '\0');
   RETURN_IF_ERROR(file.read_at(0, bytes.data(), size));
   return bytes;
+}
+
+Result<std::vector<Path>> list_directory(const Path& directory) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error) return make_file_error(error.value(), "list", directory);
+  return paths;
 }
 
 Status write_file_atomically(const Path& path, std::string_view bytes) {

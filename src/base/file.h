@@ -1,4 +1,4 @@
-// Blocking file I/O. Errors name the path. A missing file is kNotFound, a full disk is
+// Blocking file I/O. Errors name the path. Only a missing file is kNotFound, a full disk is
 // kResourceExhausted, and a read past the end of a file is kDataLoss.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 
@@ -52,6 +53,8 @@ class File {
 Status make_file_error(int error_number, std::string_view operation, const Path& path);
 
 Result<std::string> read_file(const Path& path);
+// Returns every entry's path, in no particular order.
+Result<std::vector<Path>> list_directory(const Path& directory);
 // Writes a temporary file, syncs it and renames it. Durable on return. The mode is 0600.
 Status create_file_atomically(const Path& path,
                               const std::function<Status(const File&)>& write_contents);

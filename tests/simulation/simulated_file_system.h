@@ -46,6 +46,8 @@ class SimulatedFileSystem final : public replica::FileSystem {
   // Like Linux, the failed sync leaves the written bytes readable and never writes them.
   bool should_fail_next_sync = false;
   bool is_full = false;
+  // Called before each read, which fails with an I/O error if it returns true.
+  std::function<bool()> should_fail_read = [] { return false; };
 
  private:
   class Handle;

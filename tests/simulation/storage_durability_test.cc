@@ -1,4 +1,4 @@
-// The replica's files under failed syncs, and under a crash at each step of a change.
+// The replica's files under failed reads and syncs, and under a crash at each step of a change.
 #include <gtest/gtest.h>
 
 #include "roles/log/replica/storage.h"
@@ -93,6 +93,27 @@ TEST_F(StorageDurabilityTest, RepairOfAnOldSegmentThatARestartFindsIsDurable) {
   ASSERT_OK(storage_->get_segments().read_entries(1, 1, 0));
   restart_machine();
   ASSERT_OK(storage_->get_segments().read_entries(1, 1, 0));
+}
+
+TEST_F(StorageDurabilityTest, ReadErrorsFailTheStartAndChangeNoFile) {
+  restart_process();
+  download_snapshot(10, 20);
+  ASSERT_OK(storage_->write_batch({7, 20, make_entries(21, 30)}));
+  int read_count = 0;
+  int first_failure = INT_MAX;
+  disk_.should_fail_read = [&] {
+    const int ordinal = read_count++;
+    return ordinal >= first_failure && ordinal - first_failure < 2;
+  };
+  ASSERT_TRUE(restart_machine().is_complete());
+  const DiskImage image = disk_.copy_image();
+  const int total_read_count = read_count;
+  ASSERT_GT(total_read_count, 5);
+  for (first_failure = 0; first_failure < total_read_count; ++first_failure) {
+    read_count = 0;
+    EXPECT_FALSE(storage_.emplace(options_).load_state().ok()) << first_failure;
+    ASSERT_TRUE(disk_.copy_image() == image) << first_failure;
+  }
 }
 
 TEST_F(StorageDurabilityTest, InterruptedInstallationNeverLooksLikeATrimmedLog) {

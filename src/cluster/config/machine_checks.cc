@@ -69,7 +69,7 @@ Status check_data_directory(const NodeConfig& node) {
   bool has_store = std::ranges::any_of(
       std::array{archive::kOwnerMarkerKey, archive::kCreationMarkerKey,
                  archive::kBackupDescriptorKey},
-      [&](const char* key) { return std::filesystem::is_regular_file(directory / key, error); });
+      [&](const char* key) { return std::filesystem::is_regular_file(directory / key); });
   if (!store::is_s3_url(node.settings.store_url)) {
     const Path root = std::filesystem::weakly_canonical(node.settings.store_url, error);
     has_store |= is_inside(root / "builds", directory / "builds") ||

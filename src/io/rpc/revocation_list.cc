@@ -6,14 +6,13 @@ namespace kestrel::rpc {
 
 Status RevocationList::open_directory(const Path& directory) {
   directory_ = directory;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
-    if (std::uint64_t serial = 0; absl::SimpleAtoi(entry.path().filename().string(), &serial)) {
+  const Result<std::vector<Path>> paths = list_directory(directory);
+  if (absl::IsNotFound(paths.status())) return {};
+  RETURN_IF_ERROR(paths.status());
+  for (const Path& path : *paths) {
+    if (std::uint64_t serial = 0; absl::SimpleAtoi(path.filename().string(), &serial)) {
       stored_serials_.insert(serial);
     }
-  }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    return make_file_error(error.value(), "list", directory);
   }
   serials_ = stored_serials_;
   size_ = serials_.size();

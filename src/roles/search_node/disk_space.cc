@@ -8,11 +8,10 @@ namespace kestrel::search_node {
 
 std::uint64_t measure_directory_bytes(const Path& directory) {
   std::uint64_t byte_count = 0;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+  for (const Path& path : list_directory(directory).value_or(std::vector<Path>())) {
     // A download writes its parts in any order, so its size is not what it occupies.
     struct stat status = {};
-    if (::stat(entry.path().c_str(), &status) == 0) byte_count += status.st_blocks * S_BLKSIZE;
+    if (::stat(path.c_str(), &status) == 0) byte_count += status.st_blocks * S_BLKSIZE;
   }
   return byte_count;
 }

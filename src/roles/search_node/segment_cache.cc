@@ -106,9 +106,9 @@ void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> as
     assigned_paths.insert({get_path(assignment.segment), get_checkpoint_path(assignment.segment),
                            get_delta_directory(assignment.segment)});
   }
-  std::error_code error;  // A missing directory has nothing to remove.
-  for (const auto& entry : std::filesystem::directory_iterator(options_.cache_directory, error)) {
-    if (!assigned_paths.contains(entry.path())) remove_path(entry.path());
+  // After a failed listing, the next call removes the files.
+  for (const Path& path : list_directory(options_.cache_directory).value_or(std::vector<Path>())) {
+    if (!assigned_paths.contains(path)) remove_path(path);
   }
 }
 

@@ -58,12 +58,10 @@ class LocalFileSystem final : public FileSystem {
   }
 
   Result<std::vector<std::string>> list_file_names(const Path& directory) override {
+    ASSIGN_OR_RETURN(const std::vector<Path> paths, list_directory(directory));
     std::vector<std::string> names;
-    std::error_code error;
-    for (const auto& file : std::filesystem::directory_iterator(directory, error)) {
-      names.push_back(file.path().filename());
-    }
-    if (error) return make_file_error(error.value(), "list", directory);
+    names.reserve(paths.size());
+    for (const Path& path : paths) names.push_back(path.filename());
     return names;
   }
 

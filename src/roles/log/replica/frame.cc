@@ -69,20 +69,22 @@ Result<Frame> FrameReader::read_frame() {
   return Frame{header.sequence, bytes.substr(sizeof(header))};
 }
 
-void FrameReader::skip_to_next_magic() {
+Status FrameReader::skip_to_next_magic() {
   for (++offset_; !is_at_end();) {
     const Result<std::string_view> bytes = peek_bytes(sizeof(FrameHeader));
     if (!bytes.ok()) {
       offset_ = std::min(file_size_, offset_ + kReadAheadBytes);
-      continue;
+      if (absl::IsDataLoss(bytes.status())) continue;
+      return bytes.status();
     }
     const std::size_t magic_offset = bytes->find(format_.magic, kMagicOffset);
     if (magic_offset != std::string_view::npos) {
       offset_ += magic_offset - kMagicOffset;
-      return;
+      return {};
     }
     offset_ += bytes->size() - sizeof(FrameHeader) + 1;
   }
+  return {};
 }
 
 Result<std::string_view> FrameReader::peek_bytes(std::uint64_t size) {
@@ -93,7 +95,7 @@ Result<std::string_view> FrameReader::peek_bytes(std::uint64_t size) {
     if (const Status status = file_->read_at(offset_, buffer_.data(), buffer_.size());
         !status.ok()) {
       buffer_.clear();
-      return make_corruption_error(get_message(status));
+      return status;
     }
   }
   return std::string_view(buffer_).substr(offset_ - buffer_offset_);

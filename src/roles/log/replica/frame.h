@@ -29,10 +29,12 @@ class FrameReader {
                                   std::uint64_t offset = 0);
 
   // Returns kDataLoss, without advancing, unless a valid frame starts at the current offset.
-  // Returns kUnimplemented for a valid frame of an unknown version.
+  // Returns kUnimplemented for a valid frame of an unknown version, and an I/O error unchanged:
+  // it says nothing about the stored bytes.
   Result<Frame> read_frame();
   // Advances to the next offset that has the format's magic number, or to the end of the file.
-  void skip_to_next_magic();
+  // After an I/O error it has advanced past the unreadable bytes.
+  Status skip_to_next_magic();
 
   std::uint64_t get_offset() const { return offset_; }
   bool is_at_end() const { return offset_ >= file_size_; }

@@ -1,5 +1,7 @@
 #include "roles/log/replica/segment_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <limits>
 #include <utility>
 
@@ -35,7 +37,7 @@ std::optional<Frame> find_frame(FrameReader& reader, Index index) {
   while (!reader.is_at_end()) {
     const Result<Frame> frame = reader.read_frame();
     if (frame.ok() && frame->sequence == index) return *frame;
-    if (!frame.ok()) reader.skip_to_next_magic();
+    if (!frame.ok()) reader.skip_to_next_magic().IgnoreError();
   }
   return std::nullopt;
 }
@@ -93,6 +95,10 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
   if (precedes_snapshot) ranges.push_back({scan.end.index, snapshot_entry});
   if (!ranges.empty())
     return LogGap{ranges[0], {ranges.begin() + 1, ranges.end()}, scan.last_entry};
+  if (const std::uint64_t size = files_.get_size(scan.end.segment); size > scan.end.offset) {
+    spdlog::warn("truncating the log's torn tail: index={} size_bytes={}", scan.end.index,
+                 size - scan.end.offset);
+  }
   RETURN_IF_ERROR(rewrite_segment(scan.end));
   RETURN_IF_ERROR(set_end(scan.end));
   return std::nullopt;
@@ -106,7 +112,7 @@ Result<bool> SegmentStore::ends_with_entry(Index segment, Index index) const {
     while (!reader.is_at_end()) {
       const Result<Frame> frame = reader.read_frame();
       if (frame.ok() && frame->sequence == index) return true;
-      if (!frame.ok()) reader.skip_to_next_magic();
+      if (!frame.ok()) RETURN_IF_ERROR(reader.skip_to_next_magic());
     }
     if (tail_bytes >= size) return false;
   }
@@ -118,7 +124,7 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     const std::uint64_t offset = reader.get_offset();
     const Result<Frame> frame = reader.read_frame();
     if (absl::IsDataLoss(frame.status())) {
-      reader.skip_to_next_magic();
+      RETURN_IF_ERROR(reader.skip_to_next_magic());
       continue;
     }
     RETURN_IF_ERROR(frame.status());
