@@ -25,8 +25,9 @@ LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, Time
   log.network.loss_percent = scheduler.draw_option({0, 0, 2, 20});
   log.network.duplicate_percent = scheduler.draw_option({0, 5});
   log.network.long_delay_percent = scheduler.draw_option({0, 0, 2, 20});
-  log.store->put_fault = scheduler.draw_element(
-      std::array{PutFault::kNone, PutFault::kLost, PutFault::kCorrupted, PutFault::kDelayed});
+  log.store->put_fault =
+      scheduler.draw_element(std::array{PutFault::kNone, PutFault::kLost, PutFault::kCorrupted,
+                                        PutFault::kDelayed, PutFault::kUnsynced});
 
   scheduler.repeat_task(mean_interval_ms, [this] {
     const int leader = log_.find_leader();

@@ -18,6 +18,10 @@ Status SimulatedStore::put_object(const std::string& key, std::string_view bytes
       scheduler_.schedule_task(scheduler_.draw_between(1, 5000),
                                [this, key, object] { objects_[key] = object; });
       return absl::UnavailableError("the put timed out");
+    case PutFault::kUnsynced:
+      object.is_durable = false;
+      objects_[key] = std::move(object);
+      return absl::UnknownError("the directory's sync failed");
     case PutFault::kCorrupted:
       object.bytes[scheduler_.draw_between(8, bytes.size() - 1)] ^= 1;
       object.is_corrupt = true;
@@ -66,11 +70,18 @@ Status SimulatedStore::delete_object(const std::string& key) {
   return {};
 }
 
+Status SimulatedStore::sync_object(const std::string& key) {
+  RETURN_IF_ERROR(get_object(key).status());
+  objects_[key].is_durable = true;
+  return {};
+}
+
 // Keys are FIRST-LAST, so they are in the order of their first positions.
 LogPosition SimulatedStore::find_archived_position() const {
   LogPosition position = 0;
   for (const auto& [key, object] : objects_) {
-    if (!key.starts_with(archive::kChunkKeyPrefix) || object.is_corrupt) continue;
+    if (!key.starts_with(archive::kChunkKeyPrefix) || object.is_corrupt || !object.is_durable)
+      continue;
     char* separator = nullptr;
     if (std::strtoull(&key[std::strlen(archive::kChunkKeyPrefix)], &separator, 10) > position + 1)
       break;

@@ -9,7 +9,8 @@
 namespace kestrel::simulation {
 
 // What happens to some puts of new log chunks. Only reading the chunk back reveals the first two.
-enum class PutFault { kNone, kLost, kCorrupted, kDelayed };
+// kUnsynced fails, and leaves the chunk readable but not durable.
+enum class PutFault { kNone, kLost, kCorrupted, kDelayed, kUnsynced };
 
 class SimulatedStore final : public store::ObjectStore {
  public:
@@ -23,10 +24,11 @@ class SimulatedStore final : public store::ObjectStore {
   Result<store::ObjectDigest> upload_file(const std::string& key, const Path& source) override;
   Result<std::vector<store::ObjectInfo>> list_objects(const std::string& prefix) override;
   Status delete_object(const std::string& key) override;
+  Status sync_object(const std::string& key) override;
   std::string get_url() const override { return "simulation"; }
   std::shared_ptr<ObjectStore> open_ancestor(std::size_t) const override { return nullptr; }
 
-  // Intact log chunks hold every position up to the returned one.
+  // Intact and durable log chunks hold every position up to the returned one.
   LogPosition find_archived_position() const;
 
   bool is_down = false;
@@ -36,6 +38,7 @@ class SimulatedStore final : public store::ObjectStore {
   struct Object {
     std::string bytes;
     bool is_corrupt = false;
+    bool is_durable = true;
   };
 
   Status check_availability() const;

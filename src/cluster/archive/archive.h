@@ -37,6 +37,7 @@ class Archive {
   // Always reads the store. Returns kDataLoss unless the object holds exactly `range`.
   Result<pb::RecordList> read_chunk(ChunkRange range);
   Status delete_chunk(ChunkRange range);
+  Status sync_chunk(ChunkRange range) { return store_->sync_object(range.get_key()); }
 
   // Returns a chunk that contains `position`, from a small cache if possible.
   Result<std::shared_ptr<const pb::RecordList>> load_chunk_at(LogPosition position);

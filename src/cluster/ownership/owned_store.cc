@@ -76,8 +76,10 @@ Status check_store_is_not_managed(const store::ObjectStore& store) {
     if (ancestor == nullptr) continue;
     const auto owner = read_owner(*ancestor);
     // Credentials may be limited to this store's prefix.
-    if (absl::IsUnavailable(owner.status())) return owner.status();
-    if (!owner.ok() || !*owner) continue;
+    if (absl::IsPermissionDenied(owner.status()) || absl::IsFailedPrecondition(owner.status()))
+      continue;
+    RETURN_IF_ERROR(owner.status());
+    if (!*owner) continue;
     return make_error(StatusCode::kFailedPrecondition,
                       "url={} lies among the objects of the store at url={}; use another location",
                       store.get_url(), ancestor->get_url());
@@ -205,6 +207,10 @@ Result<store::ObjectDigest> OwnedStore::upload_file(const std::string& key, cons
 
 Result<std::vector<store::ObjectInfo>> OwnedStore::list_objects(const std::string& prefix) {
   return run_operation(kList, [&] { return store_->list_objects(prefix); });
+}
+
+Status OwnedStore::sync_object(const std::string& key) {
+  return run_operation(kWrite, [&] { return store_->sync_object(key); });
 }
 
 Status OwnedStore::delete_object(const std::string& key) {

@@ -62,7 +62,7 @@ class DirectoryStore final : public ObjectStore {
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
     RETURN_IF_ERROR(check_root());
     std::vector<ObjectInfo> objects;
-    RETURN_IF_ERROR(list_directory(prefix.substr(0, prefix.rfind('/') + 1), prefix, objects));
+    RETURN_IF_ERROR(collect_objects(prefix.substr(0, prefix.rfind('/') + 1), prefix, objects));
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
   }
@@ -70,8 +70,18 @@ class DirectoryStore final : public ObjectStore {
   Status delete_object(const std::string& key) override {
     RETURN_IF_ERROR(check_root());
     const Path path = root_ / key;
-    if (::unlink(path.c_str()) == 0 || errno == ENOENT) return {};
-    return make_file_error(errno, "unlink", path);
+    if (::unlink(path.c_str()) != 0 && errno != ENOENT)
+      return make_file_error(errno, "unlink", path);
+    // An earlier call may have unlinked the file and failed here.
+    const Status status = sync_directory(path.parent_path());
+    return absl::IsNotFound(status) ? Status() : status;
+  }
+
+  Status sync_object(const std::string& key) override {
+    RETURN_IF_ERROR(check_root());
+    ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
+    RETURN_IF_ERROR(file.sync());
+    return sync_directory(file.get_path().parent_path());
   }
 
   std::string get_url() const override { return root_; }
@@ -107,25 +117,28 @@ class DirectoryStore final : public ObjectStore {
   }
 
   // `directory_key` is empty or ends with '/'.
-  Status list_directory(const std::string& directory_key, const std::string& prefix,
-                        std::vector<ObjectInfo>& objects) {
-    const Path directory = root_ / directory_key;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-         entry.increment(error)) {
-      const std::string key = directory_key + entry->path().filename().string();
+  Status collect_objects(const std::string& directory_key, const std::string& prefix,
+                         std::vector<ObjectInfo>& objects) {
+    const Result<std::vector<Path>> paths = list_directory(root_ / directory_key);
+    if (absl::IsNotFound(paths.status())) return {};
+    RETURN_IF_ERROR(paths.status());
+    for (const Path& path : *paths) {
+      const std::string key = directory_key + path.filename().string();
+      if (!key.starts_with(prefix)) continue;
       struct stat attributes {};
-      if (!key.starts_with(prefix) || ::stat(entry->path().c_str(), &attributes) != 0) continue;
+      if (::stat(path.c_str(), &attributes) != 0) {
+        if (errno == ENOENT) continue;
+        return make_file_error(errno, "stat", path);
+      }
       if (S_ISDIR(attributes.st_mode)) {
-        RETURN_IF_ERROR(list_directory(key + '/', prefix, objects));
+        RETURN_IF_ERROR(collect_objects(key + '/', prefix, objects));
       } else if (!key.ends_with(kTemporaryFileSuffix)) {
         objects.push_back({key, static_cast<std::uint64_t>(attributes.st_size)});
       } else if (get_wall_time_ms() - attributes.st_mtim.tv_sec * 1000 > kMaxTemporaryFileAgeMs) {
         RETURN_IF_ERROR(delete_object(key));
       }
     }
-    if (!error || error == std::errc::no_such_file_or_directory) return {};
-    return make_file_error(error.value(), "list", directory);
+    return {};
   }
 
   const Path root_;

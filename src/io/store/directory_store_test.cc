@@ -23,6 +23,18 @@ class DirectoryStoreTest : public testing::Test {
   std::shared_ptr<ObjectStore> store = open_directory_store(root);
 };
 
+TEST_F(DirectoryStoreTest, FailedStatFailsTheListing) {
+  ASSERT_OK(store->put_object("a", "bytes"));
+  std::filesystem::create_symlink("loop", root / "loop");
+  EXPECT_THAT(get_message(store->list_objects("").status()), testing::HasSubstr("stat path="));
+}
+
+TEST_F(DirectoryStoreTest, DetachedDeviceIsNotAMissingFile) {
+  for (const int error_number : {ENXIO, ENODEV, ENOMEDIUM}) {
+    EXPECT_EQ(make_file_error(error_number, "open", root).code(), StatusCode::kUnknown);
+  }
+}
+
 TEST_F(DirectoryStoreTest, NewStoreIsEmpty) {
   EXPECT_EQ(store->get_object("a").status().code(), StatusCode::kNotFound);
   EXPECT_THAT(store->list_objects("").value(), IsEmpty());

@@ -45,6 +45,9 @@ class ObjectStore {
   virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
   // Succeeds if the object does not exist.
   virtual Status delete_object(const std::string& key) = 0;
+  // Makes a readable object durable. In a directory, it is not if its put failed or was
+  // interrupted. The default suits a store that shows only durable objects.
+  virtual Status sync_object(const std::string& /*key*/) { return {}; }
 
   virtual std::string get_url() const = 0;
   // Returns the store whose URL is shorter by `level_count` names, or null if there is none.

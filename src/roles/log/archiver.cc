@@ -119,6 +119,7 @@ Result<bool> Archiver::archive_next_chunk(bool is_leader) {
   if (settings_.log_trim) {
     ASSIGN_OR_RETURN(const bool is_intact, verify_chunk(*range));
     if (!is_intact) return true;
+    RETURN_IF_ERROR(archive_.sync_chunk(*range));
   }
   set_archived_position(range->last_position);
   return true;
