@@ -20,8 +20,8 @@ constexpr index::WorkUnits kRankedRegionCost = 30;
 // The rows of a run that are prefetched, if it is that long, besides the first.
 constexpr std::uint32_t kPrefetchedRowCount = 4;
 
-// A region scan stops at this multiple of the entries and of the regions that it had read at its
-// last near node, plus the two counts. An effort of 2 squares the multiple.
+// A region scan stops at this multiple of the entries that it had scored and of the regions that it
+// had read at its last near node, plus the two counts. An effort of 2 squares the multiple.
 constexpr float kStopFactor = 1.8F;
 constexpr std::size_t kMinRegionEntryCount = 512;
 constexpr std::size_t kMinRegionCount = 6;
@@ -68,26 +68,31 @@ class RowBatcher {
     return true;
   }
 
-  // Scores the rows of `entries`. Returns false once the matcher is stopped.
+  // Scores those `entries` with a row that passes the filters. Returns false once the matcher is
+  // stopped.
   bool score_entries(std::span<const RegionEntry> entries) {
     const RowRange range = matcher_.get_row_range();
     for (const RegionEntry entry : entries) {
-      if (range.contains(entry.first_row)) data_.rows.prefetch_row(entry.first_row);
+      if (!range.contains(entry.first_row)) continue;
+      data_.rows.prefetch_row(entry.first_row);
+      data_.states.prefetch_row(entry.first_row);
     }
     for (const RegionEntry entry : entries) {
       RowRange rows{std::max(entry.get_rows().begin, range.begin),
                     std::min(entry.get_rows().end, range.end)};
-      while (rows.begin < rows.end && data_.is_removed(rows.begin)) ++rows.begin;
+      while (rows.begin < rows.end && (data_.is_removed(rows.begin) || !passes_filters(rows.begin)))
+        ++rows.begin;
       if (rows.begin < rows.end) add_entry(rows, data_.rows.read_field(rows.begin, kNodeIndex));
     }
     score_batch();
     return matcher_.charge_work(entries.size() * kRowCost);
   }
 
-  // Returns true if a node since the last call was near: it tightened the bound, was
-  // within the bound whatever the filters, or was among this scan's nearest. The last shows
-  // progress under a tight bound from elsewhere, and for a small limit.
+  // Returns true if a node since the last call was near: it tightened the bound, was within the
+  // bound, or was among this scan's nearest. The last shows progress under a tight bound from
+  // elsewhere, and for a small limit.
   bool take_near_flag() { return std::exchange(has_near_node_, false); }
+  std::size_t get_scored_entry_count() const { return scored_entry_count_; }
 
   // Returns the number of rows that were compared with the query.
   std::size_t finish_scan() {
@@ -158,7 +163,7 @@ class RowBatcher {
         offer_rows(node_indexes_[rank], row_ranges_[rank]);
     }
     matcher_.charge_work(count_ * kListedNodeCost);
-    count_ = 0;
+    scored_entry_count_ += std::exchange(count_, 0);
   }
 
   bool is_beyond_merchant_bound(RowRange rows, float distance) const {
@@ -205,6 +210,7 @@ class RowBatcher {
   std::size_t count_ = 0;      // Of the two arrays.
   std::size_t row_count_ = 0;  // Not charged yet.
   std::size_t distance_count_ = 0;
+  std::size_t scored_entry_count_ = 0;
   std::array<float, kNearestNodeCount> nearest_distances_;
   bool has_near_node_ = false;
 };
@@ -308,12 +314,14 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
       kStopFactor, query.effort * index::compute_page_widening(query.excluded_product_ids.size()));
   RowBatcher batcher(matcher);
   absl::InlinedVector<RegionEntry, kBatchSize> batch;
-  std::size_t entry_count = 0;
   std::size_t region_count = 0;  // Of those with entries.
   std::size_t end_entry_count = kMinRegionEntryCount;
   std::size_t end_region_count = kMinRegionCount;
   for (const graph::ScoredNode region : regions) {
-    if (entry_count >= end_entry_count && region_count >= end_region_count) break;
+    if (batcher.get_scored_entry_count() >= end_entry_count && region_count >= end_region_count &&
+        std::isfinite(matcher.get_score_bound())) {
+      break;
+    }
     if (!matcher.charge_work(lists.size() * kFilteredRowCost)) break;
     region_count += std::ranges::any_of(
         lists, [&](const RegionList* list) { return !list->get_entries(region.index).empty(); });
@@ -321,12 +329,11 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
       for (const RegionEntry entry : list->get_entries(region.index)) {
         matcher.get_data().rows.prefetch_block(entry.first_row);
         batch.push_back(entry);
-        ++entry_count;
         if (batch.size() < kBatchSize) continue;
         if (!batcher.score_entries(batch)) return centroids.size() + batcher.finish_scan();
         batch.resize(0);
         if (batcher.take_near_flag()) {
-          end_entry_count = stop_factor * entry_count + kMinRegionEntryCount;
+          end_entry_count = stop_factor * batcher.get_scored_entry_count() + kMinRegionEntryCount;
           end_region_count = stop_factor * region_count + kMinRegionCount;
         }
       }
