@@ -95,13 +95,15 @@ class ColdSegmentFixture : public testing::Test {
     for (std::size_t index = 0; index < rows_.size(); ++index) {
       if (scores[index] < hits.get_score_bound() - 0.01F) continue;
       const ImageRow& row = rows_[index];
+      // A result that a filter or the cap keeps short has no bound, and exact scores are expensive.
+      if (row.is_delisted != 0 || !passes_merchant_filters(query, row.merchant_id) ||
+          scores[index] < hits.get_score_bound(row.merchant_id) - 0.01F) {
+        continue;
+      }
       const index::Hit hit{row.image_id,   row.product_id,     row.merchant_id,
                            row.position,   row.uploaded_at_ms, scorer.compute_score(row.vector),
                            row.category_id};
-      if (row.is_delisted == 0 && passes_merchant_filters(query, row.merchant_id) &&
-          passes_row_filters(query, hit)) {
-        hits.add_hit(hit);
-      }
+      if (passes_row_filters(query, hit)) hits.add_hit(hit);
     }
     return hits.get_hits();
   }

@@ -61,7 +61,7 @@ bool CandidatePool::is_superseded(const Candidate& candidate) const {
 }
 
 void CandidatePool::add_provisional_hit(const Candidate& candidate) {
-  const float score = get_upper_bound(candidate, -kSelectionBias);
+  const float score = std::min(get_upper_bound(candidate, -kSelectionBias), 1.0F);
   if (score <= std::max(provisional_hits_.get_score_bound(), query_.min_score) ||
       candidate.may_fail_filter || taken_pages_.contains(get_page_key(candidate)) ||
       scores_by_product_key_.contains(candidate.product_key)) {
@@ -72,7 +72,9 @@ void CandidatePool::add_provisional_hit(const Candidate& candidate) {
   const float bound = provisional_hits_.get_score_bound();
   if (bound <= admission_bound_) return;
   admission_bound_ = bound;
-  required_bound_ = std::max(required_bound_, bound - candidate.deviation);
+  // A row with a precise estimate is rejected just below the bound, however noisy this candidate
+  // is.
+  required_bound_ = std::max(required_bound_, bound);
 }
 
 void CandidatePool::add_candidate(const Candidate& candidate) {

@@ -418,6 +418,36 @@ TEST_F(SegmentSearchTest, ExactCopiesAmongNoisyOnesRankNewestFirst) {
   }
 }
 
+// A copy that shares a cell with its product's other photo has a far noisier estimate than the
+// rest.
+TEST_F(SegmentSearchTest, NoisyEstimatesDoNotHideReencodedCopies) {
+  constexpr std::size_t kRowsPerCopy = 9;
+  constexpr std::size_t kPhotoCount = 7;
+  std::vector<ImageRow> rows = make_rows(40'000);
+  for (ImageRow& row : rows) {
+    const ImageId id = row.image_id;
+    const ImageId photo = id / kRowsPerCopy % kPhotoCount;
+    row.merchant_id = row.product_id = id / 2;
+    // The copies of the first photo all score 1.
+    row.vector = encode_half_vector(
+        id % kRowsPerCopy == 0
+            ? perturb_vector(synthetic::embed_image(4 * photo), photo == 0 ? 5e-4 : 0.008, id)
+            : synthetic::embed_image(4 * (kPhotoCount + id)));
+  }
+  add_segment(rows);
+  for (std::size_t copy = 0; copy < 10 * kPhotoCount; ++copy) {
+    SearchQuery query = make_query(decode_half_vector(rows[copy * kRowsPerCopy].vector));
+    query.limit = copy % kPhotoCount == 0 ? 10 : 1;
+    expect_exact_result(query);
+  }
+  EXPECT_GE(measure_recall([](SearchQuery& query, auto seed) {
+              const ImageId photo = 1 + seed % (kPhotoCount - 1);
+              query.vector = perturb_vector(synthetic::embed_image(4 * photo), 0.2, ~seed);
+              query.limit = 1;
+            }),
+            kMinRecall);
+}
+
 TEST_F(SegmentSearchTest, CopiesRankByUploadTimeBeforePosition) {
   std::vector<ImageRow> rows = make_rows(2000);
   for (ImageRow& row : rows) {
