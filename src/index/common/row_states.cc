@@ -42,6 +42,7 @@ void RowStates::initialize_delisted(std::uint32_t row_index) { store_flags(row_i
 void RowStates::restore_flags(std::string_view encoded_flags) {
   const std::size_t row_count =
       std::min<std::size_t>(encoded_flags.size() * kRowsPerEncodedByte, max_row_count_);
+  const std::lock_guard lock(mutex_);
   for (std::uint32_t row_index = 0; row_index < row_count; ++row_index) {
     const auto byte = static_cast<std::uint8_t>(encoded_flags[row_index / kRowsPerEncodedByte]);
     const unsigned flags = (byte >> (row_index % kRowsPerEncodedByte * 2)) & (kMasked | kDelisted);

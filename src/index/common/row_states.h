@@ -44,7 +44,7 @@ class RowStates {
   // Sets the flag without history, for a row that readers cannot reach yet.
   void initialize_delisted(std::uint32_t row_index);
   // Replaces the flags of the first rows with an encode_flags result. Requires that no row has
-  // changed, and that there is no reader yet.
+  // changed. A concurrent reader may get the earlier flags.
   void restore_flags(std::string_view encoded_flags);
   // The next two methods have no effect if the row is masked or already has the flag value.
   void mask_row(std::uint32_t row_index, LogPosition position);

@@ -146,5 +146,16 @@ TEST(RowStatesTest, ProcessCountsRetainedChanges) {
   EXPECT_EQ(count_retained_row_changes(), 0);
 }
 
+// A node reports the usage of a segment while it restores the segment's masks.
+TEST(RowStatesTest, CountOverlapsARestore) {
+  constexpr std::uint32_t kRowCount = 400'000;
+  RowStates states(kRowCount);
+  const std::string masked_flags(RowStates::get_encoded_size(kRowCount), '\x55');
+  const std::jthread writer([&] { states.restore_flags(masked_flags); });
+  std::uint64_t masked_count = 0;
+  while (masked_count == 0) masked_count = states.count_masked(0);
+  EXPECT_EQ(masked_count, kRowCount);
+}
+
 }  // namespace
 }  // namespace kestrel::index
