@@ -37,7 +37,7 @@ class CappedSearch {
     MerchantFilter visibility = *query_.visibility;
     visibility.restrict_to(query.merchant_ids);
     query.visibility = &visibility;
-    query.limit = hits_.get_candidates_per_merchant();
+    query.limit = std::max(hits_.get_candidates_per_merchant(), kCalibratedLimit);
     query.min_score = std::max(query.min_score, hits_.get_score_bound(merchant_id));
     HitCollector merchant_hits(query.limit, query.group_by_product);
     run_pass(query, merchant_hits);

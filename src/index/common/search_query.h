@@ -11,6 +11,10 @@
 
 namespace kestrel::index {
 
+// The stop rules of the indexes and of routing are calibrated for the bound of this many hits. A
+// caller that needs fewer searches for this many, and truncates the result.
+inline constexpr std::uint32_t kCalibratedLimit = 10;
+
 // Selects rows with positions in (after_position, read_position], with the masks and listing
 // state that they had at exactly read_position.
 struct ReadView {

@@ -7,7 +7,9 @@ namespace {
 void search_by_vector(const Call& call, SearchRequest& request) {
   call.worker->services.recent_queries.offer_search(request.spec);
   call.start_read(std::move(request.spec),
-                  [call, allows_partial = request.allows_partial](const query::ReadResult& result) {
+                  [call, allows_partial = request.allows_partial,
+                   max_hit_count = request.max_hit_count](query::ReadResult result) {
+                    if (result.images.size() > max_hit_count) result.images.resize(max_hit_count);
                     const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
                     call.worker->metrics.record_search(result, elapsed);
                     if (result.coverage.is_partial() && !allows_partial)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "index/common/search_query.h"
 #include "roles/gateway/api_values.h"
 
 namespace kestrel::gateway {
@@ -41,12 +42,17 @@ void read_categories(const JsonValue& value, pb::SearchOperation& search) {
 }
 
 // A limit that the listed merchants cannot fill would make every partition scan all their images.
-void simplify_merchant_cap(pb::SearchOperation& search) {
-  if (search.max_per_merchant() > 0 && !search.merchant_ids().empty()) {
-    search.set_limit(
-        std::min(search.limit(), search.max_per_merchant() * search.merchant_ids_size()));
-  }
-  if (search.max_per_merchant() >= search.limit()) search.clear_max_per_merchant();
+std::uint32_t clamp_limit(const pb::SearchOperation& search, std::uint32_t limit) {
+  if (search.max_per_merchant() == 0 || search.merchant_ids().empty()) return limit;
+  return std::min(limit, search.max_per_merchant() * search.merchant_ids_size());
+}
+
+// Replaces the client's limit and merchant cap with those that the nodes search for.
+void plan_limits(SearchRequest& request) {
+  pb::SearchOperation& search = *request.spec.request.mutable_search();
+  request.max_hit_count = clamp_limit(search, search.limit());
+  if (search.max_per_merchant() >= request.max_hit_count) search.clear_max_per_merchant();
+  search.set_limit(clamp_limit(search, std::max(request.max_hit_count, index::kCalibratedLimit)));
 }
 
 // Upload times are whole milliseconds, so these convert exclusive bounds to inclusive ones.
@@ -111,7 +117,7 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   } else if (request.excludes_source_product && !request.image_id) {
     body.report_error("exclude_source_product requires image_id");
   }
-  simplify_merchant_cap(search);
+  plan_limits(request);
   if (match_score) {
     spec.match_score = *match_score;
   } else if (spec.tiers == query::TierSelection::kAuto) {

@@ -7,7 +7,8 @@
 namespace kestrel::gateway {
 
 struct SearchRequest {
-  query::ReadSpec spec;  // Its vector is unset if `image_id` is present.
+  query::ReadSpec spec;             // Its vector is unset if `image_id` is present.
+  std::uint32_t max_hit_count = 0;  // Of the response. The limit in `spec` may be higher.
   std::optional<ImageId> image_id;
   bool excludes_source_product = false;
   bool allows_partial = true;
