@@ -197,6 +197,24 @@ TEST_F(StorageTest, DiscardingGapKeepsPrefix) {
   EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 6}));
 }
 
+TEST_F(StorageTest, DiscardingGapBelowSnapshotKeepsLaterEntries) {
+  write_three_segments();
+  write_snapshot({1, 13});
+  // The end of an old segment, the segment that spans the snapshot, and the snapshot's entry.
+  for (const auto [segment, index] : {std::pair<Index, Index>{1, 5}, {11, 12}, {13, 13}}) {
+    flip_file_byte(get_segment_path(segment), (index - segment) * kFrameBytes);
+    for (int step = 0; step < 2; ++step) {
+      if (const auto gap = reopen_storage().value().gap) {
+        ASSERT_OK(storage_->discard_gap(*gap, 13));
+      }
+    }
+    ASSERT_EQ(reopen_and_get_last_entry(), (EntryId{1, 15}));
+    EXPECT_EQ(storage_->get_segments().get_first_index(), index + 1);
+    EXPECT_EQ(read_command(index + 1).value(), index + 1);
+    EXPECT_TRUE(reopen_storage()->lacks_prefix());
+  }
+}
+
 TEST_F(StorageTest, LogThatContradictsSnapshotIsDiscarded) {
   write_three_segments();
   write_snapshot({2, 8});
