@@ -162,6 +162,8 @@ TEST(LogScenarioTest, ForcedRecoverySkipsTermsThatSilentMemberMayHaveUsed) {
   test.restart_with_disk(test.b, {});
   EXPECT_FALSE(test.commit_command());
   test.get_driver(test.b).force_recovery();
+  EXPECT_FALSE(test.commit_command()) << "one replica of three was forced";
+  test.get_driver(test.c).force_recovery();
   EXPECT_TRUE(test.commit_command());
   EXPECT_GT(test.log.get_consensus(test.c).get_term(), 100'000);
 }

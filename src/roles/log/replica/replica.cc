@@ -101,7 +101,7 @@ class ThreadedEnvironment final : public Environment {
     add_checked_handler(kDeliverMethod, [this, &driver](wire::DeliverRequest request,
                                                         const auto& respond) {
       post_task(Thread::kLoop, 0, [this, &driver, request = std::move(request), respond]() mutable {
-        transport_->observe_sender(request.message().sender());
+        transport_->observe_sender(request.message().sender(), request.sender_address());
         driver.handle_delivery(std::move(request));
         acknowledge_delivery(respond);
       });

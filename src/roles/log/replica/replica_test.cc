@@ -127,7 +127,7 @@ TEST_F(ReplicaTest, RestartBesideDeadMemberWaitsForOverride) {
   stop_replicas({0, 1});
   start_replicas({1});
   EXPECT_TRUE(stays_recovering(1));
-  get_replica(1).force_recovery();
+  for (const int index : {1, 2}) get_replica(index).force_recovery();
   append_commands(1);
   expect_recovered({1, 2});
 }

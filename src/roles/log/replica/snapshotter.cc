@@ -71,6 +71,8 @@ bool Snapshotter::is_snapshot_due() const {
 void Snapshotter::take_snapshot() {
   if (!captured_snapshot_) {
     if (!is_snapshot_due()) return;
+    // A requirement that arises from here on needs a later state.
+    is_snapshot_required_ = false;
     captured_snapshot_ = applier_.capture_snapshot();
     captured_index_ = applier_.get_applied_index();
     applied_bytes_at_snapshot_ = applier_.get_applied_bytes();
@@ -86,7 +88,7 @@ void Snapshotter::take_snapshot() {
         return snapshots.get_size(summary.last_index());
       },
       [this](const Result<std::uint64_t>& size) {
-        is_snapshot_required_ = !size.ok();
+        is_snapshot_required_ |= !size.ok();
         if (!size.ok()) {
           spdlog::error("cannot write a log snapshot: {}", get_message(size.status()));
           return context_.jobs.delay_job(snapshot_job_, kSnapshotRetryDelayMs);

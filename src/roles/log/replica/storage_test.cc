@@ -201,7 +201,7 @@ TEST_F(StorageTest, DiscardingGapBelowSnapshotKeepsLaterEntries) {
   write_three_segments();
   write_snapshot({1, 13});
   // The end of an old segment, the segment that spans the snapshot, and the snapshot's entry.
-  for (const auto [segment, index] : {std::pair<Index, Index>{1, 5}, {11, 12}, {13, 13}}) {
+  for (const auto& [segment, index] : {std::pair<Index, Index>{1, 5}, {11, 12}, {13, 13}}) {
     flip_file_byte(get_segment_path(segment), (index - segment) * kFrameBytes);
     for (int step = 0; step < 2; ++step) {
       if (const auto gap = reopen_storage().value().gap) {

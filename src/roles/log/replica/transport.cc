@@ -11,10 +11,10 @@ constexpr std::size_t kMinBytesPerMs = 1000;
 }  // namespace
 
 void Transport::send_request(const std::string& address, const wire::DeliverRequest& request) {
-  Peer& peer = peers_[request.message().recipient()];
+  Peer& peer = peers_[{request.message().recipient(), address}];
   if (Clock::now() < peer.reconnect_time) return;
   // After a partition heals, a new connection works long before TCP retransmits on the old one.
-  if (!peer.channel || peer.has_timed_out || peer.channel->get_address() != address) {
+  if (!peer.channel || peer.has_timed_out) {
     peer.channel = std::make_unique<rpc::Channel>(loop_, credentials_, address);
     peer.outstanding_bytes = 0;
     peer.has_timed_out = false;

@@ -16,7 +16,9 @@ class Transport {
 
   void send_request(const std::string& address, const wire::DeliverRequest& request);
   // Ends the delay before the next connection to a peer that is known to be running.
-  void observe_sender(const std::string& name) { peers_[name].reconnect_time = {}; }
+  void observe_sender(const std::string& name, const std::string& address) {
+    peers_[{name, address}].reconnect_time = {};
+  }
 
  private:
   struct Peer {
@@ -28,7 +30,8 @@ class Transport {
 
   const rpc::Credentials credentials_;
   rpc::EventLoop& loop_;
-  std::map<std::string, Peer> peers_;
+  // By name and address.
+  std::map<std::pair<std::string, std::string>, Peer> peers_;
 };
 
 }  // namespace kestrel::replica
