@@ -50,10 +50,12 @@ Result<Answers> read_cold_segment(const Path& path) {
 
 Result<Answers> read_row_file(const Path& path) {
   ASSIGN_OR_RETURN(const auto store, store::open_object_store({.url = path.parent_path()}));
-  ASSIGN_OR_RETURN(const auto sections, row_file::read_directory(*store, path.filename()));
+  const store::RangeReader read_range =
+      std::bind_front(&store::ObjectStore::get_object_range, store, path.filename().string());
+  ASSIGN_OR_RETURN(const auto sections, row_file::read_directory(read_range, path.filename()));
   Answers answers;
   for (const row_file::Section& section : sections) {
-    const auto rows = row_file::read_section(*store, path.filename(), section);
+    const auto rows = row_file::read_section(read_range, path.filename(), section);
     if (rows.ok()) {
       answers.emplace_back(
           fmt::format("{}{}", view_object_bytes(section), view_array_bytes(*rows)));

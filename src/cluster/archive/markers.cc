@@ -1,6 +1,8 @@
 #include "cluster/archive/markers.h"
 
+#include "base/bytes.h"
 #include "cluster/archive/envelope.h"
+#include "io/store/content_claim.h"
 
 namespace kestrel::archive {
 namespace {
@@ -8,6 +10,24 @@ namespace {
 constexpr std::string_view kDescriptorMagic = "KBAK";
 
 }  // namespace
+
+Status claim_origin(store::ObjectStore& store, const pb::BackupDescriptor& backup) {
+  Status status =
+      store::claim_contents(store, kOriginMarkerKey,
+                            fmt::format("position={} checksum={:016x}", backup.position(),
+                                        compute_checksum(backup.SerializeAsString())));
+  if (!absl::IsAlreadyExists(status)) return status;
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the restore of another backup or a new log has begun in the object store at url={}; finish "
+      "that restore, or create a cluster with a new store.url and empty data directories",
+      store.get_url());
+}
+
+Status create_descriptor(store::ObjectStore& store, const std::string& key,
+                         const pb::BackupDescriptor& descriptor) {
+  return store::claim_contents(store, key, encode_envelope(kDescriptorMagic, descriptor));
+}
 
 Status write_descriptor(store::ObjectStore& store, const std::string& key,
                         const pb::BackupDescriptor& descriptor) {

@@ -14,9 +14,18 @@ inline constexpr const char* kBackupDescriptorKey = "backup";
 // their disks do not start an empty cluster.
 inline constexpr const char* kCreationMarkerKey = "log/created";
 // A descriptor of the backup that a new log must replay. Its position is 0 while `kestrel restore`
-// is copying objects. Deleted before the log accepts its first write.
+// is copying objects. Has no effect once the creation marker exists.
 inline constexpr const char* kRestoreMarkerKey = "log/restore";
+// Identifies the only backup that the store may receive, or its absence. Never replaced.
+inline constexpr const char* kOriginMarkerKey = "log/origin";
 
+// Decides that the store's log begins with `backup`, or empty if its position is 0. Idempotent.
+// Returns kFailedPrecondition if another origin was claimed.
+Status claim_origin(store::ObjectStore& store, const pb::BackupDescriptor& backup);
+
+// Like write_descriptor, but returns kAlreadyExists instead of replacing another descriptor.
+Status create_descriptor(store::ObjectStore& store, const std::string& key,
+                         const pb::BackupDescriptor& descriptor);
 Status write_descriptor(store::ObjectStore& store, const std::string& key,
                         const pb::BackupDescriptor& descriptor);
 Result<pb::BackupDescriptor> read_descriptor(store::ObjectStore& store, const std::string& key);

@@ -38,6 +38,11 @@ pb::Manifest make_initial_manifest() {
   return manifest;
 }
 
+void skip_ids(pb::Manifest& manifest, std::uint32_t random_value) {
+  constexpr std::uint64_t kMinSkippedIdCount = 1 << 24;
+  allocate_ids(manifest, kMinSkippedIdCount + random_value);
+}
+
 std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count) {
   const std::uint64_t first_id = manifest.last_id() + 1;
   manifest.set_last_id(manifest.last_id() + id_count);

@@ -64,6 +64,9 @@ pb::Manifest make_initial_manifest();
 
 // Returns the first of `id_count` consecutive unused IDs.
 std::uint64_t allocate_ids(pb::Manifest& manifest, std::uint64_t id_count = 1);
+// Leaves a random range of IDs unused. A history that a restore or a forced recovery discarded may
+// have allocated the next IDs, and its processes may still write objects under them.
+void skip_ids(pb::Manifest& manifest, std::uint32_t random_value);
 
 // The committed and the staged trees of both tiers, also the empty ones.
 std::vector<const pb::RoutingTree*> list_routing_trees(const pb::Manifest& manifest);

@@ -86,12 +86,24 @@ std::string encode_row_file(std::span<const ImageRow> rows,
   return bytes;
 }
 
-Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key,
+std::uint32_t get_file_checksum(std::string_view encoded_file) {
+  Header header;
+  encoded_file.copy(reinterpret_cast<char*>(&header), sizeof(Header));
+  return static_cast<std::uint32_t>(header.directory_checksum);
+}
+
+std::uint32_t compute_file_checksum(std::span<const Section> directory) {
+  return static_cast<std::uint32_t>(compute_checksum(view_array_bytes(directory), sizeof(Header)));
+}
+
+Result<std::vector<Section>> read_directory(const store::RangeReader& read_range,
+                                            const std::string& key,
                                             std::uint32_t max_section_count) {
-  Result<std::string> bytes =
-      store.get_object_range(key, 0, sizeof(Header) + max_section_count * sizeof(Section));
+  Result<std::string> bytes = read_range(0, sizeof(Header) + max_section_count * sizeof(Section));
   // A file with few rows is shorter than the largest directory.
-  if (max_section_count > 0 && absl::IsDataLoss(bytes.status())) return read_directory(store, key);
+  if (max_section_count > 0 && absl::IsDataLoss(bytes.status())) {
+    return read_directory(read_range, key);
+  }
   RETURN_IF_ERROR(bytes.status());
   Header header;
   std::memcpy(&header, bytes->data(), std::min(bytes->size(), sizeof(Header)));
@@ -103,18 +115,16 @@ Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std
                       header.version, key);
   }
   const std::uint64_t directory_size = header.section_count * sizeof(Section);
-  bytes = header.section_count <= max_section_count
-              ? bytes->substr(sizeof(Header), directory_size)
-              : store.get_object_range(key, sizeof(Header), directory_size);
+  bytes = header.section_count <= max_section_count ? bytes->substr(sizeof(Header), directory_size)
+                                                    : read_range(sizeof(Header), directory_size);
   RETURN_IF_ERROR(bytes.status());
   return decode_array<Section>(*bytes, key, sizeof(Header), header.directory_checksum);
 }
 
-Result<std::vector<ImageRow>> read_section(store::ObjectStore& store, const std::string& key,
-                                           const Section& section) {
-  ASSIGN_OR_RETURN(
-      const std::string bytes,
-      store.get_object_range(key, section.offset, section.row_count * sizeof(ImageRow)));
+Result<std::vector<ImageRow>> read_section(const store::RangeReader& read_range,
+                                           const std::string& key, const Section& section) {
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   read_range(section.offset, section.row_count * sizeof(ImageRow)));
   return decode_array<ImageRow>(bytes, key, section.offset, section.checksum);
 }
 

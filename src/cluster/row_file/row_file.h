@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/image_row.h"
-#include "io/store/object_store.h"
+#include "io/store/file_transfer.h"
 
 namespace kestrel::row_file {
 
@@ -28,10 +28,16 @@ inline constexpr std::uint64_t kNoSection = UINT64_MAX;
 std::string encode_row_file(std::span<const ImageRow> rows,
                             std::span<const std::uint64_t> section_ids);
 
+// Identifies a file's contents: the directory that it covers holds the checksum of every section.
+std::uint32_t get_file_checksum(std::string_view encoded_file);
+std::uint32_t compute_file_checksum(std::span<const Section> directory);
+
 // Returns the non-empty sections in ascending ID. An upper bound of their count saves a request.
-Result<std::vector<Section>> read_directory(store::ObjectStore& store, const std::string& key,
+// `key` names the file in error messages.
+Result<std::vector<Section>> read_directory(const store::RangeReader& read_range,
+                                            const std::string& key,
                                             std::uint32_t max_section_count = 0);
-Result<std::vector<ImageRow>> read_section(store::ObjectStore& store, const std::string& key,
-                                           const Section& section);
+Result<std::vector<ImageRow>> read_section(const store::RangeReader& read_range,
+                                           const std::string& key, const Section& section);
 
 }  // namespace kestrel::row_file

@@ -100,5 +100,21 @@ TEST_F(RowFileTest, ReadsGoldenFile) {
   EXPECT_EQ(*rows, (std::vector{make_row(0), make_row(2)}));
 }
 
+TEST_F(RowFileTest, ValidFileWithOtherRowsIsDataLoss) {
+  RowSetWriter writer(*store, "set", 1);
+  for (const int index : {0, 1}) ASSERT_OK(writer.add_row(make_row(index), 0));
+  const pb::RowSet row_set = writer.finish_files().value();
+  ASSERT_OK(read_all_rows(*store, row_set));
+  const std::string first_file = store->get_object("set-000000.rows").value();
+  ASSERT_OK(verify_file_rows(first_file, row_set, 0));
+  const std::string other_section =
+      encode_row_file(std::vector{make_row(1)}, std::vector<std::uint64_t>{7});
+  for (const std::string& bytes : {first_file, other_section}) {
+    ASSERT_OK(store->put_object("set-000001.rows", bytes));
+    EXPECT_TRUE(absl::IsDataLoss(read_all_rows(*store, row_set).status()));
+    EXPECT_TRUE(absl::IsDataLoss(verify_file_rows(bytes, row_set, 1)));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::row_file

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "cluster/manifest/retention.h"
 
@@ -13,23 +14,51 @@ constexpr std::size_t kMaxFileDownloadCount = 6;
 constexpr std::size_t kMaxSectionDownloadCount = 24;
 constexpr std::size_t kMaxUploadCount = 3;
 
+Result<std::vector<ImageRow>> read_verified_rows(const store::RangeReader& read_range,
+                                                 const pb::RowSet& row_set,
+                                                 std::uint64_t file_index,
+                                                 const SectionFilter& select_section) {
+  const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
+  const auto sections = read_directory(read_range, key, row_set.max_section_count());
+  if (absl::IsNotFound(sections.status())) {
+    return make_error(StatusCode::kDataLoss, "row file is missing: key={}", key);
+  }
+  RETURN_IF_ERROR(sections.status());
+  if (std::cmp_less(file_index, row_set.file_checksums_size())) {
+    const std::uint32_t expected = row_set.file_checksums(file_index);
+    if (const std::uint32_t actual = compute_file_checksum(*sections); actual != expected) {
+      return make_error(StatusCode::kDataLoss,
+                        "row file differs from the manifest: key={} expected={:#x} actual={:#x}",
+                        key, expected, actual);
+    }
+  }
+  const auto section = std::ranges::find(*sections, row_set.section_id(), &Section::id);
+  if (section == sections->end() ||
+      (select_section && select_section(*section) != SectionChoice::kRead)) {
+    return std::vector<ImageRow>();
+  }
+  return read_section(read_range, key, *section);
+}
+
 }  // namespace
 
 Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
                                              std::uint64_t file_index,
                                              const SectionFilter& select_section) {
   const std::string key = manifest::make_row_file_key(row_set.key_prefix(), file_index);
-  const auto sections = read_directory(store, key, row_set.max_section_count());
-  if (absl::IsNotFound(sections.status())) {
-    return make_error(StatusCode::kDataLoss, "row file is missing: key={}", key);
-  }
-  RETURN_IF_ERROR(sections.status());
-  const auto section = std::ranges::find(*sections, row_set.section_id(), &Section::id);
-  if (section == sections->end() ||
-      (select_section && select_section(*section) != SectionChoice::kRead)) {
-    return std::vector<ImageRow>();
-  }
-  return read_section(store, key, *section);
+  return read_verified_rows(std::bind_front(&store::ObjectStore::get_object_range, &store, key),
+                            row_set, file_index, select_section);
+}
+
+Status verify_file_rows(std::string_view bytes, const pb::RowSet& row_set,
+                        std::uint64_t file_index) {
+  const auto read_range = [&](std::uint64_t offset, std::uint64_t size) -> Result<std::string> {
+    if (offset <= bytes.size() && size <= bytes.size() - offset) {
+      return std::string(bytes.substr(offset, size));
+    }
+    return make_error(StatusCode::kDataLoss, "row file is truncated: size_bytes={}", bytes.size());
+  };
+  return read_verified_rows(read_range, row_set, file_index, {}).status();
 }
 
 Status read_row_sets(store::ObjectStore& store, const RowSets& row_sets, const RowVisitor& visit,
@@ -76,16 +105,17 @@ Status RowSetWriter::add_row(const ImageRow& row, std::uint64_t section_id) {
 Result<pb::RowSet> RowSetWriter::finish_files() {
   if (!rows_.empty()) start_upload();
   RETURN_IF_ERROR(uploads_.wait_for_uploads(0));
-  pb::RowSet row_set;
-  row_set.set_key_prefix(key_prefix_);
-  row_set.set_file_count(file_count_);
-  return row_set;
+  return row_set_;
 }
 
 void RowSetWriter::start_upload() {
-  uploads_.start_upload(
-      [this, key = manifest::make_row_file_key(key_prefix_, file_count_++),
-       bytes = encode_row_file(rows_, section_ids_)] { return store_.put_object(key, bytes); });
+  std::string key = manifest::make_row_file_key(row_set_.key_prefix(), row_set_.file_count());
+  std::string bytes = encode_row_file(rows_, section_ids_);
+  row_set_.set_file_count(row_set_.file_count() + 1);
+  row_set_.add_file_checksums(get_file_checksum(bytes));
+  uploads_.start_upload([this, key = std::move(key), bytes = std::move(bytes)] {
+    return store_.put_object(key, bytes);
+  });
   rows_.clear();
   section_ids_.clear();
 }

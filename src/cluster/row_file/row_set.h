@@ -22,11 +22,15 @@ enum class SectionChoice {
 using SectionFilter = std::function<SectionChoice(const Section&)>;
 using RowVisitor = std::function<Status(std::span<const ImageRow>)>;
 
-// Returns the row set's section of one file, or no rows if it has none. A missing file is
-// kDataLoss. Without `select_section`, every section is read.
+// Returns the row set's section of one file, or no rows if it has none. A missing file, or another
+// one than the row set describes, is kDataLoss. Without `select_section`, every section is read.
 Result<std::vector<ImageRow>> read_file_rows(store::ObjectStore& store, const pb::RowSet& row_set,
                                              std::uint64_t file_index,
                                              const SectionFilter& select_section = {});
+
+// Applies the checks of read_file_rows to a file's contents.
+Status verify_file_rows(std::string_view bytes, const pb::RowSet& row_set,
+                        std::uint64_t file_index);
 
 // Passes read_file_rows of each file to `visit`, in order, on the calling thread.
 Status read_row_sets(store::ObjectStore& store, const RowSets& row_sets, const RowVisitor& visit,
@@ -49,26 +53,23 @@ class UploadQueue {
 // Not thread-safe. `store` must outlive the writer. Destruction waits for running uploads.
 class RowSetWriter {
  public:
-  RowSetWriter(store::ObjectStore& store, std::string key_prefix, std::size_t rows_per_file,
-               std::uint64_t existing_file_count = 0)
-      : store_(store),
-        key_prefix_(std::move(key_prefix)),
-        rows_per_file_(rows_per_file),
-        file_count_(existing_file_count) {}
+  RowSetWriter(store::ObjectStore& store, const std::string& key_prefix, std::size_t rows_per_file)
+      : store_(store), rows_per_file_(rows_per_file) {
+    row_set_.set_key_prefix(key_prefix);
+  }
 
   Status add_row(const ImageRow& row, std::uint64_t section_id);
-  // Makes every added row durable. The result has only key_prefix and file_count.
+  // Makes every added row durable. The result has only key_prefix, file_count and file_checksums.
   Result<pb::RowSet> finish_files();
 
  private:
   void start_upload();
 
   store::ObjectStore& store_;
-  const std::string key_prefix_;
   const std::size_t rows_per_file_;
   std::vector<ImageRow> rows_;
   std::vector<std::uint64_t> section_ids_;
-  std::uint64_t file_count_;
+  pb::RowSet row_set_;
   UploadQueue uploads_;
 };
 

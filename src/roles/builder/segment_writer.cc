@@ -8,7 +8,6 @@
 #include "base/parallel.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/reservation.h"
-#include "cluster/manifest/retention.h"
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
 #include "index/cold/segment_builder.h"
@@ -126,8 +125,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   if (rows.empty()) return segment;
   RETURN_IF_ERROR(check_positions(context, rows));
 
-  const std::string key_prefix =
-      fmt::format("{}{}", manifest::make_build_prefix(task.attempt_id()), segment_id);
+  const std::string key_prefix = fmt::format("{}{}", context.make_key_prefix(), segment_id);
   auto row_set = std::async(std::launch::async, [&] {
     return write_row_set(context, key_prefix, through_position, rows);
   });

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "cluster/manifest/retention.h"
 #include "cluster/record/decoding.h"
 #include "cluster/routing/router.h"
 #include "roles/builder/task_input.h"
@@ -50,8 +49,7 @@ Result<pb::TaskResult> run_shuffle_task(TaskContext context) {
   const pb::Task& task = context.task;
   const pb::TierLayout& cold = context.state.manifest->cold();
   ASSIGN_OR_RETURN(const auto router, routing::Router::create(cold.routing()));
-  row_file::RowSetWriter writer(context.store,
-                                manifest::make_build_prefix(task.attempt_id()) + "shuffle",
+  row_file::RowSetWriter writer(context.store, context.make_key_prefix() + "shuffle",
                                 get_shuffle_rows_per_file(context));
   absl::flat_hash_map<PartitionId, std::uint64_t> row_counts;
   const auto write_rows = [&](std::span<const ImageRow> rows) -> Status {

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
+#include "cluster/manifest/retention.h"
 #include "io/store/object_store.h"
 #include "roles/builder/change_cache.h"
 
@@ -29,6 +30,13 @@ struct TaskContext {
   std::size_t thread_count = 1;
   std::uint64_t memory_budget_bytes = 0;
   bool uses_hash_routing = false;
+  // The task runs again within its attempt, after damaged input.
+  bool is_repair = false;
+
+  // No two runs share a key, because the store can apply a timed-out put after a later one.
+  std::string make_key_prefix() const {
+    return manifest::make_build_prefix(task.attempt_id()) + (is_repair ? "repair-" : "");
+  }
 
   // A writer buffers about five files.
   std::size_t get_rows_per_file() const {

@@ -31,23 +31,33 @@ bool remove_segment_row_sets(const pb::Segment& segment, RowSets& row_sets) {
   return row_sets.size() < previous_size;
 }
 
+// Removes the row sets whose rows `task` reads from the log.
+void remove_logged_row_sets(const pb::Task& task, RowSets& row_sets) {
+  manifest::erase_matching(row_sets, [&](const pb::RowSet& row_set) {
+    return std::max(row_set.after_position(), task.after_position()) >= task.log_after_position();
+  });
+}
+
 // Returns a context whose task reads from the log whatever the log has, and whose damaged row sets
 // of committed segments are replaced. The task's other row sets move to `uncommitted`.
 Result<TaskContext> make_fallback(TaskContext context, RowSets& uncommitted) {
   const pb::Manifest& manifest = *context.state.manifest;
+  context.is_repair = true;
   pb::Task& task = context.task;
   task.set_log_after_position(std::clamp(manifest.imported_through_position(),
                                          task.after_position(), task.log_after_position()));
-  if (task.log_after_position() == task.after_position()) task.clear_row_sets();
+  remove_logged_row_sets(task, *task.mutable_row_sets());
   uncommitted.Swap(task.mutable_row_sets());
   for (const Tier tier : kTiers) {
     for (const pb::Partition& partition : manifest::get_layout(manifest, tier).partitions()) {
       for (const pb::Segment& segment : partition.segments()) {
         if (!remove_segment_row_sets(segment, uncommitted)) continue;
-        if (absl::IsDataLoss(verify_row_sets(context, segment.row_sets()))) {
+        RowSets row_sets = segment.row_sets();
+        remove_logged_row_sets(task, row_sets);
+        if (absl::IsDataLoss(verify_row_sets(context, row_sets))) {
           ASSIGN_OR_RETURN(*task.add_row_sets(), recover_segment_rows(context, tier, segment));
         } else {
-          task.mutable_row_sets()->MergeFrom(segment.row_sets());
+          task.mutable_row_sets()->MergeFrom(row_sets);
         }
       }
     }

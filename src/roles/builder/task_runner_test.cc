@@ -716,5 +716,49 @@ TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsIsShuffledAgain) {
   EXPECT_EQ(result->partitions(0).segments(0).row_count(), 100);
 }
 
+TEST_F(TaskRunnerTest, LostSegmentOfUploadsBesideImportedRowsIsRebuiltFromTheLog) {
+  commit_import();
+  const auto hand_off_rows = [&] {
+    const pb::Segment segment = build_cold_segment(position);
+    current.set_watermark(position);
+    return *current.mutable_cold()->mutable_partitions(0)->add_segments() = segment;
+  };
+  hand_off_rows();
+  *current.mutable_cold()->mutable_partitions(0) =
+      run_attempt(
+          manifest::make_rewrite_task(current, Tier::kCold, current.cold().partitions(0), false))
+          .value()
+          .partitions(0);
+  upload_images(400, 410);
+  const pb::Segment uploads = hand_off_rows();
+  ASSERT_EQ(uploads.row_count(), 10);
+  ASSERT_OK(store->delete_object(uploads.index_file().key()));
+  ASSERT_OK(store->delete_object(manifest::make_row_file_key(uploads.row_sets(0).key_prefix(), 0)));
+  add_record(1).mutable_delete_images()->add_ids(400);
+  EXPECT_EQ(rebuild_rows(Tier::kCold).size(), 409);
+}
+
+TEST_F(TaskRunnerTest, RowFileOfAnEarlierSnapshotIsReplacedFromTheLog) {
+  const auto commit_row_file = [&] {
+    return manifest::make_row_file_key(commit_snapshot().row_sets(0).key_prefix(), 0);
+  };
+  upload_images(0, 10);
+  const std::string stale_bytes = store->get_object(commit_row_file()).value();
+  upload_images(10, 20);
+  ASSERT_OK(store->put_object(commit_row_file(), stale_bytes));
+  EXPECT_EQ(rebuild_rows(Tier::kHot).size(), 20);
+}
+
+TEST_F(TaskRunnerTest, LatePutOfAFailedShuffleDoesNotReplaceTheRepeatedOutput) {
+  upload_images(0, 10);
+  ASSERT_OK(store->delete_object(
+      manifest::make_row_file_key(commit_snapshot().row_sets(0).key_prefix(), 0)));
+  const pb::Segment shuffled = shuffle_rows(position).partitions(0).segments(0);
+  ASSERT_OK(store->put_object(
+      manifest::make_row_file_key(manifest::make_build_prefix(current.last_id()) + "shuffle", 0),
+      "late"));
+  EXPECT_OK(read_all_rows(*store, shuffled.row_sets(0)));
+}
+
 }  // namespace
 }  // namespace kestrel::builder

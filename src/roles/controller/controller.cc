@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <random>
 
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
@@ -27,6 +28,7 @@ constexpr auto kIdlePlanInterval = 500ms;
 // Replicas of small partitions report within this time of a change.
 constexpr auto kBusyPeriod = 2s;
 constexpr auto kCatchUpTimeout = 100ms;
+constexpr auto kScrubRetryDelay = 5s;
 constexpr double kScrubBytesPerSecond = 20e6;
 
 Clock::duration convert_seconds(double seconds) {
@@ -148,9 +150,17 @@ class Controller {
         wait_for_state(get_manifest_if_active() ? cluster.commit_position() : 0);
     planned_manifest = state.manifest;
     const std::vector<pb::NodeStatus> statuses(cluster.nodes().begin(), cluster.nodes().end());
+    // A new leader may follow a restore or a forced recovery, which discard allocated IDs.
+    const Clock::time_point plan_time = Clock::now();
+    std::optional<pb::Manifest> skipped;
+    if (!id_skip_time_ ||
+        plan_time - *id_skip_time_ > std::chrono::milliseconds(cluster.leader_age_ms())) {
+      manifest::skip_ids(skipped.emplace(*state.manifest), std::random_device()());
+    }
     std::optional<pb::Manifest> next = planner_.plan_next_manifest(
-        *state.manifest, {state.position, state.uploaded_image_count, cluster.log_time_ms()},
-        statuses, Clock::now().time_since_epoch() / 1ms);
+        skipped ? *skipped : *state.manifest,
+        {state.position, state.uploaded_image_count, cluster.log_time_ms()}, statuses,
+        plan_time.time_since_epoch() / 1ms);
     auto members = summary::list_updated_members(cluster, *state.manifest);
     const bool raises_level = cluster.supported_feature_level() > state.manifest->feature_level();
     if (!next && (members || raises_level) && state.manifest->controller() == context_.node.name) {
@@ -167,6 +177,7 @@ class Controller {
     ASSIGN_OR_RETURN(const pb::AppendResponse response,
                      client_.append(std::move(write), {.deadline = make_deadline(5s)}));
     if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) {
+      if (skipped) id_skip_time_ = plan_time;
       log_changes(*state.manifest, *next);
     } else if (response.outcome() != pb::APPEND_OUTCOME_MANIFEST_CONFLICT) {
       return make_error(StatusCode::kInternal, "the log rejected a manifest: {}",
@@ -178,17 +189,16 @@ class Controller {
   [[noreturn]] void run_garbage_collection() {
     const Clock::duration delay = convert_seconds(context_.node.settings.controller_gc_delay_s);
     GarbageCollector collector(*context_.store, delay);
+    const auto read_manifest = [&]() -> Result<pb::Manifest> {
+      ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(10s)));
+      return std::move(*latest.mutable_manifest());
+    };
     while (true) {
       std::this_thread::sleep_for(std::max<Clock::duration>(delay / 2, kIdlePlanInterval));
-      const auto manifest = get_manifest_if_active();
-      if (manifest == nullptr) continue;
-      const Result<std::uint64_t> deleted_count =
-          collector.collect_garbage(*manifest, Clock::now());
-      if (deleted_count.ok()) {
-        deleted_object_count_ += *deleted_count;
-      } else {
-        spdlog::warn("cannot collect garbage: {}", get_message(deleted_count.status()));
-      }
+      if (get_manifest_if_active() == nullptr) continue;
+      const Status status = collector.collect_garbage(read_manifest, Clock::now());
+      deleted_object_count_ = collector.get_deleted_count();
+      if (!status.ok()) spdlog::warn("cannot collect garbage: {}", get_message(status));
     }
   }
 
@@ -202,8 +212,10 @@ class Controller {
       if (manifest == nullptr) continue;
       for (const pb::Partition* partition : manifest::list_partitions(*manifest)) {
         for (const pb::Segment& segment : partition->segments()) {
-          if (const Status status = scrub_and_repair(segment); !status.ok()) {
+          for (Status status; !(status = scrub_and_repair(segment)).ok();) {
             spdlog::warn("cannot scrub segment_id={}: {}", segment.id(), get_message(status));
+            if (!absl::IsUnavailable(status)) break;
+            std::this_thread::sleep_for(kScrubRetryDelay);
           }
         }
       }
@@ -232,6 +244,7 @@ class Controller {
 
   const config::NodeContext& context_;
   planner::Planner planner_;
+  std::optional<Clock::time_point> id_skip_time_;  // Of the last plan that committed a skip.
   std::mutex mutex_;
   std::condition_variable condition_;
   std::optional<log_client::LogState> state_;  // Guarded by mutex_.

@@ -34,10 +34,17 @@ Status scrub_segment(store::ObjectStore& store, const pb::Segment& segment,
                      const std::function<void(std::uint64_t)>& throttle) {
   if (segment.has_index_file())
     RETURN_IF_ERROR(scrub_object(store, segment.index_file(), throttle));
-  return row_file::read_row_sets(store, segment.row_sets(), [&](std::span<const ImageRow> rows) {
-    throttle(rows.size_bytes());
-    return Status();
-  });
+  std::uint64_t row_count = 0;
+  RETURN_IF_ERROR(
+      row_file::read_row_sets(store, segment.row_sets(), [&](std::span<const ImageRow> rows) {
+        row_count += rows.size();
+        throttle(rows.size_bytes());
+        return Status();
+      }));
+  // The only check against the manifest for row sets without file_checksums.
+  if (row_count >= segment.row_count()) return {};
+  return make_error(StatusCode::kDataLoss, "the row files have row_count={}, expected at least {}",
+                    row_count, segment.row_count());
 }
 
 }  // namespace kestrel::controller

@@ -30,9 +30,11 @@ class StoreMaintenanceTest : public testing::Test {
   // Runs one pass before and one after the delay, and returns the number of deleted objects.
   std::uint64_t collect_garbage() {
     GarbageCollector collector(*store, 60s);
-    EXPECT_EQ(*collector.collect_garbage(current, Clock::time_point(1s)), 0);
-    EXPECT_EQ(*collector.collect_garbage(current, Clock::time_point(60s)), 0);
-    return *collector.collect_garbage(current, Clock::time_point(61s));
+    for (const auto time : {1s, 60s, 61s}) {
+      EXPECT_EQ(collector.get_deleted_count(), 0);
+      EXPECT_OK(collector.collect_garbage([&] { return current; }, Clock::time_point(time)));
+    }
+    return collector.get_deleted_count();
   }
 
   Status scrub_snapshot() {
@@ -95,6 +97,33 @@ TEST_F(StoreMaintenanceTest, ScrubDetectsCorruptAndMissingObjects) {
     EXPECT_TRUE(absl::IsDataLoss(scrub_snapshot())) << key;
     ASSERT_OK(store->put_object(key, bytes));
   }
+}
+
+TEST_F(StoreMaintenanceTest, NothingIsDeletedWithoutTheLatestManifest) {
+  ASSERT_OK(store->put_object("builds/12-other-history", "x"));
+  GarbageCollector collector(*store, 0s);
+  EXPECT_FALSE(
+      collector.collect_garbage([] { return absl::UnavailableError("no leader"); }, {}).ok());
+  EXPECT_OK(store->get_object("builds/12-other-history"));
+}
+
+TEST_F(StoreMaintenanceTest, CollectionContinuesAfterAnUndeletableObject) {
+  for (const char* key : {"builds/12-a", "builds/13-b"}) ASSERT_OK(store->put_object(key, "x"));
+  const auto replace_listed_file = [&] {
+    std::filesystem::remove(directory.get_path() / "builds/12-a");
+    std::filesystem::create_directory(directory.get_path() / "builds/12-a");
+    return current;
+  };
+  EXPECT_FALSE(GarbageCollector(*store, 0s).collect_garbage(replace_listed_file, {}).ok());
+  EXPECT_TRUE(absl::IsNotFound(store->get_object("builds/13-b").status()));
+}
+
+TEST_F(StoreMaintenanceTest, ScrubDetectsMissingRowsWithoutFileChecksums) {
+  snapshot.mutable_row_sets(0)->clear_file_checksums();
+  snapshot.set_row_count(1);
+  EXPECT_OK(scrub_snapshot());
+  snapshot.set_row_count(2);
+  EXPECT_TRUE(absl::IsDataLoss(scrub_snapshot()));
 }
 
 }  // namespace

@@ -118,21 +118,24 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
   if (state_machine.get_summary().state.position == 0) {
     RETURN_IF_ERROR(context.store->claim_store());
   }
+  // A stalled `kestrel restore` or a power loss can bring the restore marker back.
+  ASSIGN_OR_RETURN(const bool was_created, context.store->has_creation_marker());
   const auto backup = archive::read_descriptor(*context.store, archive::kRestoreMarkerKey);
-  if (absl::IsNotFound(backup.status())) {
+  if (was_created || absl::IsNotFound(backup.status())) {
     // Records without a marker are those of a restore that an earlier leader finished.
     if (state_machine.get_summary().state.position == 0) {
       RETURN_IF_ERROR(check_store_has_no_data(*context.store));
+      RETURN_IF_ERROR(archive::claim_origin(*context.store, {}));
     }
   } else {
     RETURN_IF_ERROR(backup.status());
     if (backup->position() == 0)
       return absl::UnavailableError("`kestrel restore` has not finished");
+    RETURN_IF_ERROR(archive::claim_origin(*context.store, *backup));
     RETURN_IF_ERROR(restore_backup(context, backup->position(), state_machine, commit));
   }
   RETURN_IF_ERROR(
       context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));
-  // Once the log has accepted writes, replaying the backup again would undo them.
   RETURN_IF_ERROR(context.store->delete_object(archive::kRestoreMarkerKey));
   pb::LogCommand command;
   command.mutable_open_log();

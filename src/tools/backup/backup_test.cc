@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/archive/markers.h"
 #include "support/file_corruption.h"
+#include "support/intercepted_store.h"
 #include "support/log_cluster.h"
 #include "support/status_assertions.h"
 
@@ -78,6 +80,9 @@ TEST_F(BackupTest, ForcedRecoveryOfEmptyReplicasDoesNotReplayAnOldRestore) {
   restored.start_nodes();
   restored.commit_write(make_delete_write(1));
   restored.stop_nodes();
+  // A power loss can undo the deletion of the marker.
+  ASSERT_OK(
+      archive::write_descriptor(*restored.context.store, archive::kRestoreMarkerKey, descriptor));
   for (const auto& node : restored.context.cluster.nodes) {
     std::filesystem::remove_all(node.data_directory);
   }
@@ -88,6 +93,42 @@ TEST_F(BackupTest, ForcedRecoveryOfEmptyReplicasDoesNotReplayAnOldRestore) {
         [&] { return client.force_recovery(node.address, LogCluster::get_deadline()).ok(); }));
   }
   EXPECT_FALSE(client.confirm_commit(make_deadline(std::chrono::seconds(4))).ok());
+}
+
+TEST_F(BackupTest, StalledBackupDoesNotReplaceAFinishedOne) {
+  const auto output = *store::open_object_store({.url = directory.get_path() / "second"});
+  LogPosition finished_position = 0;
+  const auto stalled = std::make_shared<InterceptedStore>(output, "log/chunks/", [&] {
+    original.commit_write(make_delete_write(1));
+    finished_position = create_backup(original.context, output).value().position();
+  });
+  EXPECT_FALSE(create_backup(original.context, stalled).ok());
+  EXPECT_EQ(restore_backup(restored.context, *output).value().position(), finished_position);
+}
+
+TEST_F(BackupTest, StoreOfAStalledRestoreAcceptsOnlyTheSameBackup) {
+  original.commit_write(make_delete_write(1));
+  const auto newer = *store::open_object_store({.url = directory.get_path() / "newer"});
+  ASSERT_OK(create_backup(original.context, newer));
+  InterceptedStore stalled(backup, "log/chunks/", [&] {
+    EXPECT_EQ(restore_backup(restored.context, *newer).status().code(),
+              StatusCode::kFailedPrecondition);
+    ASSERT_OK(restore_backup(restored.context, *backup));
+    restored.start_nodes();
+    restored.commit_write(make_delete_write(2));
+  });
+  EXPECT_EQ(restore_backup(restored.context, stalled).status().code(),
+            StatusCode::kFailedPrecondition);
+  EXPECT_EQ(restored.read_log(descriptor.position()), original.read_log(descriptor.position()));
+}
+
+TEST_F(BackupTest, ClusterWaitsForARestoreThatWaitsForItsInput) {
+  InterceptedStore stalled(backup, archive::kBackupDescriptorKey, [&] {
+    restored.start_nodes();
+    EXPECT_FALSE(restored.get_client().confirm_commit(make_deadline(std::chrono::seconds(2))).ok());
+  });
+  ASSERT_OK(restore_backup(restored.context, stalled));
+  EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/secrets.h"
-#include "cluster/row_file/row_file.h"
 
 namespace kestrel::backup {
 namespace {
@@ -19,25 +18,23 @@ constexpr std::chrono::seconds kProgressInterval{10};
 
 // Row files are small enough for memory.
 Status copy_row_file(store::ObjectStore& source, store::ObjectStore& target,
-                     pb::ObjectReference& object) {
+                     pb::ObjectReference& object, const CopyChecks& checks) {
   ASSIGN_OR_RETURN(const std::string bytes, source.get_object(object.key()));
   object.set_size_bytes(bytes.size());
   object.set_checksum(compute_checksum(bytes));
-  RETURN_IF_ERROR(target.put_object(object.key(), bytes));
-  ASSIGN_OR_RETURN(const auto sections, row_file::read_directory(target, object.key()));
-  for (const row_file::Section& section : sections) {
-    RETURN_IF_ERROR(row_file::read_section(target, object.key(), section).status());
-  }
-  return {};
+  RETURN_IF_ERROR(checks.verify_row_file(object.key(), bytes));
+  RETURN_IF_ERROR(checks.check_target());
+  return target.put_object(object.key(), bytes);
 }
 
 Status copy_verified_object(store::ObjectStore& source, store::ObjectStore& target,
-                            const pb::ObjectReference& object) {
+                            const pb::ObjectReference& object, const CopyChecks& checks) {
   const Path path =
       std::filesystem::temp_directory_path() / ("kestrel-" + generate_random_token(8));
   const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
   const store::ObjectDigest expected{object.size_bytes(), object.checksum()};
   RETURN_IF_ERROR(source.download_file(object.key(), expected, path));
+  RETURN_IF_ERROR(checks.check_target());
   ASSIGN_OR_RETURN(const store::ObjectDigest uploaded, target.upload_file(object.key(), path));
   if (uploaded == expected) return {};
   return make_error(StatusCode::kDataLoss, "temporary file changed: path={}", path.string());
@@ -46,7 +43,7 @@ Status copy_verified_object(store::ObjectStore& source, store::ObjectStore& targ
 }  // namespace
 
 Status copy_objects(store::ObjectStore& source, store::ObjectStore& target,
-                    std::span<pb::ObjectReference> objects) {
+                    std::span<pb::ObjectReference> objects, const CopyChecks& checks) {
   std::mutex mutex;
   Status first_error;
   Deadline next_progress_at = make_deadline(kProgressInterval);
@@ -59,8 +56,9 @@ Status copy_objects(store::ObjectStore& source, store::ObjectStore& target,
     }
     lock.unlock();
     pb::ObjectReference& object = objects[index];
-    const Status status = object.size_bytes() == 0 ? copy_row_file(source, target, object)
-                                                   : copy_verified_object(source, target, object);
+    const Status status = object.size_bytes() == 0 && checks.verify_row_file
+                              ? copy_row_file(source, target, object, checks)
+                              : copy_verified_object(source, target, object, checks);
     lock.lock();
     first_error.Update(
         make_error(status.code(), "cannot copy key={}: {}", object.key(), get_message(status)));

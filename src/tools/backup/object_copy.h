@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "cluster/proto/manifest.pb.h"
@@ -7,10 +8,18 @@
 
 namespace kestrel::backup {
 
-// Copies several objects at a time, each through a file in the temporary directory. An object with
-// a size must match its size and checksum, or the result is kDataLoss. One without a size must be
-// a row file: its copy is verified by its own checksums, and its size and checksum are filled in.
+// Both functions run concurrently on several threads.
+struct CopyChecks {
+  std::function<Status(const std::string& key, std::string_view bytes)> verify_row_file = {};
+  // Runs immediately before each write to the target.
+  std::function<Status()> check_target;
+};
+
+// Copies several objects at a time, and writes none before it is verified. An object with a size
+// passes through a file in the temporary directory, and must match its size and checksum, or the
+// result is kDataLoss. One without a size must be a row file, whose size and checksum are filled
+// in.
 Status copy_objects(store::ObjectStore& source, store::ObjectStore& target,
-                    std::span<pb::ObjectReference> objects);
+                    std::span<pb::ObjectReference> objects, const CopyChecks& checks);
 
 }  // namespace kestrel::backup

@@ -4,6 +4,7 @@
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/router.h"
 #include "cluster/row_file/row_set.h"
+#include "io/store/content_claim.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -78,7 +79,19 @@ class ImportFileWriter {
         const TaskResults results,
         run_stage(context_, {make_stage_name("write"), "Writing row files", task_count, run_task}));
     std::uint64_t input_checksum = 0;
-    for (const pb::ImportTaskResult& result : results) input_checksum += result.input_checksum();
+    PerTier<google::protobuf::RepeatedField<std::uint32_t>> file_checksums;
+    for (const pb::ImportTaskResult& result : results) {
+      input_checksum += result.input_checksum();
+      file_checksums[Tier::kHot].MergeFrom(result.hot_file_checksums());
+      file_checksums[Tier::kCold].MergeFrom(result.cold_file_checksums());
+    }
+    for (const Tier tier : kTiers) {
+      pb::RowSet& files = manifest::get_mutable_import_files(plan_, tier);
+      // The tasks that release 0.3.0 finished have no checksums.
+      if (std::cmp_equal(file_checksums[tier].size(), files.file_count())) {
+        *files.mutable_file_checksums() = file_checksums[tier];
+      }
+    }
     return check_input_unchanged(scan, input_checksum);
   }
 
@@ -88,6 +101,7 @@ class ImportFileWriter {
     RETURN_IF_ERROR(reader.load_ranks(begin, end));
     const std::size_t max_upload_count = std::clamp<std::uint64_t>(
         context_.options.max_rows_per_batch / plan_.rows_per_file(), 1, kMaxUploadCount);
+    std::vector<PerTier<std::uint32_t>> file_checksums(end - begin);
     row_file::UploadQueue uploads;
     pb::ImportTaskResult result;
     for (std::size_t index = begin; index < end; ++index) {
@@ -98,11 +112,20 @@ class ImportFileWriter {
                        }));
       result.set_input_checksum(result.input_checksum() + input_checksum);
       RETURN_IF_ERROR(uploads.wait_for_uploads(max_upload_count - 1));
-      uploads.start_upload([this, index, batch = std::move(batch)]() mutable {
-        return upload_batch(index, std::move(batch));
+      uploads.start_upload([&, index, batch = std::move(batch)]() mutable {
+        return upload_batch(index, std::move(batch), file_checksums[index - begin]);
       });
     }
     RETURN_IF_ERROR(uploads.wait_for_uploads(0));
+    for (std::size_t index = begin; index < end; ++index) {
+      const PerTier<std::uint32_t>& checksums = file_checksums[index - begin];
+      if (!file_keys_[Tier::kHot][index].empty()) {
+        result.add_hot_file_checksums(checksums[Tier::kHot]);
+      }
+      if (!file_keys_[Tier::kCold][index].empty()) {
+        result.add_cold_file_checksums(checksums[Tier::kCold]);
+      }
+    }
     return result;
   }
 
@@ -118,12 +141,31 @@ class ImportFileWriter {
     }
   }
 
-  Status upload_batch(std::size_t batch_index, Batch batch) const {
+  // The input may have changed while this process was stalled, so its file may differ from the one
+  // that another process has written. Claims are garbage once the import is no longer active.
+  Status claim_file(const std::string& key, std::uint32_t checksum) const {
+    const Status status = store::claim_contents(
+        context_.store, fmt::format("{}claim-{:x}", context_.key_prefix, compute_checksum(key)),
+        std::to_string(checksum));
+    if (absl::IsAlreadyExists(status)) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "the input files changed after another run read them for key={}; run the command again",
+          key);
+    }
+    RETURN_IF_ERROR(status);
+    return context_.check_active();
+  }
+
+  Status upload_batch(std::size_t batch_index, Batch batch,
+                      PerTier<std::uint32_t>& checksums) const {
     for (const Tier tier : kTiers) {
       const std::string& key = file_keys_[tier][batch_index];
       if (key.empty()) continue;
-      RETURN_IF_ERROR(context_.store.put_object(
-          key, row_file::encode_row_file(batch.rows, batch.section_ids[tier])));
+      const std::string bytes = row_file::encode_row_file(batch.rows, batch.section_ids[tier]);
+      checksums[tier] = row_file::get_file_checksum(bytes);
+      RETURN_IF_ERROR(claim_file(key, checksums[tier]));
+      RETURN_IF_ERROR(context_.store.put_object(key, bytes));
     }
     return {};
   }

@@ -7,6 +7,7 @@
 #include "cluster/manifest/reservation.h"
 #include "cluster/routing/router.h"
 #include "support/import_rows.h"
+#include "support/intercepted_store.h"
 #include "support/row_sets.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -260,6 +261,35 @@ TEST_F(ImportFilesTest, CorruptIntermediateObjectIsDataLoss) {
   bytes[bytes.size() / 2] ^= 1;
   ASSERT_OK(store->put_object(key, bytes));
   EXPECT_TRUE(absl::IsDataLoss(import_source(memory)));
+}
+
+TEST_F(ImportFilesTest, StalledRunWithChangedInputReplacesNoRowFile) {
+  const Rows expected_rows = make_repeated_rows();
+  const ImportContext context = make_context(memory);
+  const InputScan scan = scan_input(context).value();
+  const DistinctRows rows = deduplicate_rows(context, scan, {kStartTimeMs - 150 * kDayMs}).value();
+  add_import_job(prepare_import(context, scan, rows, {current, 0, read_no_records}).value(),
+                 current);
+  pb::ImportPlan plan;
+  bool is_writing = false;
+  InterceptedStore observed(store, "work-write", [&] { is_writing = true; });
+  const auto stall_first_task = [&] {
+    if (!is_writing || plan.are_files_written()) return Status();
+    plan = write_import_files(context, scan, rows, current).value();
+    for (Rows& file : memory.files) {
+      for (ImageRow& row : file) ++row.product_id;
+    }
+    return Status();
+  };
+  const ImportContext stalled{memory,          observed,
+                              context.options, context.key_prefix,
+                              kStartTimeMs,    context.scan_task_count,
+                              stall_first_task};
+  EXPECT_THAT(get_message(write_import_files(stalled, scan, rows, current).status()),
+              testing::HasSubstr("files changed"));
+  EXPECT_EQ(plan.cold_files().file_checksums_size(), plan.cold_files().file_count());
+  *current.mutable_jobs(0)->mutable_import_plan() = plan;
+  EXPECT_TRUE(read_imported_rows() == expected_rows);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/secrets.h"
+#include "io/store/content_claim.h"
 #include "tools/import/progress_printer.h"
 
 namespace kestrel::bulk_import {
@@ -35,7 +36,9 @@ Result<std::vector<std::size_t>> list_unfinished_tasks(const ImportContext& cont
 Status write_result(store::ObjectStore& store, const std::string& key,
                     const pb::ImportTaskResult& result) {
   const std::string bytes = result.SerializeAsString();
-  return store.put_object(key, std::string(view_object_bytes(compute_checksum(bytes))) + bytes);
+  const Status status = store::claim_contents(
+      store, key, std::string(view_object_bytes(compute_checksum(bytes))) + bytes);
+  return absl::IsAlreadyExists(status) ? Status() : status;
 }
 
 Status read_result(store::ObjectStore& store, const std::string& key,

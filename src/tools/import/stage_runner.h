@@ -1,7 +1,7 @@
 // Divides the tasks of an import's stages among its shards. A task's result is an object in the
 // store, so shards need no other coordination, and a resumed run repeats only unfinished tasks.
 //
-// Two attempts of a task may overlap. Their results must be interchangeable.
+// Two attempts of a task may overlap. Every process uses the result that was stored first.
 #pragma once
 
 #include <functional>
