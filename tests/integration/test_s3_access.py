@@ -83,14 +83,22 @@ def test_import_builds_and_loads_finish_while_requests_are_throttled(start_clust
     assert sum(cluster.gateway.count_images()) == 2000
 
 
-def test_command_retries_a_throttling_store_for_thirty_minutes(source, minio, proxy):
-    """The command's clocks run 500 times faster. A restore's first request precedes any change."""
+def test_command_retries_a_throttling_store_for_thirty_minutes(source, minio, proxy, tmp_path):
+    """The command's clocks run 500 times faster."""
     speedup, paths = 500, []
     proxy.choose_fault = lambda request: paths.append(request.path) or 503
     url = f"http://127.0.0.1:{proxy.server_port}/{BUCKET}"
     key_path = minio.get_settings()["store.credentials_file"]
     prefix = ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=+0 x{speedup}"]
-    options = ["--config", source.config_path, "--input", url, "--credentials-file", key_path]
+    run_command(source.binary, "local", "--init-only", "--data-dir", tmp_path / "new")
+    options = [
+        "--config",
+        tmp_path / "new/cluster.toml",
+        "--input",
+        url,
+        "--credentials-file",
+        key_path,
+    ]
     started_at = time.monotonic()
     with pytest.raises(RuntimeError, match=r"(?s)of 1800 s used.*kestrel: S3 GET"):
         run_command(*prefix, source.binary, "restore", *options)
@@ -164,6 +172,29 @@ def test_running_nodes_trust_an_authority_that_is_added(source, start_cluster, m
         )
         fill_tiers(cluster, IMAGES[100:], [])
         assert cluster.gateway.count_images() == (0, 200)
+
+
+@pytest.mark.parametrize("protocols", [["http/1.1"], ["h2", "http/1.1"]])
+def test_each_connection_verifies_the_certificate_and_uses_http_1(source, minio, protocols):
+    tls_directory = source.directory / "tls"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls_directory / "gateway-0.crt", tls_directory / "gateway-0.key")
+    context.set_alpn_protocols(protocols)
+    sessions = []
+
+    def reset_second_request(request):
+        connection = request.connection
+        sessions.append((connection.session_reused, connection.selected_alpn_protocol()))
+        return CONNECTION_RESET if len(sessions) == 2 else None
+
+    with S3Proxy(minio.address, context) as proxy:
+        proxy.choose_fault = reset_second_request
+        url = f"https://127.0.0.1:{proxy.server_port}/{BUCKET}"
+        key_path = minio.get_settings()["store.credentials_file"]
+        options = ["--credentials-file", key_path, "--ca-file", tls_directory / "ca.crt"]
+        command = [source.binary, "backup", "--config", source.config_path, "--output", url]
+        run_command("timeout", "60", *command, *options)
+    assert set(sessions) == {(False, "http/1.1")}
 
 
 def test_first_start_names_the_store_error_and_takes_a_corrected_key(minio, tmp_path):

@@ -138,6 +138,10 @@ Status make_transport_error(CURLcode code, const char* details) {
 void set_transfer_options(void* handle, const S3Request& request) {
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  // In HTTP/2, a timeout closes only the stream, and the retry would use the stalled connection.
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  // A resumed TLS session verifies no certificate, so a removed authority would stay trusted.
+  curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
   const bool is_completion = request.method == "POST" && request.parameters.contains("uploadId");
