@@ -1,6 +1,7 @@
 #include "tools/export/exporter.h"
 
 #include "tools/export/part_writer.h"
+#include "tools/export/shard_lock.h"
 #include "tools/export/shared_export.h"
 #include "tools/export/state_export.h"
 
@@ -27,13 +28,6 @@ Status check_finished_shards(const ExportOptions& options, std::optional<LogPosi
   return {};
 }
 
-void remove_unfinished_parts(const ExportOptions& options) {
-  const std::string prefix = make_part_prefix(options.shard_index);
-  for (const auto& entry : std::filesystem::directory_iterator(options.output_directory)) {
-    if (entry.path().filename().string().starts_with(prefix)) std::filesystem::remove(entry);
-  }
-}
-
 Status publish_files(const Path& directory, std::span<const Path> state_paths,
                      ExportDescriptor& descriptor) {
   if (descriptor.shard_index == 0) {
@@ -52,31 +46,24 @@ Status publish_files(const Path& directory, std::span<const Path> state_paths,
     }
     RETURN_IF_ERROR(sync_directory(directory));
   }
-  return import_file::write_export_descriptor(directory, descriptor);
+  return {};
 }
 
-}  // namespace
-
-Result<ExportDescriptor> export_catalog(const config::ClusterContext& cluster,
-                                        const ExportOptions& options) {
+Result<ExportDescriptor> export_shard(const config::ClusterContext& cluster,
+                                      const ExportOptions& options, log_client::LogClient& client,
+                                      SharedExport& shared, ShardLock& lock) {
   const Path& directory = options.output_directory;
-  RETURN_IF_ERROR(create_directories_durably(directory));
-  RETURN_IF_ERROR(check_finished_shards(options, std::nullopt));
-  remove_unfinished_parts(options);
-
-  log_client::LogClient client(cluster);
   const auto make_state_path = [&](const char* name) {
     return make_temporary_path(directory / (make_part_prefix(options.shard_index) + name));
   };
   const std::array state_paths = {make_state_path(import_file::kRulesFileName),
                                   make_state_path(import_file::kDelistedFileName),
                                   make_state_path(import_file::kVersionsFileName)};
-  SharedExport shared(client, *cluster.store, options.shard_index, options.shard_count);
   const auto create_plan = [&](backup::ManifestPin& pin) {
     return export_state(client, pin, state_paths[0], state_paths[1], state_paths[2]);
   };
   ASSIGN_OR_RETURN(const pb::ExportPlan plan, shared.open_plan(create_plan, state_paths));
-  if (options.shard_index > 0) remove_unfinished_parts(options);
+  if (options.shard_index > 0) RETURN_IF_ERROR(lock.remove_unfinished_files());
   RETURN_IF_ERROR(check_finished_shards(options, plan.position()));
 
   // The log reads trimmed records from the store, and returns none during an outage.
@@ -91,7 +78,36 @@ Result<ExportDescriptor> export_catalog(const config::ClusterContext& cluster,
                               .shard_count = options.shard_count};
   ASSIGN_OR_RETURN(descriptor.parts, export_images(plan, *cluster.store, read_records, options));
   RETURN_IF_ERROR(shared.check_current());
+  RETURN_IF_ERROR(check_finished_shards(options, plan.position()));
+  RETURN_IF_ERROR(lock.begin_publishing());
   RETURN_IF_ERROR(publish_files(directory, state_paths, descriptor));
+  RETURN_IF_ERROR(lock.check_held());
+  RETURN_IF_ERROR(import_file::write_export_descriptor(directory, descriptor));
+  return descriptor;
+}
+
+}  // namespace
+
+Result<ExportDescriptor> export_catalog(const config::ClusterContext& cluster,
+                                        const ExportOptions& options) {
+  RETURN_IF_ERROR(create_directories_durably(options.output_directory));
+  ASSIGN_OR_RETURN(ShardLock lock,
+                   ShardLock::acquire(options.output_directory, options.shard_index));
+  Status status = check_finished_shards(options, std::nullopt);
+  if (status.ok()) status = lock.remove_unfinished_files();
+  if (!status.ok()) {
+    lock.release_lock().IgnoreError();
+    return status;
+  }
+  log_client::LogClient client(cluster);
+  SharedExport shared(client, *cluster.store, options.shard_index, options.shard_count,
+                      lock.get_output_id());
+  Result<ExportDescriptor> descriptor = export_shard(cluster, options, client, shared, lock);
+  if (!descriptor.ok()) {
+    shared.fail_shard(descriptor.status()).IgnoreError();
+    return descriptor;
+  }
+  RETURN_IF_ERROR(lock.release_lock());
   RETURN_IF_ERROR(shared.finish_shard());
   return descriptor;
 }

@@ -4,6 +4,7 @@
 #include <fmt/compile.h>
 
 #include "base/bytes.h"
+#include "base/secrets.h"
 #include "tools/import/file/file_format.h"
 
 namespace kestrel::catalog_export {
@@ -49,7 +50,11 @@ Result<File> create_file(const Path& stem, const char* extension) {
 
 }  // namespace
 
-Path make_temporary_path(const Path& path) { return Path(path) += kTemporaryFileSuffix; }
+Path make_temporary_path(const Path& path) {
+  static const std::string kRunId = generate_random_token(8);
+  return path.parent_path() /
+         fmt::format("{}.{}{}", kRunId, path.filename().string(), kTemporaryFileSuffix);
+}
 
 Status PartWriter::add_rows(std::span<const ImageRow> rows) {
   if (row_count_ == 0 && !rows.empty()) {

@@ -8,7 +8,8 @@
 
 namespace kestrel::catalog_export {
 
-// The name that a file of the export has until the whole shard is written.
+// The name that a file of the export has until the whole shard is written. It is unique to this
+// process, so a stalled run can neither change nor publish the files of another.
 Path make_temporary_path(const Path& path);
 
 class PartWriter {

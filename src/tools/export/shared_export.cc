@@ -2,10 +2,13 @@
 
 #include <absl/strings/numbers.h>
 
+#include <random>
+
 #include "base/secrets.h"
 #include "cluster/archive/envelope.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "io/store/content_claim.h"
 
 namespace kestrel::catalog_export {
 namespace {
@@ -27,7 +30,7 @@ Status store_plan(store::ObjectStore& store, std::uint64_t export_id, pb::Export
                   std::span<const Path> state_paths) {
   for (const Path& path : state_paths) {
     pb::ObjectReference& object = *plan.add_state_files();
-    object.set_key(make_key(export_id, path.stem().string()));
+    object.set_key(make_key(export_id, fmt::format("state-{}", plan.state_files_size())));
     ASSIGN_OR_RETURN(const store::ObjectDigest digest, store.upload_file(object.key(), path));
     object.set_size_bytes(digest.size_bytes);
     object.set_checksum(digest.checksum);
@@ -42,8 +45,12 @@ Result<pb::ExportPlan> SharedExport::open_plan(const PlanFactory& create_plan,
   if (shard_count_ == 1) return create_plan(pin_.emplace(client_, make_private_pin_name()));
   ASSIGN_OR_RETURN(const auto latest, client_.get_manifest(make_deadline(kLogTimeout)));
   export_id_ = find_export_id(latest.manifest());
-  ASSIGN_OR_RETURN(const bool is_repeated, has_finished(export_id_));
-  if (export_id_ == 0 || is_repeated) {
+  while (true) {
+    if (export_id_ != 0) {
+      const Status status = claim_shard(export_id_);
+      if (status.ok()) break;
+      if (!absl::IsAlreadyExists(status)) return status;
+    }
     ASSIGN_OR_RETURN(export_id_, start_export(create_plan, state_paths, export_id_));
   }
   pin_.emplace(client_, get_pin_prefix() + std::to_string(export_id_)).keep_pin();
@@ -78,11 +85,21 @@ Status SharedExport::finish_shard() {
   RETURN_IF_ERROR(store_.put_object(make_marker_key(export_id_, shard_index_), "finished"));
   ASSIGN_OR_RETURN(const auto markers, store_.list_objects(make_key(export_id_, "finished-")));
   if (markers.size() < shard_count_) return {};
-  const auto remove_pin = [&](pb::ManifestUpdate& update) {
+  return remove_pin();
+}
+
+Status SharedExport::fail_shard(const Status& error) {
+  if (shard_count_ == 1 || !pin_ || absl::IsUnavailable(error)) return {};
+  ASSIGN_OR_RETURN(const auto claims, store_.list_objects(make_key(export_id_, "started-")));
+  return absl::IsDataLoss(error) || claims.size() == 1 ? remove_pin() : Status();
+}
+
+Status SharedExport::remove_pin() {
+  const auto edit_update = [&](pb::ManifestUpdate& update) {
     manifest::remove_pin(*update.mutable_manifest(), pin_->get_name());
     return Status();
   };
-  return client_.update_manifest(remove_pin, make_deadline(kLogTimeout)).status();
+  return client_.update_manifest(edit_update, make_deadline(kLogTimeout)).status();
 }
 
 std::string SharedExport::get_pin_prefix() const {
@@ -117,10 +134,12 @@ Result<std::uint64_t> SharedExport::start_export(const PlanFactory& create_plan,
   };
   std::uint64_t export_id = 0;
   RETURN_IF_ERROR(edit_pin([&](pb::Manifest& next, pb::Pin& pin) {
+    manifest::skip_ids(next, std::random_device()());
     export_id = manifest::allocate_ids(next);
     pin.add_build_ids(export_id);
   }));
   RETURN_IF_ERROR(store_plan(store_, export_id, std::move(plan), state_paths));
+  RETURN_IF_ERROR(claim_shard(export_id));
   std::uint64_t published_id = 0;
   RETURN_IF_ERROR(edit_pin([&](pb::Manifest& next, pb::Pin& pin) {
     published_id = find_export_id(next);
@@ -132,11 +151,12 @@ Result<std::uint64_t> SharedExport::start_export(const PlanFactory& create_plan,
   return published_id;
 }
 
-Result<bool> SharedExport::has_finished(std::uint64_t export_id) const {
-  const Status status = store_.get_object(make_marker_key(export_id, shard_index_)).status();
-  if (absl::IsNotFound(status)) return false;
-  RETURN_IF_ERROR(status);
-  return true;
+Status SharedExport::claim_shard(std::uint64_t export_id) const {
+  Status status = store_.get_object(make_marker_key(export_id, shard_index_)).status();
+  if (status.ok()) return absl::AlreadyExistsError("the shard has finished");
+  if (!absl::IsNotFound(status)) return status;
+  return store::claim_contents(store_, make_key(export_id, fmt::format("started-{}", shard_index_)),
+                               output_id_);
 }
 
 }  // namespace kestrel::catalog_export

@@ -2,8 +2,9 @@
 //
 // The first shard stores the plan as builds/ID-export-plan, and publishes a pin named
 // export-of-N-ID that keeps it and its row files. Later shards of the same count join that pin.
-// Each stores a marker when it ends, and the last removes the pin. A shard that finds its own
-// marker starts a new export.
+// Each claims its shard for its output directory when it starts, and stores a marker when it ends.
+// The last removes the pin. A shard that has finished, or that was claimed for another directory,
+// belongs to an earlier run of all shards, and so starts a new export.
 #pragma once
 
 #include "cluster/proto/export.pb.h"
@@ -19,8 +20,12 @@ class SharedExport {
   using PlanFactory = std::function<Result<pb::ExportPlan>(backup::ManifestPin& pin)>;
 
   SharedExport(log_client::LogClient& client, store::ObjectStore& store, std::uint64_t shard_index,
-               std::uint64_t shard_count)
-      : client_(client), store_(store), shard_index_(shard_index), shard_count_(shard_count) {}
+               std::uint64_t shard_count, std::string output_id)
+      : client_(client),
+        store_(store),
+        shard_index_(shard_index),
+        shard_count_(shard_count),
+        output_id_(std::move(output_id)) {}
 
   // Joins the export in progress, or starts one. Afterwards, shard 0 has the plan's state files at
   // `state_paths`. The plan's objects stay in the store while this object exists.
@@ -29,6 +34,8 @@ class SharedExport {
   // Returns kAborted if another export has replaced this one.
   Status check_current();
   Status finish_shard();
+  // Ends the export if its plan has damaged objects, or if no other shard has joined it.
+  Status fail_shard(const Status& error);
 
  private:
   std::string get_pin_prefix() const;
@@ -37,12 +44,15 @@ class SharedExport {
   // Returns the ID of the new export, or of one that another shard published meanwhile.
   Result<std::uint64_t> start_export(const PlanFactory& create_plan,
                                      std::span<const Path> state_paths, std::uint64_t replaced_id);
-  Result<bool> has_finished(std::uint64_t export_id) const;
+  // Returns kAlreadyExists if this run may not join the export.
+  Status claim_shard(std::uint64_t export_id) const;
+  Status remove_pin();
 
   log_client::LogClient& client_;
   store::ObjectStore& store_;
   const std::uint64_t shard_index_;
   const std::uint64_t shard_count_;
+  const std::string output_id_;
   std::uint64_t export_id_ = 0;
   std::optional<backup::ManifestPin> pin_;
 };

@@ -167,13 +167,14 @@ Status write_record_versions(const pb::Write& write, LineWriter& writer) {
   return {};
 }
 
-}  // namespace
-
 // The log serves only its current state, so this reads the state first, chooses the position
-// afterwards, and applies the records in between.
-Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::ManifestPin& pin,
-                                    const Path& rules_path, const Path& delisted_path,
-                                    const Path& versions_path) {
+// afterwards, and applies the records in between. Returns no plan if one of them imports versions,
+// whose effect depends on versions that the scan has not seen.
+Result<std::optional<pb::ExportPlan>> try_export_state(log_client::LogClient& client,
+                                                       backup::ManifestPin& pin,
+                                                       const Path& rules_path,
+                                                       const Path& delisted_path,
+                                                       const Path& versions_path) {
   ASSIGN_OR_RETURN(log_client::LogState state, client.get_state(make_deadline(kLogTimeout)));
   ASSIGN_OR_RETURN(const DelistedScan scan,
                    scan_delisted_products(client, state.position, delisted_path));
@@ -186,7 +187,9 @@ Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::Manif
     return absl::FailedPreconditionError("a bulk import is in progress; export after it commits");
   }
   ListingChanges changes;
+  bool has_imported_versions = false;
   const auto apply_record = [&](const pb::Record& record) {
+    has_imported_versions |= record.write().has_import_versions();
     add_listing_changes(record.write(), changes);
     RETURN_IF_ERROR(write_record_versions(record.write(), versions));
     return state.apply_record(record);
@@ -195,6 +198,7 @@ Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::Manif
                                        .through_position = pinned.commit_position(),
                                        .with_vectors = false},
                                       apply_record));
+  if (has_imported_versions) return std::nullopt;
   RETURN_IF_ERROR(versions.finish_file());
   RETURN_IF_ERROR(write_rules(*state.rules, rules_path));
   RETURN_IF_ERROR(write_delisted_products(scan, changes, delisted_path));
@@ -204,6 +208,18 @@ Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::Manif
   plan.set_time_ms(std::max(pinned.log_time_ms(), state.time_ms));
   *plan.mutable_manifest() = pinned.manifest();
   return plan;
+}
+
+}  // namespace
+
+Result<pb::ExportPlan> export_state(log_client::LogClient& client, backup::ManifestPin& pin,
+                                    const Path& rules_path, const Path& delisted_path,
+                                    const Path& versions_path) {
+  while (true) {
+    ASSIGN_OR_RETURN(auto plan,
+                     try_export_state(client, pin, rules_path, delisted_path, versions_path));
+    if (plan) return *std::move(plan);
+  }
 }
 
 }  // namespace kestrel::catalog_export
