@@ -104,9 +104,10 @@ def test_category_filter_and_merchant_cap(console):
 
 
 def test_product_images_are_listed_and_replaced(console):
-    def replace_images(image_id):
+    def replace_images(image_id, **fields):
         images = [{"image_id": image_id, "vector": make_vector(5)}]
-        console.submit_form("#product", body=json.dumps({"merchant_id": 1, "images": images}))
+        body = json.dumps({"merchant_id": 1, "images": images} | fields)
+        console.submit_form("#product", body=body)
         console.wait_for_text("#product-summary", "1 image")
         console.find_element(By.ID, "replace-images").click()
         console.switch_to.alert.accept()
@@ -118,6 +119,12 @@ def test_product_images_are_listed_and_replaced(console):
     replace_images(str(MAX_ID - 1))
     console.wait_for_text("#product-images tbody", str(MAX_ID - 1))
     assert console.get_text("#product-summary") == "1 image"
+    replace_images(5, version=2**53 + 1)
+    console.wait_for_text("#product-error", "version: write a version of this size as a string")
+    replace_images(str(MAX_ID - 2), version=2)
+    console.wait_for_text("#product-images tbody", str(MAX_ID - 2))
+    replace_images(5, version=1)
+    console.wait_for_text("#product-error", "Nothing was replaced")
 
 
 def test_invalid_search_shows_the_error(console):

@@ -1,6 +1,7 @@
 """Batching, validation, failover and retries, against scripted loopback servers."""
 
 import json
+import multiprocessing
 import random
 import threading
 import time
@@ -12,7 +13,7 @@ import pytest
 
 from kestrel_search import ApiError, Buyer, Client, UnavailableError, VisibilityChange
 
-DISCONNECT, STALL = "disconnect", "stall"
+DISCONNECT, STALL, TRUNCATE = "disconnect", "stall", "truncate"
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -22,7 +23,9 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         action = self.server.script.pop(0) if self.server.script else 200
         if action == STALL:
             self.rfile.read()
-        if action in (DISCONNECT, STALL):
+        if action == TRUNCATE:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Ty")
+        if action in (DISCONNECT, STALL, TRUNCATE):
             return
         self.send_response(action)
         if action == 429:
@@ -58,7 +61,7 @@ def test_large_write_is_split_into_batches_with_distinct_keys(start_server):
     assert len({key for key, _ in server.requests}) == 3
 
 
-@pytest.mark.parametrize("failure", [DISCONNECT, STALL, 429, 502, 503])
+@pytest.mark.parametrize("failure", [DISCONNECT, STALL, TRUNCATE, 429, 502, 503])
 def test_write_fails_over_with_the_same_key_and_keeps_the_new_gateway(start_server, failure):
     first, second = start_server(failure), start_server()
     client = Client([first.url, second.url], "key", attempt_timeout_s=1)
@@ -96,6 +99,74 @@ def test_rejection_is_not_retried(start_server):
     assert (raised.value.status, raised.value.code, len(server.requests)) == (409, "c", 1)
 
 
+@pytest.mark.parametrize(
+    ("first_reply", "error_type"),
+    [
+        (DISCONNECT, UnavailableError),
+        (500, UnavailableError),
+        (503, UnavailableError),
+        (408, ApiError),
+    ],
+)
+def test_write_is_rejected_only_if_no_attempt_can_apply(start_server, first_reply, error_type):
+    with pytest.raises(error_type):
+        Client(start_server(first_reply, 409).url, "key").delete_images([1])
+
+
+def test_repetition_with_an_exhausted_iterator_is_refused(start_server):
+    client = Client(start_server(503).url, "key", retry_timeout_s=0)
+    product_ids = iter([1, 2])
+    with pytest.raises(UnavailableError) as raised:
+        client.delist_products(product_ids)
+    with pytest.raises(ValueError, match="exhausted"):
+        client.delist_products(product_ids, idempotency_key=raised.value.idempotency_key)
+
+
+def test_sets_are_sent_in_the_same_order_by_every_process(start_server):
+    server = start_server()
+    client, ids = Client(server.url, "key"), {str(value) for value in range(100, 200)}
+    client.delist_products(ids, versions=list(ids))
+    client.change_visibility([VisibilityChange(1, block_buyers=ids, exclude_regions=ids)])
+    assert server.requests[0][1] == {"product_ids": sorted(ids), "versions": sorted(ids)}
+    change = server.requests[1][1]["changes"][0]
+    assert change["block_buyers"] == change["exclude_regions"] == sorted(ids)
+
+
+@pytest.mark.parametrize(
+    ("lists", "expected_sizes"),
+    [
+        ({"approve_buyers": range(4000)}, [37, 3]),
+        ({"exclude_regions": list(map(str, range(1000)))}, [30, 10]),
+    ],
+)
+def test_long_rule_lists_end_a_batch(start_server, lists, expected_sizes):
+    server = start_server()
+    Client(server.url, "key").change_visibility([VisibilityChange(1, **lists)] * 40)
+    assert [len(body["changes"]) for _, body in server.requests] == expected_sizes
+
+
+def test_forked_process_opens_its_own_connection(start_server):
+    class PortHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            body = json.dumps({"log_position": self.client_address[1]}).encode()
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    server = start_server()
+    server.RequestHandlerClass = PortHandler
+    with Client(server.url, "key") as client:
+        parent_port = client.delete_images([1])
+        context = multiprocessing.get_context("fork")
+        ports = context.Queue()
+        child = context.Process(target=lambda: ports.put(int(client.delete_images([1]))))
+        child.start()
+        assert ports.get(timeout=60) != parent_port
+        child.join()
+        assert client.delete_images([1]) == parent_port
+
+
 def test_failed_write_resumes_with_the_same_keys(start_server):
     server = start_server(200, 503)
     client = Client(server.url, "key", retry_timeout_s=0)
@@ -122,6 +193,11 @@ def make_vectors(last_value):
         ("delete_images", ([*range(1200), -1],), r"image_ids\[1200\]"),
         ("delete_images", ([2**64],), r"image_ids\[0\]"),
         ("delete_images", ([True, False],), r"image_ids\[0\]"),
+        *(("delete_images", ([text],), "image_ids") for text in ("1_2", "+1", " 1", "\u0661")),
+        ("upload_images", ([1], {1: 2}, 1, np.ones((1, 64))), "product_ids"),
+        ("change_visibility", ([VisibilityChange(1, mode="hidden")],), "mode"),
+        ("change_visibility", ([VisibilityChange(1, exclude_regions=[b"DE"])],), "exclude_regions"),
+        ("change_visibility", ([VisibilityChange(1, None, [7], [7])],), "both contain"),
         ("delete_images", ("42",), "must be a collection"),
         ("change_visibility", ([VisibilityChange(1, exclude_regions="DE")],), "exclude_regions"),
     ],

@@ -4,12 +4,12 @@ import os
 import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
-from itertools import islice
 from typing import Any, Literal, Self, SupportsIndex
 from urllib.parse import urlencode
 
 from numpy.typing import ArrayLike
 
+from kestrel_search.batching import BATCH_SIZE, split_batches
 from kestrel_search.encoding import (
     DIMENSION,
     encode_categories,
@@ -18,6 +18,8 @@ from kestrel_search.encoding import (
     encode_id_column,
     encode_ids,
     encode_image_fields,
+    encode_visibility_change,
+    order_items,
     validate_vectors,
 )
 from kestrel_search.errors import ApiError, KestrelError
@@ -34,7 +36,6 @@ from kestrel_search.models import (
 )
 from kestrel_search.transport import Transport
 
-BATCH_SIZE = 1000
 # Added to a search's timeout_ms for connecting and network transfer.
 SEARCH_TIMEOUT_MARGIN_S = 1.0
 
@@ -132,6 +133,7 @@ class Client:
     ) -> WriteResult:
         """Add or replace one image for each row of `vectors`. All rows are validated first."""
         ids = encode_ids(image_ids, "image_ids")
+        _check_iterator(image_ids, ids, idempotency_key)
         rows = zip(
             ids,
             encode_id_column(product_ids, "product_ids", len(ids)),
@@ -160,6 +162,7 @@ class Client:
     ) -> WriteResult:
         """Atomically make these images, at most 1,000, the product's only ones."""
         ids = encode_ids(image_ids, "image_ids")
+        _check_iterator(image_ids, ids, idempotency_key)
         rows = zip(
             ids,
             encode_categories(encode_id_column(category_ids, "category_ids", len(ids))),
@@ -215,7 +218,8 @@ class Client:
     def change_visibility(
         self, changes: Iterable[VisibilityChange], *, idempotency_key: str | None = None
     ) -> WriteResult:
-        items = [encode_fields(**vars(change)) for change in changes]
+        items = [encode_visibility_change(change) for change in changes]
+        _check_iterator(changes, items, idempotency_key)
         return self._write_batches("/v1/merchants/visibility", "changes", items, idempotency_key)
 
     def replace_rules(
@@ -277,13 +281,20 @@ class Client:
             raise
 
     def _write_ids(self, path: str, field: str, ids: Iterable[Id], key: str | None) -> WriteResult:
-        return self._write_batches(path, field, encode_ids(ids, field), key)
+        items = order_items(encode_ids(ids, field), ids)
+        _check_iterator(ids, items, key)
+        return self._write_batches(path, field, items, key)
 
     def _write_products(
         self, path: str, ids: Iterable[Id], versions: Id | Iterable[Id] | None, key: str | None
     ) -> WriteResult:
+        if versions is None:
+            return self._write_ids(path, "product_ids", ids, key)
         items = encode_ids(ids, "product_ids")
-        column = None if versions is None else encode_id_column(versions, "versions", len(items))
+        _check_iterator(ids, items, key)
+        column = encode_id_column(versions, "versions", len(items))
+        pairs = order_items(list(zip(items, column, strict=True)), ids)
+        items, column = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
         return self._write_batches(path, "product_ids", items, key, column)
 
     def _write_batches(
@@ -295,10 +306,9 @@ class Client:
         versions: list[str] | None = None,
     ) -> WriteResult:
         key = key or uuid.uuid4().hex
-        remaining_items = iter(items)
         position = offset = 0
         stale_ids = []
-        while batch := list(islice(remaining_items, BATCH_SIZE)):
+        for batch in split_batches(items):
             body = {field: batch}
             if versions:
                 body["versions"] = versions[offset : offset + len(batch)]
@@ -316,6 +326,15 @@ class Client:
             error.add_note(f"The failed batch starts at item {offset}; idempotency_key={key!r}")
             raise
         return WriteResult(int(reply["log_position"]), map(int, reply.get("stale_ids", ())))
+
+
+def _check_iterator(source: Iterable[Any], items: list[Any], idempotency_key: str | None) -> None:
+    """Without this, repeating a failed call would send nothing and report success."""
+    if idempotency_key and not items and isinstance(source, Iterator):
+        raise ValueError(
+            f"the iterator has no items, perhaps because an earlier call with "
+            f"{idempotency_key=} exhausted it; pass a list"
+        )
 
 
 def _get_merchant_path(merchant_id: Id) -> str:

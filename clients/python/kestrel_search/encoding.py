@@ -1,26 +1,32 @@
 """Converts Python and numpy values to the JSON values of the API."""
 
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
-from typing import Any
+from typing import Any, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from kestrel_search.models import Id, Json
+from kestrel_search.models import Id, Json, Mode, VisibilityChange
 
 DIMENSION = 64
 MAX_CATEGORY_ID = 65_535
+MAX_REGION_LENGTH = 32
+MAX_REGION_COUNT = 1000
+MAX_BUYER_COUNT = 1_000_000
 
 
 def encode_id(value: Id, name: str) -> str:
-    """Floats are rejected, because they round IDs above 2^53 to other IDs."""
+    """Rejects what could become another ID: a float is rounded, and int("1_2") is 12."""
     try:
-        number = int(value) if isinstance(value, str) else operator.index(value)
+        if isinstance(value, str):
+            number = int(value) if value.isascii() and value.isdecimal() else -1
+        else:
+            number = operator.index(value)
     except (TypeError, ValueError):
         number = -1
-    if isinstance(value, bool) or not 0 <= number < 2**64:
+    if isinstance(value, bool | np.bool_) or not 0 <= number < 2**64:
         raise ValueError(f"{name} must be an unsigned 64-bit integer, got {value!r}")
     return str(number)
 
@@ -34,6 +40,8 @@ def encode_id_column(values: Id | Iterable[Id], name: str, row_count: int) -> li
     """Return `row_count` IDs. A single ID applies to every row."""
     if isinstance(values, str) or not isinstance(values, Iterable):
         return [encode_id(values, name)] * row_count
+    if isinstance(values, Mapping) or (isinstance(values, set | frozenset) and row_count > 1):
+        raise TypeError(f"{name} must be in the order of the rows, got a {type(values).__name__}")
     ids = encode_ids(values, name)
     if len(ids) != row_count:
         raise ValueError(f"{name} has {len(ids)} values, expected {row_count}")
@@ -75,6 +83,41 @@ def encode_fields(**fields: Any) -> Json:
     return {name: _encode_field(name, value) for name, value in fields.items() if value is not None}
 
 
+def encode_visibility_change(change: VisibilityChange) -> Json:
+    body = encode_fields(**vars(change))
+    body["merchant_id"] = encode_id(change.merchant_id, "merchant_id")
+    for added, removed in (
+        ("approve_buyers", "revoke_buyers"),
+        ("block_buyers", "unblock_buyers"),
+        ("exclude_regions", "include_regions"),
+    ):
+        lists = [body.get(added, []), body.get(removed, [])]
+        if max(map(len, lists)) > MAX_BUYER_COUNT:
+            raise ValueError(f"{added} and {removed} may each have {MAX_BUYER_COUNT} items")
+        if shared := set(map(str.upper, lists[1])).intersection(map(str.upper, lists[0])):
+            raise ValueError(f"{added} and {removed} both contain {min(shared)!r}")
+    return body
+
+
+def order_items(items: list[Any], source: Iterable[Any]) -> list[Any]:
+    """Sort the items of a set, whose order differs in the process that repeats a write."""
+    return sorted(items) if isinstance(source, set | frozenset) else items
+
+
+def _encode_regions(values: Iterable[Any], name: str) -> list[str]:
+    regions = _convert_to_list(values, name)
+    if len(regions) > MAX_REGION_COUNT:
+        raise ValueError(f"{name} has {len(regions)} items, expected at most {MAX_REGION_COUNT}")
+    for index, region in enumerate(regions):
+        is_text = isinstance(region, str) and region.isascii() and region.isprintable()
+        if not is_text or not 0 < len(region) <= MAX_REGION_LENGTH or region != region.strip():
+            raise ValueError(
+                f"{name}[{index}] must be 1 to {MAX_REGION_LENGTH} printable ASCII characters "
+                f"without leading or trailing spaces, got {region!r}"
+            )
+    return regions
+
+
 def _encode_field(name: str, value: Any) -> Any:
     if name == "category_ids":
         return encode_categories(value)
@@ -82,9 +125,11 @@ def _encode_field(name: str, value: Any) -> Any:
         case "id" | "position" | "version":
             return encode_id(value, name)
         case "ids" | "buyers":
-            return encode_ids(value, name)
+            return order_items(encode_ids(value, name), value)
         case "regions":
-            return _convert_to_list(value, name)
+            return order_items(_encode_regions(value, name), value)
+        case "mode" if value not in get_args(Mode):
+            raise ValueError(f"{name} must be one of {get_args(Mode)}, got {value!r}")
         case "vector":
             return validate_vectors(value, name, (DIMENSION,)).tolist()
         case "after" | "before":
@@ -96,6 +141,6 @@ def _encode_field(name: str, value: Any) -> Any:
 
 def _convert_to_list(values: Iterable[Any], name: str) -> list[Any]:
     """Iterating over the string "42" would silently give the IDs 4 and 2."""
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+    if isinstance(values, str | bytes | bytearray) or not isinstance(values, Iterable):
         raise TypeError(f"{name} must be a collection, got {values!r}")
     return list(values)

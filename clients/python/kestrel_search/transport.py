@@ -13,6 +13,7 @@ from kestrel_search.errors import ApiError, UnavailableError
 from kestrel_search.models import Json
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+INSUFFICIENT_STORAGE = 507
 CONNECTIONS_PER_GATEWAY = 32
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
@@ -32,15 +33,24 @@ class Transport:
             "Authorization": f"Bearer {api_key.strip()}",
             "Content-Type": "application/json",
         }
-        self._pool = urllib3.PoolManager(
-            num_pools=len(urls),
-            maxsize=CONNECTIONS_PER_GATEWAY,
-            ca_certs=ca_file and os.fspath(ca_file),
-            retries=False,
-        )
+        self._ca_file = ca_file and os.fspath(ca_file)
+        self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
 
     def close(self) -> None:
-        self._pool.clear()
+        self._get_pool().clear()
+
+    def _get_pool(self) -> urllib3.PoolManager:
+        """A forked process that used its parent's sockets would read other processes' replies."""
+        pool = self._pools_by_pid.get(os.getpid())
+        if pool is None:
+            pool = urllib3.PoolManager(
+                num_pools=len(self._urls),
+                maxsize=CONNECTIONS_PER_GATEWAY,
+                ca_certs=self._ca_file,
+                retries=False,
+            )
+            self._pools_by_pid = {os.getpid(): pool}
+        return pool
 
     def send_request(
         self,
@@ -57,6 +67,7 @@ class Transport:
         deadline = time.monotonic() + retry_timeout_s
         backoff_s = FIRST_BACKOFF_S
         last_error: Exception | None = None
+        may_be_saved = False  # By an earlier attempt.
         while True:
             delay_s = random.uniform(backoff_s / 2, backoff_s)
             retry_delays_s = []
@@ -64,16 +75,29 @@ class Transport:
             for index in itertools.chain(range(first_index, len(self._urls)), range(first_index)):
                 url = self._urls[index] + path
                 try:
-                    response = self._pool.request(
+                    response = self._get_pool().request(
                         method, url, body=payload, headers=headers, timeout=attempt_timeout_s
                     )
                 except urllib3.exceptions.HTTPError as error:
                     last_error = error
+                    may_be_saved |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
                     continue
+                if response.status < 300:
+                    try:
+                        reply: Json = response.json()
+                    except ValueError as error:  # A proxy truncated the reply.
+                        last_error, may_be_saved = error, True
+                        continue
+                    self._current_index = index
+                    return reply
+                last_error = _parse_error(response)
+                may_be_saved |= response.status >= 500 and response.status != INSUFFICIENT_STORAGE
                 if response.status not in RETRYABLE_STATUSES:
                     self._current_index = index
-                    return _parse_reply(response)
-                last_error = _parse_error(response)
+                    if idempotency_key and may_be_saved:
+                        message = f"{method} {path}: an attempt may be saved, despite {last_error}"
+                        raise UnavailableError(message) from last_error
+                    raise last_error
                 if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
                     last_error.retry_after_s = int(retry_after)
                     retry_delays_s.append(int(retry_after))
@@ -84,13 +108,6 @@ class Transport:
                 raise failure from last_error
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
-
-
-def _parse_reply(response: urllib3.BaseHTTPResponse) -> Json:
-    if response.status >= 300:
-        raise _parse_error(response)
-    reply: Json = response.json()
-    return reply
 
 
 def _parse_error(response: urllib3.BaseHTTPResponse) -> ApiError:

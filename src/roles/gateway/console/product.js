@@ -3,11 +3,12 @@
 import { callApi } from "./api.js";
 import { createBadge, createNote, createTable, formatCount, formatTime, setContent } from "./view.js";
 
-// JavaScript would round an integer ID above 2^53 to another ID.
+// JavaScript would round an ID or version above 2^53 to another one.
 function parseBody(text) {
   return JSON.parse(text, (name, value) => {
-    if (name.endsWith("_id") && typeof value === "number" && !Number.isSafeInteger(value)) {
-      throw new Error(`${name}: write an ID of this size as a string`);
+    const isExact = name.endsWith("_id") || name === "version";
+    if (isExact && typeof value === "number" && !Number.isSafeInteger(value)) {
+      throw new Error(`${name}: write ${name === "version" ? "a version" : "an ID"} of this size as a string`);
     }
     return value;
   });
@@ -36,6 +37,7 @@ export async function submitProduct(event) {
   try {
     const saved = isReplacement ? await callApi(path, parseBody(body), "PUT") : { log_position: 0 };
     renderImages(await callApi(`${path}?limit=1000&min_log_position=${saved.log_position}`));
+    if (saved.stale_ids?.length) throw new Error("Nothing was replaced: the version is not above the stored one.");
   } catch (error) {
     setContent("product-error", error.message);
   }
