@@ -78,6 +78,13 @@ class ParallelReader::SliceCursor {
       ASSIGN_OR_RETURN(RowBlock block,
                        file_.reader->read_block(std::min(end - index, kRowsPerBlock)));
       file_.next_location += block.row_count;
+      if (block.row_count == 0 && slice_.end != kEndOfFile) {
+        return make_error(
+            StatusCode::kInvalidArgument,
+            "input file {} ends after {} rows: it changed after it was first read, or "
+            "differs between shards",
+            slice_.file_index + 1, index);
+      }
       if (block.row_count == 0 || index >= slice_.begin) return block;
     }
     return RowBlock();
@@ -119,6 +126,7 @@ Status ParallelReader::read_slices(std::span<const FileSlice> slices, const Visi
     }
     for (SliceCursor& cursor : cursors) read_slice(cursor, rows);
   });
+  RETURN_IF_ERROR(source_.check_files_unmodified());
   if (!error.is_set()) last_file_ = cursors.back().release_file();
   return error.get_status();
 }

@@ -25,7 +25,8 @@ class ParallelReader {
       : source_(source), start_time_ms_(start_time_ms), thread_count_(thread_count) {}
 
   // Of several errors in one file, returns the first. A file is read from its start, unless the
-  // previous call's last slice ended at or before the slice.
+  // previous call's last slice ended at or before the slice. Fails, after the visits, if a file was
+  // modified.
   Status read_slices(std::span<const FileSlice> slices, const Visitor& visit);
 
  private:

@@ -50,12 +50,23 @@ std::size_t count_used_cells(const Cells& cells) {
   return count;
 }
 
+// What spreadsheets, pandas and R write into a column without a name. A Unix time is longer.
+bool is_blank_or_row_index(std::string_view cell) {
+  constexpr std::size_t kMaxDigitCount = 9;
+  cell = trim_whitespace(cell);
+  return cell.size() <= kMaxDigitCount && std::ranges::all_of(cell, absl::ascii_isdigit);
+}
+
 class CsvReader final : public bulk_import::BlockReader {
  public:
-  CsvReader(LineReader lines, VectorFile vectors, const ParseOptions& options)
-      : lines_(std::move(lines)), vectors_(std::move(vectors)), options_(options) {}
+  CsvReader(LineReader lines, VectorFile vectors, const ParseOptions& options,
+            IgnoredFields& ignored_fields)
+      : lines_(std::move(lines)),
+        vectors_(std::move(vectors)),
+        options_(options),
+        ignored_fields_(ignored_fields) {}
 
-  Status read_header(IgnoredFields& ignored_fields) {
+  Status read_header() {
     while (lines_.get_line_number() < kMaxHeaderLineNumber) {
       ASSIGN_OR_RETURN(const auto line, lines_.read_line());
       if (!line) break;
@@ -65,7 +76,7 @@ class CsvReader final : public bulk_import::BlockReader {
         split_line(*line, delimiter, header_, is_quoted);
         delimiter_ = delimiter;
         if (std::ranges::count(header_, kImageId, find_field) > 0) {
-          return add_row_context(map_columns(ignored_fields), lines_.get_line_number());
+          return add_row_context(map_columns(), lines_.get_line_number());
         }
       }
     }
@@ -96,13 +107,17 @@ class CsvReader final : public bulk_import::BlockReader {
   }
 
  private:
-  Status map_columns(IgnoredFields& ignored_fields) {
+  Status map_columns() {
     for (std::size_t column = 0; column < header_.size(); ++column) {
       const std::optional<Field> field = find_field(header_[column]);
       if (!field || field == kVector) {
-        if (header_[column].empty()) continue;
+        if (header_[column].empty()) {
+          unnamed_columns_.emplace(
+              column, make_unknown_field(fmt::format("column {}", column + 1), options_));
+          continue;
+        }
         unknown_columns_.emplace(column, make_unknown_field(header_[column], options_));
-        ignored_fields.add_name(header_[column]);
+        ignored_fields_.add_name(header_[column]);
         continue;
       }
       if (!columns_.emplace(*field, column).second) {
@@ -168,6 +183,11 @@ class CsvReader final : public bulk_import::BlockReader {
     for (const auto& [column, field] : unknown_columns_) {
       raw.unknown_texts.emplace_back(&field, cells[column]);
     }
+    for (const auto& [column, field] : unnamed_columns_) {
+      if (is_blank_or_row_index(cells[column])) continue;
+      raw.unknown_texts.emplace_back(&field, cells[column]);
+      ignored_fields_.add_name(field.name);
+    }
     return parse_row(raw, options_);
   }
 
@@ -193,11 +213,13 @@ class CsvReader final : public bulk_import::BlockReader {
   LineReader lines_;
   const VectorFile vectors_;
   const ParseOptions& options_;
+  IgnoredFields& ignored_fields_;
   // Constant after read_header.
   char delimiter_ = ',';
   Cells header_;
   std::map<Field, std::size_t> columns_;
   std::map<std::size_t, UnknownField> unknown_columns_;
+  std::map<std::size_t, UnknownField> unnamed_columns_;
   std::size_t min_cell_count_ = 0;
 
   std::string record_;
@@ -213,8 +235,9 @@ Result<std::unique_ptr<bulk_import::BlockReader>> open_csv_file(const Path& path
                                                                 const ParseOptions& options,
                                                                 IgnoredFields& ignored_fields) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::open(path));
-  auto reader = std::make_unique<CsvReader>(std::move(lines), std::move(vectors), options);
-  RETURN_IF_ERROR(reader->read_header(ignored_fields));
+  auto reader =
+      std::make_unique<CsvReader>(std::move(lines), std::move(vectors), options, ignored_fields);
+  RETURN_IF_ERROR(reader->read_header());
   return reader;
 }
 

@@ -1,10 +1,8 @@
 #include "tools/import/file/file_source.h"
 
-#include <fstream>
-
 #include "base/bytes.h"
-#include "base/secrets.h"
 #include "tools/import/file/csv_file.h"
+#include "tools/import/file/input_path.h"
 #include "tools/import/file/json_lines_file.h"
 #include "tools/import/file/state_files.h"
 
@@ -15,27 +13,6 @@ using bulk_import::BlockReader;
 using bulk_import::RowBlock;
 
 constexpr std::uint64_t kSignatureBytes = 4096;
-
-struct InputPath {
-  std::string name;
-  Path path;
-  File copy;  // Of a pipe.
-};
-
-Result<File> copy_to_unlinked_file(const Path& source) {
-  const Path path =
-      std::filesystem::temp_directory_path() / ("kestrel-import-" + generate_random_token(8));
-  ASSIGN_OR_RETURN(File copy, File::open(path, O_RDWR | O_CREAT | O_EXCL));
-  std::filesystem::remove(path);
-  std::ifstream input(source, std::ios::binary);
-  std::string buffer(1 << 20, '\0');
-  for (std::uint64_t offset = 0; input; offset += input.gcount()) {
-    input.read(buffer.data(), buffer.size());
-    RETURN_IF_ERROR(copy.write_at(offset, std::string_view(buffer).substr(0, input.gcount())));
-  }
-  if (!input.eof()) return make_file_error(errno, "read", source);
-  return copy;
-}
 
 Status add_file_context(const Status& status, const std::string& name) {
   return status.ok() ? status : make_error(status.code(), "{}: {}", name, get_message(status));
@@ -113,16 +90,24 @@ class FileSource final : public bulk_import::RowSource {
   std::vector<std::string> list_ignored_fields() const override {
     return ignored_fields_.list_names();
   }
+  std::optional<std::vector<std::string>> list_presence_fields() const override {
+    return ignored_fields_.list_presence_names();
+  }
+  std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
+
+  Status check_files_unmodified() const override {
+    for (const auto* files : {&text_files_, &vector_files_}) {
+      for (const InputPath& input : *files) RETURN_IF_ERROR(check_file_unmodified(input));
+    }
+    return {};
+  }
 
  private:
   // Adds the file to the signature and to the last size.
   Result<InputPath> add_file(const std::string& name) {
-    InputPath input{name, name};
-    std::error_code ignored_error;
-    if (std::filesystem::is_other(input.path, ignored_error)) {
-      ASSIGN_OR_RETURN(input.copy, copy_to_unlinked_file(input.path));
-      input.path = fmt::format("/proc/self/fd/{}", input.copy.get_descriptor());
-    }
+    ASSIGN_OR_RETURN(InputPath input, open_input_path(name));
+    metadata_checksum_ =
+        compute_checksum(view_object_bytes(input.metadata_checksum), metadata_checksum_);
     ASSIGN_OR_RETURN(const File file, File::open(input.path, O_RDONLY));
     ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
     sizes_.back() += size;
@@ -151,6 +136,7 @@ class FileSource final : public bulk_import::RowSource {
   std::vector<std::uint64_t> sizes_;
   bulk_import::CatalogState state_;
   std::uint64_t signature_ = 0;
+  std::uint64_t metadata_checksum_ = 0;
   mutable IgnoredFields ignored_fields_;
 };
 

@@ -21,9 +21,21 @@ class IgnoredFields {
     return {names_.begin(), names_.end()};
   }
 
+  // Returns an error unless every call has the same sorted `names`.
+  Status add_presence_names(const std::vector<std::string>& names) {
+    const std::lock_guard lock(mutex_);
+    if (!presence_names_) presence_names_ = names;
+    return bulk_import::check_presence_fields(*presence_names_, names);
+  }
+  std::optional<std::vector<std::string>> list_presence_names() const {
+    const std::lock_guard lock(mutex_);
+    return presence_names_;
+  }
+
  private:
   mutable std::mutex mutex_;
   std::set<std::string> names_;
+  std::optional<std::vector<std::string>> presence_names_;
 };
 
 // The unparsed rows of a block.

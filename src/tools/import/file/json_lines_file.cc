@@ -98,6 +98,7 @@ class ObjectParser {
             get_unknown_field(fmt::format("{}.{}", field.name, name), depth + 1);
         RETURN_IF_ERROR(read_unknown_value(nested, item, depth + 1, row));
       }
+      if (row.unknown_texts.size() == value_count) text = "{}";
     } else if (!read_text(value, text)) {
       return make_syntax_error();
     }
@@ -158,11 +159,17 @@ class JsonLinesReader final : public bulk_import::BlockReader {
  private:
   Status parse_rows(const TextRecords& records, std::span<ImageRow> rows) const {
     ObjectParser parser(options_, ignored_fields_);
+    std::vector<std::string> previous_names;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const Result<RawRow> raw = parser.parse_line(records.get_text(index));
       const Result<ImageRow> row = raw.ok() ? parse_row(*raw, options_) : raw.status();
       if (!row.ok()) return add_row_context(row.status(), records.get_line_number(index));
       rows[index] = *row;
+      std::vector<std::string> names = list_presence_names(*raw);
+      if (index > 0 && names == previous_names) continue;
+      RETURN_IF_ERROR(add_row_context(ignored_fields_.add_presence_names(names),
+                                      records.get_line_number(index)));
+      previous_names = std::move(names);
     }
     return {};
   }

@@ -1,9 +1,11 @@
 #include "tools/import/file/row_parser.h"
 
 #include <absl/strings/escaping.h>
+#include <simdjson.h>
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "tools/import/file/line_reader.h"
 
@@ -51,7 +53,9 @@ Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
   if (!raw.texts[kUploadedAt]) {
     // An unknown field might be the upload time under another name.
     const auto* const unknown = std::ranges::find_if(raw.unknown_texts, [](const auto& entry) {
-      return !entry.first->is_declared && entry.first->meaning == FieldMeaning::kNone;
+      const FieldMeaning meaning = entry.first->meaning;
+      return !entry.first->is_declared &&
+             (meaning == FieldMeaning::kNone || meaning == FieldMeaning::kPresenceTime);
     });
     if (unknown == raw.unknown_texts.end()) return bulk_import::kMissingTime;
     hint = ", and " + quote_text(unknown->first->name) + " is an unknown field";
@@ -63,8 +67,11 @@ Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
 
 Status check_state_fields(const RawRow& raw) {
   for (const auto& [field, text] : raw.unknown_texts) {
-    if (field->is_declared || is_ignorable_value(field->meaning, text)) continue;
-    const bool is_category = field->meaning == FieldMeaning::kCategory;
+    if (field->is_declared) continue;
+    const bool is_parent_ignorable = field->parent_meaning == FieldMeaning::kNone ||
+                                     is_ignorable_value(field->parent_meaning, text);
+    if (is_parent_ignorable && is_ignorable_value(field->meaning, text)) continue;
+    const bool is_category = is_parent_ignorable && field->meaning == FieldMeaning::kCategory;
     if (is_category && raw.texts[kCategoryId]) continue;
     return make_error(StatusCode::kInvalidArgument,
                       "field {} is {}, but {}, or pass --ignore-field with its name",
@@ -95,7 +102,11 @@ std::optional<HalfVector> find_stored_form(std::span<const double> components) {
 }  // namespace
 
 std::string quote_text(std::string_view text) {
-  return '"' + absl::Utf8SafeCHexEscape(std::string(text.substr(0, kMaxQuotedBytes))) + '"';
+  std::size_t size = std::min(text.size(), kMaxQuotedBytes);
+  const bool is_utf8 = simdjson::validate_utf8(text.data(), text.size());
+  while (is_utf8 && size < text.size() && (text[size] & 0xC0) == 0x80) --size;
+  const std::string prefix(text.substr(0, size));
+  return '"' + (is_utf8 ? absl::Utf8SafeCHexEscape(prefix) : absl::CHexEscape(prefix)) + '"';
 }
 
 std::optional<Field> find_field(std::string_view name) {
@@ -107,9 +118,32 @@ std::optional<Field> find_field(std::string_view name) {
 }
 
 UnknownField make_unknown_field(std::string_view name, const ParseOptions& options) {
-  const bool is_declared =
-      std::ranges::count(options.ignored_names, normalize_name(name), normalize_name) > 0;
-  return {std::string(name), is_declared, find_field_meaning(name.substr(name.rfind('.') + 1))};
+  UnknownField field{std::string(name)};
+  for (std::size_t begin = 0; begin <= name.size();) {
+    const std::size_t end = std::min(name.find('.', begin), name.size());
+    const std::string_view component = name.substr(begin, end - begin);
+    field.is_declared |=
+        std::ranges::count(options.ignored_names, normalize_name(name.substr(0, end)),
+                           normalize_name) > 0;
+    if (begin == 0 || !is_wrapper_name(component)) {
+      if (field.meaning == FieldMeaning::kStatus || field.meaning == FieldMeaning::kAbsence) {
+        field.parent_meaning = field.meaning;
+      }
+      field.meaning = find_field_meaning(component);
+    }
+    begin = end + 1;
+  }
+  return field;
+}
+
+std::vector<std::string> list_presence_names(const RawRow& raw) {
+  std::set<std::string> names;
+  for (const auto& [field, text] : raw.unknown_texts) {
+    if (!field->is_declared && is_presence_value(field->meaning, text)) {
+      names.insert(quote_text(field->name));
+    }
+  }
+  return {names.begin(), names.end()};
 }
 
 Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options) {

@@ -29,6 +29,8 @@ struct UnknownField {
   std::string name;
   bool is_declared = false;  // In ParseOptions::ignored_names.
   FieldMeaning meaning = FieldMeaning::kNone;
+  // Of an enclosing field, such as `status` in `status.name`. It also judges the value.
+  FieldMeaning parent_meaning = FieldMeaning::kNone;
 };
 
 // The name of a nested field is a path such as `product.listed`.
@@ -42,6 +44,9 @@ struct RawRow {
 
 // An error names the field.
 Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options);
+
+// See RowSource::list_presence_fields.
+std::vector<std::string> list_presence_names(const RawRow& raw);
 
 // Prefixes an error's message with the line on which the row starts.
 Status add_row_context(const Status& status, std::uint64_t line_number);

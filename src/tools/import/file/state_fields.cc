@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tools/import/file/line_reader.h"
+#include "tools/import/file/time_parser.h"
 
 namespace kestrel::import_file {
 namespace {
@@ -53,14 +54,44 @@ Words split_words(std::string_view text) {
   return words;
 }
 
-// True for a constant such as `DELETED_BY_ADMIN`, and for JSON that a cell holds as text. Prose,
-// slugs and URLs may contain any word.
+// True for an object or array as JSON or Python writes it, but not for a title such as "[New] Hat".
+bool is_structured_text(std::string_view value) {
+  if (!value.starts_with('[')) return value.starts_with('{');
+  const std::string_view content = trim_whitespace(value.substr(1));
+  return value.find(']') == value.size() - 1 || content.find_first_of("\"'{[") == 0;
+}
+
+std::string_view trim_quotes(std::string_view text) {
+  constexpr std::string_view kPadding = " \t\n\"'>";
+  text.remove_prefix(std::min(text.find_first_not_of(kPadding), text.size()));
+  return text.substr(0, text.find_last_not_of(kPadding) + 1);
+}
+
+// Judges each `name: value` of structured text like a field of the row.
+bool has_hiding_member(std::string_view text) {
+  while (!text.empty()) {
+    const std::size_t end = std::min(text.find_first_of("{}[],"), text.size());
+    const std::string_view member = text.substr(0, end);
+    if (const std::size_t separator = member.find_first_of(":="); separator < end) {
+      const FieldMeaning meaning = find_field_meaning(trim_quotes(member.substr(0, separator)));
+      const bool is_nested = is_one_of(text.substr(end, 1), {"{", "["});
+      const std::string_view value = is_nested ? "{" : trim_quotes(member.substr(separator + 1));
+      if (meaning != FieldMeaning::kCategory && !is_ignorable_value(meaning, value)) return true;
+    }
+    text.remove_prefix(std::min(end + 1, text.size()));
+  }
+  return false;
+}
+
+// True for a constant such as `DELETED_BY_ADMIN`, and for an object or array that a cell holds as
+// text. Prose, slugs and URLs may contain any word.
 bool names_hidden_state(std::string_view value) {
   constexpr std::size_t kMaxConstantSize = 40;
-  if (value.starts_with("{\"") || value.starts_with("[\"")) {
-    return std::ranges::any_of(split_words(value), [](const std::string& word) {
-      return is_absence_word(word) || is_one_of(word, {"true", "false"});
-    });
+  if (is_structured_text(value)) {
+    return has_hiding_member(value) ||
+           std::ranges::any_of(split_words(value), [](const std::string& word) {
+             return is_absence_word(word) || is_one_of(word, {"true", "false"});
+           });
   }
   if (value.size() > kMaxConstantSize || value.empty() || !absl::ascii_isalpha(value[0]))
     return false;
@@ -114,6 +145,19 @@ FieldMeaning find_field_meaning(std::string_view name) {
   return has_word({"is", "has", "flag"}) ? FieldMeaning::kFlag : FieldMeaning::kNone;
 }
 
+bool is_wrapper_name(std::string_view name) {
+  return name.starts_with('$') || std::ranges::all_of(name, absl::ascii_isdigit) ||
+         is_one_of(normalize_name(name), {"value", "id", "seconds", "time", "date", "timestamp",
+                                          "string", "long", "int", "s", "n"});
+}
+
+bool is_presence_value(FieldMeaning meaning, std::string_view value) {
+  return meaning == FieldMeaning::kPresenceTime ||
+         ((meaning == FieldMeaning::kStatus || meaning == FieldMeaning::kPresence) &&
+          value == "true") ||
+         (meaning == FieldMeaning::kStatus && is_one(value));
+}
+
 bool is_ignorable_value(FieldMeaning meaning, std::string_view value) {
   value = trim_whitespace(value);
   const std::string text = absl::AsciiStrToLower(std::string(value));
@@ -128,12 +172,14 @@ bool is_ignorable_value(FieldMeaning meaning, std::string_view value) {
     case FieldMeaning::kStatus:
       return is_presence_word(text) || is_true(text) || is_one(text) || text == "ok";
     case FieldMeaning::kPresence:
-    case FieldMeaning::kPresenceTime:
       return !is_false(text) && !is_zero(text) && !names_hidden_state(value);
+    case FieldMeaning::kPresenceTime:
+      // The members of an object or array are judged separately.
+      return is_true(text) || is_one_of(text, {"{", "["}) || is_past_time(value);
     case FieldMeaning::kAbsence:
       return is_false(text) || is_zero(text) || is_one_of(text, {"[]", "none"});
     case FieldMeaning::kCategory:
-      return text == "0" || !std::ranges::all_of(text, absl::ascii_isdigit);
+      return is_zero(text) || text.find_first_not_of("0123456789.") != std::string::npos;
   }
   return false;
 }

@@ -14,7 +14,7 @@ enum class FieldMeaning {
   kFlag,          // Such as `is_ok`. So could 0 and 1.
   kStatus,        // Such as `listed` or `moderation_status`: only true or "active" needs no action.
   kPresence,      // Such as `listed_in_shop` or `public_url`: false hides the row.
-  kPresenceTime,  // Such as `published_at`: so does an empty value.
+  kPresenceTime,  // Such as `published_at`: so does anything but a past time.
   kAbsence,   // Such as `soft_deleted` or `blocked_buyers`: only false or empty needs no action.
   kCategory,  // A number is probably meant as category_id.
 };
@@ -23,6 +23,12 @@ enum class FieldMeaning {
 std::string normalize_name(std::string_view name);
 
 FieldMeaning find_field_meaning(std::string_view name);
+
+// True for a nested name that only holds its parent's value, such as `$date`, `seconds` or `0`.
+bool is_wrapper_name(std::string_view name);
+
+// True if the value says that its row is shown, and a writer may omit the opposite one.
+bool is_presence_value(FieldMeaning meaning, std::string_view value);
 
 // False if ignoring the value might change a result.
 bool is_ignorable_value(FieldMeaning meaning, std::string_view value);

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "roles/gateway/api_values.h"
 #include "roles/gateway/write_json.h"
+#include "tools/import/file/input_path.h"
 #include "tools/import/file/json_lines_file.h"
 #include "tools/import/file/line_reader.h"
 
@@ -16,7 +17,8 @@ namespace {
 constexpr std::size_t kMaxItemsPerWrite = 10'000;
 
 Status visit_file_lines(const Path& path, http::JsonVisitor visit) {
-  ASSIGN_OR_RETURN(LineReader lines, LineReader::open(path));
+  ASSIGN_OR_RETURN(const InputPath input, open_input_path(path));
+  ASSIGN_OR_RETURN(LineReader lines, LineReader::open(input.path));
   http::JsonReader reader;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<std::string_view> line, lines.read_line());

@@ -1,6 +1,8 @@
 #include "tools/import/file/time_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 
 #include <charconv>
 #include <cmath>
@@ -74,6 +76,23 @@ Result<TimeMs> parse_upload_time(std::string_view text, const TimeOptions& optio
   if (time_ms < kMinTimeMs) return absl::InvalidArgumentError("is before 1990");
   if (time_ms > options.max_time_ms) return absl::InvalidArgumentError("is in the future");
   return time_ms;
+}
+
+bool is_past_time(std::string_view text) {
+  // No zone is ahead of this one, so no past local time lies in its future.
+  static const absl::TimeZone kEarliestZone = absl::FixedTimeZone(14 * 3600);
+  const Status status = parse_upload_time(text, {.time_zone = kEarliestZone}).status();
+  if (status != make_format_error()) return status.ok();
+  const std::vector<std::string> numbers =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(" ,./-:T"), absl::SkipEmpty());
+  const std::string current_year = absl::FormatTime("%Y", absl::Now(), kEarliestZone);
+  for (const std::string& number : numbers) {
+    if (number.size() < 4 || !std::ranges::all_of(number, absl::ascii_isdigit)) continue;
+    return number >= "1990" && number.substr(0, 4) <= current_year;
+  }
+  // A year of two digits, as in 31-Jan-26.
+  return numbers.size() >= 3 && numbers[2].size() == 2 && numbers[2] > "00" &&
+         numbers[2] <= current_year.substr(2);
 }
 
 }  // namespace kestrel::import_file

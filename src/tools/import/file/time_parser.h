@@ -22,4 +22,8 @@ struct TimeOptions {
 // Parses an ISO 8601 or Unix time. An error's message continues a sentence about `text`.
 Result<TimeMs> parse_upload_time(std::string_view text, const TimeOptions& options);
 
+// True for a time from 1990 until now, also in an ambiguous format such as 01/02/2026. False for
+// the placeholders of a missing time, such as NaT, 0001-01-01 or 9999-12-31.
+bool is_past_time(std::string_view text);
+
 }  // namespace kestrel::import_file

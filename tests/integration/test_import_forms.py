@@ -1,0 +1,110 @@
+"""Each form of an import file gives the result of the clean form, or an error that names it."""
+
+import csv
+import json
+import subprocess
+
+import numpy as np
+import pytest
+
+from tests.harness.images import make_image
+from tests.harness.processes import KESTREL_BINARY, run_command
+from tests.integration.test_import_files import check_files, write_json_lines
+from tests.integration.test_import_state import wait_for_writes
+
+TIME = "2026-01-31T19:00:00Z"
+
+
+def check_csv_row(directory, fields, encoding="utf-8", has_time=True):
+    row = {"image_id": 1, "product_id": 1, "merchant_id": 1} | fields
+    row |= {"uploaded_at": TIME} if has_time else {}
+    with (directory / "ids.csv").open("w", encoding=encoding, newline="") as file:
+        csv.writer(file).writerows([row.keys(), row.values()])
+    np.save(directory / "vectors.npy", np.ones((1, 64)))
+    return check_files("--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy")
+
+
+@pytest.mark.parametrize(
+    ("option", "line"),
+    [
+        ("--delisted", {"product_id": 1}),
+        ("--visibility", {"merchant_id": 1, "mode": "suspended"}),
+        ("--versions", {"type": "listing", "id": 1, "version": 2}),
+    ],
+)
+def test_piped_state_file_equals_a_regular_one(tmp_path, option, line):
+    images_path = write_json_lines(tmp_path / "images.jsonl", [make_image(1, uploaded_at=TIME)])
+    command = [KESTREL_BINARY, "import", "--dry-run", "--jsonl", images_path, option]
+    expected = run_command(*command, write_json_lines(tmp_path / "state.jsonl", [line]))
+    assert run_command(*command, "/dev/stdin", input_text=json.dumps(line)) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        *(("published_at", value) for value in ("NA", "None", "NaT", "-62135596800", "1/1/70")),
+        *(("listed_at", value) for value in ("0000-00-00 00:00:00", "0001-01-01", "9999-12-31")),
+        ("deleted_at.$date", TIME),
+        ("deleted_at.seconds", 1_700_000_000),
+        ("blocked_buyers.0", 7),
+        ("status.name", "sold"),
+        ("product", {"listed": False}),
+        ("product", '{ "deleted": true }'),
+        ("product", '{"title": "Hat", "listed": 0}'),
+        ("product", [{"status": "sold"}]),
+        ("category", 12.0),
+        ("category.id", 12),
+        ("", "draft"),
+    ],
+)
+def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
+    with pytest.raises(RuntimeError) as raised:
+        check_csv_row(tmp_path, {name: value})
+    assert f'row 2: field "{name or "column 4"}"' in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    ("fields", "encoding"),
+    [
+        *(({"published_at": value}, "utf-8") for value in (TIME, "01/02/2026", "31-Jan-26")),
+        ({"title": "[New] True Religion jeans [M]", "size": {"eu": 42}, "": 0}, "utf-8"),
+        ({"x" + "ö" * 30: "a"}, "utf-8"),
+        ({"Größe": "M"}, "cp1252"),
+    ],
+)
+def test_harmless_cells_are_ignored(tmp_path, fields, encoding):
+    assert check_csv_row(tmp_path, fields, encoding) == check_csv_row(tmp_path, {})
+
+
+def test_time_under_another_name_is_not_dropped(tmp_path):
+    with pytest.raises(RuntimeError, match='"listed_at" is an unknown field'):
+        check_csv_row(tmp_path, {"listed_at": TIME}, has_time=False)
+
+
+@pytest.mark.parametrize(("name", "value"), [("published_at", TIME), ("listed", True)])
+@pytest.mark.parametrize("step", [1, -1])
+def test_omitted_state_field_is_refused(tmp_path, name, value, step):
+    rows = [make_image(1, uploaded_at=TIME) | {name: value}, make_image(2, uploaded_at=TIME)]
+    path = write_json_lines(tmp_path / "images.jsonl", rows[::step])
+    with pytest.raises(RuntimeError, match=f'row 2: field "{name}" is set in some rows'):
+        check_files("--jsonl", path)
+    assert "files:2:" in check_files("--jsonl", path, "--ignore-field", name)
+
+
+@pytest.mark.parametrize(("options", "row_count"), [((), 15), (("--as-uploads",), 5)])
+def test_file_that_changes_during_the_command_imports_nothing(
+    module_cluster, tmp_path, options, row_count
+):
+    rows = [make_image(index) for index in range(15)]
+    path = write_json_lines(tmp_path / "images.jsonl", rows[:10])
+    command = [module_cluster.binary, "import", "--config", module_cluster.config_path, *options]
+    command += ["--merchant-mode=public", "--jsonl", path, "/dev/stdin"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        # This exceeds the pipe's buffer, so it returns after the command has opened `path`.
+        process.stdin.write(b"\n" * (1 << 22))
+        write_json_lines(path, rows[:row_count])
+        errors = process.communicate()[1]
+    assert process.returncode != 0
+    assert b"images.jsonl: changed after" in errors
+    gateway = module_cluster.gateway
+    assert gateway.count_images(wait_for_writes(gateway)) == (0, 0)
