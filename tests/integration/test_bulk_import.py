@@ -213,4 +213,6 @@ def test_later_import_needs_as_uploads(cluster):
         cluster.run_cli("import", "--synthetic=0:3000")
     assert sum(cluster.gateway.count_images(cluster.gateway.delete_images([10**7]))) == 1999
     cluster.run_cli("import", "--synthetic=0:3000", "--as-uploads")
+    assert sum(cluster.gateway.count_images(cluster.gateway.delete_images([10**7]))) == 2999
+    cluster.run_cli("import", "--synthetic=0:3000", "--as-uploads", "--overwrite")
     assert sum(cluster.gateway.count_images(cluster.gateway.delete_images([10**7]))) == 3000

@@ -22,6 +22,8 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
   return check_fields(
       {
           {"importing rules or delistings", kImportLevel, write.has_import_origin()},
+          {"--as-uploads", kImportConflictLevel,
+           write.has_import_origin() && write.has_upload_images()},
           {"version", kVersionLevel, !write.versions().empty() || write.has_import_versions()},
       },
       feature_level);

@@ -25,6 +25,9 @@ inline constexpr std::uint32_t kKeyOwnerLevel = 2;   // Idempotency keys belong 
 inline constexpr std::uint32_t kImportLevel = 2;     // Reserved positions, and imported writes.
 inline constexpr std::uint32_t kVersionLevel = 2;    // Writes may have versions.
 inline constexpr std::uint32_t kPoolSizesLevel = 2;  // MemoryCapacity has PoolSizes.
+// The log checks imported uploads, and the writes that conflict with a pending import.
+inline constexpr std::uint32_t kImportConflictLevel = 3;
+inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.

@@ -29,6 +29,7 @@ void send_rejection(const Call& call, bool is_replacement, const pb::AppendRespo
                       response.message()));
     }
     case pb::APPEND_OUTCOME_UPGRADE_PENDING:
+    case pb::APPEND_OUTCOME_IMPORT_PENDING:
       return call.send_error(409, "conflict", response.message());
     case pb::APPEND_OUTCOME_UPLOAD_LIMIT:
       return call.send_error(429, "overloaded", response.message());

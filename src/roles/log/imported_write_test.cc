@@ -258,6 +258,34 @@ TEST(ImportedWriteTest, WriteThatWasCheckedBeforeTheWindowIsRejected) {
   EXPECT_TRUE(log.machine->get_summary().delisted_products.contains(1));
 }
 
+TEST(ImportedWriteTest, UploadIsRejectedIfAnUncheckedWriteOverridesARow) {
+  std::vector<pb::Write> writes(3);
+  writes[0].mutable_delete_images()->add_ids(2);
+  writes[1].mutable_delete_products()->add_ids(2);
+  writes[2].mutable_delete_merchants()->add_ids(kTestMerchantId);
+  writes.push_back(make_upload_write(2, 1));
+  writes.emplace_back(make_upload_write(2, 1)).mutable_import_origin()->set_start_position(6);
+  pb::ImageUpload& upload = *writes.emplace_back(make_upload_write(9, 1)).mutable_upload_images();
+  upload.set_replaces_product(true);
+  upload.set_product_ids(0, 2);
+  for (pb::Write& write : writes) {
+    LogFixture log;
+    log.update_manifest([](auto& next) { next.set_feature_level(manifest::kImportConflictLevel); });
+    pb::Write imported = make_upload_write(1, 3);
+    imported.mutable_import_origin()->set_start_position(5);
+    for (pb::Write* item : {&imported, &write}) {
+      if (!item->has_import_origin()) continue;
+      item->mutable_import_origin()->set_checked_position(log.follower.position);
+    }
+    log.apply_live_write(write);
+    log.restart_machine();
+    EXPECT_EQ(log.apply_write(imported), pb::APPEND_OUTCOME_IMPORT_OUTDATED);
+    imported.mutable_import_origin()->set_checked_position(log.follower.position);
+    log.apply_live_write(make_delete_write(4));
+    EXPECT_EQ(log.apply_write(imported), pb::APPEND_OUTCOME_ACCEPTED);
+  }
+}
+
 pb::Write make_version_import(std::uint64_t import_id, std::initializer_list<ProductId> ids) {
   pb::Write write;
   write.mutable_import_origin()->set_import_id(import_id);

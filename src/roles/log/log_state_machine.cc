@@ -24,6 +24,11 @@ pb::AppendResponse make_acceptance(LogPosition last_position) {
   return response;
 }
 
+pb::AppendResponse make_outdated_rejection(const pb::ImportOrigin& origin) {
+  return make_rejection(pb::APPEND_OUTCOME_IMPORT_OUTDATED,
+                        fmt::format("checked_position={} is too old", origin.checked_position()));
+}
+
 // Replaces queued changes with their result, unless an import has ended since that was computed.
 void adopt_computed_rules(const LogState& computed, const pb::Manifest& manifest,
                           DeferredRules& rules, std::optional<DeferredRules>& staged_rules) {
@@ -157,6 +162,12 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
     return response;
   }
   record::remove_stale_items(*stale_indexes, write);
+  // Such an item is stale if the import commits, and must apply if it does not.
+  if (staged_versions_ && checks_import_conflicts() &&
+      staged_versions_->has_higher_version(write)) {
+    return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
+                          "version: the bulk import in progress has a higher one; retry after it");
+  }
   entry_edit_.mutable_stale_indexes()->Assign(stale_indexes->begin(), stale_indexes->end());
   pb::AppendResponse response = apply_write(std::move(write), time_ms);
   *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
@@ -164,7 +175,7 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
 }
 
 pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
-  if (write.has_import_origin() || write.has_import_versions()) {
+  if ((write.has_import_origin() && !write.has_upload_images()) || write.has_import_versions()) {
     if (auto rejection = remove_overridden_items(write)) return *rejection;
   }
   if (!write.has_update_manifest() && count_positions(write) == 0)
@@ -180,6 +191,9 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
   } else if (write.has_upload_images()) {
     pb::ImageUpload& upload = *write.mutable_upload_images();
     if (auto rejection = check_upload(upload)) return *rejection;
+    if (write.has_import_origin() && !overrides_.is_upload_current(write)) {
+      return make_outdated_rejection(write.import_origin());
+    }
     stamp_delisted_images(upload);
   }
   const Status status = commit_record(make_record(
@@ -250,6 +264,12 @@ std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::W
     return make_rejection(pb::APPEND_OUTCOME_INVALID,
                           fmt::format("import_id={} is not staging", origin.import_id()));
   }
+  if (origin.import_id() == 0 && state_.manifest->has_pending_import() &&
+      checks_import_conflicts()) {
+    return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
+                          "a bulk import is in progress; import further modes, rules, delistings "
+                          "or versions after it has committed");
+  }
   if (write.has_import_versions()) {
     const VersionTable& table =
         origin.import_id() != 0 && staged_versions_ ? *staged_versions_ : versions_;
@@ -258,10 +278,7 @@ std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::W
     return make_rejection(pb::APPEND_OUTCOME_NO_SPACE, get_message(status));
   }
   const auto overrides = overrides_.collect_overrides(origin.checked_position());
-  if (!overrides) {
-    return make_rejection(pb::APPEND_OUTCOME_IMPORT_OUTDATED,
-                          fmt::format("checked_position={} is too old", origin.checked_position()));
-  }
+  if (!overrides) return make_outdated_rejection(origin);
   const DeferredRules& rules = origin.import_id() != 0 && staged_rules_ ? *staged_rules_ : rules_;
   const std::vector<std::uint32_t> indexes =
       record::remove_imported_items(write, [&](const record::ImportedItem& item) {
@@ -284,6 +301,10 @@ void LogStateMachine::stamp_delisted_images(pb::ImageUpload& upload) {
   if (!upload.has_staged_delistings()) return;
   upload.mutable_staged_delistings()->set_import_id(state_.manifest->pending_import().id());
   *entry_edit_.mutable_staged_delistings() = upload.staged_delistings();
+}
+
+bool LogStateMachine::checks_import_conflicts() const {
+  return get_required_feature_level() >= manifest::kImportConflictLevel;
 }
 
 void LogStateMachine::advance_version_time(TimeMs time_ms) {
@@ -313,7 +334,7 @@ Status LogStateMachine::commit_record(pb::Record record) {
   log_client::finish_staging(pending_import_id, *state_.manifest, delisted_products_,
                              staged_delisted_products_);
   if (keeps_overrides) {
-    overrides_.add_record(record);
+    overrides_.add_record(record, checks_import_conflicts());
   } else {
     overrides_ = OverrideWindow(state_.position);
   }

@@ -80,6 +80,7 @@ class LogStateMachine final : public replica::StateMachine {
   std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
   std::optional<pb::AppendResponse> remove_overridden_items(pb::Write& write);
   void stamp_delisted_images(pb::ImageUpload& upload);
+  bool checks_import_conflicts() const;
   void advance_version_time(TimeMs time_ms);
   Status commit_record(pb::Record record);
   void publish_changes();

@@ -1,5 +1,7 @@
 #include "roles/log/override_window.h"
 
+#include "cluster/record/row_overrides.h"
+
 namespace kestrel::log {
 
 OverrideWindow::OverrideWindow(const pb::RecentOverrides& stored)
@@ -7,8 +9,11 @@ OverrideWindow::OverrideWindow(const pb::RecentOverrides& stored)
   for (const pb::Record& record : stored.records()) add_record(record);
 }
 
-void OverrideWindow::add_record(const pb::Record& record) {
+void OverrideWindow::add_record(const pb::Record& record, bool with_rows) {
   pb::Write overrides = record::extract_overrides(record.write());
+  if (with_rows && overrides.kind_case() == pb::Write::KIND_NOT_SET) {
+    overrides = record::extract_row_overrides(record.write());
+  }
   if (overrides.kind_case() == pb::Write::KIND_NOT_SET) return;
   auto extract = std::make_shared<pb::Record>();
   extract->set_last_position(record.last_position());
@@ -29,6 +34,26 @@ std::optional<record::OverrideSet> OverrideWindow::collect_overrides(LogPosition
     overrides.add_write((*record)->write());
   }
   return overrides;
+}
+
+bool OverrideWindow::is_upload_current(const pb::Write& write) const {
+  const LogPosition position = write.import_origin().checked_position();
+  if (position < after_position_) return false;
+  const pb::ImageUpload& upload = write.upload_images();
+  record::RowOverrides overrides({upload.image_ids().begin(), upload.image_ids().end()},
+                                 {upload.product_ids().begin(), upload.product_ids().end()},
+                                 {upload.merchant_ids().begin(), upload.merchant_ids().end()},
+                                 write.import_origin().start_position());
+  for (const auto& record : records_) {
+    if (record->last_position() > position) overrides.add_write(record->write());
+  }
+  for (int index = 0; index < upload.image_ids_size(); ++index) {
+    if (overrides.contains(upload.image_ids(index), upload.product_ids(index),
+                           upload.merchant_ids(index))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 SnapshotPart OverrideWindow::capture_snapshot() const {

@@ -15,16 +15,19 @@ namespace kestrel::log {
 // Deterministic. Not thread-safe.
 class OverrideWindow {
  public:
-  // Command outcomes depend on this. It holds several minutes of an evening peak's writes.
+  // Command outcomes depend on this. It holds about 20 s of an evening peak's writes.
   static constexpr std::size_t kMaxBytes = 256 << 10;
 
   // The window starts after `position`.
   explicit OverrideWindow(LogPosition position = 0) : after_position_(position) {}
   explicit OverrideWindow(const pb::RecentOverrides& stored);
 
-  void add_record(const pb::Record& record);
+  // Uploads and deletes count only `with_rows`.
+  void add_record(const pb::Record& record, bool with_rows = true);
   // Returns nothing if the window no longer holds every override after `position`.
   std::optional<record::OverrideSet> collect_overrides(LogPosition position) const;
+  // Whether no write after the imported upload's checked_position overrides one of its rows.
+  bool is_upload_current(const pb::Write& write) const;
   SnapshotPart capture_snapshot() const;
 
  private:

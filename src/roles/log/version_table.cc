@@ -82,6 +82,13 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
   return stale_indexes;
 }
 
+bool VersionTable::has_higher_version(const pb::Write& write) const {
+  return std::ranges::any_of(make_entries(write), [this](const Entry& entry) {
+    const std::optional<Entry> stored = find_entry(entry);
+    return stored && stored->version > entry.version;
+  });
+}
+
 Status VersionTable::check_import(const pb::VersionList& list) const {
   return check_capacity(make_imported_entries(list).size(), max_count_);
 }

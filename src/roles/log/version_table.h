@@ -27,6 +27,8 @@ class VersionTable {
   // that of an earlier item. Returns kInvalidArgument if the versions do not match the items, and
   // kResourceExhausted if the others do not fit. The last sixteenth of the table takes no uploads.
   Result<std::vector<std::uint32_t>> find_stale_items(const pb::Write& write) const;
+  // Whether a stored version is above that of an item of `write`.
+  bool has_higher_version(const pb::Write& write) const;
   // Returns kResourceExhausted if the versions that a valid `list` would add do not fit.
   Status check_import(const pb::VersionList& list) const;
   // Stores the versions of a record's write, whatever the limit.

@@ -65,8 +65,12 @@ void add_import_command(CLI::App& app) {
       ->excludes(source->get_option("--abort"));
   command
       ->add_flag("--as-uploads", arguments->sends_uploads,
-                 "Send ordinary uploads: they get the current time, and replace or restore images")
+                 "Upload the rows with the current time, except those that clients have written")
       ->excludes(source->get_option("--abort"));
+  command
+      ->add_flag("--overwrite", arguments->options.overwrites_earlier_writes,
+                 "Also replace or restore the images that clients wrote before this command")
+      ->needs("--as-uploads");
   command->add_option("--span-days", arguments->span_days, "Age of the oldest synthetic image")
       ->capture_default_str();
   command->add_option("--shard", arguments->shard, kShardDescription)->capture_default_str();

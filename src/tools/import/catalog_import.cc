@@ -6,6 +6,7 @@
 #include "cluster/record/import_overrides.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
+#include "tools/import/version_conflicts.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -47,8 +48,13 @@ bool has_item(const visibility::MerchantRule& rule, pb::MerchantMode mode,
 class CatalogImport {
  public:
   CatalogImport(log_client::LogClient& client, const CatalogState& state,
-                log_client::LogState initial, std::uint64_t import_id)
-      : client_(client), state_(state), initial_(std::move(initial)) {
+                log_client::LogState initial, std::uint64_t import_id,
+                LogPosition overwritten_position)
+      : client_(client),
+        state_(state),
+        initial_(std::move(initial)),
+        overwritten_position_(overwritten_position),
+        version_conflicts_(state) {
     origin_.set_import_id(import_id);
     for (const pb::Write& write : state.writes) {
       const auto& ids = write.delist_products().ids();
@@ -60,11 +66,17 @@ class CatalogImport {
 
   Status append_writes(std::span<const MerchantId> merchant_ids) {
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
+    RETURN_IF_ERROR(version_conflicts_.check_conflicts());
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
       progress.add_progress(1);
+    }
+    // The log accepts no lower version from here on.
+    if (std::ranges::any_of(state_.writes, &pb::Write::has_import_versions)) {
+      RETURN_IF_ERROR(read_overrides());
+      RETURN_IF_ERROR(version_conflicts_.check_conflicts());
     }
     // No record overrides a mode, so these need no check.
     origin_.set_checked_position(std::max(origin_.checked_position(), initial_.position));
@@ -99,7 +111,7 @@ class CatalogImport {
           write.change_visibility().changes().empty())
         return {};
       *write.mutable_import_origin() = origin_;
-      Status status = append_write(client_, write, "");
+      Status status = append_write(client_, write);
       if (!absl::IsOutOfRange(status)) return status;
       RETURN_IF_ERROR(read_overrides());
     }
@@ -113,6 +125,9 @@ class CatalogImport {
         {after_position, confirmation.commit_position(), /*with_vectors=*/false},
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
+          if (record.last_position() > overwritten_position_ && is_applied(record.write())) {
+            version_conflicts_.add_write(record.write());
+          }
           return record.last_position() <= initial_.position ? check_earlier_import(record.write())
                                                              : Status();
         });
@@ -134,13 +149,15 @@ class CatalogImport {
     overrides_.add_write(write);
   }
 
+  bool is_applied(const pb::Write& write) const {
+    const std::uint64_t import_id = write.import_origin().import_id();
+    return import_id == 0 || import_id == initial_.manifest->import_id();
+  }
+
   // An import only adds, so corrected files could not take back what earlier ones stored.
   Status check_earlier_import(const pb::Write& write) const {
-    const std::uint64_t import_id = write.import_origin().import_id();
-    const bool is_applied_import =
-        write.change_visibility().requires_no_mode() ||
-        (write.has_import_origin() &&
-         (import_id == 0 || import_id == initial_.manifest->import_id()));
+    const bool is_applied_import = write.change_visibility().requires_no_mode() ||
+                                   (write.has_import_origin() && is_applied(write));
     if (!is_applied_import) return {};
     for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
       const visibility::MerchantRule* imported = rules_->find_rule(change.merchant_id());
@@ -166,6 +183,8 @@ class CatalogImport {
   log_client::LogClient& client_;
   const CatalogState& state_;
   const log_client::LogState initial_;
+  const LogPosition overwritten_position_;
+  VersionConflicts version_conflicts_;
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
   std::shared_ptr<const visibility::RuleSet> rules_ = std::make_shared<visibility::RuleSet>();
@@ -192,9 +211,11 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
 }
 
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
-                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id) {
+                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id,
+                            LogPosition overwritten_position) {
   ASSIGN_OR_RETURN(log_client::LogState initial, client.get_state(make_deadline(kLogTimeout)));
-  return CatalogImport(client, state, std::move(initial), import_id).append_writes(merchant_ids);
+  return CatalogImport(client, state, std::move(initial), import_id, overwritten_position)
+      .append_writes(merchant_ids);
 }
 
 }  // namespace kestrel::bulk_import

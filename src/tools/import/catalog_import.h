@@ -12,8 +12,10 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
 
 // Stages the state for the pending import with this ID, or applies it at once if that is 0. Returns
 // kInvalidArgument, before any write, if an earlier import stored rules that these lack.
+// Also returns it for VersionConflicts with the writes after `overwritten_position`.
 // Repeating a call changes nothing.
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
-                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id);
+                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id,
+                            LogPosition overwritten_position = 0);
 
 }  // namespace kestrel::bulk_import

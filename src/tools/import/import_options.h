@@ -13,6 +13,8 @@ struct ImportOptions {
   // 0 derives the count from the partition size limit.
   std::uint64_t hot_partition_count = 0;
   std::uint64_t cold_partition_count = 0;
+  // Uploaded rows are newer than the writes that precede the command.
+  bool overwrites_earlier_writes = false;
 
   // The next two bound memory, and must be equal in all shards. A task holds up to three copies of
   // its 32-byte keys, or of one batch of 176-byte rows.

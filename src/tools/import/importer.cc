@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
 #include "index/common/row_costs.h"
@@ -72,6 +73,16 @@ Result<pb::ManifestResponse> wait_for_manifest(log_client::LogClient& client,
     if (is_ready(state.manifest())) return state;
   }
   return absl::UnavailableError("the cluster needs a running controller and hot node");
+}
+
+// The log cannot protect acknowledged writes from an import below this level.
+Result<pb::ManifestResponse> wait_for_conflict_checks(log_client::LogClient& client) {
+  Result<pb::ManifestResponse> state = wait_for_manifest(client, [](const pb::Manifest& manifest) {
+    return manifest.feature_level() >= manifest::kImportConflictLevel;
+  });
+  if (!absl::IsUnavailable(state.status())) return state;
+  return make_error(StatusCode::kUnavailable, "{}; this import also needs release {} on every node",
+                    get_message(state.status()), get_version());
 }
 
 Status make_conflict_error(const pb::Job& job) {
@@ -143,7 +154,7 @@ class Importer {
           "nothing was imported. Create a new cluster, send it the writes that this one has had, "
           "and "
           "import there. Or pass --as-uploads, after --abort if an import is in progress, to send "
-          "ordinary uploads, which get the current time and replace or restore images");
+          "uploads, which get the current time");
     }
     const bool is_same_input =
         manifest.has_import_preparation() &&
@@ -302,8 +313,7 @@ class Importer {
       return make_error(
           StatusCode::kFailedPrecondition,
           "the cluster already has the bulk import of other rows ({}), and these were not "
-          "imported. Pass --as-uploads to send them as ordinary uploads, which get the current "
-          "time and replace or restore the images with the same IDs",
+          "imported. Pass --as-uploads to send them as uploads, which get the current time",
           manifest.imported_source_fingerprint());
     }
     if (const std::string& state = source_.get_catalog_state().fingerprint;
@@ -343,20 +353,34 @@ Status import_rows(const config::ClusterContext& cluster, const RowSource& sourc
 Status import_as_uploads(const config::ClusterContext& cluster, const RowSource& source,
                          const ImportOptions& options) {
   const spdlog::stopwatch stopwatch;
+  log_client::LogClient client(cluster);
+  ASSIGN_OR_RETURN(const pb::ManifestResponse start, wait_for_conflict_checks(client));
   ASSIGN_OR_RETURN(const auto workspace,
                    LocalWorkspace::create(source, options, get_wall_time_ms()));
   ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));
-  log_client::LogClient client(cluster);
   const CatalogState& state = source.get_catalog_state();
   RETURN_IF_ERROR(check_merchant_modes(client, state, input.scan.merchant_ids));
-  RETURN_IF_ERROR(append_catalog_state(client, state, input.scan.merchant_ids, /*import_id=*/0));
-  RETURN_IF_ERROR(upload_rows(client, workspace->get_context(), input.scan, input.rows, options));
-  fmt::print("Imported {} images in {:.1f} s.\n", input.rows.row_count, stopwatch);
+  RETURN_IF_ERROR(
+      append_catalog_state(client, state, input.scan.merchant_ids, /*import_id=*/0,
+                           options.overwrites_earlier_writes ? start.commit_position() : 0));
+  ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
+                                                          input.scan, input.rows, options, start));
+  if (counts.saved_count > 0) {
+    fmt::print("Skipped {} images that another run saved.\n", counts.saved_count);
+  }
+  if (counts.overridden_count > 0) {
+    fmt::print(
+        "Skipped {} images that clients or a later import had already uploaded, replaced or "
+        "deleted. See --overwrite.\n",
+        counts.overridden_count);
+  }
+  fmt::print("Imported {} images in {:.1f} s.\n", counts.uploaded_count, stopwatch);
   return {};
 }
 
 Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source) {
   log_client::LogClient client(cluster);
+  RETURN_IF_ERROR(wait_for_conflict_checks(client).status());
   RETURN_IF_ERROR(append_catalog_state(client, source.get_catalog_state(), {}, /*import_id=*/0));
   fmt::print("Imported 0 images.\n");
   return {};

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "tools/import/progress_printer.h"
+#include "tools/import/upload_filter.h"
 
 namespace kestrel::bulk_import {
 namespace {
@@ -14,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t kRowsPerWrite = 1000;
 constexpr std::uint64_t kRowsPerBatch = 250 * kRowsPerWrite;
+// An UploadFilter takes up to 40 bytes per row, and reads the whole log.
+constexpr std::uint64_t kBatchesPerFilter = 200;
 constexpr auto kAppendTimeout = 30s;
 // 20,000 images per second. Hot nodes must index them without delaying live uploads.
 constexpr auto kMinWriteInterval = 50ms;
@@ -34,14 +37,50 @@ pb::Write make_upload(std::span<const ImageRow> rows) {
   return write;
 }
 
+Result<UploadFilter::RowIds> read_row_ids(const ImportContext& context, const InputScan& scan,
+                                          std::size_t first_batch_index) {
+  const std::uint64_t begin = first_batch_index * kRowsPerBatch;
+  const std::uint64_t end =
+      std::min(begin + kBatchesPerFilter * kRowsPerBatch, scan.get_row_count());
+  UploadFilter::RowIds ids;
+  for (auto* column : {&ids.image_ids, &ids.product_ids, &ids.merchant_ids})
+    column->resize(end - begin);
+  const auto add_rows = [&](RowLocation first_location, std::span<const ImageRow> rows) {
+    for (std::size_t index = scan.get_ordinal(first_location) - begin; const ImageRow& row : rows) {
+      ids.image_ids[index] = row.image_id;
+      ids.product_ids[index] = row.product_id;
+      ids.merchant_ids[index++] = row.merchant_id;
+    }
+    return Status();
+  };
+  ParallelReader reader(context.source, context.start_time_ms, context.options.thread_count);
+  RETURN_IF_ERROR(reader.read_slices(scan.make_slices(begin, end), add_rows));
+  return ids;
+}
+
+Status upload_filtered_rows(log_client::LogClient& client, std::vector<ImageRow> rows,
+                            UploadFilter& filter, UploadCounts& counts) {
+  Status status;
+  do {
+    RETURN_IF_ERROR(filter.read_new_records(client));
+    counts.overridden_count +=
+        std::erase_if(rows, std::bind_front(&UploadFilter::is_overridden, &filter));
+    counts.saved_count += std::erase_if(rows, std::bind_front(&UploadFilter::is_saved, &filter));
+    if (rows.empty()) return {};
+    pb::Write write = make_upload(rows);
+    *write.mutable_import_origin() = filter.get_origin();
+    status = append_write(client, write);
+  } while (absl::IsOutOfRange(status));
+  counts.uploaded_count += rows.size();
+  return status;
+}
+
 }  // namespace
 
-Status append_write(log_client::LogClient& client, const pb::Write& write,
-                    const std::string& idempotency_key) {
+Status append_write(log_client::LogClient& client, const pb::Write& write) {
   for (bool has_waited = false;; has_waited = true) {
     ASSIGN_OR_RETURN(const pb::AppendResponse response,
-                     client.append(write, {.idempotency_key = idempotency_key,
-                                           .deadline = make_deadline(kAppendTimeout)}));
+                     client.append(write, {.deadline = make_deadline(kAppendTimeout)}));
     if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) return {};
     if (response.outcome() == pb::APPEND_OUTCOME_IMPORT_OUTDATED) {
       return absl::OutOfRangeError(response.message());
@@ -55,14 +94,26 @@ Status append_write(log_client::LogClient& client, const pb::Write& write,
   }
 }
 
-Status upload_rows(log_client::LogClient& client, const ImportContext& context,
-                   const InputScan& scan, const DistinctRows& rows, const ImportOptions& options) {
+Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportContext& context,
+                                 const InputScan& scan, const DistinctRows& rows,
+                                 const ImportOptions& options, const pb::ManifestResponse& start) {
   ASSIGN_OR_RETURN(const RowRanks ranks, rank_rows(context, scan, rows, {"rank", kRowsPerBatch}));
   RankedRowReader reader(context, scan, ranks);
   ProgressPrinter progress("Uploading", 0, rows.row_count);
   std::uint64_t input_checksum = 0;
   std::uint64_t write_index = 0;
+  pb::ImportOrigin origin;
+  origin.set_source_checksum(compute_checksum(scan.fingerprint));
+  origin.set_start_position(start.commit_position());
+  std::optional<UploadFilter> filter;
+  UploadCounts counts;
   for (std::size_t batch_index = 0; batch_index < ranks.batch_count; ++batch_index) {
+    if (batch_index % kBatchesPerFilter == 0) filter.reset();
+    if (!filter) {
+      ASSIGN_OR_RETURN(UploadFilter::RowIds ids, read_row_ids(context, scan, batch_index));
+      filter.emplace(std::move(ids), origin, start.log_time_ms(),
+                     options.overwrites_earlier_writes ? start.commit_position() : 0);
+    }
     std::vector<ImageRow> batch(reader.get_batch_size(batch_index));
     RETURN_IF_ERROR(reader.load_ranks(batch_index, batch_index + 1));
     ASSIGN_OR_RETURN(const std::uint64_t batch_checksum,
@@ -76,15 +127,15 @@ Status upload_rows(log_client::LogClient& client, const ImportContext& context,
           std::span(batch).subspan(begin, std::min(kRowsPerWrite, batch.size() - begin));
       if (write_index % options.shard_count == options.shard_index) {
         const Deadline next_write_time = make_deadline(kMinWriteInterval * options.shard_count);
-        RETURN_IF_ERROR(append_write(client, make_upload(part),
-                                     fmt::format("import {} {:x} {}", scan.fingerprint,
-                                                 context.source.get_signature(), write_index)));
-        std::this_thread::sleep_until(next_write_time);
+        const std::uint64_t previous_count = counts.uploaded_count;
+        RETURN_IF_ERROR(upload_filtered_rows(client, {part.begin(), part.end()}, *filter, counts));
+        if (counts.uploaded_count > previous_count) std::this_thread::sleep_until(next_write_time);
       }
       progress.add_progress(part.size());
     }
   }
-  return check_input_unchanged(scan, input_checksum);
+  RETURN_IF_ERROR(check_input_unchanged(scan, input_checksum));
+  return counts;
 }
 
 }  // namespace kestrel::bulk_import

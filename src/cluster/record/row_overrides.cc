@@ -1,0 +1,64 @@
+#include "cluster/record/row_overrides.h"
+
+#include <algorithm>
+
+#include "cluster/record/decoding.h"
+
+namespace kestrel::record {
+
+IdFlags::IdFlags(std::vector<std::uint64_t> ids) : ids_(std::move(ids)) {
+  std::ranges::sort(ids_);
+  ids_.erase(std::unique(ids_.begin(), ids_.end()), ids_.end());
+  ids_.shrink_to_fit();
+  flags_.resize(ids_.size());
+}
+
+void IdFlags::set_flags(std::span<const std::uint64_t> ids, bool value) {
+  for (const std::uint64_t id : ids) {
+    const auto match = std::ranges::lower_bound(ids_, id);
+    if (match != ids_.end() && *match == id) flags_[match - ids_.begin()] = value;
+  }
+}
+
+bool IdFlags::get_flag(std::uint64_t id) const {
+  const auto match = std::ranges::lower_bound(ids_, id);
+  return match != ids_.end() && *match == id && flags_[match - ids_.begin()];
+}
+
+RowOverrides::RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId> product_ids,
+                           std::vector<MerchantId> merchant_ids, LogPosition start_position)
+    : images_(std::move(image_ids)),
+      products_(std::move(product_ids)),
+      merchants_(std::move(merchant_ids)),
+      start_position_(start_position) {}
+
+void RowOverrides::add_write(const pb::Write& write) {
+  if (write.has_import_origin() && write.import_origin().start_position() < start_position_) return;
+  for (const auto& [change, ids] : list_row_changes(write)) {
+    if (change == RowChange::kMaskImage) images_.set_flags(ids, true);
+    if (change == RowChange::kMaskProduct) products_.set_flags(ids, true);
+    if (change == RowChange::kMaskMerchant) merchants_.set_flags(ids, true);
+  }
+}
+
+bool RowOverrides::contains(ImageId image_id, ProductId product_id, MerchantId merchant_id) const {
+  return images_.get_flag(image_id) || products_.get_flag(product_id) ||
+         merchants_.get_flag(merchant_id);
+}
+
+pb::Write extract_row_overrides(const pb::Write& write) {
+  pb::Write extract;
+  if (write.has_delete_images() || write.has_delete_products() || write.has_delete_merchants()) {
+    extract = write;
+    extract.clear_versions();
+  } else if (write.has_upload_images()) {
+    pb::ImageUpload& upload = *extract.mutable_upload_images();
+    *upload.mutable_image_ids() = write.upload_images().image_ids();
+    upload.set_replaces_product(write.upload_images().replaces_product());
+    if (upload.replaces_product()) upload.add_product_ids(write.upload_images().product_ids(0));
+    if (write.has_import_origin()) *extract.mutable_import_origin() = write.import_origin();
+  }
+  return extract;
+}
+
+}  // namespace kestrel::record

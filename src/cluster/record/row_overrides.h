@@ -1,0 +1,46 @@
+// The rows of `kestrel import --as-uploads` are older than the writes of clients, and than the rows
+// of an import that started later. These types find the rows that such writes override.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "cluster/proto/record.pb.h"
+
+namespace kestrel::record {
+
+// One flag for each of a fixed set of IDs. Not thread-safe.
+class IdFlags {
+ public:
+  explicit IdFlags(std::vector<std::uint64_t> ids);
+
+  // Ignores unknown IDs.
+  void set_flags(std::span<const std::uint64_t> ids, bool value);
+  bool get_flag(std::uint64_t id) const;
+
+ private:
+  std::vector<std::uint64_t> ids_;  // Sorted and distinct.
+  std::vector<bool> flags_;
+};
+
+// Its size depends on the imported rows, not on the number of writes. Not thread-safe.
+class RowOverrides {
+ public:
+  RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId> product_ids,
+               std::vector<MerchantId> merchant_ids, LogPosition start_position);
+
+  void add_write(const pb::Write& write);
+  bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id) const;
+
+ private:
+  IdFlags images_;
+  IdFlags products_;
+  IdFlags merchants_;
+  LogPosition start_position_;  // See pb::ImportOrigin.
+};
+
+// Returns the part of `write` that RowOverrides reads, or an empty write.
+pb::Write extract_row_overrides(const pb::Write& write);
+
+}  // namespace kestrel::record

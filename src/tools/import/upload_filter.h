@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/image_row.h"
+#include "cluster/log_client/log_client.h"
+#include "cluster/record/row_overrides.h"
+
+namespace kestrel::bulk_import {
+
+// Follows the log from its start, to find the imported rows that must not be uploaded. Not
+// thread-safe.
+class UploadFilter {
+ public:
+  struct RowIds {
+    std::vector<ImageId> image_ids;
+    std::vector<ProductId> product_ids;
+    std::vector<MerchantId> merchant_ids;
+  };
+
+  // Writes up to `overwritten_position` override no row.
+  UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
+               LogPosition overwritten_position);
+
+  // Advances the origin's checked_position to the log's commit position.
+  Status read_new_records(log_client::LogClient& client);
+
+  const pb::ImportOrigin& get_origin() const { return origin_; }
+  // Whether the last import of the image was one of the same source, within 24 hours.
+  bool is_saved(const ImageRow& row) const { return saved_images_.get_flag(row.image_id); }
+  bool is_overridden(const ImageRow& row) const {
+    return overrides_.contains(row.image_id, row.product_id, row.merchant_id);
+  }
+
+ private:
+  void add_record(const pb::Record& record);
+
+  pb::ImportOrigin origin_;
+  const TimeMs min_saved_time_ms_;
+  const LogPosition overwritten_position_;
+  record::IdFlags saved_images_;
+  record::RowOverrides overrides_;
+};
+
+}  // namespace kestrel::bulk_import

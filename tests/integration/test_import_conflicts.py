@@ -1,0 +1,81 @@
+"""An import never undoes an acknowledged write, and never lets the lower version win."""
+
+import pytest
+
+from tests.harness.images import make_image, make_vector
+from tests.integration.scenarios import assert_absent, assert_found
+from tests.integration.test_import_state import hold_import, wait_for_writes, write_options
+
+
+def upload_files(cluster, directory, *options, **rows_by_option):
+    arguments = write_options(directory, **rows_by_option)
+    return cluster.run_cli(*arguments, "--as-uploads", "--merchant-mode=public", *options)
+
+
+def test_uploads_of_an_import_skip_what_clients_wrote(cluster, tmp_path):
+    gateway = cluster.gateway
+    rows = [make_image(index, product_id=index, merchant_id=index) for index in range(1, 7)]
+    newer = [row | {"vector": make_vector(100 + row["image_id"])} for row in rows[3:5]]
+    newer[1]["image_id"] = 50
+    gateway.change_visibility(range(1, 7), mode="public")
+    gateway.delete_images([1])
+    gateway.write_items("/v1/products/delete", "product_ids", [2])
+    gateway.write_items("/v1/merchants/delete", "merchant_ids", [3])
+    gateway.upload_images(newer[:1])
+    gateway.replace_product(5, newer[1:], 5)
+
+    output = upload_files(cluster, tmp_path, jsonl=rows)
+    position = wait_for_writes(gateway)
+    assert_found(gateway, [*newer, rows[5]], position)
+    assert_absent(gateway, [*rows[:3], rows[4]], position)
+    assert "Skipped 5 images" in output
+    assert "Imported 1 images" in output
+
+    assert "Imported 5 images" in upload_files(cluster, tmp_path, "--overwrite", jsonl=rows)
+    assert_found(gateway, rows, wait_for_writes(gateway))
+
+
+def test_repeated_import_restores_rows_that_another_import_replaced(cluster, tmp_path):
+    first = [make_image(index) for index in range(10)]
+    second = [row | {"vector": make_vector(100 + row["image_id"])} for row in first[:6]]
+    upload_files(cluster, tmp_path, jsonl=first)
+    upload_files(cluster, tmp_path, jsonl=second)
+    assert_found(cluster.gateway, second, wait_for_writes(cluster.gateway))
+    output = upload_files(cluster, tmp_path, jsonl=first)
+    assert_found(cluster.gateway, first, wait_for_writes(cluster.gateway))
+    assert "Skipped 4 images that another run saved" in output
+
+
+def test_lower_version_and_default_mode_do_not_override_a_bulk_import(cluster, tmp_path):
+    gateway = cluster.gateway
+    rows = [make_image(index, product_id=index, merchant_id=1) for index in (1, 2)]
+    arguments = write_options(
+        tmp_path,
+        jsonl=rows,
+        visibility=[{"merchant_id": 1, "mode": "suspended"}],
+        delisted=[{"product_id": index} for index in (1, 2)],
+        versions=[{"type": "listing", "id": index, "version": 10} for index in (1, 2)],
+    )
+
+    def send_listing(action, product_id, version):
+        body = {"product_ids": [product_id], "versions": [version]}
+        return gateway.send_request("POST", f"/v1/products/{action}", body)
+
+    assert send_listing("relist", 1, 5).status == 200
+    with pytest.raises(RuntimeError, match="product_id=1 has version=5 in the cluster"):
+        cluster.run_cli(*arguments)
+    assert send_listing("delist", 1, 10).status == 200
+    with hold_import(cluster, arguments) as process:
+        assert send_listing("relist", 2, 5).status == 409
+        (tmp_path / "later").mkdir()
+        with pytest.raises(RuntimeError, match="a bulk import is in progress"):
+            upload_files(cluster, tmp_path / "later", jsonl=[make_image(3, merchant_id=1)])
+    assert process.returncode == 0
+    assert send_listing("relist", 2, 5).body["stale_ids"] == ["2"]
+    wait_for_writes(gateway)
+    assert gateway.call_endpoint("GET", "/v1/merchants/1/visibility")["mode"] == "suspended"
+    for image_id in (1, 2):
+        assert not gateway.call_endpoint("GET", f"/v1/images/{image_id}")["listed"]
+    older_versions = [{"type": "listing", "id": 2, "version": 9}]
+    with pytest.raises(RuntimeError, match="older than those of an earlier import"):
+        upload_files(cluster, tmp_path, jsonl=rows, versions=older_versions)
