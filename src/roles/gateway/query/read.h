@@ -12,6 +12,7 @@
 namespace kestrel::query {
 
 class IdDirectory;
+struct Image;
 
 enum class TierSelection : std::uint8_t { kHotOnly, kAll, kAuto };
 
@@ -35,6 +36,8 @@ struct ReadSpec {
   bool has_parallel_partitions = false;
   // Set for a sample of recall, which searches only this tier, and only on idle capacity.
   std::optional<Tier> measured_tier = std::nullopt;
+  // If set, a lookup treats an image as absent for which it returns true at the read position.
+  std::function<bool(const Image&, LogPosition)> is_hidden = nullptr;
 };
 
 struct Image {

@@ -15,6 +15,19 @@ constexpr auto kMaxConnectingDuration = 1s;
 constexpr Clock::duration kMinCongestionDelay = 20ms;
 constexpr Clock::duration kMinPollInterval = 250us;
 constexpr Clock::duration kMaxPollInterval = 20ms;
+// A plan ends this long before its read position would leave the freshness bound.
+constexpr std::int64_t kExpiryMarginMs = 250;
+
+Deadline get_plan_expiry(const FreshnessTracker& freshness, LogPosition position,
+                         const Instant& now) {
+  const std::int64_t age_ms =
+      std::min(freshness.get_staleness_ms(position, now), kFreshnessBoundMs);
+  return now.steady + std::chrono::milliseconds(kFreshnessBoundMs - kExpiryMarginMs - age_ms);
+}
+
+bool is_covered(const CoverageRange& range) {
+  return range.outcome.status == RangeStatus::kCovered;
+}
 
 Congestion get_congestion(const pb::ReadResponse& response, Clock::duration timeout) {
   if (std::ranges::count(response.outcomes(), pb::TARGET_OUTCOME_OVERLOADED) > 0)
@@ -171,12 +184,13 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
     return schedule_read(entry, std::min(now.steady + interval, get_cutoff(read.spec, kHot)));
   }
   ReadPlan& plan = *read.plan;
+  const bool is_expiring = check_plan_expiry(read, plan, now);
   plan.advance_clock(now.steady);
   update_slots(entry->first, read, plan, now.steady);
   if (!plan.is_finished()) {
     send_attempts(entry->first, read, plan, now.steady);
-    Deadline wakeup =
-        std::min(plan.get_next_wakeup(), read.slot_wait_deadline.value_or(Deadline::max()));
+    Deadline wakeup = std::min({plan.get_next_wakeup(), read.expiry_check_at,
+                                read.slot_wait_deadline.value_or(Deadline::max())});
     for (const auto& deadline : read.slot_deadlines)
       wakeup = std::min(wakeup, deadline.value_or(Deadline::max()));
     return schedule_read(entry, wakeup);
@@ -185,19 +199,41 @@ void ReadCoordinator::advance_read(ReadMap::iterator entry, const Instant& now) 
     if (const TierRead* tier_read = plan.find_tier(tier)) tier_read->record_work(now.steady);
   }
   ReadResult result = plan.take_result();
-  const bool is_deepened = !result.coverage.is_partial() &&
-                           needs_deeper_search(read.spec.request.search(), result.images);
-  if (is_deepened) deepen_search(*read.spec.request.mutable_search());
-  if (is_deepened ||
-      should_replan(read, result.coverage, &plan.get_topology() != get_topology(), now)) {
+  const bool has_covered_range = std::ranges::any_of(result.coverage.ranges, is_covered);
+  const bool is_deepened =
+      has_covered_range && needs_deeper_search(read.spec.request.search(), result.images);
+  if (is_deepened) {
+    deepen_search(*read.spec.request.mutable_search());
+    for (CoverageRange& range : read.shallow_result.emplace(result).coverage.ranges) {
+      if (is_covered(range)) range.outcome = {RangeStatus::kPartial, Failure::kTimeout};
+    }
+  }
+  if (is_deepened || should_replan(read, result.coverage, &plan.get_topology() != get_topology(),
+                                   is_expiring, now)) {
     drop_plan(entry->first, read, now.steady);
     return advance_read(entry, now);
+  }
+  if (!has_covered_range && read.shallow_result &&
+      read.shallow_result->images.size() > result.images.size() &&
+      freshness_.is_fresh(read.shallow_result->coverage.read_position, now)) {
+    result = *std::move(read.shallow_result);
   }
   if (!freshness_.is_fresh(result.coverage.read_position, now)) {
     return finish_read(entry, make_stale_error(), now.steady);
   }
   select_images(read.spec.request, result.images);
   finish_read(entry, std::move(result), now.steady);
+}
+
+bool ReadCoordinator::check_plan_expiry(Read& read, ReadPlan& plan, const Instant& now) const {
+  if (now.steady < read.expiry_check_at) return false;
+  const Deadline expiry = get_plan_expiry(freshness_, plan.get_read_position(), now);
+  read.expiry_check_at = std::max(expiry, now.steady + kMaxPollInterval);
+  // Unless the log has confirmed a later position, the next confirmation may renew this one.
+  if (now.steady < expiry || freshness_.get_confirmed_position(0, now) <= plan.get_read_position())
+    return false;
+  plan.lower_cutoff(now.steady);
+  return true;
 }
 
 void ReadCoordinator::update_slots(ReadId read_id, Read& read, ReadPlan& plan,
@@ -260,6 +296,8 @@ Status ReadCoordinator::plan_read(Read& read, const Instant& now) {
       read.spec, view_, policies_, history_,
       std::clamp(confirmed_position, required_position, applied_position), now.steady);
   ++read.plan_count;
+  read.expiry_check_at = std::max(get_plan_expiry(freshness_, plan.get_read_position(), now),
+                                  now.steady + kMaxPollInterval);
   read.spec.request.set_read_id(mix_bits(mix_bits(seed_) + next_id_++));
   read.spec.request.set_watermark(plan.get_topology().manifest.watermark());
   read.spec.request.set_read_position(plan.get_read_position());
@@ -313,7 +351,8 @@ void ReadCoordinator::drop_plan(ReadId read_id, Read& read, Clock::time_point no
 
 // A new plan is not a retry: it needs a new manifest or read position, or follows a long wait.
 bool ReadCoordinator::should_replan(const Read& read, const Coverage& coverage,
-                                    bool is_topology_outdated, const Instant& now) const {
+                                    bool is_topology_outdated, bool is_expiring,
+                                    const Instant& now) const {
   const Clock::duration elapsed = now.steady - read.spec.received_at;
   if (elapsed > read.spec.timeout * 2 / 3) return false;
   for (const CoverageRange& range : coverage.ranges) {
@@ -322,7 +361,7 @@ bool ReadCoordinator::should_replan(const Read& read, const Coverage& coverage,
     const bool may_be_waiting = failure == Failure::kLagging && read.spec.min_position > 0;
     if (may_be_waiting && elapsed > read.plan_count * 1s) return true;
   }
-  return read.plan_count == 1 && !freshness_.is_fresh(coverage.read_position, now);
+  return read.plan_count == 1 && (is_expiring || !freshness_.is_fresh(coverage.read_position, now));
 }
 
 void ReadCoordinator::finish_read(ReadMap::iterator entry, Result<ReadResult> result,

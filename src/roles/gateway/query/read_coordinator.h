@@ -73,6 +73,9 @@ class ReadCoordinator {
   struct Read {
     ReadSpec spec;
     ReadCallback callback;
+    // The answer if a deepened search finds no time. None of its ranges is covered.
+    std::optional<ReadResult> shallow_result;
+    Deadline expiry_check_at = Deadline::max();
     std::optional<ReadPlan> plan;  // Absent while the gateway has not applied min_position.
     std::uint32_t plan_count = 0;
     Deadline wakeup;
@@ -97,6 +100,8 @@ class ReadCoordinator {
     std::uint64_t work_allowance;
   };
 
+  // Returns true, after cutting `plan` off, if its read position is about to become stale.
+  bool check_plan_expiry(Read& read, ReadPlan& plan, const Instant& now) const;
   void advance_read(ReadMap::iterator entry, const Instant& now);
   // Leaves the plan absent if the read must wait.
   Status plan_read(Read& read, const Instant& now);
@@ -110,7 +115,7 @@ class ReadCoordinator {
   // Releases the plan's slots and cancels its outstanding attempts.
   void drop_plan(ReadId read_id, Read& read, Clock::time_point now);
   bool should_replan(const Read& read, const Coverage& coverage, bool is_topology_outdated,
-                     const Instant& now) const;
+                     bool is_expiring, const Instant& now) const;
   void finish_read(ReadMap::iterator entry, Result<ReadResult> result, Clock::time_point now);
   void schedule_read(ReadMap::iterator entry, Deadline wakeup);
   void send_probes(Clock::time_point now);

@@ -1,5 +1,6 @@
 #include "roles/gateway/query/read_coordinator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -330,6 +331,71 @@ TEST_F(ReadTest, WallClockJumpDelaysAReadUntilTheNextConfirmation) {
   now.wall_ms += 3'600'000;
   EXPECT_TRUE(run_read().ok());
   EXPECT_GE(last_latency, 50ms);
+}
+
+TEST_F(ReadTest, LaggingAndSilentColdTierGivesHotHitsAtEveryTimeout) {
+  for (const auto timeout : {400ms, 2700ms, 3500ms, 4500ms, 10'000ms}) {
+    edit_tier(kCold, [&](FakeNode& node) { node = {.stalled_position = position}; });
+    advance_time(20s);
+    append_record();
+    advance_time(1900ms);
+    edit_tier(kCold, [&](FakeNode& node) { node.paused_until = now.steady + 10s; });
+    ReadSpec spec = make_search();
+    spec.timeout = timeout;
+    const Result<ReadResult> result = run_read(spec);
+    ASSERT_TRUE(result.ok()) << "timeout_ms=" << timeout.count();
+    EXPECT_TRUE(result->coverage.is_partial());
+    EXPECT_EQ(result->coverage.ranges.back().outcome.status, RangeStatus::kCovered);
+    EXPECT_EQ(result->images.size(), 10);
+  }
+}
+
+TEST_F(ReadTest, CappedSearchCoversARangeOnlyAfterItWasRepeated) {
+  ReadSpec spec = make_search();
+  spec.request.mutable_search()->set_group_by_product(true);
+  spec.request.mutable_search()->set_max_per_merchant(1);
+  edit_tier(kHot, [](auto& node) {
+    node.images_per_product = 2;
+    node.hits_per_segment = 40;
+  });
+  edit_tier(kCold, [](auto& node) { node.latency = 350ms; });
+  EXPECT_EQ(describe_ranges(run_read(spec)), "1-900 missing timeout, 901-1000 covered");
+  EXPECT_TRUE(std::ranges::any_of(list_requests(kHot), [](const pb::ReadRequest& request) {
+    return request.search().limit() == 19;
+  }));
+
+  advance_time(5s);
+  schedule_event(200ms, [&] { pause_tier(kHot); });
+  const Result<ReadResult> result = run_read(spec);
+  EXPECT_EQ(describe_ranges(result), "1-900 missing timeout, 901-1000 partial timeout");
+  EXPECT_EQ(result->images.size(), 10);
+}
+
+TEST_F(ReadTest, AutoDiscardsTheColdTierAfterALateHotMatch) {
+  ReadSpec spec = make_search(TierSelection::kAuto);
+  spec.match_score = 0.9F;
+  edit_tier(kHot, [](auto& node) { node.latency = 160ms; });
+  edit_tier(kCold, [](auto& node) { node.best_score = 1; });
+  const Result<ReadResult> result = run_read(spec);
+  EXPECT_EQ(describe_ranges(result), "1-900 not_requested, 901-1000 covered");
+  EXPECT_EQ(std::ranges::count(result->images, kHot, &Image::tier), 10);
+}
+
+TEST_F(ReadTest, KnownIssueLateHotTierChangesTheColdRequestOfACompleteAnswer) {
+  edit_tier(kHot, [](auto& node) { node.latency = 60ms; });
+  ASSERT_TRUE(run_read()->coverage.is_full());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_requests(kCold).back().search().seed_scores_size(), 10),
+                          "seed_scores_size");
+}
+
+TEST_F(ReadTest, LookupOfAHiddenImageEndsLikeThatOfAnUnknownOne) {
+  pause_tier(kCold);
+  ReadSpec spec{.is_hidden = [](const Image&, LogPosition) { return true; }};
+  spec.request.mutable_lookup();
+  const Result<ReadResult> result = run_read(spec);
+  EXPECT_TRUE(result->images.empty());
+  EXPECT_EQ(describe_ranges(result), "1-900 missing timeout, 901-1000 covered");
+  EXPECT_EQ(last_latency, 300ms);
 }
 
 }  // namespace

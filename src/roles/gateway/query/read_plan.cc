@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "roles/gateway/query/image_merge.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -28,8 +30,10 @@ ReadPlan::ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view
   for (const Tier tier : kTiers) {
     if (tier == kCold && spec.tiers == TierSelection::kHotOnly) continue;
     const Deadline cutoff = std::min(get_cutoff(spec, tier), now + kMaxPlanDuration);
+    MergedHits& hits =
+        tier == kCold && spec.tiers == TierSelection::kAuto ? auto_cold_hits_ : hits_;
     const TierRead& read = tiers_[tier].emplace(tier, spec, get_topology(), view_->nodes,
-                                                policies[tier], hits_, min_position, cutoff);
+                                                policies[tier], hits, min_position, cutoff);
     position = std::min(position, read.estimate_position(history, now));
   }
   read_record_ = history.round_up(std::max(position, min_position));
@@ -47,18 +51,23 @@ ReadPlan::ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view
 }
 
 void ReadPlan::advance_clock(Clock::time_point now) {
+  if (spec_.is_hidden && !hits_.images.empty() &&
+      spec_.is_hidden(hits_.images.front(), get_read_position())) {
+    hits_ = {};
+  }
   TierRead& hot = *active_tiers_[kHot];
   hot.advance_clock(now);
-  if (cold_start_deadline_) {
-    if (spec_.tiers == TierSelection::kAuto && !hits_.images.empty() &&
-        hits_.images.front().score >= std::max(spec_.match_score, spec_.min_score.value_or(-1))) {
-      cold_start_deadline_.reset();
-    } else if (hot.is_finished() || hot.is_awaiting_bound() || now >= *cold_start_deadline_) {
-      start_cold_tier(now);
-    }
+  has_hot_match_ =
+      spec_.tiers == TierSelection::kAuto && !hits_.images.empty() &&
+      hits_.images.front().score >= std::max(spec_.match_score, spec_.min_score.value_or(-1));
+  if (has_hot_match_) cold_start_deadline_.reset();
+  if (cold_start_deadline_ &&
+      (hot.is_finished() || hot.is_awaiting_bound() || now >= *cold_start_deadline_)) {
+    start_cold_tier(now);
   }
   TierRead* cold = active_tiers_[kCold];
   if (cold == nullptr) return;
+  if (has_hot_match_) return cold->shed_read();
   cold->advance_clock(now);
   // The API reports an image as absent only if every partition has answered.
   const auto is_covered = [](const TierRead* tier) {
@@ -82,7 +91,14 @@ void ReadPlan::shed_cold_tier(Clock::time_point now) {
   advance_clock(now);
 }
 
+void ReadPlan::lower_cutoff(Deadline cutoff) {
+  for (std::optional<TierRead>& tier : tiers_) {
+    if (tier) tier->lower_cutoff(cutoff);
+  }
+}
+
 void ReadPlan::start_cold_tier(Clock::time_point now) {
+  if (spec_.tiers == TierSelection::kAuto) auto_cold_hits_ = hits_;
   cold_start_deadline_.reset();
   active_tiers_[kCold] = &*tiers_[kCold];
   active_tiers_[kCold]->start_read(/*may_await_bound=*/false, now);
@@ -106,10 +122,15 @@ bool ReadPlan::is_finished() const {
 }
 
 ReadResult ReadPlan::take_result() {
+  if (!has_hot_match_ && !auto_cold_hits_.images.empty()) {
+    std::ranges::copy_if(auto_cold_hits_.images, std::back_inserter(hits_.images),
+                         [](const Image& hit) { return hit.tier == kCold; });
+    merge_images(spec_.request, hits_.images);
+  }
   ReadResult result{std::move(hits_.images), hits_.vector};
   PerTier<TierOutcome> outcomes;
   for (const Tier tier : kTiers) {
-    if (active_tiers_[tier] == nullptr) continue;
+    if (active_tiers_[tier] == nullptr || (tier == kCold && has_hot_match_)) continue;
     active_tiers_[tier]->add_to_result(result);
     outcomes[tier] = active_tiers_[tier]->get_outcome();
   }

@@ -35,6 +35,8 @@ class ReadPlan {
   void advance_clock(Clock::time_point now);
   // Requires that the cold tier has started, and has sent nothing.
   void shed_cold_tier(Clock::time_point now);
+  // Stops waiting for both tiers at `cutoff`, if that is earlier.
+  void lower_cutoff(Deadline cutoff);
   Deadline get_next_wakeup() const;
   bool is_finished() const;
   // Its images are merged, but await select_images().
@@ -47,6 +49,9 @@ class ReadPlan {
   const std::shared_ptr<const ClusterView> view_;
   AppliedRecord read_record_;
   MergedHits hits_;
+  // With kAuto, the cold tier works on a copy of hits_, so that a late hot match can discard it.
+  MergedHits auto_cold_hits_;
+  bool has_hot_match_ = false;
   PerTier<std::optional<TierRead>> tiers_;
   PerTier<TierRead*> active_tiers_ = {};
   // Set while the cold tier waits for the hot hits, which seed it or, with kAuto, make it needless.

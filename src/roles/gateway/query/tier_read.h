@@ -40,8 +40,9 @@ class TierRead {
   // `response` is null after a transport error.
   void handle_response(std::size_t attempt_index, const pb::ReadResponse* response,
                        Clock::time_point now);
-  // Ends the read of this tier before it has sent anything.
+  // Ends the read of this tier. Its outcome is meaningful only if it has sent nothing.
   void shed_read();
+  void lower_cutoff(Deadline cutoff) { cutoff_ = std::min(cutoff_, cutoff); }
   void advance_clock(Clock::time_point now);
   Deadline get_next_wakeup() const;
 
@@ -74,7 +75,7 @@ class TierRead {
   const Topology& topology_;
   TierPolicy& policy_;
   MergedHits& hits_;
-  const Deadline cutoff_;
+  Deadline cutoff_;
   // A sample of recall runs only on idle capacity.
   const std::uint64_t work_allowance_ = spec_.measured_tier ? 0 : policy_.allowance.get_allowance();
 
