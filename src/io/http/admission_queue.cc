@@ -1,5 +1,6 @@
 #include "io/http/admission_queue.h"
 
+#include "base/thread_cpu_time.h"
 #include "io/http/connection.h"
 
 namespace kestrel::http {
@@ -26,6 +27,7 @@ constexpr std::size_t kMinRequestBytes = 4 << 10;
 // Except for uploads, a client may always have this many requests in progress, so that its
 // delisting need not wait for its large visibility write.
 constexpr std::size_t kMinClientRequestCount = 8;
+constexpr std::size_t kMinBlockingBodyBytes = 2 << 20;
 
 std::size_t get_charged_bytes(const Connection& connection) {
   return std::max(connection.get_request().body.size(), kMinRequestBytes) +
@@ -72,8 +74,9 @@ AdmissionQueue::ClassState& AdmissionQueue::get_state(RequestClass request_class
 bool AdmissionQueue::can_start(const Flow& flow) {
   if (flow.request_class == RequestClass::kPublic) return true;
   if (is_read(flow.request_class) && !handler_.can_start_read(flow.client_id)) return false;
-  if (flow.request_class == RequestClass::kRead) return true;
   const ClassState& state = get_state(flow.request_class);
+  if (state.paused_until.contains(flow.client_id)) return false;
+  if (flow.request_class == RequestClass::kRead) return true;
   const std::size_t min_count =
       flow.request_class == RequestClass::kWrite ? 1 : kMinClientRequestCount;
   return state.in_progress_bytes < limits_.window_bytes ||
@@ -84,7 +87,12 @@ void AdmissionQueue::start_request(Connection& connection) {
   ClassState& state = get_state(connection.get_flow().request_class);
   state.in_progress.increment_count(connection.get_flow().client_id);
   state.in_progress_bytes += get_charged_bytes(connection);
+  if (connection.get_request().body.size() < kMinBlockingBodyBytes)
+    return connection.start_handler();
+  const ClientId client_id = connection.get_flow().client_id;
+  const Clock::duration start_cpu_time = read_thread_cpu_time();
   connection.start_handler();
+  state.paused_until[client_id] = make_deadline(read_thread_cpu_time() - start_cpu_time);
 }
 
 void AdmissionQueue::schedule_round() {
@@ -117,6 +125,9 @@ bool AdmissionQueue::start_requests(RequestClass request_class) {
     return state.in_progress.get_count(client_id);
   };
   const Clock::time_point start_time = Clock::now();
+  if (!state.paused_until.empty())
+    absl::erase_if(state.paused_until,
+                   [&](const auto& pause) { return pause.second <= start_time; });
   while (const auto entry = state.waiting.pop_entry(start_time, get_usage)) {
     if (entry->item.connection->is_waiting()) start_request(*entry->item.connection);
     if (Clock::now() - start_time > kClassTimeSlice) return !state.waiting.is_empty();

@@ -13,6 +13,7 @@ namespace kestrel::http {
 //
 // - Work in progress goes first: a round of admissions follows the loop's other events.
 // - Classes take turns. Within a class, the client with the fewest requests in progress is next.
+// - After a body that blocked the loop for long, its flow pauses for as long again.
 // - Refusals are paced. Each costs a third of a search, and a connection that awaits one sends
 //   nothing, so pacing bounds their share of the CPU at any offered load.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
@@ -42,6 +43,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
                                       /*max_fifo_length=*/512};
     ClientCounts in_progress;
     std::size_t in_progress_bytes = 0;
+    absl::flat_hash_map<ClientId, Deadline> paused_until;
   };
 
   ClassState& get_state(RequestClass request_class);

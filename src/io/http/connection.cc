@@ -88,9 +88,9 @@ void Connection::parse_input() {
     if (error) return refuse_malformed_request(error);
     if (phase_ == Phase::kHeaders && parser.is_header_done() && !begin_body(parser)) return;
     // A chunked body's reservation grows with it.
-    if (request_.body.size() > std::max(reserved_body_bytes_, limits_.small_body_bytes) &&
-        !reserve_large_body(2 * request_.body.size())) {
-      return;
+    if (request_.body.size() > std::max(reserved_body_bytes_, limits_.small_body_bytes)) {
+      classify_request(request_.body.size());
+      if (!reserve_large_body(2 * request_.body.size())) return;
     }
   }
   keeps_alive_ = parser.keep_alive();
@@ -137,16 +137,21 @@ void Connection::cancel_handler() {
   if (cancel_) std::exchange(cancel_, nullptr)();
 }
 
+void Connection::classify_request(std::size_t min_body_bytes) {
+  request_.min_body_bytes = min_body_bytes;
+  flow_ = shard_.handler->classify_request(request_);
+  shard_.connections.assign_flow(*this, flow_);
+}
+
 bool Connection::begin_body(const RequestParser& parser) {
   enter_phase(Phase::kBody, limits_.body_timeout);
   if (const std::optional<Response> refusal = parser.check_fields()) {
     refuse_request(*refusal);
     return false;
   }
-  flow_ = shard_.handler->classify_request(request_);
-  shard_.connections.assign_flow(*this, flow_);
-  if (!is_public()) keyless_read_count_ = 0;
   const std::size_t body_bytes = parser.content_length().value_or(0);
+  classify_request(body_bytes);
+  if (!is_public()) keyless_read_count_ = 0;
   if (body_bytes > limits_.small_body_bytes && !reserve_large_body(body_bytes)) return false;
   // With this padding, simdjson parses the body without copying it.
   request_.body.reserve(body_bytes + simdjson::SIMDJSON_PADDING);
@@ -213,6 +218,7 @@ void Connection::refuse_request(const Response& response) {
 void Connection::send_response(const Response& response) {
   if (is_closed_) return;
   cancel_ = nullptr;
+  if (is_stream_broken_) return close();
   if (phase_ == Phase::kHandling) shard_.admission->finish_request(*this);
   release_large_body();
   enter_phase(Phase::kWriting, limits_.body_timeout);
@@ -237,6 +243,8 @@ int Connection::continue_transfer() {
   if (is_closed_) return keyless_read_count_;
   if (response_.is_finished()) {
     stream_->set_input_paused(false);
+  } else if (!is_public() && !shard_.handler->can_continue_response(flow_)) {
+    close();
   } else {
     deadline_ += waited_time;  // The timeout limits only the client's delays.
     response_.write_part(*stream_);
@@ -260,7 +268,8 @@ void Connection::handle_output_sent() {
 }
 
 bool Connection::is_abandoned(Clock::time_point now) const {
-  return stream_->has_peer_closed() && now - request_.arrived_at >= kMinCancelledReadAge;
+  return is_stream_broken_ ||
+         (stream_->has_peer_closed() && now - request_.arrived_at >= kMinCancelledReadAge);
 }
 
 void Connection::check_timeout(Clock::time_point now) {
@@ -321,6 +330,13 @@ void Connection::handle_input(std::size_t byte_count) {
     stream_->set_input_paused(true);
     queue_transfer();
   }
+}
+
+void Connection::handle_failure(const std::string& /*reason*/) {
+  if (is_evictable()) return close();
+  // The handler keeps the request's data, so its memory stays reserved until it responds.
+  is_stream_broken_ = true;
+  stream_->close();
 }
 
 void Connection::handle_input_end() {

@@ -79,6 +79,7 @@ class Connection final : public rpc::Stream::Listener,
   void cancel_handler();
   bool has_slot() { return shard_.connections.has_slot(*this); }
   bool is_public() const { return flow_.request_class == RequestClass::kPublic; }
+  void classify_request(std::size_t min_body_bytes);
   // Returns false if it sent a refusal.
   bool begin_body(const RequestParser& parser);
   bool reserve_large_body(std::size_t byte_count);
@@ -94,7 +95,7 @@ class Connection final : public rpc::Stream::Listener,
   void handle_input(std::size_t byte_count) override;
   void handle_input_end() override;
   void handle_output_sent() override;
-  void handle_failure(const std::string&) override { close(); }
+  void handle_failure(const std::string& reason) override;
 
   const std::unique_ptr<rpc::Stream> stream_;
   Shard& shard_;
@@ -121,6 +122,7 @@ class Connection final : public rpc::Stream::Listener,
   Deadline deadline_ = Deadline::max();
   bool keeps_alive_ = false;
   bool has_input_ended_ = false;
+  bool is_stream_broken_ = false;
   bool is_closed_ = false;
 };
 

@@ -21,9 +21,13 @@ ConnectionCapacity compute_connection_capacity(const Limits& limits, std::size_t
   const std::size_t total_count =
       std::max(std::min(memory_count, descriptor_count), kMinConnectionCount);
   const std::size_t slot_count = std::min(limits.max_connections, total_count / 4 * 3);
-  return {slot_count,
-          std::min(std::max(slot_count, limits.min_overflow_count),
-                   (total_count - slot_count) / (uses_tls ? 2 : 1)),
+  const std::size_t max_overflow_count = std::max(slot_count, limits.min_overflow_count);
+  const std::size_t overflow_count =
+      std::min(max_overflow_count, (total_count - slot_count) / (uses_tls ? 2 : 1));
+  const std::size_t free_descriptor_count =
+      std::max(descriptor_count, total_count) - slot_count - overflow_count;
+  return {slot_count, overflow_count,
+          std::min(2 * std::max(limits.max_connections, max_overflow_count), free_descriptor_count),
           slot_count < limits.max_connections && descriptor_count < memory_count};
 }
 

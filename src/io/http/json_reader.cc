@@ -24,31 +24,43 @@ Status make_path_error(const std::string& path, std::string_view message) {
 }
 
 // The DOM parser reports no location, so a second parser finds the path of a token such as NaN.
-std::optional<std::string> find_invalid_token(ondemand::value value, const std::string& path,
-                                              std::size_t depth, dom::parser& token_parser) {
-  ondemand::json_type type{};
-  if (depth > JsonReader::kMaxDepth || value.type().get(type)) return path;
-  ondemand::value child;
-  if (type == ondemand::json_type::array) {
-    std::size_t index = 0;
-    for (auto item : value.get_array()) {
-      if (item.get(child)) return path;
-      const std::string child_path = fmt::format("{}[{}]", path, index++);
-      if (auto found = find_invalid_token(child, child_path, depth + 1, token_parser)) return found;
+class InvalidTokenFinder {
+ public:
+  // Returns the path within `value`, in which each key follows a dot. The result is
+  // meaningless if has_reached_limit().
+  std::optional<std::string> find_path(ondemand::value value, std::size_t depth) {
+    ondemand::json_type type{};
+    if (++value_count_ > kMaxValueCount || depth > JsonReader::kMaxDepth || value.type().get(type))
+      return "";
+    ondemand::value child;
+    if (type == ondemand::json_type::array) {
+      std::size_t index = 0;
+      for (auto item : value.get_array()) {
+        if (item.get(child)) return "";
+        if (auto path = find_path(child, depth + 1)) return fmt::format("[{}]{}", index, *path);
+        ++index;
+      }
+    } else if (type == ondemand::json_type::object) {
+      for (auto field : value.get_object()) {
+        std::string_view key;
+        if (field.unescaped_key().get(key) || field.value().get(child)) return "";
+        if (auto path = find_path(child, depth + 1)) return "." + append_key("", key) + *path;
+      }
+    } else if (const auto token = value.raw_json_token();
+               token_parser_.parse(token.data(), token.size()).error()) {
+      return "";
     }
-  } else if (type == ondemand::json_type::object) {
-    for (auto field : value.get_object()) {
-      std::string_view key;
-      if (field.unescaped_key().get(key) || field.value().get(child)) return path;
-      const std::string child_path = append_key(path, key);
-      if (auto found = find_invalid_token(child, child_path, depth + 1, token_parser)) return found;
-    }
-  } else if (const auto token = value.raw_json_token();
-             token_parser.parse(token.data(), token.size()).error()) {
-    return path;
+    return std::nullopt;
   }
-  return std::nullopt;
-}
+
+  bool has_reached_limit() const { return value_count_ > kMaxValueCount; }
+
+ private:
+  static constexpr std::size_t kMaxValueCount = 100'000;  // More than the largest upload has.
+
+  dom::parser token_parser_;
+  std::size_t value_count_ = 0;
+};
 
 Status describe_parse_error(const std::string& text, simdjson::error_code error) {
   if (error == simdjson::DEPTH_ERROR) {
@@ -57,12 +69,14 @@ Status describe_parse_error(const std::string& text, simdjson::error_code error)
   }
   const simdjson::padded_string padded_text(text);
   ondemand::parser parser;
-  dom::parser token_parser;
+  InvalidTokenFinder finder;
   ondemand::document document;
   ondemand::value root;
   std::string path;
   if (!parser.iterate(padded_text).get(document) && !document.get_value().get(root)) {
-    path = find_invalid_token(root, "", 0, token_parser).value_or("");
+    path = finder.find_path(root, 0).value_or("");
+    if (path.starts_with('.')) path.erase(0, 1);
+    if (finder.has_reached_limit()) path.clear();
   }
   return make_path_error(
       path, fmt::format("invalid JSON: {}",

@@ -24,6 +24,8 @@ struct Request {
   TagCondition if_match = TagCondition::kAbsent;
   TagCondition if_none_match = TagCondition::kAbsent;
   std::string body;
+  std::size_t min_body_bytes =
+      0;  // Content-Length, or what a chunked body had when it was classified.
   Clock::time_point received_at;  // When the last byte was read.
   // received_at, less the time for which the request's bytes waited to be read, for example during
   // a pause of the process. Exact to within one kernel tick.
@@ -59,15 +61,16 @@ Response make_error_response(int status, std::string_view code, std::string_view
 
 // Requests of one class never wait behind those of another.
 enum class RequestClass : std::uint8_t {
-  kPublic,   // Needs no key, or is refused at once. Served even without a free connection slot.
-  kControl,  // Removals and administration. Served even without a free connection slot.
+  kPublic,    // Needs no key, or is refused at once. Served even without a free connection slot.
+  kControl,   // Removals and administration. Served even without a free connection slot.
+  kBulkEdit,  // A large request to an endpoint whose small ones are kControl.
   kWrite,
   kRead,
   kList,  // A read that reserves the memory of its response when it starts.
 };
-inline constexpr std::array kRequestClasses = {RequestClass::kPublic, RequestClass::kControl,
-                                               RequestClass::kWrite, RequestClass::kRead,
-                                               RequestClass::kList};
+inline constexpr std::array kRequestClasses = {RequestClass::kPublic,   RequestClass::kControl,
+                                               RequestClass::kBulkEdit, RequestClass::kWrite,
+                                               RequestClass::kRead,     RequestClass::kList};
 
 // A read is dropped if its client disconnects.
 inline bool is_read(RequestClass request_class) { return request_class >= RequestClass::kRead; }
@@ -115,13 +118,15 @@ class Exchange {
 class Handler {
  public:
   virtual ~Handler() = default;
-  // Runs before the body is read.
+  // Runs before the body is read, and again while a large chunked one grows.
   virtual Flow classify_request(const Request& /*request*/) { return {}; }
   // Runs before a large body is read. A returned response refuses the request.
   virtual std::optional<Response> check_headers(const Request& /*request*/) { return {}; }
   // While this is false, the client's reads wait.
   virtual bool can_start_read(ClientId /*client_id*/) { return true; }
   virtual void handle_request(Exchange exchange) = 0;
+  // Runs before each part of a response to a request with a key. False closes the connection.
+  virtual bool can_continue_response(const Flow& /*flow*/) { return true; }
   // Reports a 429 that the server sent itself.
   virtual void record_shed_request(const Request& /*request*/) {}
 };

@@ -178,5 +178,17 @@ TEST_F(OverloadTest, SlowAndSilentClientsBeyondEveryLimitExcludeNobody) {
   }
 }
 
+TEST_F(OverloadTest, WriteKeepsItsWindowAfterItsConnectionIsReset) {
+  options.limits.window_bytes = 1;
+  options.limits.write_queue_timeout = 200ms;
+  tcp::socket socket = send_text(make_request("/write", "a", "hold"));
+  ASSERT_TRUE(wait_until([&] { return held_count == 1; }));
+  socket.set_option(tcp::socket::linger(true, 0));
+  socket.close();
+  expect_status("/write", "a", 429);
+  release_writes();
+  expect_status("/write", "a", 200);
+}
+
 }  // namespace
 }  // namespace kestrel::http

@@ -79,6 +79,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     const std::size_t thread_count = (shards_.size() + 1) / 2;
     while (handshake_threads_.size() < thread_count) {
       handshake_threads_.emplace_back(source, options.limits.header_timeout,
+                                      1 + compute_capacity().handshake_count / thread_count,
                                       1 + compute_capacity().overflow_count / thread_count,
                                       std::bind_front(&State::add_stream, this));
     }

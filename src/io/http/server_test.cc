@@ -239,6 +239,20 @@ TEST_F(HttpsServerTest, OldestSilentHandshakeIsDroppedForANewOne) {
   EXPECT_EQ(exchange_text(silent_clients[0], ""), "");
 }
 
+TEST_F(HttpsServerTest, HandshakesOfOneAddressDoNotDisplaceThoseOfAnother) {
+  options.limits.header_timeout = 1h;
+  options.limits.min_overflow_count = options.limits.max_connections = 2;
+  const tcp::endpoint endpoint = open_connection().remote_endpoint();
+  tcp::socket other_client(client_context, {boost::asio::ip::make_address("127.0.0.2"), 0});
+  other_client.connect(endpoint);
+  std::vector<tcp::socket> silent_clients;
+  while (silent_clients.size() < 20) silent_clients.push_back(open_connection());
+  EXPECT_EQ(exchange_text(silent_clients[10], ""), "");
+  char byte = 0;
+  EXPECT_EQ(::recv(other_client.native_handle(), &byte, 1, MSG_DONTWAIT), -1);
+  EXPECT_EQ(errno, EAGAIN);
+}
+
 TEST_F(HttpsServerTest, ChangedCertificateIsServedAndOpenConnectionsSurvive) {
   auto earlier_stream = open_tls_connection();
   EXPECT_EQ(get_served_name(), "first");

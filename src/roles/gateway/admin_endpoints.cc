@@ -39,6 +39,8 @@ void send_admin_error(const Call& call, const Status& error) {
 Result<LogPosition> commit_edit(log_client::LogClient& log, ClientId client_id,
                                 const std::string& api_key, const ManifestEditor& edit,
                                 Deadline deadline) {
+  if (Clock::now() >= deadline)
+    return absl::UnavailableError("the change timed out behind earlier ones, and was not saved");
   ASSIGN_OR_RETURN(const pb::CommitConfirmation before, log.confirm_commit(deadline));
   const auto edit_update = [&](pb::ManifestUpdate& update) {
     RETURN_IF_ERROR(check_key_exists(update.manifest(), client_id));
@@ -63,7 +65,8 @@ Status check_time_has_passed(log_client::LogClient& log, TimeMs before_time_ms) 
 }
 
 // Responds once this gateway has applied the change, so the client's next request observes it.
-void edit_manifest(const Call& call, ManifestEditor edit, http::Response response) {
+void edit_manifest(const Call& call, ManifestEditor edit, http::Response response,
+                   bool is_urgent = false) {
   const std::optional<Deadline> change_deadline = call.begin_change(kAdminTimeout);
   if (!change_deadline) return;
   const Deadline deadline = *change_deadline;
@@ -74,7 +77,8 @@ void edit_manifest(const Call& call, ManifestEditor edit, http::Response respons
                                [call, response](bool) { call.send_response(response); });
       });
   const Services& services = call.worker->services;
-  services.admin_loop.post_task(
+  services.admin_queue.add_task(
+      call.client_id, is_urgent,
       [&log = services.log, client_id = call.client_id,
        api_key = get_bearer_token(call.get_request().authorization), edit = std::move(edit),
        deadline, finish] { finish(commit_edit(log, client_id, api_key, edit, deadline)); });
@@ -182,7 +186,7 @@ void handle_delete_key(const Call& call) {
   const auto edit = [name = std::string(call.path_parameter)](pb::Manifest& manifest, LogPosition) {
     return manifest::revoke_api_key(manifest, name);
   };
-  edit_manifest(call, edit, {200, "{}"});
+  edit_manifest(call, edit, {200, "{}"}, /*is_urgent=*/true);
 }
 
 }  // namespace kestrel::gateway

@@ -15,6 +15,8 @@ namespace {
 constexpr http::Flow kRefusedFlow{http::RequestClass::kPublic, 1};
 constexpr http::Flow kDocumentFlow{http::RequestClass::kPublic, 2};
 constexpr http::Flow kProbeFlow{http::RequestClass::kPublic, 3};
+// More than the visibility writes need that have a high priority in the log.
+constexpr std::size_t kMaxUrgentRuleBodyBytes = 24 << 10;
 
 }  // namespace
 
@@ -23,6 +25,10 @@ http::Flow ApiHandler::classify_request(const http::Request& request) {
   const Access access = check_access(request, match);
   if (access.refusal) return kRefusedFlow;
   const Route& route = *match.route;
+  const bool edits_rules =
+      route.handle == handle_change_visibility || route.handle == handle_replace_visibility;
+  if (edits_rules && request.min_body_bytes > kMaxUrgentRuleBodyBytes)
+    return {http::RequestClass::kBulkEdit, access.client_id};
   if (!route.scope.empty()) return {route.request_class, access.client_id};
   const bool is_probe = route.handle == handle_get_liveness || route.handle == handle_get_readiness;
   return is_probe ? kProbeFlow : kDocumentFlow;
@@ -39,6 +45,13 @@ bool ApiHandler::can_start_read(ClientId client_id) {
   return worker_.reads.get_coordinator().can_start_read(client_id, Clock::now());
 }
 
+bool ApiHandler::can_continue_response(const http::Flow& flow) {
+  const query::ReadCoordinator& coordinator = worker_.reads.get_coordinator();
+  // A gateway that is not ready still reports its status.
+  return check_key_exists(coordinator.get_topology()->manifest, flow.client_id).ok() &&
+         (!is_read(flow.request_class) || coordinator.is_ready(read_clocks()));
+}
+
 void ApiHandler::handle_request(http::Exchange exchange) {
   const http::Request& request = exchange.get_request();
   const RouteMatch match = match_route(request.method, request.target);
@@ -52,6 +65,7 @@ void ApiHandler::handle_request(http::Exchange exchange) {
             .route = match.route,
             .path_parameter = match.path_parameter,
             .client_id = access.client_id,
+            .has_read_scope = access.has_read_scope,
             .manifest_version = key_manifest_version_};
   const Status status = parse_parameters(match, call.parameters);
   if (!status.ok()) return call.send_error(400, "invalid_argument", get_message(status));
@@ -101,9 +115,13 @@ ApiHandler::Access ApiHandler::check_key(const std::string& authorization, const
         503, is_read(route.request_class) ? "visibility_unconfirmed" : "log_unavailable",
         "the gateway cannot confirm its list of keys with the log")};
   }
-  for (const std::string& scope : key->scopes()) {
-    if (manifest::includes_scope(scope, route.scope)) return {.client_id = get_client_id(*key)};
-  }
+  const auto has_scope = [&](std::string_view required) {
+    return std::ranges::any_of(key->scopes(), [&](const std::string& scope) {
+      return manifest::includes_scope(scope, required);
+    });
+  };
+  if (has_scope(route.scope))
+    return {.client_id = get_client_id(*key), .has_read_scope = has_scope(manifest::kReadScope)};
   return {http::make_error_response(
       403, "permission_denied",
       fmt::format("key \"{}\" lacks the {} scope", key->name(), route.scope))};

@@ -16,6 +16,7 @@ class ApiHandler final : public http::Handler {
   http::Flow classify_request(const http::Request& request) override;
   std::optional<http::Response> check_headers(const http::Request& request) override;
   bool can_start_read(ClientId client_id) override;
+  bool can_continue_response(const http::Flow& flow) override;
   void handle_request(http::Exchange exchange) override;
   void record_shed_request(const http::Request& request) override;
   // Whether reads are fresh and need no new connection. Call it on the handler's loop.
@@ -25,6 +26,7 @@ class ApiHandler final : public http::Handler {
   struct Access {
     std::optional<http::Response> refusal;
     ClientId client_id = 0;  // 0 without a key.
+    bool has_read_scope = false;
   };
 
   Access check_access(const http::Request& request, const RouteMatch& match);

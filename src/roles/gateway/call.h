@@ -7,6 +7,7 @@
 #include "io/http/json_reader.h"
 #include "io/http/json_writer.h"
 #include "io/http/message.h"
+#include "roles/gateway/admin_queue.h"
 #include "roles/gateway/log_monitor.h"
 #include "roles/gateway/read_driver.h"
 #include "roles/gateway/recall/recent_queries.h"
@@ -21,7 +22,7 @@ struct Services {
   const config::NodeContext& context;
   log_client::LogClient& log;
   ClusterState& cluster;
-  rpc::EventLoop& admin_loop;  // Runs blocking manifest updates.
+  AdminQueue& admin_queue;
   const std::deque<RequestMetrics>& loop_metrics;
   const LogMonitor& log_monitor;
   recall::RecentQueries& recent_queries;
@@ -98,6 +99,7 @@ struct Call {
   std::string_view path_parameter;  // Borrowed from the request.
   Parameters parameters;
   ClientId client_id = 0;
+  bool has_read_scope = false;         // Whether the key may learn about hidden images.
   std::uint64_t manifest_version = 0;  // Of the manifest that authenticated the request.
 };
 

@@ -81,7 +81,8 @@ Status run_gateway(const config::NodeContext& context) {
   std::signal(SIGHUP, SIG_IGN);
   ClusterState cluster;
   log_client::LogClient log(context);
-  rpc::EventLoop admin_loop;
+  AdminQueue admin_queue;
+  rpc::EventLoop fetch_loop;
   std::deque<rpc::EventLoop> loops(
       config::choose_gateway_loop_count(context.cluster, context.node));
   std::deque<RequestMetrics> loop_metrics;
@@ -89,7 +90,7 @@ Status run_gateway(const config::NodeContext& context) {
   recall::RecentQueries recent_queries;
   std::counting_semaphore<> parse_permits(
       std::max<std::ptrdiff_t>(1, context.node.settings.node_memory_mb / kMemoryMbPerLargeParse));
-  const Services services{context,      log,         cluster,        admin_loop,
+  const Services services{context,      log,         cluster,        admin_queue,
                           loop_metrics, log_monitor, recent_queries, parse_permits};
   Reports reports{{services, render_status, std::chrono::seconds(3)},
                   {services, render_metrics, std::chrono::seconds(1)},
@@ -127,7 +128,7 @@ Status run_gateway(const config::NodeContext& context) {
   spdlog::info("serving {}://{} on {} threads", server->uses_tls() ? "https" : "http",
                options.address, loops.size());
 
-  const IdFetcher id_fetcher(context, admin_loop, cluster.id_directory);
+  const IdFetcher id_fetcher(context, fetch_loop, cluster.id_directory);
   const RecallMonitor recall_monitor(context, log, cluster, recent_queries);
   const log_client::HeartbeatReporter reporter(log, context, [&](pb::NodeStatus& status) {
     status.set_is_ready(cluster.is_ready());

@@ -6,16 +6,16 @@ namespace {
 
 void search_by_vector(const Call& call, SearchRequest& request) {
   call.worker->services.recent_queries.offer_search(request.spec);
-  call.start_read(std::move(request.spec),
-                  [call, allows_partial = request.allows_partial,
-                   max_hit_count = request.max_hit_count](query::ReadResult result) {
-                    if (result.images.size() > max_hit_count) result.images.resize(max_hit_count);
-                    const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
-                    call.worker->metrics.record_search(result, elapsed);
-                    if (result.coverage.is_partial() && !allows_partial)
-                      return call.send_coverage_error(result.coverage);
-                    call.send_response({.body = write_search_response(result, elapsed)});
-                  });
+  call.start_read(
+      std::move(request.spec), [call, allows_partial = request.allows_partial,
+                                max_hit_count = request.max_hit_count](query::ReadResult result) {
+        if (result.images.size() > max_hit_count) result.images.resize(max_hit_count);
+        const Clock::duration elapsed = Clock::now() - call.get_request().received_at;
+        call.worker->metrics.record_search(result, elapsed);
+        if (result.coverage.is_partial() && !allows_partial)
+          return call.send_coverage_error(result.coverage);
+        call.send_response({.body = write_search_response(result, elapsed, call.has_read_scope)});
+      });
 }
 
 // A hidden image gets the same response as an unknown one.
@@ -51,6 +51,13 @@ void search_by_image(const Call& call, ImageId image_id, SearchRequest request) 
   query::ReadSpec lookup{.min_position = request.spec.min_position,
                          .received_at = request.spec.received_at,
                          .timeout = request.spec.timeout};
+  const pb::SearchOperation& search = request.spec.request.search();
+  lookup.is_hidden = [&cluster = call.worker->services.cluster, buyer_id = search.buyer_id(),
+                      region = search.buyer_region()](const query::Image& image,
+                                                      LogPosition position) {
+    return image.is_delisted ||
+           !cluster.check_visibility(position, image.merchant_id, buyer_id, region).value_or(true);
+  };
   lookup.request.mutable_lookup()->set_image_id(image_id);
   call.start_read(std::move(lookup),
                   [call, request = std::move(request)](const query::ReadResult& result) mutable {

@@ -126,7 +126,8 @@ void read_search_request(const JsonValue& body, SearchRequest& request) {
   }
 }
 
-std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed) {
+std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed,
+                                  bool with_work_counts) {
   http::JsonWriter writer(1024 + 220 * result.images.size());
   writer.begin_object().add_key("hits").begin_array();
   for (const query::Image& hit : result.images) {
@@ -134,7 +135,7 @@ std::string write_search_response(const query::ReadResult& result, Clock::durati
     writer.add_key("score").add_number(std::clamp(hit.score, -1.0F, 1.0F)).end_object();
   }
   write_coverage_fields(result.coverage, writer.end_array());
-  const query::ReadStatistics& statistics = result.statistics;
+  const auto statistics = with_work_counts ? result.statistics : query::ReadStatistics();
   writer.add_key("stats").begin_object();
   writer.add_key("partitions_searched").add_number(statistics.partition_count);
   writer.add_key("nodes_queried").add_number(statistics.node_count);

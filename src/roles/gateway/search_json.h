@@ -15,6 +15,8 @@ struct SearchRequest {
 };
 
 void read_search_request(const http::JsonValue& body, SearchRequest& request);
-std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed);
+// The counts of work include hidden images, so they are 0 unless `with_work_counts` is set.
+std::string write_search_response(const query::ReadResult& result, Clock::duration elapsed,
+                                  bool with_work_counts = true);
 
 }  // namespace kestrel::gateway
