@@ -28,6 +28,8 @@ inline constexpr std::uint32_t kPoolSizesLevel = 2;  // MemoryCapacity has PoolS
 // The log checks imported uploads, and the writes that conflict with a pending import.
 inline constexpr std::uint32_t kImportConflictLevel = 3;
 inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
+// A retry finds the write of a revoked API key.
+inline constexpr std::uint32_t kKeyRotationLevel = 3;
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.
