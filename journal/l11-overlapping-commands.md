@@ -1,0 +1,38 @@
+# L11: two runs of one command were not fenced
+
+## Symptom
+
+Found by an independent model tester. A stalled backup replaced a finished one. A resumed restore
+deleted or added chunks in a live store. Overlapping exports published each other's files, and a new
+sharded export joined an abandoned one.
+
+## Cause
+
+Each run checked its location once, and then wrote and deleted unconditionally.
+
+## Fix
+
+A token per run cannot stop a write that has passed its check. Instead, `store::claim_contents` records
+in a write-once object what will be written, so overlapping runs write equal bytes or nothing. A restore
+claims its backup in `log/origin`, and no longer deletes. A backup claims each chunk and its descriptor.
+An import claims each row file and task result. An export's shard claims its output directory, and
+starts a new export if it was claimed for another. Backup and restore also check at the end that their
+objects still exist.
+
+An export's local files differ between runs, so they use an `flock` per shard and temporary names per
+process.
+
+## Limits
+
+A shard that never started in an abandoned export still joins it within 30 minutes. The shard that had
+started then begins another export, and shards of two exports are refused together. On an S3 server
+without conditional writes, two claims at the same instant can both succeed.
+
+## Tests
+
+`StalledBackupDoesNotReplaceAFinishedOne`, `StoreOfAStalledRestoreAcceptsOnlyTheSameBackup`,
+`StalledRunWithChangedInputReplacesNoRowFile` and `tests/integration/test_command_fencing.py`.
+
+## Cost
+
+A few small requests per object. A store that has begun one restore refuses any other backup.
