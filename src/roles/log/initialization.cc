@@ -65,10 +65,32 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
   return next;
 }
 
+// An operator may have emptied the store, and restored another backup than the log began to replay.
+Status check_replayed_records(archive::Archive& archive, const LogState& state,
+                              LogPosition backup_position) {
+  if (state.position == 0) return {};
+  // The adaptation has the time and the upload count of the backup's last record.
+  const bool is_adapted =
+      state.position == backup_position + 1 && state.manifest->controller().empty();
+  const LogPosition position = is_adapted ? backup_position : state.position;
+  ASSIGN_OR_RETURN(const auto chunk, archive.load_chunk_at(std::min(position, backup_position)));
+  for (const pb::Record& record : chunk->records()) {
+    if (record.last_position() == position && record.time_ms() == state.time_ms &&
+        record.uploaded_image_count() == state.uploaded_image_count) {
+      return {};
+    }
+  }
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the log holds another backup up to position={}; erase the data directories of all nodes",
+      state.position);
+}
+
 Status restore_backup(const config::ClusterContext& context, LogPosition backup_position,
                       const LogStateMachine& state_machine, const CommandCommitter& commit) {
   archive::Archive archive(context.store);
-  LogState state;
+  LogState state = state_machine.get_summary().state;
+  RETURN_IF_ERROR(check_replayed_records(archive, state, backup_position));
   while ((state = state_machine.get_summary().state).position < backup_position) {
     spdlog::info("restoring the backup: position={} of {}", state.position, backup_position);
     ASSIGN_OR_RETURN(const auto chunk, archive.load_chunk_at(state.position + 1));
