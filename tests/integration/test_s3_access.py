@@ -114,6 +114,22 @@ def test_permanent_error_fails_at_the_first_request(source, minio, proxy):
     assert len(paths) == 1
 
 
+def test_requests_are_signed_with_the_server_time(source, minio):
+    prefix = [
+        "env",
+        f"LD_PRELOAD={FAKETIME_LIBRARY}",
+        "FAKETIME=+20m",
+        "DONT_FAKE_MONOTONIC=1",
+        "FAKETIME_FORCE_MONOTONIC_FIX=0",
+    ]
+    settings = minio.get_settings()
+    location = [settings["store.url"], "--credentials-file", settings["store.credentials_file"]]
+    run_command(
+        *prefix, source.binary, "backup", "--config", source.config_path, "--output", *location
+    )
+    assert any(key.endswith("backup") for key in minio.list_keys())
+
+
 def test_session_token_is_signed(source, minio, proxy, tmp_path):
     key_path = tmp_path / "temporary.key"
     key_path.write_text(minio.create_temporary_credentials())

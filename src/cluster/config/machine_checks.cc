@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 #include <set>
+#include <thread>
 
 #include "cluster/archive/markers.h"
 
@@ -33,6 +35,20 @@ bool is_loopback_or_wildcard(const std::string& host) {
 bool is_inside(const Path& path, const Path& directory) {
   const Path relative = path.lexically_relative(directory);
   return !relative.empty() && *relative.begin() != "..";
+}
+
+// Resolves symbolic links, unless the store's file system hangs: a node must start without it.
+Path resolve_store_path(const Path& path) {
+  constexpr std::chrono::seconds kTimeout{2};
+  std::packaged_task<Path()> task([path] {
+    std::error_code error;
+    return std::filesystem::weakly_canonical(path, error);
+  });
+  std::future<Path> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result.wait_for(kTimeout) == std::future_status::ready
+             ? result.get()
+             : std::filesystem::absolute(path).lexically_normal();
 }
 
 }  // namespace
@@ -65,13 +81,12 @@ Status check_multi_machine_layout(const ClusterConfig& cluster, bool has_shared_
 
 Status check_data_directory(const NodeConfig& node) {
   const Path directory = std::filesystem::weakly_canonical(node.data_directory);
-  std::error_code error;
   bool has_store = std::ranges::any_of(
       std::array{archive::kOwnerMarkerKey, archive::kCreationMarkerKey,
                  archive::kBackupDescriptorKey},
       [&](const char* key) { return std::filesystem::is_regular_file(directory / key); });
   if (!store::is_s3_url(node.settings.store_url)) {
-    const Path root = std::filesystem::weakly_canonical(node.settings.store_url, error);
+    const Path root = resolve_store_path(node.settings.store_url);
     has_store |= is_inside(root / "builds", directory / "builds") ||
                  is_inside(root, directory / "segments") || is_inside(directory, root / "builds");
   }

@@ -5,6 +5,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
+#include <mutex>
+#include <regex>
+#include <thread>
 
 #include "base/secrets.h"
 #include "io/store/file_transfer.h"
@@ -12,13 +16,19 @@
 namespace kestrel::store {
 namespace {
 
+// Whether create_file_atomically or create_object chose the name.
+bool is_temporary_key(const std::string& key) {
+  static const auto* const kPattern = new std::regex(R"(\.[0-9a-f]{16}\.tmp$)");
+  return key.ends_with(kTemporaryFileSuffix) && std::regex_search(key, *kPattern);
+}
+
 class DirectoryStore final : public ObjectStore {
  public:
-  explicit DirectoryStore(Path root) : root_(std::move(root)) { check_root().IgnoreError(); }
+  DirectoryStore(Path root, Clock::duration temporary_file_timeout)
+      : root_(std::move(root)), temporary_file_timeout_(temporary_file_timeout) {}
 
   Status put_object(const std::string& key, std::string_view bytes) override {
-    RETURN_IF_ERROR(create_parent_directory(key));
-    return write_file_atomically(root_ / key, bytes);
+    return write_object(key, [&](const File& file) { return file.write_at(0, bytes); });
   }
 
   // link(2), unlike rename(2), never replaces its target, and is atomic on NFS too.
@@ -41,16 +51,24 @@ class DirectoryStore final : public ObjectStore {
 
   Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
                                        std::uint64_t size) override {
-    RETURN_IF_ERROR(check_root());
-    ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
-    return read_file_range(file, offset, size);
+    for (int attempt_count = 1;; ++attempt_count) {
+      RETURN_IF_ERROR(check_root());
+      ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
+      Result<std::string> bytes = read_file_range(file, offset, size);
+      if (!absl::IsUnknown(bytes.status())) return bytes;
+      // A bad sector or a file system's checksum gives EIO, EBADMSG or EUCLEAN at every read. The
+      // caller then rebuilds the object from another copy, and keeps it if there is none.
+      if (attempt_count == kMaxReadAttemptCount) {
+        return absl::DataLossError(bytes.status().message());
+      }
+      std::this_thread::sleep_for(kReadRetryDelay);
+    }
   }
 
   Result<ObjectDigest> upload_file(const std::string& key, const Path& source) override {
     ASSIGN_OR_RETURN(const File input, File::open(source, O_RDONLY));
     ASSIGN_OR_RETURN(const ObjectDigest digest, compute_file_digest(input));
-    RETURN_IF_ERROR(create_parent_directory(key));
-    RETURN_IF_ERROR(create_file_atomically(root_ / key, [&](const File& output) {
+    RETURN_IF_ERROR(write_object(key, [&](const File& output) {
       return transfer_parts(kUploadThreadCount, digest.size_bytes, [&](auto offset, auto size) {
         const Result<std::string> bytes = read_file_range(input, offset, size);
         return bytes.ok() ? output.write_back_at(offset, *bytes) : bytes.status();
@@ -63,6 +81,7 @@ class DirectoryStore final : public ObjectStore {
     RETURN_IF_ERROR(check_root());
     std::vector<ObjectInfo> objects;
     RETURN_IF_ERROR(collect_objects(prefix.substr(0, prefix.rfind('/') + 1), prefix, objects));
+    remove_temporary_files(prefix, objects);
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
   }
@@ -93,8 +112,13 @@ class DirectoryStore final : public ObjectStore {
   }
 
  private:
-  // A temporary file of this age belongs to a writer that crashed.
-  static constexpr TimeMs kMaxTemporaryFileAgeMs = 3'600'000;
+  static constexpr int kMaxReadAttemptCount = 4;
+  static constexpr std::chrono::milliseconds kReadRetryDelay{500};
+
+  struct TemporaryFile {
+    std::uint64_t size_bytes = 0;
+    Clock::time_point first_seen_time;  // With this size.
+  };
 
   // A root that disappears, for example with its file system, says nothing about the objects.
   // Creating it again would put new objects where no other node finds them.
@@ -110,10 +134,50 @@ class DirectoryStore final : public ObjectStore {
     return {};
   }
 
-  Status create_parent_directory(const std::string& key) {
+  Status write_object(const std::string& key,
+                      const std::function<Status(const File&)>& write_contents) {
+    const Path path = root_ / key;
     RETURN_IF_ERROR(check_root());
-    RETURN_IF_ERROR(create_directories_durably((root_ / key).parent_path()));
-    return check_root();
+    RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
+    RETURN_IF_ERROR(check_root());
+    return create_file_atomically(path, [&](const File& file) {
+      inherit_owner(file.get_path());
+      return write_contents(file);
+    });
+  }
+
+  // Files are private to their owner, and nodes must read what a command writes as root. A file
+  // system that refuses lchown(2) assigns owners itself.
+  void inherit_owner(Path path) const {
+    struct stat root {};
+    if (::geteuid() != 0 || ::stat(root_.c_str(), &root) != 0 || root.st_uid == 0) return;
+    while (path.native().size() > root_.native().size() &&
+           ::lchown(path.c_str(), root.st_uid, root.st_gid) == 0) {
+      path = path.parent_path();
+    }
+  }
+
+  // Removes them from the listing of `prefix`, and deletes those of writers that crashed. Their
+  // modification times come from another machine's clock, so they do not tell an age.
+  void remove_temporary_files(const std::string& prefix, std::vector<ObjectInfo>& objects) {
+    const Clock::time_point now = Clock::now();
+    std::map<std::string, TemporaryFile> files;
+    std::erase_if(objects, [&](const ObjectInfo& object) {
+      return is_temporary_key(object.key) &&
+             files.insert({object.key, {object.size_bytes, now}}).second;
+    });
+    {
+      const std::lock_guard lock(mutex_);
+      std::erase_if(temporary_files_, [&](const auto& entry) {
+        const auto file = files.find(entry.first);
+        return entry.first.starts_with(prefix) &&
+               (file == files.end() || file->second.size_bytes != entry.second.size_bytes);
+      });
+      for (auto& [key, file] : files) file = temporary_files_.emplace(key, file).first->second;
+    }
+    for (const auto& [key, file] : files) {
+      if (now - file.first_seen_time > temporary_file_timeout_) delete_object(key).IgnoreError();
+    }
   }
 
   // `directory_key` is empty or ends with '/'.
@@ -132,24 +196,27 @@ class DirectoryStore final : public ObjectStore {
       }
       if (S_ISDIR(attributes.st_mode)) {
         RETURN_IF_ERROR(collect_objects(key + '/', prefix, objects));
-      } else if (!key.ends_with(kTemporaryFileSuffix)) {
+      } else {
         objects.push_back({key, static_cast<std::uint64_t>(attributes.st_size)});
-      } else if (get_wall_time_ms() - attributes.st_mtim.tv_sec * 1000 > kMaxTemporaryFileAgeMs) {
-        RETURN_IF_ERROR(delete_object(key));
       }
     }
     return {};
   }
 
   const Path root_;
+  const Clock::duration temporary_file_timeout_;
   std::atomic<bool> has_seen_root_ = false;
+  std::mutex mutex_;
+  std::map<std::string, TemporaryFile> temporary_files_;  // Guarded by mutex_.
 };
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> open_directory_store(const Path& root) {
+std::shared_ptr<ObjectStore> open_directory_store(const Path& root,
+                                                  Clock::duration temporary_file_timeout) {
   const Path path = std::filesystem::absolute(root).lexically_normal();
-  return std::make_shared<DirectoryStore>(path.has_filename() ? path : path.parent_path());
+  return std::make_shared<DirectoryStore>(path.has_filename() ? path : path.parent_path(),
+                                          temporary_file_timeout);
 }
 
 }  // namespace kestrel::store

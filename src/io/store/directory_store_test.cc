@@ -53,13 +53,21 @@ TEST_F(DirectoryStoreTest, ListingMatchesAPrefixInsideAName) {
               ElementsAre(Field(&ObjectInfo::key, "a/1/x"), Field(&ObjectInfo::key, "a/12")));
 }
 
-TEST_F(DirectoryStoreTest, ListingHidesTemporaryFilesAndRemovesOldOnes) {
-  for (const char* key : {"new.tmp", "old.tmp"}) ASSERT_OK(store->put_object(key, ""));
-  std::filesystem::last_write_time(root / "old.tmp",
-                                   std::chrono::file_clock::now() - std::chrono::hours(2));
-  EXPECT_THAT(store->list_objects("").value(), IsEmpty());
-  EXPECT_TRUE(std::filesystem::exists(root / "new.tmp"));
-  EXPECT_FALSE(std::filesystem::exists(root / "old.tmp"));
+TEST_F(DirectoryStoreTest, ListingRemovesOnlyItsOwnTemporaryFilesThatStayUnchanged) {
+  const std::string abandoned_key = "a.0123456789abcdef.tmp";
+  const std::string growing_key = "b.0123456789abcdef.tmp";
+  for (const std::string& key : {abandoned_key, growing_key, std::string("foreign.tmp")}) {
+    ASSERT_OK(store->put_object(key, ""));
+    std::filesystem::last_write_time(root / key,
+                                     std::chrono::file_clock::now() - std::chrono::hours(2));
+  }
+  store = open_directory_store(root, /*temporary_file_timeout=*/{});
+  EXPECT_THAT(store->list_objects("").value(), ElementsAre(Field(&ObjectInfo::key, "foreign.tmp")));
+  EXPECT_TRUE(std::filesystem::exists(root / abandoned_key));
+  ASSERT_OK(store->put_object(growing_key, "more"));
+  EXPECT_THAT(store->list_objects("").value(), ElementsAre(Field(&ObjectInfo::key, "foreign.tmp")));
+  EXPECT_FALSE(std::filesystem::exists(root / abandoned_key));
+  EXPECT_TRUE(std::filesystem::exists(root / growing_key));
 }
 
 TEST_F(DirectoryStoreTest, FileOfSeveralPartsIsDownloadedOnlyIfIntact) {

@@ -74,17 +74,22 @@ Status transfer_parts(std::size_t thread_count, std::uint64_t size_bytes,
 
 Status download_parts(const std::string& key, const ObjectDigest& expected, const Path& target,
                       const RangeReader& read_range, std::uint64_t part_bytes) {
-  PartReader reader(read_range);
-  return create_file_atomically(target, [&](const File& file) -> Status {
-    const auto download_part = [&](std::uint64_t offset, std::uint64_t size) -> Status {
-      ASSIGN_OR_RETURN(const std::string bytes, reader.read_part(offset, size));
-      return file.write_back_at(offset, bytes);
-    };
-    RETURN_IF_ERROR(
-        transfer_parts(kDownloadThreadCount, expected.size_bytes, download_part, part_bytes));
-    ASSIGN_OR_RETURN(const ObjectDigest actual, compute_file_digest(file));
-    return verify_digest(key, expected, actual);
+  return create_file_atomically(target, [&](const File& file) {
+    return download_into_file(key, expected, file, read_range, part_bytes);
   });
+}
+
+Status download_into_file(const std::string& key, const ObjectDigest& expected, const File& file,
+                          const RangeReader& read_range, std::uint64_t part_bytes) {
+  PartReader reader(read_range);
+  const auto download_part = [&](std::uint64_t offset, std::uint64_t size) -> Status {
+    ASSIGN_OR_RETURN(const std::string bytes, reader.read_part(offset, size));
+    return file.write_back_at(offset, bytes);
+  };
+  RETURN_IF_ERROR(
+      transfer_parts(kDownloadThreadCount, expected.size_bytes, download_part, part_bytes));
+  ASSIGN_OR_RETURN(const ObjectDigest actual, compute_file_digest(file));
+  return verify_digest(key, expected, actual);
 }
 
 Status stream_parts(const std::string& key, const ObjectDigest& expected,

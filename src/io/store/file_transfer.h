@@ -24,6 +24,9 @@ using RangeReader = std::function<Result<std::string>(std::uint64_t offset, std:
 // ObjectStore::download_file, with each part read by `read_range`.
 Status download_parts(const std::string& key, const ObjectDigest& expected, const Path& target,
                       const RangeReader& read_range, std::uint64_t part_bytes = kPartBytes);
+// Like download_parts, but fills an open, empty file and does not sync it.
+Status download_into_file(const std::string& key, const ObjectDigest& expected, const File& file,
+                          const RangeReader& read_range, std::uint64_t part_bytes = kPartBytes);
 // Like download_parts, but passes the object to `consume` instead of a file, and holds a few parts
 // at a time. Verifies the object unless `consume` fails with a code other than kUnimplemented.
 Status stream_parts(const std::string& key, const ObjectDigest& expected,

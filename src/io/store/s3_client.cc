@@ -12,6 +12,7 @@
 #include <array>
 
 #include "base/secrets.h"
+#include "io/store/s3_signature.h"
 
 namespace kestrel::store {
 namespace {
@@ -29,8 +30,9 @@ constexpr long kKeepAliveSeconds = 3;
 constexpr long kTransferBufferBytes = 512 << 10;
 constexpr curl_off_t kMaxRetryAfterSeconds = 300;
 constexpr std::size_t kMaxErrorTextLength = 300;
-constexpr std::string_view kTransientErrorCodes[] = {
-    "BadDigest", "IncompleteBody", "RequestTimeout", "SlowDown", "XAmzContentSHA256Mismatch"};
+constexpr std::string_view kTransientErrorCodes[] = {"BadDigest",      "IncompleteBody",
+                                                     "RequestTimeout", "RequestTimeTooSkewed",
+                                                     "SlowDown",       "XAmzContentSHA256Mismatch"};
 
 std::string escape_component(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> escaped(
@@ -58,24 +60,26 @@ std::string compute_md5(std::string_view bytes) {
   return {digest.begin(), digest.end()};
 }
 
-HeaderList make_headers(const S3Request& request, const S3Credentials& credentials) {
-  HeaderList headers(nullptr, curl_slist_free_all);
-  const auto add_header = [&](const std::string& line) {
-    headers.reset(curl_slist_append(headers.release(), line.c_str()));
-  };
-  add_header("x-amz-content-sha256: " + absl::BytesToHexString(compute_sha256(request.body)));
-  if (!credentials.session_token.empty()) {
-    add_header("x-amz-security-token: " + credentials.session_token);
-  }
+S3Headers make_headers(const S3Request& request) {
+  S3Headers headers;
+  headers["x-amz-content-sha256"] = absl::BytesToHexString(compute_sha256(request.body));
   if (request.method == "PUT" || request.method == "POST") {
-    add_header("Content-Type: application/octet-stream");
+    headers["content-type"] = "application/octet-stream";
   }
   // A bucket with Object Lock refuses an upload without it.
   if (request.method == "PUT") {
-    add_header("Content-MD5: " + absl::Base64Escape(compute_md5(request.body)));
+    headers["content-md5"] = absl::Base64Escape(compute_md5(request.body));
   }
-  if (request.is_create_only) add_header("If-None-Match: *");
+  if (request.is_create_only) headers["if-none-match"] = "*";
   return headers;
+}
+
+HeaderList make_header_list(const S3Headers& headers) {
+  HeaderList list(nullptr, curl_slist_free_all);
+  for (const auto& [name, value] : headers) {
+    list.reset(curl_slist_append(list.release(), fmt::format("{}: {}", name, value).c_str()));
+  }
+  return list;
 }
 
 std::string get_response_header(void* handle, const char* name) {
@@ -210,16 +214,16 @@ S3Credentials S3Client::reload_credentials() {
 }
 
 AttemptResult S3Client::send_attempt(void* handle, const S3Request& request, S3Response& response) {
-  const S3Credentials credentials = reload_credentials();
-  const HeaderList headers = make_headers(request, credentials);
+  const std::string url = bucket_url_ + format_target(request);
+  S3Headers signed_headers = make_headers(request);
+  sign_s3_request(request.method, url, reload_credentials(), options_.region,
+                  get_wall_time_ms() + clock_offset_ms_, signed_headers);
+  const HeaderList headers = make_header_list(signed_headers);
   std::array<char, CURL_ERROR_SIZE> error_details{};
 
   curl_easy_reset(handle);
   set_transfer_options(handle, request);
-  curl_easy_setopt(handle, CURLOPT_URL, (bucket_url_ + format_target(request)).c_str());
-  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + options_.region + ":s3").c_str());
-  curl_easy_setopt(handle, CURLOPT_USERNAME, credentials.access_key.c_str());
-  curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials.secret_key.c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   if (!options_.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
@@ -240,6 +244,11 @@ AttemptResult S3Client::send_attempt(void* handle, const S3Request& request, S3R
   curl_easy_getinfo(handle, CURLINFO_RETRY_AFTER, &retry_after_s);
   response.is_partial = http_status == 206;
   response.etag = get_response_header(handle, "ETag");
+  if (http_status == 403 && absl::StrContains(response.body, "RequestTimeTooSkewed")) {
+    const TimeMs server_time_ms =
+        1000 * curl_getdate(get_response_header(handle, "Date").c_str(), nullptr);
+    if (server_time_ms > 0) clock_offset_ms_ = server_time_ms - get_wall_time_ms();
+  }
   return {check_response(handle, request, http_status, response.body, options_.region),
           std::chrono::seconds(std::clamp<curl_off_t>(retry_after_s, 0, kMaxRetryAfterSeconds))};
 }

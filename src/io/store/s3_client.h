@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -46,7 +47,8 @@ class S3Client {
 
   const std::string bucket_url_;
   const StoreOptions options_;
-  std::mutex mutex_;  // Guards the fields below.
+  std::atomic<TimeMs> clock_offset_ms_ = 0;  // The server's time minus the local time.
+  std::mutex mutex_;                         // Guards the fields below.
   S3Credentials credentials_;
   bool has_invalid_credentials_ = false;
   std::vector<Handle> idle_handles_;

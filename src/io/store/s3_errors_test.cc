@@ -167,9 +167,23 @@ TEST_F(S3ErrorsTest, CompletionWithALostResponseRepeatsTheUpload) {
   accept_two_parts();
   add_response({504});
   add_response(make_s3_error(404, "NoSuchUpload"), 2);
+  add_response(make_listing("key"));
   accept_two_parts();
   add_response({200, "<CompleteMultipartUploadResult/>"});
   EXPECT_OK(put_two_parts());
+}
+
+TEST_F(S3ErrorsTest, CompletionWithALostResponseAcceptsOnlyAnEqualObject) {
+  for (const char stored_byte : {'x', 'y'}) {
+    accept_two_parts();
+    add_response({504});
+    add_response(make_s3_error(404, "NoSuchUpload"), 2);
+    add_response({200, fmt::format("<ListBucketResult><Contents><Key>prefix/key</Key><Size>{}</"
+                                   "Size></Contents></ListBucketResult>",
+                                   kPartBytes + 1)});
+    add_response({200, std::string(kPartBytes + 1, stored_byte)}, 2);
+    EXPECT_EQ(put_two_parts().ok(), stored_byte == 'x');
+  }
 }
 
 TEST_F(S3ErrorsTest, UploadCarriesAChecksumAndTheCurrentCredentials) {

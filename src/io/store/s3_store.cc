@@ -139,10 +139,28 @@ class S3Store final : public ObjectStore {
     for (int attempt_count = 1;; ++attempt_count) {
       Status status = upload_multipart_object(full_key, size_bytes, read_part);
       if (!absl::IsAborted(status)) return status;
+      ASSIGN_OR_RETURN(const bool is_stored, has_contents(key, size_bytes, read_part));
+      if (is_stored) return {};
       if (attempt_count == kMaxMultipartAttemptCount) {
         return absl::UnavailableError(status.message());
       }
     }
+  }
+
+  Result<bool> has_contents(const std::string& key, std::uint64_t size_bytes,
+                            const PartReader& read_part) {
+    const auto compare_part = [&](std::uint64_t offset, std::uint64_t size) -> Status {
+      ASSIGN_OR_RETURN(const std::string stored, get_object_range(key, offset, size));
+      ASSIGN_OR_RETURN(const std::string expected, read_part(offset, size));
+      return stored == expected ? Status() : absl::DataLossError("the contents differ");
+    };
+    ASSIGN_OR_RETURN(const auto objects, list_objects(key));
+    if (objects.empty() || objects[0].key != key || objects[0].size_bytes != size_bytes) {
+      return false;
+    }
+    const Status status = transfer_parts(kDownloadThreadCount, size_bytes, compare_part);
+    if (!absl::IsDataLoss(status)) RETURN_IF_ERROR(status);
+    return status.ok();
   }
 
   Status upload_multipart_object(const std::string& full_key, std::uint64_t size_bytes,

@@ -96,8 +96,7 @@ Status check_object_absent(store::ObjectStore& store, const char* key, const cha
   return absl::IsNotFound(status) ? Status() : status;
 }
 
-Status claim_unused_store(ownership::OwnedStore& store) {
-  RETURN_IF_ERROR(store.claim_store());
+Status check_store_unused(store::ObjectStore& store) {
   RETURN_IF_ERROR(check_object_absent(store, archive::kBackupDescriptorKey,
                                       "the target already holds a backup"));
   return check_object_absent(store, archive::kCreationMarkerKey,
@@ -144,7 +143,8 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
   RETURN_IF_ERROR(client.confirm_commit(make_deadline(kLogTimeout)).status());
   const auto output = std::make_shared<ownership::OwnedStore>(
       location, ownership::format_backup_owner(cluster.cluster.cluster_id));
-  RETURN_IF_ERROR(claim_unused_store(*output));
+  RETURN_IF_ERROR(output->claim_store());
+  RETURN_IF_ERROR(check_store_unused(*output));
   ManifestPin pin(client, "backup-" + generate_random_token(8));
   ASSIGN_OR_RETURN(const pb::ManifestResponse pinned, pin.pin_manifest());
   if (pinned.manifest().has_pending_import()) {
@@ -158,7 +158,7 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
   RETURN_IF_ERROR(copy_objects(
       *cluster.store, *output, objects,
       {.verify_row_file = std::bind_front(verify_used_sections, std::cref(pinned.manifest())),
-       .check_target = [&] { return claim_unused_store(*output); }}));
+       .check_target = [&] { return check_store_unused(*output); }}));
   descriptor.mutable_objects()->Add(objects.begin(), objects.end());
   RETURN_IF_ERROR(copy_records(client, output, descriptor));
   RETURN_IF_ERROR(check_objects_exist(*output, descriptor));
@@ -169,7 +169,8 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
 Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluster,
                                             store::ObjectStore& input) {
   ownership::OwnedStore& target = *cluster.store;
-  RETURN_IF_ERROR(claim_unused_store(target));
+  RETURN_IF_ERROR(target.claim_store());
+  RETURN_IF_ERROR(check_store_unused(target));
   // A cluster that starts from here on waits, also while `input` is unavailable.
   const Status status = archive::create_descriptor(target, archive::kRestoreMarkerKey, {});
   if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
@@ -183,7 +184,7 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   RETURN_IF_ERROR(check_no_other_chunks(target, *descriptor));
   // Every run that passes this writes the same bytes, and none deletes.
   const auto claim_target = [&] {
-    RETURN_IF_ERROR(claim_unused_store(target));
+    RETURN_IF_ERROR(check_store_unused(target));
     return archive::claim_origin(target, *descriptor);
   };
   RETURN_IF_ERROR(claim_target());

@@ -1,6 +1,5 @@
 #include "tools/backup/object_copy.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/secrets.h"
+#include "io/store/file_transfer.h"
 
 namespace kestrel::backup {
 namespace {
@@ -31,11 +31,17 @@ Status copy_verified_object(store::ObjectStore& source, store::ObjectStore& targ
                             const pb::ObjectReference& object, const CopyChecks& checks) {
   const Path path =
       std::filesystem::temp_directory_path() / ("kestrel-" + generate_random_token(8));
-  const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
+  ASSIGN_OR_RETURN(const File file, File::open(path, O_RDWR | O_CREAT | O_EXCL));
+  // The kernel then frees the file, also if the process is killed.
+  if (::unlink(path.c_str()) != 0) return make_file_error(errno, "unlink", path);
   const store::ObjectDigest expected{object.size_bytes(), object.checksum()};
-  RETURN_IF_ERROR(source.download_file(object.key(), expected, path));
+  RETURN_IF_ERROR(store::download_into_file(
+      object.key(), expected, file,
+      std::bind_front(&store::ObjectStore::get_object_range, &source, object.key())));
   RETURN_IF_ERROR(checks.check_target());
-  ASSIGN_OR_RETURN(const store::ObjectDigest uploaded, target.upload_file(object.key(), path));
+  ASSIGN_OR_RETURN(
+      const store::ObjectDigest uploaded,
+      target.upload_file(object.key(), fmt::format("/proc/self/fd/{}", file.get_descriptor())));
   if (uploaded == expected) return {};
   return make_error(StatusCode::kDataLoss, "temporary file changed: path={}", path.string());
 }

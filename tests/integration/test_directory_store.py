@@ -1,0 +1,70 @@
+"""Faults and permissions of a directory store."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from tests.harness.images import make_images
+from tests.harness.polling import wait_until
+from tests.harness.processes import run_as_root, run_command
+from tests.integration.scenarios import fill_tiers
+
+
+@pytest.fixture(scope="module")
+def source(module_cluster):
+    fill_tiers(module_cluster, make_images(range(100)), [])
+    module_cluster.gateway.wait_for_builds()
+    return module_cluster
+
+
+def make_backup_command(cluster, output_directory):
+    return [cluster.binary, "backup", "--config", cluster.config_path, "--output", output_directory]
+
+
+@pytest.mark.parametrize(("failed_reads", "is_damaged"), [("1..2", False), ("1+", True)])
+def test_only_a_lasting_read_error_is_damage(source, tmp_path, failed_reads, is_damaged):
+    paths = [f"--trace-path={path}" for path in source.directory.glob("store/builds/*.rows")]
+    tracer = ["strace", "-f", *paths, "-e", f"inject=pread64:error=EIO:when={failed_reads}"]
+    command = [source.binary, "export", "--config", source.config_path, "--output", tmp_path]
+    result = subprocess.run([*tracer, *command], capture_output=True, text=True, check=False)
+    assert "INJECTED" in result.stderr
+    assert (result.returncode != 0) == is_damaged
+    assert ("/v1/admin/rebuild repairs" in result.stderr) == is_damaged
+
+
+def test_killed_backup_leaves_no_temporary_file(source, tmp_path, monkeypatch):
+    (tmp_path / "temporary").mkdir()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "temporary"))
+    tracer = ["strace", "-f", "-o", "/dev/null", "-e", "inject=sync_file_range:signal=KILL"]
+    with pytest.raises(RuntimeError):
+        run_command(*tracer, *make_backup_command(source, tmp_path / "backup"))
+    assert sum(path.stat().st_size for path in (tmp_path / "temporary").iterdir()) == 0
+
+
+def test_objects_that_root_writes_belong_to_the_owner_of_the_directory(source, tmp_path):
+    output, owner_id = tmp_path / "backup", os.getuid() or 65534
+    output.mkdir()
+    os.chown(output, owner_id, -1)
+    run_as_root(*make_backup_command(source, output))
+    assert {path.stat().st_uid for path in output.rglob("*")} == {owner_id}
+
+
+def test_node_starts_while_the_store_hangs(source):
+    """strace delays each system call on the store's directory beyond the end of the test."""
+    source.kill_nodes("hot-0")
+    tracer = ["strace", "-D", "-f", "-o", "/dev/null", "-P", source.directory / "store"]
+    tracer += ["-e", "inject=%file:delay_enter=300s"]
+    command = [source.binary, "serve", "--config", source.config_path, "--node", "hot-0"]
+    log_path = source.directory / "traced.log"
+    with (
+        log_path.open("w") as log_file,
+        subprocess.Popen(
+            [*tracer, *command], stdout=log_file, stderr=log_file, start_new_session=True
+        ) as process,
+    ):
+        try:
+            wait_until(lambda: "segment_id=" in log_path.read_text(), "a loaded segment")
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
