@@ -9,13 +9,16 @@
 
 namespace kestrel::cli {
 
+// Prints an error, and returns the exit code.
+inline int report_status(const Status& status) {
+  if (!status.ok()) fmt::print(stderr, "kestrel: {}\n", get_message(status));
+  return status.ok() ? 0 : 1;
+}
+
 // Runs `action` when `command` is selected. An error is printed and gives exit code 1.
 inline void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
-    if (status.ok()) return;
-    fmt::print(stderr, "kestrel: {}\n", get_message(status));
-    throw CLI::RuntimeError(1);
+    if (const int exit_code = report_status(action())) throw CLI::RuntimeError(exit_code);
   });
 }
 

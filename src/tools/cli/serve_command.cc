@@ -91,7 +91,11 @@ void add_serve_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("serve", "Run one node");
   command->add_option("--config", options->config_path, "Cluster configuration file")->required();
   command->add_option("--node", options->node_name, "Name of the node to run")->required();
-  set_action(*command, [options] { return serve_node(*options); });
+  command->callback([options] {
+    const int exit_code = report_status(serve_node(*options));
+    // The role's threads still run, so exit handlers would free the libraries' state under them.
+    std::_Exit(exit_code);
+  });
 }
 
 }  // namespace kestrel::cli
