@@ -54,6 +54,10 @@ Result<rpc::Identity> ClusterConfig::read_identity(std::string_view name) const 
   rpc::Identity identity;
   ASSIGN_OR_RETURN(identity.certificate_pem, read_file(get_certificate_path(name)));
   ASSIGN_OR_RETURN(identity.private_key_pem, read_file(get_private_key_path(name)));
+  // While a pair is being replaced, the key file holds its certificate too.
+  const std::size_t offset = identity.private_key_pem.find("-----BEGIN CERTIFICATE-----");
+  if (offset != std::string::npos)
+    identity.certificate_pem = identity.private_key_pem.substr(offset);
   return identity;
 }
 

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
 #include <sstream>
 
@@ -112,9 +114,21 @@ Result<Path> choose_data_directory(const toml::table& document, std::vector<Node
 Status write_identity(const ClusterConfig& cluster, const std::string& name,
                       const Result<rpc::Identity>& identity) {
   RETURN_IF_ERROR(identity.status());
+  // read_identity prefers a certificate in the key file, so the pair matches after every step.
+  const Path key_path = cluster.get_private_key_path(name);
   RETURN_IF_ERROR(
-      write_file_atomically(cluster.get_private_key_path(name), identity->private_key_pem));
-  return write_file_atomically(cluster.get_certificate_path(name), identity->certificate_pem);
+      write_file_atomically(key_path, identity->private_key_pem + identity->certificate_pem));
+  RETURN_IF_ERROR(
+      write_file_atomically(cluster.get_certificate_path(name), identity->certificate_pem));
+  return write_file_atomically(key_path, identity->private_key_pem);
+}
+
+// Waits for an exclusive lock. The file itself cannot hold it, because each change replaces that.
+Result<File> lock_config(const Path& config_path) {
+  const Path lock_path = Path(config_path) += ".lock";
+  ASSIGN_OR_RETURN(File file, File::open(lock_path, O_RDWR | O_CREAT));
+  if (::flock(file.get_descriptor(), LOCK_EX) == 0) return file;
+  return make_file_error(errno, "flock", lock_path);
 }
 
 // Issues certificates to the nodes that `previous` lacks, then writes the configuration file.
@@ -202,6 +216,7 @@ Status issue_operator_certificate(const ClusterConfig& cluster) {
 }
 
 Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change) {
+  ASSIGN_OR_RETURN(const File lock, lock_config(config_path));
   ASSIGN_OR_RETURN(toml::table document, read_config_document(config_path));
   ASSIGN_OR_RETURN(const ClusterConfig previous, parse_config_document(document, config_path));
   ConfigChange completed = change;
@@ -210,6 +225,7 @@ Result<ClusterConfig> change_cluster_config(const Path& config_path, const Confi
     ASSIGN_OR_RETURN(node.data_directory, choose_data_directory(document, previous.nodes, node));
   }
   ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, completed, config_path));
+  RETURN_IF_ERROR(change.before_write());
   RETURN_IF_ERROR(write_config(cluster, previous, document, config_path));
   return cluster;
 }

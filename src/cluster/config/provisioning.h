@@ -2,6 +2,7 @@
 // written, and replaces the file atomically. Comments in the file are not preserved.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ struct ConfigChange {
   std::vector<std::string> removed_node_names;
   // Each is [NODE_OR_ROLE:]KEY=VALUE.
   std::vector<std::string> setting_assignments;
+  // change_cluster_config calls it once the change is found valid. An error cancels the change.
+  std::function<Status()> before_write = [] { return Status(); };
 };
 
 // Creates a new cluster identity in `directory`: the configuration file, the admin key and the

@@ -116,6 +116,19 @@ void add_node_problems(const std::vector<pb::NodeStatus>& nodes, std::vector<Pro
   }
 }
 
+// A drain or an unfinished replacement leaves a running replica without its vote.
+void add_vote_problems(const pb::ClusterStatus& cluster, ClusterHealth& health) {
+  for (const pb::NodeStatus& node : health.nodes) {
+    if (node.role() != config::get_role_name(config::Role::kLog) || !is_node_ready(node)) continue;
+    const auto member = std::ranges::find(cluster.members(), node.name(), &pb::LogMember::name);
+    if (member != cluster.members().end() && member->is_voter()) continue;
+    health.problems.push_back(
+        {kNodeNotReady, fmt::format("log node {0} does not vote; if that lasts, run `kestrel node "
+                                    "drain {0} --cancel` or remove it",
+                                    node.name())});
+  }
+}
+
 void add_tier_problems(const pb::ClusterStatus& cluster, const pb::Manifest& manifest,
                        std::uint64_t replica_count, std::vector<Problem>& problems) {
   for (const Tier tier : kTiers) {
@@ -150,6 +163,7 @@ ClusterHealth assess_health(const pb::ClusterStatus& cluster, const pb::Manifest
     health.problems.push_back({kRoleUnavailable, fmt::format("no {} node is ready", role)});
   }
   add_node_problems(health.nodes, health.problems);
+  add_vote_problems(cluster, health);
   add_tier_problems(cluster, manifest, config.settings.partition_replicas, health.problems);
   for (const pb::Job& job : manifest.jobs()) {
     const std::string error = find_task_error(job);
@@ -169,13 +183,19 @@ std::optional<MemberList> list_updated_members(const pb::ClusterStatus& cluster,
   for (const pb::NodeStatus& node : cluster.nodes()) {
     if (is_node_silent(node)) continue;
     const auto known = std::ranges::find(members, node.name(), &pb::Member::name);
-    if (known != members.end() && (known->is_removed() || known->address() == node.address())) {
+    const std::uint64_t serial = node.certificate_serial();
+    const bool is_serial_new =
+        serial != 0 &&
+        (known == members.end() || std::ranges::count(known->certificate_serials(), serial) == 0);
+    if (known != members.end() && !is_serial_new &&
+        (known->is_removed() || known->address() == node.address())) {
       continue;
     }
     pb::Member& member = known != members.end() ? *known : *members.Add();
     member.set_name(node.name());
     member.set_role(node.role());
     member.set_address(node.address());
+    if (is_serial_new) member.add_certificate_serials(serial);
     has_changed = true;
   }
   if (has_changed) return members;
