@@ -5,6 +5,8 @@ CORE_COUNT := $(shell nproc)
 SEED_COUNT ?= 1000
 FUZZ_SECONDS ?= 10
 PYTHON_3_10 ?= python3.10
+# A mount namespace that another process creates would keep the fault tests' volumes attached.
+WITH_PRIVATE_MOUNTS := $(if $(filter 0,$(shell id -u)),unshare --mount)
 
 export PATH := $(VENV)/bin:$(MINIO)/bin:$(PATH):/usr/sbin:/sbin
 export CMAKE_BUILD_PARALLEL_LEVEL ?= $(CORE_COUNT)
@@ -56,7 +58,7 @@ test-asan test-tsan: test-%: test-tools
 	KESTREL_BINARY=build/$*/bin/kestrel setarch -R pytest tests/integration/test_main_job.py
 
 test-python: build test-tools
-	pytest -n auto
+	$(WITH_PRIVATE_MOUNTS) pytest -n auto
 
 test-simulation: build-all
 	build/release/bin/simulate log --seeds $(SEED_COUNT)

@@ -34,13 +34,15 @@ def request_handoffs(
                 continue
             gateway = generator.choice(gateways)
             with suppress(OSError, ApiError):
-                watermark = gateway.get_hot_start()
+                # One attempt: a fault may keep this gateway down for any time.
+                status = gateway.call_endpoint("GET", "/v1/status")
+                watermark = gateway.get_hot_start(status)
                 if watermark < target:
                     continue
                 if generator.random() < rebuild_probability:
                     gateway.call_endpoint("POST", "/v1/admin/rebuild", {})
                     continue
-                hot_position_count = int(gateway.get_status()["commit_position"]) - watermark
+                hot_position_count = int(status["commit_position"]) - watermark
                 step = min(max_step, int(generator.uniform(0.3, 1) * hot_position_count))
                 gateway.request_handoff(watermark + step)
                 target = watermark + step

@@ -72,9 +72,9 @@ class Gateway(HttpClient):
     def is_ready(self) -> bool:
         return self.send_request("GET", "/readyz").status == 200
 
-    def get_hot_start(self) -> int:
+    def get_hot_start(self, status: Json | None = None) -> int:
         """Return the position after which the hot tier's images start."""
-        status = self.get_status()
+        status = status or self.get_status()
         return max(int(status["watermark"]), int(status.get("first_position", 1)) - 1)
 
     def request_handoff(self, position: int) -> None:
