@@ -51,6 +51,53 @@ LogFaultInjector::LogFaultInjector(Scheduler& scheduler, SimulatedLog& log, Time
   };
 }
 
+void LogFaultInjector::begin_resizing() {
+  resize_phase_ = ResizePhase::kGrowing;
+  std::erase(faults_, &LogFaultInjector::change_membership);
+  faults_.push_back(&LogFaultInjector::crash_replica);
+  if (scheduler_.draw_percent(50)) {
+    // One voter misses the growth, or returns during it.
+    scheduler_.schedule_task(1500, [this] { log_.network.silent_index = 2; });
+    scheduler_.schedule_task(scheduler_.draw_between(3000, 10'000),
+                             [this] { log_.network.silent_index = -1; });
+  }
+  scheduler_.schedule_task(2000,
+                           [this] { scheduler_.repeat_task(100, [this] { advance_resizing(); }); });
+}
+
+void LogFaultInjector::advance_resizing() {
+  using enum ResizePhase;
+  const int leader = log_.find_leader();
+  if (!is_injecting() || leader < 0 || resize_phase_ == kShrunk) return;
+  const raft::Consensus& consensus = log_.get_consensus(leader);
+  if (consensus.get_log().get_configuration_index() > consensus.get_commit_index()) return;
+  if (resize_phase_ == kGrown) {
+    if (count_lost_disks() <= 1 && scheduler_.draw_percent(10)) resize_phase_ = kShrinking;
+    return;
+  }
+  const bool is_growing = resize_phase_ == kGrowing;
+  if (raft::count_voters(consensus.get_log().get_configuration()) != (is_growing ? 5 : 3)) {
+    replica::Driver& driver = log_.get_machine(leader).process->get_driver();
+    if (log_.get_machine(leader).resume_time_ms > scheduler_.get_time_ms()) return;
+    const int offset = scheduler_.draw_between(0, 1);
+    const std::string name =
+        SimulatedLog::get_name((is_growing ? 3 : first_removed_index_) + offset);
+    const auto ignore_result = [](const Status&) {};
+    return is_growing ? driver.add_member(name, name, ignore_result)
+                      : driver.remove_member(name, ignore_result);
+  }
+  resize_phase_ = is_growing ? kGrown : kShrunk;
+  ++scheduler_.counters[is_growing ? "growths_to_five" : "reductions_to_three"];
+  log_.network.silent_index = -1;
+  first_removed_index_ = scheduler_.draw_between(0, 3);
+  const int first_index = scheduler_.draw_option({0, scheduler_.draw_between(0, 4)});
+  for (int offset = 0; offset < log_.get_machine_count(); ++offset) {
+    const int index = (first_index + offset) % log_.get_machine_count();
+    replace_disk(index);
+    crash_replica(index);
+  }
+}
+
 void LogFaultInjector::stop_faults() {
   // A membership change can leave half of the voters with a clock that is behind. Log time must
   // then stand still, so only such runs get those clocks corrected.
@@ -117,12 +164,16 @@ void LogFaultInjector::crash_during_file_change(int index) {
       scheduler_.draw_between(0, 15);
 }
 
-bool LogFaultInjector::may_lose_state(int index) {
+int LogFaultInjector::count_lost_disks(int added_index) {
   int lost_count = 0;
-  for (int other = 0; other < log_.get_machine_count(); ++other) {
-    lost_count += other == index || log_.get_machine(other).has_lost_state;
+  for (int index = 0; index < log_.get_machine_count(); ++index) {
+    lost_count += index == added_index || log_.get_machine(index).has_lost_state;
   }
-  return lost_count <= get_minority_size();
+  return lost_count;
+}
+
+bool LogFaultInjector::may_lose_state(int index) {
+  return count_lost_disks(index) <= get_minority_size() + (resize_phase_ == ResizePhase::kGrown);
 }
 
 void LogFaultInjector::replace_disk(int index) {

@@ -18,8 +18,12 @@ class LogFaultInjector {
   }
   // Deletes all of the replica's segment files, the oldest ones, or any one.
   void delete_segments(int index);
+  // Replaces the random membership changes of three replicas: the log grows to five voters and
+  // shrinks to three. After each, all replicas restart with as many lost disks as are tolerated.
+  void begin_resizing();
 
  private:
+  enum class ResizePhase { kNone, kGrowing, kGrown, kShrinking, kShrunk };
   using Links = std::set<std::pair<int, int>>;
   using Fault = void (LogFaultInjector::*)(int index);
 
@@ -45,6 +49,8 @@ class LogFaultInjector {
   void slow_down_disk(int index);
   void shift_wall_clock(int index);
   void change_membership(int index);
+  void advance_resizing();
+  int count_lost_disks(int added_index = -1);
   // Returns the links between the replicas whose bits in `sides` differ, except those of `bridge`.
   Links list_crossing_links(std::uint64_t sides, int bridge = -1) const;
   // Returns the duration.
@@ -55,6 +61,9 @@ class LogFaultInjector {
   SimulatedLog& log_;
   std::vector<Fault> faults_;
   TimeMs resume_time_ms_ = 0;
+  ResizePhase resize_phase_ = ResizePhase::kNone;
+  // Shrinking removes this replica and the next one.
+  int first_removed_index_ = 0;
   std::vector<std::vector<DiskImage>> disk_images_;
 };
 

@@ -12,25 +12,28 @@ constexpr TimeMs kFaultDurationMs = 20'000;
 constexpr TimeMs kRecoveryTimeoutMs = 20'000;
 constexpr TimeMs kCommitTimeoutMs = 2000;
 
-LogOptions draw_options(Scheduler& scheduler, bool has_long_silence) {
+LogOptions draw_options(Scheduler& scheduler, bool has_long_silence, bool is_resized) {
   LogOptions options = LogOptions::draw_small_sizes(scheduler);
   raft::Options& consensus = options.replica.consensus;
   consensus.max_message_bytes = scheduler.draw_option({1, 500, 20'000});
   consensus.max_in_flight_bytes = scheduler.draw_option({1000, 20'000});
   // Safety must not depend on timeouts. This one lets a deposed leader go on for the whole run.
   if (scheduler.draw_percent(30)) consensus.quorum_timeout_ms = kFaultDurationMs;
-  if (has_long_silence) consensus.voter_timeout_ms = raft::Options().voter_timeout_ms;
+  options.has_outdated_files = is_resized && scheduler.draw_percent(70);
+  if (has_long_silence || is_resized) consensus.voter_timeout_ms = raft::Options().voter_timeout_ms;
   return options;
 }
 
 class LogSimulation {
  public:
-  explicit LogSimulation(std::uint64_t seed)
+  LogSimulation(std::uint64_t seed, bool is_resized)
       : scheduler_(seed),
         has_versioned_writes_(has_versioned_writes(seed)),
-        has_long_silence_(seed % 2 == 1 && scheduler_.draw_percent(4)),
-        log_(scheduler_, seed % 2 == 0 ? 3 : 5, 2, draw_options(scheduler_, has_long_silence_)),
+        has_long_silence_(!is_resized && seed % 2 == 1 && scheduler_.draw_percent(4)),
+        log_(scheduler_, is_resized || seed % 2 == 0 ? 3 : 5, 2,
+             draw_options(scheduler_, has_long_silence_, is_resized)),
         faults_(scheduler_, log_, scheduler_.draw_option({100, 300, 1000})) {
+    if (is_resized) faults_.begin_resizing();
     context_.cluster.cluster_id = kClusterId;
     context_.cluster.admin_key_sha256 = std::string(64, 'a');
     context_.store = std::make_shared<ownership::OwnedStore>(log_.store, kClusterId);
@@ -287,6 +290,12 @@ class LogSimulation {
 
 }  // namespace
 
-Counters simulate_log(std::uint64_t seed) { return LogSimulation(seed).run_simulation(); }
+Counters simulate_log(std::uint64_t seed) {
+  return LogSimulation(seed, /*is_resized=*/false).run_simulation();
+}
+
+Counters simulate_membership(std::uint64_t seed) {
+  return LogSimulation(seed, /*is_resized=*/true).run_simulation();
+}
 
 }  // namespace kestrel::simulation

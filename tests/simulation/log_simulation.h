@@ -7,5 +7,7 @@ namespace kestrel::simulation {
 // Runs 3 or 5 replicas of an empty or restored log under random faults. Then heals them and checks
 // that every member recovers and serves every record, and that writes resume. Throws Violation.
 Counters simulate_log(std::uint64_t seed);
+// The same, while the log grows from three voters to five and shrinks again.
+Counters simulate_membership(std::uint64_t seed);
 
 }  // namespace kestrel::simulation

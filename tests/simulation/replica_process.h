@@ -39,6 +39,9 @@ class ReplicaProcess final : private replica::StateMachine {
   std::string apply_entry(const replica::CommittedEntry& entry) override;
   replica::SnapshotWriter capture_snapshot() override;
   Status restore_snapshot(replica::EntryIndex index, const replica::BlockSource& source) override;
+  std::uint32_t get_required_feature_level() const override {
+    return state_machine_.get_required_feature_level();
+  }
 
   void enqueue_task(replica::Thread thread, replica::Task task);
   void schedule_thread(replica::Thread thread);

@@ -107,6 +107,11 @@ void SimulatedLog::start_replica(int index) {
   options.name = options.address = get_name(index);
   options.feature_level = manifest::kFeatureLevel;
   options.file_system = &machine.disk;
+  std::erase_if(options.configured_addresses, [&](const auto& node) {
+    return options_.has_outdated_files &&
+           get_index(node.first) > std::max(index, get_initial_member_count() - 1);
+  });
+  if (machine.edit_options) machine.edit_options(options);
   machine.had_disk_error = machine.disk.should_fail_next_sync || machine.disk.is_full;
   machine.process =
       std::make_shared<ReplicaProcess>(*this, index, next_process_id_++, std::move(options));

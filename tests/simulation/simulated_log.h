@@ -20,6 +20,8 @@ struct LogOptions {
   replica::ReplicaOptions replica;
   config::Settings settings;
   std::uint64_t block_entry_count = log::RecordIndex::kMaxBlockEntryCount;
+  // If true, a machine's configuration file lacks the spares after it.
+  bool has_outdated_files = false;
 };
 
 struct NetworkConditions {
@@ -42,6 +44,8 @@ struct ReplicaMachine {
   explicit ReplicaMachine(Scheduler& scheduler) : disk(scheduler) {}
 
   SimulatedFileSystem disk;
+  // If set, changes the options of each process that starts here.
+  std::function<void(replica::ReplicaOptions&)> edit_options;
   // Null while the replica is down.
   std::shared_ptr<ReplicaProcess> process;
   // Set by replace_disk, and cleared once the replica has recovered and repaired its entries.

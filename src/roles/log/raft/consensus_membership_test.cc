@@ -1,5 +1,6 @@
-// One test per rule of consensus_membership.cc.
+// One test per rule of consensus_membership.cc, and of recovery after a membership change.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/log/raft/consensus.h"
@@ -22,6 +23,7 @@ class MembershipTest : public testing::Test {
     std::optional<Consensus> process;
     Term term = 0;
     Entries entries;
+    std::set<std::string> configured_names;
   };
 
   // Replica "a" becomes the leader.
@@ -50,6 +52,7 @@ class MembershipTest : public testing::Test {
       replica.process.emplace(Options{.name = {name},
                                       .incarnation = ++incarnation,
                                       .initial_configuration = initial_configuration,
+                                      .configured_names = replica.configured_names,
                                       .voter_timeout_ms = kVoterTimeoutMs,
                                       .join_timeout_ms = kJoinTimeoutMs},
                               state, ClockReading{time_ms, time_ms});
@@ -127,6 +130,30 @@ class MembershipTest : public testing::Test {
     return false;
   }
 
+  void add_replicas(const std::string& names) {
+    for (const char name : names) {
+      ASSERT_OK(get_consensus('a').add_member({name}, {name}));
+      start_replicas({name});
+      run_for(kSettleTimeMs);
+    }
+  }
+
+  void remove_replicas(const std::string& names) {
+    for (const char name : names) {
+      ASSERT_OK(get_consensus('a').remove_member({name}));
+      run_for(kSettleTimeMs);
+    }
+  }
+
+  // Replaces "b" and "c" by "d" and "e", stops all five, and erases the disks of the first three.
+  void replace_and_erase_initial_replicas() {
+    start_cluster("abc");
+    add_replicas("de");
+    remove_replicas("bc");
+    stop_replicas("abcde");
+    for (const char name : {'a', 'b', 'c'}) replicas[name] = {};
+  }
+
   void start_cluster_with_demoted_replica() {
     start_cluster("abcde");
     stop_replicas("e");
@@ -149,6 +176,73 @@ TEST_F(MembershipTest, AddedReplicaBecomesStandbyThenLearnerThenVoter) {
   start_replicas("d");
   run_until_configuration("abc/d/");
   run_until_configuration("abcd//");
+}
+
+TEST_F(MembershipTest, GrowthToFiveVotersWaitsForEveryVoter) {
+  start_cluster("abc");
+  stop_replicas("c");
+  add_replicas("de");
+  EXPECT_EQ(format_configuration(), "abcd/e/");
+  start_replicas("c");
+  run_until_configuration("abcde//");
+}
+
+TEST_F(MembershipTest, FormerSoleVoterDoesNotRecoverAloneFromAnyPrefixOfItsLog) {
+  start_cluster("a");
+  add_replicas("bc");
+  stop_replicas("abc");
+  const Entries entries = replicas['a'].entries;
+  for (auto end = entries.begin(); end != entries.end(); ++end) {
+    replicas['a'] = {.entries = {entries.begin(), end}, .configured_names = {"a", "b"}};
+    start_replicas("a");
+    EXPECT_FALSE(commits_command()) << "entry_count=" << end - entries.begin();
+  }
+  start_replicas("bc");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MembershipTest, RecoveryWaitsForAReportedLaterLog) {
+  start_cluster("abc");
+  const Entries old_entries = replicas['a'].entries;
+  add_replicas("de");
+  remove_replicas("bc");
+  stop_replicas("abcde");
+  for (const char name : {'a', 'b', 'c'}) replicas[name].entries = old_entries;
+  should_drop = [](const wire::Message& message) { return message.has_copy_response(); };
+  start_replicas("abcd");
+  EXPECT_FALSE(commits_command());
+}
+
+TEST_F(MembershipTest, RemovedReplicasDoNotRecoverWithTheAnswersOfAnErasedVoter) {
+  replace_and_erase_initial_replicas();
+  replicas['a'].configured_names = {"a", "d", "e"};
+  start_replicas("abc");
+  EXPECT_FALSE(commits_command());
+  EXPECT_THAT(get_consensus('a').get_awaited_peers(), ElementsAre("d", "e"));
+  start_replicas("de");
+  EXPECT_TRUE(commits_command());
+  EXPECT_EQ(format_configuration(), "ade//");
+}
+
+TEST_F(MembershipTest, KnownIssueRemovedReplicasFormALogWithAnErasedVoterWhoseFileIsOutdated) {
+  replace_and_erase_initial_replicas();
+  replicas['b'].entries = {replicas['d'].entries[0]};
+  start_replicas("abc");
+  const bool has_second_log = commits_command();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_log), "has_second_log");
+}
+
+TEST_F(MembershipTest, RestartedReplicaKeepsItsCommittedConfigurations) {
+  replace_and_erase_initial_replicas();
+  const Entries expected_entries = replicas['d'].entries;
+  auto diverged_entry = std::make_shared<wire::Entry>();
+  diverged_entry->set_index(2);
+  diverged_entry->set_term(100);
+  for (const char name : {'a', 'b', 'c'})
+    replicas[name].entries = {expected_entries[0], diverged_entry};
+  start_replicas("abcd");
+  run_for(kSettleTimeMs);
+  EXPECT_EQ(replicas['d'].entries, expected_entries);
 }
 
 TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {
