@@ -56,6 +56,12 @@ bool requires_configured_majority(const wire::Configuration& configuration) {
   return count_voters(configuration) / 2 == configured_count / 2;
 }
 
+wire::Member copy_with_vote(wire::Member member, bool is_voter) {
+  member.set_is_voter(is_voter);
+  member.set_is_demoted(!is_voter);
+  return member;
+}
+
 wire::Configuration put_member(wire::Configuration configuration, const wire::Member& replica) {
   erase_by_name(*configuration.mutable_standbys(), replica.name());
   put_by_name(*configuration.mutable_members(), replica);
@@ -66,6 +72,15 @@ wire::Configuration put_standby(wire::Configuration configuration, const wire::M
   erase_by_name(*configuration.mutable_members(), replica.name());
   put_by_name(*configuration.mutable_standbys(), replica);
   return configuration;
+}
+
+wire::Configuration promote_demoted_replicas(const wire::Configuration& configuration) {
+  wire::Configuration result = configuration;
+  for (const wire::Member* replica : list_replicas(configuration)) {
+    if (replica->is_demoted())
+      result = put_member(std::move(result), copy_with_vote(*replica, true));
+  }
+  return result;
 }
 
 wire::Configuration erase_replica(wire::Configuration configuration, const std::string& name) {

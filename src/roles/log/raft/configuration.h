@@ -19,9 +19,13 @@ int count_voters(const wire::Configuration& configuration);
 // True if a majority of the voters is also a majority of the voters and the demoted replicas.
 bool requires_configured_majority(const wire::Configuration& configuration);
 
+// Without a vote, the copy is demoted.
+wire::Member copy_with_vote(wire::Member member, bool is_voter);
+
 // Each returns an edited copy, in which `replica` replaces any replica with its name.
 wire::Configuration put_member(wire::Configuration configuration, const wire::Member& replica);
 wire::Configuration put_standby(wire::Configuration configuration, const wire::Member& replica);
+wire::Configuration promote_demoted_replicas(const wire::Configuration& configuration);
 wire::Configuration erase_replica(wire::Configuration configuration, const std::string& name);
 
 }  // namespace kestrel::raft

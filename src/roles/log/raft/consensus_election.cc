@@ -3,6 +3,15 @@
 #include "roles/log/raft/quorum.h"
 
 namespace kestrel::raft {
+namespace {
+
+bool includes_majority(const std::set<std::string>& names,
+                       const wire::Configuration& configuration) {
+  return get_majority_value(configuration,
+                            [&](const std::string& name) { return names.contains(name); });
+}
+
+}  // namespace
 
 void Consensus::reset_election_deadline(TimeMs timeout_ms) {
   const auto jitter_ms = static_cast<TimeMs>(random_() % options_.election_jitter_ms);
@@ -12,14 +21,16 @@ void Consensus::reset_election_deadline(TimeMs timeout_ms) {
 void Consensus::begin_pre_vote() {
   // A pre-vote disturbs nobody, so a failed one is repeated sooner than an election.
   reset_election_deadline(2 * options_.heartbeat_interval_ms);
-  const wire::Member* self = find_member(log_.get_configuration(), options_.name);
+  const wire::Configuration configuration = get_election_configuration();
+  const wire::Member* self = find_member(configuration, options_.name);
   if (is_recovering_ || self == nullptr || !self->is_voter() || write_start_time_ms_) return;
   pre_votes_ = {options_.name};
   request_votes(/*is_pre_vote=*/true);
 }
 
 void Consensus::request_votes(bool is_pre_vote) {
-  for (const wire::Member& member : log_.get_configuration().members()) {
+  const wire::Configuration configuration = get_election_configuration();
+  for (const wire::Member& member : configuration.members()) {
     if (!member.is_voter() || member.name() == options_.name) continue;
     wire::VoteRequest& request = *add_message(member.name()).mutable_vote_request();
     request.set_is_pre_vote(is_pre_vote);
@@ -51,9 +62,7 @@ void Consensus::handle_vote_response(const wire::Message& message) {
 
 void Consensus::advance_election() {
   const auto is_majority = [this](const std::set<std::string>& names) {
-    return !names.empty() &&
-           get_majority_value(log_.get_configuration(),
-                              [&](const std::string& name) { return names.contains(name); });
+    return !names.empty() && includes_majority(names, get_election_configuration());
   };
   // A vote, including a candidate's own, counts only once its term is durable.
   if (durable_term_ != term_) return;
@@ -62,7 +71,11 @@ void Consensus::advance_election() {
     add_message(voted_for_).mutable_vote_response();
   }
   if (is_majority(votes_)) {
+    const bool needs_demoted_replica =
+        !includes_majority(votes_, log_.get_configuration()) ||
+        !find_replica(log_.get_configuration(), options_.name)->is_voter();
     become_leader();
+    if (needs_demoted_replica) append_configuration(get_election_configuration());
   } else if (is_majority(pre_votes_)) {
     observe_term(term_ + 1);
     role_ = Role::kCandidate;

@@ -245,6 +245,35 @@ TEST_F(MembershipTest, RestartedReplicaKeepsItsCommittedConfigurations) {
   EXPECT_EQ(replicas['d'].entries, expected_entries);
 }
 
+TEST_F(MembershipTest, DemotedReplicaCountsTowardTheMajorityOfAForcedRecovery) {
+  start_cluster_with_demoted_replica();
+  const EntryId expected_entry = get_consensus('a').get_log().get_last_id();
+  stop_replicas("cd");
+  start_replicas("be");
+  EXPECT_FALSE(commits_command());
+  for (const char name : {'a', 'b', 'e'}) get_consensus(name).force_recovery();
+  EXPECT_TRUE(commits_command());
+  EXPECT_EQ(format_configuration(), "abcde//");
+  EXPECT_TRUE(get_consensus('e').get_log().contains(expected_entry));
+}
+
+TEST_F(MembershipTest, KnownIssueRestartBesideDeadVoterOfThreeStopsTheLog) {
+  start_cluster("abc");
+  stop_replicas("c");
+  start_replicas("b");
+  const bool is_available = commits_command();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+TEST_F(MembershipTest, KnownIssueRestartBesideDeadVoterOfFourStopsTheLog) {
+  start_cluster("abc");
+  add_replicas("d");
+  stop_replicas("c");
+  start_replicas("d");
+  const bool is_available = commits_command();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
 TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {
   start_cluster("abc");
   ASSERT_OK(get_consensus('a').add_member("d", "d"));
