@@ -95,6 +95,31 @@ def test_concurrent_additions_keep_every_node_and_the_last_gateway_stays(cluster
         cluster.run_cli("node", "remove", "gateway-0")
 
 
+def test_concurrent_removals_leave_a_gateway(cluster):
+    log_names = cluster.get_node_names("log")
+    cluster.pause_nodes(*log_names)
+    with ThreadPoolExecutor() as executor:
+        names = cluster.get_node_names("gateway")
+        removals = [executor.submit(cluster.run_cli, "node", "remove", name) for name in names]
+        time.sleep(0.3)
+        cluster.resume_nodes(*log_names)
+    errors = [str(error) for removal in removals if (error := removal.exception())]
+    assert len(errors) == 1
+    assert "gateway nodes run on 0 machines" in errors[0]
+
+
+def test_addition_keeps_the_file_mode_and_refuses_other_options_when_repeated(cluster):
+    cluster.config_path.chmod(0o644)
+    address, _ = cluster.provision_node("builder-1", "builder")
+    arguments = ["node", "add", "builder-1", "--role=builder", f"--address={address}"]
+    for _ in range(2):
+        cluster.run_cli(*arguments, "--machine=first", "--data-dir=first")
+    assert cluster.config_path.stat().st_mode & 0o777 == 0o644
+    for option in ("--machine=second", "--data-dir=second"):
+        with pytest.raises(RuntimeError, match="already exists"):
+            cluster.run_cli(*arguments, option)
+
+
 def test_sole_log_replica_gets_no_peer(start_cluster):
     cluster = start_cluster(cluster_type=ServedCluster, log=1)
     expected_config = cluster.config_path.read_text()

@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <sstream>
 
@@ -111,22 +113,38 @@ Result<Path> choose_data_directory(const toml::table& document, std::vector<Node
                     definition.name);
 }
 
+// Keeps the file's mode and owner, because nodes may run as another user than commands. A new file
+// gets the owner of its directory.
+Status replace_file(const Path& path, std::string_view bytes) {
+  return create_file_atomically(path, [&](const File& file) {
+    struct stat original {};
+    const bool exists = ::stat(path.c_str(), &original) == 0;
+    if (exists || ::stat(path.parent_path().c_str(), &original) == 0) {
+      // Only root may change the owner, but any member of the group may keep that.
+      std::ignore = ::fchown(file.get_descriptor(), -1, original.st_gid);
+      std::ignore = ::fchown(file.get_descriptor(), original.st_uid, -1);
+    }
+    if (exists && ::fchmod(file.get_descriptor(), original.st_mode & ACCESSPERMS) != 0) {
+      return make_file_error(errno, "chmod", path);
+    }
+    return file.write_at(0, bytes);
+  });
+}
+
 Status write_identity(const ClusterConfig& cluster, const std::string& name,
                       const Result<rpc::Identity>& identity) {
   RETURN_IF_ERROR(identity.status());
   // read_identity prefers a certificate in the key file, so the pair matches after every step.
   const Path key_path = cluster.get_private_key_path(name);
-  RETURN_IF_ERROR(
-      write_file_atomically(key_path, identity->private_key_pem + identity->certificate_pem));
-  RETURN_IF_ERROR(
-      write_file_atomically(cluster.get_certificate_path(name), identity->certificate_pem));
-  return write_file_atomically(key_path, identity->private_key_pem);
+  RETURN_IF_ERROR(replace_file(key_path, identity->private_key_pem + identity->certificate_pem));
+  RETURN_IF_ERROR(replace_file(cluster.get_certificate_path(name), identity->certificate_pem));
+  return replace_file(key_path, identity->private_key_pem);
 }
 
-// Waits for an exclusive lock. The file itself cannot hold it, because each change replaces that.
+// Waits for an exclusive lock on tls/. The file cannot hold it, because each change replaces that.
 Result<File> lock_config(const Path& config_path) {
-  const Path lock_path = Path(config_path) += ".lock";
-  ASSIGN_OR_RETURN(File file, File::open(lock_path, O_RDWR | O_CREAT));
+  const Path lock_path = config_path.parent_path() / "tls";
+  ASSIGN_OR_RETURN(File file, File::open(lock_path, O_RDONLY | O_DIRECTORY));
   if (::flock(file.get_descriptor(), LOCK_EX) == 0) return file;
   return make_file_error(errno, "flock", lock_path);
 }
@@ -144,7 +162,7 @@ Status write_config(const ClusterConfig& cluster, const ClusterConfig& previous,
   }
   std::ostringstream text;
   text << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
-  return write_file_atomically(config_path, text.str());
+  return replace_file(config_path, text.str());
 }
 
 }  // namespace
