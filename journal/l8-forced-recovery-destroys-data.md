@@ -1,0 +1,19 @@
+# L8: a forced recovery destroyed what intact disks held
+
+Found by an independent model tester. `kestrel recover-log --accept-data-loss` lost all writes since
+the snapshot when one old segment was missing, replaced three intact logs when run on two empty
+replicas of five, and lost an imported catalog when the survivor had missed a rebuild.
+
+**Cause.** `Storage::discard_gap` deleted every segment for a gap below the snapshot. Nothing
+checked for a majority or a non-empty log. Garbage collection deleted files that a lagging replica's
+manifest still named.
+
+**Fix.** A gap that the snapshot covers drops only the entries before its end, also inside a segment
+and without force. The command refuses a minority, or only empty replicas, before it tells any
+replica, and no replica ends a forced recovery with an empty log. Garbage collection waits until
+every voter and demoted replica has reported the manifest's position.
+
+**Test.** `StorageTest.DiscardingGapBelowSnapshotKeepsLaterEntries`, and two tests in
+`test_operator_guards.py`.
+
+**Cost.** No garbage is collected while a log replica is down, until it returns or is removed.
