@@ -62,6 +62,7 @@ test-python: build test-tools
 
 test-simulation: build-all
 	build/release/bin/simulate log --seeds $(SEED_COUNT)
+	build/release/bin/simulate membership --seeds $(SEED_COUNT)
 	build/release/bin/simulate cluster --seeds $(SEED_COUNT)
 	python tests/simulation/check_mutants.py
 

@@ -127,6 +127,23 @@ def test_product_images_are_listed_and_replaced(console):
     console.wait_for_text("#product-error", "Nothing was replaced")
 
 
+def test_late_reply_does_not_replace_a_newer_product(console):
+    console.execute_script("""
+        const sendRequest = window.fetch;
+        const released = new Promise((resolve) => (window.releaseReply = resolve));
+        window.fetch = (path, options) => {
+          if (!path.startsWith("v1/products/6/")) return sendRequest(path, options);
+          window.fetch = sendRequest;
+          return { ok: true, json: () => released };
+        };
+    """)
+    console.submit_form("#product", product_id=6)
+    console.submit_form("#product", product_id=7)
+    console.wait_for_text("#product-summary", "1 image")
+    console.execute_async_script("window.releaseReply({images: []}); setTimeout(arguments[0]);")
+    assert console.get_text("#product-summary") == "1 image"
+
+
 def test_invalid_search_shows_the_error(console):
     console.submit_form("#search", query="1, 2, 3")
     console.wait_for_text("#search-error", "vector: expected 64 numbers, got 3")

@@ -55,6 +55,8 @@ def test_piped_state_file_equals_a_regular_one(tmp_path, option, line):
         ("category", 12.0),
         ("category.id", 12),
         ("", "draft"),
+        ("deleted_status", "true"),
+        ("ban_status", "active"),
     ],
 )
 def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
@@ -74,6 +76,13 @@ def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
 )
 def test_harmless_cells_are_ignored(tmp_path, fields, encoding):
     assert check_csv_row(tmp_path, fields, encoding) == check_csv_row(tmp_path, {})
+
+
+def test_gzip_file_without_bytes_is_refused(tmp_path):
+    (tmp_path / "part.jsonl.gz").touch()
+    path = write_json_lines(tmp_path / "images.jsonl", [make_image(1)])
+    with pytest.raises(RuntimeError, match=r"part\.jsonl\.gz: corrupt gzip data"):
+        check_files("--jsonl", path, tmp_path / "part.jsonl.gz")
 
 
 def test_time_under_another_name_is_not_dropped(tmp_path):

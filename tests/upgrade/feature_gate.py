@@ -79,15 +79,18 @@ def check_level_2_is_applied(cluster: Cluster) -> None:
 
 def check_reverse_order(cluster: Cluster, old_binary: Path, last_name: str) -> None:
     cluster.binary = KESTREL_BINARY
+    old_level = get_feature_level(cluster)
+    assert old_level < FEATURE_LEVEL
     with assert_promises(cluster, uses_level_2_fields=False):
         for role in ("controller", "gateway", "builder", "log", "cold", "hot"):
             for name in cluster.get_node_names(role):
                 if name != last_name:
                     restart_node(cluster, name, KESTREL_BINARY)
-                    assert get_feature_level(cluster) == FEATURE_LEVEL - 1, f"rose after {name}"
+                    assert get_feature_level(cluster) == old_level, f"rose after {name}"
         time.sleep(OBSERVATION_S)
-        assert get_feature_level(cluster) == FEATURE_LEVEL - 1
-        check_level_2_is_refused(cluster)
+        assert get_feature_level(cluster) == old_level
+        if old_level < 2:
+            check_level_2_is_refused(cluster)
 
         restart_node(cluster, last_name, KESTREL_BINARY)
         wait_until(lambda: get_feature_level(cluster) == FEATURE_LEVEL, "the new level")

@@ -47,4 +47,6 @@ def test_import_after_an_abort_is_refused_and_names_the_alternatives(directory):
             cluster.run_cli(*command)
         assert gateway.count_images(gateway.delete_images([10**9])) == (1, 0)
         cluster.run_cli(*command, "--as-uploads")
+        assert gateway.count_images(gateway.delete_images([10**9])) == (len(ROWS) - 1, 0)
+        cluster.run_cli(*command, "--as-uploads", "--overwrite")
         assert gateway.count_images(gateway.delete_images([10**9])) == (len(ROWS), 0)

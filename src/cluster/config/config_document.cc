@@ -156,6 +156,15 @@ Result<NodeConfig> read_node(const toml::table& document, std::string_view name,
   return node;
 }
 
+// A controller's values of these decide, so commands and gateways must use the same ones.
+void adopt_controller_settings(ClusterConfig& cluster) {
+  const auto node = std::ranges::find(cluster.nodes, Role::kController, &NodeConfig::role);
+  if (node == cluster.nodes.end()) return;
+  cluster.settings.handoff_age_days = node->settings.handoff_age_days;
+  cluster.settings.partition_replicas = node->settings.partition_replicas;
+  cluster.settings.partition_hash_routing = node->settings.partition_hash_routing;
+}
+
 Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
   if (document["version"] != kConfigVersion) {
     return make_field_error("version",
@@ -201,6 +210,7 @@ Status read_cluster(const toml::table& document, ClusterConfig& cluster) {
     }
     cluster.nodes.push_back(std::move(node));
   }
+  adopt_controller_settings(cluster);
   limit_default_memory(cluster);
   return {};
 }

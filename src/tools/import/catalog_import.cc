@@ -43,19 +43,40 @@ bool has_item(const visibility::MerchantRule& rule, pb::MerchantMode mode,
       .contains(item.buyer_id);
 }
 
+bool is_applied(const pb::Write& write, const log_client::LogState& log) {
+  const std::uint64_t import_id = write.import_origin().import_id();
+  return import_id == 0 || import_id == log.manifest->import_id();
+}
+
+Result<absl::flat_hash_set<MerchantId>> find_merchants_with_mode(log_client::LogClient& client,
+                                                                 const log_client::LogState& log,
+                                                                 TimeMs time_ms) {
+  absl::flat_hash_set<MerchantId> ids;
+  const auto add_record = [&](const pb::Record& record) {
+    if (record.time_ms() > time_ms || !is_applied(record.write(), log)) return Status();
+    for (const pb::VisibilityChange& change : record.write().change_visibility().changes()) {
+      if (change.mode() != pb::MERCHANT_MODE_UNSPECIFIED) ids.insert(change.merchant_id());
+    }
+    return Status();
+  };
+  RETURN_IF_ERROR(client.read_records({0, log.position, /*with_vectors=*/false}, add_record));
+  return ids;
+}
+
 // Reads the records that precede the import, which cannot change. The log itself decides about the
 // later ones.
 class CatalogImport {
  public:
   CatalogImport(log_client::LogClient& client, const CatalogState& state,
-                log_client::LogState initial, std::uint64_t import_id,
-                LogPosition overwritten_position)
+                log_client::LogState initial, const ImportRun& run,
+                absl::flat_hash_set<MerchantId> kept_merchant_ids)
       : client_(client),
         state_(state),
         initial_(std::move(initial)),
-        overwritten_position_(overwritten_position),
+        overwritten_position_(run.overwritten_position),
+        kept_merchant_ids_(std::move(kept_merchant_ids)),
         version_conflicts_(state) {
-    origin_.set_import_id(import_id);
+    origin_.set_import_id(run.import_id);
     for (const pb::Write& write : state.writes) {
       const auto& ids = write.delist_products().ids();
       product_ids_.insert(product_ids_.end(), ids.begin(), ids.end());
@@ -70,6 +91,7 @@ class CatalogImport {
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
+      if (write.has_import_versions()) *write.mutable_import_versions() = select_versions(write);
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
       progress.add_progress(1);
     }
@@ -98,16 +120,31 @@ class CatalogImport {
   pb::VisibilityChanges select_rules(const pb::Write& write) const {
     pb::VisibilityChanges rules = write.change_visibility();
     manifest::erase_matching(*rules.mutable_changes(), [&](const pb::VisibilityChange& change) {
-      return state_.keeps_existing_rules && initial_.rules->has_mode(change.merchant_id());
+      return kept_merchant_ids_.contains(change.merchant_id());
     });
     return rules;
+  }
+
+  // The version of omitted rules would make the event that holds them stale.
+  pb::VersionList select_versions(const pb::Write& write) const {
+    const pb::VersionList& list = write.import_versions();
+    if (list.kind() != pb::VERSION_KIND_RULES) return list;
+    pb::VersionList selected;
+    selected.set_kind(list.kind());
+    for (int index = 0; index < list.ids_size(); ++index) {
+      if (kept_merchant_ids_.contains(list.ids(index))) continue;
+      selected.add_ids(list.ids(index));
+      selected.add_versions(list.versions(index));
+      selected.add_ages_hours(list.ages_hours(index));
+    }
+    return selected;
   }
 
   Status append_imported_write(pb::Write write) {
     while (true) {
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
-      if (!write.has_import_versions() && write.delist_products().ids().empty() &&
+      if (write.import_versions().ids().empty() && write.delist_products().ids().empty() &&
           write.change_visibility().changes().empty())
         return {};
       *write.mutable_import_origin() = origin_;
@@ -125,7 +162,8 @@ class CatalogImport {
         {after_position, confirmation.commit_position(), /*with_vectors=*/false},
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
-          if (record.last_position() > overwritten_position_ && is_applied(record.write())) {
+          if (record.last_position() > overwritten_position_ &&
+              is_applied(record.write(), initial_)) {
             version_conflicts_.add_write(record.write());
           }
           return record.last_position() <= initial_.position ? check_earlier_import(record.write())
@@ -149,15 +187,10 @@ class CatalogImport {
     overrides_.add_write(write);
   }
 
-  bool is_applied(const pb::Write& write) const {
-    const std::uint64_t import_id = write.import_origin().import_id();
-    return import_id == 0 || import_id == initial_.manifest->import_id();
-  }
-
   // An import only adds, so corrected files could not take back what earlier ones stored.
   Status check_earlier_import(const pb::Write& write) const {
     const bool is_applied_import = write.change_visibility().requires_no_mode() ||
-                                   (write.has_import_origin() && is_applied(write));
+                                   (write.has_import_origin() && is_applied(write, initial_));
     if (!is_applied_import) return {};
     for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
       const visibility::MerchantRule* imported = rules_->find_rule(change.merchant_id());
@@ -184,6 +217,7 @@ class CatalogImport {
   const CatalogState& state_;
   const log_client::LogState initial_;
   const LogPosition overwritten_position_;
+  const absl::flat_hash_set<MerchantId> kept_merchant_ids_;
   VersionConflicts version_conflicts_;
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
@@ -211,10 +245,14 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
 }
 
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
-                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id,
-                            LogPosition overwritten_position) {
+                            std::span<const MerchantId> merchant_ids, const ImportRun& run) {
   ASSIGN_OR_RETURN(log_client::LogState initial, client.get_state(make_deadline(kLogTimeout)));
-  return CatalogImport(client, state, std::move(initial), import_id, overwritten_position)
+  absl::flat_hash_set<MerchantId> kept_merchant_ids;
+  if (state.keeps_existing_rules) {
+    ASSIGN_OR_RETURN(kept_merchant_ids,
+                     find_merchants_with_mode(client, initial, run.start_time_ms));
+  }
+  return CatalogImport(client, state, std::move(initial), run, std::move(kept_merchant_ids))
       .append_writes(merchant_ids);
 }
 

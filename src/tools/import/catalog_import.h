@@ -10,12 +10,18 @@ namespace kestrel::bulk_import {
 Status check_merchant_modes(log_client::LogClient& client, const CatalogState& state,
                             std::span<const MerchantId> merchant_ids);
 
-// Stages the state for the pending import with this ID, or applies it at once if that is 0. Returns
-// kInvalidArgument, before any write, if an earlier import stored rules that these lack.
+struct ImportRun {
+  std::uint64_t import_id = 0;
+  // The log time at which CatalogState::keeps_existing_rules looks for modes.
+  TimeMs start_time_ms = 0;
+  LogPosition overwritten_position = 0;
+};
+
+// Stages the state for the pending import with `import_id`, or applies it at once if that is 0.
+// Returns kInvalidArgument, before any write, if an earlier import stored rules that these lack.
 // Also returns it for VersionConflicts with the writes after `overwritten_position`.
 // Repeating a call changes nothing.
 Status append_catalog_state(log_client::LogClient& client, const CatalogState& state,
-                            std::span<const MerchantId> merchant_ids, std::uint64_t import_id,
-                            LogPosition overwritten_position = 0);
+                            std::span<const MerchantId> merchant_ids, const ImportRun& run);
 
 }  // namespace kestrel::bulk_import

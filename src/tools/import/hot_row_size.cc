@@ -1,9 +1,10 @@
 #include "tools/import/hot_row_size.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
-#include "base/secrets.h"
+#include "base/file.h"
 #include "index/common/row_costs.h"
 #include "index/hot/hot_index.h"
 #include "index/hot/snapshot_builder.h"
@@ -30,9 +31,10 @@ Result<std::uint32_t> measure_hot_bytes_per_row(std::vector<ImageRow> product_sa
     row.position = ++position;
     row.merchant_id = 1 + mix_bits(row.merchant_id) % kMerchantCount;
   }
-  const Path path =
-      std::filesystem::temp_directory_path() / ("kestrel-import-" + generate_random_token(8));
-  const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
+  const int descriptor = ::memfd_create("kestrel-import", MFD_CLOEXEC);
+  if (descriptor < 0) return make_file_error(errno, "memfd_create", "kestrel-import");
+  const absl::Cleanup close_file = [&] { ::close(descriptor); };
+  const Path path = fmt::format("/proc/self/fd/{}", descriptor);
   RETURN_IF_ERROR(hot::build_snapshot(product_sample, path, thread_count));
   ASSIGN_OR_RETURN(const auto index, hot::HotIndex::load_snapshot(path));
   return std::min(index->get_usage().memory_bytes / product_sample.size(), kMaxBytesPerRow);

@@ -206,7 +206,8 @@ class Importer {
     const std::uint64_t job_id = find_import_job(state.manifest())->id();
     const auto stage_state = [&](std::size_t, const std::string&) -> Result<pb::ImportTaskResult> {
       RETURN_IF_ERROR(append_catalog_state(client_, source_.get_catalog_state(),
-                                           input.scan.merchant_ids, job_id));
+                                           input.scan.merchant_ids,
+                                           {job_id, context.start_time_ms}));
       return pb::ImportTaskResult();
     };
     RETURN_IF_ERROR(
@@ -360,9 +361,10 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
   ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));
   const CatalogState& state = source.get_catalog_state();
   RETURN_IF_ERROR(check_merchant_modes(client, state, input.scan.merchant_ids));
-  RETURN_IF_ERROR(
-      append_catalog_state(client, state, input.scan.merchant_ids, /*import_id=*/0,
-                           options.overwrites_earlier_writes ? start.commit_position() : 0));
+  RETURN_IF_ERROR(append_catalog_state(
+      client, state, input.scan.merchant_ids,
+      {.start_time_ms = start.log_time_ms(),
+       .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0}));
   ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
                                                           input.scan, input.rows, options, start));
   if (counts.saved_count > 0) {
@@ -380,8 +382,9 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
 
 Status import_catalog_state(const config::ClusterContext& cluster, const RowSource& source) {
   log_client::LogClient client(cluster);
-  RETURN_IF_ERROR(wait_for_conflict_checks(client).status());
-  RETURN_IF_ERROR(append_catalog_state(client, source.get_catalog_state(), {}, /*import_id=*/0));
+  ASSIGN_OR_RETURN(const pb::ManifestResponse start, wait_for_conflict_checks(client));
+  RETURN_IF_ERROR(append_catalog_state(client, source.get_catalog_state(), {},
+                                       {.start_time_ms = start.log_time_ms()}));
   fmt::print("Imported 0 images.\n");
   return {};
 }

@@ -14,7 +14,7 @@ namespace kestrel::bulk_import {
 Status import_rows(const config::ClusterContext& cluster, const RowSource& source,
                    const ImportOptions& options);
 
-// Sends the rows as ordinary uploads.
+// Sends the rows as uploads. See upload_rows.
 Status import_as_uploads(const config::ClusterContext& cluster, const RowSource& source,
                          const ImportOptions& options);
 

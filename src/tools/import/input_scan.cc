@@ -88,6 +88,10 @@ class ScanTask {
     for (const std::string& name : context_.source.list_ignored_fields()) {
       result_.add_ignored_fields(name);
     }
+    if (const auto names = context_.source.list_presence_fields()) {
+      result_.set_has_json_rows(true);
+      result_.mutable_presence_fields()->Assign(names->begin(), names->end());
+    }
     return std::move(result_);
   }
 
@@ -166,6 +170,18 @@ Status check_time_presence(const RowSource& source, const TaskResults& results) 
                     present > missing ? "present" : "missing");
 }
 
+Status compare_presence_fields(const TaskResults& results) {
+  std::optional<std::vector<std::string>> expected_names;
+  for (const pb::ImportTaskResult& result : results) {
+    if (!result.has_json_rows()) continue;
+    const std::vector<std::string> names(result.presence_fields().begin(),
+                                         result.presence_fields().end());
+    if (!expected_names) expected_names = names;
+    RETURN_IF_ERROR(check_presence_fields(*expected_names, names));
+  }
+  return {};
+}
+
 Result<std::vector<ImageRow>> read_sampled_rows(const ImportContext& context,
                                                 const BucketedObjects& objects,
                                                 std::uint64_t priority_limit) {
@@ -204,10 +220,11 @@ Result<InputScan> scan_input(const ImportContext& context) {
   const auto run_task = [&](std::size_t task_index, const std::string& key_prefix) {
     return ScanTask(context, task_index, key_prefix).scan_files();
   };
-  ASSIGN_OR_RETURN(
-      const TaskResults results,
-      run_stage(context, {"scan", "Reading input", context.scan_task_count, run_task}));
+  ASSIGN_OR_RETURN(const TaskResults results,
+                   run_stage(context, {"scan", "Reading input", context.scan_task_count, run_task,
+                                       /*verifies_input=*/true}));
   RETURN_IF_ERROR(check_time_presence(context.source, results));
+  RETURN_IF_ERROR(compare_presence_fields(results));
   InputScan scan{.first_ordinals = {0}, .image_keys = collect_outputs(results)};
   std::uint64_t row_checksum = 0;
   absl::flat_hash_set<MerchantId> merchant_ids;

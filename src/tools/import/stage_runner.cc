@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <map>
 #include <thread>
 
 #include "base/secrets.h"
@@ -60,14 +61,33 @@ Result<TaskResults> run_stage(const ImportContext& context, const Stage& stage) 
     return task_index * context.options.shard_count / stage.task_count;
   };
   ASSIGN_OR_RETURN(std::vector<std::size_t> task_indexes, list_unfinished_tasks(context, stage));
+  std::map<std::size_t, std::uint64_t> expected_checksums;
+  for (std::size_t index = 0; stage.verifies_input && index < stage.task_count; ++index) {
+    if (get_shard(index) != context.options.shard_index ||
+        std::ranges::binary_search(task_indexes, index))
+      continue;
+    pb::ImportTaskResult stored;
+    RETURN_IF_ERROR(read_result(context.store, result_prefix + std::to_string(index), stored));
+    if (stored.metadata_checksum() != context.source.get_metadata_checksum()) {
+      expected_checksums[index] = stored.input_checksum();
+    }
+  }
+  for (const auto& entry : expected_checksums)
+    task_indexes.insert(task_indexes.begin(), entry.first);
   std::erase_if(task_indexes,
                 [&](std::size_t index) { return get_shard(index) != context.options.shard_index; });
   ProgressPrinter progress(stage.label, 0, task_indexes.size());
   for (const std::size_t index : task_indexes) {
     RETURN_IF_ERROR(context.check_active());
-    ASSIGN_OR_RETURN(const pb::ImportTaskResult result,
+    ASSIGN_OR_RETURN(pb::ImportTaskResult result,
                      stage.run_task(index, fmt::format("{}{}-{}-{}", context.key_prefix, stage.name,
                                                        index, generate_random_token(8))));
+    if (expected_checksums.contains(index) &&
+        expected_checksums[index] != result.input_checksum()) {
+      return absl::InvalidArgumentError(
+          "the input files changed after an interrupted run read them; run the command again");
+    }
+    result.set_metadata_checksum(context.source.get_metadata_checksum());
     RETURN_IF_ERROR(write_result(context.store, result_prefix + std::to_string(index), result));
     // Freed chunks would otherwise stay resident beside the next task's large arrays.
     ::malloc_trim(0);

@@ -34,6 +34,9 @@ struct Stage {
   // `key_prefix` is unique to the attempt.
   std::function<Result<pb::ImportTaskResult>(std::size_t task_index, const std::string& key_prefix)>
       run_task;
+  // A finished task runs again if the files may have changed, and must give the same
+  // input_checksum.
+  bool verifies_input = false;
 };
 
 // Runs this shard's unfinished tasks in order, waits for the others, and returns all results.

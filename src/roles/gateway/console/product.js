@@ -27,6 +27,8 @@ function renderImages({ images, next_cursor: nextCursor }) {
   setContent("product-images", images.length ? table : createNote("The product has no images."));
 }
 
+let latestEvent;
+
 export async function submitProduct(event) {
   event.preventDefault();
   const { product_id: productId, body } = Object.fromEntries(new FormData(event.target));
@@ -34,11 +36,13 @@ export async function submitProduct(event) {
   const isReplacement = event.submitter.id === "replace-images";
   if (isReplacement && !confirm(`Delete the images of product ${productId} and upload these?`)) return;
   for (const id of ["product-error", "product-summary", "product-images"]) setContent(id);
+  latestEvent = event;
   try {
     const saved = isReplacement ? await callApi(path, parseBody(body), "PUT") : { log_position: 0 };
-    renderImages(await callApi(`${path}?limit=1000&min_log_position=${saved.log_position}`));
+    const reply = await callApi(`${path}?limit=1000&min_log_position=${saved.log_position}`);
+    if (event === latestEvent) renderImages(reply);
     if (saved.stale_ids?.length) throw new Error("Nothing was replaced: the version is not above the stored one.");
   } catch (error) {
-    setContent("product-error", error.message);
+    setContent("product-error", (event === latestEvent ? "" : `Product ${productId}: `) + error.message);
   }
 }

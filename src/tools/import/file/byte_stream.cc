@@ -19,6 +19,9 @@ Result<ByteStream> ByteStream::open(const Path& path) {
   ByteStream stream;
   ASSIGN_OR_RETURN(stream.file_, File::open(path, O_RDONLY));
   ASSIGN_OR_RETURN(stream.size_, stream.file_.get_size());
+  if (stream.size_ == 0 && path.extension() == ".gz") {
+    return absl::InvalidArgumentError("corrupt gzip data: the file has 0 bytes");
+  }
   std::string prefix(std::min(stream.size_, kGzipMagic.size()), '\0');
   RETURN_IF_ERROR(stream.file_.read_at(0, prefix.data(), prefix.size()));
   if (prefix == kGzipMagic) {

@@ -130,16 +130,16 @@ FieldMeaning find_field_meaning(std::string_view name) {
     return std::ranges::find_first_of(words, options) != words.end();
   };
   if (has_word({"not", "non"})) return FieldMeaning::kFlag;
-  if (is_presence_word(stem) || stem == "mode" || stem.ends_with("status") || stem == "state" ||
-      (!words.empty() && is_one_of(words.back(), {"state", "visibility"}))) {
-    return FieldMeaning::kStatus;
-  }
+  const bool is_status = is_presence_word(stem) || stem == "mode" || stem.ends_with("status") ||
+                         stem == "state" ||
+                         (!words.empty() && is_one_of(words.back(), {"state", "visibility"}));
   const bool is_time = stem.ends_with("at") || stem.ends_with("on");
   words.emplace_back(stem.substr(0, stem.size() - (is_time ? 2 : 0)));
   if (std::ranges::any_of(words, is_absence_word) ||
       has_word({"delete", "deletion", "removal", "ban"})) {
     return FieldMeaning::kAbsence;
   }
+  if (is_status) return FieldMeaning::kStatus;
   if (is_time && is_presence_word(words.back())) return FieldMeaning::kPresenceTime;
   if (std::ranges::any_of(words, is_presence_word)) return FieldMeaning::kPresence;
   return has_word({"is", "has", "flag"}) ? FieldMeaning::kFlag : FieldMeaning::kNone;

@@ -1,0 +1,59 @@
+"""A sharded or resumed import compares what each of its processes has read."""
+
+import subprocess
+
+import pytest
+
+from tests.harness.images import make_image
+from tests.integration.test_import_files import write_json_lines
+from tests.integration.test_import_forms import TIME
+from tests.integration.test_import_state import read_rules, wait_for_writes, write_options
+
+ROWS = [make_image(index, product_id=1, uploaded_at=TIME) for index in range(200)]
+
+
+def run_first_scan(cluster, directory, first_rows, *options):
+    """Interrupt an import after it has read the first of two files. Return its arguments."""
+    arguments = ["import", *options, "--merchant-mode=public", "--jsonl"]
+    arguments.append(write_json_lines(directory / "first.jsonl", first_rows))
+    arguments.append(write_json_lines(directory / "second.jsonl", ROWS[100:]))
+    command = [cluster.binary, *arguments, "--config", cluster.config_path, "--shard=0/2"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        is_waiting = any(line.startswith("Waiting for shard 1") for line in process.stderr)
+        process.kill()
+    assert is_waiting
+    return arguments
+
+
+def test_resumed_import_notices_an_edit_of_a_finished_file(cluster, tmp_path):
+    arguments = run_first_scan(cluster, tmp_path, ROWS[:100])
+    write_json_lines(arguments[-2], [*ROWS[:50], ROWS[50] | {"product_id": 2}, *ROWS[51:100]])
+    with pytest.raises(RuntimeError, match="changed after an interrupted run"):
+        cluster.run_cli(*arguments)
+    cluster.run_cli(*arguments)
+    wait_for_writes(cluster.gateway)
+    assert cluster.gateway.call_endpoint("GET", "/v1/images/50")["product_id"] == "2"
+
+
+def test_state_field_that_only_another_process_saw_is_refused(cluster, tmp_path):
+    rows = [row | {"published_at": TIME} for row in ROWS[:100]]
+    with pytest.raises(RuntimeError, match='"published_at" is set in some rows'):
+        cluster.run_cli(*run_first_scan(cluster, tmp_path, rows))
+
+
+def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_path):
+    gateway = cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    options = write_options(
+        tmp_path,
+        visibility=[{"merchant_id": index, "blocked_buyers": [7]} for index in (1, 2)],
+        versions=[{"type": "rules", "id": index, "version": 7} for index in (1, 2)],
+    )[1:]
+    arguments = run_first_scan(cluster, tmp_path, ROWS[:100], "--keep-existing-rules", *options)
+    gateway.change_visibility([2], mode="public")
+    cluster.run_cli(*arguments)
+    wait_for_writes(gateway)
+    assert [read_rules(gateway, index)["blocked_buyers"] for index in (1, 2)] == [[], ["7"]]
+    for index, stale_ids in ((1, []), (2, ["2"])):
+        path, body = f"/v1/merchants/{index}/visibility", {"mode": "suspended", "version": 7}
+        assert gateway.call_endpoint("PUT", path, body)["stale_ids"] == stale_ids
