@@ -51,6 +51,31 @@ def test_objects_that_root_writes_belong_to_the_owner_of_the_directory(source, t
     assert {path.stat().st_uid for path in output.rglob("*")} == {owner_id}
 
 
+def test_backup_accepts_a_damaged_section_that_no_segment_uses(start_cluster, tmp_path):
+    cluster = start_cluster({"controller.scrub_interval_s": 1})
+    cluster.run_cli("import", "--synthetic=0:2000", "--cold-partitions", 2)
+    cluster.gateway.wait_for_builds()
+    paths = cluster.directory.glob("store/builds/*-import-*.rows")
+    path = max(paths, key=lambda path: int(path.name.split("-")[0]))
+    with path.open("r+b") as file:
+        file.seek(-8, os.SEEK_END)
+        file.write(b"damaged!")
+    wait_until(lambda: list(path.parent.glob("*-repair-*.cold")), "the repair")
+    cluster.gateway.wait_for_builds()
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    assert (tmp_path / "backup/builds" / path.name).exists()
+
+
+def test_status_needs_no_store_credentials(source):
+    settings = '"store.url" = "http://127.0.0.1:1/bucket"\n"store.credentials_file" = "absent.key"'
+    config_path = source.directory / "operator.toml"
+    text = source.config_path.read_text()
+    config_path.write_text(f"{text}\n[settings]\n{settings}\n")
+    assert "log-0" in run_command(source.binary, "status", "--config", config_path)
+    with pytest.raises(RuntimeError, match=r"absent\.key"):
+        run_command(source.binary, "import", "--abort", "--config", config_path)
+
+
 def test_node_starts_while_the_store_hangs(source):
     """strace delays each system call on the store's directory beyond the end of the test."""
     source.kill_nodes("hot-0")

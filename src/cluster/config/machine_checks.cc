@@ -6,10 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <future>
 #include <set>
-#include <thread>
 
+#include "base/run_with_timeout.h"
 #include "cluster/archive/markers.h"
 
 namespace kestrel::config {
@@ -40,15 +39,12 @@ bool is_inside(const Path& path, const Path& directory) {
 // Resolves symbolic links, unless the store's file system hangs: a node must start without it.
 Path resolve_store_path(const Path& path) {
   constexpr std::chrono::seconds kTimeout{2};
-  std::packaged_task<Path()> task([path] {
+  const auto resolve_links = [path] {
     std::error_code error;
     return std::filesystem::weakly_canonical(path, error);
-  });
-  std::future<Path> result = task.get_future();
-  std::thread(std::move(task)).detach();
-  return result.wait_for(kTimeout) == std::future_status::ready
-             ? result.get()
-             : std::filesystem::absolute(path).lexically_normal();
+  };
+  return run_with_timeout(kTimeout, resolve_links)
+      .value_or(std::filesystem::absolute(path).lexically_normal());
 }
 
 }  // namespace

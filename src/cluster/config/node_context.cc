@@ -51,8 +51,12 @@ Status open_node_store(const NodeConfig& node, ClusterContext& context) {
 Result<ClusterContext> open_cluster_context(const Path& config_path) {
   ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(config_path));
   rpc::resolve_majority(cluster.get_addresses(Role::kLog));
-  ASSIGN_OR_RETURN(ClusterContext context, make_context(cluster, kOperatorName));
-  RETURN_IF_ERROR(open_store(cluster.settings, store::kLongRetryTimeout,
+  return make_context(cluster, kOperatorName);
+}
+
+Result<ClusterContext> open_context_with_store(const Path& config_path) {
+  ASSIGN_OR_RETURN(ClusterContext context, open_cluster_context(config_path));
+  RETURN_IF_ERROR(open_store(context.cluster.settings, store::kLongRetryTimeout,
                              OwnedStore::Writes::kRequired, context));
   return context;
 }

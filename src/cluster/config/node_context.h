@@ -14,7 +14,7 @@ namespace kestrel::config {
 struct ClusterContext {
   ClusterConfig cluster;
   rpc::Credentials credentials;
-  std::shared_ptr<ownership::OwnedStore> store;  // Null in a gateway, which needs no credentials.
+  std::shared_ptr<ownership::OwnedStore> store;  // Null in a process that does not use it.
 };
 
 // The argument of each role's `Status run_ROLE(const NodeContext&)`, which returns only on a
@@ -27,6 +27,8 @@ struct NodeContext : ClusterContext {
 
 // For operator commands, which use the "admin" certificate.
 Result<ClusterContext> open_cluster_context(const Path& config_path);
+// Also opens the object store, which needs its credentials.
+Result<ClusterContext> open_context_with_store(const Path& config_path);
 // Also creates the node's data directory.
 Result<NodeContext> open_node_context(const Path& config_path, std::string_view node_name);
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "roles/search_node/optional_object.h"
+
 namespace kestrel::search_node {
 namespace {
 
@@ -70,7 +72,7 @@ Result<delta::HotDelta> DeltaStore::read_delta(const pb::Segment& snapshot,
     return absl::NotFoundError("the log is short");
   }
   const Result<std::string> bytes =
-      options_.store->get_object(delta::make_delta_key(snapshot, after_position));
+      read_optional_object(options_.store, delta::make_delta_key(snapshot, after_position));
   if (bytes.ok()) write_file(path, *bytes).IgnoreError();
   return decode_bytes(bytes);
 }

@@ -14,7 +14,7 @@ struct BackupOptions {
 
 Status run_operation(const BackupOptions& options, const BackupOperation& operation,
                      std::string_view past_tense_verb) {
-  ASSIGN_OR_RETURN(const auto cluster, config::open_cluster_context(options.config_path));
+  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(options.config_path));
   ASSIGN_OR_RETURN(const auto location, store::open_object_store(options.location));
   ASSIGN_OR_RETURN(const pb::BackupDescriptor descriptor, operation(cluster, location));
   std::uint64_t size_bytes = 0;

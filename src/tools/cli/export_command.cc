@@ -18,7 +18,7 @@ Status run_export(const ExportArguments& arguments) {
   const spdlog::stopwatch stopwatch;
   catalog_export::ExportOptions options = arguments.options;
   RETURN_IF_ERROR(parse_shard(arguments.shard, options.shard_index, options.shard_count));
-  ASSIGN_OR_RETURN(const auto cluster, config::open_cluster_context(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto cluster, config::open_context_with_store(arguments.config_path));
   ASSIGN_OR_RETURN(const auto descriptor, catalog_export::export_catalog(cluster, options));
   std::uint64_t image_count = 0;
   for (const import_file::ExportPart& part : descriptor.parts) image_count += part.image_count;

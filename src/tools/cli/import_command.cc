@@ -40,7 +40,7 @@ Status run_import(const ImportArguments& arguments) {
     return bulk_import::check_rows(*source, options);
   }
   if (arguments.config_path.empty()) return absl::InvalidArgumentError("--config is required");
-  ASSIGN_OR_RETURN(const auto context, config::open_cluster_context(arguments.config_path));
+  ASSIGN_OR_RETURN(const auto context, config::open_context_with_store(arguments.config_path));
   if (arguments.should_abort) return bulk_import::abort_import(context);
   ASSIGN_OR_RETURN(const auto source, open_source(arguments));
   if (source->get_file_sizes().empty()) return bulk_import::import_catalog_state(context, *source);

@@ -1,3 +1,4 @@
+#include "base/run_with_timeout.h"
 #include "cluster/log_client/log_client.h"
 #include "tools/admin/status_report.h"
 #include "tools/cli/command.h"
@@ -15,11 +16,14 @@ Status explain_log_outage(log_client::LogClient& client, const config::ClusterCo
                           const Status& error) {
   const summary::LogSurvey survey = summary::survey_log(client, context.cluster);
   fmt::print(stderr, "{}", admin::format_log_survey(survey));
-  // Unlike context.store, this one does not retry for minutes.
-  ASSIGN_OR_RETURN(const auto store,
-                   store::open_object_store(config::make_store_options(context.cluster.settings)));
+  const auto check_store = [cluster = context.cluster]() -> Status {
+    ASSIGN_OR_RETURN(const auto store,
+                     store::open_object_store(config::make_store_options(cluster.settings)));
+    return ownership::OwnedStore(store, cluster.cluster_id).check_owner();
+  };
   const Status store_status =
-      ownership::OwnedStore(store, context.cluster.cluster_id).check_owner();
+      run_with_timeout(std::chrono::seconds(10), check_store)
+          .value_or(absl::UnavailableError("the object store does not answer"));
   if (!store_status.ok()) fmt::print(stderr, "From this machine, {}\n", get_message(store_status));
   return make_error(error.code(), "{}: {}", get_message(error), survey.format_summary());
 }
