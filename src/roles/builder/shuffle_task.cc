@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "cluster/record/decoding.h"
 #include "cluster/routing/router.h"
 #include "roles/builder/task_input.h"
@@ -20,9 +22,39 @@ std::size_t get_shuffle_rows_per_file(const TaskContext& context) {
       std::min(context.state.manifest->cold().partitions_size() * kRowsPerSection, max_row_count));
 }
 
-// Extends the task to the end of the product replacement that contains its last position. Reads are
-// correct without that, so a lost part of the log's archive does not stop handoffs. Returns the
-// time of that record, or 0.
+// Replaces round_up_to_boundary if the record at `position` is unreadable. A replacement's rows
+// have one product and one time, and no other row lies between them.
+Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPosition position) {
+  const auto visit_rows = [&](const auto& visit) {
+    return row_file::read_row_sets(context.store, context.task.row_sets(),
+                                   [&](std::span<const ImageRow> rows) {
+                                     std::ranges::for_each(rows, visit);
+                                     return context.check_assignment();
+                                   });
+  };
+  ImageRow last_row{};
+  RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
+    if (row.position <= position && row.position > last_row.position) last_row = row;
+  }));
+  LogPosition next_other_position = UINT64_MAX;
+  std::set<LogPosition> boundaries = {position};
+  RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
+    if (row.position <= position) return;
+    if (row.product_id == last_row.product_id && row.uploaded_at_ms == last_row.uploaded_at_ms) {
+      boundaries.insert(row.position);
+    } else {
+      next_other_position = std::min(next_other_position, row.position);
+    }
+  }));
+  boundaries.erase(boundaries.lower_bound(next_other_position), boundaries.end());
+  if (*boundaries.rbegin() - position < boundaries.size()) return *boundaries.rbegin();
+  // A position without a row may hold one that only the log has.
+  return make_error(StatusCode::kUnavailable,
+                    "cannot find the end of the unreadable log record at position={}", position);
+}
+
+// Extends the task to the end of the product replacement that contains its last position. A lost
+// part of the log's archive does not stop handoffs. Returns the time of that record, or 0.
 Result<TimeMs> extend_to_boundary(TaskContext& context) {
   constexpr std::uint32_t kMaxFailureCount = 2;
   pb::Task& task = context.task;
@@ -36,9 +68,14 @@ Result<TimeMs> extend_to_boundary(TaskContext& context) {
         time_ms = record.time_ms();
         return Status();
       });
+  if (!status.ok()) {
+    // A part of a divided shuffle lacks the rows of the other parts.
+    if (task.failure_count() < kMaxFailureCount || task.shuffle().skips_log()) return status;
+    ASSIGN_OR_RETURN(const LogPosition boundary, find_boundary_in_row_sets(context, position));
+    request.set_max_position(boundary);
+  }
   // A snapshot holds whole records, and a divided shuffle then has no task that reads the log.
   if (task.log_after_position() == position) task.set_log_after_position(request.max_position());
-  if (task.failure_count() < kMaxFailureCount) RETURN_IF_ERROR(status);
   return time_ms;
 }
 

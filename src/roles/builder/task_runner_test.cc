@@ -65,6 +65,7 @@ class TaskRunnerTest : public testing::Test {
   Status read_records(const log_client::RecordRange& range,
                       const log_client::LogClient::RecordVisitor& visit) const {
     read_ranges.push_back(range);
+    if (range.after_position < lost_position) return absl::UnavailableError("the chunk is lost");
     for (const pb::Record& record : records) {
       if (record.last_position() > range.after_position &&
           record.first_position() <= range.through_position) {
@@ -200,6 +201,7 @@ class TaskRunnerTest : public testing::Test {
   pb::Manifest current = manifest::make_initial_manifest();
   std::deque<pb::Record> records;
   LogPosition position = 0;
+  LogPosition lost_position = 0;  // The records up to here are unreadable.
   TimeMs first_time_ms = 0;
   std::uint64_t memory_budget_bytes = 1 << 30;
   ChangeCache change_cache{1 << 20};
@@ -349,6 +351,22 @@ TEST_F(TaskRunnerTest, WatermarkDividesAnUploadButNoReplacement) {
     const pb::TaskResult result = shuffle_rows(max_position);
     EXPECT_EQ(result.watermark(), expected_watermark);
     EXPECT_EQ(result.partitions(0).segments(0).row_count(), expected_watermark);
+  }
+}
+
+TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementWhoseRecordIsLost) {
+  upload_images(0, 3);
+  replace_product(7, 3, 6);
+  upload_images(6, 9);
+  commit_snapshot();
+  lost_position = position;
+  for (const auto& [max_position, expected_watermark] :
+       std::map<LogPosition, LogPosition>{{2, 2}, {3, 3}, {4, 6}, {6, 6}, {7, 7}}) {
+    pb::HandoffRequest request;
+    request.set_max_position(max_position);
+    pb::Task task = manifest::make_shuffle_task(current, request);
+    task.set_failure_count(2);
+    EXPECT_EQ(run_attempt(task).value().watermark(), expected_watermark);
   }
 }
 
