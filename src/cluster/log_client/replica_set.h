@@ -53,13 +53,14 @@ class ReplicaSet {
     });
   }
 
-  // Makes one blocking attempt.
+  // Makes one blocking attempt. A response that keeps arriving may outlast `deadline`.
   template <typename M>
   Result<typename M::Response> call_replica(const std::string& address, const M& method,
                                             const typename M::Request& request, Deadline deadline) {
     return rpc::wait_for_result<typename M::Response>([&](auto done) {
-      loop_.post_task(
-          [&, done] { get_peer(address).channel.call(method, request, deadline, done); });
+      loop_.post_task([&, done] {
+        get_peer(address).channel.call(method, request, deadline, done, deadline - Clock::now());
+      });
     });
   }
 

@@ -14,6 +14,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
  public:
   struct PendingCall {
     Deadline deadline;
+    Clock::duration stall_timeout;
     Callback<std::string_view> callback;
   };
 
@@ -97,6 +98,11 @@ class Channel::State : public std::enable_shared_from_this<State> {
   void expire_calls() {
     const Deadline now = Clock::now();
     timer_deadline_ = Deadline::max();
+    for (auto& [call_id, call] : calls_) {
+      if (const auto time = connection_ ? connection_->find_progress_time(call_id) : std::nullopt) {
+        call.deadline = std::max(call.deadline, *time + call.stall_timeout);
+      }
+    }
     fail_calls(now, make_error(StatusCode::kDeadlineExceeded, "address={}: timeout", address));
     Deadline next_deadline = Deadline::max();
     for (const auto& [id, call] : calls_) next_deadline = std::min(next_deadline, call.deadline);
@@ -122,11 +128,11 @@ const std::string& Channel::get_address() const { return state_->address; }
 
 void Channel::send_request(std::uint32_t method_id, std::string_view method_name,
                            const google::protobuf::MessageLite& request, Deadline deadline,
-                           Callback<std::string_view> callback) {
+                           Clock::duration stall_timeout, Callback<std::string_view> callback) {
   const std::uint64_t call_id = state_->next_call_id.fetch_add(1, std::memory_order_relaxed);
   auto start = [state = state_, call_id, method_name,
                 frame = encode_frame(call_id, method_id, request),
-                call = State::PendingCall{deadline, std::move(callback)}]() mutable {
+                call = State::PendingCall{deadline, stall_timeout, std::move(callback)}]() mutable {
     state->start_call(call_id, method_name, frame, std::move(call));
   };
   state_->loop.is_current_thread() ? start() : state_->loop.post_task(std::move(start));

@@ -26,10 +26,13 @@ class Channel {
   // Runs `callback` once on the loop's thread, never inside this call. The error is the
   // handler's, kUnavailable (connection failure or full send queue) or kDeadlineExceeded. After
   // the last two the server may or may not have executed the request.
+  //
+  // While this response or an earlier call's is arriving, the call outlasts `deadline` until no
+  // byte has arrived for `stall_timeout`.
   template <typename M>
   void call(const M& method, const typename M::Request& request, Deadline deadline,
-            Callback<typename M::Response> callback) {
-    send_request(method.id, method.name, request, deadline,
+            Callback<typename M::Response> callback, Clock::duration stall_timeout = {}) {
+    send_request(method.id, method.name, request, deadline, stall_timeout,
                  [callback = std::move(callback)](Result<std::string_view> payload) {
                    if (!payload.ok()) return callback(payload.status());
                    typename M::Response response;
@@ -44,7 +47,7 @@ class Channel {
   template <typename M>
   void call_unparsed(const M& method, const typename M::Request& request, Deadline deadline,
                      Callback<std::string_view> callback) {
-    send_request(method.id, method.name, request, deadline, std::move(callback));
+    send_request(method.id, method.name, request, deadline, {}, std::move(callback));
   }
 
   // Must not run on the loop's thread.
@@ -60,7 +63,7 @@ class Channel {
  private:
   void send_request(std::uint32_t method_id, std::string_view method_name,
                     const google::protobuf::MessageLite& request, Deadline deadline,
-                    Callback<std::string_view> callback);
+                    Clock::duration stall_timeout, Callback<std::string_view> callback);
 
   class State;
   std::shared_ptr<State> state_;

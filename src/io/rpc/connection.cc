@@ -147,7 +147,14 @@ void Connection::handle_input(std::size_t byte_count) {
       decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
         if (!is_closed_) on_frame_(header, payload);
       });
+  if (decoder_.get_partial_call_id() != 0) progress_time_ = Clock::now();
   if (!status.ok()) handle_failure(get_message(status));
+}
+
+std::optional<Clock::time_point> Connection::find_progress_time(std::uint64_t max_call_id) const {
+  const std::uint64_t call_id = decoder_.get_partial_call_id();
+  if (call_id == 0 || call_id > max_call_id) return std::nullopt;
+  return progress_time_;
 }
 
 void Connection::send_frame(std::string_view frame) {

@@ -35,6 +35,9 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   void close();
   // Fails the connection, and returns true, unless its handshake has ended.
   bool abort_handshake();
+  // Returns when a part of an incomplete frame last arrived, if its call ID is at most
+  // `max_call_id`.
+  std::optional<Clock::time_point> find_progress_time(std::uint64_t max_call_id) const;
 
   // Thread-safe.
   EventLoop& get_loop() const { return loop_; }
@@ -75,6 +78,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   FrameHandler on_frame_;
   FailureHandler on_failure_;
   FrameDecoder decoder_;
+  Clock::time_point progress_time_;
   bool is_closed_ = false;
 };
 

@@ -26,6 +26,7 @@ std::string encode_error_frame(std::uint64_t call_id, const Status& status) {
 
 Status FrameDecoder::consume_bytes(std::size_t byte_count, const FrameHandler& handle_frame) {
   size_ += byte_count;
+  partial_call_id_ = 0;
   std::size_t offset = 0;
   std::size_t required_bytes = kMinBufferBytes;
   while (size_ - offset >= sizeof(FrameHeader)) {
@@ -38,6 +39,7 @@ Status FrameDecoder::consume_bytes(std::size_t byte_count, const FrameHandler& h
     const std::size_t frame_size = sizeof(header) + header.payload_size;
     if (size_ - offset < frame_size) {
       required_bytes = std::max(required_bytes, frame_size);
+      partial_call_id_ = header.call_id;
       break;
     }
     handle_frame(header, {buffer_.data() + offset + sizeof(header), header.payload_size});

@@ -35,12 +35,15 @@ class FrameDecoder {
   std::span<char> get_free_space() { return std::span(buffer_).subspan(size_); }
   // Handles each frame that `byte_count` new bytes complete. An error ends the stream.
   Status consume_bytes(std::size_t byte_count, const FrameHandler& handle_frame);
+  // Returns the call ID of the frame that has begun to arrive, or 0.
+  std::uint64_t get_partial_call_id() const { return partial_call_id_; }
 
  private:
   static constexpr std::size_t kMinBufferBytes = 32 << 10;
 
   std::vector<char> buffer_ = std::vector<char>(kMinBufferBytes);
   std::size_t size_ = 0;
+  std::uint64_t partial_call_id_ = 0;
 };
 
 }  // namespace kestrel::rpc
