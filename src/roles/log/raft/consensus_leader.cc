@@ -52,7 +52,9 @@ void Consensus::become_leader() {
   if (log_.get_last_index() == 0) {
     append_configuration(log_.get_configuration());
   } else {
-    append_as_leader({});
+    wire::Entry entry;
+    entry.set_previous_term(log_.get_last_id().term);
+    append_as_leader(std::move(entry));
   }
 }
 

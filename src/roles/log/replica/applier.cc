@@ -10,7 +10,7 @@ constexpr TimeMs kApplyTimeSliceMs = 10;
 constexpr std::size_t kApplyBatchBytes = 1 << 20;
 
 CommittedEntry make_committed_entry(const raft::wire::Entry& entry) {
-  return {entry.index(), entry.time_ms(), entry.command()};
+  return {entry.index(), entry.time_ms(), entry.command(), entry.term()};
 }
 
 Status make_lost_leadership_error() {

@@ -13,12 +13,13 @@ struct Context {
       : options(std::move(replica_options)),
         jobs(environment, owner),
         storage(options),
-        fetcher(options.cluster_id, environment),
+        fetcher(options.cluster_id, identity, environment),
         peers(options) {}
 
   const ReplicaOptions options;
   JobRunner jobs;
   Storage storage;
+  LogIdentity identity;
   const Fetcher fetcher;
   PeerTable peers;
 };

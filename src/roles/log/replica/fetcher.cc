@@ -1,6 +1,7 @@
 #include "roles/log/replica/fetcher.h"
 
 #include "roles/log/raft/log.h"
+#include "roles/log/replica/entry_chain.h"
 
 namespace kestrel::replica {
 namespace {
@@ -23,11 +24,11 @@ raft::Entries take_matching_entries(wire::FetchEntriesResponse& response,
 }  // namespace
 
 Result<raft::Entries> Fetcher::fetch_entries(const std::vector<std::string>& addresses,
-                                             raft::Index first_index,
-                                             raft::EntryId last_entry) const {
+                                             raft::Index first_index, raft::EntryId last_entry,
+                                             raft::Term previous_term) const {
   Result<raft::Entries> entries = absl::UnavailableError("no peer is known");
   for (const std::string& address : addresses) {
-    entries = fetch_entries_from_peer(address, first_index, last_entry);
+    entries = fetch_entries_from_peer(address, first_index, last_entry, previous_term);
     if (entries.ok()) break;
   }
   return entries;
@@ -77,7 +78,8 @@ Result<raft::Term> Fetcher::download_snapshot(const std::string& address, FileHa
 
 Result<raft::Entries> Fetcher::fetch_entries_from_peer(const std::string& address,
                                                        raft::Index first_index,
-                                                       raft::EntryId last_entry) const {
+                                                       raft::EntryId last_entry,
+                                                       raft::Term previous_term) const {
   const auto connection = environment_.connect_to_peer(address);
   raft::Entries entries;
   std::optional<std::uint64_t> log_version;
@@ -90,6 +92,12 @@ Result<raft::Entries> Fetcher::fetch_entries_from_peer(const std::string& addres
     log_version = response.log_version();
     if (response.entries().empty()) break;
     for (raft::wire::Entry& entry : *response.mutable_entries()) {
+      if (!follows_term(entry, previous_term)) {
+        return make_error(StatusCode::kDataLoss,
+                          "log entry index={} of address={} does not follow term={}", entry.index(),
+                          address, previous_term);
+      }
+      previous_term = entry.term();
       total_bytes += raft::get_entry_bytes(entry);
       entries.push_back(std::make_shared<const raft::wire::Entry>(std::move(entry)));
     }
@@ -104,6 +112,7 @@ wire::FetchEntriesRequest Fetcher::make_request(raft::Index first_index,
                                                 raft::Index last_index) const {
   wire::FetchEntriesRequest request;
   request.set_cluster_id(cluster_id_);
+  request.set_log_id(identity_.get_log_id());
   request.set_first_index(first_index);
   request.set_last_index(last_index);
   return request;

@@ -3,19 +3,22 @@
 
 #include "roles/log/raft/types.h"
 #include "roles/log/replica/environment.h"
+#include "roles/log/replica/log_identity.h"
 #include "roles/log/replica/segment_store.h"
 
 namespace kestrel::replica {
 
 class Fetcher {
  public:
-  // `environment` must outlive the fetcher.
-  Fetcher(std::string cluster_id, Environment& environment)
-      : cluster_id_(std::move(cluster_id)), environment_(environment) {}
+  // The references must outlive the fetcher.
+  Fetcher(std::string cluster_id, const LogIdentity& identity, Environment& environment)
+      : cluster_id_(std::move(cluster_id)), identity_(identity), environment_(environment) {}
 
   // Returns the entries from `first_index` through `last_entry` from the first peer that has them.
+  // They must follow an entry of `previous_term`, unless that is 0.
   Result<raft::Entries> fetch_entries(const std::vector<std::string>& addresses,
-                                      raft::Index first_index, raft::EntryId last_entry) const;
+                                      raft::Index first_index, raft::EntryId last_entry,
+                                      raft::Term previous_term = 0) const;
   // Replaces the contents of `target` with the entries [first_index, end_index), which may come
   // from several peers. `summary` must describe them. Returns kUnavailable if no peer sends one.
   Status download_entries(const std::vector<std::string>& addresses,
@@ -26,10 +29,12 @@ class Fetcher {
 
  private:
   Result<raft::Entries> fetch_entries_from_peer(const std::string& address, raft::Index first_index,
-                                                raft::EntryId last_entry) const;
+                                                raft::EntryId last_entry,
+                                                raft::Term previous_term) const;
   wire::FetchEntriesRequest make_request(raft::Index first_index, raft::Index last_index) const;
 
   const std::string cluster_id_;
+  const LogIdentity& identity_;
   Environment& environment_;
 };
 

@@ -75,6 +75,8 @@ struct ReplicaStatus {
   // True once this replica leads and has applied an entry of its own term.
   bool is_leader = false;
   std::uint64_t term = 0;
+  // See LogIdentity. 0 if it is not known yet.
+  std::int64_t log_id = 0;
   // Empty if no leader is known.
   std::string leader_name;
   std::string leader_address;
@@ -123,6 +125,7 @@ class Replica {
 
   // Appends a non-empty command. `done` gets the result of StateMachine::apply_entry, after fsync
   // on a majority. Calls from one thread are appended in order, and concurrent ones share an fsync.
+  // A log's first command must wait for ReplicaStatus::is_leader.
   virtual void propose(std::string command, rpc::Callback<std::string> done) = 0;
   // Confirms leadership with a quorum round that begins after this call, then waits until the
   // commit index is applied. Concurrent calls share a round. Nothing is written to disk.

@@ -64,9 +64,9 @@ void Scrubber::scrub_snapshot() {
 }
 
 void Scrubber::repair_damaged_entries() {
-  if (const raft::Index index = context_.storage.get_segments().take_damaged_index()) {
+  SegmentStore& segments = context_.storage.get_segments();
+  if (const raft::Index index = segments.take_damaged_index(log_.get_first_index())) {
     damaged_index_ = index;
-    // The damage begins in abandoned entries, and reaches one that is still served.
     if (index < log_.get_first_index()) snapshotter_.abandon_archived_entries(index);
   }
   if (damaged_index_ < log_.get_first_index() || damaged_index_ > log_.get_durable_index()) return;

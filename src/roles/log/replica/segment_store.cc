@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <limits>
+#include <span>
 #include <utility>
 
 #include "roles/log/raft/log.h"
+#include "roles/log/replica/entry_chain.h"
 
 namespace kestrel::replica {
 namespace {
@@ -25,14 +27,6 @@ Result<raft::wire::Entry> parse_entry(const Frame& frame) {
   return make_error(StatusCode::kDataLoss, "malformed log entry: index={}", frame.sequence);
 }
 
-Result<Frame> read_expected_frame(FrameReader& reader, Index expected_index) {
-  ASSIGN_OR_RETURN(const Frame frame, reader.read_frame());
-  if (frame.sequence == expected_index) return frame;
-  return make_error(StatusCode::kDataLoss, "misplaced log entry: expected={} actual={}",
-                    expected_index, frame.sequence);
-}
-
-// Reads on to the frame of `index`, across any damage before it.
 std::optional<Frame> find_frame(FrameReader& reader, Index index) {
   while (!reader.is_at_end()) {
     const Result<Frame> frame = reader.read_frame();
@@ -85,9 +79,12 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
     if (!is_complete) break;
   }
   Scan scan{snapshot_entry, summary, {*segment, *segment, 0}};
+  scan.previous_term = raft::find_term(summary, *segment - 1);
   for (; segment != segments.end(); ++segment) RETURN_IF_ERROR(scan_segment(*segment, scan));
+  set_terms(summary);
+  const bool is_replaced = scan.contradicts_snapshot && !scan.reaches_snapshot;
   const bool precedes_snapshot = scan.end.index <= snapshot_entry.index;
-  if (scan.contradicts_snapshot || (precedes_snapshot && scan.end.index <= first_required_index)) {
+  if (is_replaced || (precedes_snapshot && scan.end.index <= first_required_index)) {
     RETURN_IF_ERROR(reset_entries(snapshot_entry.index + 1));
     return std::nullopt;
   }
@@ -131,14 +128,22 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     if (frame->sequence < std::max(scan.end.index, segment)) continue;
     ASSIGN_OR_RETURN(const raft::wire::Entry entry, parse_entry(*frame));
     const raft::EntryId id = raft::get_entry_id(entry);
-    scan.contradicts_snapshot |=
-        id.index <= scan.snapshot_entry.index && id.term != raft::find_term(scan.summary, id.index);
+    if (id.index <= scan.snapshot_entry.index &&
+        id.term != raft::find_term(scan.summary, id.index)) {
+      scan.contradicts_snapshot = true;
+      continue;
+    }
+    scan.reaches_snapshot |=
+        id.index >= scan.snapshot_entry.index && id.term == scan.snapshot_entry.term;
+    if (entry.has_command()) has_seen_command_ = true;
     // A misplaced block can hold the next entry at the wrong offset.
-    const bool follows_gap =
-        id.index > scan.end.index || offset != (segment == scan.end.segment ? scan.end.offset : 0);
+    const bool follows_gap = id.index > scan.end.index ||
+                             offset != (segment == scan.end.segment ? scan.end.offset : 0) ||
+                             !follows_term(entry, scan.previous_term);
     auto& ranges = scan.damaged_ranges;
-    if (follows_gap) ranges.push_back({scan.end.index, id});
-    if (id.index > scan.snapshot_entry.index && ranges.empty() && !scan.contradicts_snapshot) {
+    if (follows_gap) ranges.push_back({scan.end.index, id, scan.previous_term});
+    scan.previous_term = id.term;
+    if (id.index > scan.snapshot_entry.index && ranges.empty()) {
       raft::extend_summary(scan.summary, entry);
     }
     scan.last_entry = std::max(scan.last_entry, id);
@@ -168,6 +173,12 @@ Status SegmentStore::append_entries(const raft::Entries& entries) {
 
     const std::lock_guard lock(mutex_);
     add_checkpoint(end_);
+    terms_.erase(terms_.lower_bound(end_.index), terms_.end());
+    for (const raft::EntryPointer& written : std::span(first_entry, entry)) {
+      if (written->has_command()) has_seen_command_ = true;
+      if (written->term() != find_term(written->index()))
+        terms_[written->index()] = written->term();
+    }
     end_.index += entry - first_entry;
     end_.offset += bytes.size();
     segments_[end_.segment] = end_.offset;
@@ -176,8 +187,15 @@ Status SegmentStore::append_entries(const raft::Entries& entries) {
 }
 
 Status SegmentStore::overwrite_entries(const raft::Entries& entries) {
-  ASSIGN_OR_RETURN(const Location location, locate_entry(entries.front()->index()));
-  return overwrite_entries_at(location, entries);
+  const Index index = entries.front()->index();
+  const Result<Location> location = locate_entry(index);
+  if (location.ok()) return overwrite_entries_at(*location, entries);
+  if (!absl::IsDataLoss(location.status())) return location.status();
+  // An earlier entry stays damaged if every peer has trimmed it.
+  const Index segment = find_segment(index);
+  ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
+  RETURN_IF_ERROR(find_entry(reader, segment, index - 1).status());
+  return overwrite_entries_at({index, segment, reader.get_offset()}, entries);
 }
 
 // Checkpoints after a gap may be those of a misplaced block, so locations are verified by reading.
@@ -240,6 +258,13 @@ Status SegmentStore::trim_prefix(Index last_index) {
 Status SegmentStore::prepend_segments(SegmentStore& source) {
   KESTREL_CHECK(source.end_.index == get_first_index(), "source_end={} first_index={}",
                 source.end_.index, get_first_index());
+  {
+    const std::lock_guard lock(mutex_);
+    const Index end_index = source.end_.index;
+    terms_.try_emplace(end_index, find_term(end_index));
+    terms_.erase(terms_.begin(), terms_.find(end_index));
+    terms_.insert(source.terms_.begin(), source.terms_.lower_bound(end_index));
+  }
   for (auto item = source.segments_.rbegin(); item != source.segments_.rend(); ++item) {
     const auto [segment, size] = *item;
     if (size == 0) continue;
@@ -273,12 +298,14 @@ Result<raft::Entries> SegmentStore::read_entries(Index first_index, Index last_i
   if (entries.ok() || absl::IsOutOfRange(entries.status())) return entries;
   const std::lock_guard lock(mutex_);
   damaged_index_ = location.index;
+  requested_index_ = first_index;
   return Status(StatusCode::kDataLoss, entries.status().message());
 }
 
-Index SegmentStore::take_damaged_index() {
+Index SegmentStore::take_damaged_index(Index min_index) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(damaged_index_, 0);
+  const Index index = std::exchange(damaged_index_, 0);
+  return index > 0 && index < min_index ? requested_index_ : index;
 }
 
 Index SegmentStore::get_first_index() const {
@@ -326,6 +353,41 @@ SegmentStore::Location SegmentStore::find_checkpoint(Index index) const {
   return {checkpoint->first, segment, checkpoint->second};
 }
 
+raft::Term SegmentStore::find_term(Index index) const {
+  const auto next = terms_.upper_bound(index);
+  return next == terms_.begin() ? 0 : std::prev(next)->second;
+}
+
+void SegmentStore::set_terms(const raft::wire::LogSummary& summary) {
+  const std::lock_guard lock(mutex_);
+  terms_ = {{summary.last_index() + 1, 0}};
+  for (const raft::wire::EntryId& start : summary.term_starts())
+    terms_[start.index()] = start.term();
+}
+
+Result<raft::wire::Entry> SegmentStore::parse_expected_entry(const Result<Frame>& frame,
+                                                             Index index) const {
+  RETURN_IF_ERROR(frame.status());
+  ASSIGN_OR_RETURN(raft::wire::Entry entry, parse_entry(*frame));
+  const std::lock_guard lock(mutex_);
+  const raft::Term term = find_term(index);
+  if (entry.index() == index && (term == 0 || entry.term() == term)) return entry;
+  return make_error(StatusCode::kDataLoss,
+                    "misplaced log entry: index={} term={} expected_index={} expected_term={}",
+                    entry.index(), entry.term(), index, term);
+}
+
+Result<raft::wire::Entry> SegmentStore::find_entry(FrameReader& reader, Index segment,
+                                                   Index index) const {
+  if (const std::optional<Frame> frame = find_frame(reader, index)) {
+    // Of two frames with one index, either may be a misplaced one.
+    ASSIGN_OR_RETURN(FrameReader suffix, open_reader(segment, reader.get_offset()));
+    if (!find_frame(suffix, index)) return parse_expected_entry(*frame, index);
+  }
+  return make_error(StatusCode::kDataLoss, "no unique valid frame: index={} path={}", index,
+                    files_.get_path(segment).string());
+}
+
 void SegmentStore::add_checkpoint(const Location& location) {
   if (location.offset >= find_checkpoint(location.index).offset + kCheckpointIntervalBytes) {
     checkpoints_[location.index] = location.offset;
@@ -346,7 +408,7 @@ Result<SegmentStore::Location> SegmentStore::skip_entries(Location location, Ind
   if (location.index == index) return location;
   ASSIGN_OR_RETURN(FrameReader reader, open_reader(location.segment, location.offset));
   for (; location.index < index; ++location.index) {
-    RETURN_IF_ERROR(read_expected_frame(reader, location.index).status());
+    RETURN_IF_ERROR(parse_expected_entry(reader.read_frame(), location.index).status());
   }
   location.offset = reader.get_offset();
   return location;
@@ -377,23 +439,17 @@ Result<raft::Entries> SegmentStore::read_from_checkpoint(Index first_index, Inde
       const std::lock_guard checkpoint_lock(mutex_);
       if (truncation_count == truncation_count_) checkpoints_[location.index] = location.offset;
     }
-    Result<Frame> frame = read_expected_frame(reader, location.index);
+    Result<raft::wire::Entry> entry = parse_expected_entry(reader.read_frame(), location.index);
     // An entry before `first_index` is never repaired if every peer has trimmed it.
-    if (!frame.ok() && location.index < first_index) {
-      if (const std::optional<Frame> first_frame = find_frame(reader, first_index)) {
-        // Of two frames with one index, either may be a misplaced one of a truncated term.
-        ASSIGN_OR_RETURN(FrameReader suffix, open_reader(location.segment, reader.get_offset()));
-        if (find_frame(suffix, first_index)) return frame.status();
-        frame = *first_frame;
-        location.index = first_index;
-      }
+    if (!entry.ok() && location.index < first_index) {
+      ASSIGN_OR_RETURN(entry, find_entry(reader, location.segment, first_index));
+      location.index = first_index;
     }
-    if (!frame.ok() && !entries.empty()) break;
-    RETURN_IF_ERROR(frame.status());
+    if (!entry.ok() && !entries.empty()) break;
+    RETURN_IF_ERROR(entry.status());
     if (location.index < first_index) continue;
-    ASSIGN_OR_RETURN(raft::wire::Entry entry, parse_entry(*frame));
-    total_bytes += raft::get_entry_bytes(entry);
-    entries.push_back(std::make_shared<const raft::wire::Entry>(std::move(entry)));
+    total_bytes += raft::get_entry_bytes(*entry);
+    entries.push_back(std::make_shared<const raft::wire::Entry>(*std::move(entry)));
   }
   return entries;
 }

@@ -17,11 +17,14 @@
 
 namespace kestrel::replica {
 
-// Unreadable entries that are followed by a known one, so they are not a torn tail.
+// Unreadable entries that are followed by a known one, so they are not a torn tail. The range is
+// empty if the known entry does not continue the one that is stored before it.
 struct DamagedRange {
   raft::Index first_index = 0;
   // A log that holds this entry also holds the missing ones.
   raft::EntryId next_known_entry;
+  // Of the stored entry before first_index, which may be one of a truncated suffix.
+  raft::Term previous_term = 0;
 };
 
 // The first damaged range of a log.
@@ -68,8 +71,11 @@ class SegmentStore {
   // kOutOfRange if `first_index` is not stored, and kDataLoss if it cannot be read.
   Result<raft::Entries> read_entries(raft::Index first_index, raft::Index last_index,
                                      std::size_t max_bytes);
-  // Returns and forgets the entry that most recently failed a read, or 0.
-  raft::Index take_damaged_index();
+  // Returns and forgets the entry that most recently failed a read, or 0. If that entry precedes
+  // `min_index`, returns the one that the read asked for, which is unreadable too.
+  raft::Index take_damaged_index(raft::Index min_index = 0);
+  // Whether an entry with a command was scanned or appended.
+  bool has_seen_command() const { return has_seen_command_; }
   raft::Index get_first_index() const;
   // The first index of the segment that holds `index`, or of the nearest one.
   raft::Index find_segment(raft::Index index) const;
@@ -91,8 +97,12 @@ class SegmentStore {
     // Follows the last valid entry.
     Location end;
     std::vector<DamagedRange> damaged_ranges;
-    // True after a crash between installing a snapshot and removing the log that it replaces.
+    // Only the first is true after a crash between installing a snapshot and removing the log that
+    // it replaces.
     bool contradicts_snapshot = false;
+    bool reaches_snapshot = false;
+    // Of the entry before `end`.
+    raft::Term previous_term = 0;
     raft::EntryId last_entry = snapshot_entry;
   };
 
@@ -100,6 +110,15 @@ class SegmentStore {
   Status scan_segment(raft::Index segment, Scan& scan);
   // Returns the nearest known location at or before `index`. Requires mutex_ and a stored index.
   Location find_checkpoint(raft::Index index) const;
+  // Returns 0 if the term is unknown. Requires mutex_.
+  raft::Term find_term(raft::Index index) const;
+  void set_terms(const raft::wire::LogSummary& summary);
+  // Returns kDataLoss unless `frame` holds this log's entry `index`.
+  Result<raft::wire::Entry> parse_expected_entry(const Result<Frame>& frame,
+                                                 raft::Index index) const;
+  // Reads on to entry `index` of `segment`, across any damage before it.
+  Result<raft::wire::Entry> find_entry(FrameReader& reader, raft::Index segment,
+                                       raft::Index index) const;
   // Requires mutex_.
   void add_checkpoint(const Location& location);
   Result<Location> locate_entry(raft::Index index);
@@ -125,9 +144,13 @@ class SegmentStore {
   std::map<raft::Index, std::uint64_t> segments_;
   // Sparse entry offsets, learned from appends and reads.
   std::map<raft::Index, std::uint64_t> checkpoints_;
+  // The terms of the log's entries, by their first index. 0 after a gap.
+  std::map<raft::Index, raft::Term> terms_;
   Location end_;
   std::atomic<std::uint64_t> truncation_count_ = 0;
+  std::atomic<bool> has_seen_command_ = false;
   raft::Index damaged_index_ = 0;
+  raft::Index requested_index_ = 0;  // By the read that failed at damaged_index_.
 };
 
 }  // namespace kestrel::replica

@@ -22,6 +22,7 @@ struct CommittedEntry {
   TimeMs time_ms = 0;
   // Empty in the entries that the consensus protocol adds for itself.
   std::string command;
+  std::uint64_t term = 0;
 };
 
 // A snapshot is a sequence of blocks of at most 1 GiB each. Block boundaries are preserved and

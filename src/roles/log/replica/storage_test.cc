@@ -101,9 +101,18 @@ TEST_F(StorageTest, TornTailOfEveryLengthIsRemoved) {
 
 TEST_F(StorageTest, ConflictingAppendReplacesSuffixAcrossSegments) {
   write_three_segments();
-  ASSERT_OK(storage_->write_batch({2, 0, make_entries(4, 4, 2)}));
+  auto entry = std::make_shared<raft::wire::Entry>(*make_entries(4, 4, 2)[0]);
+  entry->clear_command();
+  ASSERT_OK(storage_->write_batch({2, 0, {entry}}));
   EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{2, 4}));
   EXPECT_EQ(reopen_storage()->state.term, 2);
+}
+
+TEST_F(StorageTest, EntryWithoutAPayloadNeedNotBeginATerm) {
+  auto entry = std::make_shared<raft::wire::Entry>(*make_entries(2, 2, 1)[0]);
+  entry->clear_command();
+  ASSERT_OK(storage_->write_batch({1, 0, {make_entries(1, 1, 1)[0], entry}}));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 2}));
 }
 
 TEST_F(StorageTest, InteriorCorruptionIsReportedAndNotTruncated) {
@@ -144,6 +153,15 @@ TEST_F(StorageTest, DamagedEntryDoesNotHideLaterEntriesOfItsSegment) {
   EXPECT_EQ(storage_->get_segments().take_damaged_index(), 0U);
   EXPECT_TRUE(absl::IsDataLoss(read_command(7).status()));
   EXPECT_EQ(storage_->get_segments().take_damaged_index(), 7U);
+}
+
+TEST_F(StorageTest, DamagedEntryBehindAnAbandonedOneIsRepaired) {
+  write_three_segments();
+  for (const int ordinal : {1, 3}) flip_file_byte(get_segment_path(6), ordinal * kFrameBytes + 50);
+  EXPECT_FALSE(read_command(9).ok());
+  EXPECT_EQ(storage_->get_segments().take_damaged_index(/*min_index=*/8), 9U);
+  ASSERT_OK(storage_->get_segments().overwrite_entries(make_entries(9, 10, 1)));
+  EXPECT_EQ(read_command(9).value(), 9);
 }
 
 TEST_F(StorageTest, MisplacedEntryBehindADamagedOneIsNotRead) {

@@ -1,0 +1,29 @@
+# L2: one stale block brought back entries of a truncated term
+
+Found by independent model testers, who wrote a block's earlier content back after a former leader
+had replaced its uncommitted suffix. Repairs kept the stale entries, nodes served them, and they
+replaced a correct archive chunk. An old segment file with aligned frames showed no damage at all.
+
+**Cause.** A frame was checked only against its own checksum and its index.
+
+**Fix.** Entries with equal term and index are equal, so terms suffice to chain frames.
+
+- Only an entry without a payload begins a term, in every release. It now also stores the previous
+  entry's term. `follows_term` checks this in the scan at start and on entries fetched for a repair.
+- A gap whose fetched entries do not continue the local ones is not filled. The log is cut there under
+  the usual conditions, and Raft then replaces the stale suffix.
+- `SegmentStore` knows each entry's term, and every read compares it. That covers the scrubber,
+  replication, applying, record reads and the archiver.
+- A stale frame before the snapshot is damage. It reset the whole log before.
+
+A checksum chained over frames was rejected: it needs a new format, and protects no existing file.
+In files of earlier releases, a stale run that ends exactly before the first entry of a later term
+is detected only if a snapshot covers it.
+
+A first version required a new term after every entry without a payload. The log simulation showed that
+a membership request that changes nothing appends one too.
+
+**Test.** `StaleFrameTest` in `tests/simulation`: at start, before the snapshot and in an old segment,
+each with and without a gap.
+
+**Cost.** A read from disk also parses the entries that it skips, at most 256 KiB. Not measured.
