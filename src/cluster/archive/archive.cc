@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/bytes.h"
 #include "cluster/archive/envelope.h"
+#include "cluster/archive/log_marker.h"
 
 namespace kestrel::archive {
 namespace {
@@ -36,6 +38,21 @@ bool holds_range(const pb::RecordList& chunk, ChunkRange range) {
   return !chunk.records().empty() && position == range.last_position;
 }
 
+Result<std::string> encode_chunk(const pb::RecordList& chunk) {
+  if (holds_range(chunk, get_range(chunk))) return encode_envelope(kChunkMagic, chunk);
+  return make_error(StatusCode::kInternal, "the records for key={} are not consecutive",
+                    get_range(chunk).get_key());
+}
+
+bool has_valid_record(const pb::RecordList& chunk, LogPosition position,
+                      const Archive::RecordPredicate& is_valid) {
+  const auto record = std::partition_point(
+      chunk.records().begin(), chunk.records().end(),
+      [&](const pb::Record& other) { return other.last_position() < position; });
+  return record != chunk.records().end() && record->first_position() <= position &&
+         (!is_valid || is_valid(*record));
+}
+
 }  // namespace
 
 std::string ChunkRange::get_key() const {
@@ -49,7 +66,7 @@ ChunkRange get_range(const pb::RecordList& chunk) {
 
 Result<pb::ObjectReference> Archive::write_chunk(const pb::RecordList& chunk) {
   const ChunkRange range = get_range(chunk);
-  const std::string bytes = encode_envelope(kChunkMagic, chunk);
+  ASSIGN_OR_RETURN(const std::string bytes, encode_chunk(chunk));
   RETURN_IF_ERROR(store_->put_object(range.get_key(), bytes));
   pb::ObjectReference reference;
   reference.set_key(range.get_key());
@@ -58,6 +75,14 @@ Result<pb::ObjectReference> Archive::write_chunk(const pb::RecordList& chunk) {
   const std::lock_guard lock(mutex_);
   ranges_.insert(range);
   return reference;
+}
+
+Status Archive::create_chunk(const pb::RecordList& chunk) {
+  ASSIGN_OR_RETURN(const std::string bytes, encode_chunk(chunk));
+  RETURN_IF_ERROR(store_->create_object(get_range(chunk).get_key(), bytes));
+  const std::lock_guard lock(mutex_);
+  ranges_.insert(get_range(chunk));
+  return {};
 }
 
 Result<pb::RecordList> Archive::read_chunk(ChunkRange range) {
@@ -76,27 +101,50 @@ Status Archive::delete_chunk(ChunkRange range) {
   return {};
 }
 
-Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(LogPosition position) {
+Status Archive::check_log_id(std::int64_t log_id) {
+  ASSIGN_OR_RETURN(const bool is_match, match_log_marker(*store_, log_id, /*is_open=*/true));
+  if (is_match) return {};
+  return make_error(StatusCode::kFailedPrecondition, "the archive is not that of log_id={}",
+                    log_id);
+}
+
+Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(
+    LogPosition position, const RecordPredicate& is_valid) {
   {
     const std::lock_guard lock(mutex_);
     for (const auto& chunk : cached_chunks_) {
-      const ChunkRange range = get_range(*chunk);
-      if (range.after_position < position && position <= range.last_position) return chunk;
+      if (has_valid_record(*chunk, position, is_valid)) return chunk;
     }
   }
-  const auto read_listed_chunk = [&]() -> Result<pb::RecordList> {
-    if (const auto range = find_chunk_at(position)) return read_chunk(*range);
-    return make_error(StatusCode::kNotFound, "the archive has no chunk with position={}", position);
-  };
-  Result<pb::RecordList> chunk = read_listed_chunk();
-  if (absl::IsNotFound(chunk.status())) {
-    RETURN_IF_ERROR(refresh_listing());
-    chunk = read_listed_chunk();
+  Status error =
+      make_error(StatusCode::kNotFound, "the archive has no chunk with position={}", position);
+  std::set<ChunkRange> tried_ranges;
+  for (const bool must_refresh : {false, true}) {
+    if (must_refresh) RETURN_IF_ERROR(refresh_listing());
+    for (const ChunkRange range : list_chunks_at(position)) {
+      if (!tried_ranges.insert(range).second) continue;
+      Result<pb::RecordList> chunk = read_chunk(range);
+      if (absl::IsNotFound(chunk.status())) continue;
+      if (chunk.ok() && !has_valid_record(*chunk, position, is_valid)) {
+        chunk = make_error(StatusCode::kDataLoss, "position={} of key={} is not this log's record",
+                           position, range.get_key());
+      }
+      const std::lock_guard lock(mutex_);
+      if (chunk.ok()) {
+        if (cached_chunks_.size() == kMaxCachedChunkCount) cached_chunks_.pop_front();
+        return cached_chunks_.emplace_back(std::make_shared<pb::RecordList>(*std::move(chunk)));
+      }
+      error = chunk.status();
+      if (!absl::IsDataLoss(error)) return error;
+      rejected_ranges_.insert(range);
+    }
   }
-  RETURN_IF_ERROR(chunk.status());
+  return error;
+}
+
+std::set<ChunkRange> Archive::take_rejected_chunks() {
   const std::lock_guard lock(mutex_);
-  if (cached_chunks_.size() == kMaxCachedChunkCount) cached_chunks_.pop_front();
-  return cached_chunks_.emplace_back(std::make_shared<pb::RecordList>(*std::move(chunk)));
+  return std::exchange(rejected_ranges_, {});
 }
 
 Status Archive::refresh_listing() {
@@ -110,12 +158,18 @@ Status Archive::refresh_listing() {
   return {};
 }
 
-std::optional<ChunkRange> Archive::find_chunk_at(LogPosition position) const {
+std::vector<ChunkRange> Archive::list_chunks_at(LogPosition position) const {
   const std::lock_guard lock(mutex_);
-  const auto range =
-      std::find_if(ranges_.lower_bound({.last_position = position}), ranges_.end(),
-                   [&](ChunkRange other) { return other.after_position < position; });
-  return range == ranges_.end() ? std::nullopt : std::optional(*range);
+  std::vector<ChunkRange> ranges;
+  std::copy_if(ranges_.lower_bound({.last_position = position}), ranges_.end(),
+               std::back_inserter(ranges),
+               [&](ChunkRange range) { return range.after_position < position; });
+  return ranges;
+}
+
+bool Archive::has_chunk(ChunkRange range) const {
+  const std::lock_guard lock(mutex_);
+  return ranges_.contains(range);
 }
 
 std::optional<ChunkRange> Archive::find_next_chunk(ChunkRange previous) const {

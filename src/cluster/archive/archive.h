@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -34,17 +35,28 @@ class Archive {
   explicit Archive(std::shared_ptr<store::ObjectStore> store) : store_(std::move(store)) {}
 
   Result<pb::ObjectReference> write_chunk(const pb::RecordList& chunk);
+  // Returns kAlreadyExists instead of replacing a chunk.
+  Status create_chunk(const pb::RecordList& chunk);
   // Always reads the store. Returns kDataLoss unless the object holds exactly `range`.
   Result<pb::RecordList> read_chunk(ChunkRange range);
   Status delete_chunk(ChunkRange range);
   Status sync_chunk(ChunkRange range) { return store_->sync_object(range.get_key()); }
 
-  // Returns a chunk that contains `position`, from a small cache if possible.
-  Result<std::shared_ptr<const pb::RecordList>> load_chunk_at(LogPosition position);
+  // Returns kFailedPrecondition if the store is not that of the open log with `log_id`.
+  Status check_log_id(std::int64_t log_id);
+
+  // Returns a chunk whose record at `position` satisfies `is_valid`, from a small cache if
+  // possible. Returns kNotFound if no chunk has the position, and kDataLoss if none is usable.
+  using RecordPredicate = std::function<bool(const pb::Record&)>;
+  Result<std::shared_ptr<const pb::RecordList>> load_chunk_at(LogPosition position,
+                                                              const RecordPredicate& is_valid = {});
+  // Returns and forgets the chunks that load_chunk_at found unusable.
+  std::set<ChunkRange> take_rejected_chunks();
 
   Status refresh_listing();
   // The remaining methods use the last listing, with this object's own changes.
-  std::optional<ChunkRange> find_chunk_at(LogPosition position) const;
+  std::vector<ChunkRange> list_chunks_at(LogPosition position) const;
+  bool has_chunk(ChunkRange range) const;
   std::optional<ChunkRange> find_next_chunk(ChunkRange previous) const;
   // The positions up to `last_position` that no chunk holds, in ascending order.
   std::vector<ChunkRange> list_gaps(LogPosition last_position) const;
@@ -53,6 +65,7 @@ class Archive {
   const std::shared_ptr<store::ObjectStore> store_;
   mutable std::mutex mutex_;  // Guards the fields below.
   std::set<ChunkRange> ranges_;
+  std::set<ChunkRange> rejected_ranges_;
   std::deque<std::shared_ptr<const pb::RecordList>> cached_chunks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/archive/log_marker.h"
 #include "cluster/archive/markers.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -31,6 +32,29 @@ class ArchiveTest : public testing::Test {
       *store::open_object_store({.url = directory.get_path()});
   Archive archive{store};
 };
+
+TEST_F(ArchiveTest, LogMarkerAdmitsOnlyTheFirstOpenLog) {
+  EXPECT_TRUE(match_log_marker(*store, 41, /*is_open=*/false).value());
+  EXPECT_TRUE(match_log_marker(*store, 42, /*is_open=*/true).value());
+  EXPECT_EQ(store->get_object(kLogMarkerKey).value(),
+            read_file(KESTREL_TEST_DATA "/log-marker-v1.bin").value());
+  EXPECT_FALSE(match_log_marker(*store, 41, /*is_open=*/false).value());
+  EXPECT_TRUE(match_log_marker(*store, 42, /*is_open=*/true).value());
+}
+
+TEST_F(ArchiveTest, OpenLogDoesNotAdoptARestoredStore) {
+  ASSERT_OK(write_descriptor(*store, kRestoreMarkerKey, {}));
+  EXPECT_TRUE(match_log_marker(*store, 42, /*is_open=*/false).value());
+  EXPECT_FALSE(match_log_marker(*store, 42, /*is_open=*/true).value());
+}
+
+TEST_F(ArchiveTest, NewChunkReplacesNoObjectAndHasNoGap) {
+  ASSERT_OK(archive.create_chunk(make_chunk(1, 2)));
+  EXPECT_EQ(archive.create_chunk(make_chunk(1, 2)).code(), StatusCode::kAlreadyExists);
+  pb::RecordList chunk = make_chunk(3, 4);
+  chunk.MergeFrom(make_chunk(6, 7));
+  EXPECT_EQ(archive.write_chunk(chunk).status().code(), StatusCode::kInternal);
+}
 
 TEST_F(ArchiveTest, FindsOverlappingChunksOfAnotherWriterAndReportsGaps) {
   for (const auto& chunk : {make_chunk(1, 8), make_chunk(3, 5), make_chunk(11, 12)}) {

@@ -1,6 +1,10 @@
 // The frame of the small files that search nodes write: a magic number, a checksum and a version.
+// Version 2 adds the terms of the records that the file names. It is written only if one is not 0,
+// which needs feature level 3.
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 
 #include "base/bytes.h"
@@ -11,18 +15,21 @@ namespace kestrel::delta {
 struct FileFormat {
   std::string_view name;
   std::string_view magic;  // 8 bytes.
-  std::uint64_t version;
 
-  std::string add_frame(std::string_view body) const {
-    const std::string checked_bytes = std::string(view_object_bytes(version)).append(body);
+  std::string add_frame(std::span<const std::uint64_t> terms, std::string_view body) const {
+    const std::uint64_t version = std::ranges::max(terms) == 0 ? 1 : 2;
+    std::string checked_bytes(view_object_bytes(version));
+    if (version == 2) checked_bytes.append(view_array_bytes(terms));
+    checked_bytes.append(body);
     return std::string(magic).append(view_object_bytes(compute_checksum(checked_bytes))) +
            checked_bytes;
   }
 
-  // Reads the start of the body into `header`, and returns the rest. Returns kDataLoss for damaged
-  // bytes, and kUnimplemented for another version.
+  // Reads the start of the body into `header`, and returns the rest. Version 1 leaves `terms`
+  // unchanged. Returns kDataLoss for damaged bytes, and kUnimplemented for another version.
   template <typename Header>
-  Result<std::string_view> remove_frame(std::string_view bytes, Header& header) const {
+  Result<std::string_view> remove_frame(std::string_view bytes, std::span<std::uint64_t> terms,
+                                        Header& header) const {
     constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
     if (bytes.size() < 3 * kWordBytes + sizeof(header) || !bytes.starts_with(magic) ||
         bytes.substr(kWordBytes, kWordBytes) !=
@@ -31,12 +38,18 @@ struct FileFormat {
     }
     std::uint64_t stored_version = 0;
     bytes.copy(reinterpret_cast<char*>(&stored_version), kWordBytes, 2 * kWordBytes);
-    if (stored_version != version) {
-      return make_error(StatusCode::kUnimplemented, "unknown {} version={}, expected {}", name,
-                        stored_version, version);
+    if (stored_version != 1 && stored_version != 2) {
+      return make_error(StatusCode::kUnimplemented, "unknown {} version={}, expected 1 or 2", name,
+                        stored_version);
     }
-    bytes.copy(reinterpret_cast<char*>(&header), sizeof(header), 3 * kWordBytes);
-    return bytes.substr(3 * kWordBytes + sizeof(header));
+    bytes.remove_prefix(3 * kWordBytes);
+    if (stored_version == 2) {
+      bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(terms.data()), terms.size_bytes()));
+    }
+    if (bytes.copy(reinterpret_cast<char*>(&header), sizeof(header)) < sizeof(header)) {
+      return make_error(StatusCode::kDataLoss, "truncated {} header: size={}", name, bytes.size());
+    }
+    return bytes.substr(sizeof(header));
   }
 };
 

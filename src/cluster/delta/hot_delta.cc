@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+#include <optional>
 #include <utility>
 
 #include "cluster/delta/framed_file.h"
@@ -9,14 +11,14 @@
 namespace kestrel::delta {
 namespace {
 
-constexpr FileFormat kFormat = {"hot delta", "KSTDELTA", 1};
-// One read of the log verifies a batch of deltas, which ends after this many rows and changes.
-constexpr std::size_t kItemsPerBatch = 16'384;
+constexpr FileFormat kFormat = {"hot delta", "KSTDELTA"};
 
 struct Header {
   std::uint64_t index_checksum;
-  RecordEnd after;
-  RecordEnd through;
+  LogPosition after_position;
+  TimeMs after_time_ms;
+  LogPosition through_position;
+  TimeMs through_time_ms;
   LogPosition evicted_position;
   std::uint32_t row_count;
   std::uint32_t change_count;
@@ -37,56 +39,61 @@ bool has_ordered_positions(const HotDelta& delta) {
   return position <= delta.through.position && delta.after.position < delta.through.position;
 }
 
-// Returns the next deltas that continue each other, without verifying them against the log.
-std::vector<HotDelta> read_batch(const pb::Segment& snapshot, const ChainSource& source,
-                                 LogPosition after_position, bool& has_ended) {
-  std::vector<HotDelta> batch;
-  for (std::size_t item_count = 0; item_count < kItemsPerBatch;) {
-    Result<HotDelta> delta = source.read_delta(after_position);
-    if (!delta.ok() && !absl::IsNotFound(delta.status())) {
-      spdlog::warn("ignoring key={}: {}", make_delta_key(snapshot, after_position),
-                   get_message(delta.status()));
-    }
-    has_ended = !delta.ok() || delta->index_checksum != snapshot.index_file().checksum() ||
-                delta->after.position != after_position ||
-                delta->through.position > source.max_position ||
-                (!batch.empty() && delta->after != batch.back().through);
-    if (has_ended) break;
-    after_position = delta->through.position;
-    item_count += delta->rows.size() + delta->changes.size();
-    batch.push_back(*std::move(delta));
+std::optional<HotDelta> find_delta(const pb::Segment& snapshot, const ChainSource& source,
+                                   LogPosition after_position) {
+  Result<HotDelta> delta = source.read_delta(after_position);
+  if (!delta.ok() && !absl::IsNotFound(delta.status())) {
+    spdlog::warn("ignoring key={}: {}", make_delta_key(snapshot, after_position),
+                 get_message(delta.status()));
   }
-  return batch;
+  if (!delta.ok() || delta->index_checksum != snapshot.index_file().checksum() ||
+      delta->after.position != after_position || delta->through.position > source.max_position) {
+    return std::nullopt;
+  }
+  return *std::move(delta);
+}
+
+// Returns the ends of the deltas that continue each other, without verifying them against the log.
+std::vector<RecordEnd> list_delta_ends(const pb::Segment& snapshot, const ChainSource& source) {
+  std::vector<RecordEnd> ends;
+  for (LogPosition position = snapshot.through_position();; position = ends.back().position) {
+    const std::optional<HotDelta> delta = find_delta(snapshot, source, position);
+    if (!delta || (!ends.empty() && delta->after != ends.back())) return ends;
+    ends.push_back(delta->through);
+  }
 }
 
 }  // namespace
 
 std::string encode_delta(const HotDelta& delta) {
   const Header header{delta.index_checksum,
-                      delta.after,
-                      delta.through,
+                      delta.after.position,
+                      delta.after.time_ms,
+                      delta.through.position,
+                      delta.through.time_ms,
                       delta.evicted_position,
                       static_cast<std::uint32_t>(delta.rows.size()),
                       static_cast<std::uint32_t>(delta.changes.size())};
   std::string bytes(view_object_bytes(header));
   bytes.append(view_array_bytes(delta.rows)).append(view_array_bytes(delta.changes));
-  return kFormat.add_frame(bytes);
+  return kFormat.add_frame(std::array{delta.after.term, delta.through.term}, bytes);
 }
 
 Result<HotDelta> decode_delta(std::string_view bytes) {
   Header header{};
-  ASSIGN_OR_RETURN(bytes, kFormat.remove_frame(bytes, header));
+  std::array<std::uint64_t, 2> terms{};
+  ASSIGN_OR_RETURN(bytes, kFormat.remove_frame(bytes, terms, header));
   if (bytes.size() == header.row_count * sizeof(ImageRow) + header.change_count * sizeof(Change)) {
     HotDelta delta{header.index_checksum,
-                   header.after,
-                   header.through,
+                   {header.after_position, header.after_time_ms, terms[0]},
+                   {header.through_position, header.through_time_ms, terms[1]},
                    header.evicted_position,
                    take_array<ImageRow>(bytes, header.row_count),
                    take_array<Change>(bytes, header.change_count)};
     if (has_ordered_positions(delta)) return delta;
   }
   return make_error(StatusCode::kDataLoss, "inconsistent hot delta: range=({}, {}] row_count={}",
-                    header.after.position, header.through.position, header.row_count);
+                    header.after_position, header.through_position, header.row_count);
 }
 
 std::string make_delta_key(const pb::Segment& snapshot, LogPosition after_position) {
@@ -97,28 +104,32 @@ Status verify_record(const RecordReader& read_records, RecordEnd end) {
   bool is_in_log = false;
   RETURN_IF_ERROR(read_records(
       {end.position - 1, end.position, /*with_vectors=*/false}, [&](const pb::Record& record) {
-        is_in_log = RecordEnd{record.last_position(), record.time_ms()} == end;
+        is_in_log = RecordEnd{record.last_position(), record.time_ms(), record.term()} == end;
         return Status();
       }));
   if (is_in_log) return {};
   return make_error(StatusCode::kFailedPrecondition,
-                    "the log has no record with position={} time_ms={}", end.position, end.time_ms);
+                    "the log has no record with position={} time_ms={} term={}", end.position,
+                    end.time_ms, end.term);
 }
 
 Status read_chain(const pb::Segment& snapshot, const ChainSource& source,
                   const std::function<Status(const HotDelta&)>& visit) {
+  if (!snapshot.has_index_file()) return {};
+  const std::vector<RecordEnd> ends = list_delta_ends(snapshot, source);
+  if (ends.empty()) return {};
+  // The last record vouches for the earlier ones, which may be trimmed and so need the store.
+  if (const Status status = verify_record(source.read_records, ends.back()); !status.ok()) {
+    spdlog::warn("ignoring the deltas of segment_id={}: {}", snapshot.id(), get_message(status));
+    return {};
+  }
   LogPosition position = snapshot.through_position();
-  for (bool has_ended = !snapshot.has_index_file(); !has_ended;) {
-    const std::vector<HotDelta> batch = read_batch(snapshot, source, position, has_ended);
-    if (batch.empty()) break;
-    if (const Status status = verify_record(source.read_records, batch.back().through);
-        !status.ok()) {
-      spdlog::warn("ignoring the deltas of segment_id={} after position={}: {}", snapshot.id(),
-                   position, get_message(status));
-      break;
-    }
-    for (const HotDelta& delta : batch) RETURN_IF_ERROR(visit(delta));
-    position = batch.back().through.position;
+  for (const RecordEnd& end : ends) {
+    // Another replica may have replaced the delta meanwhile.
+    const std::optional<HotDelta> delta = find_delta(snapshot, source, position);
+    if (!delta || delta->through != end) break;
+    RETURN_IF_ERROR(visit(*delta));
+    position = end.position;
   }
   return {};
 }

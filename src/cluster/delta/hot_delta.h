@@ -17,6 +17,7 @@ namespace kestrel::delta {
 struct RecordEnd {
   LogPosition position = 0;
   TimeMs time_ms = 0;
+  std::uint64_t term = 0;
 
   bool operator==(const RecordEnd&) const = default;
 };
@@ -33,7 +34,7 @@ static_assert(sizeof(Change) == 24);
 
 struct HotDelta {
   std::uint64_t index_checksum = 0;  // Of the snapshot.
-  RecordEnd after;                   // The first delta of a chain has no time here.
+  RecordEnd after;                   // The first delta of a chain has only the position here.
   RecordEnd through;
   // Changes that affect only rows up to this watermark may be missing.
   LogPosition evicted_position = 0;
@@ -65,8 +66,9 @@ struct ChainSource {
   LogPosition max_position = 0;  // A committed position.
 };
 
-// Visits the snapshot's consecutive deltas, and ends at the first that is missing, damaged, beyond
-// max_position or not in the log. Returns only the errors of `visit`.
+// Visits the snapshot's consecutive deltas, and ends at the first that is missing, damaged or
+// beyond max_position. Visits none unless the log has the last one's record. Returns only the
+// errors of `visit`.
 Status read_chain(const pb::Segment& snapshot, const ChainSource& source,
                   const std::function<Status(const HotDelta&)>& visit);
 

@@ -30,6 +30,15 @@ TEST(HotDeltaTest, MatchesTheGoldenFile) {
   EXPECT_EQ(encode_delta(make_delta(100, 200)), bytes);
 }
 
+TEST(HotDeltaTest, MatchesTheGoldenFileWithTerms) {
+  HotDelta expected = make_delta(100, 200);
+  expected.after.term = 5;
+  expected.through.term = 6;
+  const std::string bytes = read_file(KESTREL_TEST_DATA "/hot_delta_v2.bin").value();
+  EXPECT_EQ(decode_delta(bytes).value(), expected);
+  EXPECT_EQ(encode_delta(expected), bytes);
+}
+
 TEST(HotDeltaTest, RejectsEveryDamagedByteAndTruncation) {
   const std::string bytes = encode_delta(make_delta(100, 200));
   for (std::size_t index = 0; index < bytes.size(); ++index) {
@@ -65,7 +74,9 @@ class ChainTest : public testing::Test {
                                return deltas_.at(position);
                              },
                              .read_records =
-                                 [](const log_client::RecordRange& range, const auto& visit) {
+                                 [&](const log_client::RecordRange& range, const auto& visit) {
+                                   if (range.through_position <= trimmed_position_)
+                                     return absl::UnavailableError("the store is down");
                                    pb::Record record;
                                    record.set_last_position(range.through_position);
                                    record.set_time_ms(10 * range.through_position);
@@ -81,6 +92,7 @@ class ChainTest : public testing::Test {
   }
 
   pb::Segment snapshot_;
+  LogPosition trimmed_position_ = 0;
   std::map<LogPosition, HotDelta> deltas_;
 };
 
@@ -94,6 +106,17 @@ TEST_F(ChainTest, EndsAtAGapOrAtTheMaximumPosition) {
 TEST_F(ChainTest, EndsAtTheDeltaOfAnotherSnapshot) {
   deltas_[300].index_checksum = 8;
   EXPECT_THAT(read_end_positions(), ElementsAre(200, 300));
+}
+
+TEST_F(ChainTest, NeedsOnlyItsLastRecord) {
+  deltas_[100].changes.resize(20'000, deltas_[100].changes[0]);
+  trimmed_position_ = 300;
+  EXPECT_THAT(read_end_positions(), ElementsAre(200, 300, 400));
+}
+
+TEST_F(ChainTest, IgnoresDeltasOfAnotherTermWithEqualPositionsAndTimes) {
+  deltas_[300].through.term = 5;
+  EXPECT_THAT(read_end_positions(), IsEmpty());
 }
 
 TEST_F(ChainTest, IgnoresDeltasOfRecordsThatTheLogHasLost) {

@@ -11,6 +11,8 @@ namespace kestrel::log_client {
 namespace {
 
 constexpr std::chrono::seconds kBulkReadTimeout{1};
+// After one replica has reported a record as lost, the others have this long to return it.
+constexpr std::chrono::seconds kLostRecordTimeout{10};
 
 Result<LogState> fetch_state(ReplicaSet& replicas, const std::string& address,
                              LogPosition min_position, Clock::duration page_timeout,
@@ -175,6 +177,9 @@ Status LogClient::read_records(const RecordRange& range, const RecordVisitor& vi
       continue;
     }
     fetcher.switch_replica();
+    if (absl::IsDataLoss(batch.status())) {
+      deadline = std::min(deadline, make_deadline(kLostRecordTimeout));
+    }
     if (Clock::now() >= deadline) {
       return make_error(StatusCode::kUnavailable, "cannot read the log after position={}: {}",
                         remaining.after_position,

@@ -45,6 +45,8 @@ class FakeReplica {
       pb::Record record;
       record.set_first_position(request.after_position() + 1);
       record.set_last_position(request.after_position() + 1);
+      record.set_term(record_term);
+      if (!request.omits_writes()) std::this_thread::sleep_for(transfer_time_ms.load() * 1ms);
       if (request.after_position() < position) response.add_records(record.SerializeAsString());
     });
     address = fmt::format("127.0.0.1:{}", server_.listen("127.0.0.1:0").value());
@@ -54,6 +56,8 @@ class FakeReplica {
   std::atomic<bool> is_silent = false;
   std::atomic<std::uint64_t> term = 0;
   std::atomic<LogPosition> position = 0;
+  std::atomic<std::uint64_t> record_term = 0;
+  std::atomic<TimeMs> transfer_time_ms = 0;  // Of a record with its write.
   std::atomic<TimeMs> time_ms = 1000;
   // Of the last append.
   std::atomic<TimeMs> deadline_ms = 0;
@@ -154,6 +158,23 @@ TEST_F(LogClientTest, AuthorizedWriteIsNotRenewedAfterMoreLogTimeThanItsTimeout)
       client.append(make_delete_write(1), {.deadline = make_deadline(60s), .authorize = authorize});
   EXPECT_EQ(response.status().code(), StatusCode::kUnavailable);
   EXPECT_EQ(first.deadline_ms, 5000);
+}
+
+TEST_F(LogClientTest, FollowerAdvancesThroughRecordsThatArriveSlowly) {
+  const Follower follower(client, {});
+  wait_for_tailing();
+  first.transfer_time_ms = second.transfer_time_ms = 520;
+  first.position = second.position = 3;
+  EXPECT_TRUE(wait_until([&] { return follower.get_state().value_or(LogState()).position == 3; }));
+}
+
+TEST_F(LogClientTest, FollowerStopsIfTheNextReplicaHasItsLastRecordInAnotherTerm) {
+  std::atomic<bool> has_diverged = false;
+  const Follower follower(client, {.on_divergence = [&](const auto&) { has_diverged = true; }});
+  wait_for_tailing();
+  second.record_term = 1'000'000;
+  first.position = second.position = 1;
+  EXPECT_TRUE(wait_until([&] { return has_diverged.load(); }));
 }
 
 TEST_F(LogClientTest, FollowerLeavesASilentReplica) {

@@ -22,6 +22,7 @@ Status advance_state(LogState& state, const pb::Record& record, ApplyUpdate appl
   }
   state.position = record.last_position();
   state.time_ms = record.time_ms();
+  state.term = record.term();
   state.uploaded_image_count = record.uploaded_image_count();
   return {};
 }
@@ -52,6 +53,7 @@ pb::StatePage LogState::export_page(std::uint64_t cursor) const {
   pb::StatePage page;
   page.set_position(position);
   page.set_time_ms(time_ms);
+  page.set_term(term);
   page.set_uploaded_image_count(uploaded_image_count);
   if (cursor == 0) *page.mutable_manifest() = *manifest;
   if (staged_rules && cursor >= kStagedCursorBit) {
@@ -67,6 +69,7 @@ pb::StatePage LogState::export_page(std::uint64_t cursor) const {
 void LogState::import_page(const pb::StatePage& page) {
   position = page.position();
   time_ms = page.time_ms();
+  term = page.term();
   uploaded_image_count = page.uploaded_image_count();
   if (page.has_manifest()) manifest = std::make_shared<pb::Manifest>(page.manifest());
   rules = rules->apply_changes(page.rules());

@@ -17,6 +17,7 @@ struct LogState {
   std::shared_ptr<const pb::Manifest> manifest = std::make_shared<pb::Manifest>();
   std::shared_ptr<const visibility::RuleSet> rules = std::make_shared<visibility::RuleSet>();
   visibility::StagedRules staged_rules = std::nullopt;  // See staged_copy.h.
+  std::uint64_t term = 0;                               // See pb::Record.
 
   // Returns kDataLoss, and changes nothing, if `record` does not follow this state.
   Status apply_record(const pb::Record& record);

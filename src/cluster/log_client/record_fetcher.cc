@@ -19,9 +19,21 @@ Result<RecordBatch> RecordFetcher::fetch_records(const RecordRange& range,
   request.set_through_position(range.through_position);
   request.set_with_vectors(range.with_vectors);
   if (filter) *request.mutable_vector_filter() = *filter;
+  address_ = replicas_.get_read_address();
+  return send_request(std::move(request));
+}
+
+Result<RecordBatch> RecordFetcher::fetch_record_header(LogPosition position) {
+  pb::ReadRecordsRequest request;
+  request.set_after_position(position - 1);
+  request.set_through_position(position);
+  request.set_omits_writes(true);
+  return send_request(std::move(request));
+}
+
+Result<RecordBatch> RecordFetcher::send_request(pb::ReadRecordsRequest request) {
   request.set_feature_level(manifest::kFeatureLevel);
   request.set_wait_ms(kLongPollDuration.count());
-  address_ = replicas_.get_read_address();
   const auto response = replicas_.call_replica(address_, log_methods::kReadRecords, request,
                                                make_deadline(kLongPollDuration + timeout_));
   if (!response.ok()) {

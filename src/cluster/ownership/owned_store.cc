@@ -147,7 +147,8 @@ Result<bool> OwnedStore::has_creation_marker() {
 void OwnedStore::record_outcome(Operation operation, const Status& status) {
   if (operation == kWrite && writes_ == Writes::kOptional) return;
   // Callers report a missing or corrupt object, which they alone can tell from an obsolete one.
-  const bool is_object_error = absl::IsNotFound(status) || absl::IsDataLoss(status);
+  const bool is_object_error =
+      absl::IsNotFound(status) || absl::IsDataLoss(status) || absl::IsAlreadyExists(status);
   const std::lock_guard lock(mutex_);
   outcomes_[operation] = {is_object_error ? Status() : status, Clock::now()};
   if (operation == kCheck) unanswered_check_time_.reset();

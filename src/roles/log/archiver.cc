@@ -28,19 +28,26 @@ Archiver::Archiver(config::Settings settings, const LogStateMachine& state_machi
       reader_(state_machine.get_index(), replica, archive) {}
 
 Result<bool> Archiver::run_step(Clock::time_point now) {
-  const replica::ReplicaStatus status = replica_.get_status();
+  status_ = replica_.get_status();
   applied_position_ = state_machine_.get_summary().state.position;
-  trimmed_position_ = find_trimmed_position(status.first_index);
-  max_trimmed_position_ = find_trimmed_position(status.max_first_index);
-  if (!status.is_leader && !settings_.log_trim && max_trimmed_position_ == 0) return false;
+  trimmed_position_ = find_trimmed_position(status_.first_index);
+  max_trimmed_position_ = find_trimmed_position(status_.max_first_index);
+  if (status_.is_recovering) return false;
+  if (!status_.is_leader && !settings_.log_trim && max_trimmed_position_ == 0) return false;
 
   const bool is_scrub_due = now >= next_scrub_at_;
   if (is_scrub_due || trimmed_position_ != checked_position_) RETURN_IF_ERROR(check_listing());
+  // A chunk that cannot be verified must not stop archiving.
+  Status scrub_status = verify_suspect_chunks(is_scrub_due);
   if (is_scrub_due) {
     next_scrub_at_ = now + std::chrono::seconds(settings_.log_scrub_interval_s);
-    if (status.is_leader) RETURN_IF_ERROR(scrub_next_chunk());
+    if (status_.is_leader) scrub_status.Update(scrub_next_chunk());
   }
-  return archive_next_chunk(status.is_leader);
+  // Entries without a record can be trimmed while the position stands still.
+  set_archived_position(archived_position_);
+  ASSIGN_OR_RETURN(const bool has_work, archive_next_chunk());
+  if (!has_work) RETURN_IF_ERROR(scrub_status);
+  return has_work;
 }
 
 // Returns the last position that cannot be read from a log that begins at `first_index`.
@@ -78,13 +85,13 @@ Status Archiver::check_listing() {
   return {};
 }
 
-// The block that holds `position` stays, because records are derived from whole blocks.
 void Archiver::set_archived_position(LogPosition position) {
   archived_position_ = position;
   if (!settings_.log_trim) return;
-  if (const auto block = state_machine_.get_index().find_block_by_position(position)) {
-    replica_.trim_prefix(block->first_entry_index() - 1);
-  }
+  const replica::EntryIndex first_index =
+      state_machine_.get_index().find_first_required_entry(position, status_.applied_index);
+  // `position` is not archived if it ends a gap in the trimmed records.
+  replica_.trim_prefix(archive_.list_chunks_at(position).empty() ? 0 : first_index - 1);
 }
 
 // Interpolates within the block that contains `position`.
@@ -100,19 +107,38 @@ bool Archiver::has_full_chunk_after(LogPosition position) const {
   }
 }
 
-Result<bool> Archiver::archive_next_chunk(bool is_leader) {
-  std::optional<ChunkRange> range = archive_.find_chunk_at(archived_position_ + 1);
+// Entries without a record fill the disk but no chunk, so each snapshot also ends a chunk.
+bool Archiver::is_trimming_blocked() const {
+  const auto block = state_machine_.get_index().find_block_by_position(archived_position_ + 1);
+  return settings_.log_trim && block && block->last_entry_index() <= status_.snapshot_index;
+}
+
+std::optional<ChunkRange> Archiver::find_next_undamaged_chunk() const {
+  for (const ChunkRange range : archive_.list_chunks_at(archived_position_ + 1)) {
+    // The log may never reach the end of a chunk that a forced recovery gave up.
+    if (status_.is_leader && range.last_position > applied_position_) continue;
+    if (!damaged_ranges_.contains(range)) return range;
+  }
+  return std::nullopt;
+}
+
+Result<bool> Archiver::archive_next_chunk() {
+  const std::optional<ChunkRange> range = find_next_undamaged_chunk();
   if (!range) {
     // Records that a peer lacks have too few copies to wait for a full chunk, or for the leader.
-    const bool is_urgent = archived_position_ < max_trimmed_position_;
-    if (!is_urgent && !has_full_chunk_after(archived_position_)) return false;
+    // The leader may also have passed a chunk that is damaged now.
+    const bool is_urgent = archived_position_ < max_trimmed_position_ ||
+                           !archive_.list_chunks_at(archived_position_ + 1).empty();
+    if (!is_urgent && !has_full_chunk_after(archived_position_) && !is_trimming_blocked())
+      return false;
     RETURN_IF_ERROR(archive_.refresh_listing());
-    if (archive_.find_chunk_at(archived_position_ + 1)) return true;
-    if (!is_leader && !is_urgent) return false;
+    if (find_next_undamaged_chunk()) return true;
+    if (!status_.is_leader && !is_urgent) return false;
     ASSIGN_OR_RETURN(const pb::RecordList chunk, build_chunk(archived_position_, applied_position_,
                                                              settings_.log_chunk_kb << 10));
     if (chunk.records().empty()) return false;
-    RETURN_IF_ERROR(archive_.write_chunk(chunk).status());
+    RETURN_IF_ERROR(archive_.check_log_id(status_.log_id));
+    RETURN_IF_ERROR(archive_.create_chunk(chunk));
     return true;
   }
   if (range->last_position > applied_position_) return false;
@@ -131,7 +157,10 @@ Result<pb::RecordList> Archiver::build_chunk(LogPosition after_position,
   pb::RecordList chunk;
   std::size_t size_bytes = 0;
   while (after_position < through_position) {
-    ASSIGN_OR_RETURN(std::vector<pb::Record> records, reader_.read_local_records(after_position));
+    ASSIGN_OR_RETURN(std::vector<pb::Record> records,
+                     after_position < trimmed_position_
+                         ? reader_.read_records(after_position)
+                         : reader_.read_local_records(after_position));
     for (pb::Record& record : records) {
       after_position = record.last_position();
       size_bytes += record.ByteSizeLong();
@@ -150,21 +179,56 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
   ASSIGN_OR_RETURN(const pb::RecordList local,
                    build_chunk(std::max(range.after_position, trimmed_position_),
                                range.last_position, std::numeric_limits<std::size_t>::max()));
-  const bool is_intact = stored.ok() && ends_with_records(*stored, local);
-  const bool is_lost = !is_intact && range.after_position < trimmed_position_;
-  damaged_ranges_.erase(range);
-  if (is_lost) damaged_ranges_.insert(range);
+  const auto matches_index =
+      std::bind_front(&RecordIndex::matches_record, &state_machine_.get_index());
+  const bool is_intact = stored.ok() && ends_with_records(*stored, local) &&
+                         std::ranges::all_of(stored->records(), matches_index);
+  Status status;
+  if (!is_intact) {
+    const bool is_newer = stored.ok() && stored->records().rbegin()->term() > status_.term;
+    status = is_newer ? absl::DataLossError("it holds records of a later term than the log's")
+                      : replace_chunk(range, local);
+  }
+  if (absl::IsDataLoss(status)) {
+    spdlog::error("cannot repair archive chunk key={}: {}", range.get_key(), get_message(status));
+    damaged_ranges_.insert(range);
+  } else {
+    RETURN_IF_ERROR(status);
+    damaged_ranges_.erase(range);
+  }
   damaged_chunk_count_ = damaged_ranges_.size();
-  if (is_intact) return true;
-  if (is_lost) {
-    return make_error(StatusCode::kDataLoss,
-                      "archive chunk key={} is damaged, and this replica has trimmed its records",
-                      range.get_key());
+  return is_intact;
+}
+
+Status Archiver::replace_chunk(ChunkRange range, const pb::RecordList& local) {
+  ASSIGN_OR_RETURN(
+      pb::RecordList chunk,
+      build_chunk(range.after_position, std::min(range.last_position, trimmed_position_),
+                  std::numeric_limits<std::size_t>::max()));
+  chunk.MergeFrom(local);
+  RETURN_IF_ERROR(archive_.check_log_id(status_.log_id));
+  if (!replica_.is_current()) {
+    return make_error(
+        StatusCode::kUnavailable,
+        "archive chunk key={} differs, but this replica is not up to date with a leader",
+        range.get_key());
   }
   spdlog::warn("replacing damaged archive chunk key={}", range.get_key());
-  RETURN_IF_ERROR(archive_.write_chunk(local).status());
-  if (archive::get_range(local) != range) RETURN_IF_ERROR(archive_.delete_chunk(range));
-  return false;
+  RETURN_IF_ERROR(archive_.write_chunk(chunk).status());
+  return archive::get_range(chunk) == range ? Status() : archive_.delete_chunk(range);
+}
+
+Status Archiver::verify_suspect_chunks(bool includes_damaged_chunks) {
+  std::erase_if(damaged_ranges_, [&](ChunkRange range) { return !archive_.has_chunk(range); });
+  damaged_chunk_count_ = damaged_ranges_.size();
+  std::set<ChunkRange> ranges = archive_.take_rejected_chunks();
+  ranges.insert(damaged_ranges_.begin(), damaged_ranges_.end());
+  for (const ChunkRange range : ranges) {
+    const bool is_due = includes_damaged_chunks || !damaged_ranges_.contains(range);
+    if (!is_due || !archive_.has_chunk(range) || range.last_position > applied_position_) continue;
+    RETURN_IF_ERROR(verify_chunk(range).status());
+  }
+  return {};
 }
 
 Status Archiver::scrub_next_chunk() {

@@ -16,12 +16,16 @@ namespace kestrel::log {
 // read back from the store and compared with its own records. Records that a replica lacks are not
 // assumed to be archived: the listing is checked, and a gap is filled by any replica that holds its
 // records, or else reported. Used by one thread, except for the getters.
+//
+// A replica that a forced recovery left out may still reach the store. New chunks therefore replace
+// no object, and only a replica that is in contact with a leader repairs one.
 class Archiver {
  public:
   Archiver(config::Settings settings, const LogStateMachine& state_machine,
            replica::Replica& replica, archive::Archive& archive);
 
-  // Writes, verifies and scrubs at most one chunk each. Returns true if more work is waiting.
+  // Archives and scrubs at most one chunk each, and verifies those that are suspected of damage.
+  // Returns true if more work is waiting.
   Result<bool> run_step(Clock::time_point now);
 
   // The archive has no gap up to here. Known only on the leader and where a replica has trimmed.
@@ -30,7 +34,7 @@ class Archiver {
   }
   // Positions that are neither in this replica's log nor in the archive.
   std::uint64_t get_missing_position_count() const { return missing_position_count_; }
-  // Chunks that are corrupt, and that this replica has trimmed.
+  // Chunks that are corrupt or hold other records, and that this replica cannot replace.
   std::size_t get_damaged_chunk_count() const { return damaged_chunk_count_; }
 
  private:
@@ -40,12 +44,17 @@ class Archiver {
   Status check_listing();
   void set_archived_position(LogPosition position);
   bool has_full_chunk_after(LogPosition position) const;
-  Result<bool> archive_next_chunk(bool is_leader);
+  bool is_trimming_blocked() const;
+  std::optional<archive::ChunkRange> find_next_undamaged_chunk() const;
+  Result<bool> archive_next_chunk();
   Result<pb::RecordList> build_chunk(LogPosition after_position, LogPosition through_position,
                                      std::size_t max_bytes) const;
   // Compares a stored chunk with the local records, and replaces it if it is damaged or differs.
   // Returns true if it was intact.
   Result<bool> verify_chunk(archive::ChunkRange range);
+  // `local` holds the untrimmed records of `range`. Returns kDataLoss if the others are lost.
+  Status replace_chunk(archive::ChunkRange range, const pb::RecordList& local);
+  Status verify_suspect_chunks(bool includes_damaged_chunks);
   Status scrub_next_chunk();
 
   const config::Settings settings_;
@@ -55,6 +64,7 @@ class Archiver {
   const RecordReader reader_;
 
   // Sampled at the start of each step.
+  replica::ReplicaStatus status_;
   LogPosition applied_position_ = 0;
   LogPosition trimmed_position_ = 0;
   // The highest trimmed position of any replica.

@@ -12,6 +12,7 @@ void remove_vectors(pb::Record& record) {
 
 VectorSelection VectorSelector::select_vectors(
     const pb::ReadRecordsRequest& request, const std::shared_ptr<const pb::Manifest>& manifest) {
+  if (request.omits_writes()) return {.omits_writes = true};
   if (!request.with_vectors() || !request.has_vector_filter()) return {request.with_vectors()};
   const auto& requested_ids = request.vector_filter().partition_ids();
   std::vector<PartitionId> partition_ids(requested_ids.begin(), requested_ids.end());
@@ -33,6 +34,9 @@ CachedRecord::CachedRecord(pb::Record& record) : last_position_(record.last_posi
     vectors_.swap(*record.mutable_write()->mutable_upload_images()->mutable_vectors());
   }
   without_vectors_ = record.SerializeAsString();
+  pb::Write* const write = record.release_write();
+  without_write_ = record.SerializeAsString();
+  record.set_allocated_write(write);
 }
 
 std::size_t CachedRecord::get_memory_bytes() const {
@@ -41,6 +45,7 @@ std::size_t CachedRecord::get_memory_bytes() const {
 }
 
 std::string CachedRecord::serialize_record(const VectorSelection& selection) const {
+  if (selection.omits_writes) return without_write_;
   std::string bytes = without_vectors_;
   if (!selection.has_vectors || vectors_.empty()) return bytes;
   // A parser merges concatenated messages.

@@ -18,6 +18,7 @@ struct VectorSelection {
   // If set, only those that it assigns to partition_ids, which are ascending.
   std::shared_ptr<const routing::Router> router = nullptr;
   std::vector<PartitionId> partition_ids = {};
+  bool omits_writes = false;
 };
 
 // Resolves requests against the hot tier's routing tree. Thread-safe.
@@ -52,6 +53,7 @@ class CachedRecord {
 
   const LogPosition last_position_;
   std::string without_vectors_;
+  std::string without_write_;
   std::string vectors_;
 
   mutable std::mutex mutex_;  // Guards the fields below.

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/sleep.h"
+#include "cluster/archive/log_marker.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/feature_level.h"
 #include "io/rpc/wait_for_result.h"
@@ -20,6 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kTailCacheBytes = 64 << 20;
+constexpr auto kMarkerCheckInterval = 2s;
 
 Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& context) {
   replica::ReplicaOptions options;
@@ -70,7 +72,7 @@ class RunningLogNode final : public LogNode {
 
   Status start_serving() {
     ASSIGN_OR_RETURN(replica::ReplicaOptions options, make_replica_options(context_));
-    options.on_fatal_error = [this](Status error) { fatal_error_.set_value(std::move(error)); };
+    options.on_fatal_error = [this](Status error) { report_fatal_error(std::move(error)); };
     server_.emplace(std::vector{&network_loops_[0], &network_loops_[1]}, context_.credentials);
     ASSIGN_OR_RETURN(replica_, replica::Replica::open(std::move(options), replica_loop_, *server_,
                                                       state_machine_));
@@ -93,10 +95,32 @@ class RunningLogNode final : public LogNode {
   Status wait_for_fatal_error() override { return fatal_error_.get_future().get(); }
 
  private:
+  void report_fatal_error(Status error) {
+    if (!has_failed_.exchange(true)) fatal_error_.set_value(std::move(error));
+  }
+
+  // The process must end, because the controller and the builders change the store on behalf of any
+  // log that answers.
+  void check_log_marker(const replica::ReplicaStatus& status) {
+    const bool is_open = !status.is_recovering && state_machine_.get_summary().is_open;
+    if (status.log_id == 0 || (is_open == was_open_ && Clock::now() < next_marker_check_at_))
+      return;
+    was_open_ = is_open;
+    next_marker_check_at_ = make_deadline(kMarkerCheckInterval);
+    // The store reports its own errors.
+    if (archive::match_log_marker(*context_.store, status.log_id, is_open).value_or(true)) return;
+    report_fatal_error(make_error(
+        StatusCode::kFailedPrecondition,
+        "the object store at url={} belongs to another log than the one in data_dir={}: check that "
+        "both are mounted; after `kestrel restore`, start with empty data directories",
+        context_.store->get_url(), context_.node.data_directory.string()));
+  }
+
   // Returns true if more work is waiting.
   Result<bool> run_maintenance_step() {
     const replica::ReplicaStatus status = replica_->get_status();
-    if (status.is_recovering) return false;
+    check_log_marker(status);
+    if (status.is_recovering || has_failed_) return false;
     if (state_machine_.get_summary().is_open) return archiver_->run_step(Clock::now());
     const auto commit = [this](std::string command) {
       return rpc::wait_for_result<std::string>(
@@ -138,6 +162,10 @@ class RunningLogNode final : public LogNode {
 
   const config::NodeContext context_;
   std::promise<Status> fatal_error_;
+  std::atomic<bool> has_failed_ = false;
+  // The next two belong to check_log_marker.
+  Deadline next_marker_check_at_;
+  bool was_open_ = false;
   rpc::EventLoop replica_loop_;
   std::array<rpc::EventLoop, 2> network_loops_;
   rpc::EventLoop fan_out_loop_;

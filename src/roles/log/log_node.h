@@ -13,7 +13,7 @@ class LogNode {
   static Result<std::unique_ptr<LogNode>> start(const config::NodeContext& context);
   virtual ~LogNode() = default;
 
-  // Blocks until a disk write fails.
+  // Blocks until a disk write fails, or the store turns out to be that of another log.
   virtual Status wait_for_fatal_error() = 0;
 };
 

@@ -86,6 +86,7 @@ pb::AppendResponse make_rejection(pb::AppendOutcome outcome, std::string message
 
 std::string LogStateMachine::apply_entry(const replica::CommittedEntry& entry) {
   if (entry.command.empty()) return {};
+  entry_term_ = entry.term;
   requests_.expire_requests(entry.time_ms, entry.index);
   if (get_required_feature_level() >= manifest::kTimeJumpLevel) keys_.skip_time_jump(entry.time_ms);
   keys_.expire_keys(entry.time_ms);
@@ -196,8 +197,10 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
     }
     stamp_delisted_images(upload);
   }
-  const Status status = commit_record(make_record(
-      std::move(write), {state_.position, state_.time_ms, state_.uploaded_image_count}, time_ms));
+  pb::Record record = make_record(
+      std::move(write), {state_.position, state_.time_ms, state_.uploaded_image_count}, time_ms);
+  if (get_required_feature_level() >= manifest::kRecordTermLevel) record.set_term(entry_term_);
+  const Status status = commit_record(std::move(record));
   if (!status.ok()) return make_rejection(pb::APPEND_OUTCOME_INVALID, get_message(status));
   return make_acceptance(state_.position);
 }

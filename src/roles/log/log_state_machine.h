@@ -104,6 +104,7 @@ class LogStateMachine final : public replica::StateMachine {
   std::shared_ptr<std::vector<pb::Record>> entry_records_ =
       std::make_shared<std::vector<pb::Record>>();
   pb::EntryEdit entry_edit_;
+  std::uint64_t entry_term_ = 0;
 
   mutable std::mutex compute_mutex_;  // Serializes compute_state. Locked before mutex_.
   mutable std::mutex mutex_;          // Guards the fields below.

@@ -79,17 +79,31 @@ void ReadService::read_records(const pb::ReadRecordsRequest& request,
       response->set_is_current(replica_.is_current());
       return respond(std::move(response));
     }
-    record_workers_.submit_request(respond,
-                                   [this, request] { return read_stored_records(request); });
+    read_stored_records(request, respond);
   });
 }
 
-Result<pb::ReadRecordsResponse> ReadService::read_stored_records(
-    const pb::ReadRecordsRequest& request) const {
-  ASSIGN_OR_RETURN(std::vector<pb::Record> records, reader_.read_records(request.after_position()));
+void ReadService::read_stored_records(const pb::ReadRecordsRequest& request,
+                                      const TailCache::Responder& respond) {
+  const TailCache::Responder finish_local_read = [this, request, respond](auto response) {
+    if (response.ok() || absl::IsUnavailable(response.status()))
+      return respond(std::move(response));
+    archive_workers_.submit_request(respond, [this, request] {
+      return make_response(request, reader_.read_records(request.after_position()));
+    });
+  };
+  record_workers_.submit_request(finish_local_read, [this, request] {
+    return make_response(request, reader_.read_local_records(request.after_position()));
+  });
+}
+
+Result<pb::ReadRecordsResponse> ReadService::make_response(
+    const pb::ReadRecordsRequest& request, Result<std::vector<pb::Record>> records) const {
+  RETURN_IF_ERROR(records.status());
   pb::ReadRecordsResponse response;
   response.set_applied_position(state_machine_.get_summary().state.position);
-  for (pb::Record& record : records) {
+  for (pb::Record& record : *records) {
+    if (request.omits_writes()) record.clear_write();
     if (!request.with_vectors()) remove_vectors(record);
     record.SerializeToString(response.add_records());
     if (request.through_position() > 0 && record.last_position() >= request.through_position())

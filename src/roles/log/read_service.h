@@ -18,7 +18,10 @@ class ReadService {
  private:
   Status check_serving() const;
   void read_records(const pb::ReadRecordsRequest& request, const TailCache::Responder& respond);
-  Result<pb::ReadRecordsResponse> read_stored_records(const pb::ReadRecordsRequest& request) const;
+  void read_stored_records(const pb::ReadRecordsRequest& request,
+                           const TailCache::Responder& respond);
+  Result<pb::ReadRecordsResponse> make_response(const pb::ReadRecordsRequest& request,
+                                                Result<std::vector<pb::Record>> records) const;
   Result<StateSummary> get_checked_summary(const pb::StatePageRequest& request) const;
   Result<pb::IdList> list_delisted(const pb::StatePageRequest& request) const;
   Result<LogState> select_state(const pb::StatePageRequest& request);
@@ -32,7 +35,9 @@ class ReadService {
 
   std::mutex mutex_;
   std::map<LogPosition, LogState> paged_states_;  // Guarded by mutex_. Recent bootstraps.
-  // Separate pools, so that reads blocked by a store outage do not delay a bootstrap.
+  // Separate pools, so that reads blocked by a store outage delay no others. record_workers_
+  // submits to archive_workers_, so it must be destroyed first.
+  RequestPool archive_workers_{4};
   RequestPool record_workers_{4};
   RequestPool state_workers_{2};
 };

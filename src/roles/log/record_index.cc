@@ -20,6 +20,12 @@ void stamp_delisted_images(const pb::IndexBlock& block, pb::Record& record) {
   }
 }
 
+std::uint64_t find_term(const pb::IndexBlock& block, LogPosition position) {
+  const auto& starts = block.term_starts();
+  const auto next = std::ranges::upper_bound(starts, position, {}, &pb::TermStart::position);
+  return next == starts.begin() ? 0 : std::prev(next)->term();
+}
+
 void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
   record::remove_stale_items(std::span(edit.stale_indexes().data(), edit.stale_indexes_size()),
                              write);
@@ -75,6 +81,7 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
       }
       records.push_back(make_record(std::move(*command.mutable_write()), cursor, entry.time_ms));
       stamp_delisted_images(block, records.back());
+      records.back().set_term(find_term(block, records.back().first_position()));
     } else {
       auto& restored = *command.mutable_restored_records()->mutable_records();
       if (restored.empty()) break;
@@ -91,8 +98,7 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
 void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
                             std::span<const pb::Record> records, pb::EntryEdit edit) {
   const std::lock_guard lock(mutex_);
-  if (blocks_.empty() || blocks_.back()->command_bytes() >= kMaxBlockBytes ||
-      entry.index - blocks_.back()->first_entry_index() >= max_block_entry_count_) {
+  if (!fits_last_block(entry.index)) {
     if (records.empty()) return;
     pb::IndexBlock& block = *blocks_.emplace_back(std::make_shared<pb::IndexBlock>());
     block.set_first_entry_index(entry.index);
@@ -112,11 +118,21 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_last_position(records.back().last_position());
   block.set_last_time_ms(records.back().time_ms());
   for (const pb::Record& record : records) {
+    if (record.term() != find_term(block, record.first_position())) {
+      pb::TermStart& start = *block.add_term_starts();
+      start.set_position(record.first_position());
+      start.set_term(record.term());
+    }
     for (const std::uint32_t index : record.write().upload_images().delisted_indexes()) {
       block.add_delisted_position_offsets(record.first_position() + index -
                                           block.previous_position());
     }
   }
+}
+
+bool RecordIndex::fits_last_block(replica::EntryIndex entry_index) const {
+  return !blocks_.empty() && blocks_.back()->command_bytes() < kMaxBlockBytes &&
+         entry_index < blocks_.back()->first_entry_index() + max_block_entry_count_;
 }
 
 template <typename Value>
@@ -140,6 +156,23 @@ RecordIndex::Block RecordIndex::find_block_by_time(TimeMs time_ms) const {
 
 RecordIndex::Block RecordIndex::find_block_by_entry(replica::EntryIndex entry_index) const {
   return find_block(&pb::IndexBlock::last_entry_index, entry_index);
+}
+
+bool RecordIndex::matches_record(const pb::Record& record) const {
+  const Block block = find_block_by_position(record.last_position());
+  return block && record.first_position() > block->previous_position() &&
+         record.time_ms() >= block->previous_time_ms() &&
+         record.time_ms() <= block->last_time_ms() &&
+         record.term() == find_term(*block, record.first_position());
+}
+
+replica::EntryIndex RecordIndex::find_first_required_entry(LogPosition position,
+                                                           replica::EntryIndex next_index) const {
+  const std::lock_guard lock(mutex_);
+  const auto block =
+      std::ranges::upper_bound(blocks_, position, {}, &pb::IndexBlock::last_position);
+  if (block != blocks_.end()) return (*block)->first_entry_index();
+  return fits_last_block(next_index) ? blocks_.back()->first_entry_index() : next_index;
 }
 
 SnapshotPart RecordIndex::capture_snapshot() const {

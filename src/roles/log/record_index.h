@@ -52,12 +52,23 @@ class RecordIndex {
   Block find_block_by_time(TimeMs time_ms) const;
   Block find_block_by_entry(replica::EntryIndex entry_index) const;
 
+  // Whether the position, time and term of `record` can be those of an applied one. This rejects
+  // the archived records that a forced recovery gave up.
+  bool matches_record(const pb::Record& record) const;
+  // Returns the first entry from which the records after `position` are derived, future ones
+  // included. Every entry before `next_index` must have been applied.
+  replica::EntryIndex find_first_required_entry(LogPosition position,
+                                                replica::EntryIndex next_index) const;
+
   SnapshotPart capture_snapshot() const;
   void replace_blocks(std::vector<pb::IndexBlock> blocks);
 
  private:
   template <typename Value>
   Block find_block(Value (pb::IndexBlock::*get_end)() const, Value value) const;
+
+  // Requires mutex_.
+  bool fits_last_block(replica::EntryIndex entry_index) const;
 
   const std::uint64_t max_block_entry_count_;
   mutable std::mutex mutex_;

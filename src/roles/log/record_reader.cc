@@ -26,15 +26,19 @@ Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition aft
 Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_position) const {
   auto local_records = read_local_records(after_position);
   if (local_records.ok() || absl::IsUnavailable(local_records.status())) return local_records;
-  const auto chunk = archive_.load_chunk_at(after_position + 1);
+  const auto chunk = archive_.load_chunk_at(after_position + 1,
+                                            std::bind_front(&RecordIndex::matches_record, &index_));
   if (!chunk.ok()) {
-    return make_error(StatusCode::kUnavailable, "{}; {}", get_message(local_records.status()),
-                      get_message(chunk.status()));
+    const bool is_lost = absl::IsOutOfRange(local_records.status()) &&
+                         (absl::IsDataLoss(chunk.status()) || absl::IsNotFound(chunk.status()));
+    return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",
+                      get_message(local_records.status()), get_message(chunk.status()));
   }
   std::vector<pb::Record> records;
   std::size_t size_bytes = 0;
   for (const pb::Record& record : (*chunk)->records()) {
     if (record.last_position() <= after_position) continue;
+    if (!index_.matches_record(record)) break;
     size_bytes += records.emplace_back(record).ByteSizeLong();
     if (size_bytes >= kMaxResponseBytes) break;
   }

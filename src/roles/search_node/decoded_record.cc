@@ -16,6 +16,7 @@ DecodedRecord::DecodedRecord(const pb::Record& record) {
   record_.set_first_position(record.first_position());
   record_.set_last_position(record.last_position());
   record_.set_time_ms(record.time_ms());
+  record_.set_term(record.term());
   if (record::list_row_changes(record.write()).empty()) return;
   record_ = record;
   for (const auto& [change, ids] : record::list_row_changes(record_.write())) {

@@ -22,6 +22,7 @@ class DecodedRecord {
   LogPosition get_first_position() const { return record_.first_position(); }
   LogPosition get_last_position() const { return record_.last_position(); }
   TimeMs get_time_ms() const { return record_.time_ms(); }
+  std::uint64_t get_term() const { return record_.term(); }
   bool is_upload() const { return record_.write().has_upload_images(); }
   // Estimates the work for one segment, in lookups of an image ID.
   std::size_t estimate_work() const;

@@ -64,8 +64,8 @@ Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full)
       }
     }
     if (recorder_ == nullptr || has_stopped_indexing()) continue;
-    recorder_->add_record({record->get_last_position(), record->get_time_ms()}, rows, changes,
-                          get_after_position());
+    recorder_->add_record({record->get_last_position(), record->get_time_ms(), record->get_term()},
+                          rows, changes, get_after_position());
   }
   return {};
 }

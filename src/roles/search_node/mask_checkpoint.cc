@@ -5,7 +5,7 @@
 namespace kestrel::search_node {
 namespace {
 
-constexpr delta::FileFormat kFormat = {"mask checkpoint", "KSTMASKS", 1};
+constexpr delta::FileFormat kFormat = {"mask checkpoint", "KSTMASKS"};
 
 struct Header {
   std::uint64_t index_checksum;
@@ -17,13 +17,16 @@ struct Header {
 
 std::string encode_checkpoint(const MaskCheckpoint& checkpoint) {
   const Header header{checkpoint.index_checksum, checkpoint.position, checkpoint.time_ms};
-  return kFormat.add_frame(std::string(view_object_bytes(header)) + checkpoint.encoded_flags);
+  return kFormat.add_frame({&checkpoint.term, 1},
+                           std::string(view_object_bytes(header)) + checkpoint.encoded_flags);
 }
 
 Result<MaskCheckpoint> decode_checkpoint(std::string_view bytes) {
   Header header{};
-  ASSIGN_OR_RETURN(const std::string_view flags, kFormat.remove_frame(bytes, header));
-  return MaskCheckpoint{header.index_checksum, header.position, header.time_ms, std::string(flags)};
+  std::uint64_t term = 0;
+  ASSIGN_OR_RETURN(const std::string_view flags, kFormat.remove_frame(bytes, {&term, 1}, header));
+  return MaskCheckpoint{header.index_checksum, header.position, header.time_ms, std::string(flags),
+                        term};
 }
 
 }  // namespace kestrel::search_node

@@ -16,6 +16,7 @@ struct MaskCheckpoint {
   LogPosition position = 0;
   TimeMs time_ms = 0;
   std::string encoded_flags;  // See index::RowStates::encode_flags.
+  std::uint64_t term = 0;     // Of the last applied record.
 
   bool operator==(const MaskCheckpoint&) const = default;
 };

@@ -23,6 +23,13 @@ TEST(MaskCheckpointFormatTest, MatchesGoldenFileAndDetectsEveryDamage) {
   }
 }
 
+TEST(MaskCheckpointFormatTest, MatchesGoldenFileWithATerm) {
+  const MaskCheckpoint expected{0x0123456789abcdef, 1234, 1'800'000'000'000, "\x04\x02", 5};
+  const std::string bytes = read_file(KESTREL_TEST_DATA "/mask_checkpoint_v2.bin").value();
+  EXPECT_EQ(decode_checkpoint(bytes).value(), expected);
+  EXPECT_EQ(encode_checkpoint(expected), bytes);
+}
+
 TEST(MaskCheckpointFormatTest, LaterVersionIsUnimplemented) {
   std::string bytes = encode_checkpoint({});
   bytes[16] = 99;

@@ -66,8 +66,8 @@ Status MaskCheckpointer::restore_checkpoint(ServedSegment& segment,
     return make_error(StatusCode::kFailedPrecondition, "the log ends before position={}",
                       checkpoint.position);
   }
-  RETURN_IF_ERROR(
-      delta::verify_record(options_.read_records, {checkpoint.position, checkpoint.time_ms}));
+  RETURN_IF_ERROR(delta::verify_record(options_.read_records,
+                                       {checkpoint.position, checkpoint.time_ms, checkpoint.term}));
   return segment.get_checkpoint_target()->restore_checkpoint(checkpoint);
 }
 
@@ -90,9 +90,10 @@ Status MaskCheckpointer::save_checkpoint(SegmentId segment_id) const {
   const auto entry = state.segments->find(segment_id);
   if (entry == state.segments->end() || entry->second->is_corrupt()) return {};
   const pb::Segment descriptor = entry->second->get_descriptor();
-  const std::string bytes =
-      encode_checkpoint(entry->second->get_checkpoint_target()->make_checkpoint(
-          state.applied_position, state.applied_time_ms));
+  MaskCheckpoint checkpoint = entry->second->get_checkpoint_target()->make_checkpoint(
+      state.applied_position, state.applied_time_ms);
+  checkpoint.term = state.applied_term;
+  const std::string bytes = encode_checkpoint(checkpoint);
   if (state.applied_position < table_.get_oldest_readable_position()) {
     return absl::AbortedError("the position expired while the flags were read");
   }

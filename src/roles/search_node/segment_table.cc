@@ -42,7 +42,7 @@ void SegmentTable::bootstrap(const log_client::LogState& state) {
   filter_resolver_.add_version(state.position, state.rules, state.staged_rules);
   const MutexLock lock(writer_mutex_);
   oldest_readable_position_ = state.position;
-  publish_position(state.position, state.time_ms);
+  publish_position(state.position, state.time_ms, state.term);
 }
 
 bool SegmentTable::add_record(const pb::Record& record, const log_client::LogState& state) {
@@ -57,7 +57,8 @@ void SegmentTable::apply_pending_batch() {
   const RecordBatch records = std::exchange(pending_records_, {});
   const MutexLock lock(writer_mutex_);
   apply_to_segments(records);
-  publish_position(records.back()->get_last_position(), pending_time_ms_);
+  publish_position(records.back()->get_last_position(), pending_time_ms_,
+                   records.back()->get_term());
   retain_records(records);
 }
 
@@ -216,10 +217,11 @@ void SegmentTable::apply_to_segments(const RecordBatch& records) {
   latch->wait();
 }
 
-void SegmentTable::publish_position(LogPosition position, TimeMs time_ms) {
+void SegmentTable::publish_position(LogPosition position, TimeMs time_ms, std::uint64_t term) {
   const MutexLock lock(state_mutex_);
   state_.applied_position = position;
   state_.applied_time_ms = time_ms;
+  state_.applied_term = term;
 }
 
 void SegmentTable::publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment) {

@@ -23,6 +23,7 @@ using SegmentMap = absl::flat_hash_map<SegmentId, std::shared_ptr<ServedSegment>
 struct ServingState {
   LogPosition applied_position = 0;
   TimeMs applied_time_ms = 0;
+  std::uint64_t applied_term = 0;
   std::shared_ptr<const SegmentMap> segments;
 };
 
@@ -77,7 +78,7 @@ class SegmentTable {
   Status replay_from_log(ServedSegment& segment, LogPosition through_position,
                          const std::stop_token& stop_token);
   void apply_to_segments(const RecordBatch& records) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
-  void publish_position(LogPosition position, TimeMs time_ms)
+  void publish_position(LogPosition position, TimeMs time_ms, std::uint64_t term)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   // Removes the entry if `segment` is null.
   void publish_segment(SegmentId segment_id, std::shared_ptr<ServedSegment> segment)

@@ -1,0 +1,17 @@
+# H3: one large write stopped every node on a slow link
+
+Found by an independent model tester, with a 7.7 MB rule change and links of 100 Mbit/s. The nodes
+downloaded that record hundreds of times and applied nothing after it.
+
+**Cause.** After a request of over 500 ms, the follower asked for its last record again to verify it.
+That record filled the response and took over 500 ms again. A response also had at most 2.1 s in all.
+
+**Fix.** The follower fetches the new records first and keeps them, then verifies its last record with
+a request that omits the write. A call to a replica no longer times out while its response, or an
+earlier one on the connection, keeps arriving. That also covers the twins: reads from disk or the
+archive, and the pages of the bootstrap state.
+
+**Test.** `LogClientTest.FollowerAdvancesThroughRecordsThatArriveSlowly`.
+
+**Cost.** A node stays with a replica whose link is slow but moving until the response ends. Replicas
+of earlier releases send the whole record for a verification.

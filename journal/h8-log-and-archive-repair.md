@@ -1,0 +1,12 @@
+# H8: damage in the log and its archive was not repaired from an intact copy
+
+Found by independent model testers.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Chunks copied from a backup did not help | A read tried only the first chunk with the position | It tries all, after a new listing. The archiver rewrites the corrupt chunk from them | `ArchiverStepTest.FollowerReportsADamagedChunkFromItsFirstReadUntilItsRepair` |
+| A corrupt chunk at the trim boundary stopped archiving after a restart | Its verification failed at every step | The chunk is reported and skipped, and its untrimmed records go into a new one | `ArchiverStepTest.ArchivingPassesADamagedChunkThatIsPartlyTrimmed` |
+| A damaged entry behind one that all peers had trimmed stayed damaged | Reads reported the earlier entry, and no entry could be located across damage | The requested entry is reported, and located from its predecessor | `StorageTest.DamagedEntryBehindAnAbandonedOneIsRepaired` |
+
+If one damaged range holds both the last abandoned entry and the next one, that one has no valid
+predecessor, and is still not rewritten. Its reads go to the peers.

@@ -1,0 +1,24 @@
+# L19: a second log erased the first one
+
+Found by an independent model tester. One start with the log volumes and the directory store
+unmounted created a new log. Each real replica that returned was truncated to it.
+
+**Cause.** Both logs had the cluster's ID, and Raft preferred the one with the higher term.
+
+**Fix.** A log's ID is the time of its entry 1, so the logs of earlier releases have one too. It is
+fixed once that entry is known to be committed. Replicas ignore the messages and refuse the fetches
+of another log. The store's `log/id` names its log. The archiver checks it before each write, and a
+replica checks it every 2 s and exits on a mismatch, which keeps the second log's controller from
+collecting the real store. An open log also exits if its store was emptied and restored again.
+
+**Still open.** Such a start still creates the second log, which serves an empty catalog. With every
+writable location empty, the nodes' input equals that of a first start. A token from `kestrel init`
+does not help: the command does not reach the store or the data directories, and nodes cannot consume
+a token in the read-only configuration directory. A fix needs a new operator step in every
+deployment. The unit now has `RequiresMountsFor=`. A store that no node of this release has opened has
+no `log/id`, and is adopted by the first open log that sees it.
+
+**Tests.** `SecondLogTest`, `ArchiverStepTest.ArchiveOfAnotherLogStaysUnchanged`, and the marker
+tests of `ArchiveTest`.
+
+**Cost.** One small read of the store per replica every 2 s.

@@ -1,0 +1,14 @@
+// Binds an object store to one log. The owner marker cannot tell two logs of one cluster apart.
+#pragma once
+
+#include "io/store/object_store.h"
+
+namespace kestrel::archive {
+
+inline constexpr const char* kLogMarkerKey = "log/id";
+
+// Returns false if the store is that of another log. If the log `is_open`, also returns false for a
+// store that awaits the replay of a backup, and otherwise writes a missing or corrupt marker.
+Result<bool> match_log_marker(store::ObjectStore& store, std::int64_t log_id, bool is_open);
+
+}  // namespace kestrel::archive

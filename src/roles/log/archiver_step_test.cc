@@ -1,0 +1,259 @@
+// Runs the archiver step by step on a scripted replica.
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "base/version.h"
+#include "cluster/proto/log_methods.h"
+#include "io/rpc/channel.h"
+#include "roles/log/archiver.h"
+#include "roles/log/read_service.h"
+#include "support/file_corruption.h"
+#include "support/log_writes.h"
+#include "support/loopback_host.h"
+#include "support/status_assertions.h"
+#include "support/temporary_directory.h"
+#include "support/test_credentials.h"
+
+namespace kestrel::log {
+namespace {
+
+using archive::ChunkRange;
+using replica::EntryIndex;
+
+constexpr std::uint64_t kBlockEntryCount = 4;
+
+// Every entry has the same time, as while log time stands still.
+class ScriptedReplica final : public replica::Replica {
+ public:
+  explicit ScriptedReplica(std::shared_ptr<store::ObjectStore> store) : archive(std::move(store)) {
+    status = {.is_recovering = false, .is_leader = true, .term = 1, .log_id = 1};
+    pb::Write write = make_first_manifest_write();
+    write.mutable_update_manifest()->mutable_manifest()->set_feature_level(kFeatureLevel);
+    apply_write(std::move(write));
+    apply_write(make_mode_write());
+    restart_archiver();
+  }
+
+  void apply_write(pb::Write write) {
+    pb::LogCommand command;
+    command.mutable_identity()->set_request_id(fmt::format("{:016}", status.applied_index));
+    command.mutable_identity()->set_deadline_ms(2000);
+    command.mutable_identity()->set_deadline_entry_index(UINT32_MAX);
+    *command.mutable_write() = std::move(write);
+    apply_command(command);
+  }
+
+  void apply_command(const pb::LogCommand& command) {
+    entries_.push_back({++status.applied_index, 1000, command.SerializeAsString(), status.term});
+    state_machine_.apply_entry(entries_.back());
+  }
+
+  // Each write takes 3 positions, and 3 writes fill a chunk.
+  void upload_images(ImageId image_id, int write_count) {
+    for (int count = 0; count < write_count; ++count) apply_write(make_upload_write(image_id, 3));
+  }
+
+  void restart_archiver() {
+    config::Settings settings;
+    settings.log_trim = true;
+    settings.log_chunk_kb = 1;
+    archiver.emplace(settings, state_machine_, *this, archive);
+  }
+
+  // Begins a scrub interval, and runs until the archiver is idle.
+  Status run_archiver() {
+    now += std::chrono::hours(1);
+    Result<bool> has_work = true;
+    while (has_work.value_or(false)) has_work = archiver->run_step(now);
+    return has_work.status();
+  }
+
+  Result<ImageId> read_image_id(LogPosition position) {
+    const RecordReader reader(state_machine_.get_index(), *this, archive);
+    ASSIGN_OR_RETURN(const auto records, reader.read_records(position - 1));
+    return records.at(0).write().upload_images().image_ids(0);
+  }
+
+  const LogStateMachine& get_state_machine() const { return state_machine_; }
+
+  void trim_prefix(EntryIndex index) override { trim_index = index; }
+  Result<std::vector<replica::CommittedEntry>> read_entries(EntryIndex index,
+                                                            std::size_t) override {
+    if (index < status.first_index) return absl::OutOfRangeError("the entry is trimmed");
+    return std::vector{entries_.at(index - 1)};
+  }
+  replica::ReplicaStatus get_status() const override { return status; }
+  bool is_current() const override { return has_leader; }
+
+  MOCK_METHOD(void, propose, (std::string, rpc::Callback<std::string>), (override));
+  MOCK_METHOD(void, confirm_read, (rpc::Callback<replica::ReadConfirmation>, bool), (override));
+  MOCK_METHOD(void, add_member, (std::string, std::string, StatusCallback), (override));
+  MOCK_METHOD(void, remove_member, (std::string, StatusCallback), (override));
+  MOCK_METHOD(void, force_recovery, (), (override));
+
+  replica::ReplicaStatus status;
+  bool has_leader = true;
+  EntryIndex trim_index = 0;
+  Clock::time_point now;
+  archive::Archive archive;
+  std::optional<Archiver> archiver;
+
+ private:
+  std::vector<replica::CommittedEntry> entries_;
+  LogStateMachine state_machine_{{}, kMaxKeyCount, kBlockEntryCount};
+};
+
+class ArchiverStepTest : public testing::Test {
+ protected:
+  // `lost_log` archives image 100 at the positions where `log` then has image 200.
+  void force_recovery() {
+    lost_log.upload_images(100, 12);
+    ASSERT_OK(lost_log.run_archiver());
+    lost_log.status.is_leader = lost_log.has_leader = false;
+    log.status.term = 1'000'001;
+    log.upload_images(200, 12);
+  }
+
+  // Returns the chunk of position 9, which is the first one that is not trimmed.
+  ChunkRange archive_and_trim_first_block() {
+    log.upload_images(200, 12);
+    EXPECT_OK(log.run_archiver());
+    log.status.first_index = log.status.max_first_index = kBlockEntryCount + 1;
+    const ChunkRange range = log.archive.list_chunks_at(9).at(0);
+    EXPECT_LT(range.after_position, 8);
+    return range;
+  }
+
+  void corrupt_chunk(ChunkRange range) {
+    flip_file_byte(directory.get_path() / range.get_key(), 99);
+  }
+
+  ImageId read_archived_image_id(LogPosition position) {
+    const auto chunk = archive::Archive(store).load_chunk_at(position).value();
+    return chunk->records().rbegin()->write().upload_images().image_ids(0);
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<store::ObjectStore> store =
+      *store::open_object_store({.url = directory.get_path()});
+  ScriptedReplica log{store};
+  ScriptedReplica lost_log{store};
+};
+
+TEST_F(ArchiverStepTest, RejectedWritesAreTrimmed) {
+  log.upload_images(200, 1);
+  pb::Write rejected_write = make_upload_write(300, 1);
+  rejected_write.mutable_upload_images()->set_merchant_ids(0, kTestMerchantId + 1);
+  for (int round = 0; round < 2; ++round) {
+    for (int count = 0; count < 20; ++count) log.apply_write(rejected_write);
+    log.status.snapshot_index = log.status.applied_index - 1;
+    ASSERT_OK(log.run_archiver());
+    EXPECT_EQ(log.archiver->get_archived_position(), 5);
+    EXPECT_EQ(log.trim_index, log.status.snapshot_index);
+  }
+  log.status.first_index = log.trim_index + 1;
+  log.upload_images(400, 1);
+  EXPECT_EQ(log.read_image_id(3).value(), 200);
+  EXPECT_EQ(log.read_image_id(6).value(), 400);
+}
+
+TEST_F(ArchiverStepTest, ArchivedBlockThatCanStillGrowIsNotTrimmed) {
+  log.upload_images(200, 4);
+  log.status.snapshot_index = log.status.applied_index;
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_archived_position(), 14);
+  EXPECT_EQ(log.trim_index, kBlockEntryCount);
+}
+
+TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
+  force_recovery();
+  log.status.first_index = log.status.applied_index + 1;
+  EXPECT_EQ(log.read_image_id(20).status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(ArchiverStepTest, OnlyTheRecoveredLogReplacesChunks) {
+  force_recovery();
+  ASSERT_OK(log.run_archiver());
+  ASSERT_EQ(read_archived_image_id(3), 200);
+  lost_log.restart_archiver();
+  lost_log.run_archiver().IgnoreError();
+  EXPECT_EQ(read_archived_image_id(3), 200);
+  EXPECT_EQ(lost_log.trim_index, 0);
+}
+
+TEST_F(ArchiverStepTest, ReplicaWithoutALeaderReplacesNoChunk) {
+  force_recovery();
+  const ChunkRange range = lost_log.archive.list_chunks_at(1).at(0);
+  corrupt_chunk(range);
+  lost_log.restart_archiver();
+  EXPECT_EQ(lost_log.run_archiver().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(log.archive.read_chunk(range).status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(ArchiverStepTest, ArchiveOfAnotherLogStaysUnchanged) {
+  force_recovery();
+  log.status.log_id = 2;
+  EXPECT_EQ(log.run_archiver().code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(read_archived_image_id(3), 100);
+}
+
+TEST_F(ArchiverStepTest, ArchivingPassesADamagedChunkThatIsPartlyTrimmed) {
+  corrupt_chunk(archive_and_trim_first_block());
+  const LogPosition position = log.archiver->get_archived_position();
+  log.restart_archiver();
+  log.upload_images(300, 12);
+  EXPECT_OK(log.run_archiver());
+  EXPECT_GT(log.archiver->get_archived_position(), position);
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
+}
+
+TEST_F(ArchiverStepTest, FollowerReportsADamagedChunkFromItsFirstReadUntilItsRepair) {
+  const ChunkRange range = archive_and_trim_first_block();
+  // A backup's chunks have other ranges.
+  pb::RecordList copy = log.archive.read_chunk(range).value();
+  copy.MergeFrom(log.archive.read_chunk(*log.archive.find_next_chunk(range)).value());
+  corrupt_chunk(range);
+  log.status.is_leader = false;
+  EXPECT_EQ(log.read_image_id(8).status().code(), StatusCode::kDataLoss);
+  ASSERT_OK(log.archiver->run_step(log.now));
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
+
+  ASSERT_OK(archive::Archive(store).write_chunk(copy));
+  EXPECT_EQ(log.read_image_id(8).value_or(0), 200);
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 0);
+  EXPECT_OK(log.archive.read_chunk(range));
+}
+
+TEST_F(ArchiverStepTest, StalledArchiveReadsDelayNoLocalRead) {
+  const Path chunk_path = directory.get_path() / archive_and_trim_first_block().get_key();
+  std::filesystem::remove(chunk_path);
+  ASSERT_EQ(::mkfifo(chunk_path.c_str(), 0600), 0);  // Opening it blocks until it has a writer.
+  pb::LogCommand command;
+  command.mutable_open_log();
+  log.apply_command(command);
+
+  File chunk_writer;
+  rpc::EventLoop loop;
+  TailCache empty_cache(loop, 0);
+  empty_cache.add_records({}, 100);
+  const rpc::Credentials credentials = make_test_credentials();
+  rpc::Server server({&loop}, credentials);
+  const ReadService service(server, log, log.get_state_machine(), empty_cache,
+                            {log.get_state_machine().get_index(), log, log.archive});
+  const std::string host = get_loopback_host();
+  rpc::Channel channel(loop, credentials,
+                       fmt::format("{}:{}", host, server.listen(host + ":0").value()));
+  const Deadline deadline = make_deadline(std::chrono::seconds(30));
+  pb::ReadRecordsRequest request;
+  request.set_feature_level(kFeatureLevel);
+  for (int count = 0; count < 16; ++count) {
+    channel.call(log_methods::kReadRecords, request, deadline, [](const auto&) {});
+  }
+  request.set_after_position(20);
+  EXPECT_OK(channel.call_and_wait(log_methods::kReadRecords, request, deadline));
+  chunk_writer = File::open(chunk_path, O_RDWR).value();
+}
+
+}  // namespace
+}  // namespace kestrel::log

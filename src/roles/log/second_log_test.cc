@@ -1,0 +1,84 @@
+// A start while the data volumes and the store are empty mount points.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "cluster/archive/log_marker.h"
+#include "support/log_cluster.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::log {
+namespace {
+
+namespace fs = std::filesystem;
+
+class SecondLogTest : public testing::Test, public LogCluster {
+ protected:
+  static constexpr int kStoreVolume = 3;
+
+  void SetUp() override {
+    start_and_allow_uploads();
+    expected_records = read_log(commit_write(make_delete_write(1)));
+    ASSERT_TRUE(wait_until([&] { return context.store->get_object(archive::kLogMarkerKey).ok(); }));
+    stop_nodes();
+    for (int volume = 0; volume <= kStoreVolume; ++volume) {
+      fs::rename(get_mount_point(volume), volumes_.get_path() / std::to_string(volume));
+      fs::create_directory(get_mount_point(volume));
+    }
+    start_nodes();
+  }
+
+  void mount_volume(int volume) {
+    fs::remove_all(get_mount_point(volume));
+    fs::rename(volumes_.get_path() / std::to_string(volume), get_mount_point(volume));
+  }
+
+  std::vector<std::string> expected_records;
+
+ private:
+  Path get_mount_point(int volume) const {
+    return volume == kStoreVolume ? get_store_directory() : get_node_config(volume).data_directory;
+  }
+
+  TemporaryDirectory volumes_;
+};
+
+TEST_F(SecondLogTest, KnownIssueEmptyMountPointsCreateALog) {
+  const bool has_log = get_client().confirm_commit(get_deadline()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_log), "has_log");
+}
+
+TEST_F(SecondLogTest, ReplicaOfTheFirstLogIgnoresIt) {
+  // The restart gives the second log the higher term.
+  find_leader();
+  stop_nodes();
+  start_and_allow_uploads();
+  stop_nodes({0});
+  mount_volume(0);
+  start_nodes({0});
+  Result<pb::ReplicaDescription> replica;
+  ASSERT_TRUE(wait_until([&] {
+    replica = get_client().describe_replica(get_node_config(0).address, get_deadline());
+    return replica.ok() && (!replica->is_recovering() || replica->awaited_members_size() == 2);
+  }));
+  ASSERT_TRUE(replica->is_recovering());
+
+  stop_nodes();
+  mount_volume(kStoreVolume);
+  for (const int index : {1, 2}) mount_volume(index);
+  start_nodes();
+  EXPECT_EQ(read_log(3), expected_records);
+}
+
+TEST_F(SecondLogTest, StopsWhenItFindsTheStoreOfTheFirstLog) {
+  find_leader();
+  commit_write(make_first_manifest_write());
+  const int leader = find_leader();
+  stop_nodes();
+  mount_volume(kStoreVolume);
+  const auto node = LogNode::start({context, get_node_config(leader)}).value();
+  EXPECT_THAT(get_message(node->wait_for_fatal_error()),
+              testing::HasSubstr("belongs to another log"));
+}
+
+}  // namespace
+}  // namespace kestrel::log
