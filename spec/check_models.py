@@ -75,6 +75,27 @@ CHECKS = [
         Check("recovery", "N=5 CONFIGURED=3 CHANGEABLE=2 TERMS=2 ENTRIES=2 CAMPAIGNS=1 RESTARTS=0"),
         ["CONCURRENT_CHANGES"],
     ),
+    # A log that an earlier release grew from one voter.
+    *remove_each_rule(
+        Check(
+            "recovery",
+            "GROWTH CURRENT_FILES N=3 VOTERS=1 CHANGEABLE=2 TERMS=2 ENTRIES=4 CAMPAIGNS=1 "
+            "RESTARTS=1",
+        ),
+        ["POLL_SKIPS_CONFIGURED_NODES"],
+    ),
+    # Any sequence of additions and removals, with outdated configuration files.
+    *remove_each_rule(
+        Check("membership_history", "N=5 MAX_REPLICAS=5 VOTERS=3 MIN_VOTERS=3"),
+        ["GROWTH_SKIPS_VOTER"],
+    ),
+    *remove_each_rule(
+        Check(
+            "membership_history",
+            "N=6 MAX_REPLICAS=4 VOTERS=3 MIN_VOTERS=2 CURRENT_FILES REMOVED_RETURN",
+        ),
+        ["POLL_SKIPS_CONFIGURED_NODES", "BLOCKED_ANSWER_COUNTS"],
+    ),
     *remove_each_rule(
         Check("handoff", "POSITIONS=2 ATTEMPTS=3"),
         [
@@ -91,8 +112,15 @@ CHECKS = [
     ),
 ]
 
+GROWTH_BOUNDS = (
+    "GROWTH LATE_FAULTS N=5 VOTERS=3 CHANGEABLE=2 TERMS=2 ENTRIES=4 CAMPAIGNS=1 RESTARTS=2 "
+    "RESTARTABLE=2"
+)
 LARGE_CHECKS = [
     Check("handoff", "POSITIONS=3 ATTEMPTS=3"),
+    Check("membership_history", "N=6 MAX_REPLICAS=6 VOTERS=3 MIN_VOTERS=3"),
+    Check("recovery", GROWTH_BOUNDS),
+    Check("recovery", f"{GROWTH_BOUNDS} LAGGING=2", "WEAK_GROWTH_SKIPS_VOTER"),
     Check("recovery", "N=3 TERMS=3 ENTRIES=2 CAMPAIGNS=2 RESTARTS=3"),
     Check("recovery", "N=3 TERMS=3 ENTRIES=3 CAMPAIGNS=3 RESTARTS=1"),
     Check("recovery", "N=5 TERMS=2 ENTRIES=2 CAMPAIGNS=2 RESTARTS=1"),
@@ -111,7 +139,7 @@ def run_check(check: Check) -> bool:
         for command in (
             ["spin", *macros, "-a", str(model_path)],
             ["gcc", "-O2", "-w", *VERIFIER_MACROS, "-o", "pan", "pan.c"],
-            ["./pan", "-n", "-w25", "-m100000"],
+            ["./pan", "-n", "-w25", "-m3000000"],
         ):
             output = subprocess.check_output(command, cwd=directory, text=True)
     if check.removed_rule:

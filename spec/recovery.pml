@@ -35,6 +35,25 @@
 #endif
 #define LOSSES ((CONFIGURED - 1) / 2)
 
+/* With GROWTH, every entry admits or promotes the next replica, and the tolerated losses follow the
+ * committed voters. Only rollbacks restart a replica, and with LATE_FAULTS only after the growth.
+ * With CURRENT_FILES, cluster.toml lists all N replicas, and recovery polls those that the log
+ * never names. Otherwise safety rests on the rule that a promotion which raises the tolerated
+ * losses waits for every voter. */
+#if defined(CURRENT_FILES) && !defined(WEAK_POLL_SKIPS_CONFIGURED_NODES)
+#define RULE_FILE
+#endif
+#if defined(GROWTH) && !defined(CURRENT_FILES) && !defined(WEAK_GROWTH_SKIPS_VOTER)
+#define RULE_GROWTH
+#endif
+#ifdef GROWTH
+byte committed_voters = (1 << VOTERS) - 1;
+byte stored;  /* Replicas that acknowledged the newest configuration. A restart does not clear it. */
+#define TOLERATED_LOSSES ((COUNT(committed_voters) - 1) / 2)
+#else
+#define TOLERATED_LOSSES LOSSES
+#endif
+
 /* An optional bound: only the first RESTARTABLE replicas restart. */
 #ifndef RESTARTABLE
 #define RESTARTABLE N
@@ -115,6 +134,8 @@ inline observe_term(new_term) {
 #define POLLED(e) (voters[e] | (previous_members[e] & ~members[e]))
 #elif defined(WEAK_POLL_SKIPS_PREVIOUS_CONFIGURATION)
 #define POLLED(e) members[e]
+#elif defined(RULE_FILE)
+#define POLLED(e) EVERYONE
 #else
 #define POLLED(e) (members[e] | previous_members[e])
 #endif
@@ -170,12 +191,27 @@ inline append_entry(peer) {
 inline append_configuration() {
   extend_log();
   configuration_entry[last[self]] = last[self];
-  previous_members[last[self]] = members[last[self]]
+  previous_members[last[self]] = members[last[self]];
+#ifdef RULE_GROWTH
+  stored = BIT(self)
+#endif
 }
+
+#ifdef RULE_GROWTH
+#define MAY_PROMOTE (COUNT(OWN_VOTERS) % 2 == 1 || (OWN_VOTERS & ~stored) == 0)
+#else
+#define MAY_PROMOTE true
+#endif
+
+#ifdef GROWTH
+#define MAY_ADMIT(i) (BIT(i) == OWN_VOTERS + 1 && (!HAS(members[last[self]], i) || MAY_PROMOTE))
+#else
+#define MAY_ADMIT(i) true
+#endif
 
 /* Makes a standby a learner, or a learner a voter. */
 inline admit_replica(peer) {
-  MAY_CHANGE && IS_CHANGEABLE(peer) && !HAS(OWN_VOTERS, peer) ->
+  MAY_CHANGE && IS_CHANGEABLE(peer) && !HAS(OWN_VOTERS, peer) && MAY_ADMIT(peer) ->
   append_configuration();
   OWN_VOTERS = OWN_VOTERS | (members[last[self]] & BIT(peer));
   members[last[self]] = members[last[self]] | BIT(peer)
@@ -200,14 +236,22 @@ inline replace_log(e) {
   last[self] = e
 }
 
+/* An optional bound that shortens the search for a violation: this replica accepts no entry. */
+#ifndef LAGGING
+#define LAGGING N
+#endif
+
 inline accept_entry(e) {
-  e < entry_count && entry_term[e] >= term[self] ->
+  self != LAGGING && e < entry_count && entry_term[e] >= term[self] ->
   observe_term(entry_term[e]);
   votes[self] = 0;
   if
   :: !HAS(prefix[last[self]], e) -> replace_log(e)
   :: else
   fi;
+#ifdef RULE_GROWTH
+  stored = stored | (e == entry_count - 1 && e == ENTRIES - 1 -> COUNTED_BIT & voters[e] : 0);
+#endif
   acknowledgements[e] = (acknowledgements[e] == 0 -> 0 : acknowledgements[e] | COUNTED_BIT)
 }
 
@@ -215,6 +259,9 @@ inline commit_entry(e) {
   e < entry_count && HAS(leaders, self) && entry_term[e] == term[self] &&
       IS_MAJORITY(acknowledgements[e]) ->
   committed = committed | BIT(e);
+#ifdef GROWTH
+  committed_voters = committed_voters | voters[e];
+#endif
   committed_prefix = committed_prefix | prefix[e];
   committed_terms = committed_terms | BIT(term[self]);
   acknowledgements[e] = 0
@@ -265,8 +312,14 @@ inline copy_log(peer) {
 }
 
 /* The followers that always vote are interchangeable, so they first restart in index order. */
+#ifdef LATE_FAULTS
+#define IS_FAULT_ALLOWED (committed_voters == EVERYONE)
+#else
+#define IS_FAULT_ALLOWED true
+#endif
 #define MAY_RESTART \
-  (restart_count < RESTARTS && (self <= restarted || IS_CHANGEABLE(self)) && self < RESTARTABLE)
+  (IS_FAULT_ALLOWED && restart_count < RESTARTS && \
+   (self <= restarted || IS_CHANGEABLE(self)) && self < RESTARTABLE)
 
 inline restart_replica() {
   restart_count++;
@@ -295,10 +348,10 @@ inline restart_replica() {
 }
 
 inline roll_back_disk(e) {
-  MAY_RESTART && HAS(prefix[last[self]], e) && COUNT((lost | BIT(self))) <= LOSSES &&
+  MAY_RESTART && HAS(prefix[last[self]], e) && COUNT((lost | BIT(self))) <= TOLERATED_LOSSES &&
       (e != last[self] || entry_term[e] != term[self]) ->
   restart_replica();
-#if RESTARTS > LOSSES
+#if RESTARTS > LOSSES || (defined(GROWTH) && !defined(LATE_FAULTS))
   lost = lost | BIT(self);
 #endif
   last[self] = e;
@@ -315,8 +368,12 @@ active [N] proctype replica() {
 end:
   do
   :: ANY_OF_FIVE(check_leader_log)
+#ifdef GROWTH
+  :: ANY_OF_FIVE(admit_replica)
+#else
   :: ANY_OF_FIVE(append_entry)
-#if CHANGEABLE > 0
+#endif
+#if CHANGEABLE > 0 && !defined(GROWTH)
   :: ANY_OF_FIVE(admit_replica)
   :: ANY_OF_FIVE(remove_member)
   :: d_step {
@@ -331,10 +388,12 @@ end:
   :: ANY_OF_FIVE(copy_log)
   :: ANY_OF_FIVE(end_recovery)
   :: ANY_OF_FIVE(roll_back_disk)
+#ifndef GROWTH
   :: d_step { MAY_RESTART -> restart_replica() }
+#endif
   :: d_step {
        /* A restart also ends a leadership, so resignation is modelled only where there is none. */
-       !HAS(recovering, self) && HAS(OWN_VOTERS, self) && (RESTARTS == 0 || !HAS(leaders, self)) &&
+       IS_FAULT_ALLOWED && !HAS(recovering, self) && HAS(OWN_VOTERS, self) && (RESTARTS == 0 || !HAS(leaders, self)) &&
            term[self] < TERMS && campaign_count < CAMPAIGNS ->
        end_leadership();
        campaign_count++;
