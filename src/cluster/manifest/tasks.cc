@@ -45,6 +45,7 @@ Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Stat
   task->set_failure_count(task->failure_count() + 1);
   // A protobuf string must be valid UTF-8.
   task->set_last_error(absl::CHexEscape(get_message(error).substr(0, kMaxErrorLength)));
+  task->set_needs_job_restart(absl::IsAborted(error));
   task->set_has_exceeded_memory(absl::IsResourceExhausted(error));
   return {};
 }

@@ -186,7 +186,9 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
     if (is_ready_to_commit(view, manifest, *job)) commit_job(job_id, manifest);
   }
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
-    return is_blocking_eviction(view, manifest, job);
+    return is_blocking_eviction(view, manifest, job) ||
+           (job.kind() == pb::JOB_KIND_HANDOFF &&
+            std::ranges::any_of(job.tasks(), &pb::Task::needs_job_restart));
   });
   std::erase_if(available_times_ms_, [&](const auto& entry) {
     return manifest::find_by_id(manifest.jobs(), entry.first) == nullptr;
