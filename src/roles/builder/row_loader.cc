@@ -151,18 +151,26 @@ Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const R
   ASSIGN_OR_RETURN(const RowLimit limit, find_row_limit(context, scratch.uses_files()));
   const std::uint64_t max_row_count = limit.get_max_row_count();
   std::pmr::vector<ImageRow> rows(&scratch);
+  // The margin bounds how often deleted rows are removed from a nearly full buffer.
+  const std::uint64_t capacity = max_row_count + max_row_count / 16 + 1;
   // Untouched capacity costs no memory, whereas growing would hold the rows twice.
-  rows.reserve(std::min(max_row_count, kMaxReservedRowCount));
+  rows.reserve(std::min(capacity, kMaxReservedRowCount));
+  const LogPosition through_position = get_through_position(context);
+  // Only the rows that remain count against the limit.
+  const auto apply_changes = [&](const TaskContext& part) {
+    RETURN_IF_ERROR(
+        replay_changes(part, get_input_reflected_position(part, through_position), rows));
+    if (rows.size() <= max_row_count) return Status();
+    return make_error(
+        StatusCode::kResourceExhausted,
+        "partition_id={} has more than the {} rows that fit the builder's {} of {} MB",
+        context.task.build().partition_id(), max_row_count, limit.resource_name,
+        limit.available_bytes >> 20);
+  };
   const auto add_stored_rows = [&](std::span<const ImageRow> input) {
     for (const ImageRow& row : input) {
       if (!filter(row)) continue;
-      if (rows.size() == max_row_count) {
-        return make_error(
-            StatusCode::kResourceExhausted,
-            "partition_id={} has more than the {} rows that fit the builder's {} of {} MB",
-            context.task.build().partition_id(), max_row_count, limit.resource_name,
-            limit.available_bytes >> 20);
-      }
+      if (rows.size() == capacity) RETURN_IF_ERROR(apply_changes(context));
       rows.push_back(row);
     }
     return Status();
@@ -185,9 +193,8 @@ Result<std::pmr::vector<ImageRow>> load_rows(const TaskContext& context, const R
     rest.task.clear_row_sets();
     rest.task.set_log_after_position(position);
   }
-  const LogPosition through_position = get_through_position(context);
   RETURN_IF_ERROR(read_input(rest, through_position));
-  RETURN_IF_ERROR(replay_changes(rest, get_input_reflected_position(rest, through_position), rows));
+  RETURN_IF_ERROR(apply_changes(rest));
   return rows;
 }
 
