@@ -201,8 +201,11 @@ Result<std::vector<NodeDefinition>> parse_node_definitions(const std::string& te
 
 Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& change) {
   const Path config_path = directory / kConfigFileName;
-  if (std::filesystem::exists(config_path)) {
-    return make_error(StatusCode::kAlreadyExists, "{} already exists", config_path.string());
+  for (const Path& path : {config_path, directory / kAdminKeyFileName,
+                           ClusterConfig{directory}.get_private_key_path("ca")}) {
+    if (std::filesystem::exists(path)) {
+      return make_error(StatusCode::kAlreadyExists, "{} already exists", path.string());
+    }
   }
   toml::array log_members;
   for (const NodeDefinition& node : change.nodes) {

@@ -107,6 +107,14 @@ TEST_F(ProvisioningTest, UnusableValueIsNamed) {
   }
 }
 
+TEST_F(ProvisioningTest, KeysOfAnotherClusterAreNotReplaced) {
+  const ClusterConfig cluster = create_with_settings({}).value();
+  const std::string expected_key = read_file(cluster.get_private_key_path("ca")).value();
+  std::filesystem::remove(config_path);
+  EXPECT_EQ(create_with_settings({}).status().code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(read_file(cluster.get_private_key_path("ca")).value(), expected_key);
+}
+
 TEST_F(ProvisioningTest, RemovedSettingOfThePreviousReleaseIsIgnored) {
   ASSERT_OK(create_with_settings({"gateway.max_batch_interval_ms=0"}));
 }

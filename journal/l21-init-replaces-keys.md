@@ -1,0 +1,14 @@
+# L21: `kestrel init` replaced another cluster's keys
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** After `cluster.toml` was renamed, `init` in its directory replaced the authority's key and the
+admin key.
+
+**Cause.** Only `cluster.toml` was checked.
+
+**Fix.** An existing `admin.key` or `tls/ca.key` is refused too.
+
+**Test.** `ProvisioningTest.KeysOfAnotherClusterAreNotReplaced`.
+
+**Cost.** After an interrupted `init`, the operator must delete the file that the error names.
