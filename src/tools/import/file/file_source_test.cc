@@ -281,16 +281,21 @@ TEST_F(FileSourceTest, StateThatWouldBeIgnoredIsRejected) {
   const auto load_fields = [&](const std::string& fields) {
     return load_json(absl::StrReplaceAll(json, {{": 66,", ": 66," + fields + ","}}));
   };
-  EXPECT_EQ(load_fields(R"("product": {"listed": true, "tags": ["red"], "price": 1})").value(),
-            expected_rows);
+  const auto load_common_fields = [&](const std::string& fields) {
+    return load_json(absl::StrReplaceAll(json, {{"{", "{" + fields + ","}}));
+  };
+  EXPECT_EQ(
+      load_common_fields(R"("product": {"listed": true, "tags": ["red"], "price": 1})").value(),
+      expected_rows);
   for (const char* fields : {R"("product": {"shop": {"listed": false}})",
                              R"("tags": ["a", "banned"])", R"("offers": [{"sold": true}])",
                              R"("blocked_buyers": [0])", R"("metadata": "{\"ok\": false}")"}) {
     EXPECT_THAT(get_message(load_fields(fields).status()), HasSubstr("--ignore-field")) << fields;
   }
-  EXPECT_EQ(load_fields(R"("listed": true, "blocked_buyers": [ ], "a": [[1]])").value(),
+  EXPECT_EQ(load_common_fields(R"("listed": true, "blocked_buyers": [ ], "a": [[1]])").value(),
             expected_rows);
-  for (const char* fields : {R"("listed": false)", R"("blocked_buyers": [1])"}) {
+  for (const char* fields :
+       {R"("listed": false)", R"("listed": true)", R"("blocked_buyers": [1])"}) {
     EXPECT_THAT(get_message(load_fields(fields).status()), HasSubstr("row 2: field"));
   }
 }

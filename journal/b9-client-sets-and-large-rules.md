@@ -1,0 +1,14 @@
+# B9: The client could not repeat a job with a set, or send long rule lists
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** A rerun got 409 for 24 hours, and 1,000 changes with long lists got 413 or 400.
+
+**Cause.** The order of a set of strings depends on the process. Batches counted only changes.
+
+**Fix.** Sets are sorted, together with their versions. A batch also ends at the list sizes that the log
+always accepts.
+
+**Tests.** `test_sets_are_sent_in_the_same_order_by_every_process`, `test_long_rule_lists_end_a_batch`.
+
+**Cost.** A call with long lists takes more batches, each of which is atomic.

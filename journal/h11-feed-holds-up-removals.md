@@ -1,0 +1,15 @@
+# H11: The feed example held up removals
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** Deferred events were not retried while the input was idle, thousands of them delayed removals,
+and one refused upload ended the consumer.
+
+**Cause.** All deferred events were resent inside the loop over a blocking input, and only 409 was deferred.
+
+**Fix.** A thread reads the input. Events that get 409, 429 or 507 wait in groups, one event probes each
+group, and at most one retry runs between two new events. An invalid event is reported and skipped.
+
+**Tests.** `tests/python_client/test_feed_failures.py`.
+
+**Cost.** The example is twice as long.

@@ -1,0 +1,28 @@
+# L14: `import --as-uploads` undid acknowledged writes
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** It restored deleted images and overwrote newer ones, and versions made the redelivered events
+stale. Beside a pending bulk import, `--merchant-mode public` overrode that import's suspensions.
+
+**Cause.** The rows were plain uploads. Imported modes were compared only with the live rules.
+
+**Fix.** The command follows the log from its start, and skips each row whose image, product or merchant a
+client has written. Each upload carries the position up to which it was checked. From feature level 3 the
+log's override window also holds uploads and deletes, and the log rejects an upload that a later record
+overrides, so no race remains. Of two imports, the one that started later wins, which also fences a stalled
+run. The log refuses immediate imported state while a bulk import is pending.
+
+**Compatibility.** The manual promised that these uploads replace or restore images with the same IDs, and
+also that an import undoes no write. Both cannot hold for an image that a client wrote. The default now keeps
+the write, and `--overwrite` gives the other result.
+
+**Rejected.** A condition that no write at all has happened since the check: it would starve under load. A set
+of all written IDs: it grows with the log, so the command instead keeps one flag for each of its own IDs.
+
+**Tests.** `ImportedWriteTest.UploadIsRejectedIfAnUncheckedWriteOverridesARow`,
+`tests/integration/test_import_conflicts.py`. Two older tests expected a deleted image to return; they now
+expect that only with `--overwrite`.
+
+**Cost.** A third read of the files, a read of the log per 50 million rows, and a confirmation before each
+write. Log replicas copy each upload's image IDs into a window of 256 KiB. The command needs feature level 3.

@@ -1,0 +1,15 @@
+# W7: The feed example gave malformed events another meaning
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** `"excluded_regions": "DE"` excluded D and E, `"listed": "false"` relisted, and a null sequence
+always applied. `verify` missed another merchant, category or vector.
+
+**Cause.** The example converted values before the client could check them, and compared only image IDs.
+
+**Fix.** `check_event` validates every field and refuses unknown ones, for both commands. `verify` fetches
+each image.
+
+**Tests.** `tests/python_client/test_feed_failures.py`.
+
+**Cost.** `verify` sends one more request per image. Events with extra fields are refused.

@@ -1,0 +1,20 @@
+# W8: An old event beat a newer imported version
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** Events of version 5 that preceded the commit overrode an import of version 10, so delisted and
+deleted products were shown.
+
+**Cause.** An import is older than every write, whatever the versions say.
+
+**Fix.** The command compares its versions with each item's last versioned write, before and after it stages
+them, and fails if one is lower. Once they are staged, the log answers 409 to a lower version until the import
+ends. Files with lower versions than an earlier import's are refused too.
+
+**Rejected.** Letting the import win: its rows precede the event's masks, which every index has applied.
+Answering "stale" during the import: the event would be lost if the import were aborted.
+
+**Test.** `test_lower_version_and_default_mode_do_not_override_a_bulk_import`.
+
+**Cost.** The import fails until the feed has reached the snapshot, and a lagging consumer retries until the
+commit.
