@@ -11,6 +11,7 @@ namespace kestrel::cli {
 
 // Prints an error, and returns the exit code.
 inline int report_status(const Status& status) {
+  std::fflush(stdout);  // In a log of both streams, the error must be the last line.
   if (!status.ok()) fmt::print(stderr, "kestrel: {}\n", get_message(status));
   return status.ok() ? 0 : 1;
 }
