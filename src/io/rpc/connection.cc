@@ -15,6 +15,10 @@ namespace {
 constexpr auto kSlowLookupThreshold = std::chrono::seconds(1);
 // Covers the TCP and TLS handshakes, but not the name lookup.
 constexpr auto kSetupTimeout = std::chrono::milliseconds(2500);
+// For the TCP handshake with each address of a host but the last.
+constexpr auto kAddressTimeout = std::chrono::milliseconds(300);
+// A connection to a host's former address would otherwise last while some process there accepts it.
+constexpr auto kLookupInterval = std::chrono::seconds(3);
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxMessageBytes;
 
 // Without the user timeout, retransmission backoff would keep a connection silent for as long
@@ -53,8 +57,14 @@ void Connection::start_client(const std::string& address, std::string_view metho
   if (!parsed.ok()) return post_failure(get_message(parsed.status()));
   setup_timer_.schedule(make_deadline(kSlowLookupThreshold),
                         [address] { log_unreachable_peer(address, "the name lookup is slow"); });
-  lookup_.emplace(parsed->host, [&loop = get_loop(), weak_self = weak_from_this(),
-                                 port = parsed->port](const Result<IpAddresses>& addresses) {
+  look_up_host(*parsed);
+}
+
+void Connection::look_up_host(const Address& address) {
+  lookup_timer_.schedule(make_deadline(kLookupInterval),
+                         [this, address] { look_up_host(address); });
+  lookup_.emplace(address.host, [&loop = get_loop(), weak_self = weak_from_this(),
+                                 port = address.port](const Result<IpAddresses>& addresses) {
     loop.post_task([weak_self, port, addresses] {
       const std::shared_ptr<Connection> self = weak_self.lock();
       if (self && !self->is_closed_) self->handle_addresses(addresses, port);
@@ -79,6 +89,13 @@ void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uin
   used_addresses_ = *addresses;
   start_setup_timer();
   stream_.start_connecting(*addresses, port);
+  if (addresses->size() > 1) schedule_address_timeout();
+}
+
+void Connection::schedule_address_timeout() {
+  address_timer_.schedule(make_deadline(kAddressTimeout), [this] {
+    if (stream_.skip_address()) schedule_address_timeout();
+  });
 }
 
 void Connection::start_setup_timer() {
@@ -169,6 +186,8 @@ void Connection::send_frame(std::string_view frame) {
 void Connection::close() {
   is_closed_ = true;
   lookup_.reset();
+  lookup_timer_.cancel();
+  address_timer_.cancel();
   setup_timer_.cancel();
   stream_.close();
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "io/rpc/address.h"
 #include "io/rpc/credentials.h"
 #include "io/rpc/event_loop.h"
 #include "io/rpc/frame.h"
@@ -52,6 +53,10 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   Status check_role(const AccessPolicy::Predicate& is_allowed, std::string_view method_name) const;
 
  private:
+  // Repeats for as long as the connection is open.
+  void look_up_host(const Address& address);
+  // Moves to the next address whenever the current one stays silent.
+  void schedule_address_timeout();
   void handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port);
   bool is_client() const { return !served_method_name_.empty(); }
   Status check_server();
@@ -75,6 +80,8 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   // The size of the revocation list when it was last found not to contain the peer.
   std::size_t checked_revocation_count_ = 0;
   Timer setup_timer_;
+  Timer lookup_timer_{loop_};
+  Timer address_timer_{loop_};
   FrameHandler on_frame_;
   FailureHandler on_failure_;
   FrameDecoder decoder_;

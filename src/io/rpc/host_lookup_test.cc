@@ -28,6 +28,7 @@ struct DnsRecord {
   std::string address = "127.0.0.1";
   int error = 0;
   bool is_blocked = false;
+  std::string second_address = {};
 };
 
 class FakeDns {
@@ -149,6 +150,29 @@ TEST_F(HostLookupTest, ConnectionToOutdatedAddressIsReplaced) {
   EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
 }
 
+TEST_F(HostLookupTest, OpenConnectionFollowsAChangedAddress) {
+  ASSERT_OK(start_server("127.0.0.2", port));
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  const auto get_server_address = [&] {
+    return channel.call_and_wait(kGetAddress, {}, make_deadline(60s)).value_or(Text()).value();
+  };
+  EXPECT_EQ(get_server_address(), "127.0.0.1");
+  get_dns().set_record(host, {.address = "127.0.0.2"});
+  EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
+}
+
+TEST_F(HostLookupTest, SecondAddressIsUsedIfTheFirstIsSilent) {
+  // The kernel drops further connection attempts once a listener's backlog is full.
+  boost::asio::io_context context;
+  const Endpoint endpoint(boost::asio::ip::make_address("127.0.0.2"), port);
+  boost::asio::ip::tcp::acceptor listener(context, endpoint);
+  listener.listen(0);
+  boost::asio::ip::tcp::socket waiting_client(context);
+  waiting_client.connect(endpoint);
+  get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.1"});
+  EXPECT_EQ(call_host(host).value_or(Text()).value(), "127.0.0.1");
+}
+
 TEST_F(HostLookupTest, ResolveMajorityWaitsOnlyWhileALookupIsNeeded) {
   const std::string unknown_host = make_host_name();
   get_dns().set_record(unknown_host, {.error = EAI_NONAME});
@@ -184,5 +208,8 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
     return next(host, service, hints, result);
   }
   const auto record = kestrel::rpc::get_dns().find_record(host);
-  return record.error != 0 ? record.error : next(record.address.c_str(), service, hints, result);
+  if (record.error != 0) return record.error;
+  const int error = next(record.address.c_str(), service, hints, result);
+  if (error != 0 || record.second_address.empty()) return error;
+  return next(record.second_address.c_str(), service, hints, &(*result)->ai_next);
 }

@@ -241,10 +241,16 @@ void Stream::finish_connecting() {
     phase_ = Phase::kHandshaking;
     return update_watch();
   }
-  if (endpoints_.size() == 1) return record_failure(error_number);
+  if (!skip_address()) record_failure(error_number);
+}
+
+bool Stream::skip_address() {
+  if (phase_ != Phase::kConnecting || endpoints_.size() <= 1) return false;
   watch_.reset();
   endpoints_.erase(endpoints_.begin());
   connect_socket();
+  defer_event();  // Reports a failure.
+  return true;
 }
 
 void Stream::advance_handshake(Listener& listener) {

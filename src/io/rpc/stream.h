@@ -62,6 +62,8 @@ class Stream {
   void detach_listener();
   // Tries `addresses` in order.
   void start_connecting(const IpAddresses& addresses, std::uint16_t port);
+  // Abandons a TCP handshake for one with the next address. Returns false unless it has both.
+  bool skip_address();
   // Drops unsent output.
   void close();
 
