@@ -20,6 +20,16 @@ void toggle_bits(const SetWord& word, std::span<std::uint64_t> bitmap) {
   bitmap[word.get_index() / 2] ^= get_wide_bits(word);
 }
 
+// Calls visit(name) once for each region's set within the ascending `words`.
+template <typename Words, typename Visit>
+void visit_region_sets(const Words& words, const Visit& visit) {
+  std::optional<std::uint64_t> region_key;
+  for (const SetWord& word : words) {
+    if (word.get_kind() == kExcludingRegion && std::exchange(region_key, word.key) != word.key)
+      visit(SetName{kExcludingRegion, word.key});
+  }
+}
+
 }  // namespace
 
 void FilterResolver::add_version(LogPosition position, std::shared_ptr<const RuleSet> rules,
@@ -49,12 +59,31 @@ void FilterResolver::commit_staged_rules(LogPosition position) {
   differences_.swap(previous_->differences_);
 }
 
-void FilterResolver::index_rules(LogPosition position, std::shared_ptr<const RuleSet> rules) {
-  if (rules == rules_) return;
-  std::vector<SetWord> words = compute_difference(rules_ ? *rules_ : RuleSet(), *rules);
-  std::unique_lock lock(mutex_);
+void FilterResolver::resize_keyless_sets() {
   const std::size_t word_count = count_merchant_ordinals() / 64 + 1;
   for (std::vector<std::uint64_t>& bitmap : keyless_sets_) bitmap.resize(word_count);
+}
+
+void FilterResolver::index_first_rules(LogPosition position, const RuleSet& rules) {
+  visit_memberships(rules, [this](std::span<const SetWord> words) {
+    const std::lock_guard lock(mutex_);
+    resize_keyless_sets();
+    for (const SetWord& word : words) toggle_word(word);
+  });
+  visit_region_sets(keyed_sets_, [this](SetName region) { update_region_bitmap(region); });
+  const std::lock_guard lock(mutex_);
+  oldest_position_ = position;
+}
+
+void FilterResolver::index_rules(LogPosition position, std::shared_ptr<const RuleSet> rules) {
+  if (rules == rules_) return;
+  if (!rules_) {
+    rules_ = std::move(rules);
+    return index_first_rules(position, *rules_);
+  }
+  std::vector<SetWord> words = compute_difference(*rules_, *rules);
+  std::unique_lock lock(mutex_);
+  resize_keyless_sets();
   differences_.push_back({position, std::move(words)});
   Difference& difference = differences_.back();
   for (const SetWord& word : difference.words) {
@@ -64,12 +93,7 @@ void FilterResolver::index_rules(LogPosition position, std::shared_ptr<const Rul
     lock.lock();
   }
   lock.unlock();
-  std::optional<std::uint64_t> region_key;
-  for (const SetWord& word : difference.words) {
-    if (word.get_kind() == kExcludingRegion && std::exchange(region_key, word.key) != word.key)
-      update_region_bitmap({kExcludingRegion, word.key});
-  }
-  if (!rules_) expire_versions(position);
+  visit_region_sets(difference.words, [this](SetName region) { update_region_bitmap(region); });
   rules_ = std::move(rules);
 }
 

@@ -36,6 +36,10 @@ class FilterResolver {
   };
 
   void index_rules(LogPosition position, std::shared_ptr<const RuleSet> rules);
+  // Keeps no difference, which would be almost as large as the index.
+  void index_first_rules(LogPosition position, const RuleSet& rules);
+  // Requires the lock.
+  void resize_keyless_sets();
   void commit_staged_rules(LogPosition position);
   void toggle_word(const SetWord& word);
   void update_region_bitmap(SetName region);

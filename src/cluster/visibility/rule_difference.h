@@ -1,6 +1,8 @@
 // The rules as sets of merchants, and the difference between two versions of those sets.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <span>
 #include <string_view>
@@ -62,6 +64,11 @@ struct SetWord {
 // Returns the memberships that differ, as strictly ascending words, at a cost proportional to what
 // the versions do not share. Assigns an ordinal to each changed merchant.
 std::vector<SetWord> compute_difference(const RuleSet& old_rules, const RuleSet& new_rules);
+
+// The same for the difference from no rules, in parts of bounded size. Parts may repeat a word with
+// other bits.
+void visit_memberships(const RuleSet& rules,
+                       absl::FunctionRef<void(std::span<const SetWord>)> visit);
 
 // Returns the words of one set within `difference`.
 std::span<const SetWord> find_set_words(std::span<const SetWord> difference, SetName name);

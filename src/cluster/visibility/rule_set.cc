@@ -97,14 +97,16 @@ std::size_t export_items(const MerchantRule& rule, std::size_t first_item, std::
 }  // namespace
 
 std::shared_ptr<const RuleSet> RuleSet::apply_changes(const pb::VisibilityChanges& changes) const {
+  auto next = std::make_shared<RuleSet>(*this);
   std::vector<EntrySet::Edit> edits;
   for (const auto& [merchant_id, merchant_changes] : group_by_merchant(changes)) {
     const MerchantRule* old_rule = find_rule(merchant_id);
     auto rule = std::make_shared<MerchantRule>(
         fold_changes(old_rule != nullptr ? *old_rule : MerchantRule(), merchant_changes));
+    next->list_bytes_ += estimate_list_bytes(*rule);
+    if (old_rule != nullptr) next->list_bytes_ -= estimate_list_bytes(*old_rule);
     edits.push_back({{merchant_id, std::move(rule)}, /*is_insertion=*/true});
   }
-  auto next = std::make_shared<RuleSet>(*this);
   next->entries_.apply_edits(edits);
   return next;
 }

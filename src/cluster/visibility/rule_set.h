@@ -22,6 +22,16 @@ struct MerchantRule {
   RegionSet excluded_regions;  // Upper case.
 };
 
+// Estimates the memory of list items on a search node, which also indexes them by buyer.
+constexpr std::uint64_t estimate_list_bytes(std::uint64_t buyer_count, std::uint64_t region_count) {
+  return 31 * buyer_count + 64 * region_count;
+}
+inline std::uint64_t estimate_list_bytes(const MerchantRule& rule) {
+  return estimate_list_bytes(rule.approved_buyers.get_size() + rule.blocked_buyers.get_size(),
+                             rule.excluded_regions.get_size());
+}
+inline constexpr std::uint64_t kBytesPerMerchant = 160;
+
 // Immutable, so any thread reads it without locks. Versions share what did not change.
 class RuleSet {
  public:
@@ -45,6 +55,10 @@ class RuleSet {
   const MerchantRule* find_rule(MerchantId merchant_id) const;
   bool has_mode(MerchantId merchant_id) const;
   const EntrySet& get_entries() const { return entries_; }
+  // On a search node.
+  std::uint64_t estimate_memory_bytes() const {
+    return list_bytes_ + kBytesPerMerchant * entries_.get_size();
+  }
 
   // Appends changes that name a bounded number of merchants, buyers and regions, and returns the
   // next page's cursor. The cursor is 0 before the first page and after the last. Applying every
@@ -53,6 +67,7 @@ class RuleSet {
 
  private:
   EntrySet entries_;
+  std::uint64_t list_bytes_ = 0;
 };
 
 // The rules if the pending import commits. The commit makes this very pointer the live rules.

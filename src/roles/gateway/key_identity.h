@@ -3,10 +3,9 @@
 
 #include <absl/strings/ascii.h>
 
-#include "base/bytes.h"
 #include "base/fair_queue.h"
 #include "base/status.h"
-#include "cluster/proto/manifest.pb.h"
+#include "cluster/manifest/key_id.h"
 
 namespace kestrel::gateway {
 
@@ -17,7 +16,7 @@ inline std::string get_bearer_token(absl::string_view authorization) {
   return std::string(absl::StripLeadingAsciiWhitespace(authorization.substr(kBearerPrefix.size())));
 }
 
-inline ClientId get_client_id(const pb::ApiKey& key) { return compute_checksum(key.sha256()); }
+inline ClientId get_client_id(const pb::ApiKey& key) { return manifest::get_key_id(key); }
 
 inline Status make_revoked_key_error() {
   return absl::UnauthenticatedError("the key was revoked while the request was in progress");
@@ -30,10 +29,7 @@ inline bool is_revoked_key_error(const Status& status) {
 
 // Returns make_revoked_key_error() unless `manifest` holds the key.
 inline Status check_key_exists(const pb::Manifest& manifest, ClientId client_id) {
-  for (const pb::ApiKey& key : manifest.api_keys()) {
-    if (get_client_id(key) == client_id) return {};
-  }
-  return make_revoked_key_error();
+  return manifest::has_api_key(manifest, client_id) ? Status() : make_revoked_key_error();
 }
 
 }  // namespace kestrel::gateway

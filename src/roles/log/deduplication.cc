@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "cluster/manifest/feature_level.h"
+#include "cluster/manifest/key_id.h"
 
 namespace kestrel::log {
 namespace {
@@ -85,6 +86,32 @@ std::optional<pb::AppendResponse> KeyTable::find_response(
     }
   }
   return std::nullopt;
+}
+
+std::optional<pb::AppendResponse> KeyTable::find_revoked_response(
+    const pb::AppendIdentity& identity, const pb::Manifest& manifest) const {
+  if (manifest.feature_level() < manifest::kKeyRotationLevel) return std::nullopt;
+  const Hash128 hash = load_key(identity, 0);
+  std::optional<pb::AppendResponse> latest;
+  for (const auto& generation : generations_) {
+    std::vector<Hash128> keys = generation.keys->list_keys(hash[0]);
+    std::ranges::sort(keys);  // Every replica must choose the same of two writes at one position.
+    for (const Hash128& key : keys) {
+      const std::optional<AcceptedWrite> write = generation.keys->find_write(key);
+      if (write && write->fingerprint == identity.fingerprint() &&
+          !manifest::has_api_key(manifest, key[1] ^ hash[1]) &&
+          (!latest || latest->last_position() < write->last_position)) {
+        latest = make_response(identity, *write, generation.keys->find_stale_items(key));
+      }
+    }
+  }
+  return latest;
+}
+
+std::size_t KeyTable::get_charge() const {
+  std::size_t charge = size_;
+  for (const auto& generation : generations_) charge += generation.keys->get_stale_index_charge();
+  return charge;
 }
 
 void KeyTable::add_key(const pb::AppendIdentity& identity, const pb::AppendResponse& acceptance,

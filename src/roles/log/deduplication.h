@@ -37,6 +37,10 @@ class KeyTable {
   // Returns the response to a repeat of the key, if it is stored. A key that was added without its
   // owner, or below kKeyOwnerLevel, matches every owner.
   std::optional<pb::AppendResponse> find_response(const pb::AppendIdentity& identity) const;
+  // Returns the response to the latest equal write with this key whose owner `manifest` has
+  // revoked. That owner cannot retry, so its successor's request counts as the retry.
+  std::optional<pb::AppendResponse> find_revoked_response(const pb::AppendIdentity& identity,
+                                                          const pb::Manifest& manifest) const;
   void add_key(const pb::AppendIdentity& identity, const pb::AppendResponse& acceptance,
                TimeMs time_ms, std::uint32_t feature_level);
   void expire_keys(TimeMs time_ms);
@@ -48,6 +52,8 @@ class KeyTable {
   static constexpr std::chrono::minutes kMaxIdleDuration{10};
 
   std::size_t get_size() const { return size_; }
+  // get_size(), plus the memory of long lists of stale items, in keys.
+  std::size_t get_charge() const;
   SnapshotPart capture_snapshot() const;
   void restore_generation(const pb::KeyGeneration& stored);
 

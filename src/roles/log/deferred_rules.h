@@ -27,6 +27,7 @@ class DeferredRules {
   void set_applied_rules(RulesPointer rules, LogPosition position);
   // The rules without the queued changes.
   const visibility::RuleSet& get_applied_rules() const { return *applied_rules_; }
+  LogPosition get_applied_position() const { return applied_position_; }
 
  private:
   struct QueuedChanges {

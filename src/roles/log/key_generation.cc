@@ -13,7 +13,6 @@ constexpr std::size_t kKeysPerBucket = 4;
 
 KeyGeneration::KeyGeneration(const pb::KeyGeneration& stored) {
   const auto& values = stored.values();
-  writes_.reserve(values.size() / 4);
   for (int index = 0; index + 4 <= values.size(); index += 4) {
     writes_[{values[index], values[index + 1]}] = {values[index + 2], values[index + 3]};
   }
@@ -27,7 +26,7 @@ void KeyGeneration::pack_keys() {
   min_position_ = UINT64_MAX;
   for (const auto& [key, write] : writes_)
     min_position_ = std::min(min_position_, write.last_position);
-  // A key that follows an import's reservation of billions of positions stays in the hash table.
+  // A key that follows an import's reservation of billions of positions stays in the tree.
   const auto is_packable = [&](const AcceptedWrite& write) {
     return write.last_position - min_position_ <= UINT32_MAX;
   };
@@ -48,19 +47,33 @@ void KeyGeneration::pack_keys() {
   }
 }
 
+std::span<const KeyGeneration::PackedKey> KeyGeneration::get_bucket(const Hash128& key) const {
+  if (bucket_starts_.empty()) return {};
+  const std::size_t index = get_bucket_index(key);
+  return {packed_keys_.data() + bucket_starts_[index],
+          packed_keys_.data() + bucket_starts_[index + 1]};
+}
+
 std::optional<AcceptedWrite> KeyGeneration::find_write(const Hash128& key) const {
-  if (!bucket_starts_.empty()) {
-    const std::size_t bucket_index = get_bucket_index(key);
-    for (auto index = bucket_starts_[bucket_index]; index < bucket_starts_[bucket_index + 1];
-         ++index) {
-      const PackedKey& packed = packed_keys_[index];
-      if (packed.key_low == key[0] && packed.key_high == key[1]) {
-        return AcceptedWrite{packed.fingerprint, min_position_ + packed.position_offset};
-      }
+  for (const PackedKey& packed : get_bucket(key)) {
+    if (packed.key_low == key[0] && packed.key_high == key[1]) {
+      return AcceptedWrite{packed.fingerprint, min_position_ + packed.position_offset};
     }
   }
   const auto entry = writes_.find(key);
   return entry == writes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::vector<Hash128> KeyGeneration::list_keys(std::uint64_t key_low) const {
+  std::vector<Hash128> keys;
+  for (const PackedKey& packed : get_bucket({key_low, 0})) {
+    if (packed.key_low == key_low) keys.push_back({key_low, packed.key_high});
+  }
+  for (auto entry = writes_.lower_bound({key_low, 0});
+       entry != writes_.end() && entry->first[0] == key_low; ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
 }
 
 const StaleIndexes* KeyGeneration::find_stale_items(const Hash128& key) const {

@@ -4,6 +4,7 @@
 
 #include "cluster/proto/log_methods.h"
 #include "roles/log/feature_support.h"
+#include "roles/log/table_admission.h"
 #include "roles/log/write_admission.h"
 
 namespace kestrel::log {
@@ -55,10 +56,12 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
 Status LeaderService::record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection) {
   const replica::ReplicaStatus status = replica_.get_status();
   if (!status.is_leader) return absl::FailedPreconditionError("not the leader");
-  const std::uint32_t min_level =
-      std::max(kPreviousFeatureLevel, state_machine_.get_summary().state.manifest->feature_level());
+  const auto manifest = state_machine_.get_summary().state.manifest;
+  const std::uint32_t min_level = std::max(kPreviousFeatureLevel, manifest->feature_level());
   node.set_is_refused(node.feature_level() < min_level);
-  if (!node.is_refused()) pacer_.record_heartbeat(node, Clock::now());
+  if (!node.is_refused())
+    pacer_.record_heartbeat(remove_unserved_segments(node, *manifest), Clock::now());
+  rule_budget_.record_heartbeat(node, Clock::now());
   nodes_.record_heartbeat(status.term, std::move(node), std::move(connection), Clock::now());
   return {};
 }
@@ -165,20 +168,46 @@ void LeaderService::append_write(pb::AppendRequest request,
   }
   respond = pending_writes_.add_attempt(request.identity(), std::move(respond));
   if (!respond) return;
+  const Deadline deadline = clock_.get_deadline(request);
+  if (Clock::now() > deadline) {
+    return refuse_write(request.identity(), make_expired_rejection(), respond);
+  }
+  if (const auto rejection = check_table_capacity(summary, request))
+    return refuse_write(request.identity(), *rejection, respond);
+  if (!reserve_rule_memory(summary, request, respond)) return;
   const WriteCost cost = estimate_write_cost(request.write());
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();
   *command.mutable_write() = std::move(*request.mutable_write());
   std::string bytes = command.SerializeAsString();
-  const Deadline deadline = clock_.get_deadline(request);
-  if (Clock::now() > deadline)
-    return refuse_write(request.identity(), make_expired_rejection(), respond);
   if (pacer_.try_admit_write(cost, Clock::now()))
     return propose_write(std::move(bytes), request.identity(), cost, std::move(respond));
   replica_loop_.post_task([this, cost, deadline, identity = request.identity(),
                            bytes = std::move(bytes), respond = std::move(respond)]() mutable {
     queue_write(std::move(bytes), identity, cost, deadline, std::move(respond));
   });
+}
+
+bool LeaderService::reserve_rule_memory(const StateSummary& summary,
+                                        const pb::AppendRequest& request,
+                                        rpc::Callback<pb::AppendResponse>& respond) {
+  // The staged rules include the live ones.
+  const Result<std::uint64_t> byte_count =
+      rule_budget_.reserve_bytes(summary.staged_rules ? *summary.staged_rules : summary.rules,
+                                 request.write().change_visibility(), Clock::now());
+  if (const Status& status = byte_count.status(); !status.ok()) {
+    const auto outcome =
+        absl::IsUnavailable(status) ? pb::APPEND_OUTCOME_UPLOAD_LIMIT : pb::APPEND_OUTCOME_NO_SPACE;
+    refuse_write(request.identity(), make_rejection(outcome, get_message(status)), respond);
+    return false;
+  }
+  if (*byte_count == 0) return true;
+  respond = [this, byte_count = *byte_count, respond](Result<pb::AppendResponse> response) {
+    const bool is_accepted = response.ok() && response->outcome() == pb::APPEND_OUTCOME_ACCEPTED;
+    rule_budget_.finish_write(byte_count, is_accepted ? response->last_position() : 0);
+    respond(std::move(response));
+  };
+  return true;
 }
 
 void LeaderService::queue_write(std::string command, const pb::AppendIdentity& identity,

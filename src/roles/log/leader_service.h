@@ -7,6 +7,7 @@
 #include "roles/log/proposal_batcher.h"
 #include "roles/log/record_reader.h"
 #include "roles/log/request_pool.h"
+#include "roles/log/rule_budget.h"
 #include "roles/log/write_pacer.h"
 
 namespace kestrel::log {
@@ -26,6 +27,9 @@ class LeaderService {
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   Status record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
+  // Returns false after refusing the write. Otherwise makes `respond` end the reservation.
+  bool reserve_rule_memory(const StateSummary& summary, const pb::AppendRequest& request,
+                           rpc::Callback<pb::AppendResponse>& respond);
   // Requires the replica's loop.
   void queue_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
                    Deadline deadline, rpc::Callback<pb::AppendResponse> respond);
@@ -49,6 +53,7 @@ class LeaderService {
   const LeaderClock clock_;
   ProposalBatcher batcher_;
   WritePacer pacer_;
+  RuleBudget rule_budget_;
   PendingWrites pending_writes_;
   bool is_pacing_scheduled_ = false;  // Used only on the replica's loop.
   NodeTable nodes_;

@@ -130,7 +130,8 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
     const pb::AppendIdentity& identity) const {
   if (const auto* response = requests_.find_response(identity)) return *response;
   if (identity.key_hash().empty()) return std::nullopt;
-  return keys_.find_response(identity);
+  if (auto response = keys_.find_response(identity)) return response;
+  return keys_.find_revoked_response(identity, *state_.manifest);
 }
 
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
@@ -368,6 +369,7 @@ void LogStateMachine::publish_changes() {
                 staged_rules_,
                 versions_.get_size(),
                 versions_.get_view()};
+    summary_.key_charge = keys_.get_charge();
   }
   if (listener_) listener_(*entry_records_, state_.position);
   entry_records_ = std::make_shared<std::vector<pb::Record>>();

@@ -28,6 +28,7 @@ struct StateSummary {
   std::optional<DeferredRules> staged_rules = std::nullopt;
   std::size_t version_count = 0;
   VersionTable::View versions = {};
+  std::size_t key_charge = 0;  // See KeyTable::get_charge.
 };
 
 // Returns the rejection, if any.

@@ -25,6 +25,7 @@ constexpr auto kRemovalTimeout = 2500ms;
 // A write of medium priority waits this long before it uses the capacity above the window, so that
 // it does not starve smaller uploads.
 constexpr auto kPromotionDelay = 1500ms;
+constexpr auto kRelistingYieldDuration = 100ms;
 // A queue counts as overloaded for this long after a refusal. It exceeds both timeouts.
 constexpr auto kOverloadDuration = 3s;
 // Writes of low priority and the others each have this limit, beyond which their largest is
@@ -55,13 +56,6 @@ std::uint64_t count_list_items(const pb::VisibilityChanges& changes) {
 // A bulk edit takes long to commit, so it has the shorter timeout and no promotion delay.
 bool has_short_timeout(const WriteCost& cost) {
   return cost.priority == Priority::kLow || cost.rule_priority == Priority::kLow;
-}
-
-// Returns the priority that applies after waiting for `wait_duration`.
-Priority get_priority(const WriteCost& cost, Clock::duration wait_duration, bool is_overloaded) {
-  const bool is_delayed = cost.priority == Priority::kMedium && !has_short_timeout(cost) &&
-                          wait_duration < kPromotionDelay && !is_overloaded;
-  return is_delayed ? Priority::kLow : cost.priority;
 }
 
 // Equal for writes that need the same capacity.
@@ -95,8 +89,34 @@ WriteCost estimate_write_cost(const pb::Write& write) {
   return cost;
 }
 
+pb::NodeStatus remove_unserved_segments(pb::NodeStatus status, const pb::Manifest& manifest) {
+  if (status.segments().empty()) return status;
+  absl::flat_hash_set<SegmentId> unserved_ids;
+  for (const pb::SegmentStatus& segment : status.segments())
+    unserved_ids.insert(segment.segment_id());
+  const bool is_hot = status.role() == get_tier_name(Tier::kHot);
+  for (const pb::Partition& partition : (is_hot ? manifest.hot() : manifest.cold()).partitions()) {
+    for (const auto& segment : partition.segments()) unserved_ids.erase(segment.id());
+  }
+  auto& segments = *status.mutable_segments();
+  segments.erase(std::remove_if(segments.begin(), segments.end(),
+                                [&](const pb::SegmentStatus& segment) {
+                                  return unserved_ids.contains(segment.segment_id());
+                                }),
+                 segments.end());
+  return status;
+}
+
 bool WritePacer::is_overloaded(const WriteCost& cost, Clock::time_point now) const {
   return now - last_refusal_times_[get_queue_index(cost)] < kOverloadDuration;
+}
+
+Priority WritePacer::get_priority(const WriteCost& cost, Clock::duration wait_duration,
+                                  Clock::time_point now) const {
+  if (cost.relisted_products && now < relistings_yield_until_) return Priority::kLow;
+  const bool is_delayed = cost.priority == Priority::kMedium && !has_short_timeout(cost) &&
+                          wait_duration < kPromotionDelay && !is_overloaded(cost, now);
+  return is_delayed ? Priority::kLow : cost.priority;
 }
 
 bool WritePacer::has_capacity(const WriteCost& cost, Priority priority,
@@ -125,7 +145,7 @@ bool WritePacer::try_admit_write(const WriteCost& cost, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
   const bool is_next = cost.priority == Priority::kHigh || waiting_writes_.empty() ||
                        get_size(cost) < waiting_writes_.begin()->first;
-  if (!is_next || !has_capacity(cost, get_priority(cost, 0s, is_overloaded(cost, now)), now) ||
+  if (!is_next || !has_capacity(cost, get_priority(cost, 0s, now), now) ||
       check_toggle(cost, now)) {
     return false;
   }
@@ -195,8 +215,10 @@ void WritePacer::decide_waiting_writes(Clock::time_point now) {
   for (auto entry = waiting_writes_.begin(); entry != waiting_writes_.end();) {
     WaitingWrite& write = entry->second;
     const Clock::duration wait_duration = now - write.submitted_at;
-    const bool is_admitted =
-        may_admit(write, get_priority(write.cost, wait_duration, is_overloaded(write.cost, now)));
+    const Priority priority = get_priority(write.cost, wait_duration, now);
+    const bool is_admitted = may_admit(write, priority);
+    if (!is_admitted && priority == Priority::kMedium && write.cost.rule_work == 0)
+      relistings_yield_until_ = now + kRelistingYieldDuration;
     const auto timeout = has_short_timeout(write.cost) ? kLowPriorityTimeout : kRemovalTimeout;
     if (!is_admitted && wait_duration < timeout) {
       ++entry;

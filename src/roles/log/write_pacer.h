@@ -28,6 +28,10 @@ struct WriteCost {
 
 WriteCost estimate_write_cost(const pb::Write& write);
 
+// Removes the segments that `manifest` does not serve. A lagging node still reports replaced ones,
+// and would count as their only replica.
+pb::NodeStatus remove_unserved_segments(pb::NodeStatus status, const pb::Manifest& manifest);
+
 // Admits writes no faster than the nodes apply them, the smallest first, so that a burst neither
 // costs searches a tier nor delays other clients' removals. A write that finds no capacity waits
 // for a limited time and is then refused. While that happens, the newest of equal writes goes
@@ -57,8 +61,11 @@ class WritePacer {
     std::optional<std::uint64_t> awaited_work = std::nullopt;  // If it was last found a toggle.
   };
 
-  // The next four methods require mutex_.
+  // The next five methods require mutex_.
   bool is_overloaded(const WriteCost& cost, Clock::time_point now) const;
+  // Returns the priority that applies after waiting for `wait_duration`.
+  Priority get_priority(const WriteCost& cost, Clock::duration wait_duration,
+                        Clock::time_point now) const;
   bool has_capacity(const WriteCost& cost, Priority priority, Clock::time_point now) const;
   // Returns the awaited work if the write is a toggle that must wait.
   std::optional<std::uint64_t> check_toggle(const WriteCost& cost, Clock::time_point now);
@@ -69,6 +76,8 @@ class WritePacer {
   ApplyBacklog rule_backlog_;
   ToggleTracker toggles_;
   std::multimap<std::uint64_t, WaitingWrite> waiting_writes_;  // By size.
+  // Until then, small relistings have low priority, because a larger removal found no capacity.
+  Deadline relistings_yield_until_;
   // Of low priority, and of the others.
   std::array<std::uint64_t, 2> waiting_charges_{};
   std::array<Clock::time_point, 2> last_refusal_times_{};

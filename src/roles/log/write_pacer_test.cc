@@ -27,6 +27,7 @@ class WritePacerTest : public testing::Test {
     std::uint64_t unlinked_row_count = 0;
     std::uint64_t retained_row_change_count = 0;
     LogPosition position = 0;
+    SegmentId hot_segment_id = 1;
   };
 
   struct Client {
@@ -58,9 +59,12 @@ class WritePacerTest : public testing::Test {
     (*status.mutable_metrics())["retained_row_changes"] = node.retained_row_change_count;
     if (node.role == "gateway") return pacer_.record_heartbeat(status, now_);
     pb::SegmentStatus& segment = *status.add_segments();
-    segment.set_segment_id(node.role == "hot" ? 1 : 2);
+    segment.set_segment_id(node.role == "hot" ? node.hot_segment_id : 2);
     segment.set_is_ready(node.is_serving);
-    pacer_.record_heartbeat(status, now_);
+    pb::Manifest manifest;
+    manifest.mutable_hot()->add_partitions()->add_segments()->set_id(1);
+    manifest.mutable_cold()->add_partitions()->add_segments()->set_id(2);
+    pacer_.record_heartbeat(remove_unserved_segments(status, manifest), now_);
   }
 
   // Each client sends its next write in the step after the decision. Sets max_backlog_.
@@ -317,6 +321,25 @@ TEST_F(WritePacerTest, RemovalsAndRuleChangesOutrankUploadsAndRelistings) {
   EXPECT_EQ(estimate_write_cost(write).priority, Priority::kMedium);
   write.mutable_update_manifest();
   EXPECT_EQ(estimate_write_cost(write).work, 0);
+}
+
+TEST_F(WritePacerTest, SmallRelistingsDoNotStarveALargerDelete) {
+  nodes_ = {{"hot", 10'000}};
+  pb::Write relisting;
+  for (ProductId id = 0; id < 10; ++id) relisting.mutable_relist_products()->add_ids(id);
+  clients_.resize(500, {estimate_write_cost(relisting)});
+  run_clients(3s);
+  const Client& remover = clients_.emplace_back(Client{{1000, Priority::kMedium}});
+  run_clients(10s);
+  EXPECT_GT(remover.admitted_count, 2);
+  EXPECT_EQ(remover.refused_count, 0);
+}
+
+TEST_F(WritePacerTest, LaggingReplicaOfAReplacedSegmentDelaysNothing) {
+  nodes_ = {{"hot", 1'000'000}, {.role = "hot", .work_per_s = 100, .hot_segment_id = 3}};
+  clients_.resize(1, {kUpload});
+  run_clients(10s);
+  EXPECT_EQ(count_refusals(), 0);
 }
 
 }  // namespace
