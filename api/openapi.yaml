@@ -479,13 +479,14 @@ components:
         mode: {$ref: "#/components/schemas/Mode"}
         approved_buyers: {$ref: "#/components/schemas/BuyerIds"}
         blocked_buyers: {$ref: "#/components/schemas/BuyerIds"}
-        excluded_regions: {$ref: "#/components/schemas/Regions"}
+        excluded_regions: {type: array, items: {$ref: "#/components/schemas/Region"}}
     Rules:
       type: object
       additionalProperties: false
       required: [mode]
       properties:
         <<: *rules
+        excluded_regions: {$ref: "#/components/schemas/Regions"}
         version: {$ref: "#/components/schemas/Version"}
     Saved:
       type: object

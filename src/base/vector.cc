@@ -39,24 +39,23 @@ Result<Vector> normalize_vector(std::span<const double> components) {
     return make_error(StatusCode::kInvalidArgument, "expected {} numbers, got {}", kDimension,
                       components.size());
   }
-  double squared_norm = 0;
+  double max_magnitude = 0;
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
     if (!std::isfinite(components[axis])) {
       return make_error(StatusCode::kInvalidArgument, "component {} is not finite", axis);
     }
-    squared_norm += components[axis] * components[axis];
+    max_magnitude = std::max(max_magnitude, std::abs(components[axis]));
   }
-  if (squared_norm < std::numeric_limits<double>::min()) {
-    return make_error(StatusCode::kInvalidArgument, "norm is zero");
-  }
-  if (squared_norm > std::numeric_limits<float>::max()) {
-    return make_error(StatusCode::kInvalidArgument, "squared norm {} overflows float32",
-                      squared_norm);
-  }
+  if (max_magnitude == 0) return make_error(StatusCode::kInvalidArgument, "norm is zero");
+  // A power of two changes no rounding, and keeps the squares within the range of a double.
+  const double scale = std::ldexp(1.0, -std::max(std::ilogb(max_magnitude), -1000));
+  double squared_norm = 0;
+  for (const double component : components)
+    squared_norm += (component * scale) * (component * scale);
   const double norm = std::sqrt(squared_norm);
   Vector vector;
   for (std::size_t axis = 0; axis < kDimension; ++axis) {
-    vector[axis] = static_cast<float>(components[axis] / norm);
+    vector[axis] = static_cast<float>(components[axis] * scale / norm);
   }
   return vector;
 }

@@ -18,7 +18,7 @@ using Vector = std::array<float, kDimension>;
 using HalfVector = std::array<std::uint16_t, kDimension>;
 
 // Scales `components` to unit length. Returns kInvalidArgument unless there are kDimension finite
-// components whose squared norm is non-zero and within the float32 range.
+// components that are not all zero.
 Result<Vector> normalize_vector(std::span<const double> components);
 
 // Rounds to nearest, ties to even. Requires components in [-1, 1].

@@ -29,13 +29,13 @@ TEST(VectorTest, EncodingRoundsToNearestWithTiesToEven) {
 }
 
 TEST(VectorTest, NormalizesAnyRepresentableScale) {
-  for (const double component : {1e-30, 3.0, 1e15}) {
+  for (const double component : {1e-320, 1e-170, 1e-30, 3.0, 1e15, 1e39, 1e308}) {
     EXPECT_EQ(normalize_vector(std::vector(kDimension, component)).value()[0], 0.125F);
   }
 }
 
 TEST(VectorTest, RejectsInvalidComponentsAndSizes) {
-  for (const double component : {0.0, 1e30, 1e39, HUGE_VAL, std::nan("")}) {
+  for (const double component : {0.0, HUGE_VAL, std::nan("")}) {
     EXPECT_FALSE(normalize_vector(std::vector(kDimension, component)).ok()) << component;
   }
   EXPECT_FALSE(normalize_vector(std::vector(kDimension - 1, 1.0)).ok());

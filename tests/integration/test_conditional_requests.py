@@ -37,6 +37,7 @@ def gateway(module_cluster):
         ("POST", "/v1/images/delete", {"image_ids": [5]}, ("If-Match", TAG), 412),
         ("POST", "/v1/products/delist", {"product_ids": [5]}, ("If-Match", "*"), 412),
         ("DELETE", "/v1/admin/keys/kept", None, ("If-Match", TAG), 412),
+        ("DELETE", "/v1/admin/keys/kept", None, ("If-Match", "*"), 412),
         ("DELETE", "/v1/admin/keys/kept", None, ("If-None-Match", "*"), 412),
     ],
 )

@@ -108,6 +108,11 @@ def test_wrong_key_raises_api_error(module_cluster):
         Client(module_cluster.gateway.url, "wrong").count_images()
 
 
+def test_wrong_base_url_is_not_reported_as_a_missing_image(module_cluster):
+    with pytest.raises(ApiError, match="no endpoint"):
+        Client(module_cluster.gateway.url + "/v1", module_cluster.admin_key).get_image(1)
+
+
 def test_upload_survives_the_restart_of_each_gateway(cluster):
     client = create_client(cluster)
     ids = np.arange(len(VECTORS))

@@ -276,7 +276,8 @@ class Client:
         try:
             return self._send_get(path, min_log_position=min_log_position)
         except ApiError as error:
-            if error.code == "not_found":
+            # A wrong base URL gets the same code.
+            if error.code == "not_found" and "no endpoint" not in str(error):
                 return None
             raise
 

@@ -16,12 +16,10 @@ constexpr std::uint64_t kMinWaitedRoundCount = 16;
 constexpr auto kRefusalInterval = 250us;
 // Applies while requests wait only for this loop's CPU time.
 constexpr auto kSaturatedRefusalInterval = 600us;
-// A new connection costs more than a refusal. So once a client has disconnected while it awaited a
-// refusal, refusals are sent within kFastRefusalDelay, which keeps the whole wait below a client
-// timeout of 1 s. This ends after kFastRefusalDuration in which the usual rate was enough.
-constexpr auto kFastRefusalDuration = 10s;
-constexpr Clock::duration kFastRefusalDelay = 700ms;
-constexpr Clock::duration kMinRefusalInterval = 100us;
+// Pacing delays the refusal of a request other than a read by at most this long.
+constexpr auto kMaxRefusalDelay = 700ms;
+// A read behind fewer requests, which nothing else holds back, starts within a round or two.
+constexpr std::size_t kMinBacklogCount = 64;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
 // Except for uploads, a client may always have this many requests in progress, so that its
@@ -40,13 +38,35 @@ void AdmissionQueue::add_request(std::shared_ptr<Connection> connection) {
   const Flow flow = connection->get_flow();
   ClassState& state = get_state(flow.request_class);
   const Clock::time_point now = connection->get_request().received_at;
+  if (is_read(flow.request_class) &&
+      (state.waiting.get_size() >= kMinBacklogCount || !can_start(flow))) {
+    schedule_early_refusal(connection);
+  }
   state.waiting.push_item(flow.client_id, {std::move(connection), round_number_}, now);
   if (can_start(flow) || !is_tick_scheduled_) schedule_round();
 }
 
 void AdmissionQueue::add_refusal(std::shared_ptr<Connection> connection) {
-  refusals_.push_back(std::move(connection));
+  const Deadline deadline = get_refusal_deadline(*connection);
+  const Clock::time_point received_at = connection->get_request().received_at;
+  refusals_.emplace(deadline, Refusal{std::move(connection), received_at});
   if (!is_tick_scheduled_) schedule_round();
+}
+
+Deadline AdmissionQueue::get_refusal_deadline(const Connection& connection) const {
+  if (!is_read(connection.get_flow().request_class)) return make_deadline(kMaxRefusalDelay);
+  const Request& request = connection.get_request();
+  return request.received_at + handler_.get_read_timeout(request) * 3 / 4;
+}
+
+void AdmissionQueue::schedule_early_refusal(const std::shared_ptr<Connection>& connection) {
+  const Clock::time_point received_at = connection->get_request().received_at;
+  const Clock::duration timeout = get_refusal_deadline(*connection) - received_at;
+  if (timeout >= limits_.read_queue_timeout) return;
+  loop_.post_after(timeout, [weak_connection = std::weak_ptr(connection), received_at] {
+    const std::shared_ptr<Connection> current = weak_connection.lock();
+    if (current && current->is_waiting(received_at)) current->shed_request();
+  });
 }
 
 void AdmissionQueue::record_reservation(const Connection& connection) {
@@ -129,7 +149,8 @@ bool AdmissionQueue::start_requests(RequestClass request_class) {
     absl::erase_if(state.paused_until,
                    [&](const auto& pause) { return pause.second <= start_time; });
   while (const auto entry = state.waiting.pop_entry(start_time, get_usage)) {
-    if (entry->item.connection->is_waiting()) start_request(*entry->item.connection);
+    if (entry->item.connection->is_waiting(entry->enqueued_at))
+      start_request(*entry->item.connection);
     if (Clock::now() - start_time > kClassTimeSlice) return !state.waiting.is_empty();
   }
   return false;
@@ -141,24 +162,19 @@ void AdmissionQueue::expire_requests(RequestClass request_class, Clock::time_poi
   get_state(request_class).waiting.take_oldest_entries([&](auto& entry) {
     const bool is_expired = now - entry.enqueued_at > timeout &&
                             round_number_ - entry.item.round_number >= kMinWaitedRoundCount;
-    if (is_expired) refusals_.push_back(std::move(entry.item.connection));
+    if (is_expired && entry.item.connection->is_waiting(entry.enqueued_at))
+      add_refusal(std::move(entry.item.connection));
     return is_expired;
   });
 }
 
 void AdmissionQueue::send_refusals(Clock::duration interval, Clock::time_point now) {
-  if (now < fast_refusals_until_ && std::ssize(refusals_) * interval > kFastRefusalDelay) {
-    interval = std::max(kFastRefusalDelay / std::ssize(refusals_), kMinRefusalInterval);
-    fast_refusals_until_ = now + kFastRefusalDuration;
-  }
   next_refusal_at_ = std::max(next_refusal_at_, now - kMaxRefusalBurst);
-  for (; !refusals_.empty() && next_refusal_at_ <= now; refusals_.pop_front()) {
-    if (!refusals_.front()->is_waiting()) {
-      fast_refusals_until_ = now + kFastRefusalDuration;
-      continue;
-    }
-    refusals_.front()->shed_request();
-    next_refusal_at_ += interval;
+  while (!refusals_.empty() && std::min(next_refusal_at_, refusals_.begin()->first) <= now) {
+    const Refusal refusal = std::move(refusals_.extract(refusals_.begin()).mapped());
+    if (!refusal.connection->is_waiting(refusal.received_at)) continue;
+    refusal.connection->shed_request();
+    next_refusal_at_ = std::min(next_refusal_at_, now) + interval;
   }
 }
 

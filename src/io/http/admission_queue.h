@@ -2,7 +2,7 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <map>
 
 #include "io/http/server.h"
 
@@ -15,7 +15,7 @@ namespace kestrel::http {
 // - Classes take turns. Within a class, the client with the fewest requests in progress is next.
 // - After a body that blocked the loop for long, its flow pauses for as long again.
 // - Refusals are paced. Each costs a third of a search, and a connection that awaits one sends
-//   nothing, so pacing bounds their share of the CPU at any offered load.
+//   nothing. Pacing never delays a refusal beyond three quarters of a read's timeout.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
  public:
   AdmissionQueue(const LoopHandler& loop_handler, const Limits& limits)
@@ -37,6 +37,10 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
     std::shared_ptr<Connection> connection;
     std::uint64_t round_number;
   };
+  struct Refusal {
+    std::shared_ptr<Connection> connection;
+    Clock::time_point received_at;
+  };
   struct ClassState {
     // Serving thousands of connections in rotation would find each one's state outside the caches.
     FairQueue<WaitingRequest> waiting{/*max_fifo_delay=*/std::chrono::milliseconds(150),
@@ -47,6 +51,9 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   };
 
   ClassState& get_state(RequestClass request_class);
+  Deadline get_refusal_deadline(const Connection& connection) const;
+  // For a read whose refusal is due before the queue's timeout.
+  void schedule_early_refusal(const std::shared_ptr<Connection>& connection);
   bool can_start(const Flow& flow);
   void start_request(Connection& connection);
   void schedule_round();
@@ -61,9 +68,8 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   Handler& handler_;
   const Limits limits_;
   std::array<ClassState, kRequestClasses.size()> classes_;
-  std::deque<std::shared_ptr<Connection>> refusals_;
+  std::multimap<Deadline, Refusal> refusals_;  // By get_refusal_deadline().
   Clock::time_point next_refusal_at_;
-  Deadline fast_refusals_until_;
   std::uint64_t round_number_ = 0;
   bool is_round_scheduled_ = false;
   bool is_tick_scheduled_ = false;

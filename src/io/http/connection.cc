@@ -57,6 +57,7 @@ void Connection::begin_request() {
   parser.header_limit(limits_.max_header_bytes);
   parser.body_limit(limits_.max_body_bytes);
   flow_ = {};
+  header_bytes_ = 0;
   enter_phase(Phase::kIdle, has_slot() ? limits_.idle_timeout : limits_.header_timeout);
   parse_input();
   if (input_.size() == 0) InputBuffers::release_storage(input_);
@@ -79,7 +80,11 @@ void Connection::parse_input() {
     if (input_.size() == 0) return wait_for_input();
     if (phase_ == Phase::kIdle) enter_phase(Phase::kHeaders, limits_.header_timeout);
     error_code error;
-    input_.consume(parser.put(input_.cdata(), error));
+    const std::size_t byte_count = parser.put(input_.cdata(), error);
+    input_.consume(byte_count);
+    // Beast applies its limit to each call.
+    if (phase_ == Phase::kHeaders && (header_bytes_ += byte_count) > limits_.max_header_bytes)
+      error = beast_http::error::header_limit;
     if (error == beast_http::error::need_more) {
       // Beast does not limit chunk extensions and trailers.
       if (input_.size() <= limits_.max_header_bytes) return wait_for_input();

@@ -55,6 +55,10 @@ class Connection final : public rpc::Stream::Listener,
 
   // Whether a complete request awaits start_handler() or shed_request().
   bool is_waiting() const { return phase_ == Phase::kWaiting && !is_closed_; }
+  // The same for one request of this connection.
+  bool is_waiting(Clock::time_point received_at) const {
+    return is_waiting() && request_.received_at == received_at;
+  }
   void start_handler();
   // Responds with 429.
   void shed_request();
@@ -106,7 +110,8 @@ class Connection final : public rpc::Stream::Listener,
   Flow flow_;
   std::function<void()> cancel_;
   std::optional<RequestParser> parser_;
-  ResponseWriter response_;  // What is not yet written to the stream.
+  std::size_t header_bytes_ = 0;  // That the parser has consumed.
+  ResponseWriter response_;       // What is not yet written to the stream.
   MemoryBudget::ReservationPointer body_reservation_;
   std::size_t reserved_body_bytes_ = 0;
   MemoryBudget::ReservationPointer response_reservation_;

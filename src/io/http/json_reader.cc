@@ -196,9 +196,15 @@ std::size_t JsonValue::read_choice(std::span<const std::string_view> choices) co
 absl::Time JsonValue::read_time() const {
   const std::string text(read_string());
   absl::Time time;
-  // Abseil also accepts "infinite-future" and years of any length.
-  const bool has_year = text.size() > 4 && text[4] == '-' && absl::ascii_isdigit(text[0]);
-  if (!has_year || !absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+  // Abseil also accepts "infinite-future", fields of any length, and text after a null byte.
+  constexpr std::string_view kPattern = "0000-00-00T00:00:00";
+  const auto classify_character = [](char character) {
+    return absl::ascii_isdigit(character) ? '0' : absl::ascii_toupper(character);
+  };
+  const bool has_valid_form =
+      text.find('\0') == std::string::npos &&
+      std::ranges::equal(text.substr(0, kPattern.size()), kPattern, {}, classify_character);
+  if (!has_valid_form || !absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
     report_error("expected an RFC 3339 time, such as 2027-01-08T19:00:00Z");
   }
   return time;

@@ -20,5 +20,14 @@ TEST(JsonReaderTest, SearchForAnInvalidTokenIsBounded) {
   EXPECT_THAT(get_parse_error(text + "NaN]}"), testing::StartsWith("body: invalid JSON"));
 }
 
+TEST(JsonReaderTest, TimeHasTheFieldsOfRfc3339) {
+  const auto is_valid = [](const std::string& text) {
+    return JsonReader().read_document(text, [](const JsonValue& value) { value.read_time(); }).ok();
+  };
+  EXPECT_TRUE(is_valid(R"("2027-01-01t00:00:00.5+01:00")"));
+  EXPECT_FALSE(is_valid(R"("2027-1-1T0:0:0Z")"));
+  EXPECT_FALSE(is_valid(R"("2027-01-01T00:00:00Z\u0000x")"));
+}
+
 }  // namespace
 }  // namespace kestrel::http

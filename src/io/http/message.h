@@ -124,6 +124,10 @@ class Handler {
   virtual std::optional<Response> check_headers(const Request& /*request*/) { return {}; }
   // While this is false, the client's reads wait.
   virtual bool can_start_read(ClientId /*client_id*/) { return true; }
+  // The time within which a read that waits must be answered.
+  virtual Clock::duration get_read_timeout(const Request& /*request*/) {
+    return std::chrono::hours(1);
+  }
   virtual void handle_request(Exchange exchange) = 0;
   // Runs before each part of a response to a request with a key. False closes the connection.
   virtual bool can_continue_response(const Flow& /*flow*/) { return true; }

@@ -61,12 +61,15 @@ class OverloadTest : public HttpServerTest {
     ++held_count;
   }
 
+  Clock::duration get_read_timeout(const Request&) override { return read_timeout; }
+
   void release_writes() {
     loops[0].run_and_wait([this] {
       for (const Exchange& exchange : std::exchange(held_writes, {})) exchange.send_response({});
     });
   }
 
+  Clock::duration read_timeout = 2h;
   std::atomic<int> held_count = 0;
   std::atomic<int> cancelled_count = 0;
   // Used on the loop.
@@ -188,6 +191,14 @@ TEST_F(OverloadTest, WriteKeepsItsWindowAfterItsConnectionIsReset) {
   expect_status("/write", "a", 429);
   release_writes();
   expect_status("/write", "a", 200);
+}
+
+TEST_F(OverloadTest, ReadIsRefusedWithinItsOwnTimeout) {
+  allows_reads = false;
+  options.limits.read_queue_timeout = 1h;
+  read_timeout = 20ms;
+  const tcp::socket socket = send_text(make_request("/read", "a"));
+  EXPECT_TRUE(wait_until([&] { return shed_count == 1; }));
 }
 
 }  // namespace

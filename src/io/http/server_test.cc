@@ -1,6 +1,7 @@
 #include "io/http/server.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
@@ -99,6 +100,14 @@ TEST_F(HttpServerTest, ManySmallHeadersGet431) {
   while (headers.size() < 40'000) headers += "X: y\r\n";
   EXPECT_THAT(exchange_text(open_connection(), make_headers(0, headers + "Connection: close\r\n")),
               StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpServerTest, HeadersJustOverTheLimitGet431) {
+  EXPECT_THAT(
+      exchange_text(open_connection(),
+                    make_headers(0, "X: " + std::string(options.limits.max_header_bytes - 30, 'x') +
+                                        "\r\nConnection: close\r\n")),
+      StartsWith("HTTP/1.1 431"));
 }
 
 TEST_F(HttpServerTest, MalformedRequestGets400) {
@@ -239,18 +248,30 @@ TEST_F(HttpsServerTest, OldestSilentHandshakeIsDroppedForANewOne) {
   EXPECT_EQ(exchange_text(silent_clients[0], ""), "");
 }
 
-TEST_F(HttpsServerTest, HandshakesOfOneAddressDoNotDisplaceThoseOfAnother) {
-  options.limits.header_timeout = 1h;
-  options.limits.min_overflow_count = options.limits.max_connections = 2;
-  const tcp::endpoint endpoint = open_connection().remote_endpoint();
-  tcp::socket other_client(client_context, {boost::asio::ip::make_address("127.0.0.2"), 0});
-  other_client.connect(endpoint);
-  std::vector<tcp::socket> silent_clients;
-  while (silent_clients.size() < 20) silent_clients.push_back(open_connection());
-  EXPECT_EQ(exchange_text(silent_clients[10], ""), "");
-  char byte = 0;
-  EXPECT_EQ(::recv(other_client.native_handle(), &byte, 1, MSG_DONTWAIT), -1);
-  EXPECT_EQ(errno, EAGAIN);
+class HandshakeFloodTest : public HttpsServerTest {
+ protected:
+  // Returns whether a handshake from `host` stays open while 127.0.0.1 exceeds the limit.
+  bool survives_flood(const char* host) {
+    options.limits.header_timeout = 1h;
+    options.limits.min_overflow_count = options.limits.max_connections = 2;
+    const tcp::endpoint endpoint = open_connection().remote_endpoint();
+    tcp::socket client(client_context, {boost::asio::ip::make_address(host), 0});
+    client.connect(endpoint);
+    std::vector<tcp::socket> silent_clients;
+    while (silent_clients.size() < 20) silent_clients.push_back(open_connection());
+    EXPECT_EQ(exchange_text(silent_clients[10], ""), "");
+    char byte = 0;
+    return ::recv(client.native_handle(), &byte, 1, MSG_DONTWAIT) == -1 && errno == EAGAIN;
+  }
+};
+
+TEST_F(HandshakeFloodTest, DisplacesNoHandshakeOfAnotherAddress) {
+  EXPECT_TRUE(survives_flood("127.0.0.2"));
+}
+
+TEST_F(HandshakeFloodTest, KnownIssueDisplacesHandshakesOfItsOwnAddress) {
+  const bool is_open = survives_flood("127.0.0.1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
 TEST_F(HttpsServerTest, ChangedCertificateIsServedAndOpenConnectionsSurvive) {

@@ -5,6 +5,7 @@
 
 #include "base/secrets.h"
 #include "cluster/manifest/scopes.h"
+#include "roles/gateway/api_values.h"
 #include "roles/gateway/endpoints.h"
 #include "roles/gateway/preconditions.h"
 
@@ -43,6 +44,10 @@ std::optional<http::Response> ApiHandler::check_headers(const http::Request& req
 
 bool ApiHandler::can_start_read(ClientId client_id) {
   return worker_.reads.get_coordinator().can_start_read(client_id, Clock::now());
+}
+
+Clock::duration ApiHandler::get_read_timeout(const http::Request& request) {
+  return scan_timeout(request.body).value_or(query::kDefaultReadTimeout);
 }
 
 bool ApiHandler::can_continue_response(const http::Flow& flow) {

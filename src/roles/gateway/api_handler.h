@@ -16,6 +16,7 @@ class ApiHandler final : public http::Handler {
   http::Flow classify_request(const http::Request& request) override;
   std::optional<http::Response> check_headers(const http::Request& request) override;
   bool can_start_read(ClientId client_id) override;
+  Clock::duration get_read_timeout(const http::Request& request) override;
   bool can_continue_response(const http::Flow& flow) override;
   void handle_request(http::Exchange exchange) override;
   void record_shed_request(const http::Request& request) override;

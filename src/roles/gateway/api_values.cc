@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <charconv>
 #include <limits>
 
 #include "cluster/visibility/region.h"
@@ -46,6 +47,19 @@ std::string read_region(const http::JsonValue& value) {
   }
   absl::AsciiStrToUpper(&region);
   return region;
+}
+
+std::optional<Clock::duration> scan_timeout(std::string_view body) {
+  constexpr std::string_view kKey = "\"timeout_ms\"";
+  constexpr std::size_t kMaxScannedBytes = 128 << 10;  // More than the largest search needs.
+  const std::size_t key_index = body.substr(0, kMaxScannedBytes).find(kKey);
+  if (key_index == std::string_view::npos) return std::nullopt;
+  body.remove_prefix(
+      std::min(body.find_first_not_of(": \t\r\n", key_index + kKey.size()), body.size()));
+  std::uint16_t timeout_ms = 0;
+  std::from_chars(body.data(), body.data() + body.size(), timeout_ms);
+  if (timeout_ms == 0) return std::nullopt;
+  return std::chrono::milliseconds(timeout_ms);
 }
 
 Clock::duration read_timeout(const http::JsonValue& value) {

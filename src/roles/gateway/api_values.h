@@ -23,6 +23,8 @@ Vector read_vector(const http::JsonValue& value);
 // Returns the region in upper case.
 std::string read_region(const http::JsonValue& value);
 Clock::duration read_timeout(const http::JsonValue& value);
+// Finds timeout_ms without parsing `body`, which may be invalid.
+std::optional<Clock::duration> scan_timeout(std::string_view body);
 
 // Each writes fields into an open object.
 void write_image_fields(const query::Image& image, http::JsonWriter& writer);

@@ -55,9 +55,11 @@ void handle_conditionally(const Route& route, const Call& call) {
   if ((request.if_match == kAbsent && request.if_none_match != kAny) || route.method == "GET")
     return route.handle(call);
   if (route.handle == handle_replace_visibility) return replace_rules_conditionally(route, call);
-  // Deleting an unknown key gets 404 unless a condition refuses it first.
-  handle_if_conditions_hold(
-      route, call, route.method == "DELETE" || match_route("GET", request.target).route != nullptr);
+  // A key has no GET but may exist, so either condition refuses its deletion.
+  const bool resource_exists = route.method == "DELETE"
+                                   ? request.if_match == kAbsent
+                                   : match_route("GET", request.target).route != nullptr;
+  handle_if_conditions_hold(route, call, resource_exists);
 }
 
 }  // namespace kestrel::gateway

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/bytes.h"
+#include "roles/gateway/api_values.h"
 #include "roles/gateway/search_json.h"
 #include "roles/gateway/write_json.h"
 
@@ -120,8 +121,7 @@ TEST(WriteJsonTest, UploadNormalizesVectors) {
 
 TEST(WriteJsonTest, InvalidVectorNamesItsItem) {
   pb::ImageUpload upload;
-  for (const char* component :
-       {"0", "NaN", "Infinity", "-Infinity", "1e999", "1e39", "1e30", "null", "\"1\""}) {
+  for (const char* component : {"0", "NaN", "Infinity", "-Infinity", "1e999", "null", "\"1\""}) {
     EXPECT_THAT(parse_upload(make_vector(component), upload), StartsWith("images[1].vector"))
         << component;
   }
@@ -142,6 +142,12 @@ TEST(WriteJsonTest, ContradictoryChangeIsRejected) {
   EXPECT_EQ(parse_change(R"("exclude_regions": ["de"], "include_regions": ["De"])"),
             "changes[0]: exclude_regions and include_regions both contain DE");
   EXPECT_EQ(parse_change(R"("approve_buyers": [1], "block_buyers": [1])"), "");
+}
+
+TEST_F(SearchJsonTest, TimeoutIsFoundWithoutParsing) {
+  EXPECT_EQ(scan_timeout(R"({"limit": 3, "timeout_ms" : 60000})"), std::chrono::minutes(1));
+  EXPECT_EQ(scan_timeout(R"({"limit": 3})"), std::nullopt);
+  EXPECT_EQ(scan_timeout(R"({"timeout_ms")"), std::nullopt);
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ namespace kestrel::query {
 class IdDirectory;
 struct Image;
 
+inline constexpr std::chrono::milliseconds kDefaultReadTimeout{400};
+
 enum class TierSelection : std::uint8_t { kHotOnly, kAll, kAuto };
 
 struct ReadSpec {
@@ -29,7 +31,7 @@ struct ReadSpec {
   // node that is known to lag.
   LogPosition preferred_position = 0;
   Clock::time_point received_at;  // The start of `timeout`.
-  Clock::duration timeout = std::chrono::milliseconds(400);
+  Clock::duration timeout = kDefaultReadTimeout;
   const IdDirectory* id_directory = nullptr;  // If null, every partition can hold any ID.
   // See the settings search.parallel_tiers and search.parallel_partitions.
   bool has_parallel_tiers = false;

@@ -1,0 +1,14 @@
+# B13: an overloaded gateway answered later than `timeout_ms`
+
+Shown by the project's `bench.overload`.
+
+**Cause.** Refusals were paced without regard to their age. A read also waited 200 ms for admission whatever its
+`timeout_ms`, because its body was not parsed yet.
+
+**Fix.** The gateway scans the body of a waiting read for `timeout_ms`, and refuses it by 75% of that time, ahead of the
+pacing. This replaces the faster pacing that began once clients disconnected.
+
+**Tests.** `OverloadTest.ReadIsRefusedWithinItsOwnTimeout`, `SearchJsonTest.TimeoutIsFoundWithoutParsing`.
+
+**Cost.** Thousands of connections that retry at once get more refusals per second, which lowers the share of capacity
+under overload. That share already missed its target.

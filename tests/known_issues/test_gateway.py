@@ -1,0 +1,45 @@
+"""Open bugs of the HTTP API."""
+
+from tests.harness.images import make_image, make_vector
+from tests.integration.test_write_retries import create_writer
+from tests.known_issues.expectation import check_promise, known_issue
+
+
+def make_replacement(image_id, **fields):
+    images = [{"image_id": image_id, "vector": make_vector(image_id)}]
+    return {"merchant_id": 1, "images": images, **fields}
+
+
+@known_issue(reason="the deletion of an image cannot carry a version")
+def test_retry_of_an_unsaved_event_does_not_undo_a_later_deletion(module_cluster):
+    gateway = module_cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    gateway.call_endpoint("PUT", "/v1/products/1/images", make_replacement(1, version=10))
+    gateway.delete_images([1])
+    gateway.call_endpoint("PUT", "/v1/products/1/images", make_replacement(1, version=11))
+    check_promise(gateway.send_request("GET", "/v1/images/1").status == 404, "image_id=1 is back")
+
+
+@known_issue(reason="nothing links a new API key to a predecessor that is still valid")
+def test_retry_before_the_old_key_is_revoked_applies_once(module_cluster):
+    write = ("POST", "/v1/products/relist", {"product_ids": [2]}, {"Idempotency-Key": "relist"})
+    writers = [create_writer(module_cluster.gateway, name) for name in ("old", "new")]
+    first, retry = (writer.send_request(*write).body["log_position"] for writer in writers)
+    check_promise(first == retry, f"the write has positions {first} and {retry}")
+
+
+@known_issue(reason="the log compares the parsed writes, not the bodies")
+def test_other_body_with_the_same_effect_conflicts(module_cluster):
+    gateway = module_cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    first, second = (
+        gateway.send_request(
+            "POST",
+            "/v1/images",
+            {"images": [make_image(3) | {"vector": [scale] * 64}]},
+            {"Idempotency-Key": "upload"},
+        ).status
+        for scale in (1, 2)
+    )
+    assert first == 200
+    check_promise(second == 409, f"the second body got status={second}")
