@@ -86,19 +86,6 @@ Result<pb::TaskResult> run_shuffle_with_repair(TaskContext context) {
   return run_shuffle_task(fallback);
 }
 
-// Returns the rows that the running handoff moves into the task's partition.
-Result<RowSets> repeat_shuffle(const TaskContext& context) {
-  pb::HandoffRequest request;
-  request.set_max_position(context.task.build().through_position());
-  TaskContext shuffle = context;
-  shuffle.task = manifest::make_shuffle_task(*context.state.manifest, request);
-  shuffle.task.set_attempt_id(context.task.attempt_id());
-  ASSIGN_OR_RETURN(const pb::TaskResult result, run_shuffle_with_repair(shuffle));
-  return manifest::find_by_id(result.partitions(), context.task.build().partition_id())
-      ->segments(0)
-      .row_sets();
-}
-
 Result<pb::TaskResult> run_build_with_repair(const TaskContext& context) {
   const pb::Manifest& manifest = *context.state.manifest;
   const pb::BuildSpec& spec = context.task.build();
@@ -112,7 +99,10 @@ Result<pb::TaskResult> run_build_with_repair(const TaskContext& context) {
   ASSIGN_OR_RETURN(TaskContext fallback, make_fallback(context, uncommitted));
   const bool is_handoff_build = spec.through_position() > manifest.watermark();
   if (is_handoff_build && absl::IsDataLoss(verify_row_sets(context, uncommitted))) {
-    ASSIGN_OR_RETURN(uncommitted, repeat_shuffle(context));
+    // A vector that was recovered from an index file can route to another partition, so every build
+    // of a handoff must read the same shuffle.
+    return make_error(StatusCode::kAborted, "the handoff must start again: {}",
+                      get_message(result.status()));
   }
   fallback.task.mutable_row_sets()->MergeFrom(uncommitted);
   return run_build_task(fallback);

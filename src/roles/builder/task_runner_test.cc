@@ -723,15 +723,15 @@ TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
   EXPECT_EQ(build_cold_segment(position).row_count(), 109);
 }
 
-TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsIsShuffledAgain) {
+TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsRestartsTheHandoff) {
   commit_import();
   const pb::Segment shuffled = shuffle_rows(position).partitions(0).segments(0);
   ASSERT_OK(
       store->delete_object(manifest::make_row_file_key(shuffled.row_sets(0).key_prefix(), 0)));
   const auto result =
       run_attempt(manifest::make_handoff_build_task(current.cold().partitions(0), shuffled));
-  ASSERT_OK(result);
-  EXPECT_EQ(result->partitions(0).segments(0).row_count(), 100);
+  EXPECT_TRUE(absl::IsAborted(result.status()));
+  EXPECT_EQ(build_cold_segment(position).row_count(), 100);
 }
 
 TEST_F(TaskRunnerTest, LostSegmentOfUploadsBesideImportedRowsIsRebuiltFromTheLog) {

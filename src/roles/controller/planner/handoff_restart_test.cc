@@ -1,0 +1,27 @@
+#include "support/planner_fixture.h"
+#include "support/status_assertions.h"
+
+namespace kestrel::planner {
+namespace {
+
+using HandoffRestartTest = PlannerFixture;
+
+TEST_F(HandoffRestartTest, BuildWithoutItsShuffleOutputRestartsTheHandoff) {
+  const auto find_handoff = [&] { return manifest::find_job(current, pb::JOB_KIND_HANDOFF); };
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(1);
+  ASSERT_EQ(find_handoff()->tasks_size(), 2);
+  const pb::Job failed = *find_handoff();
+  edit_manifest([&](pb::Manifest& next) {
+    ASSERT_OK(manifest::fail_attempt(next, failed.tasks(1).attempt_id(), absl::AbortedError("")));
+  });
+  run_for_seconds(0.5);
+  EXPECT_EQ(manifest::find_by_id(current.jobs(), failed.id()), nullptr);
+  EXPECT_EQ(current.watermark(), 0);
+  run_for_seconds(10);
+  EXPECT_EQ(current.watermark(), 500);
+}
+
+}  // namespace
+}  // namespace kestrel::planner
