@@ -34,6 +34,17 @@ def test_only_a_lasting_read_error_is_damage(source, tmp_path, failed_reads, is_
     assert ("/v1/admin/rebuild repairs" in result.stderr) == is_damaged
 
 
+def test_backup_waits_for_an_absent_store(source, tmp_path):
+    store_directory = source.directory / "store"
+    moved_directory = store_directory.rename(source.directory / "unmounted")
+    command = make_backup_command(source, tmp_path / "backup")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        has_retried = any("retrying" in line for line in process.stderr)
+        moved_directory.rename(store_directory)
+        process.communicate()
+    assert (has_retried, process.returncode) == (True, 0)
+
+
 def test_killed_backup_leaves_no_temporary_file(source, tmp_path, monkeypatch):
     (tmp_path / "temporary").mkdir()
     monkeypatch.setenv("TMPDIR", str(tmp_path / "temporary"))

@@ -25,12 +25,13 @@ Result<ClusterContext> make_context(ClusterConfig cluster, std::string_view iden
 }
 
 Status open_store(const Settings& settings, Clock::duration retry_timeout,
-                  OwnedStore::Writes writes, ClusterContext& context) {
+                  OwnedStore::Writes writes, ClusterContext& context,
+                  Clock::duration outage_timeout = {}) {
   store::StoreOptions options = make_store_options(settings);
   options.retry_timeout = retry_timeout;
   ASSIGN_OR_RETURN(auto store, store::open_object_store(options));
-  context.store =
-      std::make_shared<OwnedStore>(std::move(store), context.cluster.cluster_id, writes);
+  context.store = std::make_shared<OwnedStore>(std::move(store), context.cluster.cluster_id, writes,
+                                               outage_timeout);
   return {};
 }
 
@@ -57,7 +58,7 @@ Result<ClusterContext> open_cluster_context(const Path& config_path) {
 Result<ClusterContext> open_context_with_store(const Path& config_path) {
   ASSIGN_OR_RETURN(ClusterContext context, open_cluster_context(config_path));
   RETURN_IF_ERROR(open_store(context.cluster.settings, store::kLongRetryTimeout,
-                             OwnedStore::Writes::kRequired, context));
+                             OwnedStore::Writes::kRequired, context, store::kLongRetryTimeout));
   return context;
 }
 

@@ -9,6 +9,7 @@
 
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/retention.h"
+#include "io/store/retry.h"
 
 namespace kestrel::ownership {
 namespace {
@@ -173,7 +174,7 @@ std::string OwnedStore::get_current_error() const {
 }
 
 template <typename Function>
-auto OwnedStore::run_operation(Operation operation, const Function& function)
+auto OwnedStore::run_attempt(Operation operation, const Function& function)
     -> decltype(function()) {
   const bool is_mutation = operation == kWrite || operation == kDelete;
   if (is_mutation || !was_owner_checked_recently()) RETURN_IF_ERROR(check_owner());
@@ -182,6 +183,21 @@ auto OwnedStore::run_operation(Operation operation, const Function& function)
   // A file system that was unmounted after the check lacks every object.
   if (operation == kList || operation == kWrite || !status.ok()) RETURN_IF_ERROR(check_owner());
   record_outcome(operation, status);
+  return result;
+}
+
+template <typename Function>
+auto OwnedStore::run_operation(Operation operation, const Function& function)
+    -> decltype(function()) {
+  if (outage_timeout_ == Clock::duration()) return run_attempt(operation, function);
+  decltype(function()) result;
+  RETURN_IF_ERROR(store::retry_request(outage_timeout_, [&]() -> store::AttemptResult {
+    result = run_attempt(operation, function);
+    if (result.ok()) return {};
+    const auto owner = read_owner(*store_);
+    const bool is_foreign = owner.ok() && owner->value_or(owner_) != owner_;
+    return {is_foreign ? Status() : extract_status(result)};
+  }));
   return result;
 }
 

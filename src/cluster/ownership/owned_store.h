@@ -19,10 +19,14 @@ class OwnedStore final : public store::ObjectStore {
   // get_current_error then omits failed writes, so the process may have read-only access.
   enum class Writes { kRequired, kOptional };
 
-  // `owner` is a cluster ID, or the result of format_backup_owner.
+  // `owner` is a cluster ID, or the result of format_backup_owner. Operations wait up to
+  // `outage_timeout` for a store without retries of its own, unless it has another owner.
   OwnedStore(std::shared_ptr<store::ObjectStore> store, std::string owner,
-             Writes writes = Writes::kRequired)
-      : store_(std::move(store)), owner_(std::move(owner)), writes_(writes) {}
+             Writes writes = Writes::kRequired, Clock::duration outage_timeout = {})
+      : store_(std::move(store)),
+        owner_(std::move(owner)),
+        writes_(writes),
+        outage_timeout_(store::is_s3_url(store_->get_url()) ? Clock::duration() : outage_timeout) {}
 
   // Takes ownership of an unused store. Of two concurrent owners only one succeeds. Idempotent.
   // Returns kFailedPrecondition if the store has another owner or holds Kestrel's objects.
@@ -61,11 +65,14 @@ class OwnedStore final : public store::ObjectStore {
   bool was_owner_checked_recently() const;
   void record_outcome(Operation operation, const Status& status);
   template <typename Function>
+  auto run_attempt(Operation operation, const Function& function) -> decltype(function());
+  template <typename Function>
   auto run_operation(Operation operation, const Function& function) -> decltype(function());
 
   const std::shared_ptr<store::ObjectStore> store_;
   const std::string owner_;
   const Writes writes_;
+  const Clock::duration outage_timeout_;
   mutable std::mutex mutex_;  // Guards the fields below. Never held during I/O.
   std::array<Outcome, kOperationCount> outcomes_;
   // When the oldest check began that no finished check has followed.

@@ -6,6 +6,7 @@
 
 #include "base/sleep.h"
 #include "cluster/delta/hot_delta.h"
+#include "roles/search_node/optional_object.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -47,8 +48,8 @@ void MaskCheckpointer::restore_masks(ServedSegment& segment) const {
   }
   const pb::Segment& descriptor = segment.get_descriptor();
   if (restore_checkpoint(segment, read_file(cache_.get_checkpoint_path(descriptor))).ok()) return;
-  const Status status =
-      restore_checkpoint(segment, options_.store->get_object(get_checkpoint_key(descriptor)));
+  const Status status = restore_checkpoint(
+      segment, read_optional_object(options_.store, get_checkpoint_key(descriptor)));
   if (status.ok()) return;
   spdlog::info("replaying without a mask checkpoint: segment_id={}: {}", descriptor.id(),
                get_message(status));

@@ -142,7 +142,8 @@ Result<pb::BackupDescriptor> create_backup(const config::ClusterContext& cluster
   LogClient client(cluster);
   RETURN_IF_ERROR(client.confirm_commit(make_deadline(kLogTimeout)).status());
   const auto output = std::make_shared<ownership::OwnedStore>(
-      location, ownership::format_backup_owner(cluster.cluster.cluster_id));
+      location, ownership::format_backup_owner(cluster.cluster.cluster_id),
+      ownership::OwnedStore::Writes::kRequired, store::kLongRetryTimeout);
   RETURN_IF_ERROR(output->claim_store());
   RETURN_IF_ERROR(check_store_unused(*output));
   ManifestPin pin(client, "backup-" + generate_random_token(8));
