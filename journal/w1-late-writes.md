@@ -15,6 +15,9 @@ deadline only with log time, which can stand still.
 - Before each read, the HTTP server asks the kernel for the age of the socket's input (`TCP_INFO`),
   and adds up the time for which a request had unread bytes. A change must reach the log within 5 s
   of its arrival. One whose client has disconnected is not started.
+- The kernel knows only the age of the newest byte. A second model tester used that: a pipelined request or a
+  TLS `close_notify` just before the resume made an old write look new. A request with later input now counts as
+  having arrived before the event loop's last pause.
 - Each attempt also carries a deadline on the leader's monotonic clock, derived from the leader's last
   response. It ends with the key's authorization at the latest. A leader refuses a deadline on another
   process's clock, and the client then repeats the attempt with the same request ID. Older releases

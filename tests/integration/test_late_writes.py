@@ -44,10 +44,13 @@ def test_paused_gateway_drops_old_and_abandoned_changes(cluster):
         format_request(paused, "DELETE", "/v1/admin/keys/feed", {}),
     ]
     cluster.pause_nodes("gateway-1")
-    with ThreadPoolExecutor(len(requests)) as pool:
+    with ThreadPoolExecutor(len(requests)) as pool, open_connection(paused) as pipeline:
+        pipeline.sendall(publication)
         replies = pool.map(exchange_bytes, [open_connection(paused) for _ in requests], requests)
         time.sleep(MAX_WRITE_AGE_S + 2)
+        pipeline.sendall(format_request(paused, "GET", "/livez", {}))
         cluster.resume_nodes("gateway-1")
+        assert pipeline.recv(len("HTTP/1.1 503")) == b"HTTP/1.1 503"
     assert list(replies) == [b"HTTP/1.1 503"] * len(requests)
 
     wait_until(paused.is_ready, "the resumed gateway")

@@ -19,6 +19,8 @@ constexpr std::size_t kDrainReadBytes = 16 << 10;
 constexpr int kMaxKeylessReadCount = 8;
 // A client that shuts down its sending side still gets an answer that takes less than this.
 constexpr auto kMinCancelledReadAge = std::chrono::milliseconds(100);
+// A running loop stays under half of this.
+constexpr auto kMaxPreviousSweepAge = std::chrono::seconds(2);
 
 // RFC 9112 section 2.2: some clients send a CRLF after a body.
 void skip_empty_lines(boost::beast::flat_buffer& input) {
@@ -70,6 +72,9 @@ void Connection::measure_input_delay() {
   input_delay_ = is_first_read ? last_input_age_
                                : input_delay_ + std::min(last_input_age_, now - last_read_at_);
   last_read_at_ = now;
+  const bool follows_pause = now - shard_.previous_sweep_at > kMaxPreviousSweepAge;
+  last_pause_start_ = follows_pause ? shard_.previous_sweep_at : Deadline::max();
+  pause_start_ = is_first_read ? last_pause_start_ : std::min(pause_start_, last_pause_start_);
 }
 
 void Connection::parse_input() {
@@ -108,8 +113,6 @@ void Connection::submit_request() {
   request_.received_at = Clock::now();
   // The last read may have included the start of a pipelined request.
   request_.arrived_at = last_read_at_ - std::exchange(input_delay_, last_input_age_);
-  // Further pipelined requests may have waited in the client's buffer, where their age is unknown.
-  keeps_alive_ &= request_.received_at - request_.arrived_at < kMaxWriteAge;
   const bool holds_slot = has_slot();
   if (holds_slot || is_public() || flow_.request_class == RequestClass::kControl) {
     keeps_alive_ &= holds_slot;  // Without a slot, the idle timeout is shorter than clients expect.
@@ -120,6 +123,13 @@ void Connection::submit_request() {
 
 void Connection::start_handler() {
   phase_ = Phase::kHandling;
+  // The kernel reports only the age of the newest input, such as a pipelined request or a TLS
+  // alert.
+  const bool has_later_input = input_.size() > 0 || stream_->has_peer_closed();
+  const Clock::time_point pause_start = std::exchange(pause_start_, last_pause_start_);
+  if (has_later_input) request_.arrived_at = std::min(request_.arrived_at, pause_start);
+  // Further pipelined requests may have waited in the client's buffer, where their age is unknown.
+  keeps_alive_ &= request_.received_at - request_.arrived_at < kMaxWriteAge;
   shard_.handler->handle_request(Exchange(shared_from_this()));
 }
 

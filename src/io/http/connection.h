@@ -31,6 +31,9 @@ struct Shard : LoopHandler {
   ConnectionTable connections;
   const std::shared_ptr<AdmissionQueue> admission;
   const std::shared_ptr<TransferQueue> transfers;
+  // The loop has seen all input that arrived before the earlier of its last two sweeps.
+  Clock::time_point last_sweep_at = Clock::now();
+  Clock::time_point previous_sweep_at = last_sweep_at;
 };
 
 // Used only on its shard's loop. After close() it does not touch `shard`.
@@ -122,6 +125,9 @@ class Connection final : public rpc::Stream::Listener,
   Clock::duration last_input_age_{};
   Clock::duration
       input_delay_{};  // For how long the request had unread input, up to last_read_at_.
+  // The start of a pause of the loop that preceded the last read, and any read of the request.
+  Clock::time_point last_pause_start_ = Deadline::max();
+  Clock::time_point pause_start_ = Deadline::max();
   int keyless_read_count_ = 0;
   Phase phase_ = Phase::kIdle;
   Deadline deadline_ = Deadline::max();

@@ -115,6 +115,7 @@ class Server::State : public std::enable_shared_from_this<State> {
     if (capacity.is_limited_by_descriptors && !shard.connections.has_free_slot())
       rpc::record_descriptor_shortage();
     const Clock::time_point now = Clock::now();
+    shard.previous_sweep_at = std::exchange(shard.last_sweep_at, now);
     for (const auto& connection : shard.connections.list_connections())
       connection->check_timeout(now);
     shard.loop->post_after(
