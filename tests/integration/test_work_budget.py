@@ -11,6 +11,7 @@ from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.integration.scenarios import get_range_statuses
 
 IMAGE_COUNT = 200_000
+CHEAP_FIELDS = {"category_ids": [65_535]}  # No image has this category.
 
 
 @pytest.fixture(scope="module")
@@ -24,7 +25,7 @@ def gateway(module_cluster, stored_vectors):
     """Half of the images are in each tier, and the budgets have adapted to cheap searches."""
     module_cluster.run_cli("import", f"--synthetic=0:{IMAGE_COUNT}", "--span-days=300")
     for vector in stored_vectors:
-        module_cluster.gateway.search_until_complete(vector, limit=1)
+        module_cluster.gateway.search_until_complete(vector, **CHEAP_FIELDS)
     return module_cluster.gateway
 
 
@@ -51,7 +52,7 @@ def test_search_that_is_truncated_is_partial_and_keeps_its_hits(gateway, stored_
     timeouts_ms = itertools.cycle(range(1, 20))
 
     def find_truncated_answer():
-        gateway.search_until_complete(stored_vectors[0], limit=1)  # Keeps the budget low.
+        gateway.search_until_complete(stored_vectors[0], **CHEAP_FIELDS)  # Keeps the budget low.
         answer = gateway.search_vector(make_vector(1), limit=100, timeout_ms=next(timeouts_ms))
         is_truncated = answer["coverage"]["ranges"][0].get("reason") == "work_limit"
         has_cold_hit = any(hit["tier"] == "cold" for hit in answer["hits"])

@@ -65,6 +65,7 @@ struct FakeNode {
   int hits_per_segment = 10;
   int images_per_product = 1;  // Each has its own merchant.
   float best_score = 0.99F;
+  std::optional<float> match_score;  // Replaces the score of only the first hit.
   std::optional<float> hidden_score;
   std::vector<pb::ReadRequest> requests;
 };
@@ -158,12 +159,11 @@ class FakeSearchCluster : private Transport {
            std::chrono::duration_cast<Clock::duration>(extra);
   }
 
-  static bool is_full_above(float score, const pb::ReadRequest& request,
-                            const pb::ReadResponse& response) {
+  static std::size_t count_hits_above(float score, const pb::ReadRequest& request,
+                                      const pb::ReadResponse& response) {
     const auto is_above = [&](float other) { return other > score; };
     return std::ranges::count_if(request.search().seed_scores(), is_above) +
-               std::ranges::count_if(response.images(), is_above, &pb::Image::score) >=
-           request.search().limit();
+           std::ranges::count_if(response.images(), is_above, &pb::Image::score);
   }
 
   Result<pb::ReadResponse> execute_read(const FakeNode& node, const pb::ReadRequest& request) {
@@ -180,7 +180,9 @@ class FakeSearchCluster : private Transport {
         outcome = pb::TARGET_OUTCOME_LAGGING;
       response.add_outcomes(outcome);
       if (add_images) continue;
-      if (target.has_max_score() && is_full_above(target.max_score(), request, response)) {
+      if (target.has_max_score() &&
+          count_hits_above(target.max_score(), request, response) >= request.search().limit() &&
+          count_hits_above(target.max_match_score(), request, response) > 0) {
         response.set_pruned_target_count(response.pruned_target_count() + 1);
         continue;
       }
@@ -192,6 +194,7 @@ class FakeSearchCluster : private Transport {
         image.set_merchant_id(image.image_id());
         image.set_position(image.image_id());
         image.set_score(node.best_score - 0.001F * index);
+        if (index == 0 && node.match_score) image.set_score(*node.match_score);
       }
     }
     if (add_images) add_images(request, response);

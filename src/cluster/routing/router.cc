@@ -131,6 +131,12 @@ std::size_t Route::get_widened_count(float lowest_score) const {
   return count_needed_partitions(convert_to_distance(lowest_score));
 }
 
+std::size_t Route::count_match_partitions(float best_score) const {
+  return std::ranges::upper_bound(partitions, convert_to_distance(best_score), {},
+                                  &RankedPartition::min_match_distance) -
+         partitions.begin();
+}
+
 Router::Router() = default;
 Router::~Router() = default;
 
@@ -234,6 +240,12 @@ Route Router::route_query(const HalfVector& vector, float widening) const {
     route.partitions.push_back({nodes_[index].id, separations[index].gap * kDistanceScale,
                                 std::bit_cast<float>(static_cast<std::uint32_t>(key >> 32)),
                                 separations[index].boundary_distance});
+  }
+  float match_distance = HUGE_VALF;
+  for (auto partition = route.partitions.rbegin(); partition != route.partitions.rend();
+       ++partition) {
+    match_distance = partition->min_match_distance =
+        std::clamp(partition->boundary_distance - kMaxDistanceError, 0.0F, match_distance);
   }
   route.initial_count = route.count_needed_partitions(route.expected_hit_distance);
   return route;

@@ -17,6 +17,11 @@ class CellGeometry;
 
 // The Euclidean distance between unit vectors with this cosine.
 inline float convert_to_distance(float score) { return std::sqrt(std::max(0.0F, 2 - 2 * score)); }
+inline float convert_to_score(float distance) { return 1 - distance * distance / 2; }
+
+// Rounding can put a row this much farther from the query than its score says. The error is largest
+// at a score of 1, and for a query that is the stored form of an image.
+inline constexpr float kMaxDistanceError = 0.012F;
 
 struct RankedPartition {
   PartitionId partition_id;
@@ -27,6 +32,9 @@ struct RankedPartition {
   float min_hit_distance = 0;
   // No vector of the partition is nearer to the query than this.
   float boundary_distance = 0;
+  // No row of this or a later partition has the score of a lower distance. A search also needs the
+  // partition if its best hit is at least this far.
+  float min_match_distance = 0;
 };
 
 struct Route {
@@ -46,6 +54,8 @@ struct Route {
   // full result. A search whose result is not full needs all of them, unless it has a minimum
   // score.
   std::size_t get_widened_count(float lowest_score) const;
+  // Returns how many partitions (at least 1) include all that can hold a row with `best_score`.
+  std::size_t count_match_partitions(float best_score) const;
 };
 
 // Evaluates a RoutingTree. Immutable and thread-safe.

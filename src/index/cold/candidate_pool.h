@@ -45,6 +45,8 @@ class CandidatePool {
   float get_admission_bound() const { return admission_bound_; }
   // Returns the score that the worst hit will probably have once the candidates are read.
   float predict_score_bound() const;
+  // The same for the best hit, without regard to min_score.
+  float predict_best_score() const { return provisional_hits_.get_best_score(); }
   // True if min_score ends the result, so that no other hit would replace a missed one.
   bool is_bounded_by_min_score() const {
     return query_.min_score > kLowestScore && predict_score_bound() == query_.min_score;

@@ -212,6 +212,8 @@ Status build_segment(std::span<const ImageRow> rows, const Path& path, std::size
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(SegmentWriter(rows, file, thread_count).write_segment());
   ASSIGN_OR_RETURN(SegmentFile written_file, SegmentFile::open(path));
+  // The widths must also suffice after a relisting.
+  written_file.resident.delisted_masks = {};
   const ColdSegment segment(std::move(written_file));
   SegmentHeader final_header = segment.get_file().header;
   ASSIGN_OR_RETURN(final_header.scan_widths, calibrate_scan_widths(segment, thread_count));

@@ -28,6 +28,10 @@ constexpr float kEdgeSourceRadius = 1.25F;
 constexpr float kUsualHitCount = 10;
 // See CandidatePool::is_bounded_by_min_score.
 constexpr float kMinScoreSlack = 1.1F;
+// See compute_match_distance. journal/w5-match-on-another-background.md has the measurements.
+constexpr float kMatchOffsetWeight = 0.9F;
+constexpr float kOffsetPerNearestDistance = 1.5F;
+constexpr float kMaxOffsetPerBestDistance = 2;
 constexpr std::size_t kCellsPerStep = 16;
 constexpr std::size_t kSelectedCellsPerStep = 128;
 constexpr std::size_t kMinShortListRowCount = 4096;
@@ -63,6 +67,8 @@ struct SegmentSearch {
         file(index.get_file()),
         is_exhaustive(query.is_exhaustive || is_scanned_exhaustively(file)),
         widths(trial_widths.value_or(file.header.scan_widths)),
+        // The widths must suffice for a query with a near match, which this does not help.
+        match_weight(trial_widths || is_exhaustive ? 0 : kMatchOffsetWeight * query.effort),
         filter(index, query),
         source(file, query, target_index, filter, pool),
         scanner(file, query, choose_margins(query, is_exhaustive), filter, source, pool),
@@ -82,7 +88,7 @@ struct SegmentSearch {
   // photo of a stored item, whose distance can be far lower. Its row lies in one of the nearest
   // cells, or across their borders by a share of that distance. The fewer hits a search has,
   // the fewer edges lead to what the scan misses, and the wider that border is.
-  float compute_scan_distance(float score_bound) const {
+  float compute_scan_distance(float score_bound, float best_score) const {
     const bool is_bounded = pool.is_bounded_by_min_score();
     const float slack = is_bounded ? kMinScoreSlack : 1;
     const float distance =
@@ -94,7 +100,25 @@ struct SegmentSearch {
     const float nearest = frontier.get_nearest_distance();
     const float border =
         nearest - target.routing_gap + border_width * std::sqrt(nearest * distance);
-    return std::max(distance, border);
+    return std::max({distance, border, compute_match_distance(score_bound, best_score)});
+  }
+  // A match on another background lies in a cell far from the nearest ones, whose estimate also
+  // counts the row's offset within the cell. Returns the estimate up to which a cell may hold a row
+  // above the best hit. A very near best hit is a match already, and a nearer row is its neighbor.
+  float compute_match_distance(float score_bound, float best_score) const {
+    const float best_distance = convert_to_squared_distance(std::max(best_score, -1.0F));
+    const float distance = std::min(best_distance, convert_to_squared_distance(score_bound));
+    const float offset = std::clamp(kOffsetPerNearestDistance * frontier.get_nearest_distance(),
+                                    distance, kMaxOffsetPerBestDistance * best_distance);
+    return std::min(distance + match_weight * offset, kUnboundedDistance);
+  }
+  float predict_scan_distance() const {
+    return compute_scan_distance(pool.predict_score_bound(),
+                                 seeks_match ? pool.predict_best_score() : 1);
+  }
+  // Cells beyond this distance can be discarded for the rest of the pass.
+  float compute_max_scan_distance() const {
+    return compute_scan_distance(pool.get_admission_bound(), kLowestScore);
   }
 
   // Scoring this many rows costs less than ranking the many cells that their distant hits admit.
@@ -120,6 +144,7 @@ struct SegmentSearch {
   const SegmentFile& file;
   const bool is_exhaustive;
   const ScanWidths widths;
+  const float match_weight;
   const SegmentFilter filter;
   CandidateSource source;
   CodeScanner scanner;
@@ -127,7 +152,8 @@ struct SegmentSearch {
   std::optional<ListPlan> list_plan;
   std::optional<ChunkSelection> chunks;
   bool has_planned_by_visibility = false;
-  bool is_listed = false;  // Every passing row has been scored, so cells and edges add nothing.
+  bool seeks_match = false;  // The scan extends to compute_match_distance.
+  bool is_listed = false;    // Every passing row has been scored, so cells and edges add nothing.
 };
 
 class Search {
@@ -181,9 +207,20 @@ class Search {
       for (SegmentSearch& segment : segments_) segment.scanner.flush_nodes();
       const bool has_finished_scan = !pool_.needs_early_read();
       const std::vector<Candidate> candidates = pool_.take_candidates(PageReader::kMaxBatchSize);
-      if (candidates.empty() && has_finished_scan) return;
-      read_round(candidates);
+      if (!candidates.empty() || !has_finished_scan) {
+        read_round(candidates);
+      } else if (!start_match_scan()) {
+        return;
+      }
     }
+  }
+
+  // It comes last, so that a search that its budget stops there already has its other hits. Returns
+  // false if it had started before.
+  bool start_match_scan() {
+    bool is_new = false;
+    for (SegmentSearch& segment : segments_) is_new |= !std::exchange(segment.seeks_match, true);
+    return is_new;
   }
 
   // Charges the scans since the last call, and `extra_work`. Returns false, and fails every target,
@@ -209,8 +246,7 @@ class Search {
           !is_far_query(segment.widths, segment.frontier)) {
         continue;
       }
-      const float share = segment.frontier.estimate_cell_share(
-          segment.compute_scan_distance(pool_.predict_score_bound()));
+      const float share = segment.frontier.estimate_cell_share(segment.predict_scan_distance());
       declare_work(query_, share * segment.file.resident.signs.size() * kPredictedCodeCost);
     }
   }
@@ -224,7 +260,7 @@ class Search {
       segment.scanner.scan_queued_cells();
       segment.scanner.drain_pipeline();
     }
-    segment.frontier.queue_clusters(segment.compute_scan_distance(pool_.get_admission_bound()));
+    segment.frontier.queue_clusters(segment.compute_max_scan_distance());
   }
 
   // A scan ends early if the passing rows are near the query, as those of its own category are. So
@@ -285,7 +321,6 @@ class Search {
   // Continues with the segment that has the nearest cell. Returns false if no segment has a cell
   // within its scan distance.
   bool scan_next_cells() {
-    const float score_bound = pool_.predict_score_bound();
     SegmentSearch* nearest = nullptr;
     for (SegmentSearch& segment : segments_) {
       if (segment.scanner.has_queued_cells() && segment.target.status.ok()) {
@@ -294,23 +329,22 @@ class Search {
       }
       const float distance = segment.frontier.get_next_distance();
       if (!segment.is_listed && segment.target.status.ok() &&
-          distance <= segment.compute_scan_distance(score_bound) &&
+          distance <= segment.predict_scan_distance() &&
           (nearest == nullptr || distance < nearest->frontier.get_next_distance())) {
         nearest = &segment;
       }
     }
     if (nearest == nullptr) return false;
     if (nearest->should_select_chunks()) {
-      scan_selected_rows(*nearest,
-                         nearest->frontier.pop_cells(
-                             kSelectedCellsPerStep, nearest->compute_scan_distance(score_bound),
-                             nearest->compute_scan_distance(pool_.get_admission_bound())));
+      scan_selected_rows(*nearest, nearest->frontier.pop_cells(
+                                       kSelectedCellsPerStep, nearest->predict_scan_distance(),
+                                       nearest->compute_max_scan_distance()));
     } else if (should_list_rows(*nearest)) {
       list_rows(*nearest);
     } else {
       nearest->scanner.queue_cells(
-          nearest->frontier.pop_cells(kCellsPerStep, nearest->compute_scan_distance(score_bound),
-                                      nearest->compute_scan_distance(pool_.get_admission_bound())),
+          nearest->frontier.pop_cells(kCellsPerStep, nearest->predict_scan_distance(),
+                                      nearest->compute_max_scan_distance()),
           /*are_nearest_cells=*/false);
       nearest->scanner.scan_queued_cells();
       // A search without seeds scans further while its bound is in the pipeline. Calibration must

@@ -4,6 +4,7 @@
 
 #include "index/cold/scan_width.h"
 #include "index/cold/segment_filter.h"
+#include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
 
 namespace kestrel::cold {
@@ -204,7 +205,31 @@ TEST_F(SegmentSearchTest, RepostedPhotosDoNotWidenTheScan) {
     query.vector = synthetic::embed_image(4 * (kItemCount + seed));
   };
   EXPECT_GE(measure_recall(make_absent_item), kMinRecall);
-  EXPECT_LT(mean_distance_count_, kLargeRowCount / 6);
+  EXPECT_LT(mean_distance_count_, kLargeRowCount / 2);
+  // With a match from another segment, only the calibrated widths decide the scan.
+  std::size_t distance_count = 0;
+  const index::Hit match{.product_id = kLargeRowCount, .score = 1};
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SearchQuery query = make_query({});
+    make_absent_item(query, seed);
+    ++query.limit;
+    search_unchecked(query, {&match, 1});
+    distance_count += statistics_.distance_count;
+  }
+  EXPECT_LT(distance_count / 100, kLargeRowCount / 6);
+}
+
+TEST_F(SegmentSearchTest, FindsTheGarmentOnAnotherBackground) {
+  const dataset::Dataset data = dataset::make_background_dataset(36'000, 150, 0.55);
+  add_segment(data.rows);
+  for (const bool has_min_score : {false, true}) {
+    const auto search = [&](const Vector& vector, float match_score) {
+      SearchQuery query = make_query(vector);
+      if (has_min_score) query.min_score = match_score;
+      return search_index(query);
+    };
+    EXPECT_LE(dataset::count_missed_matches(data, search), 1) << has_min_score;
+  }
 }
 
 TEST_F(SegmentSearchTest, FiltersKeepRecall) {

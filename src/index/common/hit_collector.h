@@ -71,6 +71,9 @@ class HitCollector {
   }
 
   bool is_full() const { return hits_.size() == limit_; }
+  float get_best_score() const {
+    return hits_.empty() ? -std::numeric_limits<float>::infinity() : hits_.front().score;
+  }
   // A row with a lower score cannot enter the result.
   float get_score_bound() const {
     return is_full() ? hits_.back().score : -std::numeric_limits<float>::infinity();

@@ -41,7 +41,8 @@ struct SearchQuery {
   float effort = 1;
   // Scores every row that passes the filters, and ignores `effort`: the reference for recall.
   bool is_exhaustive = false;
-  WorkBudget* budget = nullptr;  // Null means no deadline and no work limit.
+  bool includes_delisted = false;  // Only for the calibration of a hot index.
+  WorkBudget* budget = nullptr;    // Null means no deadline and no work limit.
 };
 
 // See WorkBudget::charge_work. Returns the status for unfinished targets if the search must stop.

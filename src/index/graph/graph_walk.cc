@@ -201,7 +201,8 @@ inline GraphWalk::ExpansionRule GraphWalk::make_rule(const LayerState& state) co
           : std::min(max_edge_length,
                      std::max({kLongEdgeFactor * state.cubed_length_sum / state.squared_length_sum,
                                kDiameterFactor * limits_.max_radius, limits_.long_edge_length}));
-  const float expanded_distance = &state == bottom_ ? limits_.expanded_distance : 0;
+  const float expanded_distance =
+      std::max(&state == bottom_ ? limits_.expanded_distance : 0, limits_.covered_distance);
   return {bound,
           limits_.margin,
           limits_.radius_weight,

@@ -32,6 +32,7 @@ struct WalkLimits {
   float expanded_distance = 0;
   // The nodes of the bottom layer up to this distance are reached, even if they are not expanded.
   float reached_distance = 0;
+  float covered_distance = 0;        // Like expanded_distance, for every layer.
   bool follows_nearest_node = true;  // Raises the bound to the distance of the nearest node.
 };
 
@@ -83,6 +84,10 @@ class GraphWalk {
     return (bottom_->visited_words[index / 32] >> index % 32 & 1) != 0;
   }
   float get_nearest_distance() const { return nearest_distance_; }
+  // Of the bottom layer's reached nodes. Short edges hardly affect it.
+  float get_mean_edge_length() const {
+    return bottom_->cubed_length_sum / bottom_->squared_length_sum;
+  }
   // These count from start_search, over all layers.
   std::size_t get_distance_count() const { return distance_count_; }
   std::size_t get_scanned_count() const { return scanned_count_; }  // Not part of the above.

@@ -40,7 +40,7 @@ constexpr float kProbedMargin = 0.18F;
 // Work up to this costs less than the search's messages, so it is not worth saving.
 constexpr double kNegligibleWork = 20'000;
 constexpr double kScanWorkPerNegligibleWork = 8;
-constexpr std::uint32_t kLimit = 10;
+constexpr std::uint32_t kLimit = index::kCalibratedLimit;
 // A result that lacks over half of its hits is useless, so its misses count this many times.
 constexpr std::size_t kFailureWeight = 4;
 constexpr float kTieTolerance = 1e-5F;
@@ -102,6 +102,7 @@ struct ExactSearch {
                                  .limit = kLimit,
                                  .visibility = &visibility,
                                  .excluded_product_ids = {&sample.excluded_product_id, 1},
+                                 .includes_delisted = true,
                                  .budget = &budget};
   const index::Scorer scorer{query.vector};
   index::HitCollector hits{query.limit, query.group_by_product};

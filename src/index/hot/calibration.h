@@ -3,7 +3,8 @@
 // A sample is a query that the index has not seen: a stored photo without its product, that photo
 // moved towards an unrelated one, or a random vector. It is searched exhaustively, and then with
 // ascending margins. Each bin gets the cheapest scanned layer and margin at which the samples
-// with the most similar bounds reach the target recall.
+// with the most similar bounds reach the target recall. Delisted rows count, because a
+// relisting causes no new sample.
 #pragma once
 
 #include <deque>

@@ -45,6 +45,9 @@ constexpr float kMinExpandedNeighborCount = 4.75F;
 constexpr float kMinCheckedNeighborCount = 3;  // The beam alone expands about this many.
 constexpr float kMaxExtension = 0.25F;
 constexpr int kBisectionStepCount = 9;
+// See compute_match_distance. journal/w5-match-on-another-background.md has the measurements.
+constexpr float kMatchEdgeWeight = 1.2F;
+constexpr float kMaxMatchEdgeLength = 1.4F;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
 constexpr std::size_t kUpdateDivisor = 2;
@@ -64,11 +67,10 @@ float reduce_margin(float margin, float inner_count, float nearer_count) {
 
 }  // namespace
 
-GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration,
-                         HashChains::ChainPrefetcher prefetcher)
+GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort)
     : matcher_(matcher),
       queue_(matcher, walk_->get_prefetch_batch()),
-      prefetcher_(prefetcher),
+      match_effort_(match_effort),
       calibration_(calibration),
       is_secondary_(matcher.get_collector().is_full() &&
                     matcher.get_query().limit >= kFullMarginNodeCount),
@@ -108,7 +110,6 @@ bool GraphSearch::run_step() {
   for (const graph::ReachedNode& group : groups) open_group(group);
   groups.clear();
   add_reached_nodes();
-  prefetcher_.prefetch_next_link(walk_->get_prefetch_batch());
   // The first hops need no bound, and later ones displace most of their candidates.
   const bool is_approaching =
       has_walked && walk_->get_expanded_nodes().size() < beam_width_ - kMinBeamWidth;
@@ -127,7 +128,7 @@ bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
   return select_deferred_groups() || run_step() || walk_->resume_search() || add_unlinked_nodes() ||
-         scan_upper_layer() || extend_walk();
+         scan_upper_layer() || extend_walk() || start_match_walk();
 }
 
 void GraphSearch::add_reached_nodes() {
@@ -320,11 +321,31 @@ bool GraphSearch::extend_walk() {
   return run_step() || walk_->resume_search();
 }
 
+bool GraphSearch::start_match_walk() {
+  if (match_edge_length_ || match_effort_ == 0) return false;
+  match_edge_length_ = walk_->get_mean_edge_length();
+  update_limits();
+  return true;
+}
+
+// The edges of a match are about orthogonal to its offset from the query, so their squares add up.
+// The weight allows for a match with longer edges than the mean. A best hit that is far nearer than
+// an edge is long is a match already, and a still nearer row is its neighbor.
+float GraphSearch::compute_match_distance() const {
+  if (!match_edge_length_) return 0;
+  const float best_distance = graph::convert_to_length(matcher_.get_collector().get_best_score());
+  const float length = std::min(*match_edge_length_, kMaxMatchEdgeLength * best_distance);
+  const float distance =
+      std::min(best_distance, graph::convert_to_length(matcher_.get_query().min_score));
+  return std::sqrt(distance * distance + match_effort_ * kMatchEdgeWeight * length * length);
+}
+
 void GraphSearch::update_limits() {
   const float bound = matcher_.get_distance_bound();
   const float max_radius = graph::decode_length(matcher_.get_data().get_bottom_layer().max_radius);
   limits_.bound = bound;
   limits_.expanded_distance = std::min(expanded_distance_, bound * (1 + kMaxExtension));
+  limits_.covered_distance = compute_match_distance();
   limits_.follows_nearest_node = !is_secondary_ || (bound > calibration_.near_distance &&
                                                     walk_->get_hop_count() < kMaxFollowingHopCount);
   // The largest radii are usually outliers.

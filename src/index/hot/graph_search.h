@@ -7,9 +7,14 @@
 // group's gain is the distance by which its best member is nearer than its centroid, as a share of
 // its radius. It is near 0 if the query is unrelated to how the photos differ, and near 1 if many
 // sellers repost the query's photo.
+//
+// The margin finds hits that are neighbors of other hits. The best match may be none, as when the
+// query shows its garment on another background. So the walk finally covers the distance at which
+// the neighbors of a row above the best hit would lie.
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "base/lease.h"
 #include "index/graph/graph_walk.h"
@@ -20,9 +25,8 @@ namespace kestrel::hot {
 // Borrows its arguments.
 class GraphSearch {
  public:
-  // The search advances `prefetcher`, whose cache misses then cost no time.
-  GraphSearch(RowMatcher& matcher, const Calibration& calibration,
-              HashChains::ChainPrefetcher prefetcher = {});
+  // `match_effort` scales the walk for an isolated match. At 0, only the margin counts.
+  GraphSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort = 0);
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
   // or has spent `max_work` in total.
@@ -69,6 +73,10 @@ class GraphSearch {
   float compute_shared_bound_margin() const;
   // Returns false if the walk has expanded enough neighbors of the hits.
   bool extend_walk();
+  // Extends the walk to the neighbors of any row above the best hit. Returns false if it already
+  // has.
+  bool start_match_walk();
+  float compute_match_distance() const;
   // Derives the weights from the opened nodes, in time linear in their number.
   void update_weights();
   void update_limits();
@@ -77,13 +85,14 @@ class GraphSearch {
   Lease<graph::GraphWalk> walk_;
   Lease<Buffers> buffers_;
   CandidateQueue queue_;
-  HashChains::ChainPrefetcher prefetcher_;
+  const float match_effort_;
   const Calibration calibration_;
   float margin_ = 0;  // The calibrated margin for the current bound.
   std::uint8_t scanned_layer_ = graph::kLayerCount;
   bool is_secondary_;
   std::size_t beam_width_;
-  float expanded_distance_ = 0;  // Set by extend_walk.
+  float expanded_distance_ = 0;             // Set by extend_walk.
+  std::optional<float> match_edge_length_;  // Set by start_match_walk.
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
   std::size_t weighted_node_count_ = 0;  // At the last update_weights.

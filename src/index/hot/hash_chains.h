@@ -15,7 +15,6 @@
 
 #include "base/bytes.h"
 #include "index/simd/growing_array.h"
-#include "index/simd/prefetch_batch.h"
 
 namespace kestrel::hot {
 
@@ -65,28 +64,6 @@ class HashChains {
 
   std::size_t size() const { return links_.size(); }
   void prefetch_bucket(std::uint64_t hash) const;
-
-  // Loads one chain into the cache without waiting for it. Borrows the table.
-  class ChainPrefetcher {
-   public:
-    ChainPrefetcher() = default;
-    ChainPrefetcher(const HashChains& table, std::uint64_t hash)
-        : table_(&table), link_(&table.heads_[get_bucket(hash, table.heads_.size())]) {
-      __builtin_prefetch(link_);
-    }
-
-    // Call this repeatedly, some time apart.
-    void prefetch_next_link(simd::PrefetchBatch& prefetches) {
-      if (link_ == nullptr) return;
-      const std::uint32_t link = link_->load(std::memory_order_relaxed);
-      link_ = link == 0 ? nullptr : &table_->links_[get_item(link)];
-      if (link_ != nullptr) prefetches.add_address(link_);
-    }
-
-   private:
-    const HashChains* table_ = nullptr;
-    const std::atomic<std::uint32_t>* link_ = nullptr;
-  };
 
   // Links every item again. Calls get_hash(item) once for each, in ascending order. Requires no
   // readers and no dropped items.

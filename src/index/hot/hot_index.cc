@@ -327,8 +327,8 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
     target_query.effort =
         query.effort * compute_effort_share(query, target, hits, calibration.near_distance);
     calibration.scale_margins(target_query.effort * widening);
-    target.status =
-        search_index(data, target_query, calibration, target.routing_gap <= 0, hits, statistics);
+    target.status = search_index(data, target_query, calibration, query.effort,
+                                 target.routing_gap <= 0, hits, statistics);
   }
   return statistics;
 }

@@ -80,15 +80,20 @@ TEST_F(RegionListsTest, SearchesListedAndAppendedRowsUnderEveryFilter) {
   const auto accept_row = [](const ImageRow&) { return true; };
   ASSERT_GT(get_listed_row_count(), kRowCount / 25);
   ASSERT_EQ(index_->get_data().regions.get_lists()->end_row, kRowCount * 19 / 20 - 1);
-  EXPECT_LT(expect_recall(accept_row), get_listed_row_count() * 3 / 4);
+  EXPECT_LT(expect_recall(accept_row), get_listed_row_count());
   index::SearchStatistics statistics;
   search_vector(data_.queries[0], &statistics);
   EXPECT_EQ(statistics.round_count, 0) << "the planner chose the graph";
+  std::size_t match_count = 0;
+  std::size_t match_distance_count = 0;
   for (std::size_t index = 0; index < kRowCount; index += 97) {
     const ImageRow& row = data_.rows[index];
     if (row.merchant_id != kLargeMerchantId) continue;
-    EXPECT_GT(search_row(row).at(0).score, 0.9999F);
+    EXPECT_GT(search_vector(decode_half_vector(row.vector), &statistics).at(0).score, 0.9999F);
+    match_distance_count += statistics.distance_count;
+    ++match_count;
   }
+  EXPECT_LT(match_distance_count, match_count * get_listed_row_count() * 3 / 4);
   for (const std::uint32_t limit : {1, 100, 10}) {
     query_.limit = limit;
     expect_recall(accept_row);

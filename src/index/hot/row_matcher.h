@@ -39,7 +39,9 @@ class RowMatcher {
   // These two evaluate every filter but min_score. Only the second reads the row.
   bool is_row_searchable(std::uint32_t row_index) const {
     return range_.contains(row_index) &&
-           data_.states.is_searchable(row_index, query_.view.read_position);
+           (query_.includes_delisted
+                ? !data_.states.is_masked(row_index, query_.view.read_position)
+                : data_.states.is_searchable(row_index, query_.view.read_position));
   }
   bool passes_field_filters(std::uint32_t row_index);
   // Requires that the row passes both.

@@ -25,6 +25,7 @@ constexpr std::uint32_t kPrefetchedRowCount = 4;
 constexpr float kStopFactor = 1.8F;
 constexpr std::size_t kMinRegionEntryCount = 512;
 constexpr std::size_t kMinRegionCount = 6;
+constexpr float kMatchOffsetWeight = 2.5F;
 constexpr std::size_t kNearestNodeCount = 10;
 
 // Its first rows may be evicted, so they cannot tell its value.
@@ -312,6 +313,14 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
   const index::SearchQuery& query = matcher.get_query();
   const float stop_factor = std::pow(
       kStopFactor, query.effort * index::compute_page_widening(query.excluded_product_ids.size()));
+  // The centroid of a row above the best hit is farther than the nearest one by about the row's
+  // offset from the query, and by more if that offset points away from the query's cluster. All
+  // three terms are half of a squared distance.
+  const auto may_hold_best_match = [&](graph::ScoredNode region) {
+    const float best_score = matcher.get_collector().get_best_score();
+    return region.distance <=
+           regions[0].distance + query.effort * kMatchOffsetWeight * (1 - best_score);
+  };
   RowBatcher batcher(matcher);
   absl::InlinedVector<RegionEntry, kBatchSize> batch;
   std::size_t region_count = 0;  // Of those with entries.
@@ -319,7 +328,7 @@ std::size_t scan_near_regions(RowMatcher& matcher, std::span<const simd::Int8Vec
   std::size_t end_region_count = kMinRegionCount;
   for (const graph::ScoredNode region : regions) {
     if (batcher.get_scored_entry_count() >= end_entry_count && region_count >= end_region_count &&
-        std::isfinite(matcher.get_score_bound())) {
+        std::isfinite(matcher.get_score_bound()) && !may_hold_best_match(region)) {
       break;
     }
     if (!matcher.charge_work(lists.size() * kFilteredRowCost)) break;

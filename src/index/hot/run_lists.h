@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "index/hot/hash_chains.h"
+#include "index/simd/prefetch_batch.h"
 
 namespace kestrel::hot {
 

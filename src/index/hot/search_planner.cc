@@ -63,12 +63,13 @@ struct RegionPlan {
 
 class IndexSearch {
  public:
-  IndexSearch(RowMatcher& matcher, const Calibration& calibration, bool is_primary,
-              index::SearchStatistics& statistics)
+  IndexSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort,
+              bool is_primary, index::SearchStatistics& statistics)
       : matcher_(matcher),
         data_(matcher.get_data()),
         query_(matcher.get_query()),
         calibration_(calibration),
+        match_effort_(match_effort),
         statistics_(statistics),
         may_declare_work_(is_primary) {}
 
@@ -186,8 +187,12 @@ class IndexSearch {
 
   // Returns false if a scan must follow.
   bool search_graph() {
-    const simd::Int8Vector code = encode_query();
-    GraphSearch search(matcher_, calibration_, {data_.rows_by_vector, hash_vector(code)});
+    GraphSearch search(matcher_, calibration_, match_effort_);
+    // The hash lookup guarantees that a row is found by its own vector, whatever the edges are and
+    // wherever the budget stops the walk.
+    if (const std::optional<VectorId> vector_id = data_.find_vector(encode_query())) {
+      matcher_.offer_copies(*vector_id, data_.get_vector_rows(*vector_id));
+    }
     // Counting the visible rows pays off only if they are few, and the search costs more.
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;
@@ -201,12 +206,7 @@ class IndexSearch {
     statistics_.distance_count += search.get_distance_count();
     statistics_.round_count += search.get_hop_count();
     // Without a bound the search has run out of edges, and other rows may still pass.
-    if (!has_converged || !std::isfinite(matcher_.get_score_bound())) return false;
-    // The hash lookup guarantees that a row is found by its own vector, whatever the edges are.
-    if (const std::optional<VectorId> vector_id = data_.find_vector(code)) {
-      matcher_.offer_copies(*vector_id, data_.get_vector_rows(*vector_id));
-    }
-    return true;
+    return has_converged && std::isfinite(matcher_.get_score_bound());
   }
 
   void select_categories() {
@@ -245,6 +245,7 @@ class IndexSearch {
   const IndexData& data_;
   const index::SearchQuery& query_;
   const Calibration& calibration_;
+  const float match_effort_;
   index::SearchStatistics& statistics_;
   ListSelection merchants_;
   ListSelection categories_;
@@ -256,11 +257,11 @@ class IndexSearch {
 }  // namespace
 
 Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    const Calibration& calibration, bool is_primary, index::HitCollector& hits,
-                    index::SearchStatistics& statistics) {
+                    const Calibration& calibration, float match_effort, bool is_primary,
+                    index::HitCollector& hits, index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
   RowMatcher matcher(data, query, scorer, hits);
-  IndexSearch(matcher, calibration, is_primary, statistics).run_search();
+  IndexSearch(matcher, calibration, match_effort, is_primary, statistics).run_search();
   return matcher.is_stopped() ? query.budget->get_status() : Status();
 }
 

@@ -12,9 +12,10 @@
 namespace kestrel::hot {
 
 // Adds to `hits` and `statistics`. Fails only if the query's budget stops the search.
-// `is_primary` means that the query's own vector belongs to this partition.
+// `is_primary` means that the query's own vector belongs to this partition. See GraphSearch for
+// `match_effort`.
 Status search_index(const IndexData& data, const index::SearchQuery& query,
-                    const Calibration& calibration, bool is_primary, index::HitCollector& hits,
-                    index::SearchStatistics& statistics);
+                    const Calibration& calibration, float match_effort, bool is_primary,
+                    index::HitCollector& hits, index::SearchStatistics& statistics);
 
 }  // namespace kestrel::hot

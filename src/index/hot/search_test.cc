@@ -98,7 +98,9 @@ TEST_F(SearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
       index::SearchStatistics statistics;
       actual.push_back(search_vector(vector, &statistics));
       ASSERT_EQ(std::erase_if(actual.back(), [](auto& hit) { return hit.merchant_id == 1; }), 1);
-      ASSERT_LT(statistics.distance_count, kRowCount / 4);
+      // Without a match, the walk may end in a scan of the nodes, but not of the rows.
+      ASSERT_LT(statistics.distance_count,
+                dataset::has_match(actual.size() - 1) ? kRowCount / 4 : kRowCount * 3 / 4);
     }
     EXPECT_GE(dataset::compute_recall(data_, expected, actual), 0.96);
   }

@@ -2,6 +2,7 @@
 
 #include "index/common/format_version.h"
 #include "index/hot/block_stream.h"
+#include "index/hot/calibration.h"
 #include "index/hot/snapshot_v1.h"
 
 namespace kestrel::hot {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'K', 'S', 'T', 'R', 'L', 'H', 'O', 'T'};
 constexpr std::uint32_t kVersion = index::kFormatVersion[Tier::kHot];
+// Releases before 0.4.0 calibrated only on listed rows, which describe nothing if they are few.
+constexpr double kMaxCalibratedDelistedShare = 0.9;
 
 struct Header {
   std::array<char, 8> magic;
@@ -92,7 +95,10 @@ Status read_snapshot(const ByteSource& source, IndexData& data) {
   RETURN_IF_ERROR(stream.read_array(delisted_rows));
   for (const std::uint32_t row_index : delisted_rows.get_span())
     data.states.initialize_delisted(row_index);
-  return stream.verify_end_of_file();
+  RETURN_IF_ERROR(stream.verify_end_of_file());
+  if (delisted_rows.size() > kMaxCalibratedDelistedShare * data.rows.size())
+    calibrate_index(data, /*thread_count=*/1);
+  return {};
 }
 
 Status read_snapshot_file(const Path& path, IndexData& data) {

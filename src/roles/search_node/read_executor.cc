@@ -109,7 +109,10 @@ class ReadExecution {
     };
     for (std::span remaining(targets_.data(), targets_.size()); !remaining.empty();) {
       const float max_score = get_max_score(remaining.front());
-      if (std::max(hits.get_score_bound(), query.min_score) > max_score) {
+      const pb::SegmentTarget& next = request.targets(remaining.front().target_index);
+      if (std::max(hits.get_score_bound(), query.min_score) > max_score &&
+          (!next.has_max_match_score() ||
+           std::max(hits.get_best_score(), query.min_score) > next.max_match_score())) {
         response_.set_pruned_target_count(request.targets_size() - remaining.front().target_index);
         break;
       }

@@ -108,6 +108,7 @@ TEST_F(SeededSearchTest, HiddenNeighborsWidenTheRouteAndReopenPrunedPartitions) 
   spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
   edit_tier(kHot, [](auto& node) { node.best_score = 0.98F; });  // The last hit is 0.24 away.
   get_node(kHot, 0).is_down = true;                              // Node 1 has both partitions.
+  get_node(kHot, 1).match_score = 0.999F;
   advance_time(2s);
   for (const auto& [score, partition_count] : {std::pair(0.975F, 1), {0.995F, 2}}) {
     get_node(kHot, 1).hidden_score = score;
@@ -116,6 +117,36 @@ TEST_F(SeededSearchTest, HiddenNeighborsWidenTheRouteAndReopenPrunedPartitions) 
     EXPECT_EQ(result->statistics.partition_count, partition_count);
     EXPECT_EQ(result->statistics.extra_attempt_count, 0);
   }
+}
+
+TEST_F(SeededSearchTest, RouteIncludesEveryPartitionThatCanHoldTheBestMatch) {
+  const auto count_partitions = [&](const Vector& vector, float best_score) {
+    ReadSpec spec = make_search(TierSelection::kHotOnly);
+    spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+    if (best_score == 1) spec.min_score = 1;
+    edit_tier(kHot, [&](auto& node) { node.best_score = best_score; });
+    return run_read(spec)->statistics.partition_count;
+  };
+  const Vector vector = {0.8F, 0, 0, 0, 0.6F};     // 0.14 from the boundary of partition 4.
+  EXPECT_EQ(count_partitions(vector, 0.995F), 1);  // The best hit is 0.1 away.
+  EXPECT_EQ(count_partitions(vector, 0.98F), 2);   // 0.2.
+  // A row beyond a boundary at 0.002 can still score 1.
+  EXPECT_EQ(count_partitions({0.7085F, 0, 0, 0, 0.7057F}, 1), 2);
+}
+
+TEST_F(SeededSearchTest, EffortAndTimeRangesWidenTheRoute) {
+  edit_tier(kHot, [](auto& node) { node = {.best_score = 0.98F, .match_score = 0.999F}; });
+  const auto count_partitions = [&](const std::function<void(pb::SearchOperation&)>& configure) {
+    ReadSpec spec = make_search(TierSelection::kHotOnly);
+    const Vector vector = {0.8F, 0.6F};
+    spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+    configure(*spec.request.mutable_search());
+    return run_read(spec)->statistics.partition_count;
+  };
+  EXPECT_EQ(count_partitions([](auto& search) { search.set_effort(1); }), 1);
+  EXPECT_EQ(count_partitions([](auto& search) { search.set_effort(2); }), 2);
+  EXPECT_EQ(count_partitions([](auto& search) { search.set_min_uploaded_at_ms(5000); }), 2);
+  EXPECT_EQ(count_partitions([](auto& search) { search.set_max_uploaded_at_ms(5000); }), 2);
 }
 
 TEST_F(SeededSearchTest, FirstNodeOfAWideSearchGetsHalfOfTheAllowance) {
@@ -235,7 +266,8 @@ class ExactSearchTest : public SeededSearchTest {
       ++full_merchant_count;
     }
     for (const pb::SegmentTarget& target : request.targets()) {
-      if (!has_old_nodes && target.has_max_score() && hits.get_score_bound() > target.max_score()) {
+      if (!has_old_nodes && target.has_max_score() && hits.get_score_bound() > target.max_score() &&
+          hits.get_best_score() > target.max_match_score()) {
         response.set_pruned_target_count(response.pruned_target_count() + 1);
         continue;
       }
@@ -300,7 +332,7 @@ TEST_F(ExactSearchTest, AnswerEqualsAFullScanWhateverTheOrderOfReplies) {
 
 TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
   int missing_count = 0;
-  for (int trial = 0; trial < 3000; ++trial) {
+  for (int trial = 0; trial < 4000; ++trial) {
     ReadSpec spec = draw_search();
     spec.request.mutable_search()->clear_max_per_merchant();
     draw_rows();

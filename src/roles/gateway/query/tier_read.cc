@@ -172,9 +172,12 @@ void TierRead::write_targets(const Attempt& attempt, pb::ReadRequest& request) c
     for (const SegmentId segment_id : coverage_.targets[index].partition->segment_ids) {
       pb::SegmentTarget& target = *request.add_targets();
       target.set_segment_id(segment_id);
-      target.set_routing_gap(ranked.gap);
-      if (index >= unpruned_count && ranked.min_hit_distance > 0)
-        target.set_max_score(1 - ranked.min_hit_distance * ranked.min_hit_distance / 2);
+      // Only a search of a query's own partition always finds a row with the query's vector.
+      target.set_routing_gap(ranked.boundary_distance > routing::kMaxDistanceError ? ranked.gap
+                                                                                   : 0);
+      if (index < unpruned_count || ranked.min_hit_distance == 0) continue;
+      target.set_max_score(routing::convert_to_score(ranked.min_hit_distance));
+      target.set_max_match_score(routing::convert_to_score(ranked.min_match_distance));
     }
   }
 }
@@ -228,7 +231,12 @@ void TierRead::continue_search(Clock::time_point now) {
   first_round_deadline_ = Deadline::max();
   const std::optional<float> bound = find_bound();
   widen_route(bound);
-  const std::size_t count = bound ? route_.get_widened_count(*bound) : route_.partitions.size();
+  std::size_t count = bound ? route_.get_widened_count(*bound) : route_.partitions.size();
+  // The calibrated partitions usually hold the best match, which then excludes most of the others.
+  if (bound && count <= coverage_.needed_count) {
+    count = route_.count_match_partitions(
+        hits_.images.empty() ? *bound : std::max(*bound, hits_.images.front().score));
+  }
   if (count <= coverage_.needed_count) return;
   is_awaiting_bound_ =
       std::exchange(may_await_bound_, false) && (!bound || count > kMaxUnboundedPartitionCount);

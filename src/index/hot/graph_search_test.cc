@@ -1,0 +1,40 @@
+#include "support/background_dataset.h"
+#include "support/hot_index_fixture.h"
+
+namespace kestrel::hot {
+namespace {
+
+using GraphSearchTest = HotIndexFixture;
+
+TEST_F(GraphSearchTest, FindsTheGarmentOnAnotherBackground) {
+  data_ = dataset::make_background_dataset(24'000, 150, 0.5);
+  create_index(data_.rows.size());
+  for (const bool has_min_score : {false, true}) {
+    const auto search = [&](const Vector& vector, float match_score) {
+      if (has_min_score) query_.min_score = match_score;
+      index::SearchStatistics statistics;
+      std::vector<index::Hit> hits = search_vector(vector, &statistics);
+      EXPECT_GT(statistics.round_count, 0) << "the planner chose a scan";
+      return hits;
+    };
+    EXPECT_LE(dataset::count_missed_matches(data_, search), 1) << has_min_score;
+  }
+}
+
+TEST_F(GraphSearchTest, StoppedSearchStillFindsARowByItsOwnVector) {
+  data_ = dataset::make_background_dataset(24'000, 0, 0);
+  ASSERT_OK(index_->append_rows(data_.rows));
+  index::WorkBudget budget(Deadline::max(), [](index::WorkUnits work) {
+    return work == 0 ? Status() : index::make_work_limit_error(work, 0);
+  });
+  query_.vector = dataset::decode_unit_vector(data_.rows.back().vector);
+  query_.budget = &budget;
+  index::SearchTarget target{.index = index_.get()};
+  index::HitCollector hits(query_.limit, query_.group_by_product);
+  search_indexes(query_, {&target, 1}, hits);
+  EXPECT_TRUE(index::is_work_limit_error(target.status));
+  EXPECT_EQ(hits.get_hits().at(0).image_id, data_.rows.back().image_id);
+}
+
+}  // namespace
+}  // namespace kestrel::hot
