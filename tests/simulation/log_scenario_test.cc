@@ -1,4 +1,5 @@
 // Scripted schedules for known failure modes of replicated logs.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/log_scenario.h"
@@ -120,6 +121,67 @@ TEST(LogScenarioTest, ForcedRecoverySkipsTermsThatSilentMemberMayHaveUsed) {
   test.get_driver(test.c).force_recovery();
   EXPECT_TRUE(test.commit_command());
   EXPECT_GT(test.log.get_consensus(test.c).get_term(), 100'000);
+}
+
+TEST(LogScenarioTest, MajorityOfEmptyDisksRecoversOnlyByForce) {
+  Scenario test(3);
+  ASSERT_TRUE(test.commit_command());
+  test.scheduler.run_for(100);
+  test.log.crash_replica(test.a);
+  test.restart_with_disk(test.b, {});
+  test.scheduler.run_for(3000);
+  // The copy of the survivor's log does not hide the loss, even after a restart.
+  ASSERT_GT(test.log.get_consensus(test.b).get_log().get_durable_index(), 0);
+  test.log.crash_replica(test.b);
+  test.log.start_replica(test.b);
+  test.restart_with_disk(test.a, {});
+  EXPECT_FALSE(test.commit_command());
+  for (const int index : {0, 1, 2}) test.get_driver(index).force_recovery();
+  EXPECT_TRUE(test.commit_command());
+}
+
+TEST(LogScenarioTest, LeaderResignsOnlyIfWaitingClientsDoNotReachIt) {
+  for (const bool is_reachable : {true, false}) {
+    Scenario test(3);
+    test.scheduler.repeat_task(40, [&] {
+      test.get_driver(test.b).report_waiting_client();
+      if (is_reachable) test.log.confirm_read(test.a, [](const auto&) {});
+    });
+    test.scheduler.run_for(1200);
+    EXPECT_EQ(test.log.is_leader(test.a), is_reachable);
+    EXPECT_GE(test.log.find_leader(), 0);
+  }
+}
+
+TEST(LogScenarioTest, RemovalBesideFullDiskIsRefused) {
+  Scenario test(3);
+  test.log.get_machine(test.c).disk.is_full = true;
+  ASSERT_TRUE(test.commit_command());
+  test.scheduler.run_for(4000);
+  Status removal;
+  test.get_driver(test.a).remove_member(SimulatedLog::get_name(test.b),
+                                        [&](const Status& status) { removal = status; });
+  EXPECT_TRUE(test.commit_command());
+  EXPECT_TRUE(absl::IsInvalidArgument(removal)) << removal;
+}
+
+// A power loss kept the second entry of an unsynced batch on two replicas, but not the first.
+TEST(LogScenarioTest, KnownIssueReorderedTornBatchStopsTheLog) {
+  Scenario test(3, 1, {.replica = {.segment_bytes = 1}});
+  test.log.crash_replica(test.c);
+  test.isolate_replica(test.b, true, false);
+  for (int count = 0; count < 2; ++count) test.log.propose_command(test.a, "torn", [](auto) {});
+  test.scheduler.run_for(100);
+  for (const int index : {test.a, test.b}) {
+    DiskImage image = test.log.get_machine(index).disk.copy_image();
+    image.at(fmt::format("{:020}.log", test.log.get_commit_index() + 1)).clear();
+    test.log.replace_disk(index, image);
+  }
+  test.scheduler.run_for(100);
+  test.log.network = {};
+  for (const int index : {0, 1, 2}) test.log.start_replica(index);
+  const bool is_available = test.commit_command();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
 }
 
 TEST(LogScenarioTest, AppliedEntryIsNotReadFromADiskThatStillHoldsAnUncommittedOne) {

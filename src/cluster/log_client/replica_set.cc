@@ -93,7 +93,8 @@ void ReplicaSet::run_discovery_tick() {
   const bool has_waiting_call = std::any_of(calls_.begin(), calls_.end(), [&](const auto& entry) {
     return entry.second->address.empty() || now - entry.second->sent_at > kSlowAttemptThreshold;
   });
-  if (has_waiting_call || now - probed_at_ >= kMemberRefreshInterval) probe_replicas();
+  if (has_waiting_call || now - probed_at_ >= kMemberRefreshInterval)
+    probe_replicas(has_waiting_call);
   discovery_time_ = Deadline::max();
   schedule_discovery(calls_.empty() ? probed_at_ + kMemberRefreshInterval
                                     : now + kDiscoveryInterval);
@@ -105,13 +106,15 @@ void ReplicaSet::schedule_discovery(Deadline time) {
   discovery_timer_.schedule(time, [this] { run_discovery_tick(); });
 }
 
-void ReplicaSet::probe_replicas() {
+void ReplicaSet::probe_replicas(bool has_waiting_call) {
+  pb::DescribeRequest request;
+  request.set_is_waiting(has_waiting_call);
   probed_at_ = Clock::now();
   member_addresses_.insert(seed_addresses_.begin(), seed_addresses_.end());
   for (const std::string& address : member_addresses_) {
     Peer& peer = get_peer(address);
     if (std::exchange(peer.is_probe_pending, true)) continue;
-    peer.channel.call(log_methods::kDescribe, {}, make_deadline(kProbeTimeout),
+    peer.channel.call(log_methods::kDescribe, request, make_deadline(kProbeTimeout),
                       [this, &peer](const Result<pb::ReplicaDescription>& description) {
                         peer.is_probe_pending = false;
                         if (!description.ok()) return skip_read_address(peer.channel.get_address());

@@ -103,7 +103,7 @@ class ReplicaSet {
   void run_discovery_tick();
   // Runs the next tick no later than `time`.
   void schedule_discovery(Deadline time);
-  void probe_replicas();
+  void probe_replicas(bool has_waiting_call);
   void handle_description(const std::string& address, const pb::ReplicaDescription& description);
 
   std::optional<rpc::EventLoop> own_loop_;

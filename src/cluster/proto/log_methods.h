@@ -29,7 +29,7 @@ inline constexpr Method<pb::StatePageRequest, pb::IdList> kListDelisted{"log.Lis
 inline constexpr Method<pb::StatePageRequest, pb::VersionList> kListVersions{"log.ListVersions"};
 
 // Served by every replica.
-inline constexpr Method<pb::EmptyMessage, pb::ReplicaDescription> kDescribe{"log.Describe"};
+inline constexpr Method<pb::DescribeRequest, pb::ReplicaDescription> kDescribe{"log.Describe"};
 inline constexpr Method<pb::EmptyMessage, pb::EmptyMessage> kForceRecovery{"log.ForceRecovery"};
 
 }  // namespace kestrel::log_methods

@@ -90,6 +90,7 @@ class ScriptedReplica final : public replica::Replica {
   MOCK_METHOD(void, add_member, (std::string, std::string, StatusCallback), (override));
   MOCK_METHOD(void, remove_member, (std::string, StatusCallback), (override));
   MOCK_METHOD(void, force_recovery, (), (override));
+  MOCK_METHOD(void, report_waiting_client, (), (override));
 
   replica::ReplicaStatus status;
   bool has_leader = true;

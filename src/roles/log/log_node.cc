@@ -8,6 +8,7 @@
 #include "cluster/archive/log_marker.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/feature_level.h"
+#include "cluster/proto/log_methods.h"
 #include "io/rpc/wait_for_result.h"
 #include "roles/log/access_guard.h"
 #include "roles/log/archiver.h"
@@ -80,6 +81,10 @@ class RunningLogNode final : public LogNode {
     leader_service_.emplace(*server_, replica_loop_, context_.node.name, *replica_, state_machine_,
                             reader);
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
+    server_->add_interceptor(log_methods::kDescribe, [this](const auto&, const auto& request) {
+      if (request.is_waiting()) replica_->report_waiting_client();
+      return Status();
+    });
     access_guard_.emplace(*server_, context_, state_machine_);
     RETURN_IF_ERROR(server_->listen(context_.node.get_listen_address()).status());
     archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);

@@ -63,6 +63,15 @@ void Consensus::resign_leadership() {
   become_follower();
 }
 
+bool Consensus::has_serving_successor() const {
+  return std::ranges::any_of(followers_, [this](const auto& follower) {
+    const Progress& progress = follower.second;
+    return progress.can_serve && progress.match_index == log_.get_last_index() &&
+           has_caught_up(follower.first) &&
+           find_replica(log_.get_configuration(), follower.first)->is_voter();
+  });
+}
+
 void Consensus::check_leader_timeouts() {
   const TimeMs now_ms = now_.monotonic_ms;
   if (now_ms < heartbeat_deadline_ms_) return;
@@ -74,7 +83,12 @@ void Consensus::check_leader_timeouts() {
   const bool is_disk_stalled =
       now_ms - write_start_time_ms_.value_or(now_ms) > options_.write_timeout_ms &&
       commit_index_ > log_.get_durable_index();
-  if (now_ms - quorum_time_ms > options_.quorum_timeout_ms || is_disk_stalled) resign_leadership();
+  // A replay that ends sooner than an election does not justify one.
+  const bool should_hand_over = !can_serve_ && has_commit_in_term() &&
+                                now_ms - leadership_start_time_ms_ > options_.election_jitter_ms &&
+                                has_serving_successor();
+  if (now_ms - quorum_time_ms > options_.quorum_timeout_ms || is_disk_stalled || should_hand_over)
+    resign_leadership();
 }
 
 EntryId Consensus::append_as_leader(wire::Entry entry) {
@@ -101,6 +115,10 @@ void Consensus::handle_append_response(const wire::Message& message) {
   if (!response.is_recovering()) progress.is_recovering = false;
   progress.response_time_ms = now_.monotonic_ms;
   progress.acknowledged_sequence = std::max(progress.acknowledged_sequence, response.sequence());
+  progress.can_serve = response.can_serve();
+  if (response.match_index() > progress.match_index || response.match_index() >= commit_index_) {
+    progress.storage_time_ms = now_.monotonic_ms;
+  }
   update_replication(progress, response);
 
   if (progress.is_recovering && progress.rejoin_index == 0) {

@@ -24,6 +24,7 @@ class MembershipTest : public testing::Test {
     Term term = 0;
     Entries entries;
     std::set<std::string> configured_names;
+    bool has_lost_log = false;
   };
 
   // Replica "a" becomes the leader.
@@ -47,7 +48,7 @@ class MembershipTest : public testing::Test {
   void start_replicas(const std::string& names) {
     for (const char name : names) {
       Replica& replica = replicas[name];
-      StoredState state{.term = replica.term};
+      StoredState state{.term = replica.term, .has_lost_log = replica.has_lost_log};
       for (const EntryPointer& entry : replica.entries) extend_summary(state.summary, *entry);
       replica.process.emplace(Options{.name = {name},
                                       .incarnation = ++incarnation,
@@ -74,6 +75,7 @@ class MembershipTest : public testing::Test {
     }
     if (!output.write) return;
     replica.term = output.write->term;
+    replica.has_lost_log &= !output.write->clears_log_loss;
     for (const EntryPointer& entry : output.write->entries) {
       replica.entries.resize(entry->index() - 1);
       replica.entries.push_back(entry);
@@ -226,7 +228,7 @@ TEST_F(MembershipTest, RemovedReplicasDoNotRecoverWithTheAnswersOfAnErasedVoter)
 
 TEST_F(MembershipTest, KnownIssueRemovedReplicasFormALogWithAnErasedVoterWhoseFileIsOutdated) {
   replace_and_erase_initial_replicas();
-  replicas['b'].entries = {replicas['d'].entries[0]};
+  for (const char name : {'b', 'c'}) replicas[name].entries = {replicas['d'].entries[0]};
   start_replicas("abc");
   const bool has_second_log = commits_command();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_log), "has_second_log");
@@ -272,6 +274,31 @@ TEST_F(MembershipTest, KnownIssueRestartBesideDeadVoterOfFourStopsTheLog) {
   start_replicas("d");
   const bool is_available = commits_command();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+TEST_F(MembershipTest, KnownIssueEmptyDiskBesideOldDiskLosesCommittedEntry) {
+  start_cluster("abc");
+  const Entries old_entries = replicas['b'].entries;
+  stop_replicas("c");
+  ASSERT_TRUE(commits_command());
+  const EntryId entry = get_consensus('a').get_log().get_last_id();
+  replicas['a'] = {.has_lost_log = true};
+  replicas['b'].entries = old_entries;
+  start_replicas("abc");
+  const bool is_entry_lost = commits_command() && !get_consensus('c').get_log().contains(entry);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_entry_lost), "is_entry_lost");
+}
+
+TEST_F(MembershipTest, LeaderThatCannotServeResignsOnlyForAVoterThatCan) {
+  start_cluster("abc");
+  for (const char name : {'b', 'c', 'a'}) {
+    get_consensus(name).set_serving(false);
+    run_for(1000);
+  }
+  EXPECT_TRUE(get_consensus('a').is_leader());
+  get_consensus('c').set_serving(true);
+  run_for(kSettleTimeMs);
+  EXPECT_TRUE(get_consensus('c').is_leader());
 }
 
 TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {

@@ -58,6 +58,8 @@ struct WriteBatch {
   Index installed_snapshot_index = 0;
   // Consecutive. They replace every stored entry from the first one's index on.
   Entries entries;
+  // Ends StoredState::has_lost_log.
+  bool clears_log_loss = false;
 };
 
 // Asks for stored entries from `first_index` on, which are no longer in memory.

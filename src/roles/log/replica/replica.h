@@ -138,9 +138,12 @@ class Replica {
   // change is uncommitted.
   virtual void add_member(std::string name, std::string address, StatusCallback done) = 0;
   virtual void remove_member(std::string name, StatusCallback done) = 0;
-  // Operator override: ends recovery with the most up-to-date log among the members that answer,
-  // without waiting for the others. Loses acknowledged writes if only those others hold them.
+  // Operator override, once a majority of the voters have it: ends recovery with the most
+  // up-to-date log among the members that answer, without waiting for the others. Loses
+  // acknowledged writes if only those others hold them.
   virtual void force_recovery() = 0;
+  // A client is searching for the leader. A leader that no client reaches meanwhile resigns.
+  virtual void report_waiting_client() = 0;
 
   // Declares that the entries up to `index` are durable elsewhere, and replaces the last such call.
   // This replica then deletes whole segment files, once a snapshot covers them, and its peers no
