@@ -515,6 +515,18 @@ TEST_F(TaskRunnerTest, BuildAboveTheMemoryBudgetFails) {
   EXPECT_EQ(rewrite_hot().status().code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(TaskRunnerTest, ReplacedRowsDoNotCountAgainstTheMemoryBudget) {
+  for (int count = 0; count < 20; ++count) upload_images(0, 100);
+  memory_budget_bytes = 110 * index::kBuildBytesPerRow[Tier::kHot];
+  const auto result = rewrite_hot();
+  ASSERT_OK(result);
+  EXPECT_EQ(result->partitions(0).segments(0).row_count(), 100);
+  memory_budget_bytes = 110 * index::kBuildBytesPerRow[Tier::kCold];
+  EXPECT_THAT(read_rows(build_cold_segment(2000)),
+              testing::AllOf(testing::SizeIs(100), testing::Each(testing::Field(
+                                                       &ImageRow::position, testing::Gt(1900)))));
+}
+
 TEST_F(TaskRunnerTest, LiveWritesWinOverImportedRows) {
   reserve_positions();
   add_record(1).mutable_delist_products()->add_ids(synthetic::get_product_id(20));
