@@ -8,6 +8,10 @@ Shown by the project's `bench.overload`.
 **Fix.** The gateway scans the body of a waiting read for `timeout_ms`, and refuses it by 75% of that time, ahead of the
 pacing. This replaces the faster pacing that began once clients disconnected.
 
+**Measured** with one burst of 4,000 searches on one loop, with paused hot nodes. At `timeout_ms=400`, 1,624 replies were late
+before the change, the slowest at 786 ms, and none after it. At 100, 2,594 were late before it. After it, the client measured 40
+at up to 102 ms. `bench.overload` was not run again.
+
 **Tests.** `OverloadTest.ReadIsRefusedWithinItsOwnTimeout`, `SearchJsonTest.TimeoutIsFoundWithoutParsing`.
 
 **Cost.** Thousands of connections that retry at once get more refusals per second, which lowers the share of capacity
