@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/archive/markers.h"
 #include "roles/log/replica/indexed_files.h"
 #include "support/file_corruption.h"
 #include "support/log_cluster.h"
@@ -117,6 +118,28 @@ TEST_F(ArchiverTest, RecordsThatOneReplicaLostInFirstReleaseAreArchivedAtOnce) {
   EXPECT_TRUE(wait_until([&] {
     return testing::Value(get_metric("log_missing_positions"), testing::ElementsAre(0, 0, 0));
   }));
+}
+
+TEST_F(ArchiverTest, BackupIsTrimmedWhileItIsReplayed) {
+  ASSERT_OK(context.store->claim_store());
+  RecordCursor cursor;
+  for (int index = 0; index < 4; ++index) {
+    pb::RecordList chunk;
+    *chunk.add_records() = make_record(make_upload_write(0, 9000), cursor, 0);
+    cursor.position = chunk.records(0).last_position();
+    ASSERT_OK(archive::Archive(context.store).write_chunk(chunk));
+  }
+  // The last position has no chunk, so the log never opens.
+  pb::BackupDescriptor backup;
+  backup.set_position(cursor.position + 1);
+  ASSERT_OK(archive::write_descriptor(*context.store, archive::kRestoreMarkerKey, backup));
+  context.cluster.settings.log_trim = true;
+  context.cluster.settings.log_chunk_kb = 64;
+  start_nodes();
+  for (int index = 0; index < 3; ++index) {
+    const replica::IndexedFiles files{get_node_config(index).data_directory / "replica", ".log"};
+    ASSERT_TRUE(wait_until([&] { return !files.list_indexes().value().contains(1); }));
+  }
 }
 
 TEST_F(ArchiverTest, StoreOutageStopsTrimmingAndNoWrite) {

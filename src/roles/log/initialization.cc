@@ -87,11 +87,13 @@ Status check_replayed_records(archive::Archive& archive, const LogState& state,
 }
 
 Status restore_backup(const config::ClusterContext& context, LogPosition backup_position,
-                      const LogStateMachine& state_machine, const CommandCommitter& commit) {
+                      const LogStateMachine& state_machine, const CommandCommitter& commit,
+                      const std::function<Status()>& prepare_chunk) {
   archive::Archive archive(context.store);
   LogState state = state_machine.get_summary().state;
   RETURN_IF_ERROR(check_replayed_records(archive, state, backup_position));
   while ((state = state_machine.get_summary().state).position < backup_position) {
+    RETURN_IF_ERROR(prepare_chunk());
     spdlog::info("restoring the backup: position={} of {}", state.position, backup_position);
     ASSIGN_OR_RETURN(const auto chunk, archive.load_chunk_at(state.position + 1));
     RETURN_IF_ERROR(replay_chunk(*chunk, state.position, commit));
@@ -135,7 +137,8 @@ std::function<bool()> make_cluster_creation_check(const config::ClusterContext& 
 }
 
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
-                      const CommandCommitter& commit) {
+                      const CommandCommitter& commit,
+                      const std::function<Status()>& prepare_chunk) {
   // Only an empty log claims a store, so a cluster with data never adopts an empty mount point.
   if (state_machine.get_summary().state.position == 0) {
     RETURN_IF_ERROR(context.store->claim_store());
@@ -154,7 +157,8 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
     if (backup->position() == 0)
       return absl::UnavailableError("`kestrel restore` has not finished");
     RETURN_IF_ERROR(archive::claim_origin(*context.store, *backup));
-    RETURN_IF_ERROR(restore_backup(context, backup->position(), state_machine, commit));
+    RETURN_IF_ERROR(
+        restore_backup(context, backup->position(), state_machine, commit, prepare_chunk));
   }
   RETURN_IF_ERROR(
       context.store->put_object(archive::kCreationMarkerKey, context.cluster.cluster_id));

@@ -15,7 +15,9 @@ using CommandCommitter = std::function<Result<std::string>(std::string command)>
 
 // Replays the backup that `kestrel restore` left in the store, if any, and opens the log. Runs on
 // the leader and blocks. After a failure, any leader resumes where the last one stopped.
+// `prepare_chunk` runs before each chunk of the backup is replayed, and its error ends the call.
 Status initialize_log(const config::ClusterContext& context, const LogStateMachine& state_machine,
-                      const CommandCommitter& commit);
+                      const CommandCommitter& commit,
+                      const std::function<Status()>& prepare_chunk = absl::OkStatus);
 
 }  // namespace kestrel::log
