@@ -95,6 +95,20 @@ TEST_F(StorageDurabilityTest, RepairOfAnOldSegmentThatARestartFindsIsDurable) {
   ASSERT_OK(storage_->get_segments().read_entries(1, 1, 0));
 }
 
+// The disk stays full, as if another process took every byte that is freed.
+TEST_F(StorageDurabilityTest, FullDiskStoresEntriesInTheReserveFile) {
+  disk_.load_image({{"reserve", std::string(2000, '\0')}});
+  restart_process();
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 1)}));
+  disk_.is_full = true;
+  for (raft::Index index = 2; index < 30; index += 2) {
+    ASSERT_OK(storage_->write_batch({1, 0, make_entries(index, index + 1)}));
+  }
+  const LoadedState loaded = restart_machine();
+  EXPECT_TRUE(loaded.is_complete());
+  EXPECT_EQ(loaded.state.summary.last_index(), 29);
+}
+
 TEST_F(StorageDurabilityTest, ReadErrorsFailTheStartAndChangeNoFile) {
   restart_process();
   download_snapshot(10, 20);

@@ -121,6 +121,17 @@ class RunningLogNode final : public LogNode {
         context_.store->get_url(), context_.node.data_directory.string()));
   }
 
+  // A backup may exceed the disks, so the records that are replayed from its chunks are trimmed.
+  Status trim_replayed_records() {
+    if (!context_.node.settings.log_trim || state_machine_.get_summary().state.position == 0)
+      return {};
+    // After an error, a later call resumes.
+    while (archiver_->run_step(Clock::now()).value_or(false)) {
+    }
+    if (!replica_->get_status().is_disk_low) return {};
+    return absl::ResourceExhaustedError("the restore waits for log.min_free_mb on every log disk");
+  }
+
   // Returns true if more work is waiting.
   Result<bool> run_maintenance_step() {
     const replica::ReplicaStatus status = replica_->get_status();
@@ -131,7 +142,9 @@ class RunningLogNode final : public LogNode {
       return rpc::wait_for_result<std::string>(
           [&](auto done) { replica_->propose(std::move(command), done); });
     };
-    if (status.is_leader) RETURN_IF_ERROR(initialize_log(context_, state_machine_, commit));
+    const auto trim = [this] { return trim_replayed_records(); };
+    RETURN_IF_ERROR(status.is_leader ? initialize_log(context_, state_machine_, commit, trim)
+                                     : trim());
     return false;
   }
 
@@ -154,7 +167,7 @@ class RunningLogNode final : public LogNode {
     auto& metrics = *node.mutable_metrics();
     metrics["log_term"] = status.term;
     metrics["log_bytes"] = status.log_bytes;
-    metrics["log_disk_low"] = status.is_disk_low;
+    metrics["log_disk_low"] = status.is_own_disk_low;
     metrics["log_first_entry_index"] = status.first_index;
     metrics["log_idempotency_keys"] = summary.key_count;
     metrics["log_versions"] = summary.version_count;

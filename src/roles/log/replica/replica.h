@@ -93,9 +93,10 @@ struct ReplicaStatus {
   EntryIndex snapshot_index = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
-  // On the leader: its own disk is low, or those with enough space are not a majority. The
+  // On the leader: its own disk is low, or that of a voter that answers. The
   // application should then refuse large commands, which leaves the rest for small ones.
   bool is_disk_low = false;
+  bool is_own_disk_low = false;
 };
 
 struct ReadConfirmation {

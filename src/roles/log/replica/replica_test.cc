@@ -258,17 +258,24 @@ TEST_F(ReplicaTest, LeaderIsReplacedByNewMember) {
   expect_recovered({(removed + 2) % 3, 3});
 }
 
-TEST_F(ReplicaTest, LeaderReportsLowDiskOfMajority) {
-  start_replicas({0});
+TEST_F(ReplicaTest, ReportsLowDiskOfAnyVoterThatAnswers) {
+  start_with_commands(1);
+  const int follower = (wait_for_leader() + 1) % 3;
+  const auto get_leader_status = [&] { return get_replica(wait_for_leader()).get_status(); };
+  EXPECT_FALSE(get_leader_status().is_disk_low);
+  stop_replicas({follower});
   options.low_disk_bytes = std::uint64_t{1} << 60;
-  start_replicas({1});
-  ASSERT_TRUE(get_replica(1).get_status().is_disk_low);
-  EXPECT_FALSE(get_replica(0).get_status().is_disk_low);
-  start_replicas({2});
-  EXPECT_TRUE(wait_until([&] { return get_replica(0).get_status().is_disk_low; }));
+  start_replicas({follower});
+  ASSERT_TRUE(get_replica(follower).get_status().is_own_disk_low);
+  EXPECT_TRUE(wait_until([&] { return get_leader_status().is_disk_low; }));
+  expect_recovered({follower});
+  stop_replicas({follower});
+  EXPECT_TRUE(wait_until([&] { return !get_leader_status().is_disk_low; }));
 }
 
 TEST_F(ReplicaTest, FollowerWithFullDiskRedirectsProposalsAndBlocksNothing) {
+  // No replica can then allocate a reserve file.
+  for (const int index : {0, 1, 2}) fs::create_directories(get_directory(index) / "reserve");
   options.segment_bytes = 1;
   start_with_commands(1);
   const int follower = (wait_for_leader() + 1) % 3;

@@ -44,8 +44,11 @@ Status forbid_retry(const Status& status) {
 }  // namespace
 
 SegmentStore::SegmentStore(IndexedFiles files, std::uint64_t checksum_seed,
-                           std::uint64_t segment_bytes)
-    : files_(std::move(files)), format_{"KLOG", checksum_seed}, segment_bytes_(segment_bytes) {}
+                           std::uint64_t segment_bytes, Path reserve_path)
+    : files_(std::move(files)),
+      format_{"KLOG", checksum_seed},
+      segment_bytes_(segment_bytes),
+      reserve_path_(std::move(reserve_path)) {}
 
 Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary& summary,
                                                          Index first_required_index) {
@@ -162,28 +165,59 @@ Status SegmentStore::append_entries(const raft::Entries& entries) {
   if (first_index < end_.index) RETURN_IF_ERROR(forbid_retry(truncate_suffix(first_index)));
   // Segments end at the same entries however these are batched, which bounds their size.
   for (auto entry = entries.begin(); entry != entries.end();) {
-    if (end_.offset >= segment_bytes_) RETURN_IF_ERROR(create_segment(end_.index));
-    std::string bytes;
-    const auto first_entry = entry;
-    do {
-      append_frame(format_, {(*entry)->index(), (*entry)->SerializeAsString()}, bytes);
-    } while (++entry != entries.end() && end_.offset + bytes.size() < segment_bytes_);
-    RETURN_IF_ERROR(active_file_->write_at(end_.offset, bytes));
-    RETURN_IF_ERROR(forbid_retry(active_file_->sync()));
-
-    const std::lock_guard lock(mutex_);
-    add_checkpoint(end_);
-    terms_.erase(terms_.lower_bound(end_.index), terms_.end());
-    for (const raft::EntryPointer& written : std::span(first_entry, entry)) {
-      if (written->has_command()) has_seen_command_ = true;
-      if (written->term() != find_term(written->index()))
-        terms_[written->index()] = written->term();
+    const auto next_entry = append_to_segment(entry, entries.end());
+    if (absl::IsResourceExhausted(next_entry.status())) {
+      ASSIGN_OR_RETURN(const bool has_space, create_segment_from_reserve());
+      if (has_space) continue;
     }
-    end_.index += entry - first_entry;
-    end_.offset += bytes.size();
-    segments_[end_.segment] = end_.offset;
+    ASSIGN_OR_RETURN(entry, next_entry);
   }
   return {};
+}
+
+Result<raft::Entries::const_iterator> SegmentStore::append_to_segment(
+    raft::Entries::const_iterator first_entry, raft::Entries::const_iterator end) {
+  if (end_.offset >= std::max(segment_bytes_, reserved_bytes_))
+    RETURN_IF_ERROR(create_segment(end_.index));
+  std::string bytes;
+  auto entry = first_entry;
+  do {
+    append_frame(format_, {(*entry)->index(), (*entry)->SerializeAsString()}, bytes);
+  } while (++entry != end &&
+           end_.offset + bytes.size() < std::max(segment_bytes_, reserved_bytes_));
+  RETURN_IF_ERROR(active_file_->write_at(end_.offset, bytes));
+  RETURN_IF_ERROR(forbid_retry(active_file_->sync()));
+
+  const std::lock_guard lock(mutex_);
+  add_checkpoint(end_);
+  terms_.erase(terms_.lower_bound(end_.index), terms_.end());
+  for (const raft::EntryPointer& written : std::span(first_entry, entry)) {
+    if (written->has_command()) has_seen_command_ = true;
+    if (written->term() != find_term(written->index())) terms_[written->index()] = written->term();
+  }
+  end_.index += entry - first_entry;
+  end_.offset += bytes.size();
+  segments_[end_.segment] = end_.offset;
+  return entry;
+}
+
+// Deleting the file instead would give its space to the process that filled the disk.
+Result<bool> SegmentStore::create_segment_from_reserve() {
+  const Result<std::uint64_t> size = files_.file_system.get_file_size(reserve_path_);
+  if (!size.ok()) return false;
+  spdlog::warn("the log's disk is full, and its reserve is now in use: size_bytes={}", *size);
+  // The failed write may have stored a part of its frames.
+  RETURN_IF_ERROR(forbid_retry(set_end(end_)));
+  RETURN_IF_ERROR(
+      forbid_retry(files_.file_system.rename_durably(reserve_path_, files_.get_path(end_.index))));
+  Result<FilePointer> file = files_.open_file(end_.index, O_WRONLY);
+  RETURN_IF_ERROR(forbid_retry(file.status()));
+  active_file_ = *std::move(file);
+  reserved_bytes_ = *size;
+  const std::lock_guard lock(mutex_);
+  segments_[end_.index] = 0;
+  end_ = {end_.index, end_.index, 0};
+  return true;
 }
 
 Status SegmentStore::overwrite_entries(const raft::Entries& entries) {
@@ -473,6 +507,7 @@ Status SegmentStore::rewrite_segment(const Location& end) const {
 
 Status SegmentStore::create_segment(Index first_index) {
   ASSIGN_OR_RETURN(active_file_, files_.open_file(first_index, O_WRONLY | O_CREAT | O_TRUNC));
+  reserved_bytes_ = 0;
   RETURN_IF_ERROR(forbid_retry(files_.sync_directory()));
   const std::lock_guard lock(mutex_);
   segments_[first_index] = 0;
@@ -501,6 +536,7 @@ Status SegmentStore::set_end(const Location& end) {
   }
   ASSIGN_OR_RETURN(active_file_, files_.open_file(end.segment, O_WRONLY));
   RETURN_IF_ERROR(active_file_->truncate(end.offset));
+  reserved_bytes_ = 0;
   RETURN_IF_ERROR(active_file_->sync());
   return files_.sync_directory();
 }

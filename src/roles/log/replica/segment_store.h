@@ -36,7 +36,9 @@ struct LogGap : DamagedRange {
 
 class SegmentStore {
  public:
-  SegmentStore(IndexedFiles files, std::uint64_t checksum_seed, std::uint64_t segment_bytes);
+  // On a full disk, an allocated file of zeros at `reserve_path` becomes the next segment.
+  SegmentStore(IndexedFiles files, std::uint64_t checksum_seed, std::uint64_t segment_bytes,
+               Path reserve_path = {});
 
   // Verifies the segments from the snapshot described by `summary` on, and that the earlier ones
   // are consecutive. Extends `summary` with the later entries, removes a torn tail and makes the
@@ -131,13 +133,21 @@ class SegmentStore {
   Result<FrameReader> open_reader(raft::Index segment, std::uint64_t offset) const;
   Status rewrite_segment(const Location& end) const;
   Status create_segment(raft::Index first_index);
+  // Returns the end of the entries that fit the active segment, which are then durable.
+  Result<raft::Entries::const_iterator> append_to_segment(raft::Entries::const_iterator first_entry,
+                                                          raft::Entries::const_iterator end);
+  // Returns false if there is no reserve file.
+  Result<bool> create_segment_from_reserve();
   Status remove_segment(raft::Index segment);
   Status set_end(const Location& end);
 
   const IndexedFiles files_;
   const FrameFormat format_;
   const std::uint64_t segment_bytes_;
+  const Path reserve_path_;
   FilePointer active_file_;
+  // The initial size of active_file_, if it was the reserve file.
+  std::uint64_t reserved_bytes_ = 0;
 
   mutable std::mutex mutex_;  // Guards the fields below.
   // Each segment's first index and size.

@@ -322,13 +322,10 @@ TEST_F(StorageTest, ReadsLargeSegmentInAnyOrder) {
   for (Index index = 150; index > 80; --index) EXPECT_EQ(read_command(index).value(), index);
 }
 
-TEST_F(StorageTest, FullDiskReleasesReserveAndIsRetryable) {
+TEST_F(StorageTest, FullDiskWithoutAReserveIsRetryable) {
   write_three_segments();
-  ASSERT_OK(storage_->check_disk_space(0));
-  ASSERT_TRUE(fs::exists(options_.directory / "reserve"));
   fs::create_symlink("/dev/full", get_segment_path(16));
   EXPECT_TRUE(absl::IsResourceExhausted(storage_->write_batch({1, 0, make_entries(16, 16, 1)})));
-  EXPECT_FALSE(fs::exists(options_.directory / "reserve"));
   EXPECT_TRUE(absl::IsOutOfRange(read_command(16).status()));
 }
 
