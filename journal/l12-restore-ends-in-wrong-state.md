@@ -13,7 +13,8 @@ marker.
 
 ## Fix
 
-The marker is created first, conditionally, and has no effect once `log/created` exists. The command and
+Each run first writes an object that makes a new log wait, and removes it if its input is no backup.
+The marker is created conditionally, and has no effect once `log/created` exists. The command and
 the log both claim the descriptor in `log/origin`. A leader that resumes a replay compares its last
 record with the backup's. An open log refuses a store that has a restore marker and no creation marker.
 
@@ -24,4 +25,5 @@ record with the backup's. An open log refuses a store that has a restore marker 
 
 ## Cost
 
-After a restore with a wrong `--input`, the cluster waits until one succeeds.
+A few small objects. A first version shared one marker between runs, so a wrong `--input` kept the
+cluster from starting; an independent model tester found that.

@@ -20,17 +20,24 @@ def list_build_ids(directory):
     return {path.name.split("-")[0] for path in directory.glob("builds/*")}
 
 
+def list_cached_files(cluster):
+    return {path.name for path in cluster.directory.glob("nodes/hot-*/segments/*.index")}
+
+
 def test_restored_cluster_reuses_no_id_of_the_original(cluster, tmp_path):
     fill_tiers(cluster, [], make_images(range(100)))
-    cluster.gateway.wait_for_builds()
+    cluster.gateway.run_rebuild()
+    original_files = list_cached_files(cluster)
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     backup_ids = list_build_ids(tmp_path / "backup")
     cluster.gateway.run_rebuild()
     later_ids = list_build_ids(cluster.directory / "store") - backup_ids
     cluster.stop_cluster()
     with prepare_restored_cluster(tmp_path / "new", "--input", tmp_path / "backup") as restored:
+        assert not original_files & wait_until(lambda: list_cached_files(restored), "a download")
         restored.gateway.run_rebuild()
         restored_ids = list_build_ids(restored.directory / "store") - backup_ids
+    assert original_files
     assert later_ids
     assert restored_ids
     assert not later_ids & restored_ids

@@ -16,6 +16,9 @@ inline constexpr const char* kCreationMarkerKey = "log/created";
 // A descriptor of the backup that a new log must replay. Its position is 0 while `kestrel restore`
 // is copying objects. Has no effect once the creation marker exists.
 inline constexpr const char* kRestoreMarkerKey = "log/restore";
+// One empty object for each run of `kestrel restore` that has not rejected its input. No empty log
+// starts while one exists.
+inline constexpr const char* kRestoreRunKeyPrefix = "log/restore-runs/";
 // Identifies the only backup that the store may receive, or its absence. Never replaced.
 inline constexpr const char* kOriginMarkerKey = "log/origin";
 

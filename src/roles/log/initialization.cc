@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <random>
 
 #include "base/secrets.h"
 #include "cluster/archive/archive.h"
@@ -16,6 +17,7 @@
 namespace kestrel::log {
 namespace {
 
+constexpr char kUnfinishedRestoreMessage[] = "`kestrel restore` has not finished";
 constexpr std::size_t kRestoreBatchBytes = 1 << 20;
 constexpr std::chrono::milliseconds kMaxCreationCheckDelay{500};
 
@@ -52,8 +54,14 @@ pb::Manifest adapt_manifest(pb::Manifest next, const config::ClusterConfig& clus
   next.clear_controller();
   next.clear_jobs();
   next.clear_pins();
+  // A search node names its files by segment ID, and may still have the original cluster's deltas.
+  // The high bit keeps the record's size constant.
+  manifest::skip_ids(next, std::random_device()() | 1U << 31);
   for (const Tier tier : kTiers) {
     for (auto& partition : *manifest::get_mutable_layout(next, tier).mutable_partitions()) {
+      for (auto& segment : *partition.mutable_segments()) {
+        segment.set_id(manifest::allocate_ids(next));
+      }
       partition.clear_replicas();
       partition.clear_pending_replicas();
       partition.clear_leaving_replica();
@@ -149,13 +157,14 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
   if (was_created || absl::IsNotFound(backup.status())) {
     // Records without a marker are those of a restore that an earlier leader finished.
     if (state_machine.get_summary().state.position == 0) {
+      ASSIGN_OR_RETURN(const auto runs, context.store->list_objects(archive::kRestoreRunKeyPrefix));
+      if (!was_created && !runs.empty()) return absl::UnavailableError(kUnfinishedRestoreMessage);
       RETURN_IF_ERROR(check_store_has_no_data(*context.store));
       RETURN_IF_ERROR(archive::claim_origin(*context.store, {}));
     }
   } else {
     RETURN_IF_ERROR(backup.status());
-    if (backup->position() == 0)
-      return absl::UnavailableError("`kestrel restore` has not finished");
+    if (backup->position() == 0) return absl::UnavailableError(kUnfinishedRestoreMessage);
     RETURN_IF_ERROR(archive::claim_origin(*context.store, *backup));
     RETURN_IF_ERROR(
         restore_backup(context, backup->position(), state_machine, commit, prepare_chunk));

@@ -173,15 +173,20 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   RETURN_IF_ERROR(target.claim_store());
   RETURN_IF_ERROR(check_store_unused(target));
   // A cluster that starts from here on waits, also while `input` is unavailable.
-  const Status status = archive::create_descriptor(target, archive::kRestoreMarkerKey, {});
-  if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+  const std::string run_key = archive::kRestoreRunKeyPrefix + generate_random_token(8);
+  RETURN_IF_ERROR(target.put_object(run_key, ""));
   Result<pb::BackupDescriptor> descriptor =
       archive::read_descriptor(input, archive::kBackupDescriptorKey);
+  if (!descriptor.ok() && !absl::IsUnavailable(descriptor.status())) {
+    RETURN_IF_ERROR(target.delete_object(run_key));
+  }
   if (absl::IsNotFound(descriptor.status())) {
     return make_error(StatusCode::kNotFound, "the input is not a complete backup: {}",
                       get_message(descriptor.status()));
   }
   RETURN_IF_ERROR(descriptor.status());
+  const Status status = archive::create_descriptor(target, archive::kRestoreMarkerKey, {});
+  if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(check_no_other_chunks(target, *descriptor));
   // Every run that passes this writes the same bytes, and none deletes.
   const auto claim_target = [&] {

@@ -131,5 +131,12 @@ TEST_F(BackupTest, ClusterWaitsForARestoreThatWaitsForItsInput) {
   EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
 }
 
+TEST_F(BackupTest, ClusterStartsEmptyAfterARestoreWithoutABackup) {
+  const auto empty = *store::open_object_store({.url = directory.get_path() / "empty"});
+  EXPECT_TRUE(absl::IsNotFound(restore_backup(restored.context, *empty).status()));
+  restored.start_nodes();
+  EXPECT_OK(restored.get_client().confirm_commit(LogCluster::get_deadline()));
+}
+
 }  // namespace
 }  // namespace kestrel::backup
