@@ -4,8 +4,11 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
+#include "base/bytes.h"
+#include "base/vector.h"
 #include "base/version.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
@@ -90,7 +93,8 @@ class PlannerFixture : public testing::Test {
       for (const auto& [name, node] : nodes) {
         if (node.status.role() != "controller" || node.is_silent) continue;
         Planner& planner =
-            planners.try_emplace(name, PlannerOptions{name, "hash", settings}).first->second;
+            planners.try_emplace(name, PlannerOptions{name, "hash", settings, hot_node_names})
+                .first->second;
         if (auto next = planner.plan_next_manifest(current, log, statuses, now_ms))
           commit_manifest(*next);
       }
@@ -104,12 +108,46 @@ class PlannerFixture : public testing::Test {
     run_for_seconds(20);
   }
 
+  pb::TierLayout make_layout(std::uint64_t partition_count, pb::Manifest& next) {
+    pb::TierLayout layout;
+    layout.mutable_routing()->set_root_id(manifest::allocate_ids(next));
+    if (partition_count == 1) {
+      layout.add_partitions()->set_id(next.last_id());
+      return layout;
+    }
+    pb::RoutingNode& root = *layout.mutable_routing()->add_nodes();
+    root.set_id(next.last_id());
+    std::vector<std::int16_t> components(partition_count * kDimension);
+    for (std::int16_t& component : components) component = random_() % 1000;
+    root.set_centroids(std::string(view_array_bytes(components)));
+    for (; partition_count > 0; --partition_count) {
+      root.add_child_ids(manifest::allocate_ids(next));
+      layout.add_partitions()->set_id(next.last_id());
+    }
+    return layout;
+  }
+
+  std::uint64_t count_output_rows(const pb::Task& task) const {
+    std::uint64_t row_count = task.estimated_row_count();
+    if (const auto* partition =
+            manifest::find_by_id(current.hot().partitions(), task.build().partition_id())) {
+      row_count = row_count * count_positions(task.after_position(), log.position) /
+                  count_positions(partition->segments(0).after_position(), log.position);
+    }
+    return row_count;
+  }
+
+  std::uint64_t count_split_children(const pb::Task& task) const {
+    return count_output_rows(task) / current.partition_max_rows() + 2;
+  }
+
   // For fixtures that model sizes and transfers.
   virtual void complete_built_segment(Tier /*tier*/, pb::Segment& /*segment*/) const {}
   virtual void complete_status(pb::NodeStatus& /*status*/) {}
   virtual void finish_step() {}
 
   config::Settings settings;
+  std::vector<std::string> hot_node_names;
   std::map<std::string, FakeNode> nodes;
   std::map<std::string, Planner> planners;
   pb::Manifest current;
@@ -194,14 +232,9 @@ class PlannerFixture : public testing::Test {
 
   pb::TaskResult run_build(const pb::Task& task) const {
     const pb::BuildSpec& spec = task.build();
-    std::uint64_t row_count = task.estimated_row_count();
-    if (const auto* partition =
-            manifest::find_by_id(current.hot().partitions(), spec.partition_id())) {
-      row_count = row_count * count_positions(task.after_position(), log.position) /
-                  count_positions(partition->segments(0).after_position(), log.position);
-    }
+    const std::uint64_t row_count = count_output_rows(task);
     const bool is_split = spec.max_child_count() > 0 && !are_vectors_identical;
-    const std::uint64_t output_count = is_split ? row_count / current.partition_max_rows() + 2 : 1;
+    const std::uint64_t output_count = is_split ? count_split_children(task) : 1;
     pb::TaskResult result;
     for (std::uint64_t index = 0; index < output_count; ++index) {
       pb::Partition& output = *result.add_partitions();
@@ -222,6 +255,8 @@ class PlannerFixture : public testing::Test {
     }
     return result;
   }
+
+  std::minstd_rand random_{1};
 };
 
 }  // namespace kestrel::planner

@@ -2,10 +2,7 @@
 // times. Every step checks that no machine exceeds its memory or its disk.
 #pragma once
 
-#include <random>
-
 #include "base/bytes.h"
-#include "base/vector.h"
 #include "index/common/format_version.h"
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/import_admission.h"
@@ -155,25 +152,6 @@ class SizedClusterFixture : public PlannerFixture {
   double cpu_share = 0;  // Of its machine, for each node.
 
  private:
-  pb::TierLayout make_layout(std::uint64_t partition_count, pb::Manifest& next) {
-    pb::TierLayout layout;
-    layout.mutable_routing()->set_root_id(manifest::allocate_ids(next));
-    if (partition_count == 1) {
-      layout.add_partitions()->set_id(next.last_id());
-      return layout;
-    }
-    pb::RoutingNode& root = *layout.mutable_routing()->add_nodes();
-    root.set_id(next.last_id());
-    std::vector<std::int16_t> components(partition_count * kDimension);
-    for (std::int16_t& component : components) component = random_() % 1000;
-    root.set_centroids(std::string(view_array_bytes(components)));
-    for (; partition_count > 0; --partition_count) {
-      root.add_child_ids(manifest::allocate_ids(next));
-      layout.add_partitions()->set_id(next.last_id());
-    }
-    return layout;
-  }
-
   void complete_built_segment(Tier tier, pb::Segment& segment) const override {
     // Training leaves the partitions of an import this uneven.
     if (current.has_pending_import() &&
@@ -264,7 +242,6 @@ class SizedClusterFixture : public PlannerFixture {
     }
   }
 
-  std::minstd_rand random_{1};
   std::map<std::pair<std::string, SegmentId>, double> search_counts_;
   std::map<std::string, std::map<SegmentId, double>> downloads_;  // Bytes so far, by node.
 };

@@ -1,5 +1,7 @@
 #include "cluster/log_client/heartbeat_reporter.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -26,6 +28,7 @@ HeartbeatReporter::HeartbeatReporter(LogClient& client, config::NodeContext cont
       context_(std::move(context)),
       fill_status_(std::move(fill_status)),
       incarnation_(make_incarnation()),
+      probe_thread_([this](const std::stop_token& stop_token) { probe_outputs(stop_token); }),
       thread_([this](const std::stop_token& stop_token) { send_heartbeats(stop_token); }) {}
 
 void HeartbeatReporter::request_heartbeat() {
@@ -41,6 +44,21 @@ void HeartbeatReporter::send_heartbeats(const std::stop_token& stop_token) {
     condition_.wait_for(lock, stop_token, kHeartbeatInterval,
                         [this] { return is_heartbeat_requested_; });
     is_heartbeat_requested_ = false;
+  }
+}
+
+// Blocks whenever the node's other threads would block in a write. Errors do not block.
+void HeartbeatReporter::probe_outputs(const std::stop_token& stop_token) {
+  constexpr auto kProbeInterval = std::chrono::seconds(1);
+  std::mutex mutex;
+  std::condition_variable_any stop_condition;
+  for (std::unique_lock lock(mutex); !stop_token.stop_requested();) {
+    probed_output_ = "disk";
+    ::utimensat(AT_FDCWD, context_.node.data_directory.c_str(), nullptr, 0);
+    probed_output_ = "standard error output";
+    spdlog::default_logger()->flush();
+    probe_timer_.record_progress();
+    stop_condition.wait_for(lock, stop_token, kProbeInterval, [] { return false; });
   }
 }
 
@@ -67,6 +85,7 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   status.set_version(std::string(get_version()));
   if (context_.store) status.set_store_error(context_.store->get_current_error());
   fill_status_(status);
+  if (probe_timer_.is_stalled()) status.set_stalled_component(probed_output_.load());
   if (rpc::has_descriptor_shortage())
     status.set_exhausted_descriptor_limit(rpc::get_descriptor_limit());
   *context_.is_ready = status.is_ready();

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/progress_timer.h"
 #include "cluster/log_client/log_client.h"
 
 namespace kestrel::log_client {
@@ -27,6 +28,7 @@ class HeartbeatReporter {
 
  private:
   void send_heartbeats(const std::stop_token& stop_token);
+  void probe_outputs(const std::stop_token& stop_token);
   pb::NodeStatus collect_status() const;
 
   LogClient& client_;
@@ -36,6 +38,9 @@ class HeartbeatReporter {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   bool is_heartbeat_requested_ = false;  // Guarded by mutex_.
+  ProgressTimer probe_timer_;
+  std::atomic<const char*> probed_output_ = "";
+  std::jthread probe_thread_;
   std::jthread thread_;
 };
 

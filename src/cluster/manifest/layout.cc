@@ -108,9 +108,11 @@ PartitionId get_source_partition_id(const pb::Job& job) {
 const pb::Job* find_superseding_job(const pb::Manifest& manifest, PartitionId partition_id) {
   const auto has_segments = [](const auto& partition) { return !partition.segments().empty(); };
   for (const pb::Job& job : manifest.jobs()) {
-    if ((job.kind() == pb::JOB_KIND_IMPORT || get_source_partition_id(job) == partition_id) &&
-        std::ranges::any_of(job.staged_hot().partitions(), has_segments) &&
-        find_by_id(manifest.hot().partitions(), partition_id) != nullptr) {
+    const bool is_source = job.kind() == pb::JOB_KIND_IMPORT
+                               ? find_by_id(manifest.hot().partitions(), partition_id) != nullptr
+                               : get_source_partition_id(job) == partition_id;
+    const pb::TierLayout& staged = job.has_staged_hot() ? job.staged_hot() : job.staged_cold();
+    if (is_source && std::ranges::any_of(staged.partitions(), has_segments)) {
       return &job;
     }
   }

@@ -88,7 +88,8 @@ PartitionId get_source_partition_id(const pb::Job& job);
 // Each returns nullptr if there is no such job.
 const pb::Job* find_job(const pb::Manifest& manifest, pb::JobKind kind);
 const pb::Job* find_partition_job(const pb::Manifest& manifest, PartitionId partition_id);
-// The job that has staged segments to replace the committed hot partition.
+// The job that has staged segments to replace the committed partition. An import counts only for
+// the hot ones.
 const pb::Job* find_superseding_job(const pb::Manifest& manifest, PartitionId partition_id);
 
 // The layout that the import stages, if `spec` builds one of its partitions. Otherwise nullptr.

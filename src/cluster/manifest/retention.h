@@ -30,6 +30,9 @@ std::set<std::string> list_referenced_keys(const pb::Manifest& manifest);
 // The IDs of referenced builds, running attempts and pinned builds.
 std::set<std::uint64_t> list_needed_build_ids(const pb::Manifest& manifest);
 
+// No handoff starts while this pin exists. An import holds it while it trains its routing.
+inline constexpr const char* kImportTrainingPin = "import-training";
+
 // Keeps what `manifest` needs until `expires_at_ms` (log time) or remove_pin. If the pin exists,
 // only its expiry changes.
 void add_pin(pb::Manifest& manifest, const std::string& name, TimeMs expires_at_ms);

@@ -88,7 +88,15 @@ void add_corruption_problems(const pb::NodeStatus& node, std::vector<Problem>& p
 }
 
 std::string describe_unready_node(const pb::NodeStatus& node) {
+  if (!node.stalled_component().empty() && !node.is_disconnected()) {
+    return fmt::format("stalled, because its {} is blocked; unblock it or restart the node",
+                       node.stalled_component());
+  }
   if (is_node_silent(node)) return "silent";
+  if (node.is_unreachable()) {
+    return fmt::format("unreachable from every gateway; check the firewall and route to {}",
+                       node.address());
+  }
   if (!node.is_refused()) return "not ready";
   return fmt::format("refused, because release {} is too old for this cluster", node.version());
 }
@@ -110,6 +118,9 @@ void add_node_problems(const std::vector<pb::NodeStatus>& nodes, std::vector<Pro
                                          node.name(), node.exhausted_descriptor_limit())});
     }
     add_corruption_problems(node, problems);
+    for (const std::string& message : node.blocked_jobs()) {
+      problems.push_back({kBuildFailing, message});
+    }
   }
   for (const auto& [error, names] : node_names_by_store_error) {
     problems.push_back({kStoreError, fmt::format("{}: {}", fmt::join(names, ", "), error)});

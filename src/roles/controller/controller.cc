@@ -7,6 +7,7 @@
 #include <atomic>
 #include <random>
 
+#include "base/progress_timer.h"
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/manifest/feature_level.h"
@@ -73,13 +74,22 @@ void log_changes(const pb::Manifest& previous, const pb::Manifest& next) {
   }
 }
 
+std::vector<std::string> list_hot_node_names(const config::ClusterConfig& cluster) {
+  std::vector<std::string> names;
+  for (const config::NodeConfig& node : cluster.nodes) {
+    if (node.role == config::Role::kHot) names.push_back(node.name);
+  }
+  return names;
+}
+
 class Controller {
  public:
   explicit Controller(const config::NodeContext& context)
       : context_(context),
         planner_({.controller_name = context.node.name,
                   .admin_key_sha256 = absl::HexStringToBytes(context.cluster.admin_key_sha256),
-                  .settings = context.node.settings}),
+                  .settings = context.node.settings,
+                  .hot_node_names = list_hot_node_names(context.cluster)}),
         client_(context),
         reporter_(client_, context, [this](pb::NodeStatus& status) { fill_status(status); }),
         follower_(client_,
@@ -92,6 +102,8 @@ class Controller {
     Deadline busy_deadline = Clock::now();
     while (true) {
       std::unique_lock lock(mutex_);
+      planning_timer_.record_progress();
+      blocked_jobs_ = planner_.list_blocked_jobs();
       const auto interval = Clock::now() < busy_deadline ? kBusyPlanInterval : kIdlePlanInterval;
       // A standby only watches the active controller's heartbeats.
       const auto has_work = [&] {
@@ -128,6 +140,7 @@ class Controller {
   }
 
   void fill_status(pb::NodeStatus& status) {
+    if (planning_timer_.is_stalled()) status.set_stalled_component("planning thread");
     auto& metrics = *status.mutable_metrics();
     metrics["is_active"] = get_manifest_if_active() != nullptr;
     metrics["deleted_objects_total"] = deleted_object_count_;
@@ -136,6 +149,7 @@ class Controller {
     const std::lock_guard lock(mutex_);
     status.set_is_ready(state_.has_value());
     status.set_applied_position(state_ ? state_->position : 0);
+    status.mutable_blocked_jobs()->Assign(blocked_jobs_.begin(), blocked_jobs_.end());
   }
 
   std::shared_ptr<const pb::Manifest> get_manifest_if_active() {
@@ -258,11 +272,13 @@ class Controller {
 
   const config::NodeContext& context_;
   planner::Planner planner_;
+  ProgressTimer planning_timer_;
   std::optional<Clock::time_point> id_skip_time_;  // Of the last plan that committed a skip.
   std::mutex mutex_;
   std::condition_variable condition_;
   std::optional<log_client::LogState> state_;  // Guarded by mutex_.
   LogPosition awaited_position_ = 0;           // Guarded by mutex_.
+  std::vector<std::string> blocked_jobs_;      // Guarded by mutex_.
   std::atomic<std::uint64_t> deleted_object_count_ = 0;
   std::atomic<std::uint64_t> scrubbed_byte_count_ = 0;
   std::atomic<std::uint64_t> corrupt_object_count_ = 0;

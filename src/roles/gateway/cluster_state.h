@@ -9,6 +9,7 @@
 #include "roles/gateway/key_identity.h"
 #include "roles/gateway/query/id_directory.h"
 #include "roles/gateway/query/read_coordinator.h"
+#include "roles/gateway/reachability_table.h"
 
 namespace kestrel::gateway {
 
@@ -66,6 +67,7 @@ class ClusterState {
   query::IdDirectory id_directory;
   const std::shared_ptr<log_client::PollSchedule> poll_schedule =
       std::make_shared<log_client::PollSchedule>();
+  const std::unique_ptr<ReachabilityTable> reachability = std::make_unique<ReachabilityTable>();
 
  private:
   // Used only by the thread that calls add_log_state().

@@ -134,6 +134,9 @@ Status run_gateway(const config::NodeContext& context) {
     status.set_is_ready(cluster.is_ready());
     status.set_applied_position(cluster.get_applied_position());
     *status.mutable_recall() = recall_monitor.make_report();
+    for (const std::string& name : cluster.reachability->list_unreachable_nodes(Clock::now())) {
+      status.add_unreachable_nodes(name);
+    }
   });
   confirm_commit_positions(log, cluster);
 }

@@ -67,11 +67,14 @@ void ReadDriver::handle_read_response(query::AttemptId attempt_id,
 }
 
 void ReadDriver::send_probe(const query::NodeEndpoint& node) {
-  get_channel(node).call(kProbeMethod, {}, make_deadline(kProbeTimeout),
-                         [this, node_id = node.id](const Result<pb::ProbeResponse>& response) {
-                           get_coordinator().handle_probe_response(node_id, response,
-                                                                   read_clocks());
-                         });
+  const Deadline deadline = make_deadline(kProbeTimeout);
+  cluster_.reachability->start_probe(node.name, Clock::now(), deadline);
+  get_channel(node).call(
+      kProbeMethod, {}, deadline,
+      [this, node_id = node.id, name = node.name](const Result<pb::ProbeResponse>& response) {
+        cluster_.reachability->finish_probe(name, response.ok(), Clock::now());
+        get_coordinator().handle_probe_response(node_id, response, read_clocks());
+      });
 }
 
 void ReadDriver::send_cancel(const query::NodeEndpoint& node,

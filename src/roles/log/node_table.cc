@@ -1,5 +1,7 @@
 #include "roles/log/node_table.h"
 
+#include "cluster/summary/cluster_summary.h"
+
 namespace kestrel::log {
 namespace {
 
@@ -10,6 +12,23 @@ std::uint64_t get_age_ms(Clock::time_point time, Clock::time_point now) {
 }
 
 }  // namespace
+
+void mark_unreachable_nodes(pb::ClusterStatus& status) {
+  std::map<std::string, int> report_counts;
+  int gateway_count = 0;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.role() != "gateway" || !summary::is_node_ready(node)) continue;
+    ++gateway_count;
+    for (const std::string& name : node.unreachable_nodes()) ++report_counts[name];
+  }
+  for (pb::NodeStatus& node : *status.mutable_nodes()) {
+    const bool is_search_node = node.role() == "hot" || node.role() == "cold";
+    if (!is_search_node || report_counts[node.name()] < std::max(gateway_count, 1)) continue;
+    node.set_is_unreachable(true);
+    node.set_is_ready(false);
+    for (pb::SegmentStatus& segment : *node.mutable_segments()) segment.set_is_ready(false);
+  }
+}
 
 // Heartbeats from an earlier term would make nodes look silent that reported to another leader.
 void NodeTable::enter_term(std::uint64_t term, Clock::time_point now) {
@@ -24,7 +43,9 @@ void NodeTable::record_heartbeat(std::uint64_t term, pb::NodeStatus status,
   const std::lock_guard lock(mutex_);
   enter_term(term, now);
   Heartbeat& heartbeat = heartbeats_[status.name()];
-  heartbeat = {std::move(status), std::move(connection), now};
+  const Clock::time_point received_at =
+      status.stalled_component().empty() ? now : std::max(heartbeat.received_at, term_started_at_);
+  heartbeat = {std::move(status), std::move(connection), received_at};
 }
 
 void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status) {
@@ -42,6 +63,7 @@ void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::Clust
     node.set_is_disconnected(heartbeat.connection.expired());
     if (node.is_disconnected() || node.is_refused()) node.set_is_ready(false);
   }
+  mark_unreachable_nodes(status);
 }
 
 }  // namespace kestrel::log

@@ -9,6 +9,9 @@
 
 namespace kestrel::log {
 
+// Makes the search nodes that no ready gateway reaches not ready. Their own connections may work.
+void mark_unreachable_nodes(pb::ClusterStatus& status);
+
 // The latest heartbeat of each node during one term of leadership. Thread-safe.
 class NodeTable {
  public:

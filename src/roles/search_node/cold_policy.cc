@@ -35,6 +35,15 @@ class ColdPolicy final : public SegmentPolicy {
     };
   }
 
+  Clock::duration maintain_segments() override {
+    for (auto& [segment_id, slot] : context_.slots.get_slots()) {
+      if (!slot.assignment.is_unloaded || (slot.load && !slot.is_served)) continue;
+      context_.slots.unload_segment(slot);
+      context_.cache.remove_index_file(slot.assignment.segment);
+    }
+    return Clock::duration::max();
+  }
+
  private:
   const Context context_;
   MaskCheckpointer checkpointer_;

@@ -96,6 +96,9 @@ void SegmentLoader::start_loads() {
       if (slot.assignment.is_live != is_live || !slot.is_load_due()) continue;
       if (!has_memory_for(slot, context_.slots.count_total_bytes()) || !has_disk_for(slot))
         continue;
+      // A hot node streams such a file.
+      slot.is_out_of_disk = context_.options.tier == Tier::kCold &&
+                            context_.cache.lacks_space_for(slot.assignment.segment, 0);
       slot.load =
           std::make_unique<SegmentLoad>(context_.table, policy_.make_open_function(slot.assignment),
                                         context_.request_reconciliation);

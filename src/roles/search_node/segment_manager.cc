@@ -43,6 +43,7 @@ void SegmentManager::set_manifest(std::shared_ptr<const pb::Manifest> manifest) 
 
 void SegmentManager::fill_status(pb::NodeStatus& status) const {
   status.set_cached_bytes(measure_directory_bytes(options_.cache_directory));
+  if (reconciliation_timer_.is_stalled()) status.set_stalled_component("segment loader");
   const MutexLock lock(mutex_);
   status.MergeFrom(status_);
   status.set_is_ready(status_.is_ready());
@@ -67,6 +68,7 @@ std::shared_ptr<const pb::Manifest> SegmentManager::wait_for_request(
 void SegmentManager::run_reconciliations(const std::stop_token& stop_token) {
   for (Clock::duration interval = kReconciliationInterval; !stop_token.stop_requested();) {
     if (const auto manifest = wait_for_request(stop_token, interval)) apply_manifest(manifest);
+    reconciliation_timer_.record_progress();
     loader_.advance_slots();
     if (slots_.free_unloaded_segments()) ::malloc_trim(0);
     // A load that opens its segment in between must not make the sample look exact.
@@ -96,6 +98,7 @@ void SegmentManager::fill_segment_status(const SegmentSlot& slot, pb::SegmentSta
   status.set_partition_id(slot.assignment.partition_id);
   status.set_is_ready(slot.is_ready());
   status.set_is_object_corrupt(slot.is_object_corrupt);
+  status.set_is_out_of_disk(slot.is_out_of_disk);
   const std::shared_ptr<ServedSegment> segment = slot.get_segment();
   status.set_is_out_of_memory(segment ? segment->has_stopped_indexing()
                                       : loader_.lacks_memory_for(slot));

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/mutex.h"
+#include "base/progress_timer.h"
 #include "roles/search_node/segment_loader.h"
 
 namespace kestrel::search_node {
@@ -35,6 +36,7 @@ class SegmentManager {
 
   const NodeOptions& options_;
   SegmentCache cache_;
+  ProgressTimer reconciliation_timer_;
 
   mutable Mutex mutex_;
   std::shared_ptr<const pb::Manifest> new_manifest_ ABSL_GUARDED_BY(mutex_);

@@ -17,6 +17,7 @@ struct SegmentSlot {
   std::uint64_t expected_memory_bytes = 0;  // Counted until the segment is open.
   std::uint32_t failure_count = 0;          // Consecutive failed loads.
   bool is_object_corrupt = false;           // The cause of the last load's failure.
+  bool is_out_of_disk = false;              // The file did not fit when the last load started.
   bool has_unknown_version = false;         // The file is kept, and not loaded again.
   bool is_served = false;
   std::unique_ptr<SegmentLoad> load;  // Null unless loading or served.

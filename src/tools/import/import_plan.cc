@@ -7,6 +7,7 @@
 #include "cluster/manifest/retention.h"
 #include "cluster/routing/router.h"
 #include "cluster/routing/training.h"
+#include "cluster/summary/cluster_summary.h"
 #include "index/common/row_costs.h"
 #include "roles/controller/planner/import_admission.h"
 #include "tools/import/hot_row_size.h"
@@ -30,15 +31,29 @@ struct Uploads {
   TimeMs first_hot_time_ms = kMissingTime;
 };
 
+// The row counts in the heartbeats of search nodes reflect the log at least through this position.
+LogPosition get_reported_position(const pb::ClusterStatus& status) {
+  LogPosition position = UINT64_MAX;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.segments().empty() || summary::is_node_silent(node)) continue;
+    position = std::min(position, node.applied_position());
+  }
+  return position;
+}
+
 // Uses reservoir sampling. A row that is added replaces a random one, which moves to the end.
 Result<Uploads> sample_uploads(const ClusterState& cluster) {
   Uploads uploads;
+  const LogPosition reported_position = get_reported_position(cluster.status);
+  PerTier<std::uint64_t> unreported_counts = {};
   const auto add_rows = [&](std::span<const ImageRow> rows) {
     for (const ImageRow& row : rows) {
       const bool is_hot = row.position > cluster.manifest.watermark();
       if (is_hot)
         uploads.first_hot_time_ms = std::min(uploads.first_hot_time_ms, row.uploaded_at_ms);
-      VectorSample& sample = uploads.samples[is_hot ? Tier::kHot : Tier::kCold];
+      const Tier tier = is_hot ? Tier::kHot : Tier::kCold;
+      unreported_counts[tier] += row.position > reported_position;
+      VectorSample& sample = uploads.samples[tier];
       const std::uint64_t index = mix_bits(row.position) % ++sample.row_count;
       if (sample.vectors.size() < routing::kTrainingSampleSize) {
         sample.vectors.push_back(row.vector);
@@ -50,6 +65,14 @@ Result<Uploads> sample_uploads(const ClusterState& cluster) {
     return Status();
   };
   RETURN_IF_ERROR(read_uploaded_rows(cluster.read_records, 0, cluster.position, add_rows));
+  // The log also holds the uploads that were deleted or replaced since.
+  for (const Tier tier : kTiers) {
+    const summary::TierSummary served =
+        summary::summarize_tier(manifest::get_layout(cluster.manifest, tier), cluster.status, 1);
+    if (served.unavailable_partition_count > 0) continue;
+    std::uint64_t& row_count = uploads.samples[tier].row_count;
+    row_count = std::min(row_count, served.row_count + unreported_counts[tier]);
+  }
   return uploads;
 }
 
@@ -183,6 +206,12 @@ Result<std::uint64_t> count_buildable_hot_rows(std::span<const ImageRow> sample,
   return hot_count;
 }
 
+// The handoff's request remains queued.
+void cancel_handoff(pb::Manifest& manifest) {
+  manifest::erase_matching(*manifest.mutable_jobs(),
+                           [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_HANDOFF; });
+}
+
 }  // namespace
 
 Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
@@ -226,10 +255,15 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   return prepared;
 }
 
+void suspend_handoffs(TimeMs expires_at_ms, pb::Manifest& manifest) {
+  cancel_handoff(manifest);
+  manifest::add_pin(manifest, manifest::kImportTrainingPin, expires_at_ms);
+}
+
 void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest) {
-  // The watermark stays until the import ends. The handoff's request remains queued.
-  manifest::erase_matching(*manifest.mutable_jobs(),
-                           [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_HANDOFF; });
+  // The watermark stays until the import ends.
+  cancel_handoff(manifest);
+  manifest::remove_pin(manifest, manifest::kImportTrainingPin);
 
   pb::Job& job = manifest::add_job(manifest, pb::JOB_KIND_IMPORT, prepared.start_time_ms);
   pb::ImportPlan& plan = *job.mutable_import_plan() = prepared.plan;
@@ -257,6 +291,7 @@ Status remove_import(pb::Manifest& manifest) {
   }
   manifest.clear_pending_import();
   manifest.clear_import_preparation();
+  manifest::remove_pin(manifest, manifest::kImportTrainingPin);
   manifest::erase_matching(*manifest.mutable_jobs(),
                            [](const pb::Job& job) { return job.kind() == pb::JOB_KIND_IMPORT; });
   return {};

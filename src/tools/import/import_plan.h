@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/tier.h"
+#include "cluster/proto/log.pb.h"
 #include "cluster/proto/manifest.pb.h"
 #include "tools/import/deduplication.h"
 #include "tools/import/uploaded_rows.h"
@@ -26,6 +27,7 @@ struct ClusterState {
   RecordReader read_records;
   TimeMs cutoff_time_ms = 0;                      // That of DistinctRows::aged_row_count.
   std::uint64_t build_budget_bytes = UINT64_MAX;  // Of the largest builder.
+  pb::ClusterStatus status = {};
 };
 
 // Aged rows go to the cold tier, and so do the next oldest if the rest would exceed the hot
@@ -33,6 +35,9 @@ struct ClusterState {
 // so every row is cold if an upload already is.
 Result<PreparedImport> prepare_import(const ImportContext& context, const InputScan& scan,
                                       const DistinctRows& rows, const ClusterState& cluster);
+
+// Cancels a running handoff, and lets none start before `expires_at_ms` or the import's job.
+void suspend_handoffs(TimeMs expires_at_ms, pb::Manifest& manifest);
 
 // Gives the import the last of the reserved positions, and adds its job.
 void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest);

@@ -222,22 +222,27 @@ class Importer {
     return update_manifest(set_plan).status();
   }
 
-  // Changes nothing if a handoff commits meanwhile.
+  // If a handoff commits meanwhile, it only suspends further ones for the next attempt.
   Status start_job(const ImportContext& context, const CheckedInput& input,
                    const pb::ManifestResponse& state, TimeMs cutoff_time_ms) {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status,
                      client_.get_cluster_status(make_deadline(kLogTimeout)));
+    const Clock::time_point start_time = Clock::now();
     ASSIGN_OR_RETURN(PreparedImport prepared,
                      prepare_import(context, input.scan, input.rows,
                                     {state.manifest(), state.commit_position(), read_records_,
-                                     cutoff_time_ms, find_max_build_budget(status)}));
+                                     cutoff_time_ms, find_max_build_budget(status), status}));
     if (cluster_.cluster.settings.partition_hash_routing) {
       for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
     }
     const auto add_job = [&](pb::Manifest& next) {
       RETURN_IF_ERROR(check_preparation(next));
-      if (find_import_job(next) == nullptr && next.watermark() == prepared.watermark) {
+      if (find_import_job(next) != nullptr) return Status();
+      if (next.watermark() == prepared.watermark) {
         add_import_job(prepared, next);
+      } else {
+        const auto duration = 4 * (Clock::now() - start_time) + kLogTimeout;
+        suspend_handoffs(state.log_time_ms() + duration / 1ms, next);
       }
       return Status();
     };

@@ -185,7 +185,9 @@ std::uint64_t compute_partition_max_rows(const ClusterView& view, const pb::Mani
       capacity, tier, compute_row_footprint(tier, pools.get_total(tier)),
       {pools.get_total(Tier::kHot), pools.get_total(Tier::kCold)});
   // Splits that prepare for the next loss wait for the repair of this one.
-  if (has_dead_replica(view, manifest)) max_rows = std::max<double>(max_rows, current_rows);
+  if (has_dead_replica(view, manifest) || view.has_hot_outage) {
+    max_rows = std::max<double>(max_rows, current_rows);
+  }
   return std::clamp<std::uint64_t>(
       stabilize_limit(current_rows, max_rows, max_rows * kPartitionLimitTolerance), 2,
       get_buildable_max_rows(view, manifest, tier));
@@ -211,6 +213,9 @@ std::uint64_t compute_hot_capacity_rows(const ClusterView& view, const pb::Manif
       total.row_count +
       std::min(count_free_rows(1, compute_row_footprint(Tier::kHot, total).memory_bytes),
                count_free_rows(0.5, index::kResidentBytesPerRow[Tier::kHot]));
+  if (view.has_hot_outage && capacity_rows < manifest.hot_capacity_rows()) {
+    return manifest.hot_capacity_rows();
+  }
   return stabilize_limit(manifest.hot_capacity_rows(), capacity_rows,
                          std::abs(capacity_rows) * kCapacityTolerance);
 }

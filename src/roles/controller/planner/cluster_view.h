@@ -7,6 +7,8 @@
 namespace kestrel::planner {
 
 inline constexpr TimeMs kMaxLoadTimeoutMs = 900'000;
+// Longer than a node needs to release replaced segments and to retry a load.
+inline constexpr TimeMs kRefusalTimeoutMs = 12'000;
 
 // The state of the log at the manifest that is being planned from.
 struct LogProgress {
@@ -21,6 +23,8 @@ struct ClusterView {
   const config::Settings& settings;
   const NodeTable& nodes;
   LogProgress log;
+  // While true, the hot tier's limits do not fall, and a refused segment starts no handoff.
+  bool has_hot_outage = false;
 
   // After this silence a node's partitions are replicated elsewhere.
   TimeMs get_node_timeout_ms() const {
@@ -32,6 +36,10 @@ struct ClusterView {
   }
   bool is_node_dead(const std::string& name) const {
     return nodes.get_silence_ms(name) >= get_node_timeout_ms();
+  }
+  // True if the node will not load `partition` unless the controller frees memory or disk space.
+  bool refuses_partition(const std::string& name, const pb::Partition& partition) const {
+    return nodes.lacks_space_for(name, partition, kRefusalTimeoutMs) && !is_node_dead(name);
   }
 };
 

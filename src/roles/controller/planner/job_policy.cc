@@ -6,12 +6,12 @@
 #include "base/bytes.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
+#include "cluster/manifest/retention.h"
 #include "cluster/manifest/task_factory.h"
 #include "index/common/format_version.h"
 #include "roles/controller/planner/capacity.h"
 #include "roles/controller/planner/eviction.h"
 #include "roles/controller/planner/handoff_shuffle.h"
-#include "roles/controller/planner/replica_unloading.h"
 
 namespace kestrel::planner {
 namespace {
@@ -19,6 +19,8 @@ namespace {
 // Rows may exceed handoff.age_days by this fraction: 7.5 days at the default age.
 constexpr double kHandoffBatchFraction = 0.05;
 constexpr TimeMs kMinHandoffBatchMs = 1000;
+constexpr double kMinMemoryHandoffStepShare = 0.125;
+constexpr std::uint64_t kMinHalvedHandoffPositions = 1000;
 constexpr std::uint64_t kMinHandoffStepPositions = 1'000'000;
 // The log positions that a node may have to read for one segment, before staggering. It does so
 // only if the segment's deltas or mask checkpoint are lost, or for an empty snapshot, which has
@@ -136,9 +138,11 @@ std::optional<pb::JobKind> select_rewrite(const ClusterView& view, const pb::Man
   return std::nullopt;
 }
 
-void start_rewrites(const ClusterView& view, Tier tier, pb::Manifest& manifest) {
+void start_rewrites(const ClusterView& view, Tier tier, const BlockedJobs& blocked_jobs,
+                    pb::Manifest& manifest) {
   for (auto& partition : *manifest::get_mutable_layout(manifest, tier).mutable_partitions()) {
     if (manifest::find_partition_job(manifest, partition.id()) != nullptr) continue;
+    if (blocked_jobs.is_backing_off(view, partition.id())) continue;
     std::optional<pb::JobKind> kind = select_rewrite(view, manifest, tier, partition);
     if (!kind && tier == Tier::kHot && needs_snapshot_for_memory(view, manifest, partition)) {
       kind = pb::JOB_KIND_SNAPSHOT;
@@ -170,6 +174,15 @@ void request_handoff_by_age(const ClusterView& view, pb::Manifest& manifest) {
   manifest::request_handoff_before_time(manifest, cutoff_time_ms, view.log.position).IgnoreError();
 }
 
+// Assumes that rows are spread evenly over positions. If they are not, another handoff follows.
+void request_handoff_of_share(const ClusterView& view, double share, pb::Manifest& manifest) {
+  if (share == 0) return;
+  const LogPosition start_position = get_hot_start_position(manifest);
+  const std::uint64_t position_count = (view.log.position - start_position) * share;
+  const LogPosition position = std::min(start_position + position_count + 1, view.log.position);
+  manifest::request_handoff_to_position(manifest, position, view.log.position).IgnoreError();
+}
+
 void request_handoff_by_memory(const ClusterView& view, pb::Manifest& manifest) {
   const std::uint64_t excess_rows = count_excess_hot_rows(view, manifest);
   // The previous handoff may not have freed its memory yet.
@@ -179,21 +192,19 @@ void request_handoff_by_memory(const ClusterView& view, pb::Manifest& manifest) 
       })) {
     return;
   }
-  // Assumes that rows are spread evenly over positions. If they are not, another handoff follows.
-  const double fraction =
-      (excess_rows + get_hot_headroom_rows(manifest) / 2.0) / count_hot_rows(view, manifest);
-  const LogPosition start_position = get_hot_start_position(manifest);
-  const std::uint64_t position_count = (view.log.position - start_position) * fraction;
-  const LogPosition position = std::min(start_position + position_count + 1, view.log.position);
-  manifest::request_handoff_to_position(manifest, position, view.log.position).IgnoreError();
+  // A request cannot be withdrawn, so a larger excess takes several: lost capacity may return.
+  const std::uint64_t headroom_rows = get_hot_headroom_rows(manifest);
+  const double row_count = count_hot_rows(view, manifest);
+  const double step_rows = std::max<double>(headroom_rows, row_count * kMinMemoryHandoffStepShare);
+  request_handoff_of_share(
+      view, (std::min<double>(excess_rows, step_rows) + headroom_rows / 2.0) / row_count, manifest);
 }
 
 // A hot partition is one snapshot. If identical vectors keep it from being split and no builder can
-// hold it, or its only replica cannot hold it twice, only a handoff makes it smaller.
+// hold it, only a handoff makes it smaller.
 void request_handoff_for_oversized_partition(const ClusterView& view, pb::Manifest& manifest) {
   const std::uint64_t limit_rows = get_build_limit_rows(view, manifest, Tier::kHot);
-  if (!needs_handoff_for_swap(view, manifest) &&
-      std::ranges::none_of(manifest.jobs(), [&](const pb::Job& job) {
+  if (std::ranges::none_of(manifest.jobs(), [&](const pb::Job& job) {
         const pb::Task& task = job.tasks(0);
         return task.build().is_hot() && task.has_exceeded_memory() &&
                task.after_position() == manifest.watermark() &&
@@ -207,7 +218,7 @@ void request_handoff_for_oversized_partition(const ClusterView& view, pb::Manife
       .IgnoreError();
 }
 
-void start_handoff(const ClusterView& view, pb::Manifest& manifest) {
+void start_handoff(const ClusterView& view, int halving_count, pb::Manifest& manifest) {
   pb::HandoffRequest request =
       *std::ranges::min_element(manifest.handoff_requests(), {}, &pb::HandoffRequest::max_position);
   // A large request advances in steps, between which cold partitions split, so that no build
@@ -215,16 +226,21 @@ void start_handoff(const ClusterView& view, pb::Manifest& manifest) {
   const std::uint64_t step = std::max(manifest::get_partition_max_rows(manifest, Tier::kCold) *
                                           manifest.cold().partitions_size() / 2,
                                       kMinHandoffStepPositions);
-  request.set_max_position(
-      std::min(request.max_position(), get_hot_start_position(manifest) + step));
+  const LogPosition start_position =
+      std::min(get_hot_start_position(manifest), request.max_position());
+  const std::uint64_t position_count = std::min(request.max_position() - start_position, step);
+  request.set_max_position(start_position +
+                           std::min(position_count, std::max(position_count >> halving_count,
+                                                             kMinHalvedHandoffPositions)));
   plan_shuffle(view, manifest, request,
                manifest::add_job(manifest, pb::JOB_KIND_HANDOFF, view.log.time_ms));
 }
 
 // Removes the cold rewrites that a requested handoff should not wait for: those that keep failing,
 // and those that have not started. Of the latter it keeps splits, repairs and the oldest rewrite,
-// so that rewrites advance between continuous handoffs. The others start again afterwards.
-void defer_cold_rewrites(const ClusterView& view, pb::Manifest& manifest) {
+// so that rewrites advance between continuous handoffs. The others start again afterwards. A
+// handoff that has lacked space waits for all of them, because they may free it.
+void defer_cold_rewrites(const ClusterView& view, bool lacks_space, pb::Manifest& manifest) {
   constexpr std::uint32_t kMaxFailureCount = 3;
   bool has_older_rewrite = false;
   manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
@@ -233,7 +249,7 @@ void defer_cold_rewrites(const ClusterView& view, pb::Manifest& manifest) {
     if (job.kind() == pb::JOB_KIND_JOIN) return !task.has_result() && task.attempt_id() == 0;
     pb::Partition& partition =
         *manifest::find_by_id(*manifest.mutable_cold()->mutable_partitions(), job.partition_id());
-    const bool is_required = !std::exchange(has_older_rewrite, true) ||
+    const bool is_required = !std::exchange(has_older_rewrite, true) || lacks_space ||
                              job.kind() == pb::JOB_KIND_SPLIT ||
                              view.nodes.has_corrupt_object(partition);
     if (task.has_result() || task.attempt_id() != 0 ||
@@ -266,8 +282,9 @@ void refresh_rewrite_task(const ClusterView& view, const pb::Manifest& manifest,
   *job.mutable_tasks(0) = std::move(task);
 }
 
-void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest& manifest) {
-  start_rewrites(view, Tier::kHot, manifest);
+void start_jobs(const ClusterView& view, bool has_watermark_moved, BlockedJobs& blocked_jobs,
+                pb::Manifest& manifest) {
+  start_rewrites(view, Tier::kHot, blocked_jobs, manifest);
   if (manifest.has_pending_import() || manifest::find_job(manifest, pb::JOB_KIND_HANDOFF)) return;
 
   manifest::erase_matching(*manifest.mutable_handoff_requests(), [&](const auto& request) {
@@ -277,16 +294,26 @@ void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest&
   });
   // Requests fail only on a full queue or an uncommitted position, and neither applies here.
   if (manifest.handoff_requests().empty()) request_handoff_by_memory(view, manifest);
+  if (manifest.handoff_requests().empty() && !view.has_hot_outage) {
+    request_handoff_of_share(view, blocked_jobs.take_handoff_share(), manifest);
+  }
   if (manifest.handoff_requests().empty()) request_handoff_for_oversized_partition(view, manifest);
   if (manifest.handoff_requests().empty()) request_handoff_by_age(view, manifest);
 
-  if (!manifest.handoff_requests().empty()) defer_cold_rewrites(view, manifest);
+  const int halving_count = blocked_jobs.count_handoff_halvings();
+  if (!manifest.handoff_requests().empty()) defer_cold_rewrites(view, halving_count > 0, manifest);
+  const bool is_handoff_due =
+      !manifest.handoff_requests().empty() &&
+      std::ranges::count(manifest.pins(), manifest::kImportTrainingPin, &pb::Pin::name) == 0 &&
+      !blocked_jobs.is_backing_off(view, BlockedJobs::kHandoffId);
   // Handoffs and cold rewrites alternate, so neither starves the other.
-  if (has_watermark_moved || manifest.handoff_requests().empty()) {
-    start_rewrites(view, Tier::kCold, manifest);
+  if (has_watermark_moved || !is_handoff_due) {
+    start_rewrites(view, Tier::kCold, blocked_jobs, manifest);
   }
-  if (manifest.handoff_requests().empty()) return;
-  if (std::ranges::none_of(manifest.jobs(), is_cold_rewrite)) start_handoff(view, manifest);
+  if (!is_handoff_due) return;
+  if (std::ranges::none_of(manifest.jobs(), is_cold_rewrite)) {
+    start_handoff(view, halving_count, manifest);
+  }
 }
 
 }  // namespace kestrel::planner

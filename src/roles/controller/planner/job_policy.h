@@ -4,12 +4,13 @@
 // segments and routing that a job was planned from are therefore unchanged when it commits.
 #pragma once
 
-#include "roles/controller/planner/cluster_view.h"
+#include "roles/controller/planner/blocked_jobs.h"
 
 namespace kestrel::planner {
 
 // `has_watermark_moved` is true if the same update commits a handoff or an import.
-void start_jobs(const ClusterView& view, bool has_watermark_moved, pb::Manifest& manifest);
+void start_jobs(const ClusterView& view, bool has_watermark_moved, BlockedJobs& blocked_jobs,
+                pb::Manifest& manifest);
 
 bool is_cold_rewrite(const pb::Job& job);
 

@@ -2,6 +2,7 @@
 
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/task_factory.h"
+#include "roles/controller/planner/blocked_jobs.h"
 #include "roles/controller/planner/handoff_shuffle.h"
 #include "roles/controller/planner/job_commit.h"
 #include "roles/controller/planner/swap_admission.h"
@@ -23,17 +24,6 @@ bool is_staged(const pb::Job& job, const pb::Task& task) {
                              [&](const pb::Partition& partition) {
                                return !partition.segments().empty() && is_output(task, partition);
                              });
-}
-
-// Omits the committed segment that a handoff keeps. If that one is corrupt, it can be rebuilt only
-// after the handoff, so the handoff must not wait for it.
-pb::Partition select_new_segments(const pb::Manifest& manifest, pb::Partition staged) {
-  if (const auto* committed = manifest::find_by_id(manifest.cold().partitions(), staged.id())) {
-    manifest::erase_matching(*staged.mutable_segments(), [&](const pb::Segment& segment) {
-      return manifest::find_by_id(committed->segments(), segment.id()) != nullptr;
-    });
-  }
-  return staged;
 }
 
 void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
@@ -143,14 +133,15 @@ bool JobTracker::is_ready_to_commit(const ClusterView& view, const pb::Manifest&
   for (const pb::Partition* partition : manifest::list_staged_partitions(job)) {
     const pb::Partition output = select_new_segments(manifest, *partition);
     bool is_available = false;
-    for (const auto& name : output.replicas()) {
+    for (const auto& name : list_loading_nodes(view, output)) {
       const bool is_ready = view.nodes.is_partition_ready(name, output);
       is_available |= is_ready;
-      // Such a replica gets the memory when the commit retires what the job replaces.
-      const bool is_blocked = job.has_staged_hot() && view.nodes.lacks_memory_for(name, output);
+      // Such a replica gets the space when the commit retires what the job replaces.
+      const bool is_blocked =
+          job.kind() != pb::JOB_KIND_HANDOFF && view.nodes.lacks_space_for(name, output);
       is_any_replica_loading |= !is_ready && !is_blocked && view.nodes.is_responsive(name);
     }
-    if (!is_available) {
+    if (!is_available && !needs_commit_to_load(view, manifest, job, output)) {
       available_times_ms_.erase(job.id());
       return false;
     }

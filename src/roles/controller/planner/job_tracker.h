@@ -1,7 +1,7 @@
 // Moves jobs through the phases of cluster/manifest/job_phase.h. Not thread-safe.
 //
-// A job commits only when every staged partition is ready on at least one replica. It waits for the
-// other responsive replicas for a bounded time.
+// A job commits when every staged partition is ready on at least one replica, or can be loaded only
+// after the commit (blocked_jobs.h). It waits for the other responsive replicas for a bounded time.
 #pragma once
 
 #include <map>

@@ -156,6 +156,10 @@ class LayoutPlacer {
   bool is_retained(const pb::Partition& partition, const std::string& name) const {
     if (name == partition.leaving_replica()) return false;
     if (const auto host = host_indexes_.find(name); host != host_indexes_.end()) {
+      if (contains_name(partition.replicas(), name) && is_serving_ &&
+          view_.refuses_partition(name, partition)) {
+        return false;
+      }
       return !hosts_[host->second].is_stalled || view_.nodes.is_partition_ready(name, partition);
     }
     // A node that this controller has not heard from yet keeps its partitions until it times out.

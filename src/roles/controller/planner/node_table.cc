@@ -1,6 +1,7 @@
 #include "roles/controller/planner/node_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::planner {
 namespace {
@@ -39,8 +40,12 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
     if (!is_responsive(status.name()))
       entry.readmission_time_ms = observed_time_ms_ + kReadmissionDelayMs;
     entry.segments.clear();
+    auto refusal_times_ms = std::exchange(entry.refusal_times_ms, {});
     for (const auto& segment : entry.status.segments()) {
       entry.segments.emplace(segment.segment_id(), &segment);
+      if (!segment.is_out_of_memory() && !segment.is_out_of_disk()) continue;
+      entry.refusal_times_ms.insert(
+          *refusal_times_ms.try_emplace(segment.segment_id(), observed_time_ms_).first);
     }
   }
 }
@@ -133,10 +138,14 @@ bool NodeTable::has_corrupt_object(const pb::Partition& partition) const {
   return false;
 }
 
-bool NodeTable::lacks_memory_for(const std::string& name, const pb::Partition& partition) const {
+bool NodeTable::lacks_space_for(const std::string& name, const pb::Partition& partition,
+                                TimeMs duration_ms) const {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) return false;
+  const auto& times_ms = entry->second.refusal_times_ms;
   return std::ranges::any_of(partition.segments(), [&](const pb::Segment& segment) {
-    const pb::SegmentStatus* status = find_segment(name, segment.id());
-    return status != nullptr && status->is_out_of_memory();
+    const auto refusal = times_ms.find(segment.id());
+    return refusal != times_ms.end() && observed_time_ms_ - refusal->second >= duration_ms;
   });
 }
 

@@ -57,8 +57,10 @@ class NodeTable {
   bool has_corrupt_object(const pb::Partition& partition) const;
   // True if the node has a segment that it cannot load or extend for lack of memory.
   bool is_out_of_memory(const std::string& name) const;
-  // True if that segment is one of `partition`.
-  bool lacks_memory_for(const std::string& name, const pb::Partition& partition) const;
+  // True if the node has lacked the memory or disk space for a segment of `partition` for at least
+  // `duration_ms`.
+  bool lacks_space_for(const std::string& name, const pb::Partition& partition,
+                       TimeMs duration_ms = 0) const;
 
  private:
   struct Entry {
@@ -67,6 +69,7 @@ class NodeTable {
     TimeMs heartbeat_time_ms = 0;                            // On the observed clock.
     TimeMs readmission_time_ms = 0;
     TimeMs load_progress_time_ms = 0;
+    std::map<SegmentId, TimeMs> refusal_times_ms;  // Since when each segment has lacked space.
   };
 
   std::map<std::string, Entry> entries_;

@@ -176,11 +176,13 @@ void start_join(const ClusterView& view, Tier tier, const Group& group, pb::Mani
 
 // Its partitions get no snapshot or repair while the job exists.
 bool is_stuck(const ClusterView& view, const pb::Job& job) {
-  const auto is_full = [&](const std::string& name) { return view.nodes.is_out_of_memory(name); };
   return job.tasks(0).failure_count() >= kMaxFailureCount ||
          view.log.time_ms > job.started_at_ms() + 4 * kMaxLoadTimeoutMs ||
          std::ranges::any_of(manifest::list_staged_partitions(job), [&](const auto* partition) {
-           return std::ranges::any_of(partition->replicas(), is_full);
+           return std::ranges::any_of(partition->replicas(), [&](const std::string& name) {
+             return view.nodes.is_out_of_memory(name) ||
+                    view.nodes.lacks_space_for(name, *partition);
+           });
          });
 }
 

@@ -55,19 +55,22 @@ std::optional<pb::Manifest> Planner::plan_next_manifest(const pb::Manifest& curr
   nodes_.update_statuses(statuses, monotonic_time_ms);
   const bool is_first = current.version() == 0;
   if (!may_control(current) || (is_first && (log.time_ms == 0 || is_waiting_for_first_nodes()))) {
+    blocked_jobs_ = {};
     return std::nullopt;
   }
   pb::Manifest next = is_first ? make_first_manifest(log.time_ms) : current;
   next.set_controller(options_.controller_name);
 
-  const ClusterView view{options_.settings, nodes_, log};
+  ClusterView view{options_.settings, nodes_, log};
+  view.has_hot_outage = outage_detector_.detect_hot_outage(view, next, options_.hot_node_names);
   job_tracker_.advance_jobs(view, next);
   record_evictions(view, next);
   traffic_monitor_.update_partitions(view, next);
   update_placement(view, next);
+  blocked_jobs_.cancel_jobs(view, next);
   update_unloaded_replicas(view, next);
   update_limits(view, next);
-  start_jobs(view, next.watermark() != current.watermark(), next);
+  start_jobs(view, next.watermark() != current.watermark(), blocked_jobs_, next);
   partition_joiner_.update_joins(view, next);
   task_assigner_.assign_tasks(view, next);
   manifest::erase_matching(*next.mutable_pins(),

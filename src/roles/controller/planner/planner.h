@@ -9,7 +9,9 @@
 #include <span>
 #include <string>
 
+#include "roles/controller/planner/blocked_jobs.h"
 #include "roles/controller/planner/job_tracker.h"
+#include "roles/controller/planner/outage_detector.h"
 #include "roles/controller/planner/partition_joiner.h"
 #include "roles/controller/planner/task_assigner.h"
 #include "roles/controller/planner/traffic_monitor.h"
@@ -20,6 +22,7 @@ struct PlannerOptions {
   std::string controller_name;
   std::string admin_key_sha256;  // 32 bytes.
   config::Settings settings;
+  std::vector<std::string> hot_node_names = {};  // Those of the cluster's configuration.
 };
 
 class Planner {
@@ -34,6 +37,9 @@ class Planner {
                                                  std::span<const pb::NodeStatus> statuses,
                                                  TimeMs monotonic_time_ms);
 
+  // The jobs that could not advance in the last plan. Empty on a standby.
+  std::vector<std::string> list_blocked_jobs() const { return blocked_jobs_.list_messages(); }
+
  private:
   bool may_control(const pb::Manifest& manifest) const;
   bool is_waiting_for_first_nodes() const;
@@ -42,6 +48,8 @@ class Planner {
   PlannerOptions options_;
   NodeTable nodes_;
   JobTracker job_tracker_;
+  BlockedJobs blocked_jobs_;
+  OutageDetector outage_detector_;
   PartitionJoiner partition_joiner_;
   TaskAssigner task_assigner_;
   TrafficMonitor traffic_monitor_;

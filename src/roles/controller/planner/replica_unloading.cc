@@ -9,8 +9,8 @@ namespace {
 
 bool is_waiting_for_memory(const ClusterView& view, const std::string& name, const pb::Job& job) {
   return view.nodes.is_responsive(name) &&
-         std::ranges::any_of(job.staged_hot().partitions(), [&](const pb::Partition& staged) {
-           return view.nodes.lacks_memory_for(name, staged);
+         std::ranges::any_of(manifest::list_staged_partitions(job), [&](const auto* staged) {
+           return view.nodes.lacks_space_for(name, *staged);
          });
 }
 
@@ -19,8 +19,8 @@ bool will_keep_serving(const ClusterView& view, const std::string& name,
                        const pb::Partition& partition, const pb::Job& job) {
   if (!view.nodes.is_partition_ready(name, partition)) return false;
   const LogPosition position = view.nodes.find_status(name)->applied_position();
-  return std::ranges::all_of(job.staged_hot().partitions(), [&](const pb::Partition& staged) {
-    return staged.segments().empty() || position >= staged.segments(0).reflected_position();
+  return std::ranges::all_of(manifest::list_staged_partitions(job), [&](const auto* staged) {
+    return staged->segments().empty() || position >= staged->segments(0).reflected_position();
   });
 }
 
@@ -44,37 +44,29 @@ void select_replicas(const ClusterView& view, const pb::Job& job, pb::Partition&
       return other != name && !is_unloaded(other) && will_keep_serving(view, other, partition, job);
     };
     if (std::ranges::any_of(partition.replicas(), is_other_serving) ||
-        view.nodes.lacks_memory_for(name, partition)) {
+        view.nodes.lacks_space_for(name, partition)) {
       partition.add_unloaded_replicas(name);
       --waiting_count;
     }
   }
 }
 
+void update_partition(const ClusterView& view, const pb::Job* job, pb::Partition& partition) {
+  manifest::erase_matching(*partition.mutable_unloaded_replicas(), [&](const std::string& name) {
+    return job == nullptr || !manifest::contains_name(partition.replicas(), name) ||
+           !view.nodes.is_responsive(name);
+  });
+  if (job != nullptr) select_replicas(view, *job, partition);
+}
+
 }  // namespace
 
 void update_unloaded_replicas(const ClusterView& view, pb::Manifest& manifest) {
-  for (pb::Partition& partition : *manifest.mutable_hot()->mutable_partitions()) {
-    const pb::Job* job = manifest::find_superseding_job(manifest, partition.id());
-    manifest::erase_matching(*partition.mutable_unloaded_replicas(), [&](const std::string& name) {
-      return job == nullptr || !manifest::contains_name(partition.replicas(), name) ||
-             !view.nodes.is_responsive(name);
-    });
-    if (job != nullptr) select_replicas(view, *job, partition);
-  }
-}
-
-bool needs_handoff_for_swap(const ClusterView& view, const pb::Manifest& manifest) {
-  return std::ranges::any_of(manifest.hot().partitions(), [&](const pb::Partition& partition) {
-    const pb::Job* job = manifest::find_superseding_job(manifest, partition.id());
-    if (job == nullptr || job->tasks(0).after_position() < manifest.watermark() ||
-        !partition.unloaded_replicas().empty()) {
-      return false;
+  for (const Tier tier : kTiers) {
+    for (auto& partition : *manifest::get_mutable_layout(manifest, tier).mutable_partitions()) {
+      update_partition(view, manifest::find_superseding_job(manifest, partition.id()), partition);
     }
-    std::vector<std::string> names(partition.replicas().begin(), partition.replicas().end());
-    std::erase_if(names, [&](const std::string& name) { return view.is_node_dead(name); });
-    return names.size() == 1 && is_waiting_for_memory(view, names[0], *job);
-  });
+  }
 }
 
 }  // namespace kestrel::planner

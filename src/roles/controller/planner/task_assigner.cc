@@ -115,15 +115,35 @@ bool TaskAssigner::is_backing_off(const ClusterView& view, const pb::Job& job, i
          failure_time_ms + (kMinBackoffMs << std::min(failure_count, kMaxBackoffDoublings));
 }
 
+std::vector<const pb::NodeStatus*> TaskAssigner::list_usable_builders(
+    const ClusterView& view, const pb::Manifest& manifest) {
+  auto builders = view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs);
+  std::erase_if(builders, [&](const pb::NodeStatus* node) {
+    // A builder of an earlier release could misread a task.
+    return node->feature_level() < kFeatureLevel ||
+           manifest::contains_name(manifest.draining_nodes(), node->name());
+  });
+  auto error_times_ms = std::exchange(store_error_times_ms_, {});
+  const auto can_use_store = [](const pb::NodeStatus* node) { return node->store_error().empty(); };
+  if (std::ranges::none_of(builders, can_use_store)) return builders;
+  for (const auto* node : view.nodes.list_nodes("builder", kBuilderTimeoutMs)) {
+    if (can_use_store(node)) continue;
+    store_error_times_ms_.insert(
+        *error_times_ms.try_emplace(node->name(), view.nodes.get_observed_time_ms()).first);
+  }
+  std::erase_if(builders, [&](const auto* node) { return lacks_store(view, node->name()); });
+  return builders;
+}
+
+bool TaskAssigner::lacks_store(const ClusterView& view, const std::string& builder_name) const {
+  const auto error = store_error_times_ms_.find(builder_name);
+  return error != store_error_times_ms_.end() &&
+         view.nodes.get_observed_time_ms() - error->second >= kBuilderTimeoutMs;
+}
+
 void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest) {
   BuilderQueues queues;
-  for (const auto* node : view.nodes.list_nodes("builder", kUnresponsiveTimeoutMs)) {
-    // A builder of an earlier release could misread a task.
-    if (node->feature_level() >= kFeatureLevel &&
-        !manifest::contains_name(manifest.draining_nodes(), node->name())) {
-      queues[node->name()].status = node;
-    }
-  }
+  for (const auto* node : list_usable_builders(view, manifest)) queues[node->name()].status = node;
   for (pb::Job& job : *manifest.mutable_jobs()) {
     for (pb::Task& task : *job.mutable_tasks()) {
       if (task.attempt_id() == 0) continue;
@@ -132,18 +152,23 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
         manifest::fail_attempt(manifest, task.attempt_id(),
                                absl::AbortedError("the builder restarted"))
             .IgnoreError();
-      } else if (!queues.empty() && is_builder_silent(view, task)) {
+      } else if (!queues.empty() &&
+                 (is_builder_silent(view, task) || lacks_store(view, task.builder()))) {
         task.clear_attempt_id();
       } else if (const auto queue = queues.find(task.builder()); queue != queues.end()) {
         queue->second.add_task(task);
       }
     }
   }
+  const PerTier<bool> has_outdated_node = {
+      find_outdated_node(view, manifest, Tier::kHot) != nullptr,
+      find_outdated_node(view, manifest, Tier::kCold) != nullptr};
   for (pb::Job* next_job : list_jobs_by_priority(manifest)) {
     pb::Job& job = *next_job;
     for (int index = 0; index < job.tasks_size(); ++index) {
       pb::Task& task = *job.mutable_tasks(index);
       if (task.attempt_id() != 0 || task.has_result() || is_backing_off(view, job, index)) continue;
+      if (task.has_build() && has_outdated_node[manifest::get_tier(task.build())]) continue;
       if (BuilderQueue* queue = select_builder(queues, job, task)) {
         if (job.partition_id() != 0) refresh_rewrite_task(view, manifest, job);
         start_attempt(*queue->status, task, manifest);

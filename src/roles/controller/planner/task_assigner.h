@@ -20,6 +20,12 @@ class TaskAssigner {
   // Delays every retry after the first exponentially.
   bool is_backing_off(const ClusterView& view, const pb::Job& job, int task_index);
 
+  // True if the builder has had a store error for kBuilderTimeoutMs while another one had none.
+  bool lacks_store(const ClusterView& view, const std::string& builder_name) const;
+  std::vector<const pb::NodeStatus*> list_usable_builders(const ClusterView& view,
+                                                          const pb::Manifest& manifest);
+
+  std::map<std::string, TimeMs> store_error_times_ms_;  // When each such error began.
   // The observed time of each failure, by job ID, task index and failure count.
   std::map<std::tuple<std::uint64_t, int, std::uint32_t>, TimeMs> failure_times_ms_;
 };

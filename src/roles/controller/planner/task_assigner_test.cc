@@ -1,0 +1,44 @@
+#include <gmock/gmock.h>
+
+#include "support/planner_fixture.h"
+
+namespace kestrel::planner {
+namespace {
+
+using TaskAssignerTest = PlannerFixture;
+
+TEST_F(TaskAssignerTest, BuilderWithoutTheStoreLosesItsTaskOnlyToOneWithIt) {
+  start_with_rows(1000);
+  for (const char* name : {"builder-0", "builder-1"}) {
+    nodes[name].is_stalled = true;
+    nodes[name].status.set_store_error("timeout");
+  }
+  request_handoff(500);
+  run_for_seconds(1);
+  const pb::Task task = current.jobs(0).tasks(0);
+  run_for_seconds(60);
+  EXPECT_EQ(current.jobs(0).tasks(0).attempt_id(), task.attempt_id());
+
+  FakeNode& other = nodes[task.builder() == "builder-0" ? "builder-1" : "builder-0"];
+  other.is_stalled = false;
+  other.status.clear_store_error();
+  run_for_seconds(20);
+  EXPECT_EQ(current.watermark(), 500);
+}
+
+TEST_F(TaskAssignerTest, BuildWaitsForASearchNodeOfAnEarlierRelease) {
+  start_with_rows(1000);
+  nodes["hot-1"].status.set_feature_level(kPreviousFeatureLevel);
+  const SegmentId segment_id = current.hot().partitions(0).segments(0).id();
+  edit_manifest(manifest::request_rebuild);
+  run_for_seconds(60);
+  EXPECT_EQ(current.hot().partitions(0).segments(0).id(), segment_id);
+  EXPECT_THAT(planners.at("controller-0").list_blocked_jobs(),
+              testing::ElementsAre(testing::HasSubstr("hot-1 runs an earlier release")));
+  nodes["hot-1"].status.set_feature_level(kFeatureLevel);
+  run_for_seconds(10);
+  EXPECT_NE(current.hot().partitions(0).segments(0).id(), segment_id);
+}
+
+}  // namespace
+}  // namespace kestrel::planner
