@@ -26,3 +26,7 @@ expect that only with `--overwrite`.
 
 **Cost.** A third read of the files, a read of the log per 50 million rows, and a confirmation before each
 write. Log replicas copy each upload's image IDs into a window of 256 KiB. The command needs feature level 3.
+
+**First attempt.** `--overwrite` skipped a row that it had saved within 24 hours, even if a client had deleted
+it since. Also found: earlier releases did not mark their imported uploads, so these count as clients' writes
+and are replaced only with `--overwrite`. The log holds nothing that could tell them apart.

@@ -16,3 +16,5 @@ raises `UnavailableError`.
 **Tests.** `tests/python_client/test_retries.py`.
 
 **Cost.** A job with its own key must pass a list if it may have no items.
+
+**First attempt.** It missed iterators inside a `VisibilityChange` or `Rules`, which now copy them.

@@ -21,3 +21,5 @@ no name still passes, because it cannot be told from a quantity or a row index.
 `"listed": true` in one of two rows; it now expects an error for that.
 
 **Cost.** Some harmless files need `--ignore-field`.
+
+**First attempt.** It compared only the year of a date such as `12/31/2027`. Every reading must now be past.

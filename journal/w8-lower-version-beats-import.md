@@ -18,3 +18,8 @@ Answering "stale" during the import: the event would be lost if the import were 
 
 **Cost.** The import fails until the feed has reached the snapshot, and a lagging consumer retries until the
 commit.
+
+**First attempt.** A second tester showed that a later import's higher version was not stored, and that a
+stored one made the deletions and relistings stale which such an import cannot apply. Only a cluster's first
+import may now have versions of products. The check also wrongly included the rules that
+`--keep-existing-rules` omits.

@@ -44,6 +44,9 @@ def test_repeated_import_restores_rows_that_another_import_replaced(cluster, tmp
     output = upload_files(cluster, tmp_path, jsonl=first)
     assert_found(cluster.gateway, first, wait_for_writes(cluster.gateway))
     assert "Skipped 4 images that another run saved" in output
+    cluster.gateway.delete_images([0])
+    assert "Imported 1 images" in upload_files(cluster, tmp_path, "--overwrite", jsonl=first)
+    assert_found(cluster.gateway, first, wait_for_writes(cluster.gateway))
 
 
 def test_lower_version_and_default_mode_do_not_override_a_bulk_import(cluster, tmp_path):
@@ -76,6 +79,11 @@ def test_lower_version_and_default_mode_do_not_override_a_bulk_import(cluster, t
     assert gateway.call_endpoint("GET", "/v1/merchants/1/visibility")["mode"] == "suspended"
     for image_id in (1, 2):
         assert not gateway.call_endpoint("GET", f"/v1/images/{image_id}")["listed"]
-    older_versions = [{"type": "listing", "id": 2, "version": 9}]
-    with pytest.raises(RuntimeError, match="older than those of an earlier import"):
-        upload_files(cluster, tmp_path, jsonl=rows, versions=older_versions)
+    for item_id, version, message in (
+        (2, 9, "has version=10 in the cluster"),
+        (2, 11, "has version=10 in the cluster"),
+        (3, 11, "cannot store versions of products"),
+    ):
+        versions = [{"type": "listing", "id": item_id, "version": version}]
+        with pytest.raises(RuntimeError, match=message):
+            upload_files(cluster, tmp_path, jsonl=rows, versions=versions)

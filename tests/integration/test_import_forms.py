@@ -3,6 +3,7 @@
 import csv
 import json
 import subprocess
+from datetime import date, timedelta
 
 import numpy as np
 import pytest
@@ -68,7 +69,10 @@ def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
 @pytest.mark.parametrize(
     ("fields", "encoding"),
     [
-        *(({"published_at": value}, "utf-8") for value in (TIME, "01/02/2026", "31-Jan-26")),
+        *(
+            ({"published_at": value}, "utf-8")
+            for value in (TIME, "01/02/2026", "31-Jan-26", "20260131", "Sat, 31 Jan 2026 19:00")
+        ),
         ({"title": "[New] True Religion jeans [M]", "size": {"eu": 42}, "": 0}, "utf-8"),
         ({"x" + "ö" * 30: "a"}, "utf-8"),
         ({"Größe": "M"}, "cp1252"),
@@ -76,6 +80,15 @@ def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
 )
 def test_harmless_cells_are_ignored(tmp_path, fields, encoding):
     assert check_csv_row(tmp_path, fields, encoding) == check_csv_row(tmp_path, {})
+
+
+@pytest.mark.parametrize(
+    "date_format", ["%F", "%m/%d/%Y", "%d.%m.%y 09:00", "%b %d, %Y", "%Y/%m/%d"]
+)
+def test_future_publication_is_refused(tmp_path, date_format):
+    text = (date.today() + timedelta(days=3)).strftime(date_format)
+    with pytest.raises(RuntimeError, match='field "published_at"'):
+        check_csv_row(tmp_path, {"published_at": text})
 
 
 def test_gzip_file_without_bytes_is_refused(tmp_path):

@@ -43,7 +43,7 @@ def test_state_field_that_only_another_process_saw_is_refused(cluster, tmp_path)
 
 def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_path):
     gateway = cluster.gateway
-    gateway.change_visibility([1], mode="public")
+    gateway.call_endpoint("PUT", "/v1/merchants/1/visibility", {"mode": "public", "version": 3})
     options = write_options(
         tmp_path,
         visibility=[{"merchant_id": index, "blocked_buyers": [7]} for index in (1, 2)],

@@ -122,6 +122,14 @@ def test_repetition_with_an_exhausted_iterator_is_refused(start_server):
         client.delist_products(product_ids, idempotency_key=raised.value.idempotency_key)
 
 
+def test_repeated_change_sends_the_items_of_its_iterator_again(start_server):
+    server = start_server()
+    change = VisibilityChange(1, block_buyers=iter([7]))
+    for _ in range(2):
+        Client(server.url, "key").change_visibility([change])
+    assert [body["changes"][0]["block_buyers"] for _, body in server.requests] == [["7"], ["7"]]
+
+
 def test_sets_are_sent_in_the_same_order_by_every_process(start_server):
     server = start_server()
     client, ids = Client(server.url, "key"), {str(value) for value in range(100, 200)}

@@ -1,6 +1,6 @@
 """Typed requests and replies. Field names and meanings are those of the HTTP API."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Literal, Self, SupportsIndex
@@ -28,8 +28,16 @@ class Buyer:
     region: str | None = None
 
 
+class _RuleLists:
+    def __post_init__(self) -> None:
+        """Copy iterators, which would be empty when a failed write is repeated."""
+        for name, value in vars(self).items():
+            if isinstance(value, Iterator):
+                object.__setattr__(self, name, tuple(value))
+
+
 @dataclass(frozen=True)
-class VisibilityChange:
+class VisibilityChange(_RuleLists):
     """Changes the given rules of one merchant and keeps the others."""
 
     merchant_id: Id
@@ -43,7 +51,7 @@ class VisibilityChange:
 
 
 @dataclass(frozen=True)
-class Rules:
+class Rules(_RuleLists):
     mode: Mode | None
     approved_buyers: Collection[int] = frozenset()
     blocked_buyers: Collection[int] = frozenset()

@@ -73,9 +73,9 @@ class CatalogImport {
       : client_(client),
         state_(state),
         initial_(std::move(initial)),
-        overwritten_position_(run.overwritten_position),
+        run_(run),
         kept_merchant_ids_(std::move(kept_merchant_ids)),
-        version_conflicts_(state) {
+        version_conflicts_(state, kept_merchant_ids_) {
     origin_.set_import_id(run.import_id);
     for (const pb::Write& write : state.writes) {
       const auto& ids = write.delist_products().ids();
@@ -88,6 +88,7 @@ class CatalogImport {
   Status append_writes(std::span<const MerchantId> merchant_ids) {
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
     RETURN_IF_ERROR(version_conflicts_.check_conflicts());
+    RETURN_IF_ERROR(check_product_versions());
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
@@ -123,6 +124,19 @@ class CatalogImport {
       return kept_merchant_ids_.contains(change.merchant_id());
     });
     return rules;
+  }
+
+  // An import only adds, so its versions would make the events that remove something stale.
+  Status check_product_versions() const {
+    const auto has_product_versions = [](const pb::Write& write) {
+      return write.has_import_versions() &&
+             write.import_versions().kind() != pb::VERSION_KIND_RULES;
+    };
+    if (!has_other_import_ || std::ranges::none_of(state_.writes, has_product_versions)) return {};
+    return absl::InvalidArgumentError(
+        "an import cannot delete or relist what an earlier one loaded, so it cannot store versions "
+        "of products. Send these products through the API, or import them without --versions; "
+        "nothing was imported");
   }
 
   // The version of omitted rules would make the event that holds them stale.
@@ -162,7 +176,9 @@ class CatalogImport {
         {after_position, confirmation.commit_position(), /*with_vectors=*/false},
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
-          if (record.last_position() > overwritten_position_ &&
+          const std::uint64_t source = record.write().import_origin().source_checksum();
+          has_other_import_ |= source != 0 && source != run_.source_checksum;
+          if (record.last_position() > run_.overwritten_position &&
               is_applied(record.write(), initial_)) {
             version_conflicts_.add_write(record.write());
           }
@@ -216,12 +232,13 @@ class CatalogImport {
   log_client::LogClient& client_;
   const CatalogState& state_;
   const log_client::LogState initial_;
-  const LogPosition overwritten_position_;
+  const ImportRun run_;
   const absl::flat_hash_set<MerchantId> kept_merchant_ids_;
   VersionConflicts version_conflicts_;
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
   std::shared_ptr<const visibility::RuleSet> rules_ = std::make_shared<visibility::RuleSet>();
+  bool has_other_import_ = initial_.manifest->imported_through_position() > 0;
   pb::ImportOrigin origin_;
   record::OverrideSet overrides_;  // Up to origin_.checked_position.
 };

@@ -15,6 +15,7 @@ struct ImportRun {
   // The log time at which CatalogState::keeps_existing_rules looks for modes.
   TimeMs start_time_ms = 0;
   LogPosition overwritten_position = 0;
+  std::uint64_t source_checksum = 0;  // See pb::ImportOrigin.
 };
 
 // Stages the state for the pending import with `import_id`, or applies it at once if that is 0.

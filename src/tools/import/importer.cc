@@ -369,7 +369,8 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
   RETURN_IF_ERROR(append_catalog_state(
       client, state, input.scan.merchant_ids,
       {.start_time_ms = start.log_time_ms(),
-       .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0}));
+       .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0,
+       .source_checksum = input.scan.compute_source_checksum()}));
   ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
                                                           input.scan, input.rows, options, start));
   if (counts.saved_count > 0) {

@@ -30,6 +30,7 @@ struct InputScan {
   BucketedObjects product_samples;
   std::uint64_t product_sample_priority_limit = UINT64_MAX;
 
+  std::uint64_t compute_source_checksum() const { return compute_checksum(fingerprint); }
   std::uint64_t get_row_count() const { return first_ordinals.back(); }
   // A row's index in the concatenation of all files.
   std::uint64_t get_ordinal(RowLocation location) const {

@@ -15,8 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t kRowsPerWrite = 1000;
 constexpr std::uint64_t kRowsPerBatch = 250 * kRowsPerWrite;
-// An UploadFilter takes up to 40 bytes per row, and reads the whole log.
-constexpr std::uint64_t kBatchesPerFilter = 200;
+// An UploadFilter takes up to 60 bytes per row, and reads the whole log.
+constexpr std::uint64_t kBatchesPerFilter = 160;
 constexpr auto kAppendTimeout = 30s;
 // 20,000 images per second. Hot nodes must index them without delaying live uploads.
 constexpr auto kMinWriteInterval = 50ms;
@@ -103,7 +103,7 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
   std::uint64_t input_checksum = 0;
   std::uint64_t write_index = 0;
   pb::ImportOrigin origin;
-  origin.set_source_checksum(compute_checksum(scan.fingerprint));
+  origin.set_source_checksum(scan.compute_source_checksum());
   origin.set_start_position(start.commit_position());
   std::optional<UploadFilter> filter;
   UploadCounts counts;

@@ -32,9 +32,16 @@ void UploadFilter::add_record(const pb::Record& record) {
     const auto& ids = write.upload_images().image_ids();
     saved_images_.set_flags(std::span(ids.data(), ids.size()),
                             is_same_source && record.time_ms() >= min_saved_time_ms_);
+    if (is_same_source && !overwritten_ && record.last_position() <= overwritten_position_) {
+      overwritten_ = overrides_;
+    }
     if (is_same_source) return;
   }
-  if (record.last_position() > overwritten_position_) overrides_.add_write(write);
+  if (record.last_position() > overwritten_position_) {
+    overrides_.add_write(write);
+  } else if (overwritten_) {
+    overwritten_->add_write(write);
+  }
 }
 
 }  // namespace kestrel::bulk_import

@@ -24,8 +24,12 @@ class UploadFilter {
   Status read_new_records(log_client::LogClient& client);
 
   const pb::ImportOrigin& get_origin() const { return origin_; }
-  // Whether the last import of the image was one of the same source, within 24 hours.
-  bool is_saved(const ImageRow& row) const { return saved_images_.get_flag(row.image_id); }
+  // Whether the last import of the image was one of the same source, within 24 hours, and no write
+  // has to be overwritten.
+  bool is_saved(const ImageRow& row) const {
+    return saved_images_.get_flag(row.image_id) &&
+           !(overwritten_ && overwritten_->contains(row.image_id, row.product_id, row.merchant_id));
+  }
   bool is_overridden(const ImageRow& row) const {
     return overrides_.contains(row.image_id, row.product_id, row.merchant_id);
   }
@@ -38,6 +42,8 @@ class UploadFilter {
   const LogPosition overwritten_position_;
   record::IdFlags saved_images_;
   record::RowOverrides overrides_;
+  // The writes from the first saved row to overwritten_position_.
+  std::optional<record::RowOverrides> overwritten_;
 };
 
 }  // namespace kestrel::bulk_import

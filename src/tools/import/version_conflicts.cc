@@ -4,7 +4,9 @@
 
 namespace kestrel::bulk_import {
 
-VersionConflicts::VersionConflicts(const CatalogState& state) {
+VersionConflicts::VersionConflicts(const CatalogState& state,
+                                   const absl::flat_hash_set<MerchantId>& kept_merchant_ids)
+    : kept_merchant_ids_(kept_merchant_ids) {
   for (const pb::Write& write : state.writes) {
     const pb::VersionList& list = write.import_versions();
     if (!list.ids().empty()) lists_by_last_item_[{list.kind(), *list.ids().rbegin()}] = &list;
@@ -24,7 +26,8 @@ void VersionConflicts::add_write(const pb::Write& write) {
   const pb::VersionList& earlier = write.import_versions();
   for (int index = 0; index < earlier.ids_size(); ++index) {
     const Item item{earlier.kind(), earlier.ids(index)};
-    if (earlier.versions(index) > find_imported_version(item).value_or(UINT64_MAX)) {
+    if (const auto version = find_imported_version(item);
+        version && version != earlier.versions(index)) {
       conflicting_versions_[item] = earlier.versions(index);
     }
   }
@@ -34,18 +37,19 @@ Status VersionConflicts::check_conflicts() const {
   if (conflicting_versions_.empty()) return {};
   const auto& [item, version] = *conflicting_versions_.begin();
   const std::uint64_t imported_version = find_imported_version(item).value_or(0);
-  return make_error(
-      StatusCode::kInvalidArgument,
-      "the lower version of {} items would win: {}_id={} has version={} in the cluster "
-      "and version={} in the files. {}; no image was imported",
-      conflicting_versions_.size(), item.first == pb::VERSION_KIND_RULES ? "merchant" : "product",
-      item.second, version, imported_version,
-      version < imported_version
-          ? "Apply the change feed up to the files' versions, and run the command again"
-          : "The files are older than those of an earlier import");
+  return make_error(StatusCode::kInvalidArgument,
+                    "the lower version of {} items would win: {}_id={} has version={} in the "
+                    "cluster and version={} in the files. If a client wrote it, apply the change "
+                    "feed up to the files' versions, and run the command again. If an earlier "
+                    "import did, send the changes through the API. No image was imported",
+                    conflicting_versions_.size(),
+                    item.first == pb::VERSION_KIND_RULES ? "merchant" : "product", item.second,
+                    version, imported_version);
 }
 
 std::optional<std::uint64_t> VersionConflicts::find_imported_version(const Item& item) const {
+  if (item.first == pb::VERSION_KIND_RULES && kept_merchant_ids_.contains(item.second))
+    return std::nullopt;
   const auto entry = lists_by_last_item_.lower_bound(item);
   if (entry == lists_by_last_item_.end() || entry->first.first != item.first) return std::nullopt;
   const pb::VersionList& list = *entry->second;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "tools/import/row_source.h"
@@ -7,11 +9,13 @@
 namespace kestrel::bulk_import {
 
 // Finds the items for which an import would let the lower version win: a client's write always
-// overrides the import, and the import always replaces the rows of an earlier one. Not thread-safe.
+// overrides the import, and the import replaces the rows of an earlier one but not its versions.
+// Not thread-safe.
 class VersionConflicts {
  public:
-  // `state` must outlive this.
-  explicit VersionConflicts(const CatalogState& state);
+  // The arguments must outlive this. The rules of `kept_merchant_ids` are not imported.
+  VersionConflicts(const CatalogState& state,
+                   const absl::flat_hash_set<MerchantId>& kept_merchant_ids);
 
   // Takes the writes that have applied, in the log's order.
   void add_write(const pb::Write& write);
@@ -23,6 +27,7 @@ class VersionConflicts {
 
   std::optional<std::uint64_t> find_imported_version(const Item& item) const;
 
+  const absl::flat_hash_set<MerchantId>& kept_merchant_ids_;
   std::map<Item, const pb::VersionList*> lists_by_last_item_;
   std::map<Item, std::uint64_t> conflicting_versions_;
 };

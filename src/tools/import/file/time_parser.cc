@@ -1,11 +1,14 @@
 #include "tools/import/file/time_parser.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <ctime>
+#include <vector>
 
 namespace kestrel::import_file {
 namespace {
@@ -67,6 +70,31 @@ Result<TimeMs> parse_calendar_time(std::string_view text, const TimeOptions& opt
   return make_format_error();
 }
 
+// Returns each reading of the date that `text` starts with.
+std::vector<absl::CivilDay> list_possible_days(std::string_view text) {
+  constexpr std::size_t kCompactDateSize = 8;
+  const bool is_compact =
+      std::ranges::all_of(text.substr(0, kCompactDateSize), absl::ascii_isdigit);
+  if (is_compact && text.size() < kCompactDateSize) return {};
+  const std::string date =
+      absl::StrReplaceAll(std::string(is_compact ? text.substr(0, kCompactDateSize) : text),
+                          {{",", " "}, {".", " "}, {"/", " "}, {"-", " "}});
+  std::vector<absl::CivilDay> days;
+  const bool starts_with_year = date.find_first_not_of("0123456789") >= 4;
+  for (const std::string_view format :
+       {"%Y %m %d", "%d %m %Y", "%m %d %Y", "%d %b %Y", "%b %d %Y", "%a %d %b %Y", "%a %b %d %Y",
+        "%d %m %y", "%m %d %y", "%d %b %y"}) {
+    if (format.starts_with("%Y") != starts_with_year) continue;
+    std::tm parts = {};
+    const char* end = ::strptime(date.c_str(), format.data(), &parts);
+    const int year = parts.tm_year + 1900;
+    // %Y also accepts two digits, and %y the first two of four.
+    if (end == nullptr || absl::ascii_isdigit(*end) || year < 100) continue;
+    days.emplace_back(year, parts.tm_mon + 1, parts.tm_mday);
+  }
+  return days;
+}
+
 }  // namespace
 
 Result<TimeMs> parse_upload_time(std::string_view text, const TimeOptions& options) {
@@ -83,16 +111,12 @@ bool is_past_time(std::string_view text) {
   static const absl::TimeZone kEarliestZone = absl::FixedTimeZone(14 * 3600);
   const Status status = parse_upload_time(text, {.time_zone = kEarliestZone}).status();
   if (status != make_format_error()) return status.ok();
-  const std::vector<std::string> numbers =
-      absl::StrSplit(std::string(text), absl::ByAnyChar(" ,./-:T"), absl::SkipEmpty());
-  const std::string current_year = absl::FormatTime("%Y", absl::Now(), kEarliestZone);
-  for (const std::string& number : numbers) {
-    if (number.size() < 4 || !std::ranges::all_of(number, absl::ascii_isdigit)) continue;
-    return number >= "1990" && number.substr(0, 4) <= current_year;
-  }
-  // A year of two digits, as in 31-Jan-26.
-  return numbers.size() >= 3 && numbers[2].size() == 2 && numbers[2] > "00" &&
-         numbers[2] <= current_year.substr(2);
+  const std::vector<absl::CivilDay> days = list_possible_days(text);
+  const absl::CivilDay today = absl::ToCivilDay(absl::Now(), kEarliestZone);
+  return !days.empty() && std::ranges::all_of(days, [&](absl::CivilDay day) {
+    return day >= absl::ToCivilDay(absl::FromUnixMillis(kMinTimeMs), absl::UTCTimeZone()) &&
+           day <= today;
+  });
 }
 
 }  // namespace kestrel::import_file
