@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and what failed. It
+Each entry records one design decision or bug: the problem, the options with their numbers, and what failed. It
 describes the code of its time; the [manual](../README.md#documentation) describes today's. Many timings
 are single runs on a loaded machine, and show only large effects.
 
@@ -119,3 +119,91 @@ are single runs on a loaded machine, and show only large effects.
 - [shared-machines-100m](shared-machines-100m.md): 100 million images on eight shared machines
 - [endpoint-timing](endpoint-timing.md): The load generator, and each endpoint against release 0.1.0
 - [comparison-with-0.2.0](comparison-with-0.2.0.md): One machine, overload and each endpoint against release 0.2.0
+
+## Bugs
+
+An ID names the kind: L is lost data, W a wrong answer, S security, H a hang, crash or excess of memory, B
+another broken promise, and U a suspicion.
+
+- [l1-outdated-member-list](l1-outdated-member-list.md): recovery trusted the member list of a lost, old or partly copied log
+- [l2-stale-frames](l2-stale-frames.md): one stale block brought back entries of a truncated term
+- [l3-repair-counts-non-voters](l3-repair-counts-non-voters.md): startup repair counted replicas that do not vote
+- [l4-trim-before-chunk-is-durable](l4-trim-before-chunk-is-durable.md): replicas trimmed records whose chunk was not durable
+- [l5-uploads-not-rebuilt-from-log](l5-uploads-not-rebuilt-from-log.md): uploads beside imported rows were never rebuilt from the log
+- [l6-feature-level-lost-at-restart](l6-feature-level-lost-at-restart.md): a full restart admitted a replica of an earlier release
+- [l7-replica-runs-twice](l7-replica-runs-twice.md): two processes under one name formed two majorities
+- [l8-forced-recovery-destroys-data](l8-forced-recovery-destroys-data.md): a forced recovery destroyed what intact disks held
+- [l9-history-of-forced-recovery](l9-history-of-forced-recovery.md): the history that a forced recovery gave up returned
+- [l11-overlapping-commands](l11-overlapping-commands.md): two runs of one command were not fenced
+- [l12-restore-ends-in-wrong-state](l12-restore-ends-in-wrong-state.md): a restore ended with another state, an empty catalog or no start
+- [l13-import-of-changed-files](l13-import-of-changed-files.md): An import confirmed rows that it had not loaded
+- [l14-uploads-of-an-import-undo-writes](l14-uploads-of-an-import-undo-writes.md): `import --as-uploads` undid acknowledged writes
+- [l15-client-converts-ids](l15-client-converts-ids.md): The client turned one ID into another
+- [l16-export-versions](l16-export-versions.md): the change of embedding model undid writes, and an export could lack versions
+- [l17-commands-delete-foreign-files](l17-commands-delete-foreign-files.md): `export` and `backup` deleted or overwrote a user's files
+- [l18-read-error-truncates-log](l18-read-error-truncates-log.md): a read error during a start deleted intact entries
+- [l19-second-log](l19-second-log.md): a second log erased the first one
+- [l20-row-files-bound-to-manifest](l20-row-files-bound-to-manifest.md): any valid row file passed for the right one
+- [l21-init-replaces-keys](l21-init-replaces-keys.md): `kestrel init` replaced another cluster's keys
+- [w1-late-writes](w1-late-writes.md): a write that its client gave up applied later
+- [w2-piped-state-files](w2-piped-state-files.md): Piped delistings and versions were read as empty
+- [w3-cold-bound-hides-copies](w3-cold-bound-hides-copies.md): A reposted cold photo was not found by its own vector
+- [w4-small-limit-misses-match](w4-small-limit-misses-match.md): `limit=1` returned another product than the first of `limit=10`
+- [w5-match-on-another-background](w5-match-on-another-background.md): The same garment on another background was missed
+- [w6-import-shows-hidden-rows](w6-import-shows-hidden-rows.md): The import showed rows that their files marked as hidden
+- [w7-feed-changes-events](w7-feed-changes-events.md): The feed example gave malformed events another meaning
+- [w8-feed-replay-after-restore](w8-feed-replay-after-restore.md): a feed replay after a restore undid repeated removals
+- [w8-lower-version-beats-import](w8-lower-version-beats-import.md): An old event beat a newer imported version
+- [w9-retry-after-key-rotation](w9-retry-after-key-rotation.md): a retry after a key rotation applied twice
+- [w10-client-reports](w10-client-reports.md): The client's reports were untrue
+- [w11-own-image-beyond-boundary](w11-own-image-beyond-boundary.md): An image near a partition boundary was not found by its own ID
+- [w12-calibration-of-delisted-rows](w12-calibration-of-delisted-rows.md): An index of delisted products kept a low recall after their relisting
+- [w14-capped-search-is-short](w14-capped-search-is-short.md): a capped search was short under a covered range
+- [w15-watermark-splits-replacement](w15-watermark-splits-replacement.md): a handoff split a product's replacement while its record was unreadable
+- [w16-console-rounds-version](w16-console-rounds-version.md): The console rounded a version
+- [w17-merchant-scan-stops-short](w17-merchant-scan-stops-short.md): A hot search with `merchant_ids` was short or empty
+- [w18-keep-existing-rules](w18-keep-existing-rules.md): `--keep-existing-rules` dropped block lists and suspensions
+- [w19-empty-gzip-file](w19-empty-gzip-file.md): A gzip file of 0 bytes was imported as empty
+- [w20-console-shows-late-reply](w20-console-shows-late-reply.md): The console showed another product's images
+- [s1-revocations-revoke-nothing](s1-revocations-revoke-nothing.md): revocations that revoked nothing
+- [s2-removed-authority-stays-trusted](s2-removed-authority-stays-trusted.md): an authority that was removed from `store.ca_file` stayed trusted
+- [s3-one-client-stalls-others](s3-one-client-stalls-others.md): one client stalled all others
+- [s4-revocation-delays](s4-revocation-delays.md): a key delayed or outlived its revocation
+- [s5-replies-reveal-hidden-images](s5-replies-reveal-hidden-images.md): replies revealed hidden images
+- [h2-deleted-rows-block-builds](h2-deleted-rows-block-builds.md): Deleted rows counted against a build's memory
+- [h3-large-record-on-slow-link](h3-large-record-on-slow-link.md): one large write stopped every node on a slow link
+- [h6-log-replica-address](h6-log-replica-address.md): a log replica that was added again at another address never joined
+- [h6-outdated-host-addresses](h6-outdated-host-addresses.md): connections kept wrong or silent addresses
+- [h6-stalled-store-connection](h6-stalled-store-connection.md): retries reused a stalled HTTP/2 connection to the store
+- [h7-log-reads-wait-for-store](h7-log-reads-wait-for-store.md): with `log.trim`, hot nodes waited for a store that they did not need
+- [h7-starts-and-commands-wait-for-store](h7-starts-and-commands-wait-for-store.md): starts and commands waited for a store that they did not need
+- [h8-log-and-archive-repair](h8-log-and-archive-repair.md): damage in the log and its archive was not repaired from an intact copy
+- [h8-store-damage-not-repaired](h8-store-damage-not-repaired.md): damaged store files with an intact copy stopped handoffs and backups
+- [h9-gateway-and-rule-memory](h9-gateway-and-rule-memory.md): reset writes and accumulated rules exceeded memory limits
+- [h10-wrong-clock-stops-handoffs](h10-wrong-clock-stops-handoffs.md): one wrong clock stopped all handoffs
+- [h11-feed-holds-up-removals](h11-feed-holds-up-removals.md): The feed example held up removals
+- [h13-refused-start-crashes](h13-refused-start-crashes.md): a node that refused to start then crashed
+- [h14-writes-without-effect](h14-writes-without-effect.md): stale and rejected writes were never trimmed
+- [h15-restore-fills-trimmed-log](h15-restore-fills-trimmed-log.md): the backup of a trimmed log did not fit the same disks
+- [b1-log-disk-reserve](b1-log-disk-reserve.md): the log's disk space for removals was not protected
+- [b1-removals-behind-other-writes](b1-removals-behind-other-writes.md): bulk edits and relistings excluded removals
+- [b2-corrupt-chunk-status](b2-corrupt-chunk-status.md): a corrupt archive chunk was reported late, and for too long
+- [b2-log-replica-without-vote](b2-log-replica-without-vote.md): the status was healthy although a log replica had lost its vote
+- [b3-slow-cold-tier-refuses-search](b3-slow-cold-tier-refuses-search.md): a slow cold tier turned long searches into refusals
+- [b5-node-commands-race](b5-node-commands-race.md): node commands removed the last gateway and lost concurrent changes
+- [b7-import-environment](b7-import-environment.md): The import failed on valid input, and ignored the controller's settings
+- [b7-sharded-export-ignores-rebuild](b7-sharded-export-ignores-rebuild.md): a sharded export failed after the advised rebuild
+- [b8-commands-and-the-store](b8-commands-and-the-store.md): commands failed on store outages and left unusable files
+- [b9-client-sets-and-large-rules](b9-client-sets-and-large-rules.md): The client could not repeat a job with a set, or send long rule lists
+- [b11-api-deviations](b11-api-deviations.md): small deviations of the API
+- [b13-late-refusals](b13-late-refusals.md): an overloaded gateway answered later than `timeout_ms`
+- [b14-hot-delay-changes-answer](b14-hot-delay-changes-answer.md): a delay of the hot nodes changed complete answers
+- [b17-lagging-replica-blocks-writes](b17-lagging-replica-blocks-writes.md): one lagging replica stopped all writes after a snapshot
+- [u-idempotency-table-size](u-idempotency-table-size.md): the idempotency table had no bound for removals
+- [u-interrupted-certificate-rotation](u-interrupted-certificate-rotation.md): a power loss during `rotate-certificate` left a mismatched pair
+- [u-moving-a-store](u-moving-a-store.md): moving a store by copying it
+- [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery
+- [u-relistings-starve-deletes](u-relistings-starve-deletes.md): small relistings starved larger deletes
+- [u-repeated-shuffle-routes-rows-differently](u-repeated-shuffle-routes-rows-differently.md): a repeated shuffle could lose or duplicate recovered rows
+- [u-restore-flags-race](u-restore-flags-race.md): `restore_flags` raced with `count_masked`
+- [u-search-node-files-after-restore](u-search-node-files-after-restore.md): a search node's files from before a restore
