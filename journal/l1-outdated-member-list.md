@@ -36,3 +36,8 @@ is new.
 **Cost.** A full restart waits for a log node in `cluster.toml` that was never added. With two of
 five replicas dead, both must be removed before one is added. A log of one replica grows only by
 backup and restore.
+
+An independent model tester then found that `node replace` waited without a reason when two of five
+replicas were dead, because of rule 1. It now refuses and names the other dead replica.
+`node add` also lists a replica in the log before it writes `cluster.toml`, so that a killed command
+cannot block a restart through rule 2.

@@ -301,6 +301,22 @@ TEST_F(MembershipTest, LeaderThatCannotServeResignsOnlyForAVoterThatCan) {
   EXPECT_TRUE(get_consensus('c').is_leader());
 }
 
+TEST_F(MembershipTest, AddedReplicaWithAnEmptyDiskContactsItsPeersFirst) {
+  start_cluster("abc");
+  add_replicas("d");
+  stop_replicas("d");
+  run_for(100);
+  replicas['d'] = {.configured_names = {"a", "b", "c", "d"}};
+  bool is_address_known = false;
+  should_drop = [&](const wire::Message& message) {
+    is_address_known |= message.sender() == "d";
+    return message.recipient() == "d" && !is_address_known;
+  };
+  start_replicas("d");
+  run_for(kSettleTimeMs);
+  EXPECT_FALSE(get_consensus('d').is_recovering());
+}
+
 TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {
   start_cluster("abc");
   ASSERT_OK(get_consensus('a').add_member("d", "d"));

@@ -1,0 +1,26 @@
+# H4: the log stopped although a majority was intact
+
+Four cases, found by independent model testers.
+
+- **A replica won an election while it replayed its log.** Clients waited for the rest of the
+  replay. A leader that cannot serve now resigns after 250 ms, if a voter with its whole log can.
+  Forbidding such a campaign would not do, because that replica may hold the only electable log.
+  Test: `LeaderThatCannotServeResignsOnlyForAVoterThatCan`.
+- **Clients could not reach the leader, but its peers could.** Nothing made it resign. A client's
+  probes now say whether it waits, followers pass that on, and a leader that no client reaches for
+  700 ms resigns by the same rule. A first version counted only operations as contact, so a paced
+  write caused an election every second. The client's probes now count too. Test:
+  `LeaderResignsOnlyIfWaitingClientsDoNotReachIt`.
+- **A drain beside a full disk, or two drains beside a dead voter.** The new configuration could
+  never commit. The leader now refuses a removal unless a majority of the remaining voters answers,
+  has recovered, and has stored entries within 3 s. Tests: `RemovalBesideFullDiskIsRefused` and
+  `RemovalBesideDeadVoterIsRefused`.
+- **Open: a power loss leaves a hole in an unsynced batch on two replicas of three.** They wait for
+  `kestrel recover-log`, which loses nothing. The files are the same as after damage to two copies
+  of a committed entry, so no rule on today's format is safe. Frames would have to mark where a
+  synced batch ends. Test: `KnownIssueReorderedTornBatchStopsTheLog`.
+
+**Also open.** A leader that some clients reach keeps leading, so the others stay without the log.
+Test: `KnownIssueLeaderStaysAlthoughSomeClientsCannotReachIt`.
+
+**Cost.** One more election in the first two cases.
