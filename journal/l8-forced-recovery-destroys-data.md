@@ -10,10 +10,14 @@ manifest still named.
 
 **Fix.** A gap that the snapshot covers drops only the entries before its end, also inside a segment
 and without force. The command refuses a minority, or only empty replicas, before it tells any
-replica, and no replica ends a forced recovery with an empty log. Garbage collection waits until
-every voter and demoted replica has reported the manifest's position.
+replica, and no replica ends a forced recovery with an empty log.
+
+Garbage collection keeps every build that a lagging voter or demoted replica may know. A first
+version stopped collecting altogether, and an independent model tester showed the store growing
+without a bound beside one dead replica.
 
 **Test.** `StorageTest.DiscardingGapBelowSnapshotKeepsLaterEntries`, and two tests in
 `test_operator_guards.py`.
 
-**Cost.** No garbage is collected while a log replica is down, until it returns or is removed.
+**Cost.** While a log replica is down, the store keeps the files that existed when it stopped, and
+once more those at a later election of the log's leader or of a controller.

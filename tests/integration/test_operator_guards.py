@@ -1,10 +1,13 @@
 """Operator commands stay safe with outdated files, concurrent runs and failed nodes."""
 
+import json
+import os
 import shutil
 import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -96,13 +99,18 @@ def test_concurrent_additions_keep_every_node_and_the_last_gateway_stays(cluster
 
 
 def test_concurrent_removals_leave_a_gateway(cluster):
-    log_names = cluster.get_node_names("log")
-    cluster.pause_nodes(*log_names)
+    def get_status():
+        return json.loads(cluster.run_cli("status", "--json"))["cluster"]
+
+    # With a younger leader the commands poll, and so fall out of step.
+    wait_until(lambda: int(get_status().get("leader_age_ms", 0)) > 2000, "all heartbeats")
+    leader_name = get_status()["leader_name"]
+    cluster.pause_nodes(leader_name)
     with ThreadPoolExecutor() as executor:
         names = cluster.get_node_names("gateway")
         removals = [executor.submit(cluster.run_cli, "node", "remove", name) for name in names]
         time.sleep(0.3)
-        cluster.resume_nodes(*log_names)
+        cluster.resume_nodes(leader_name)
     errors = [str(error) for removal in removals if (error := removal.exception())]
     assert len(errors) == 1
     assert "gateway nodes run on 0 machines" in errors[0]
@@ -126,6 +134,14 @@ def test_sole_log_replica_gets_no_peer(start_cluster):
     with pytest.raises(RuntimeError, match="restore a backup"):
         add_node(cluster, "log-1", "log")
     assert cluster.config_path.read_text() == expected_config
+
+
+def test_replacement_beside_another_dead_replica_is_refused(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster, log=5)
+    cluster.kill_nodes("log-3", "log-4")
+    address, _ = cluster.provision_node("log-5", "log")
+    with pytest.raises(RuntimeError, match="while log-4 is not ready"):
+        cluster.run_cli("node", "replace", "log-3", "log-5", f"--address={address}", "--timeout=30")
 
 
 def test_log_replica_without_a_vote_is_reported_and_returns_at_another_address(cluster):
@@ -161,11 +177,25 @@ def test_files_stay_while_a_log_replica_has_a_manifest_that_needs_them(cluster):
     cluster.wait_until_ready()
     cluster.gateway.delete_images([0])
     time.sleep(1)  # A collection that began before this write ends.
-    paths = [path for path in (cluster.directory / "store/builds").rglob("*") if path.is_file()]
+
+    def list_files():
+        directories = os.walk(cluster.directory / "store/builds")
+        return {Path(directory, name) for directory, _, names in directories for name in names}
+
+    def rebuild_partitions():
+        cluster.gateway.call_endpoint("POST", "/v1/admin/rebuild", {})
+        wait_until(lambda: int(cluster.gateway.get_status()["pending_builds"]) == 0, "a rebuild")
+
+    paths = list_files()
     assert paths
-    cluster.gateway.call_endpoint("POST", "/v1/admin/rebuild", {})
-    wait_until(lambda: int(cluster.gateway.get_status()["pending_builds"]) == 0, "the rebuild")
-    time.sleep(3)
+    later_paths = set()
+
+    def is_later_file_collected():
+        rebuild_partitions()
+        later_paths.update(path for path in list_files() - paths if path.suffix != ".tmp")
+        return not all(path.exists() for path in later_paths)
+
+    wait_until(is_later_file_collected, "garbage collection", interval_s=0.5)
     assert all(path.exists() for path in paths)
     cluster.start_nodes("log-2")
     wait_until(lambda: not all(path.exists() for path in paths), "garbage collection")

@@ -153,6 +153,28 @@ TEST(LogScenarioTest, LeaderResignsOnlyIfWaitingClientsDoNotReachIt) {
   }
 }
 
+TEST(LogScenarioTest, RemovalBesideDeadVoterIsRefused) {
+  Scenario test(3);
+  test.log.crash_replica(test.c);
+  test.scheduler.run_for(1000);
+  test.get_driver(test.a).remove_member(SimulatedLog::get_name(test.b), [](const Status&) {});
+  EXPECT_TRUE(test.commit_command());
+}
+
+TEST(LogScenarioTest, KnownIssueLeaderStaysAlthoughSomeClientsCannotReachIt) {
+  Scenario test(3);
+  bool is_served = false;
+  test.scheduler.repeat_task(40, [&] {
+    test.log.confirm_read(test.a, [](const auto&) {});
+    for (const int index : {test.b, test.c}) {
+      test.get_driver(index).report_waiting_client();
+      test.log.confirm_read(index, [&](const auto&) { is_served = true; });
+    }
+  });
+  test.scheduler.run_for(5000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
 TEST(LogScenarioTest, RemovalBesideFullDiskIsRefused) {
   Scenario test(3);
   test.log.get_machine(test.c).disk.is_full = true;

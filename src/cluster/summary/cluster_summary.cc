@@ -19,14 +19,6 @@ bool is_node_silent(const pb::NodeStatus& node) {
   return node.incarnation() == 0 || node.is_disconnected() || node.age_ms() > kMaxHeartbeatAgeMs;
 }
 
-bool have_log_replicas_applied(const pb::ClusterStatus& cluster, std::uint64_t position) {
-  return std::ranges::all_of(cluster.members(), [&](const pb::LogMember& member) {
-    if (!member.is_voter() && !member.is_demoted()) return true;
-    const auto node = std::ranges::find(cluster.nodes(), member.name(), &pb::NodeStatus::name);
-    return node != cluster.nodes().end() && node->applied_position() >= position;
-  });
-}
-
 std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
                                                const pb::Partition& partition) {
   if (is_node_silent(node) || !manifest::contains_name(partition.replicas(), node.name()))

@@ -22,9 +22,6 @@ bool is_node_ready(const pb::NodeStatus& node);
 // Whether the node has sent no recent heartbeat, or has closed the connection of its last one.
 bool is_node_silent(const pb::NodeStatus& node);
 
-// Whether every log replica that votes, or is demoted, has reported the records up to `position`.
-bool have_log_replicas_applied(const pb::ClusterStatus& cluster, std::uint64_t position);
-
 // Returns nothing unless the node is a replica of the partition and has every segment of it ready.
 std::optional<std::uint64_t> count_served_rows(const pb::NodeStatus& node,
                                                const pb::Partition& partition);

@@ -14,7 +14,6 @@
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/reservation.h"
 #include "cluster/manifest/update.h"
-#include "cluster/summary/cluster_summary.h"
 #include "cluster/summary/health.h"
 #include "roles/controller/garbage_collector.h"
 #include "roles/controller/planner/planner.h"
@@ -201,24 +200,18 @@ class Controller {
     return {};
   }
 
-  // A forced recovery may return to the manifest of any log replica, whose files must then exist.
-  Status wait_for_log_replicas(LogPosition position) {
-    for (const Deadline deadline = make_deadline(3s); Clock::now() < deadline;
-         std::this_thread::sleep_for(200ms)) {
-      ASSIGN_OR_RETURN(const pb::ClusterStatus cluster,
-                       client_.get_cluster_status(make_deadline(1s)));
-      if (summary::have_log_replicas_applied(cluster, position)) return {};
-    }
-    return make_error(StatusCode::kUnavailable, "a log replica has not applied position={}",
-                      position);
-  }
-
   [[noreturn]] void run_garbage_collection() {
     const Clock::duration delay = convert_seconds(context_.node.settings.controller_gc_delay_s);
     GarbageCollector collector(*context_.store, delay);
     const auto read_manifest = [&]() -> Result<pb::Manifest> {
       ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(10s)));
-      RETURN_IF_ERROR(wait_for_log_replicas(latest.commit_position()));
+      // A current log replica reports the position with its next heartbeat.
+      for (const Deadline deadline = make_deadline(2s);; std::this_thread::sleep_for(200ms)) {
+        ASSIGN_OR_RETURN(const auto cluster, client_.get_cluster_status(make_deadline(5s)));
+        const bool are_all_current = collector.observe_log_replicas(
+            cluster, latest.commit_position(), latest.manifest().last_id());
+        if (are_all_current || Clock::now() >= deadline) break;
+      }
       return std::move(*latest.mutable_manifest());
     };
     while (true) {

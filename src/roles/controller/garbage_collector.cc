@@ -3,8 +3,32 @@
 #include <algorithm>
 
 #include "cluster/manifest/retention.h"
+#include "cluster/summary/cluster_summary.h"
 
 namespace kestrel::controller {
+
+bool GarbageCollector::observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
+                                            std::uint64_t last_id) {
+  std::map<std::string, LogPosition> positions;
+  bool is_any_running = false;
+  for (const pb::LogMember& member : cluster.members()) {
+    if (!member.is_voter() && !member.is_demoted()) continue;
+    const auto found = std::ranges::find(cluster.nodes(), member.name(), &pb::NodeStatus::name);
+    const pb::NodeStatus& node =
+        found == cluster.nodes().end() ? pb::NodeStatus::default_instance() : *found;
+    if (node.applied_position() >= position) continue;
+    positions[member.name()] = node.applied_position();
+    is_any_running |= !summary::is_node_silent(node);
+  }
+  if (positions.empty()) {
+    last_retained_id_ = 0;
+  } else if (is_any_running || positions != lagging_positions_) {
+    // Otherwise they have stayed down since the previous call, and know no later build.
+    last_retained_id_ = last_id;
+  }
+  lagging_positions_ = std::move(positions);
+  return lagging_positions_.empty();
+}
 
 Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
                                          Clock::time_point now) {
@@ -20,7 +44,8 @@ Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
     if (!build_id || *build_id > manifest.last_id() || needed_ids.contains(*build_id)) continue;
     const auto release = release_times_.emplace(*build_id, now).first;
     release_times.insert(*release);
-    if (now - release->second >= delay_) expired_keys.push_back(object.key);
+    if (now - release->second >= delay_ && *build_id > last_retained_id_)
+      expired_keys.push_back(object.key);
   }
   release_times_ = std::move(release_times);
   // The store reports the outcome of its last delete in the node's status.

@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 
+#include "base/types.h"
+#include "cluster/proto/log.pb.h"
 #include "cluster/proto/manifest.pb.h"
 #include "io/store/object_store.h"
 
@@ -23,6 +25,12 @@ class GarbageCollector {
   Status collect_garbage(const ManifestReader& read_manifest, Clock::time_point now);
   std::uint64_t get_deleted_count() const { return deleted_count_; }
 
+  // A forced recovery may return to the manifest of any log replica, whose files must then exist.
+  // Call this with the `position` and `last_id` of each manifest that collect_garbage reads.
+  // Returns false if a replica lacks it. The builds that such a replica may know are then kept.
+  bool observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
+                            std::uint64_t last_id);
+
  private:
   store::ObjectStore& store_;
   const Clock::duration delay_;
@@ -30,6 +38,9 @@ class GarbageCollector {
   std::string failed_key_;  // Of the last delete that failed.
   // When each build was first seen to be unneeded.
   std::map<std::uint64_t, Clock::time_point> release_times_;
+  // The last reported position of each log replica that lags.
+  std::map<std::string, LogPosition> lagging_positions_;
+  std::uint64_t last_retained_id_ = 0;
 };
 
 }  // namespace kestrel::controller
