@@ -40,8 +40,8 @@ void report_margins(const HotIndex& index, const dataset::Dataset& data,
       query.vector = data.queries[query_index];
       index::HitCollector hits(query.limit, query.group_by_product);
       // Only a work budget makes a search fail.
-      search_index(index.get_data(), query, Calibration::make_uniform(margin), /*is_primary=*/true,
-                   hits, statistics)
+      search_index(index.get_data(), query, Calibration::make_uniform(margin), /*match_effort=*/0,
+                   /*is_primary=*/true, hits, statistics)
           .IgnoreError();
       actual[query_index] = hits.get_hits();
       ++search_count;
