@@ -317,6 +317,14 @@ TEST_F(MembershipTest, AddedReplicaWithAnEmptyDiskContactsItsPeersFirst) {
   EXPECT_FALSE(get_consensus('d').is_recovering());
 }
 
+// The fixture always allows the creation of a cluster, as an unmounted store does.
+TEST_F(MembershipTest, EmptyMajorityDoesNotAdoptALogAlthoughTheClusterSeemsNew) {
+  start_cluster("abc");
+  for (const char name : {'a', 'b'}) replicas[name] = {.has_lost_log = true};
+  start_replicas("abc");
+  EXPECT_FALSE(commits_command());
+}
+
 TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {
   start_cluster("abc");
   ASSERT_OK(get_consensus('a').add_member("d", "d"));
