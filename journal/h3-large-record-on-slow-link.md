@@ -11,7 +11,7 @@ a request that omits the write. A call to a replica no longer times out while it
 earlier one on the connection, keeps arriving. That also covers the twins: reads from disk or the
 archive, and the pages of the bootstrap state.
 
-**Test.** `LogClientTest.FollowerAdvancesThroughRecordsThatArriveSlowly`.
+**Tests.** `LogClientTest.FollowerAdvancesThroughRecordsThatArriveSlowly` and `SlowLinkTest`.
 
 **Cost.** A node stays with a replica whose link is slow but moving until the response ends. Replicas
 of earlier releases send the whole record for a verification.

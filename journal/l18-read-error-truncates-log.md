@@ -21,6 +21,10 @@ second one. The scan then truncated the unread bytes as a torn tail, ignored the
 Unchanged: a search node treats an unreadable cached index, delta or checkpoint as absent, and a
 running replica rewrites an unreadable entry from a peer. Both replace a copy with an equal one.
 
+The first version kept a running replica from replacing an unreadable snapshot, which a tester
+noticed (`ScrubberReadErrorTest`). A failed read-ahead is repeated with
+the exact size, so that a bad sector affects only its own entry.
+
 **Tests.** `StorageDurabilityTest.ReadErrorsFailTheStartAndChangeNoFile` fails each pair of reads of
 a start in turn. `DirectoryStoreTest.FailedStatFailsTheListing` and `DetachedDeviceIsNotAMissingFile`.
 

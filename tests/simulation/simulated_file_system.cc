@@ -20,8 +20,9 @@ class SimulatedFileSystem::Handle final : public replica::FileHandle {
       : file_system_(file_system), inode_(std::move(inode)) {}
 
   Status read_at(std::uint64_t offset, void* buffer, std::size_t size) const override {
-    if (file_system_.should_fail_read()) return absl::UnknownError("input/output error");
     if (offset + size > inode_->cached_bytes.size()) return absl::DataLossError("end of file");
+    if (file_system_.should_fail_read(std::string_view(inode_->cached_bytes).substr(offset, size)))
+      return absl::UnknownError("input/output error");
     inode_->cached_bytes.copy(static_cast<char*>(buffer), size, offset);
     return {};
   }

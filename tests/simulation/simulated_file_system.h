@@ -46,8 +46,8 @@ class SimulatedFileSystem final : public replica::FileSystem {
   // Like Linux, the failed sync leaves the written bytes readable and never writes them.
   bool should_fail_next_sync = false;
   bool is_full = false;
-  // Called before each read, which fails with an I/O error if it returns true.
-  std::function<bool()> should_fail_read = [] { return false; };
+  // Gets the bytes of each read, which fails with an I/O error if it returns true.
+  std::function<bool(std::string_view bytes)> should_fail_read = [](auto) { return false; };
 
  private:
   class Handle;

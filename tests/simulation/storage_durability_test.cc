@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "roles/log/replica/storage.h"
-#include "simulation/simulated_file_system.h"
+#include "simulation/simulated_log.h"
 #include "support/status_assertions.h"
 
 namespace kestrel::simulation {
@@ -115,7 +115,7 @@ TEST_F(StorageDurabilityTest, ReadErrorsFailTheStartAndChangeNoFile) {
   ASSERT_OK(storage_->write_batch({7, 20, make_entries(21, 30)}));
   int read_count = 0;
   int first_failure = INT_MAX;
-  disk_.should_fail_read = [&] {
+  disk_.should_fail_read = [&](auto) {
     const int ordinal = read_count++;
     return ordinal >= first_failure && ordinal - first_failure < 2;
   };
@@ -128,6 +128,21 @@ TEST_F(StorageDurabilityTest, ReadErrorsFailTheStartAndChangeNoFile) {
     EXPECT_FALSE(storage_.emplace(options_).load_state().ok()) << first_failure;
     ASSERT_TRUE(disk_.copy_image() == image) << first_failure;
   }
+}
+
+TEST_F(StorageDurabilityTest, BadSectorAffectsOnlyItsOwnEntry) {
+  restart_process();
+  raft::Entries entries = make_entries(1, 3);
+  auto entry = std::make_shared<raft::wire::Entry>(*entries[2]);
+  entry->set_command("bad sector");
+  entries[2] = entry;
+  ASSERT_OK(storage_->write_batch({1, 0, entries}));
+  disk_.should_fail_read = [](auto bytes) { return bytes.find("bad sector") != bytes.npos; };
+  replica::SegmentStore& segments = storage_->get_segments();
+  EXPECT_OK(segments.read_entries(2, 2, 0));
+  EXPECT_FALSE(segments.read_entries(3, 3, 0).ok());
+  EXPECT_EQ(segments.take_damaged_index(), 3);
+  EXPECT_OK(segments.overwrite_entries({entry}));
 }
 
 TEST_F(StorageDurabilityTest, InterruptedInstallationNeverLooksLikeATrimmedLog) {
@@ -160,6 +175,19 @@ TEST_F(StorageDurabilityTest, InterruptedInstallationNeverLooksLikeATrimmedLog) 
     EXPECT_EQ(loaded.state.summary.last_index(), is_installed ? kSnapshotIndex : 6);
   }
   EXPECT_GT(incomplete_count, 0);
+}
+
+TEST(ScrubberReadErrorTest, UnreadableSnapshotIsReplaced) {
+  LogOptions options;
+  options.replica.snapshot_interval_entries = 1;
+  Scheduler scheduler(1);
+  SimulatedLog log(scheduler, 1, 0, options);
+  scheduler.run_for(5000);
+  ASSERT_EQ(scheduler.counters["snapshots"], 1);
+  log.get_machine(0).disk.should_fail_read = [](auto bytes) {
+    return bytes.find("KSNP") != bytes.npos;
+  };
+  EXPECT_TRUE(scheduler.run_until([&] { return scheduler.counters["snapshots"] > 1; }, 700'000));
 }
 
 }  // namespace

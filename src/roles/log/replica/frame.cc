@@ -92,8 +92,13 @@ Result<std::string_view> FrameReader::peek_bytes(std::uint64_t size) {
   if (offset_ + size > buffer_offset_ + buffer_.size()) {
     buffer_offset_ = offset_;
     buffer_.resize(std::min(std::max(size, kReadAheadBytes), file_size_ - offset_));
-    if (const Status status = file_->read_at(offset_, buffer_.data(), buffer_.size());
-        !status.ok()) {
+    Status status = file_->read_at(offset_, buffer_.data(), buffer_.size());
+    if (!status.ok()) {
+      // A bad sector in the read-ahead range must not hide the frames before it.
+      buffer_.resize(size);
+      status = file_->read_at(offset_, buffer_.data(), size);
+    }
+    if (!status.ok()) {
       buffer_.clear();
       return status;
     }

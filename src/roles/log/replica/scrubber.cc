@@ -57,7 +57,8 @@ void Scrubber::scrub_snapshot() {
       [this] { return context_.storage.get_snapshots().find_newest_snapshot(); },
       [this, expected_index =
                  snapshotter_.get_snapshot_index()](const Result<raft::wire::LogSummary>& summary) {
-        if (summary.ok() && summary->last_index() < expected_index) snapshotter_.require_snapshot();
+        if (!summary.ok() || summary->last_index() < expected_index)
+          snapshotter_.require_snapshot();
         scrub_index_ = 0;
         context_.jobs.delay_job(scrub_job_, kScrubPassIntervalMs);
       });

@@ -112,7 +112,8 @@ Result<bool> SegmentStore::ends_with_entry(Index segment, Index index) const {
     while (!reader.is_at_end()) {
       const Result<Frame> frame = reader.read_frame();
       if (frame.ok() && frame->sequence == index) return true;
-      if (!frame.ok()) RETURN_IF_ERROR(reader.skip_to_next_magic());
+      RETURN_IF_ERROR(absl::IsDataLoss(frame.status()) ? reader.skip_to_next_magic()
+                                                       : frame.status());
     }
     if (tail_bytes >= size) return false;
   }
