@@ -13,3 +13,6 @@ group, and at most one retry runs between two new events. An invalid event is re
 **Tests.** `tests/python_client/test_feed_failures.py`.
 
 **Cost.** The example is twice as long.
+
+**First attempt.** With one gateway down, its connection error hid the other one's 429. A reply now takes
+precedence as the error's cause.

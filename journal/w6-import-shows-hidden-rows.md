@@ -23,3 +23,4 @@ no name still passes, because it cannot be told from a quantity or a row index.
 **Cost.** Some harmless files need `--ignore-field`.
 
 **First attempt.** It compared only the year of a date such as `12/31/2027`. Every reading must now be past.
+It also missed names such as `published_date`.

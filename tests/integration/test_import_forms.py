@@ -57,6 +57,7 @@ def test_piped_state_file_equals_a_regular_one(tmp_path, option, line):
         ("category.id", 12),
         ("", "draft"),
         ("deleted_status", "true"),
+        *((name, "") for name in ("published_date", "datePublished", "published_at_utc")),
         ("ban_status", "active"),
     ],
 )

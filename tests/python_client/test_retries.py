@@ -85,6 +85,13 @@ def test_error_exposes_retry_after(start_server, statuses, expected_s):
     assert raised.value.retry_after_s == expected_s
 
 
+def test_cause_is_a_reply_if_any_gateway_sent_one(start_server):
+    urls = [start_server(429).url, start_server(DISCONNECT).url]
+    with pytest.raises(UnavailableError) as raised:
+        Client(urls, "key", retry_timeout_s=0).delete_images([1])
+    assert raised.value.__cause__.status == 429
+
+
 def test_search_tries_each_gateway_once(start_server):
     servers = [start_server(503), start_server(503)]
     with pytest.raises(UnavailableError):

@@ -66,11 +66,11 @@ class Transport:
         headers = self._headers | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
         deadline = time.monotonic() + retry_timeout_s
         backoff_s = FIRST_BACKOFF_S
-        last_error: Exception | None = None
         may_be_saved = False  # By an earlier attempt.
         while True:
             delay_s = random.uniform(backoff_s / 2, backoff_s)
             retry_delays_s = []
+            last_error: Exception | None = None
             first_index = self._current_index
             for index in itertools.chain(range(first_index, len(self._urls)), range(first_index)):
                 url = self._urls[index] + path
@@ -79,7 +79,8 @@ class Transport:
                         method, url, body=payload, headers=headers, timeout=attempt_timeout_s
                     )
                 except urllib3.exceptions.HTTPError as error:
-                    last_error = error
+                    # A gateway's reply says more than another one's silence.
+                    last_error = last_error if isinstance(last_error, ApiError) else error
                     may_be_saved |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
                     continue
                 if response.status < 300:

@@ -140,7 +140,11 @@ FieldMeaning find_field_meaning(std::string_view name) {
     return FieldMeaning::kAbsence;
   }
   if (is_status) return FieldMeaning::kStatus;
-  if (is_time && is_presence_word(words.back())) return FieldMeaning::kPresenceTime;
+  if ((is_time && is_presence_word(words.back())) ||
+      (has_word({"published", "listed", "approved"}) &&
+       has_word({"at", "date", "datetime", "time", "timestamp", "ts"}))) {
+    return FieldMeaning::kPresenceTime;
+  }
   if (std::ranges::any_of(words, is_presence_word)) return FieldMeaning::kPresence;
   return has_word({"is", "has", "flag"}) ? FieldMeaning::kFlag : FieldMeaning::kNone;
 }
