@@ -134,6 +134,7 @@ another broken promise, and U a suspicion.
 - [l7-replica-runs-twice](l7-replica-runs-twice.md): two processes under one name formed two majorities
 - [l8-forced-recovery-destroys-data](l8-forced-recovery-destroys-data.md): a forced recovery destroyed what intact disks held
 - [l9-history-of-forced-recovery](l9-history-of-forced-recovery.md): the history that a forced recovery gave up returned
+- [l10-majority-of-empty-disks](l10-majority-of-empty-disks.md): an empty start of a dead replica lost writes without consent
 - [l11-overlapping-commands](l11-overlapping-commands.md): two runs of one command were not fenced
 - [l12-restore-ends-in-wrong-state](l12-restore-ends-in-wrong-state.md): a restore ended with another state, an empty catalog or no start
 - [l13-import-of-changed-files](l13-import-of-changed-files.md): An import confirmed rows that it had not loaded
@@ -172,6 +173,7 @@ another broken promise, and U a suspicion.
 - [s5-replies-reveal-hidden-images](s5-replies-reveal-hidden-images.md): replies revealed hidden images
 - [h2-deleted-rows-block-builds](h2-deleted-rows-block-builds.md): Deleted rows counted against a build's memory
 - [h3-large-record-on-slow-link](h3-large-record-on-slow-link.md): one large write stopped every node on a slow link
+- [h4-log-stops-with-intact-majority](h4-log-stops-with-intact-majority.md): the log stopped although a majority was intact
 - [h6-log-replica-address](h6-log-replica-address.md): a log replica that was added again at another address never joined
 - [h6-outdated-host-addresses](h6-outdated-host-addresses.md): connections kept wrong or silent addresses
 - [h6-stalled-store-connection](h6-stalled-store-connection.md): retries reused a stalled HTTP/2 connection to the store
@@ -182,6 +184,7 @@ another broken promise, and U a suspicion.
 - [h9-gateway-and-rule-memory](h9-gateway-and-rule-memory.md): reset writes and accumulated rules exceeded memory limits
 - [h10-wrong-clock-stops-handoffs](h10-wrong-clock-stops-handoffs.md): one wrong clock stopped all handoffs
 - [h11-feed-holds-up-removals](h11-feed-holds-up-removals.md): The feed example held up removals
+- [h12-log-waits-for-operator](h12-log-waits-for-operator.md): the log waited for an operator although a majority ran
 - [h13-refused-start-crashes](h13-refused-start-crashes.md): a node that refused to start then crashed
 - [h14-writes-without-effect](h14-writes-without-effect.md): stale and rejected writes were never trimmed
 - [h15-restore-fills-trimmed-log](h15-restore-fills-trimmed-log.md): the backup of a trimmed log did not fit the same disks
