@@ -1,11 +1,14 @@
-"""Jobs advance beside a stalled controller, and imports beside handoffs and deleted uploads."""
+"""Stalled and unreachable nodes, and imports beside handoffs and deleted uploads."""
 
 import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
+from tests.harness.served_cluster import ServedCluster
 from tests.integration.test_health import wait_for_problem, wait_until_healthy
 from tests.integration.test_import_state import wait_for_writes
 
@@ -62,3 +65,19 @@ def test_import_starts_beside_continuous_handoffs(cluster):
         wait_until(request_handoff_unless_started, "the import's job", 120)
         command.result()
     assert gateway.count_images(wait_for_writes(gateway)) == (0, 30001)
+
+
+def test_node_that_no_gateway_reaches_replaces_no_other(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster)
+    address, _ = cluster.provision_node("new-hot", "hot")
+    arguments = ["node", "replace", "hot-0", "new-hot", f"--address={address}", "--timeout=12"]
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(cluster.run_cli, *arguments)
+        wait_until(lambda: "new-hot" in cluster.config_path.read_text(), "the new configuration")
+        with cluster.config_path.open("a") as config:
+            config.write('\n[nodes.new-hot.settings]\nnode.listen_address = "127.0.0.250"\n')
+        cluster.start_nodes("new-hot")
+        with pytest.raises(RuntimeError, match="new-hot is ready"):
+            command.result()
+    wait_for_problem(cluster, "new-hot is unreachable")
+    cluster.wait_for_nodes({"hot-0"})

@@ -149,7 +149,8 @@ class SizedClusterFixture : public PlannerFixture {
   std::map<std::string, Machine> machines;
   PerTier<double> memory_bytes_per_row = {150, 33};
   double cold_disk_bytes_per_row = 171;
-  double cpu_share = 0;  // Of its machine, for each node.
+  bool checks_disk_space = false;  // A cold node then refuses a file that does not fit.
+  double cpu_share = 0;            // Of its machine, for each node.
 
  private:
   void complete_built_segment(Tier tier, pb::Segment& segment) const override {
@@ -178,10 +179,25 @@ class SizedClusterFixture : public PlannerFixture {
     machine.memory_bytes[tier] = 0;
     status.set_applied_position(log.position);
     status.set_is_out_of_memory(false);
+    double admitted_bytes = 0;
+    for (const auto& [segment_id, byte_count] : previous) {
+      const auto segment =
+          std::ranges::find(status.segments(), segment_id, &pb::SegmentStatus::segment_id);
+      if (segment != status.segments().end()) admitted_bytes += segment->disk_bytes();
+    }
     for (pb::SegmentStatus& segment : *status.mutable_segments()) {
       const auto [download, is_new] = downloads_[status.name()].try_emplace(segment.segment_id());
       if (!is_new) continue;
       if (tier == kHot && !may_load_hot_segment(machine, status, segment)) continue;
+      if (tier == kCold && checks_disk_space && !previous.contains(segment.segment_id())) {
+        if (admitted_bytes + segment.disk_bytes() > machine.shape.disk_gb * 1e9) {
+          downloads_[status.name()].erase(download);
+          segment.set_is_ready(false);
+          segment.set_is_out_of_disk(true);
+          continue;
+        }
+        admitted_bytes += segment.disk_bytes();
+      }
       double& byte_count = download->second;
       if (previous.contains(segment.segment_id())) byte_count = previous.at(segment.segment_id());
       const double added_bytes =

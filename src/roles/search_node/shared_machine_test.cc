@@ -50,5 +50,33 @@ TEST_P(SharedMachineTest, OnlyAHotNodeGivesUpItsFilesWhenTheDiskIsShort) {
   start_node();
 }
 
+class FullColdDiskTest : public SearchNodeFixture {
+ protected:
+  FullColdDiskTest() : SearchNodeFixture(Tier::kCold) {}
+};
+
+TEST_F(FullColdDiskTest, NodeReportsAFileThatDoesNotFitAndDeletesTheOneThatItUnloads) {
+  start_node();
+  pb::Partition& source = *get_layout().mutable_partitions(0);
+  pb::Job& job = *manifest.add_jobs();
+  job.set_partition_id(source.id());
+  pb::Segment& staged =
+      *(*job.mutable_staged_cold()->add_partitions() = source).mutable_segments(0);
+  staged.set_id(2);
+  staged.mutable_index_file()->set_size_bytes(
+      2 * std::filesystem::space(options.cache_directory).capacity);
+  commit_manifest();
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(get_status().segments(), &pb::SegmentStatus::is_out_of_disk);
+  }));
+  source.add_unloaded_replicas("node");
+  commit_manifest();
+  EXPECT_TRUE(wait_until(
+      [&] { return get_status().cached_bytes() < source.segments(0).index_file().size_bytes(); }));
+  manifest.clear_jobs();
+  commit_manifest();
+  EXPECT_TRUE(wait_until_served(1));
+}
+
 }  // namespace
 }  // namespace kestrel::search_node

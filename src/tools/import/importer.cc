@@ -9,6 +9,7 @@
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/retention.h"
+#include "cluster/summary/cluster_summary.h"
 #include "index/common/row_costs.h"
 #include "tools/import/catalog_import.h"
 #include "tools/import/import_files.h"
@@ -305,14 +306,33 @@ class Importer {
     }
   }
 
+  // Nodes that lack the space for both load a partition only after the commit has freed the old
+  // ones.
+  Status wait_for_replicas(const pb::Job& job) {
+    for (bool has_printed = false;; std::this_thread::sleep_for(kSlowPollInterval)) {
+      ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
+      ASSIGN_OR_RETURN(const pb::ClusterStatus status,
+                       client_.get_cluster_status(make_deadline(kLogTimeout)));
+      const auto is_served = [&](Tier tier) {
+        return manifest::get_staged_layout(job, tier).partitions().empty() ||
+               summary::summarize_tier(manifest::get_layout(state.manifest(), tier), status, 1)
+                       .unavailable_partition_count == 0;
+      };
+      if (std::ranges::all_of(kTiers, is_served)) return {};
+      if (std::exchange(has_printed, true)) continue;
+      fmt::print(stderr, "The import is committed. Waiting for search nodes to load it.\n");
+    }
+  }
+
   Status wait_for_commit() {
     ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
     pb::Manifest manifest = state.manifest();
     if (!are_files_written(manifest)) return absl::AbortedError("the import was aborted");
     std::optional<std::uint64_t> row_count;
-    if (const pb::Job* job = find_import_job(manifest)) {
+    if (const pb::Job* job = find_import_job(state.manifest())) {
       row_count = job->import_plan().row_count();
       ASSIGN_OR_RETURN(manifest, wait_for_builds(*job));
+      RETURN_IF_ERROR(wait_for_replicas(*job));
     }
     ASSIGN_OR_RETURN(const std::string fingerprint, get_fingerprint());
     if (fingerprint != manifest.imported_source_fingerprint()) {

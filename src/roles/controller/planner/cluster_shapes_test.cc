@@ -267,6 +267,29 @@ TEST_F(SharedMachineTest, UnderestimatedImportIsServedAndThenHandedOff) {
   EXPECT_LT(count_rows(kHot), current.hot_capacity_rows());
 }
 
+TEST_F(SharedMachineTest, JobsFinishAlthoughADiskRefusesAStagedFile) {
+  checks_disk_space = true;
+  memory_bytes_per_row[kHot] = 230;
+  add_machines(10, kSmallMachine);
+  run_for_seconds(5);
+  // IDs decide the sizes of partitions. With these, a staged file exceeds the free space of a disk.
+  edit_manifest([](pb::Manifest& next) { manifest::allocate_ids(next, 22); });
+  import_rows(700'000'000, 175'000'000, 150);
+  const LogPosition watermark = current.watermark();
+  bool has_refusal = false;
+  const auto is_finished = [&] {
+    for (const auto& [name, node] : nodes) {
+      has_refusal |=
+          std::ranges::any_of(node.status.segments(), &pb::SegmentStatus::is_out_of_disk);
+    }
+    return is_settled() && current.watermark() > watermark &&
+           manifest::count_pending_builds(current) == 0;
+  };
+  ASSERT_TRUE(run_until(is_finished, 3600));
+  EXPECT_TRUE(has_refusal);
+  EXPECT_LT(count_rows(kHot), current.hot_capacity_rows());
+}
+
 TEST_F(SharedMachineTest, SecondReplicasWaitForDiskSpace) {
   cold_disk_bytes_per_row = 240;
   add_machines(10, kSmallMachine);

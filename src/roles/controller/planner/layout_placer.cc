@@ -43,6 +43,24 @@ struct Host {
   const std::string& get_name() const { return node->status->name(); }
 };
 
+using Replica = std::pair<PartitionId, std::string_view>;
+
+// The replicas on stalled nodes that have not loaded the staged successor of their partition.
+std::set<Replica> list_stalled_replicas(const ClusterView& view, const pb::Manifest& manifest) {
+  std::set<Replica> replicas;
+  for (const pb::Job& job : manifest.jobs()) {
+    if (job.kind() == pb::JOB_KIND_IMPORT) continue;
+    const PartitionId source_id = manifest::get_source_partition_id(job);
+    for (const pb::Partition* staged : manifest::list_staged_partitions(job)) {
+      for (const std::string& name : staged->replicas()) {
+        if (!view.is_node_stalled(name) || view.nodes.is_partition_ready(name, *staged)) continue;
+        replicas.emplace(source_id != 0 ? source_id : staged->id(), name);
+      }
+    }
+  }
+  return replicas;
+}
+
 struct Move {
   int partition = 0;
   int source = 0;
@@ -57,13 +75,14 @@ class LayoutPlacer {
  public:
   LayoutPlacer(const ClusterView& view, Tier tier, pb::TierLayout& layout, bool is_serving,
                std::vector<Footprint> footprints, std::set<PartitionId> swapped_ids,
-               ResourcePools& pools)
+               std::set<Replica> stalled_replicas, ResourcePools& pools)
       : view_(view),
         partitions_(*layout.mutable_partitions()),
         is_serving_(is_serving),
         base_count_(std::max<std::size_t>(view.settings.partition_replicas, 1)),
         footprints_(std::move(footprints)),
         swapped_ids_(std::move(swapped_ids)),
+        stalled_replicas_(std::move(stalled_replicas)),
         graph_(layout, add_hosts(tier, pools)) {
     is_fully_replicated_ = tier == Tier::kHot && should_replicate_fully();
     for (int index = 0; index < partitions_.size(); ++index) {
@@ -154,7 +173,9 @@ class LayoutPlacer {
   }
 
   bool is_retained(const pb::Partition& partition, const std::string& name) const {
-    if (name == partition.leaving_replica()) return false;
+    if (name == partition.leaving_replica() || stalled_replicas_.contains({partition.id(), name})) {
+      return false;
+    }
     if (const auto host = host_indexes_.find(name); host != host_indexes_.end()) {
       if (contains_name(partition.replicas(), name) && is_serving_ &&
           view_.refuses_partition(name, partition)) {
@@ -403,6 +424,7 @@ class LayoutPlacer {
   const std::size_t base_count_;
   const std::vector<Footprint> footprints_;
   const std::set<PartitionId> swapped_ids_;
+  const std::set<Replica> stalled_replicas_;
   std::vector<Load> loads_;                  // Of one replica.
   std::vector<std::size_t> unknown_counts_;  // Retained replicas that are not in hosts_.
   std::vector<Host> hosts_;
@@ -427,7 +449,8 @@ void place_layout(const ClusterView& view, pb::Manifest& manifest, Tier tier, pb
     }
   }
   LayoutPlacer(view, tier, layout, /*is_serving=*/import_job == nullptr,
-               measure_partitions(view, manifest, tier, import_job), std::move(swapped_ids), pools)
+               measure_partitions(view, manifest, tier, import_job), std::move(swapped_ids),
+               list_stalled_replicas(view, manifest), pools)
       .place_partitions();
 }
 

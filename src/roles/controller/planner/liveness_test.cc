@@ -83,11 +83,12 @@ TEST_F(BlockedJobTest, CorruptPartitionOfDeadReplicasIsRebuilt) {
 }
 
 TEST_F(BlockedJobTest, ImportIntoAFilledHotTierCommits) {
-  start_cluster(5);
+  start_cluster(6);
   fill_hot_tier(0.75);
   start_import(1000);
+  upload_allowed_rows(current.hot_capacity_rows() / 10);
   EXPECT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
-  EXPECT_EQ(current.watermark(), current.imported_through_position());
+  EXPECT_EQ(current.imported_through_position(), current.reserved_position_count());
 }
 
 TEST_F(BlockedJobTest, RestoreOnSmallerNodesServesEveryPartition) {
@@ -142,6 +143,30 @@ TEST_F(BlockedJobTest, PermanentLossOfMostHotNodesEndsInAHandoff) {
   for (int index = 2; index < 6; ++index) get_node(kHot, index).is_silent = true;
   EXPECT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
   EXPECT_GT(current.watermark(), 0);
+}
+
+// The replicas of the first cold segment serve it, but finish no other load.
+class StalledLoadTest : public PlannerFixture {
+ protected:
+  void complete_status(pb::NodeStatus& status) override {
+    if (!manifest::contains_name(source_.replicas(), status.name())) return;
+    for (pb::SegmentStatus& segment : *status.mutable_segments()) {
+      segment.set_is_ready(segment.segment_id() == source_.segments(0).id());
+    }
+  }
+
+  pb::Partition source_;
+};
+
+TEST_F(StalledLoadTest, PartitionLeavesTheNodesThatCannotLoadItsSuccessor) {
+  add_nodes("cold", 2);
+  start_with_rows(1000);
+  request_handoff(500);
+  run_for_seconds(10);
+  source_ = current.cold().partitions(0);
+  request_handoff(600);
+  run_for_seconds(1000);
+  EXPECT_EQ(current.watermark(), 600);
 }
 
 // The parameter is the seed of the cluster's shape, its workload and its faults.

@@ -1,0 +1,22 @@
+# B15: A transient drop of the hot capacity hands off recent images
+
+Found by two independent model testers.
+
+**Symptom.** After an outage of the hot tier, or a restore whose hot nodes started one after another, up to three
+quarters of the recent images were cold for good. Uploads got 429 during the outage.
+
+**Cause.** Nodes time out and start in turn, so some plan saw one or two. It lowered the capacity, and requested a
+handoff of the whole excess.
+
+**Fix.** `OutageDetector` keeps the capacity and the partition limits from falling while an expected hot node is
+missing, and either a partition has no ready replica or a node started in the last 2 minutes. Expected nodes include
+the configured ones. That ends 15 minutes after the last change. A handoff by memory also takes a bounded step, after
+which the excess is measured again.
+
+**Not changed.** One node that exceeds `controller.node_timeout_s` while every partition is served is a real loss of
+memory, and can start a handoff. Keeping the capacity would let uploads overfill the survivors.
+
+**Tests.** `BlockedJobTest.OutageOfTheHotTier...` and `GradualStartAfterARestore...`, which the planner of 0.3.0 fails;
+`PermanentLossOfMostHotNodesEndsInAHandoff`.
+
+**Cost.** After a permanent loss of most hot nodes, the handoff that makes the rest fit starts 15 minutes later.

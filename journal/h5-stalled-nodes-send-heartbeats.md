@@ -1,0 +1,28 @@
+# H5: A stuck or unreachable node still sends heartbeats
+
+Found by an independent model tester.
+
+**Symptom.** A builder without the store or with a frozen disk kept its task. A cold node with a frozen disk stopped
+all rewrites, and a full stderr pipe stopped the active controller. `node replace` accepted nodes behind a firewall.
+The status was mostly healthy.
+
+**Cause.** Heartbeats come from their own thread, and proved only that this thread and one outgoing connection worked.
+
+**Fix.**
+
+- Every node probes its disk and its log output, and the controller and search nodes time their main loops. After
+  20 s without progress the heartbeat names the component, and the log leader no longer resets its age. The existing
+  failover applies, and the status gives the reason.
+- A builder loses its tasks after 10 s with a store error while another builder has none.
+- Gateways report the search nodes that answer no probe for 3 s. One that every ready gateway lists is not ready,
+  nor are its segments. `node replace` waits until a new search node has been ready for 6 s.
+- The 15-minute rule for stalled loads now also covers staged segments.
+
+**Failed attempt.** With only the gateways' report, `node replace` of a small cluster still finished before it came.
+
+**Twins.** Log replicas and gateways use the same probe, so the status shows them too.
+
+**Tests.** `test_stuck_jobs.py`, `NodeReadinessTest`, `ReachabilityTableTest`, `TaskAssignerTest`, `StalledLoadTest`.
+No test in the project freezes a disk; the testers' scripts do.
+
+**Cost.** One thread and one `utimensat` per second in each node; 6 s for each replaced search node.
