@@ -11,8 +11,13 @@ one if there is none and the last block is closed. With `log.trim`, the leader a
 a snapshot covers an unarchived block. Snapshots count every entry's bytes and bound trimming anyway,
 so this needs no new state, and also applies to disks that are already full.
 
+A tester found that the first version refused searches during a store outage: the log's last record
+could now be trimmed, and followers verify it. Replicas answer that request from the index
+(`ArchiverStepTest.StalledArchiveReadsDelayNoLocalRead`).
+
 **Twins.** Repeated idempotency keys are such entries too. Without `log.trim` every entry stays.
 
 **Tests.** `ArchiverStepTest.RejectedWritesAreTrimmed` and `ArchivedBlockThatCanStillGrowIsNotTrimmed`.
 
-**Cost.** At most one short chunk per snapshot, which is one in about 16.
+**Cost.** At most one short chunk per snapshot, which is one in about 16. After a long run of such
+writes, a restarted search node may need the store for recent records.

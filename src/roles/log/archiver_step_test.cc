@@ -253,6 +253,17 @@ TEST_F(ArchiverStepTest, StalledArchiveReadsDelayNoLocalRead) {
   }
   request.set_after_position(20);
   EXPECT_OK(channel.call_and_wait(log_methods::kReadRecords, request, deadline));
+
+  // A follower verifies the last trimmed record.
+  request.set_after_position(7);
+  request.set_omits_writes(true);
+  const auto response = channel.call_and_wait(log_methods::kReadRecords, request, deadline);
+  pb::Record expected;
+  expected.set_last_position(8);
+  expected.set_time_ms(1000);
+  expected.set_term(1);
+  EXPECT_THAT(response.value_or(pb::ReadRecordsResponse()).records(),
+              testing::ElementsAre(expected.SerializeAsString()));
   chunk_writer = File::open(chunk_path, O_RDWR).value();
 }
 

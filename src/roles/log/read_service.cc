@@ -85,6 +85,11 @@ void ReadService::read_records(const pb::ReadRecordsRequest& request,
 
 void ReadService::read_stored_records(const pb::ReadRecordsRequest& request,
                                       const TailCache::Responder& respond) {
+  // A follower's last record may be trimmed while no later one is. It then ends a block.
+  if (request.omits_writes()) {
+    if (const auto record = state_machine_.get_index().find_block_end(request.after_position() + 1))
+      return respond(make_response(request, std::vector{*record}));
+  }
   const TailCache::Responder finish_local_read = [this, request, respond](auto response) {
     if (response.ok() || absl::IsUnavailable(response.status()))
       return respond(std::move(response));

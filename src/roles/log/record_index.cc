@@ -166,6 +166,16 @@ bool RecordIndex::matches_record(const pb::Record& record) const {
          record.term() == find_term(*block, record.first_position());
 }
 
+std::optional<pb::Record> RecordIndex::find_block_end(LogPosition position) const {
+  const Block block = find_block_by_position(position);
+  if (!block || block->last_position() != position) return std::nullopt;
+  pb::Record record;
+  record.set_last_position(position);
+  record.set_time_ms(block->last_time_ms());
+  record.set_term(find_term(*block, position));
+  return record;
+}
+
 replica::EntryIndex RecordIndex::find_first_required_entry(LogPosition position,
                                                            replica::EntryIndex next_index) const {
   const std::lock_guard lock(mutex_);

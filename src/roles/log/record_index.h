@@ -8,6 +8,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -55,6 +56,8 @@ class RecordIndex {
   // Whether the position, time and term of `record` can be those of an applied one. This rejects
   // the archived records that a forced recovery gave up.
   bool matches_record(const pb::Record& record) const;
+  // Returns the last position, the time and the term of the record that ends a block at `position`.
+  std::optional<pb::Record> find_block_end(LogPosition position) const;
   // Returns the first entry from which the records after `position` are derived, future ones
   // included. Every entry before `next_index` must have been applied.
   replica::EntryIndex find_first_required_entry(LogPosition position,
