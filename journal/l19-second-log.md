@@ -15,8 +15,11 @@ collecting the real store. An open log also exits if its store was emptied and r
 writable location empty, the nodes' input equals that of a first start. A token from `kestrel init`
 does not help: the command does not reach the store or the data directories, and nodes cannot consume
 a token in the read-only configuration directory. A fix needs a new operator step in every
-deployment. The unit now has `RequiresMountsFor=`. A store that no node of this release has opened has
-no `log/id`, and is adopted by the first open log that sees it.
+deployment. The unit now has `RequiresMountsFor=`.
+
+A tester then let a second log adopt a store of 0.3.0, which has no `log/id`. Entry 1 now shows whether
+this release created the log, and such a log refuses a store with `log/owner` but no `log/origin`. A
+store of 0.1.0 has neither, like one whose markers were deleted, so the first open log adopts it.
 
 **Tests.** `SecondLogTest`, `ArchiverStepTest.ArchiveOfAnotherLogStaysUnchanged`, and the marker
 tests of `ArchiveTest`.

@@ -101,8 +101,9 @@ Status Archive::delete_chunk(ChunkRange range) {
   return {};
 }
 
-Status Archive::check_log_id(std::int64_t log_id) {
-  ASSIGN_OR_RETURN(const bool is_match, match_log_marker(*store_, log_id, /*is_open=*/true));
+Status Archive::check_log_id(std::int64_t log_id, bool is_upgraded_log) {
+  ASSIGN_OR_RETURN(const bool is_match,
+                   match_log_marker(*store_, log_id, /*is_open=*/true, is_upgraded_log));
   if (is_match) return {};
   return make_error(StatusCode::kFailedPrecondition, "the archive is not that of log_id={}",
                     log_id);

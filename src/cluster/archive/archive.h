@@ -43,7 +43,7 @@ class Archive {
   Status sync_chunk(ChunkRange range) { return store_->sync_object(range.get_key()); }
 
   // Returns kFailedPrecondition if the store is not that of the open log with `log_id`.
-  Status check_log_id(std::int64_t log_id);
+  Status check_log_id(std::int64_t log_id, bool is_upgraded_log);
 
   // Returns a chunk whose record at `position` satisfies `is_valid`, from a small cache if
   // possible. Returns kNotFound if no chunk has the position, and kDataLoss if none is usable.

@@ -48,6 +48,13 @@ TEST_F(ArchiveTest, OpenLogDoesNotAdoptARestoredStore) {
   EXPECT_FALSE(match_log_marker(*store, 42, /*is_open=*/true).value());
 }
 
+TEST_F(ArchiveTest, OnlyAnUpgradedLogAdoptsTheStoreOfAnEarlierRelease) {
+  ASSERT_OK(store->put_object(kOwnerMarkerKey, "cluster"));
+  ASSERT_OK(store->put_object(kCreationMarkerKey, "cluster"));
+  EXPECT_FALSE(match_log_marker(*store, 41, /*is_open=*/true).value());
+  EXPECT_TRUE(match_log_marker(*store, 42, /*is_open=*/true, /*is_upgraded_log=*/true).value());
+}
+
 TEST_F(ArchiveTest, NewChunkReplacesNoObjectAndHasNoGap) {
   ASSERT_OK(archive.create_chunk(make_chunk(1, 2)));
   EXPECT_EQ(archive.create_chunk(make_chunk(1, 2)).code(), StatusCode::kAlreadyExists);

@@ -16,7 +16,8 @@ Result<bool> has_object(store::ObjectStore& store, const char* key) {
 
 }  // namespace
 
-Result<bool> match_log_marker(store::ObjectStore& store, std::int64_t log_id, bool is_open) {
+Result<bool> match_log_marker(store::ObjectStore& store, std::int64_t log_id, bool is_open,
+                              bool is_upgraded_log) {
   pb::LogMarker marker;
   const Result<std::string> stored = store.get_object(kLogMarkerKey);
   const Status status =
@@ -28,6 +29,11 @@ Result<bool> match_log_marker(store::ObjectStore& store, std::int64_t log_id, bo
   ASSIGN_OR_RETURN(const bool has_backup, has_object(store, kRestoreMarkerKey));
   ASSIGN_OR_RETURN(const bool has_opened, has_object(store, kCreationMarkerKey));
   if (has_backup && !has_opened) return false;
+  if (!is_upgraded_log) {
+    ASSIGN_OR_RETURN(const bool has_owner, has_object(store, kOwnerMarkerKey));
+    ASSIGN_OR_RETURN(const bool has_origin, has_object(store, kOriginMarkerKey));
+    if (has_owner && !has_origin) return false;
+  }
   marker.set_log_id(log_id);
   RETURN_IF_ERROR(store.put_object(kLogMarkerKey, encode_envelope(kMagic, marker)));
   return true;

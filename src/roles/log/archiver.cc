@@ -137,7 +137,7 @@ Result<bool> Archiver::archive_next_chunk() {
     ASSIGN_OR_RETURN(const pb::RecordList chunk, build_chunk(archived_position_, applied_position_,
                                                              settings_.log_chunk_kb << 10));
     if (chunk.records().empty()) return false;
-    RETURN_IF_ERROR(archive_.check_log_id(status_.log_id));
+    RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
     RETURN_IF_ERROR(archive_.create_chunk(chunk));
     return true;
   }
@@ -206,7 +206,7 @@ Status Archiver::replace_chunk(ChunkRange range, const pb::RecordList& local) {
       build_chunk(range.after_position, std::min(range.last_position, trimmed_position_),
                   std::numeric_limits<std::size_t>::max()));
   chunk.MergeFrom(local);
-  RETURN_IF_ERROR(archive_.check_log_id(status_.log_id));
+  RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
   if (!replica_.is_current()) {
     return make_error(
         StatusCode::kUnavailable,

@@ -113,7 +113,9 @@ class RunningLogNode final : public LogNode {
     was_open_ = is_open;
     next_marker_check_at_ = make_deadline(kMarkerCheckInterval);
     // The store reports its own errors.
-    if (archive::match_log_marker(*context_.store, status.log_id, is_open).value_or(true)) return;
+    if (archive::match_log_marker(*context_.store, status.log_id, is_open, status.is_upgraded_log)
+            .value_or(true))
+      return;
     report_fatal_error(make_error(
         StatusCode::kFailedPrecondition,
         "the object store at url={} belongs to another log than the one in data_dir={}: check that "

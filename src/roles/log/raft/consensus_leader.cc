@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/version.h"
 #include "roles/log/raft/consensus.h"
 #include "roles/log/raft/quorum.h"
 
@@ -94,6 +95,7 @@ void Consensus::check_leader_timeouts() {
 EntryId Consensus::append_as_leader(wire::Entry entry) {
   entry.set_index(log_.get_last_index() + 1);
   entry.set_term(term_);
+  if (entry.index() == 1) entry.set_creator_feature_level(kFeatureLevel);
   entry.set_time_ms(get_entry_time_ms());
   log_.append_entry(std::make_shared<const wire::Entry>(std::move(entry)));
   return log_.get_last_id();

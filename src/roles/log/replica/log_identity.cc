@@ -9,6 +9,7 @@ void LogIdentity::observe_log(const raft::Log& log, bool is_committed) {
   const raft::wire::LogSummary prefix = log.summarize_prefix(1);
   if (prefix.configurations().empty()) return;
   first_entry_time_ms_ = prefix.configurations(0).time_ms();
+  is_upgraded_log_ = prefix.configurations(0).creator_feature_level() == 0;
   if (is_committed) log_id_ = first_entry_time_ms_;
 }
 

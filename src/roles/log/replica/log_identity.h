@@ -22,8 +22,9 @@ class LogIdentity {
   // Returns false for a request of another log, and reports its sender once.
   bool admit_request(const wire::DeliverRequest& request);
 
-  // The next two are thread-safe. The ID is 0 until entry 1 is known to be committed.
+  // The next three are thread-safe. The ID is 0 until entry 1 is known to be committed.
   std::int64_t get_log_id() const { return log_id_; }
+  bool is_upgraded_log() const { return is_upgraded_log_; }
   bool is_other_log(std::int64_t log_id) const {
     return log_id != 0 && log_id_ != 0 && log_id != log_id_;
   }
@@ -31,6 +32,7 @@ class LogIdentity {
  private:
   TimeMs first_entry_time_ms_ = 0;
   std::atomic<std::int64_t> log_id_ = 0;
+  std::atomic<bool> is_upgraded_log_ = false;
   std::set<std::string> reported_senders_;
 };
 

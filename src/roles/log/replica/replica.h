@@ -77,6 +77,8 @@ struct ReplicaStatus {
   std::uint64_t term = 0;
   // See LogIdentity. 0 if it is not known yet.
   std::int64_t log_id = 0;
+  // With a log_id: a release before 0.4.0 created the log.
+  bool is_upgraded_log = false;
   // Empty if no leader is known.
   std::string leader_name;
   std::string leader_address;
