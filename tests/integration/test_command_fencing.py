@@ -144,7 +144,7 @@ def test_export_has_the_versions_that_are_imported_during_its_scan(source, tmp_p
         return any(path.stat().st_size for path in output.glob("*versions.jsonl.tmp"))
 
     output = tmp_path / "out"
-    import_versions(1000, "listing", 200_000)
+    import_versions(1000, "rules", 200_000)
     tracer = ["strace", "-o", "/dev/null", "-e", "inject=pwrite64:delay_exit=500ms"]
     command = [*tracer, *make_export_command(source, output)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
@@ -152,9 +152,9 @@ def test_export_has_the_versions_that_are_imported_during_its_scan(source, tmp_p
         # The export stalls at its next system call, and continues when its tracer ends.
         process.send_signal(signal.SIGSTOP)
         try:
-            import_versions(2000, "images", 1)
+            import_versions(999, "rules", 1)
         finally:
             process.kill()
             process.communicate()
     rows = map(json.loads, (output / "versions.jsonl").read_text().splitlines())
-    assert ("images", "2000") in {(row["type"], row["id"]) for row in rows}
+    assert ("rules", "999") in {(row["type"], row["id"]) for row in rows}

@@ -1,5 +1,6 @@
 #include "roles/log/rule_budget.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace kestrel::log {
@@ -47,6 +48,17 @@ TEST_F(RuleBudgetTest, FullBudgetAdmitsSmallWritesAndThoseThatAddNothing) {
   EXPECT_FALSE(reserve_approvals(2, 2000).ok());
   EXPECT_TRUE(reserve_approvals(2, 500).ok());
   EXPECT_EQ(reserve_approvals(1, 700'000).value(), 0);
+}
+
+TEST_F(RuleBudgetTest, KnownIssueChangeThatRemovesMoreThanItAddsIsRefused) {
+  rules_.set_applied_rules(visibility::RuleSet().apply_changes(make_approvals(1, 700'000)), 5);
+  pb::VisibilityChanges changes;
+  pb::VisibilityChange& change = *changes.add_changes();
+  change.set_merchant_id(1);
+  for (BuyerId id = 0; id < 3000; ++id) change.add_revoke_buyers(id);
+  for (BuyerId id = 0; id < 2000; ++id) change.add_approve_buyers(1'000'000 + id);
+  const Status status = budget_.reserve_bytes(rules_, changes, {}).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "the visibility rules would need");
 }
 
 }  // namespace
