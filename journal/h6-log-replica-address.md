@@ -12,3 +12,10 @@ growth from one replica no longer applies, because that growth is refused (L1).
 **Test.** `test_log_replica_without_a_vote_is_reported_and_returns_at_another_address`.
 
 **Cost.** None.
+
+An added replica that moved with an empty disk had the same cause. An empty replica now polls every
+log node in its `cluster.toml`. Test: `AddedReplicaWithAnEmptyDiskContactsItsPeersFirst`.
+
+**Open.** A node that is paused or cut off while every log replica is replaced does not find the log
+until it restarts, because it reads `cluster.toml` only once. No fix was attempted. See
+`tests/known_issues/test_log_addresses.py`.
