@@ -136,7 +136,7 @@ Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(
         return cached_chunks_.emplace_back(std::make_shared<pb::RecordList>(*std::move(chunk)));
       }
       error = chunk.status();
-      if (!absl::IsDataLoss(error)) return error;
+      if (!absl::IsDataLoss(error) && !absl::IsUnknown(error)) return error;
       rejected_ranges_.insert(range);
     }
   }

@@ -173,7 +173,10 @@ Result<pb::RecordList> Archiver::build_chunk(LogPosition after_position,
 
 Result<bool> Archiver::verify_chunk(ChunkRange range) {
   const Result<pb::RecordList> stored = archive_.read_chunk(range);
-  if (!stored.ok() && !absl::IsDataLoss(stored.status()) && !absl::IsNotFound(stored.status())) {
+  // After an I/O error the chunk may be intact, but replacing it with equal records loses nothing.
+  const bool is_unreadable = absl::IsUnknown(stored.status());
+  if (!stored.ok() && !is_unreadable && !absl::IsDataLoss(stored.status()) &&
+      !absl::IsNotFound(stored.status())) {
     return stored.status();
   }
   ASSIGN_OR_RETURN(const pb::RecordList local,
@@ -189,7 +192,8 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
     status = is_newer ? absl::DataLossError("it holds records of a later term than the log's")
                       : replace_chunk(range, local);
   }
-  if (absl::IsDataLoss(status)) {
+  const bool is_trimmed = range.after_position < trimmed_position_;
+  if (absl::IsDataLoss(status) || (!status.ok() && is_unreadable && is_trimmed)) {
     spdlog::error("cannot repair archive chunk key={}: {}", range.get_key(), get_message(status));
     damaged_ranges_.insert(range);
   } else {

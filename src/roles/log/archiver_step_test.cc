@@ -208,6 +208,20 @@ TEST_F(ArchiverStepTest, ArchivingPassesADamagedChunkThatIsPartlyTrimmed) {
   EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
 }
 
+TEST_F(ArchiverStepTest, UnreadableChunksAreReplacedOrReported) {
+  const ChunkRange trimmed_range = archive_and_trim_first_block();
+  const ChunkRange untrimmed_range = *log.archive.find_next_chunk(trimmed_range);
+  for (const ChunkRange range : {trimmed_range, untrimmed_range}) {
+    const Path path = directory.get_path() / range.get_key();
+    std::filesystem::remove(path);
+    ASSERT_EQ(::mknod(path.c_str(), S_IFSOCK | 0600, 0), 0);  // Opening it fails with ENXIO.
+  }
+  log.restart_archiver();
+  EXPECT_OK(log.run_archiver());
+  EXPECT_OK(log.archive.read_chunk(untrimmed_range));
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
+}
+
 TEST_F(ArchiverStepTest, FollowerReportsADamagedChunkFromItsFirstReadUntilItsRepair) {
   const ChunkRange range = archive_and_trim_first_block();
   // A backup's chunks have other ranges.
