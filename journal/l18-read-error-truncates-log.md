@@ -25,6 +25,10 @@ The first version kept a running replica from replacing an unreadable snapshot, 
 noticed (`ScrubberReadErrorTest`). A failed read-ahead is repeated with
 the exact size, so that a bad sector affects only its own entry.
 
+A tester also found that 10 s of EIO on a row file made a builder replace imported vectors with the hot
+index's quantized ones. That recovery now reads an unreadable file again for 10 minutes first
+(`TaskRunnerTest.TransientReadErrorsKeepImportedVectorsExact`).
+
 **Tests.** `StorageDurabilityTest.ReadErrorsFailTheStartAndChangeNoFile` fails each pair of reads of
 a start in turn. `DirectoryStoreTest.FailedStatFailsTheListing` and `DetachedDeviceIsNotAMissingFile`.
 

@@ -22,6 +22,8 @@ bool is_temporary_key(const std::string& key) {
   return key.ends_with(kTemporaryFileSuffix) && std::regex_search(key, *kPattern);
 }
 
+constexpr const char* kReadErrorPayload = "kestrel/read-error";
+
 class DirectoryStore final : public ObjectStore {
  public:
   DirectoryStore(Path root, Clock::duration temporary_file_timeout)
@@ -59,7 +61,9 @@ class DirectoryStore final : public ObjectStore {
       // A bad sector or a file system's checksum gives EIO, EBADMSG or EUCLEAN at every read. The
       // caller then rebuilds the object from another copy, and keeps it if there is none.
       if (attempt_count == kMaxReadAttemptCount) {
-        return absl::DataLossError(bytes.status().message());
+        Status status = absl::DataLossError(bytes.status().message());
+        status.SetPayload(kReadErrorPayload, {});
+        return status;
       }
       std::this_thread::sleep_for(kReadRetryDelay);
     }
@@ -217,6 +221,10 @@ std::shared_ptr<ObjectStore> open_directory_store(const Path& root,
   const Path path = std::filesystem::absolute(root).lexically_normal();
   return std::make_shared<DirectoryStore>(path.has_filename() ? path : path.parent_path(),
                                           temporary_file_timeout);
+}
+
+bool is_read_error(const Status& status) {
+  return status.GetPayload(kReadErrorPayload).has_value();
 }
 
 }  // namespace kestrel::store

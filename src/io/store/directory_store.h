@@ -9,4 +9,7 @@ namespace kestrel::store {
 std::shared_ptr<ObjectStore> open_directory_store(
     const Path& root, Clock::duration temporary_file_timeout = std::chrono::hours(1));
 
+// Whether a kDataLoss stands for repeated I/O errors, so that the object may be intact.
+bool is_read_error(const Status& status);
+
 }  // namespace kestrel::store

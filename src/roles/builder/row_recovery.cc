@@ -8,9 +8,13 @@
 #include "cluster/row_file/row_set.h"
 #include "index/cold/cold_segment.h"
 #include "index/hot/hot_index.h"
+#include "io/store/directory_store.h"
 
 namespace kestrel::builder {
 namespace {
+
+// An unreadable file may hold the only exact vectors, so it is read again for this long.
+constexpr std::chrono::minutes kReadErrorTimeout{10};
 
 struct OpenIndex {
   std::unique_ptr<index::SegmentIndex> index;
@@ -35,10 +39,14 @@ Result<std::vector<LogPosition>> copy_intact_rows(const TaskContext& context,
                                                   const pb::Segment& segment,
                                                   row_file::RowSetWriter& writer) {
   std::vector<LogPosition> positions;
+  const Deadline deadline = make_deadline(kReadErrorTimeout);
   for (const pb::RowSet& row_set : segment.row_sets()) {
     for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
-      RETURN_IF_ERROR(context.check_assignment());
-      const auto rows = row_file::read_file_rows(context.store, row_set, index);
+      Result<std::vector<ImageRow>> rows;
+      do {
+        RETURN_IF_ERROR(context.check_assignment());
+        rows = row_file::read_file_rows(context.store, row_set, index);
+      } while (store::is_read_error(rows.status()) && Clock::now() < deadline);
       if (absl::IsDataLoss(rows.status())) continue;
       RETURN_IF_ERROR(rows.status());
       for (const ImageRow& row : *rows) {

@@ -735,6 +735,23 @@ TEST_F(TaskRunnerTest, LostImportedRowsAreRecoveredFromTheIndexFiles) {
   EXPECT_EQ(build_cold_segment(position).row_count(), 109);
 }
 
+TEST_F(TaskRunnerTest, TransientReadErrorsKeepImportedVectorsExact) {
+  commit_import();
+  const auto expected_rows = read_rows(get_segment(Tier::kHot));
+  const std::string key =
+      manifest::make_row_file_key(get_segment(Tier::kHot).row_sets(0).key_prefix(), 0);
+  const std::string bytes = store->get_object(key).value();
+  ASSERT_OK(store->delete_object(key));
+  // Reads of the first page fail with EIO.
+  std::filesystem::create_symlink("/proc/self/mem", Path(store->get_url()) / key);
+  const std::jthread repair([&] {
+    std::this_thread::sleep_for(std::chrono::seconds(7));
+    EXPECT_OK(store->put_object(key, bytes));
+  });
+  const auto rows = read_rows(commit_snapshot());
+  EXPECT_TRUE(std::ranges::equal(rows, expected_rows, {}, &ImageRow::vector, &ImageRow::vector));
+}
+
 TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsRestartsTheHandoff) {
   commit_import();
   const pb::Segment shuffled = shuffle_rows(position).partitions(0).segments(0);
