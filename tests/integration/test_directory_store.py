@@ -1,6 +1,7 @@
 """Faults and permissions of a directory store."""
 
 import os
+import shutil
 import signal
 import subprocess
 
@@ -75,6 +76,22 @@ def test_backup_accepts_a_damaged_section_that_no_segment_uses(start_cluster, tm
     cluster.gateway.wait_for_builds()
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     assert (tmp_path / "backup/builds" / path.name).exists()
+
+
+def test_missing_files_are_reported_until_they_return(start_cluster, tmp_path):
+    cluster = start_cluster({"controller.gc_delay_s": 1})
+    cluster.run_cli("import", "--synthetic=0:200")
+    cluster.gateway.wait_for_builds()
+
+    def is_reported():
+        problems = cluster.gateway.get_status()["problems"]
+        return any("incomplete_segments" in problem["message"] for problem in problems)
+
+    builds_directory = cluster.directory / "store/builds"
+    builds_directory.rename(tmp_path / "moved")
+    wait_until(is_reported, "the report of missing files")
+    shutil.copytree(tmp_path / "moved", builds_directory, dirs_exist_ok=True, copy_function=os.link)
+    wait_until(lambda: not is_reported(), "the end of the problem")
 
 
 def test_status_needs_no_store_credentials(source):

@@ -169,7 +169,10 @@ std::string OwnedStore::get_current_error() const {
       return replace_unprintable_bytes(get_message(outcome.status));
     }
   }
-  if (!unanswered_check_time_ || now - *unanswered_check_time_ < kMaxCheckDuration) return "";
+  if (!unanswered_check_time_ || now - *unanswered_check_time_ < kMaxCheckDuration) {
+    // A builder's operation has no outcome during its 30 minutes of retries.
+    return replace_unprintable_bytes(store::get_retried_error());
+  }
   return fmt::format("the object store at url={} does not answer", get_url());
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 
+#include "io/store/retry.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
 
@@ -149,6 +150,19 @@ TEST_F(OwnedStoreTest, WriteErrorIsReportedAlthoughReadsSucceed) {
   EXPECT_THAT(store.get_current_error(), HasSubstr(key));
   ASSERT_OK(store.put_object(key, ""));
   EXPECT_EQ(store.get_current_error(), "");
+}
+
+TEST_F(OwnedStoreTest, ErrorIsReportedWhileARequestIsRetried) {
+  const OwnedStore owned = open_as("a");
+  std::vector<std::string> errors;
+  const auto send_attempt = [&]() -> store::AttemptResult {
+    errors.push_back(owned.get_current_error());
+    return {errors.size() < 4 ? absl::UnavailableError("SlowDown") : Status()};
+  };
+  ASSERT_OK(store::retry_request(store::kLongRetryTimeout, send_attempt,
+                                 {.sleep_for = [](Clock::duration) {}}));
+  EXPECT_THAT(errors, testing::ElementsAre("", "", "", "SlowDown"));
+  EXPECT_EQ(owned.get_current_error(), "");
 }
 
 }  // namespace

@@ -27,4 +27,8 @@ struct RetryClock {
 Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
                      const RetryClock& clock = {});
 
+// Returns the last error of a request that this process is still retrying after its first three
+// attempts, or "" if there is none. Thread-safe.
+std::string get_retried_error();
+
 }  // namespace kestrel::store

@@ -145,6 +145,7 @@ class Controller {
     metrics["deleted_objects_total"] = deleted_object_count_;
     metrics["scrubbed_bytes_total"] = scrubbed_byte_count_;
     metrics["corrupt_objects_total"] = corrupt_object_count_;
+    metrics["incomplete_segments"] = count_incomplete_segments();
     const std::lock_guard lock(mutex_);
     status.set_is_ready(state_.has_value());
     status.set_applied_position(state_ ? state_->position : 0);
@@ -220,7 +221,41 @@ class Controller {
       const Status status = collector.collect_garbage(read_manifest, Clock::now());
       deleted_object_count_ = collector.get_deleted_count();
       if (!status.ok()) spdlog::warn("cannot collect garbage: {}", get_message(status));
+      if (const Status result = repair_incomplete_segments(); !result.ok()) {
+        spdlog::warn("cannot check for missing files: {}", get_message(result));
+      }
     }
+  }
+
+  // A segment must be incomplete in two passes, because the manifest may be older than a listing.
+  Status repair_incomplete_segments() {
+    const auto manifest = get_manifest_if_active();
+    if (manifest == nullptr) return {};
+    ASSIGN_OR_RETURN(const auto segment_ids, list_incomplete_segments(*context_.store, *manifest));
+    const auto previous_ids = std::exchange(suspected_segment_ids_, segment_ids);
+    std::set<SegmentId> confirmed_ids;
+    for (const SegmentId id : segment_ids) {
+      if (!previous_ids.contains(id)) continue;
+      confirmed_ids.insert(id);
+      if (incomplete_segment_ids_.contains(id)) continue;
+      RETURN_IF_ERROR(request_repair(id, absl::DataLossError("a stored file is missing")));
+    }
+    const std::lock_guard lock(mutex_);
+    incomplete_segment_ids_ = std::move(confirmed_ids);
+    return {};
+  }
+
+  std::size_t count_incomplete_segments() {
+    const auto manifest = get_manifest_if_active();
+    const std::lock_guard lock(mutex_);
+    if (manifest == nullptr || incomplete_segment_ids_.empty()) return 0;
+    std::size_t segment_count = 0;
+    for (const pb::Partition* partition : manifest::list_partitions(*manifest)) {
+      for (const pb::Segment& segment : partition->segments()) {
+        segment_count += incomplete_segment_ids_.count(segment.id());
+      }
+    }
+    return segment_count;
   }
 
   [[noreturn]] void run_scrubbing() {
@@ -249,16 +284,20 @@ class Controller {
       std::this_thread::sleep_for(convert_seconds(byte_count / kScrubBytesPerSecond));
     });
     if (!absl::IsDataLoss(status)) return status;
+    return request_repair(segment.id(), status);
+  }
+
+  Status request_repair(SegmentId segment_id, const Status& damage) {
     // A segment that was replaced and deleted during the pass is no longer in the manifest.
     bool is_committed = false;
     const auto request_rebuild = [&](pb::ManifestUpdate& update) {
-      is_committed = manifest::request_segment_rebuild(*update.mutable_manifest(), segment.id());
+      is_committed = manifest::request_segment_rebuild(*update.mutable_manifest(), segment_id);
       return Status();
     };
     RETURN_IF_ERROR(client_.update_manifest(request_rebuild, make_deadline(10s)).status());
     if (is_committed) {
       ++corrupt_object_count_;
-      spdlog::error("rebuilding segment_id={}: {}", segment.id(), get_message(status));
+      spdlog::error("rebuilding segment_id={}: {}", segment_id, get_message(damage));
     }
     return {};
   }
@@ -272,6 +311,9 @@ class Controller {
   std::optional<log_client::LogState> state_;  // Guarded by mutex_.
   LogPosition awaited_position_ = 0;           // Guarded by mutex_.
   std::vector<std::string> blocked_jobs_;      // Guarded by mutex_.
+  // Only the collector's thread writes these. It holds mutex_ for the second.
+  std::set<SegmentId> suspected_segment_ids_;
+  std::set<SegmentId> incomplete_segment_ids_;
   std::atomic<std::uint64_t> deleted_object_count_ = 0;
   std::atomic<std::uint64_t> scrubbed_byte_count_ = 0;
   std::atomic<std::uint64_t> corrupt_object_count_ = 0;

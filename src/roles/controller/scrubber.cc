@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "cluster/manifest/layout.h"
+#include "cluster/manifest/retention.h"
 #include "cluster/row_file/row_set.h"
 
 namespace kestrel::controller {
@@ -45,6 +47,28 @@ Status scrub_segment(store::ObjectStore& store, const pb::Segment& segment,
   if (row_count >= segment.row_count()) return {};
   return make_error(StatusCode::kDataLoss, "the row files have row_count={}, expected at least {}",
                     row_count, segment.row_count());
+}
+
+Result<std::set<SegmentId>> list_incomplete_segments(store::ObjectStore& store,
+                                                     const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const auto objects, store.list_objects(manifest::kBuildKeyPrefix));
+  std::set<SegmentId> segment_ids;
+  for (const pb::Partition* partition : manifest::list_partitions(manifest)) {
+    for (const pb::Segment& segment : partition->segments()) {
+      const auto check_key = [&](const std::string& key) {
+        if (!std::ranges::binary_search(objects, key, {}, &store::ObjectInfo::key)) {
+          segment_ids.insert(segment.id());
+        }
+      };
+      if (segment.has_index_file()) check_key(segment.index_file().key());
+      for (const pb::RowSet& row_set : segment.row_sets()) {
+        for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
+          check_key(manifest::make_row_file_key(row_set.key_prefix(), index));
+        }
+      }
+    }
+  }
+  return segment_ids;
 }
 
 }  // namespace kestrel::controller
