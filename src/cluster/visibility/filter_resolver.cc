@@ -84,7 +84,9 @@ void FilterResolver::index_rules(LogPosition position, std::shared_ptr<const Rul
   std::vector<SetWord> words = compute_difference(*rules_, *rules);
   std::unique_lock lock(mutex_);
   resize_keyless_sets();
-  differences_.push_back({position, std::move(words)});
+  const std::uint64_t word_offset =
+      differences_.empty() ? 0 : differences_.back().word_offset + differences_.back().words.size();
+  differences_.push_back({position, std::move(words), word_offset});
   Difference& difference = differences_.back();
   for (const SetWord& word : difference.words) {
     toggle_word(word);
@@ -95,6 +97,21 @@ void FilterResolver::index_rules(LogPosition position, std::shared_ptr<const Rul
   lock.unlock();
   visit_region_sets(difference.words, [this](SetName region) { update_region_bitmap(region); });
   rules_ = std::move(rules);
+}
+
+LogPosition FilterResolver::find_expiry_position(const RuleSet* next_rules,
+                                                 std::uint64_t max_bytes) const {
+  if (next_rules == rules_.get() || differences_.empty()) return 0;
+  const std::uint64_t end_offset =
+      differences_.back().word_offset + differences_.back().words.size();
+  LogPosition position = 0;
+  for (const Difference& difference : differences_) {
+    if (end_offset - difference.word_offset <= max_bytes / sizeof(SetWord)) {
+      break;
+    }
+    position = difference.position;
+  }
+  return position;
 }
 
 void FilterResolver::expire_versions(LogPosition oldest_position) {

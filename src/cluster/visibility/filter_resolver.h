@@ -27,11 +27,15 @@ class FilterResolver {
   // must know that every record up to `read_position` has been added.
   std::optional<MerchantFilter> resolve_filter(LogPosition read_position, BuyerId buyer_id,
                                                std::string_view region) const;
+  // Returns the argument of expire_versions after which the history fits in `max_bytes`, or 0 if it
+  // fits already or `next_rules` would add nothing to it. Only the writer calls it.
+  LogPosition find_expiry_position(const RuleSet* next_rules, std::uint64_t max_bytes) const;
 
  private:
   struct Difference {
     LogPosition position;
     std::vector<SetWord> words;
+    std::uint64_t word_offset = 0;  // The sum of the sizes of earlier differences.
     std::size_t applied_count = 0;  // The sets reflect this prefix of `words`.
   };
 

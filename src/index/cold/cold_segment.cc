@@ -43,16 +43,13 @@ Status ColdSegment::apply_batch(std::span<const index::RowChangeRun> runs) {
 
 void ColdSegment::expire_history(LogPosition position) { masks_.expire_history(position); }
 
-Result<std::vector<LookupEntry>> ColdSegment::find_unmasked_entries(
-    LookupKind kind, std::uint64_t key, LogPosition read_position,
-    index::WorkBudget* budget) const {
-  const KeyRange range{key, key};
-  ASSIGN_OR_RETURN(auto entries, file_.get_lookup_table(kind).find_entries({&range, 1}));
+void ColdSegment::remove_masked_entries(std::vector<LookupEntry>& entries,
+                                        LogPosition read_position,
+                                        index::WorkBudget* budget) const {
   std::erase_if(entries, [&](const LookupEntry& entry) {
     return !index::charge_work(budget, index::kScannedDistanceCost) ||
            masks_.get_state(entry.row_index, read_position).is_masked;
   });
-  return entries;
 }
 
 ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_index,
@@ -69,8 +66,9 @@ ImageRow ColdSegment::make_image_row(const StoredRow& row, std::uint32_t row_ind
 
 Result<std::optional<ImageRow>> ColdSegment::find_image(ImageId image_id,
                                                         index::ReadView view) const {
-  ASSIGN_OR_RETURN(const auto entries,
-                   find_unmasked_entries(kByImage, image_id, view.read_position, nullptr));
+  const KeyRange range{image_id, image_id};
+  ASSIGN_OR_RETURN(auto entries, file_.get_lookup_table(kByImage).find_entries({&range, 1}));
+  remove_masked_entries(entries, view.read_position, nullptr);
   ASSIGN_OR_RETURN(const auto rows, file_.read_rows(entries));
   std::optional<ImageRow> newest;
   for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -129,8 +127,12 @@ Result<std::vector<ImageRow>> ColdSegment::list_images(LookupKind kind, std::uin
                                                        ImageId min_image_id, std::size_t limit,
                                                        index::ReadView view,
                                                        index::WorkBudget* budget) const {
-  ASSIGN_OR_RETURN(const auto entries,
-                   find_unmasked_entries(kind, key, view.read_position, budget));
+  // A key can have millions of entries, so this holds those of one lookup page at a time.
+  const KeyRange range{key, key};
+  const LookupTable table = file_.get_lookup_table(kind);
+  const std::vector<std::uint32_t> pages = table.select_pages({&range, 1});
+  std::vector<ImageRow> images;
+  if (pages.empty()) return images;
   // The entries ascend by image ID, but only the row pages hold it.
   Status status;
   const auto precedes_min_image = [&](const LookupEntry& entry) {
@@ -138,17 +140,32 @@ Result<std::vector<ImageRow>> ColdSegment::list_images(LookupKind kind, std::uin
     status.Update(rows.status());
     return rows.ok() && rows->front().hit.image_id < min_image_id;
   };
-  auto next = min_image_id == 0 ? entries.begin()
-                                : std::ranges::partition_point(entries, precedes_min_image);
+  const auto ends_before_min_image = [&](std::uint32_t page) {
+    const auto entries = table.find_entries({&range, 1}, {&page, 1});
+    status.Update(entries.status());
+    return entries.ok() && (entries->empty() || precedes_min_image(entries->back()));
+  };
+  const auto first_page = min_image_id == 0 ? pages.begin()
+                                            : std::partition_point(pages.begin(), pages.end() - 1,
+                                                                   ends_before_min_image);
   RETURN_IF_ERROR(status);
-  std::vector<ImageRow> images;
-  while (next != entries.end() && images.size() < limit) {
-    const auto row_count = std::min<std::size_t>(limit - images.size(), entries.end() - next);
-    if (!index::charge_work(budget, row_count * index::kPageReadCost)) break;
-    ASSIGN_OR_RETURN(const auto rows, file_.read_rows({next, row_count}));
-    for (const StoredRow& row : rows) {
-      const ImageRow image = make_image_row(row, next++->row_index, view.read_position);
-      if (contains_position(view, image.position)) images.push_back(image);
+  for (auto page = first_page; page != pages.end() && images.size() < limit &&
+                               index::charge_work(budget, index::kPageReadCost);
+       ++page) {
+    ASSIGN_OR_RETURN(auto entries, table.find_entries({&range, 1}, {page, 1}));
+    remove_masked_entries(entries, view.read_position, budget);
+    auto next = min_image_id == 0 || page != first_page
+                    ? entries.begin()
+                    : std::ranges::partition_point(entries, precedes_min_image);
+    RETURN_IF_ERROR(status);
+    while (next != entries.end() && images.size() < limit) {
+      const auto row_count = std::min<std::size_t>(limit - images.size(), entries.end() - next);
+      if (!index::charge_work(budget, row_count * index::kPageReadCost)) break;
+      ASSIGN_OR_RETURN(const auto rows, file_.read_rows({next, row_count}));
+      for (const StoredRow& row : rows) {
+        const ImageRow image = make_image_row(row, next++->row_index, view.read_position);
+        if (contains_position(view, image.position)) images.push_back(image);
+      }
     }
   }
   return images;

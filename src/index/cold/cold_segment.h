@@ -39,10 +39,8 @@ class ColdSegment final : public index::SegmentIndex {
   SegmentMasks& get_masks() { return masks_; }
 
  private:
-  // Returns the entries of `key` whose rows are not masked at `read_position`.
-  Result<std::vector<LookupEntry>> find_unmasked_entries(LookupKind kind, std::uint64_t key,
-                                                         LogPosition read_position,
-                                                         index::WorkBudget* budget) const;
+  void remove_masked_entries(std::vector<LookupEntry>& entries, LogPosition read_position,
+                             index::WorkBudget* budget) const;
   Result<std::vector<ImageRow>> list_images(LookupKind kind, std::uint64_t key,
                                             ImageId min_image_id, std::size_t limit,
                                             index::ReadView view, index::WorkBudget* budget) const;

@@ -105,6 +105,28 @@ TEST_F(ColdSegmentTest, ListsAMerchantsImagesInAscendingId) {
   EXPECT_THAT(list_ids(2, 0), IsEmpty());
 }
 
+TEST_F(ColdSegmentTest, ListContinuesAcrossLookupPages) {
+  std::vector<ImageRow> rows = make_rows(12'000);
+  Ids expected_ids;
+  for (ImageRow& row : rows) {
+    row.merchant_id = row.image_id % 8 == 0 ? row.image_id % 16 : 1;
+    if (row.merchant_id == 1) expected_ids.push_back(row.image_id);
+  }
+  ColdSegment& segment = add_segment(rows);
+  const KeyRange range{1, 1};
+  ASSERT_GT(segment.get_file().get_lookup_table(kByMerchant).select_pages({&range, 1}).size(), 2);
+  for (const std::size_t limit : {7, 5000}) {
+    Ids ids;
+    for (bool has_more = true; has_more;) {
+      const auto images =
+          segment.list_merchant_images(1, ids.empty() ? 0 : ids.back() + 1, limit, {}).value();
+      for (const ImageRow& image : images) ids.push_back(image.image_id);
+      has_more = images.size() == limit;
+    }
+    EXPECT_EQ(ids, expected_ids);
+  }
+}
+
 TEST_F(ColdSegmentTest, FileDoesNotDependOnThreadCount) {
   const std::vector<ImageRow> rows = make_rows(40'000);
   add_segment(rows);

@@ -86,7 +86,11 @@ std::vector<std::uint32_t> LookupTable::select_pages(std::span<const KeyRange> r
 }
 
 Result<std::vector<LookupEntry>> LookupTable::find_entries(std::span<const KeyRange> ranges) const {
-  const std::vector<std::uint32_t> page_indexes = select_pages(ranges);
+  return find_entries(ranges, select_pages(ranges));
+}
+
+Result<std::vector<LookupEntry>> LookupTable::find_entries(
+    std::span<const KeyRange> ranges, std::span<const std::uint32_t> page_indexes) const {
   std::vector<LookupEntry> entries;
   auto range = ranges.begin();
   const auto collect_entries = [&](std::size_t index, const LookupPage& page) {

@@ -45,6 +45,9 @@ class LookupTable {
   std::vector<std::uint32_t> select_pages(std::span<const KeyRange> ranges) const;
   // Returns the entries within `ranges` in stored order. Blocks on batched reads.
   Result<std::vector<LookupEntry>> find_entries(std::span<const KeyRange> ranges) const;
+  // The same within some of the pages that select_pages returns.
+  Result<std::vector<LookupEntry>> find_entries(std::span<const KeyRange> ranges,
+                                                std::span<const std::uint32_t> page_indexes) const;
   // Never false for a stored key. Reads no page.
   bool may_contain(std::uint64_t key) const;
 

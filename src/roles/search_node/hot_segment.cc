@@ -25,6 +25,7 @@ Status HotSegment::restore_delta(const delta::HotDelta& delta) {
     RETURN_IF_ERROR(index_.append_rows({rows.begin(), end}));
     rows = {end, rows.end()};
     RETURN_IF_ERROR(index_.apply_changes(change.change, {&change.id, 1}, change.position));
+    index_.expire_history(change.position);
   }
   RETURN_IF_ERROR(index_.append_rows(rows));
   link_first_rows();

@@ -226,8 +226,12 @@ TEST_F(DeltaTest, ReleasedSegmentLeavesNoFileAlthoughItsSavesWereQueued) {
   while (state.position < kRowCount + 2000) append_write("");
   get_layout().mutable_partitions(0)->clear_replicas();
   commit_manifest();
-  ASSERT_TRUE(wait_until([&] { return read_stored_delta(kRowCount + 1990).ok(); }));
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::is_empty(options.cache_directory); }));
+  // The directory is also empty for a moment between the release and the next queued save.
+  EXPECT_TRUE(wait_until([&] {
+    const bool was_empty = std::filesystem::is_empty(options.cache_directory);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    return was_empty && std::filesystem::is_empty(options.cache_directory);
+  }));
 }
 
 TEST_F(DeltaTest, ChainContinuesThroughAnEvictionAndKeepsItsWatermark) {

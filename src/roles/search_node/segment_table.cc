@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "index/common/row_history.h"
 
 namespace kestrel::search_node {
 namespace {
@@ -18,6 +19,10 @@ constexpr std::size_t kRowsPerLinkThread = 1'024;
 constexpr std::size_t kWorkPerThread = 4096;
 // Cold segments mostly wait for reads.
 constexpr PerTier<std::size_t> kApplyThreadsPerCore = {1, 4};
+// The log's pacing keeps a node that applies toggles as they are written below this count.
+constexpr std::uint64_t kMaxRowChangeCount = 3'000'000;
+// The history of the rules may take this fraction of the node's memory, besides its newest change.
+constexpr std::uint64_t kRuleHistoryDivisor = 16;
 constexpr auto kExpiryInterval = std::chrono::milliseconds(250);
 
 std::size_t get_apply_thread_count(const NodeOptions& options) {
@@ -29,6 +34,19 @@ Status make_cancellation_error() { return absl::CancelledError("the load was can
 bool is_batch_full(const RecordBatch& records) {
   return records.back()->get_last_position() - records.front()->get_first_position() + 1 >=
          kBatchPositionCount;
+}
+
+// Adds the products that `record` relists to `relisted_ids`, and returns whether one was there
+// already. Until then, a batch adds at most four changes to the history of a row.
+bool add_relistings(const DecodedRecord& record, absl::flat_hash_set<ProductId>& relisted_ids) {
+  std::vector<index::RowChangeRun> runs;
+  if (!record.is_upload()) record.append_runs(0, runs);
+  bool is_repeated = false;
+  for (const index::RowChangeRun& run : runs) {
+    if (run.change != RowChange::kRelistProduct) continue;
+    for (const ProductId id : run.ids) is_repeated |= !relisted_ids.insert(id).second;
+  }
+  return is_repeated;
 }
 
 }  // namespace
@@ -46,10 +64,18 @@ void SegmentTable::bootstrap(const log_client::LogState& state) {
 }
 
 bool SegmentTable::add_record(const pb::Record& record, const log_client::LogState& state) {
+  // History that would exceed its memory expires early, and the reads that need it fail.
+  if (const LogPosition position = filter_resolver_.find_expiry_position(
+          state.rules.get(), options_.memory_limit_bytes / kRuleHistoryDivisor)) {
+    apply_pending_batch();
+    const MutexLock lock(writer_mutex_);
+    expire_before(position);
+  }
   filter_resolver_.add_version(state.position, state.rules, state.staged_rules);
   pending_records_.push_back(std::make_shared<DecodedRecord>(record));
   pending_time_ms_ = state.time_ms;
-  return is_batch_full(pending_records_);
+  has_pending_toggle_ |= add_relistings(*pending_records_.back(), pending_relisted_ids_);
+  return is_batch_full(pending_records_) || has_pending_toggle_;
 }
 
 void SegmentTable::apply_pending_batch() {
@@ -60,16 +86,27 @@ void SegmentTable::apply_pending_batch() {
   publish_position(records.back()->get_last_position(), pending_time_ms_,
                    records.back()->get_term());
   retain_records(records);
+  pending_relisted_ids_.clear();
+  if (std::exchange(has_pending_toggle_, false) &&
+      index::count_retained_row_changes() > kMaxRowChangeCount) {
+    expire_before(state_.applied_position);
+  }
 }
 
 void SegmentTable::expire_history(Clock::time_point now) {
   if (!position_samples_.empty() && now - position_samples_.back().time < kExpiryInterval) return;
   const MutexLock lock(writer_mutex_);
   position_samples_.push_back({now, state_.applied_position});
+  LogPosition position = 0;
   while (now - position_samples_.front().time > options_.history_duration) {
-    oldest_readable_position_ = position_samples_.front().position;
+    position = position_samples_.front().position;
     position_samples_.pop_front();
   }
+  expire_before(position);
+}
+
+void SegmentTable::expire_before(LogPosition position) {
+  oldest_readable_position_ = std::max(get_oldest_readable_position(), position);
   filter_resolver_.expire_versions(oldest_readable_position_);
   for (const auto& [segment_id, segment] : *state_.segments) {
     segment->expire_history(oldest_readable_position_);
@@ -168,8 +205,16 @@ MerchantFilter SegmentTable::resolve_filter(LogPosition read_position, BuyerId b
 }
 
 Status SegmentTable::replay_batch(ServedSegment& segment, const RecordBatch& records) {
-  segment.apply_batch(records, is_memory_full_);
-  segment.expire_history(std::min(segment.get_applied_position(), get_oldest_readable_position()));
+  absl::flat_hash_set<ProductId> relisted_ids;
+  RecordBatch part;
+  for (const auto& record : records) {
+    part.push_back(record);
+    if (!add_relistings(*record, relisted_ids) && record != records.back()) continue;
+    segment.apply_batch(std::exchange(part, {}), is_memory_full_);
+    segment.expire_history(
+        std::min(segment.get_applied_position(), get_oldest_readable_position()));
+    relisted_ids.clear();
+  }
   if (!segment.is_corrupt()) return {};
   return make_error(StatusCode::kDataLoss, "log replay failed: segment_id={} position={}",
                     segment.get_descriptor().id(), segment.get_applied_position());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
@@ -66,6 +68,7 @@ class SegmentTable {
                                 std::string_view region) const;
 
  private:
+  void expire_before(LogPosition position) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   struct PositionSample {
     Clock::time_point time;
     LogPosition position;
@@ -97,7 +100,9 @@ class SegmentTable {
   // Only the log follower uses these.
   std::deque<PositionSample> position_samples_;
   RecordBatch pending_records_;
-  TimeMs pending_time_ms_ = 0;  // Of the last pending record.
+  absl::flat_hash_set<ProductId> pending_relisted_ids_;
+  bool has_pending_toggle_ = false;  // pending_records_ relist a product twice.
+  TimeMs pending_time_ms_ = 0;       // Of the last pending record.
 
   Mutex writer_mutex_;  // Serializes writes to served segments.
   VectorSubscription subscription_ ABSL_GUARDED_BY(writer_mutex_);

@@ -1,4 +1,4 @@
-"""Valid requests take search nodes beyond node.memory_mb."""
+"""Valid requests keep search nodes within node.memory_mb."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -6,7 +6,6 @@ import numpy as np
 
 from tests.harness.polling import wait_until
 from tests.integration.test_resource_limits import read_peak_memory_mb
-from tests.known_issues.expectation import check_promise, known_issue
 
 
 def wait_for_count(gateway, position=0):
@@ -14,7 +13,6 @@ def wait_for_count(gateway, position=0):
     wait_until(lambda: not gateway.call_endpoint("POST", "/v1/count", body)["partial"], "a count")
 
 
-@known_issue(reason="each list of a merchant holds all of its lookup entries")
 def test_concurrent_lists_of_a_large_merchant_fit_a_cold_node(start_cluster, tmp_path):
     limit_mb, image_count = 96, 300_000
     settings = {"cold:node.memory_mb": limit_mb, "cold:node.threads": 4, "partition.replicas": 1}
@@ -30,10 +28,9 @@ def test_concurrent_lists_of_a_large_merchant_fit_a_cold_node(start_cluster, tmp
         paths = ["/v1/merchants/1/images"] * 600
         list(executor.map(lambda path: cluster.gateway.send_request("GET", path), paths))
     peak_mb = read_peak_memory_mb(cluster.nodes["cold-0"])
-    check_promise(peak_mb <= limit_mb, f"{peak_mb=} exceeds {limit_mb=}")
+    assert peak_mb <= limit_mb, f"{peak_mb=} exceeds {limit_mb=}"
 
 
-@known_issue(reason="the history of rule changes has no memory bound")
 def test_repeated_rule_replacements_fit_a_search_node(start_cluster):
     limit_mb = 170
     cluster = start_cluster({"cold:node.memory_mb": limit_mb, "cold:node.threads": 2})
@@ -49,4 +46,4 @@ def test_repeated_rule_replacements_fit_a_search_node(start_cluster):
     for index in range(1, 30):
         replace_buyers(index % 2 * 1_000_000)
         peak_mb = read_peak_memory_mb(cluster.nodes["cold-0"])
-        check_promise(peak_mb <= limit_mb, f"{peak_mb=} exceeds {limit_mb=} after {index} writes")
+        assert peak_mb <= limit_mb, f"{peak_mb=} exceeds {limit_mb=} after {index} writes"
