@@ -27,8 +27,10 @@ def get_log_metrics(cluster, metric):
 def start_archiving_cluster(start_cluster, should_trim):
     settings = {"log.trim": str(should_trim).lower(), "log.chunk_kb": 16, "log.scrub_interval_s": 1}
     cluster = start_cluster(settings, ServedCluster)
-    fill_tiers(cluster, [], ARCHIVED_IMAGES)
-    wait_until(lambda: max(get_log_metrics(cluster, "log_archived_position")) > 15_000, "archiving")
+    position = fill_tiers(cluster, [], ARCHIVED_IMAGES)
+    wait_until(
+        lambda: max(get_log_metrics(cluster, "log_archived_position")) >= position, "archiving"
+    )
     if should_trim:
         wait_until(lambda: min(get_log_metrics(cluster, "log_first_entry_index")) > 1, "trimming")
     return cluster
