@@ -11,11 +11,12 @@ of another log. The store's `log/id` names its log. The archiver checks it befor
 replica checks it every 2 s and exits on a mismatch, which keeps the second log's controller from
 collecting the real store. An open log also exits if its store was emptied and restored again.
 
-**Still open.** Such a start still creates the second log, which serves an empty catalog. With every
-writable location empty, the nodes' input equals that of a first start. A token from `kestrel init`
-does not help: the command does not reach the store or the data directories, and nodes cannot consume
-a token in the read-only configuration directory. A fix needs a new operator step in every
-deployment. The unit now has `RequiresMountsFor=`.
+**Still open.** Such a start still creates the second log, which serves an empty catalog. The log
+replicas' input equals that of a first start. A token from `kestrel init` does not help: the command
+does not reach the store or the data directories, and nodes cannot consume a token in the read-only
+configuration directory. Two fixes exist, and neither was tried, for lack of time: an operator's
+command that permits the creation, or a log ID in the other nodes' data directories, which helps while
+those are mounted. The unit now has `RequiresMountsFor=`.
 
 A tester then let a second log adopt a store of 0.3.0, which has no `log/id`. Entry 1 now shows whether
 this release created the log, and such a log refuses a store with `log/owner` but no `log/origin`. A
