@@ -39,6 +39,14 @@ class SearchJsonTest : public testing::Test {
   SearchRequest request;
 };
 
+TEST_F(SearchJsonTest, RaisesASmallLimitUnlessACapCanKeepTheResultShort) {
+  ASSERT_EQ(parse_fields(R"("limit": 3, "max_per_merchant": 3)"), "");
+  EXPECT_EQ(get_search().limit(), 10);
+  EXPECT_EQ(request.max_hit_count, 3);
+  ASSERT_EQ(parse_fields(R"("limit": 3, "max_per_merchant": 1)"), "");
+  EXPECT_EQ(get_search().limit(), 3);
+}
+
 TEST_F(SearchJsonTest, AppliesDefaultsAndIgnoresAByteOrderMark) {
   ASSERT_EQ(parse_search("\xEF\xBB\xBF"
                          R"({"image_id": 1, "buyer": {"id": 7, "region": "de"}})"),

@@ -41,18 +41,18 @@ void read_categories(const JsonValue& value, pb::SearchOperation& search) {
   sort_unique(*search.mutable_category_ids());
 }
 
-// A limit that the listed merchants cannot fill would make every partition scan all their images.
-std::uint32_t clamp_limit(const pb::SearchOperation& search, std::uint32_t limit) {
-  if (search.max_per_merchant() == 0 || search.merchant_ids().empty()) return limit;
-  return std::min(limit, search.max_per_merchant() * search.merchant_ids_size());
-}
-
-// Replaces the client's limit and merchant cap with those that the nodes search for.
+// Replaces the client's limit and merchant cap with those that the nodes search for. A limit that
+// the merchants cannot fill under a cap would make every partition scan all their images.
 void plan_limits(SearchRequest& request) {
   pb::SearchOperation& search = *request.spec.request.mutable_search();
-  request.max_hit_count = clamp_limit(search, search.limit());
-  if (search.max_per_merchant() >= request.max_hit_count) search.clear_max_per_merchant();
-  search.set_limit(clamp_limit(search, std::max(request.max_hit_count, index::kCalibratedLimit)));
+  if (search.max_per_merchant() > 0 && !search.merchant_ids().empty()) {
+    search.set_limit(
+        std::min(search.limit(), search.max_per_merchant() * search.merchant_ids_size()));
+  }
+  request.max_hit_count = search.limit();
+  if (search.max_per_merchant() >= search.limit()) search.clear_max_per_merchant();
+  if (search.max_per_merchant() == 0)
+    search.set_limit(std::max(search.limit(), index::kCalibratedLimit));
 }
 
 // Upload times are whole milliseconds, so these convert exclusive bounds to inclusive ones.
