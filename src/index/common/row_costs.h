@@ -1,5 +1,5 @@
 // Upper bounds on the memory and disk space of one row, for capacity planning and admission. They
-// are reached when no two rows belong to the same product.
+// are reached when no two rows belong to the same product, and assume many rows per merchant.
 #pragma once
 
 #include <algorithm>
@@ -19,6 +19,10 @@ inline constexpr std::uint64_t kInMemoryHotBuildBytesPerRow = 330;
 // The peak disk space of a hot build: its scratch files and its snapshot together.
 inline constexpr std::uint64_t kHotBuildDiskBytesPerRow = 240;
 inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
+// Each merchant and category of an index costs space too. These bounds also hold if no two rows
+// share one.
+inline constexpr PerTier<std::uint64_t> kMaxResidentBytesPerRow = {440, 70};
+inline constexpr std::uint64_t kMaxColdDiskBytesPerRow = 280;
 
 // What a builder's tasks may use together. The rest is for its code, the manifest, the change cache
 // and log buffers.

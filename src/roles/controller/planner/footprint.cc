@@ -69,8 +69,10 @@ Footprint compute_row_footprint(Tier tier, const Footprint& total) {
   Footprint row{1, static_cast<double>(index::kResidentBytesPerRow[tier]),
                 index::kColdDiskBytesPerRow};
   if (total.row_count < kMinMeasuredRowCount) return row;
-  row.memory_bytes = std::clamp(total.memory_bytes / total.row_count, 1.0, row.memory_bytes);
-  row.disk_bytes = std::clamp(total.disk_bytes / total.row_count, 1.0, row.disk_bytes);
+  row.memory_bytes = std::clamp<double>(total.memory_bytes / total.row_count, 1,
+                                        index::kMaxResidentBytesPerRow[tier]);
+  row.disk_bytes =
+      std::clamp<double>(total.disk_bytes / total.row_count, 1, index::kMaxColdDiskBytesPerRow);
   return row;
 }
 

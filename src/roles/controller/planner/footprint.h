@@ -27,7 +27,7 @@ Footprint measure_segment(const ClusterView& view, Tier tier, const pb::Partitio
 std::vector<Footprint> measure_partitions(const ClusterView& view, const pb::Manifest& manifest,
                                           Tier tier, const pb::Job* import_job = nullptr);
 
-// The footprint of one row of `total`: the bounds, unless enough rows show that it is less.
+// The footprint of one row of `total`: the usual bounds, until it has enough rows to be measured.
 Footprint compute_row_footprint(Tier tier, const Footprint& total);
 
 }  // namespace kestrel::planner
