@@ -67,6 +67,14 @@ its hits. On four corpora that saved up to 5% of the cold distances below, for u
 A filter that hides the match makes a query cost as much as one without a match. The planner still ends a walk that
 has cost as much as a scan. Searches also ask more partitions, which was not measured at the density of 3B images.
 
+[W13](w13-best-match-in-each-class.md) later raised `L` to the distance of the nearest node. The hot distances then became 1,709
+and 37,492 on `reference`, and 28,048 and 249,328 on `dense-225m`.
+
+The allowance follows the cheapest fifth of the searches, so ordinary ones without a match began to exceed it. In one run
+of the mixed peak (4M images, 1,500 searches/s, a loaded machine), 2% of them and 20% of the restricted buyers' ended
+partial. The hot work after the ordinary walk now counts an eighth, except for a far query
+(`GraphSearchTest.QueryWithoutAMatchStaysFarWithinTheAllowance`).
+
 ## Failed attempts
 
 | Attempt | Result |

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 #include <set>
 #include <thread>
@@ -371,6 +373,30 @@ TEST_F(SegmentSearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
               kMinRecall);
     EXPECT_LT(budget.get_spent_work() / 100, 2'000'000) << merchant_count;
   }
+}
+
+TEST_F(SegmentSearchTest, KnownIssueCapOverManyClusteredMerchantsScoresEveryRow) {
+  constexpr std::size_t kMerchantCount = 40;
+  // At this cost, a partition of 10M rows finishes within the default timeout.
+  constexpr index::WorkUnits kMaxWorkPerRow = 30;
+  std::vector<ImageRow> rows = make_rows(40'000);
+  for (ImageRow& row : rows) {
+    row.product_id = row.image_id;
+    row.merchant_id = row.image_id % kMerchantCount;
+    Vector center{};
+    center[row.merchant_id] = 1;
+    row.vector = encode_half_vector(perturb_vector(center, 0.45, row.image_id));
+  }
+  add_segment(rows);
+  max_per_merchant_ = 1;
+  index::WorkBudget budget;
+  SearchQuery query = make_query(perturb_vector({}, 1, 1));
+  query.limit = kMerchantCount - 2;
+  query.budget = &budget;
+  EXPECT_EQ(search_index(query).size(), query.limit);
+  const index::WorkUnits scan_work =
+      budget.get_spent_work() - statistics_.page_read_count * index::kPageReadCost;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scan_work, kMaxWorkPerRow * rows.size()), "kMaxWorkPerRow");
 }
 
 TEST_F(SegmentSearchTest, FarQueryScansWiderUnderABoundOfOtherSegments) {

@@ -24,6 +24,7 @@ class CappedSearch {
       hits_.watch_rejections(
           std::max(kMinRejectedRowCount, std::exchange(work_, 0) / kRejectedRowCost));
       if (run_pass(query, hits_)) return statistics_;
+      query.interrupted_work += work_;
       const MerchantId merchant_id = hits_.get_dominant_merchant().value_or(0);
       search_merchant(merchant_id);
       others.remove_merchant(merchant_id);

@@ -42,6 +42,7 @@ struct SearchQuery {
   // Scores every row that passes the filters, and ignores `effort`: the reference for recall.
   bool is_exhaustive = false;
   bool includes_delisted = false;  // Only for the calibration of a hot index.
+  WorkUnits interrupted_work = 0;  // Of the earlier passes of search_under_cap.
   WorkBudget* budget = nullptr;    // Null means no deadline and no work limit.
 };
 

@@ -323,7 +323,8 @@ bool GraphSearch::extend_walk() {
 
 bool GraphSearch::start_match_walk() {
   if (match_edge_length_ || match_effort_ == 0) return false;
-  match_edge_length_ = walk_->get_mean_edge_length();
+  // Outside a tight cluster, a match is as far from other nodes as the query is.
+  match_edge_length_ = std::max(walk_->get_mean_edge_length(), walk_->get_nearest_distance());
   update_limits();
   return true;
 }

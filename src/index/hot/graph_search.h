@@ -38,6 +38,8 @@ class GraphSearch {
   // The part of that which a scan would not have: without members and scanned nodes.
   std::size_t get_visited_count() const { return walk_->get_distance_count(); }
   std::size_t get_hop_count() const { return walk_->get_hop_count(); }
+  // True once the walk has converged under its margin, and only seeks a better first hit.
+  bool is_seeking_match() const { return match_edge_length_.has_value(); }
   // Of any node so far, whether or not its rows pass the filters.
   float get_nearest_distance() const { return walk_->get_nearest_distance(); }
 

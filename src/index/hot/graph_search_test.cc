@@ -36,5 +36,21 @@ TEST_F(GraphSearchTest, StoppedSearchStillFindsARowByItsOwnVector) {
   EXPECT_EQ(hits.get_hits().at(0).image_id, data_.rows.back().image_id);
 }
 
+TEST_F(GraphSearchTest, QueryWithoutAMatchStaysFarWithinTheAllowance) {
+  data_ = dataset::make_background_dataset(24'000, 0, 0);
+  const std::vector<ImageRow> absent_rows(data_.rows.end() - 20, data_.rows.end());
+  data_.rows.resize(data_.rows.size() - absent_rows.size());
+  create_index(data_.rows.size());
+  const auto measure_work = [&](std::span<const ImageRow> rows) {
+    index::WorkBudget budget;
+    query_.budget = &budget;
+    for (const ImageRow& row : rows) search_row(row);
+    query_.budget = nullptr;
+    return budget.get_spent_work();
+  };
+  EXPECT_LT(measure_work(absent_rows),
+            3 * measure_work(std::span(data_.rows).first(absent_rows.size())));
+}
+
 }  // namespace
 }  // namespace kestrel::hot

@@ -70,10 +70,14 @@ class RowMatcher {
 
   // Returns false once the query's budget has stopped the search.
   bool charge_work(index::WorkUnits work) {
+    const index::WorkUnits charged_work =
+        ((spent_work_ + work) >> discount_bits_) - (spent_work_ >> discount_bits_);
     spent_work_ += work;
-    is_stopped_ = is_stopped_ || (query_.budget != nullptr && !query_.budget->charge_work(work));
+    is_stopped_ = is_stopped_ || !index::charge_work(query_.budget, charged_work);
     return !is_stopped_;
   }
+  // From now on, the budget is charged one unit for every 2^bit_count units of work.
+  void set_discount(int bit_count) { discount_bits_ = bit_count; }
   bool is_stopped() const { return is_stopped_; }
   index::WorkUnits get_spent_work() const { return spent_work_; }
 
@@ -99,6 +103,7 @@ class RowMatcher {
   std::size_t hidden_count_ = 0;
   std::size_t visible_count_ = 0;
   index::WorkUnits spent_work_ = 0;
+  int discount_bits_ = 0;
   bool is_stopped_ = false;
 };
 

@@ -152,7 +152,9 @@ class RowBatcher {
         has_near_node_ = true;
       }
       const float distance = node_distance - graph::decode_length(node.radius);
-      if (distance > matcher_.get_distance_bound()) continue;
+      if (distance > matcher_.get_distance_bound() ||
+          is_beyond_merchant_bound(row_ranges_[rank], distance))
+        continue;
       if (node.radius != 0) data_.groups.prefetch_group(node.payload);
       near_entries[near_count++] = {rank, std::max(distance, 0.0F)};
     }

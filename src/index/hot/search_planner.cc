@@ -19,6 +19,10 @@ constexpr WorkUnits kMinGraphWork = 25'000;
 constexpr double kFilterExponent = 0.55;
 // If the typical graph search costs more than the scan, an easy query still gets this fraction.
 constexpr WorkUnits kScanWorkPerTrialWork = 6;
+// Under a merchant cap, every large cluster of one merchant interrupts a walk or a scan of nodes. A
+// scan of rows applies each merchant's bound, and takes over once they have cost this fraction of
+// it.
+constexpr WorkUnits kRowScanWorkPerInterruptedWork = 4;
 
 // A query is far if, after this multiple of the typical graph work, its nearest node is still this
 // share of the way from Calibration::near_distance to the far distance. Its walk then costs at
@@ -28,6 +32,10 @@ constexpr float kMinFarShare = 0.75F;
 constexpr WorkUnits kScanWorkPerFarWork = 8;
 // No query is far unless the far distance exceeds near_distance by this share.
 constexpr float kMinFarRange = 0.1F;
+// Allowances follow the cost of searches with a near match. An ordinary query without one costs up
+// to 25 times as much, and must still complete on a busy node. So an eighth of its further work
+// counts.
+constexpr int kMatchDiscountBits = 3;
 
 // A region scan typically costs as much as an exact scan of this many rows, plus this fraction of
 // the listed ones.
@@ -75,6 +83,12 @@ class IndexSearch {
 
   void run_search() {
     if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
+    if (query_.interrupted_work * kRowScanWorkPerInterruptedWork >
+        matcher_.get_eligible_row_count() * kScannedRowCost) {
+      matcher_.get_collector().assume_hidden_neighbors();
+      statistics_.distance_count += scan_row_range(matcher_);
+      return;
+    }
     if (!query_.category_ids.empty()) select_categories();
     if (!query_.merchant_ids.empty() || query_.is_exhaustive) select_merchants();
     if (!query_.is_exhaustive && get_max_graph_work() > 0 && search_graph()) return;
@@ -113,15 +127,17 @@ class IndexSearch {
   }
 
   // The walk ignores filters, so neither they nor the limit make a query far.
+  bool is_far_query(const GraphSearch& search) const {
+    const float range = estimate_far_distance(data_.get_bottom_layer().get_node_count()) -
+                        calibration_.near_distance;
+    return calibration_.near_distance > 0 && range > kMinFarRange * calibration_.near_distance &&
+           search.get_nearest_distance() > calibration_.near_distance + kMinFarShare * range;
+  }
+
   void declare_far_work(const GraphSearch& search) {
     if (matcher_.get_spent_work() < kPredictionWorkFactor * get_typical_graph_work()) return;
     may_declare_work_ = false;
-    const float range = estimate_far_distance(data_.get_bottom_layer().get_node_count()) -
-                        calibration_.near_distance;
-    if (calibration_.near_distance > 0 && range > kMinFarRange * calibration_.near_distance &&
-        search.get_nearest_distance() > calibration_.near_distance + kMinFarShare * range) {
-      declare_work(query_, get_scan_work() / kScanWorkPerFarWork);
-    }
+    if (is_far_query(search)) declare_work(query_, get_scan_work() / kScanWorkPerFarWork);
   }
 
   // Returns 0 if the scan is cheaper for any query.
@@ -141,9 +157,11 @@ class IndexSearch {
   std::size_t run_cheapest_scan() {
     const std::size_t row_count = get_min_row_count();
     if (region_plan_.work < get_exact_scan_work()) return scan_regions();
-    if (get_node_scan_work() < row_count * kScannedRowCost) return scan_nodes(matcher_);
+    const bool is_list_long = get_node_scan_work() < row_count * kScannedRowCost;
+    if (is_list_long && query_.interrupted_work == 0) return scan_nodes(matcher_);
     matcher_.get_collector().assume_hidden_neighbors();
-    if (row_count == matcher_.get_eligible_row_count()) return scan_row_range(matcher_);
+    if (is_list_long || row_count == matcher_.get_eligible_row_count())
+      return scan_row_range(matcher_);
     return row_count == merchants_.row_count
                ? scan_lists(matcher_, data_.merchants, kMerchantIndex, merchants_.list_indexes)
                : scan_lists(matcher_, data_.categories, kCategoryId, categories_.list_indexes);
@@ -201,6 +219,8 @@ class IndexSearch {
       has_converged = search.run_until(std::min(work_limit, get_max_graph_work()));
       if (!has_converged && matcher_.are_most_rows_hidden()) select_merchants();
       if (!has_converged && may_declare_work_) declare_far_work(search);
+      if (search.is_seeking_match() && !is_far_query(search))
+        matcher_.set_discount(kMatchDiscountBits);
       work_limit *= 2;
     }
     statistics_.distance_count += search.get_distance_count();

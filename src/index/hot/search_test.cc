@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "index/common/scorer.h"
 #include "support/hot_index_fixture.h"
 
 namespace kestrel::hot {
@@ -79,6 +80,36 @@ TEST_F(SearchTest, MerchantFilterScansOnlyThoseMerchants) {
                 [](const ImageRow& row) { return row.merchant_id == 1 || row.merchant_id == 3; }),
             0.97);
   EXPECT_LT(mean_distance_count_, kRowCount / 20);
+}
+
+TEST_F(SearchTest, CapOverManyClusteredMerchantsCostsAboutOneScan) {
+  constexpr std::size_t kMerchantCount = 40;
+  generate_rows(kRowCount);
+  for (ImageRow& row : data_.rows) {
+    row.product_id = row.image_id;
+    row.merchant_id = row.image_id % kMerchantCount;
+    const Vector garment = decode_half_vector(row.vector);
+    std::vector<double> components(garment.begin(), garment.end());
+    components[row.merchant_id] += 2;
+    row.vector = encode_half_vector(normalize_vector(components).value());
+  }
+  create_index(kRowCount);
+  index::WorkBudget budget;
+  query_.budget = &budget;
+  query_.limit = kMerchantCount - 2;
+  max_per_merchant_ = 1;
+  const std::vector<index::Hit> actual = search_row(data_.rows[0]);
+  EXPECT_LT(budget.get_spent_work(), 100 * kRowCount);
+
+  const index::Scorer scorer(decode_half_vector(data_.rows[0].vector));
+  std::vector<float> expected_scores(kMerchantCount, -1);
+  for (const ImageRow& row : data_.rows) {
+    float& score = expected_scores[row.merchant_id];
+    score = std::max(score, scorer.compute_score(row.vector));
+  }
+  std::ranges::sort(expected_scores, std::greater());
+  expected_scores.resize(query_.limit);
+  EXPECT_TRUE(std::ranges::equal(actual, expected_scores, {}, &index::Hit::score));
 }
 
 TEST_F(SearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
