@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .corpus import DIMENSION, Corpus, Vectors, has_match, normalize_vectors
+from .corpus import DIMENSION, QUERY_COUNT, Corpus, Vectors, has_match, normalize_vectors
 from .exact import Scores, Truth, compute_scores, find_nearest_products
 
 Json = dict[str, Any]
@@ -19,6 +19,7 @@ BUYER = {"id": 0, "region": "DE"}
 RESTRICTED_REGION = "XR"
 NEIGHBORHOOD_SIZE = 100
 PAGE_SIZE = 100
+MAX_TIME_RANGE_ROWS = 200_000
 
 
 @dataclass
@@ -32,6 +33,8 @@ class QueryClass:
     delisted_product_ids: list[int] = field(default_factory=list)
     # Each page excludes the products of the earlier ones. Only the last page is graded.
     page_count: int = 1
+    # If set, `uploaded_after` is the upload time of the row with this index.
+    uploaded_after_row: int | None = None
 
     def add_searches(self, corpus: Corpus, queries: Vectors, restrict: Restriction) -> "QueryClass":
         for index, scores in enumerate(compute_scores(corpus, queries)):
@@ -118,6 +121,28 @@ def make_page_class(queries: Vectors) -> QueryClass:
     return QueryClass("fifth page", requests, page_count=5)
 
 
+def make_time_class(corpus: Corpus, queries: Vectors) -> QueryClass:
+    """The cluster assigns the upload times, so the measurement computes the truths."""
+    requests = [{"vector": query.tolist(), "buyer": BUYER, "limit": 10} for query in queries]
+    row_index = len(corpus.vectors) - min(len(corpus.vectors) // 4, MAX_TIME_RANGE_ROWS)
+    return QueryClass("time range", requests, uploaded_after_row=row_index)
+
+
+def make_background_class(corpus: Corpus, query_count: int) -> QueryClass:
+    """A stored photo moves by up to the difference between the means of two categories."""
+    random = np.random.default_rng(0)
+    rows = random.integers(len(corpus.vectors), size=max(query_count, QUERY_COUNT))
+    photos = corpus.vectors[rows]
+    category_ids, categories = np.unique(corpus.category_ids[rows], return_inverse=True)
+    means = np.array(
+        [photos[categories == index].mean(axis=0) for index in range(len(category_ids))]
+    )
+    offsets = random.choice(means, query_count) - means[categories[:query_count]]
+    weights = random.uniform(0.3, 1, (query_count, 1))
+    queries = normalize_vectors(photos[:query_count] + weights * offsets)
+    return QueryClass("other background").add_searches(corpus, queries, lambda *_: ({}, None))
+
+
 def make_query_classes(corpus: Corpus, query_count: int) -> Iterator[QueryClass]:
     """Use the corpus's last queries, because indexes are tuned on its first."""
     is_stored = has_match(len(corpus.queries))
@@ -132,6 +157,11 @@ def make_query_classes(corpus: Corpus, query_count: int) -> Iterator[QueryClass]
         corpus, normalize_vectors(random_vectors), lambda *_: ({}, None)
     )
     yield QueryClass("limit 100").add_searches(corpus, mixed, lambda *_: ({"limit": 100}, None))
+    yield QueryClass("small limit").add_searches(
+        corpus, mixed, lambda index, _: ({"limit": 1 + index % 3}, None)
+    )
+    yield make_background_class(corpus, query_count // 2)
+    yield make_time_class(corpus, mixed)
     yield make_tenth_class(corpus, mixed)
     yield make_merchant_class(corpus, mixed)
     yield make_category_class(corpus, mixed)

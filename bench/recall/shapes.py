@@ -205,6 +205,21 @@ def make_drift(random: Generator, row_count: int) -> Corpus:
     return corpus
 
 
+def make_backgrounds(random: Generator, row_count: int) -> Corpus:
+    """Each product has one of 4 backgrounds, and a query has any. They form separate clusters."""
+    products = repeat_products(random.integers(1, 4, size=row_count), row_count)
+    garments = sample_directions(random, products.max() + 1, 0.7)
+    backgrounds = np.linspace(0.35, 0.6, 4)[:, None] * sample_directions(random, 4)
+
+    def add_background(designs: Vectors) -> Vectors:
+        return normalize_vectors(designs + random.choice(backgrounds, len(designs)))
+
+    vectors = add_noise(random, add_background(garments)[products], 0.15)
+    stored = add_noise(random, add_background(random.choice(garments, QUERY_COUNT)), 0.15)
+    absent = add_background(sample_directions(random, QUERY_COUNT, 0.7))
+    return assemble_corpus(random, vectors, products, (stored, absent))
+
+
 SHAPES: dict[str, Shape] = {
     "reposts": make_reposts,
     "originals": make_originals,
@@ -214,4 +229,5 @@ SHAPES: dict[str, Shape] = {
     "isotropic": make_isotropic,
     "one-photo": make_one_photo,
     "long-tail": make_long_tail,
+    "backgrounds": make_backgrounds,
 }

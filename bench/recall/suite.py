@@ -1,7 +1,9 @@
 """Takes a corpus through a cluster's life cycle, and measures every query class at each stage."""
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -19,6 +21,7 @@ from .query_classes import Json, QueryClass
 MIN_RECALL = 0.96
 LOW_RECALL = 0.5
 MAX_LOW_RECALL_SHARE = 0.01
+MAX_MISSING_BEST_SHARE = 0.01
 # Below hot.max_replay_rows, so that no snapshot replaces the graphs that uploads built.
 MAX_UPLOADED_ROWS = 400_000
 BUILD_TIMEOUT_S = 3600
@@ -40,7 +43,11 @@ class Measurement:
     partitions: float
 
     def meets_targets(self) -> bool:
-        return self.recall >= MIN_RECALL and self.low_recall_share < MAX_LOW_RECALL_SHARE
+        return (
+            self.recall >= MIN_RECALL
+            and self.low_recall_share < MAX_LOW_RECALL_SHARE
+            and self.missing_best_share < MAX_MISSING_BEST_SHARE
+        )
 
 
 def read_search_cpu_us(cluster: Cluster) -> float:
@@ -59,9 +66,25 @@ def get_product_ids(answer: Json) -> Ids:
     return np.array([int(hit["product_id"]) for hit in answer["hits"]], np.uint64)
 
 
-def find_page_truth(corpus: Corpus, request: Json) -> Truth:
+def find_time_bound(cluster: Cluster, corpus: Corpus, row_index: int) -> tuple[str, int]:
+    """Return the upload time of the row, and the index of the first row with a later one."""
+
+    def get_upload_time(index: int) -> datetime:
+        path = f"/v1/images/{corpus.image_ids[index]}"
+        image = wait_until(partial(cluster.gateway.call_endpoint, "GET", path), "a lookup")
+        return datetime.fromisoformat(image["uploaded_at"])
+
+    upload_time = get_upload_time(row_index)
+    first_row = bisect_right(
+        range(len(corpus.vectors)), upload_time, row_index, key=get_upload_time
+    )
+    return upload_time.isoformat(), first_row
+
+
+def find_truth(corpus: Corpus, request: Json, first_row: int) -> Truth:
     scores = corpus.vectors @ np.array(request["vector"], np.float32)
-    excluded_ids = np.array(request["exclude_product_ids"], np.uint64)
+    scores[:first_row] = -np.inf
+    excluded_ids = np.array(request.get("exclude_product_ids", []), np.uint64)
     scores[np.isin(corpus.product_ids, excluded_ids)] = -np.inf
     return find_nearest_products(corpus, scores, request["limit"])
 
@@ -83,7 +106,10 @@ def measure_class(
             "exclude_product_ids": request.get("exclude_product_ids", []) + excluded_ids
         }
 
-    requests = query_class.requests
+    requests, first_row = query_class.requests, 0
+    if query_class.uploaded_after_row is not None:
+        upload_time, first_row = find_time_bound(cluster, corpus, query_class.uploaded_after_row)
+        requests = [request | {"uploaded_after": upload_time} for request in requests]
     for _ in range(query_class.page_count - 1):
         requests = list(map(request_next_page, requests))
     start_cpu_us = read_search_cpu_us(cluster)
@@ -91,7 +117,7 @@ def measure_class(
     cpu_us = (read_search_cpu_us(cluster) - start_cpu_us) / len(answers)
     write_in_batches(gateway.relist_products, query_class.delisted_product_ids)
 
-    truths = query_class.truths or [find_page_truth(corpus, request) for request in requests]
+    truths = query_class.truths or [find_truth(corpus, request, first_row) for request in requests]
     results = list(zip(truths, map(get_product_ids, answers), strict=True))
     recalls = np.array([truth.compute_recall(product_ids) for truth, product_ids in results])
     lacks_best = [truth.lacks_best_match(product_ids) for truth, product_ids in results]

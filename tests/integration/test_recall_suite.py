@@ -7,7 +7,12 @@ import pytest
 
 from bench.recall.query_classes import make_category_class, make_page_class, make_query_classes
 from bench.recall.sources import GENERATED_SHAPES
-from bench.recall.suite import MAX_LOW_RECALL_SHARE, MIN_RECALL, measure_corpus
+from bench.recall.suite import (
+    MAX_LOW_RECALL_SHARE,
+    MAX_MISSING_BEST_SHARE,
+    MIN_RECALL,
+    measure_corpus,
+)
 
 # One stage of a class has as few as 40 queries, so only the mean of the stages meets MIN_RECALL.
 MIN_STAGE_RECALL = 0.93
@@ -21,13 +26,15 @@ def test_recall_holds_in_every_class_and_stage(name, tmp_path):
 
     measurements = list(measure_corpus(corpus, tmp_path / "cluster", query_classes, 3))
 
-    assert len(measurements) == 4 * 10
+    assert len(measurements) == 4 * 13
     assert [row for row in measurements if row.recall < MIN_STAGE_RECALL] == []
     for query_class in {row.query_class for row in measurements}:
         stages = [row for row in measurements if row.query_class == query_class]
         assert np.mean([row.recall for row in stages]) >= MIN_RECALL, stages
-    if name in ("originals", "drift"):
-        assert np.mean([row.missing_best_share for row in measurements]) < 0.01
+        # One query can exceed the target by itself. Graphs of uploads do not always meet it.
+        built_shares = [row.missing_best_share for row in stages if row.stage != "hot, uploaded"]
+        assert np.mean(built_shares) < MAX_MISSING_BEST_SHARE + 1 / stages[0].query_count, stages
+    assert np.mean([row.missing_best_share for row in measurements]) < MAX_MISSING_BEST_SHARE
     assert np.mean([row.low_recall_share for row in measurements]) < MAX_LOW_RECALL_SHARE
 
 
