@@ -16,6 +16,10 @@ A range that fails four reads in 1.5 s, while the store's marker is readable, co
 is deleted before a rebuild has succeeded. A backup verifies the sections that its manifest uses. A
 repair, of a shuffle or a build, has its own key prefix.
 
+At first, a few seconds of read errors could thus replace exact imported vectors with quantized ones. An
+independent model tester found that. A recovery from an index file now
+[waits out read errors](l18-read-error-truncates-log.md).
+
 ## Tests
 
 `test_only_a_lasting_read_error_is_damage`, `LatePutOfAFailedShuffleDoesNotReplaceTheRepeatedOutput` and

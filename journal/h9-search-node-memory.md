@@ -22,6 +22,9 @@ before its newest change exceeds a sixteenth of its memory.
 
 The buffers of concurrent searches and a gateway's rule history have no budget of their own.
 
+Graph walks among removed rows therefore still exceed a hot node's limit, as
+`tests/known_issues/test_hot_node_memory.py` shows. No fix was attempted, for lack of time.
+
 ## Tests
 
 `ToggleHistoryTest`, `ListContinuesAcrossLookupPages` and

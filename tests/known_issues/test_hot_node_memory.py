@@ -1,0 +1,43 @@
+"""Valid searches take a hot node beyond node.memory_mb."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from tests.integration.test_resource_limits import read_peak_memory_mb
+from tests.integration.test_search_node_memory import wait_for_count
+from tests.known_issues.expectation import check_promise, known_issue
+
+
+@known_issue(reason="the buffers of a graph walk grow with the hidden rows that it visits")
+def test_searches_among_delisted_rows_fit_a_hot_node(start_cluster):
+    limit_mb, image_count = 200, 130_000
+    settings = {"hot:node.memory_mb": limit_mb, "hot:node.threads": 32, "partition.replicas": 1}
+    cluster = start_cluster(settings, hot=1, cold=1)
+    gateway = cluster.gateway
+    generator = np.random.default_rng(0)
+    gateway.change_visibility([1], mode="public")
+    for first_id in range(0, image_count, 1000):
+        vectors = enumerate(generator.integers(-99, 99, (1000, 64)).tolist(), first_id)
+        gateway.upload_images(
+            [{"image_id": i, "product_id": i, "merchant_id": 1, "vector": v} for i, v in vectors]
+        )
+    for first_id in range(1000, image_count, 1000):
+        position = gateway.delist_products(range(first_id, first_id + 1000))
+    wait_for_count(gateway, position)
+
+    def search_vector(vector):
+        body = {"vector": vector, "buyer": {"id": 1}, "limit": 100, "timeout_ms": 5000}
+        gateway.send_request("POST", "/v1/search", body)
+
+    with ThreadPoolExecutor(200) as executor:
+        for _ in range(30):
+            # The pause makes the searches concurrent, however fast the node is.
+            cluster.pause_nodes("hot-0")
+            replies = executor.map(search_vector, generator.normal(size=(200, 64)).tolist())
+            time.sleep(0.1)
+            cluster.resume_nodes("hot-0")
+            list(replies)
+            peak_mb = read_peak_memory_mb(cluster.nodes["hot-0"])
+            check_promise(peak_mb <= limit_mb, f"{peak_mb=} exceeds {limit_mb=}")
