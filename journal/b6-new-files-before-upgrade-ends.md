@@ -9,6 +9,11 @@ Found by an independent model tester.
 **Fix.** No build of a tier is assigned while one of its running nodes reports an earlier release. That covers every
 kind of job, not only format rebuilds. The status names the node.
 
-**Test.** `TaskAssignerTest.BuildWaitsForASearchNodeOfAnEarlierRelease`, which the planner of 0.3.0 fails.
+**Failed attempts.** With that check only in the controller, a second tester showed that a controller of 0.2.0 still
+gave a new builder the task. A builder cannot repeat the check, because its certificate may not read the cluster's
+status. It instead starts no build at feature level 1, the only level that admits nodes without the current formats.
+
+**Tests.** `test_builds_wait_until_no_node_of_an_older_format_can_run`, and
+`TaskAssignerTest.BuildWaitsForASearchNodeOfAnEarlierRelease`, which the planner of 0.3.0 fails.
 
 **Cost.** Builds wait for the upgrade, as they do in the documented procedure.

@@ -18,13 +18,14 @@ namespace kestrel::manifest {
 using kestrel::kFeatureLevel;
 
 // The level that each change needs.
-inline constexpr std::uint32_t kTimeJumpLevel = 1;   // A jump of log time does not age keys.
-inline constexpr std::uint32_t kDeltaLevel = 1;      // Manifest updates are deltas.
-inline constexpr std::uint32_t kJoinLevel = 1;       // A routing node may repeat a child.
-inline constexpr std::uint32_t kKeyOwnerLevel = 2;   // Idempotency keys belong to an API key.
-inline constexpr std::uint32_t kImportLevel = 2;     // Reserved positions, and imported writes.
-inline constexpr std::uint32_t kVersionLevel = 2;    // Writes may have versions.
-inline constexpr std::uint32_t kPoolSizesLevel = 2;  // MemoryCapacity has PoolSizes.
+inline constexpr std::uint32_t kTimeJumpLevel = 1;     // A jump of log time does not age keys.
+inline constexpr std::uint32_t kDeltaLevel = 1;        // Manifest updates are deltas.
+inline constexpr std::uint32_t kJoinLevel = 1;         // A routing node may repeat a child.
+inline constexpr std::uint32_t kKeyOwnerLevel = 2;     // Idempotency keys belong to an API key.
+inline constexpr std::uint32_t kImportLevel = 2;       // Reserved positions, and imported writes.
+inline constexpr std::uint32_t kVersionLevel = 2;      // Writes may have versions.
+inline constexpr std::uint32_t kPoolSizesLevel = 2;    // MemoryCapacity has PoolSizes.
+inline constexpr std::uint32_t kIndexFormatLevel = 2;  // Nodes read the current index formats.
 // The log checks imported uploads, and the writes that conflict with a pending import.
 inline constexpr std::uint32_t kImportConflictLevel = 3;
 inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
@@ -35,6 +36,11 @@ inline constexpr std::uint32_t kKeyRotationLevel = 3;
 // that is behind the previous release has had a full restart, so it has no older process.
 constexpr std::uint32_t get_min_peer_level(std::uint32_t feature_level) {
   return feature_level < kPreviousFeatureLevel ? kFeatureLevel : feature_level;
+}
+
+// False while the cluster admits nodes that cannot load the index files of this release.
+constexpr bool may_build_segments(std::uint32_t feature_level) {
+  return get_min_peer_level(feature_level) >= kIndexFormatLevel;
 }
 
 // Returns kFailedPrecondition, which names the feature, if `feature_level` is below

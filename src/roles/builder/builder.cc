@@ -11,6 +11,7 @@
 
 #include "cluster/log_client/follower.h"
 #include "cluster/log_client/heartbeat_reporter.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/tasks.h"
 #include "index/common/row_costs.h"
 #include "roles/builder/result_reporter.h"
@@ -116,8 +117,11 @@ class Builder {
     std::erase_if(started_attempt_ids_, has_ended);
     for (Worker& worker : workers_) worker.is_cancelled = has_ended(worker.attempt_id);
     queued_tasks_.clear();
+    // A controller of an earlier release assigns builds regardless.
+    const bool may_build = manifest::may_build_segments(state_.manifest->feature_level());
     for (const pb::Job& job : state_.manifest->jobs()) {
       for (const pb::Task& task : job.tasks()) {
+        if (task.has_build() && !may_build) continue;
         if (task.attempt_id() != 0 && task.builder() == context_.node.name &&
             task.builder_incarnation() == reporter_.get_incarnation() &&
             !started_attempt_ids_.contains(task.attempt_id())) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/version.h"
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
@@ -77,7 +78,7 @@ std::string describe_job(const ClusterView& view, const pb::Job& job, Tier tier,
       job.kind() == pb::JOB_KIND_IMPORT ? "run `kestrel import --abort`" : "delete images");
 }
 
-// Returns an empty string unless a task of `job` waits for the upgrade of a search node.
+// Returns an empty string unless a task of `job` waits for the upgrade of a node.
 std::string describe_awaited_upgrade(const ClusterView& view, const pb::Manifest& manifest,
                                      const pb::Job& job) {
   for (const Tier tier : kTiers) {
@@ -89,7 +90,10 @@ std::string describe_awaited_upgrade(const ClusterView& view, const pb::Manifest
                          manifest::get_job_kind_name(job.kind()), job.id(), node->name());
     }
   }
-  return "";
+  if (manifest::may_build_segments(manifest.feature_level())) return "";
+  return fmt::format(
+      "{} job_id={} is blocked at feature_level={}; upgrade every node, and remove dead ones",
+      manifest::get_job_kind_name(job.kind()), job.id(), manifest.feature_level());
 }
 
 // A job of the partition, a snapshot without the handed-off rows, or a move comes first.
