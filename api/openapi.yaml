@@ -256,7 +256,8 @@ components:
       in: header
       description: >-
         Repeated within 24 hours with the same API key, it returns the first successful reply and
-        changes nothing. With another body it gets 409.
+        changes nothing. With another body it gets 409, as it does if a revoked API key saved the
+        same write with it.
       schema: {type: string, minLength: 1, maxLength: 255}
   requestBodies:
     ProductIds:

@@ -11,10 +11,12 @@ a newer upload.
 fingerprint whose API key is no longer in the manifest. The owner is recovered from the stored hash, so no format
 changes, and keys of earlier releases match too. A different write under that value is no conflict.
 
-**Rejected.** Answering 409: a client could then not complete a job of several requests with its new key.
+**First attempt.** A match returned the first reply. An independent model reviewer showed that an unrelated key's
+delisting was then acknowledged without an effect. A match now gets 409, which names the saved position. A job of
+several requests must then go on behind the saved ones, and an unrelated client must choose another value.
 
 **Open.** While the old key is still valid, the new key's request is another write, as the API promises for two
 keys. Nothing in the request tells the two cases apart. Test: `test_retry_before_the_old_key_is_revoked_applies_once`.
 
-**Test.** `test_retry_after_a_key_rotation_returns_the_first_reply`. **Cost.** The newest keys are in a B-tree instead of
+**Test.** `test_retry_after_a_key_rotation_names_the_saved_write`. **Cost.** The newest keys are in a B-tree instead of
 a hash table, and a new key is looked up twice.

@@ -11,22 +11,25 @@ from tests.integration.test_late_writes import format_request, open_connection
 from tests.integration.test_write_retries import WRITES, create_writer
 
 
-def test_retry_after_a_key_rotation_returns_the_first_reply(module_cluster):
+def test_retry_after_a_key_rotation_names_the_saved_write(module_cluster):
     gateway = module_cluster.gateway
 
     def send_writes(writer, first_key=0):
-        replies = [
+        return [
             writer.send_request(*write, {"Idempotency-Key": str(first_key + index)})
             for index, write in enumerate(WRITES)
         ]
-        return [int(reply.body["log_position"]) for reply in replies]
 
-    positions = send_writes(create_writer(gateway, "old"))
+    replies = send_writes(create_writer(gateway, "old"))
+    positions = [int(reply.body["log_position"]) for reply in replies]
     successor = create_writer(gateway, "new")
     gateway.call_endpoint("DELETE", "/v1/admin/keys/old")
-    assert send_writes(successor) == positions
+    for reply, position in zip(send_writes(successor), positions, strict=True):
+        assert reply.status == 409
+        assert f"log_position={position};" in reply.body["error"]["message"]
     # Other writes under the revoked key's values do not conflict.
-    assert min(send_writes(successor, first_key=1)) > max(positions)
+    for reply in send_writes(successor, first_key=1):
+        assert int(reply.body["log_position"]) > max(positions)
 
 
 def test_revocation_ends_a_reply_in_progress(module_cluster):

@@ -28,6 +28,16 @@ def test_retry_before_the_old_key_is_revoked_applies_once(module_cluster):
     check_promise(first == retry, f"the write has positions {first} and {retry}")
 
 
+@known_issue(reason="the log cannot tell a revoked key's successor from another client")
+def test_equal_write_of_a_revoked_key_does_not_conflict(module_cluster):
+    gateway = module_cluster.gateway
+    write = ("POST", "/v1/products/delist", {"product_ids": [4]}, {"Idempotency-Key": "delist"})
+    assert create_writer(gateway, "revoked").send_request(*write).status == 200
+    gateway.call_endpoint("DELETE", "/v1/admin/keys/revoked")
+    status = create_writer(gateway, "unrelated").send_request(*write).status
+    check_promise(status != 409, "another key's write got status=409")
+
+
 @known_issue(reason="the log compares the parsed writes, not the bodies")
 def test_other_body_with_the_same_effect_conflicts(module_cluster):
     gateway = module_cluster.gateway

@@ -17,9 +17,6 @@ struct WriteSummary {
 
 void send_rejection(const Call& call, bool is_replacement, const pb::AppendResponse& response) {
   switch (response.outcome()) {
-    case pb::APPEND_OUTCOME_KEY_CONFLICT:
-      return call.send_error(409, "conflict",
-                             "Idempotency-Key was already used with another request");
     case pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE: {
       const std::string item_path =
           is_replacement ? "" : fmt::format("images[{}].", response.item_index());
@@ -28,6 +25,7 @@ void send_rejection(const Call& call, bool is_replacement, const pb::AppendRespo
           fmt::format("{}merchant_id: {}; set one with POST /v1/merchants/visibility", item_path,
                       response.message()));
     }
+    case pb::APPEND_OUTCOME_KEY_CONFLICT:
     case pb::APPEND_OUTCOME_UPGRADE_PENDING:
     case pb::APPEND_OUTCOME_IMPORT_PENDING:
       return call.send_error(409, "conflict", response.message());

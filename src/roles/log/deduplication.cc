@@ -34,7 +34,7 @@ pb::AppendResponse make_response(const pb::AppendIdentity& identity, const Accep
   pb::AppendResponse response;
   if (write.fingerprint != identity.fingerprint()) {
     response.set_outcome(pb::APPEND_OUTCOME_KEY_CONFLICT);
-    response.set_message("the idempotency key was used with a different request");
+    response.set_message("Idempotency-Key was already used with another request");
     return response;
   }
   response.set_outcome(pb::APPEND_OUTCOME_ACCEPTED);

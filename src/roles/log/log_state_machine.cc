@@ -131,7 +131,14 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
   if (const auto* response = requests_.find_response(identity)) return *response;
   if (identity.key_hash().empty()) return std::nullopt;
   if (auto response = keys_.find_response(identity)) return response;
-  return keys_.find_revoked_response(identity, *state_.manifest);
+  const auto revoked = keys_.find_revoked_response(identity, *state_.manifest);
+  if (!revoked) return std::nullopt;
+  // A retry must not apply again, and another client's write must not succeed without an effect.
+  return make_rejection(
+      pb::APPEND_OUTCOME_KEY_CONFLICT,
+      fmt::format("a revoked API key saved this write with this Idempotency-Key, at "
+                  "log_position={}; use another Idempotency-Key to apply it again",
+                  revoked->last_position()));
 }
 
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
