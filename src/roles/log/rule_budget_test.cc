@@ -61,5 +61,13 @@ TEST_F(RuleBudgetTest, KnownIssueChangeThatRemovesMoreThanItAddsIsRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "the visibility rules would need");
 }
 
+TEST_F(RuleBudgetTest, KnownIssueSmallWritesExceedTheFreeMemory) {
+  const auto rules = visibility::RuleSet().apply_changes(make_approvals(1, 1'400'000));
+  ASSERT_GT(rules->estimate_memory_bytes(), 40'000'000);
+  rules_.set_applied_rules(rules, 5);
+  const bool is_admitted = reserve_approvals(2, 1000).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
+}
+
 }  // namespace
 }  // namespace kestrel::log
