@@ -13,6 +13,7 @@ nodes ran to its end. That scan knows only the bound of the whole result, which 
 It also skips the walk once interrupted passes have cost a quarter of that scan. The second part alone left 381 ms.
 
 **Measured** in one process on a loaded machine, with 500,000 such rows: 181 ms with only the second part, and 53 ms with both.
+The tester's script then measured 344 ms on overloaded cores, and 4 of its 10 answers were still partial.
 
 **Test.** `SearchTest.CapOverManyClusteredMerchantsCostsAboutOneScan`.
 

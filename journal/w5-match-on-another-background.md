@@ -73,7 +73,8 @@ and 37,492 on `reference`, and 28,048 and 249,328 on `dense-225m`.
 The allowance follows the cheapest fifth of the searches, so ordinary ones without a match began to exceed it. In one run
 of the mixed peak (4M images, 1,500 searches/s, a loaded machine), 2% of them and 20% of the restricted buyers' ended
 partial. The hot work after the ordinary walk now counts an eighth, except for a far query
-(`GraphSearchTest.QueryWithoutAMatchStaysFarWithinTheAllowance`).
+(`GraphSearchTest.QueryWithoutAMatchStaysFarWithinTheAllowance`). A second run had 2% and 3%, on cores so overloaded that
+every class had late answers. Neither run shows that the peak's 99.9% of complete answers still holds.
 
 ## Failed attempts
 

@@ -72,8 +72,8 @@ TEST_F(RegionScanTest, DeletedRowsDoNotEndTheScan) {
 using MerchantSearchTest = HotIndexFixture;
 
 TEST_F(MerchantSearchTest, RegionScanFindsTheGarmentOnAnotherBackground) {
-  data_ = dataset::make_background_dataset(kRowCount, 150, 0.6);
-  for (ImageRow& row : std::span(data_.rows).first(kOldRowCount)) row.merchant_id = kMerchantId;
+  data_ = dataset::make_background_dataset(kRowCount, 400, 0.6);
+  for (ImageRow& row : std::span(data_.rows).first(13'000)) row.merchant_id = kMerchantId;
   ASSERT_OK(index_->append_rows(data_.rows));
   index_->link_pending_rows(0);
   const auto search = [&](const Vector& vector, float) {
