@@ -32,6 +32,7 @@ bool decode_log_segment(std::string_view script) {
     raft::wire::Entry entry;
     entry.set_index(index);
     entry.set_term(1 + index / 10);
+    if (index % 10 == 0) entry.set_previous_term(entry.term() - 1);
     entry.set_command(make_entry_command(index));
     replica::append_frame({"KLOG"}, {index, entry.SerializeAsString()}, bytes);
   }
