@@ -1,4 +1,5 @@
 // The replica's files under failed reads and syncs, and under a crash at each step of a change.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/log/replica/storage.h"
@@ -107,6 +108,16 @@ TEST_F(StorageDurabilityTest, FullDiskStoresEntriesInTheReserveFile) {
   const LoadedState loaded = restart_machine();
   EXPECT_TRUE(loaded.is_complete());
   EXPECT_EQ(loaded.state.summary.last_index(), 29);
+}
+
+TEST_F(StorageDurabilityTest, KnownIssueRestartFreesTheReserveThatIsInUse) {
+  disk_.load_image({{"reserve", std::string(2000, '\0')}});
+  restart_process();
+  disk_.is_full = true;
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 1)}));
+  restart_process();
+  const bool is_stored = storage_->write_batch({1, 0, make_entries(2, 2)}).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
 }
 
 TEST_F(StorageDurabilityTest, ReadErrorsFailTheStartAndChangeNoFile) {

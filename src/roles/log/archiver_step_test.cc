@@ -1,5 +1,6 @@
 // Runs the archiver step by step on a scripted replica.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "base/version.h"
@@ -170,6 +171,14 @@ TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
   force_recovery();
   log.status.first_index = log.status.applied_index + 1;
   EXPECT_EQ(log.read_image_id(20).status().code(), StatusCode::kDataLoss);
+}
+
+TEST(RecordIndexTest, KnownIssueLostRecordWithoutATermMatchesOneOfEqualTime) {
+  RecordIndex index;
+  index.add_entry({1, 1000, "command"}, {},
+                  std::array{make_record(make_delete_write(1), {}, 1000)});
+  const bool is_served = index.matches_record(make_record(make_delete_write(2), {}, 1000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
 
 TEST_F(ArchiverStepTest, OnlyTheRecoveredLogReplacesChunks) {

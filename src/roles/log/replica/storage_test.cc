@@ -1,5 +1,6 @@
 #include "roles/log/replica/storage.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -113,6 +114,28 @@ TEST_F(StorageTest, EntryWithoutAPayloadNeedNotBeginATerm) {
   entry->clear_command();
   ASSERT_OK(storage_->write_batch({1, 0, {make_entries(1, 1, 1)[0], entry}}));
   EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, 2}));
+}
+
+// Releases before 0.4.0 did not store that entry 4 follows term 2.
+TEST_F(StorageTest, KnownIssueStaleEntriesBeforeATermOfAnEarlierReleaseAreAccepted) {
+  raft::Entries entries = make_entries(1, 3, 1);
+  auto entry = std::make_shared<raft::wire::Entry>(*make_entries(4, 4, 3)[0]);
+  entry->clear_command();
+  ASSERT_OK(storage_->write_batch({1, 0, entries}));
+  const std::string stale_bytes = read_file(get_segment_path(1)).value();
+  entries = make_entries(3, 3, 2);
+  entries.push_back(entry);
+  ASSERT_OK(storage_->write_batch({3, 0, entries}));
+  ASSERT_OK(File::open(get_segment_path(1), O_WRONLY)->write_at(0, stale_bytes));
+  const bool has_gap = reopen_storage().value().gap.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+}
+
+TEST_F(StorageTest, KnownIssueEntryNextToADamagedAbandonedOneIsNotRepaired) {
+  write_three_segments();
+  for (const int ordinal : {1, 2}) flip_file_byte(get_segment_path(6), ordinal * kFrameBytes + 50);
+  const bool is_repaired = storage_->get_segments().overwrite_entries(make_entries(8, 10, 1)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
 }
 
 TEST_F(StorageTest, InteriorCorruptionIsReportedAndNotTruncated) {
