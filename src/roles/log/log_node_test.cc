@@ -209,6 +209,8 @@ TEST_F(LogNodeTest, RetriesDoNotWaitBehindABacklog) {
     status.set_name("hot-0");
     status.set_role("hot");
     status.add_segments()->set_is_ready(true);
+    status.mutable_segments(0)->set_segment_id(
+        manifest::make_initial_manifest().hot().partitions(0).segments(0).id());
     do {
       status.set_applied_position(status.applied_position() + 1);
       (*status.mutable_metrics())["unlinked_rows"] = is_node_full ? 1e6 : 0;
