@@ -13,7 +13,10 @@ missing, and either a partition has no ready replica or a node started in the la
 the configured ones. That ends 15 minutes after the last change. A handoff by memory also takes a bounded step, after
 which the excess is measured again.
 
-**Not changed.** One node that exceeds `controller.node_timeout_s` while every partition is served is a real loss of
+**Failed attempt.** A second tester paused half of the nodes. The repair served every partition at once, which ended
+the outage. Several missing nodes, a quarter of all or more, now count as an outage too (`OutageOfHalfOfTheHotNodes...`).
+
+**Open** (`KnownIssueRebootOfOneHotNode...`). One node that exceeds `controller.node_timeout_s` while every partition is served is a real loss of
 memory, and can start a handoff. Keeping the capacity would let uploads overfill the survivors.
 
 **Tests.** `BlockedJobTest.OutageOfTheHotTier...` and `GradualStartAfterARestore...`, which the planner of 0.3.0 fails;

@@ -19,6 +19,8 @@ The status was mostly healthy.
 - The 15-minute rule for stalled loads now also covers staged segments.
 
 **Failed attempt.** With only the gateways' report, `node replace` of a small cluster still finished before it came.
+Excluding an idle builder with a store error kept that error from being cleared, as a second tester showed. The 10 s
+now count only while the builder has a task.
 
 **Twins.** Log replicas and gateways use the same probe, so the status shows them too.
 

@@ -1,5 +1,6 @@
 // Every job must finish once the live rows fit the running nodes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -118,6 +119,29 @@ TEST_F(BlockedJobTest, OutageOfTheHotTierStartsNoHandoffAndRefusesNoUpload) {
   EXPECT_EQ(current.watermark(), 0);
 }
 
+TEST_F(BlockedJobTest, OutageOfHalfOfTheHotNodesStartsNoHandoff) {
+  for (int index = 0; index < 8; ++index) hot_node_names.push_back(fmt::format("hot-{}", index));
+  start_cluster(8);
+  fill_hot_tier(0.45);
+  for (const bool is_silent : {true, false}) {
+    for (int index = 0; index < 4; ++index) get_node(kHot, index).is_silent = is_silent;
+    run_for_seconds(600);
+  }
+  EXPECT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
+  EXPECT_EQ(current.watermark(), 0);
+}
+
+TEST_F(BlockedJobTest, KnownIssueRebootOfOneHotNodeOfAFullTierStartsNoHandoff) {
+  start_cluster(5);
+  fill_hot_tier(0.75);
+  for (const bool is_silent : {true, false}) {
+    get_node(kHot, 0).is_silent = is_silent;
+    run_for_seconds(120);
+  }
+  ASSERT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(current.watermark(), 0), "watermark");
+}
+
 TEST_F(BlockedJobTest, GradualStartAfterARestoreStartsNoHandoff) {
   start_cluster(8);
   fill_hot_tier(0.6);
@@ -141,6 +165,7 @@ TEST_F(BlockedJobTest, PermanentLossOfMostHotNodesEndsInAHandoff) {
   start_cluster(6);
   fill_hot_tier(0.5);
   for (int index = 2; index < 6; ++index) get_node(kHot, index).is_silent = true;
+  run_for_seconds(1000);
   EXPECT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
   EXPECT_GT(current.watermark(), 0);
 }

@@ -46,12 +46,15 @@ bool OutageDetector::detect_hot_outage(const ClusterView& view, const pb::Manife
   if (!std::ranges::includes(live_names_, names)) start_time_ms_ = now_ms;
   if (names != live_names_) change_time_ms_ = now_ms;
   live_names_ = std::move(names);
-  if (now_ms >= change_time_ms_ + kMaxLoadTimeoutMs ||
-      std::ranges::includes(live_names_, list_expected_names(manifest, configured_names))) {
+  const std::set<std::string> expected_names = list_expected_names(manifest, configured_names);
+  const std::size_t missing_count = std::ranges::count_if(
+      expected_names, [&](const std::string& name) { return !live_names_.contains(name); });
+  if (now_ms >= change_time_ms_ + kMaxLoadTimeoutMs || missing_count == 0) {
     start_time_ms_ = -kNextStartTimeoutMs;
     return false;
   }
-  return now_ms < start_time_ms_ + kNextStartTimeoutMs ||
+  return (missing_count > 1 && 4 * missing_count >= expected_names.size()) ||
+         now_ms < start_time_ms_ + kNextStartTimeoutMs ||
          !std::ranges::all_of(manifest.hot().partitions(),
                               [&](const auto& partition) { return is_served(view, partition); });
 }

@@ -48,6 +48,14 @@ bool is_builder_silent(const ClusterView& view, const pb::Task& task) {
          view.is_node_dead(task.builder());
 }
 
+bool has_attempt(const pb::Manifest& manifest, const std::string& builder_name) {
+  return std::ranges::any_of(manifest.jobs(), [&](const pb::Job& job) {
+    return std::ranges::any_of(job.tasks(), [&](const pb::Task& task) {
+      return task.attempt_id() != 0 && task.builder() == builder_name;
+    });
+  });
+}
+
 BuilderQueue* select_builder(BuilderQueues& queues, const pb::Job& job, const pb::Task& task) {
   const auto get_limit_rows = [&](const BuilderQueue& queue) {
     return get_builder_limit_rows(*queue.status, manifest::get_tier(task.build()));
@@ -74,7 +82,7 @@ BuilderQueue* select_builder(BuilderQueues& queues, const pb::Job& job, const pb
   std::erase_if(candidates, [&](const auto* queue) { return !queue->has_capacity_for(job, task); });
   if (candidates.empty()) return nullptr;
   return *std::ranges::min_element(candidates, {}, [](const BuilderQueue* queue) {
-    return std::pair(queue->row_count, queue->task_count);
+    return std::tuple(queue->row_count, queue->task_count, !queue->status->store_error().empty());
   });
 }
 
@@ -127,7 +135,8 @@ std::vector<const pb::NodeStatus*> TaskAssigner::list_usable_builders(
   const auto can_use_store = [](const pb::NodeStatus* node) { return node->store_error().empty(); };
   if (std::ranges::none_of(builders, can_use_store)) return builders;
   for (const auto* node : view.nodes.list_nodes("builder", kBuilderTimeoutMs)) {
-    if (can_use_store(node)) continue;
+    // An idle builder gets another task, because only a successful operation clears its error.
+    if (can_use_store(node) || !has_attempt(manifest, node->name())) continue;
     store_error_times_ms_.insert(
         *error_times_ms.try_emplace(node->name(), view.nodes.get_observed_time_ms()).first);
   }

@@ -26,6 +26,16 @@ TEST_F(TaskAssignerTest, BuilderWithoutTheStoreLosesItsTaskOnlyToOneWithIt) {
   EXPECT_EQ(current.watermark(), 500);
 }
 
+TEST_F(TaskAssignerTest, IdleBuilderWithAnEarlierStoreErrorGetsATask) {
+  nodes["builder-0"].status.set_store_error("timeout");
+  start_with_rows(150'000);
+  edit_manifest(manifest::request_rebuild);
+  run_for_seconds(0.5);
+  ASSERT_GT(current.jobs_size(), 1);
+  EXPECT_EQ(current.jobs(0).tasks(0).builder(), "builder-1");
+  EXPECT_EQ(current.jobs(1).tasks(0).builder(), "builder-0");
+}
+
 TEST_F(TaskAssignerTest, BuildWaitsForASearchNodeOfAnEarlierRelease) {
   start_with_rows(1000);
   nodes["hot-1"].status.set_feature_level(kPreviousFeatureLevel);
