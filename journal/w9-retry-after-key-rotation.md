@@ -20,3 +20,6 @@ keys. Nothing in the request tells the two cases apart. Test: `test_retry_before
 
 **Test.** `test_retry_after_a_key_rotation_names_the_saved_write`. **Cost.** The newest keys are in a B-tree instead of
 a hash table, and a new key is looked up twice.
+
+**Simulation.** The cluster simulation used padded numbers as key hashes. All had the same first half, so this
+fix took them for one key of several owners, and almost no write applied. It now hashes keys as the client does.

@@ -1,5 +1,6 @@
 #include "simulation/simulated_node.h"
 
+#include "base/secrets.h"
 #include "base/version.h"
 #include "cluster/manifest/update.h"
 #include "roles/log/log_state_machine.h"
@@ -42,7 +43,7 @@ void SimulatedCluster::append_write(const pb::Write& write, std::uint64_t key,
   identity.set_request_id(fmt::format("{:016x}", scheduler.draw_bits()));
   identity.set_deadline_ms(scheduler.get_true_wall_time_ms() + 5000);
   identity.set_deadline_entry_index(UINT64_MAX);
-  if (key != 0) identity.set_key_hash(fmt::format("{:016x}", key));
+  if (key != 0) identity.set_key_hash(compute_sha256(std::to_string(key)).substr(0, 16));
   send_to_leaders([this, bytes = command.SerializeAsString(), done = std::move(done)](int index) {
     log.propose_command(index, bytes, [done](const Result<std::string>& result) {
       pb::AppendResponse response;
