@@ -159,6 +159,7 @@ another broken promise, and U a suspicion.
 - [w10-client-reports](w10-client-reports.md): The client's reports were untrue
 - [w11-own-image-beyond-boundary](w11-own-image-beyond-boundary.md): An image near a partition boundary was not found by its own ID
 - [w12-calibration-of-delisted-rows](w12-calibration-of-delisted-rows.md): An index of delisted products kept a low recall after their relisting
+- [w13-best-match-in-each-class](w13-best-match-in-each-class.md): The best match was missing too often in some classes
 - [w14-capped-search-is-short](w14-capped-search-is-short.md): a capped search was short under a covered range
 - [w15-watermark-splits-replacement](w15-watermark-splits-replacement.md): a handoff split a product's replacement while its record was unreadable
 - [w16-console-rounds-version](w16-console-rounds-version.md): The console rounded a version
@@ -171,9 +172,11 @@ another broken promise, and U a suspicion.
 - [s3-one-client-stalls-others](s3-one-client-stalls-others.md): one client stalled all others
 - [s4-revocation-delays](s4-revocation-delays.md): a key delayed or outlived its revocation
 - [s5-replies-reveal-hidden-images](s5-replies-reveal-hidden-images.md): replies revealed hidden images
+- [h1-blocked-jobs](h1-blocked-jobs.md): A job that cannot commit waits forever
 - [h2-deleted-rows-block-builds](h2-deleted-rows-block-builds.md): Deleted rows counted against a build's memory
 - [h3-large-record-on-slow-link](h3-large-record-on-slow-link.md): one large write stopped every node on a slow link
 - [h4-log-stops-with-intact-majority](h4-log-stops-with-intact-majority.md): the log stopped although a majority was intact
+- [h5-stalled-nodes-send-heartbeats](h5-stalled-nodes-send-heartbeats.md): A stuck or unreachable node still sends heartbeats
 - [h6-log-replica-address](h6-log-replica-address.md): a log replica that was added again at another address never joined
 - [h6-outdated-host-addresses](h6-outdated-host-addresses.md): connections kept wrong or silent addresses
 - [h6-stalled-store-connection](h6-stalled-store-connection.md): retries reused a stalled HTTP/2 connection to the store
@@ -182,29 +185,40 @@ another broken promise, and U a suspicion.
 - [h8-log-and-archive-repair](h8-log-and-archive-repair.md): damage in the log and its archive was not repaired from an intact copy
 - [h8-store-damage-not-repaired](h8-store-damage-not-repaired.md): damaged store files with an intact copy stopped handoffs and backups
 - [h9-gateway-and-rule-memory](h9-gateway-and-rule-memory.md): reset writes and accumulated rules exceeded memory limits
+- [h9-search-node-memory](h9-search-node-memory.md): lists, toggles and rule replacements took search nodes beyond their memory
+- [h9-small-rule-writes](h9-small-rule-writes.md): Many small rule writes exceed a node's memory (open)
 - [h10-wrong-clock-stops-handoffs](h10-wrong-clock-stops-handoffs.md): one wrong clock stopped all handoffs
 - [h11-feed-holds-up-removals](h11-feed-holds-up-removals.md): The feed example held up removals
 - [h12-log-waits-for-operator](h12-log-waits-for-operator.md): the log waited for an operator although a majority ran
 - [h13-refused-start-crashes](h13-refused-start-crashes.md): a node that refused to start then crashed
 - [h14-writes-without-effect](h14-writes-without-effect.md): stale and rejected writes were never trimmed
 - [h15-restore-fills-trimmed-log](h15-restore-fills-trimmed-log.md): the backup of a trimmed log did not fit the same disks
+- [h16-restore-on-smaller-nodes](h16-restore-on-smaller-nodes.md): A backup that is restored on smaller nodes never serves
 - [b1-log-disk-reserve](b1-log-disk-reserve.md): the log's disk space for removals was not protected
 - [b1-removals-behind-other-writes](b1-removals-behind-other-writes.md): bulk edits and relistings excluded removals
 - [b2-corrupt-chunk-status](b2-corrupt-chunk-status.md): a corrupt archive chunk was reported late, and for too long
 - [b2-log-replica-without-vote](b2-log-replica-without-vote.md): the status was healthy although a log replica had lost its vote
+- [b2-store-problems-in-status](b2-store-problems-in-status.md): the status was healthy with missing files or failing store writes
 - [b3-slow-cold-tier-refuses-search](b3-slow-cold-tier-refuses-search.md): a slow cold tier turned long searches into refusals
+- [b4-capped-and-stopped-searches](b4-capped-and-stopped-searches.md): A capped search timed out on an idle cluster, and a stopped search omitted its own vector
 - [b5-node-commands-race](b5-node-commands-race.md): node commands removed the last gateway and lost concurrent changes
+- [b6-new-files-before-upgrade-ends](b6-new-files-before-upgrade-ends.md): Old hot nodes stop serving before the feature level rises
+- [b7-deleted-uploads-fill-hot-limit](b7-deleted-uploads-fill-hot-limit.md): Deleted uploads send a recent import to the cold tier
 - [b7-import-environment](b7-import-environment.md): The import failed on valid input, and ignored the controller's settings
 - [b7-sharded-export-ignores-rebuild](b7-sharded-export-ignores-rebuild.md): a sharded export failed after the advised rebuild
 - [b8-commands-and-the-store](b8-commands-and-the-store.md): commands failed on store outages and left unusable files
 - [b9-client-sets-and-large-rules](b9-client-sets-and-large-rules.md): The client could not repeat a job with a set, or send long rule lists
+- [b10-bytes-per-image](b10-bytes-per-image.md): Bytes per image exceeded the documented bound
 - [b11-api-deviations](b11-api-deviations.md): small deviations of the API
 - [b13-late-refusals](b13-late-refusals.md): an overloaded gateway answered later than `timeout_ms`
 - [b14-hot-delay-changes-answer](b14-hot-delay-changes-answer.md): a delay of the hot nodes changed complete answers
+- [b15-outage-hands-off-recent-images](b15-outage-hands-off-recent-images.md): A transient drop of the hot capacity hands off recent images
 - [b17-lagging-replica-blocks-writes](b17-lagging-replica-blocks-writes.md): one lagging replica stopped all writes after a snapshot
+- [b18-shrinking-rule-change-is-refused](b18-shrinking-rule-change-is-refused.md): A change that shrinks the rules can get 507 (open)
 - [u-idempotency-table-size](u-idempotency-table-size.md): the idempotency table had no bound for removals
 - [u-interrupted-certificate-rotation](u-interrupted-certificate-rotation.md): a power loss during `rotate-certificate` left a mismatched pair
 - [u-moving-a-store](u-moving-a-store.md): moving a store by copying it
+- [u-planner-overfills-disk](u-planner-overfills-disk.md): The planner overfills a disk with some ID sequences
 - [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery
 - [u-relistings-starve-deletes](u-relistings-starve-deletes.md): small relistings starved larger deletes
 - [u-repeated-shuffle-routes-rows-differently](u-repeated-shuffle-routes-rows-differently.md): a repeated shuffle could lose or duplicate recovered rows
