@@ -21,3 +21,8 @@ without a bound beside one dead replica.
 
 **Cost.** While a log replica is down, the store keeps the files that existed when it stopped, and
 once more those at a later election of the log's leader or of a controller.
+
+**Open.** The tester's script still shows the growth: twelve rebuilds kept twelve times the bytes. By reading,
+the controller calls `observe_log_replicas` on every poll, and the first poll after a write sees running
+replicas whose heartbeats are merely late. It should observe once, after they have reported. That was not
+tried. Test: `test_builds_after_the_death_of_a_log_replica_are_collected`.
