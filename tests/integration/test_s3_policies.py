@@ -107,6 +107,15 @@ def test_restore_works_with_the_operator_and_log_policies(cluster, minio, settin
         assert restored.gateway.count_images() == (100, 100)
 
 
+def test_backup_location_works_with_the_backup_policy(cluster, minio, tmp_path):
+    fill_tiers(cluster, IMAGES[:100], IMAGES[100:200])
+    key_path = tmp_path / "backup.key"
+    key_path.write_text(create_credentials(minio, read_statements("backup")))
+    url = f"{minio.get_settings()['store.url']}/monday"
+    cluster.run_cli("backup", "--output", url, "--credentials-file", key_path)
+    assert "monday/backup" in minio.list_keys()
+
+
 def test_search_nodes_stay_healthy_with_read_only_access(start_cluster, minio, settings, tmp_path):
     for role in ("hot", "cold"):
         statements = [s for s in read_statements(role) if "s3:PutObject" not in s["Action"]]
