@@ -35,7 +35,9 @@ struct AppendOptions {
   // The user's key, which the log remembers for 24 hours after an accepted write. Leave it empty
   // if there is none: the client's own retries are deduplicated regardless.
   std::string idempotency_key = {};
-  std::uint64_t key_owner = 0;  // See pb::AppendIdentity.
+  // See pb::AppendIdentity for these two.
+  std::uint64_t key_owner = 0;
+  std::uint64_t request_fingerprint = 0;
   // The log does not accept the write after this time, whatever any wall clock says.
   Deadline deadline = make_deadline(std::chrono::seconds(10));
   // Runs on the client's thread before the write is sent, and again after the log has found it

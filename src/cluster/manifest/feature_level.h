@@ -31,6 +31,10 @@ inline constexpr std::uint32_t kImportConflictLevel = 3;
 inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
 // A retry finds the write of a revoked API key.
 inline constexpr std::uint32_t kKeyRotationLevel = 3;
+// Every removal may have a version, and applies even if the version table is full.
+inline constexpr std::uint32_t kRemovalVersionLevel = 3;
+// An idempotency key is stored with AppendIdentity.request_fingerprint.
+inline constexpr std::uint32_t kRequestFingerprintLevel = 3;
 
 // The lowest level of the peers of a process that has seen the log at `feature_level`. A cluster
 // that is behind the previous release has had a full restart, so it has no older process.
