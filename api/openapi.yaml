@@ -282,7 +282,7 @@ components:
     WriteIds: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
     CategoryId: {type: integer, minimum: 0, maximum: 65535}
     FilterIds: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
-    BuyerIds: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    BuyerIds: {type: array, maxItems: 1000000, items: {$ref: "#/components/schemas/Id"}}
     Region: {type: string, minLength: 1, maxLength: 32, pattern: "^[!-~]([ -~]*[!-~])?$"}
     Regions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Region"}}
     Time: {type: string, format: date-time}

@@ -210,6 +210,7 @@ another broken promise, and U a suspicion.
 - [b9-client-sets-and-large-rules](b9-client-sets-and-large-rules.md): The client could not repeat a job with a set, or send long rule lists
 - [b10-bytes-per-image](b10-bytes-per-image.md): Bytes per image exceeded the documented bound
 - [b11-api-deviations](b11-api-deviations.md): small deviations of the API
+- [b12-documents-disagree](b12-documents-disagree.md): the documents disagreed
 - [b13-late-refusals](b13-late-refusals.md): an overloaded gateway answered later than `timeout_ms`
 - [b14-hot-delay-changes-answer](b14-hot-delay-changes-answer.md): a delay of the hot nodes changed complete answers
 - [b15-outage-hands-off-recent-images](b15-outage-hands-off-recent-images.md): A transient drop of the hot capacity hands off recent images

@@ -29,4 +29,11 @@ write. Log replicas copy each upload's image IDs into a window of 256 KiB. The c
 
 **First attempt.** `--overwrite` skipped a row that it had saved within 24 hours, even if a client had deleted
 it since. Also found: earlier releases did not mark their imported uploads, so these count as clients' writes
-and are replaced only with `--overwrite`. The log holds nothing that could tell them apart.
+and are replaced only with `--overwrite`.
+
+**Why that remainder has no fix.** Take two clusters of 0.3.0. In one, `--as-uploads` loads a row. In the other, a
+client uploads the same row at the same time. `make_upload` and the gateway fill the same fields of `Write`, and a
+record holds no identity of its sender, so both logs and archives have the same records. Only the idempotency table
+differs: it holds a hash of a key that depends on the earlier files, for 25 hours. A later import must replace
+the row in the first cluster and keep it in the second, and cannot tell which one it runs in. It keeps the row,
+because that loses nothing, and prints the count.

@@ -134,7 +134,9 @@ class ClusterSimulation {
     cluster_.append_write(write, key, [this, key](const pb::AppendResponse& response) {
       if (response.outcome() == pb::APPEND_OUTCOME_EXPIRED) return;
       decided_keys_.insert(key);
-      if (response.outcome() != pb::APPEND_OUTCOME_ACCEPTED) return;
+      const bool is_accepted = response.outcome() == pb::APPEND_OUTCOME_ACCEPTED;
+      ++scheduler_.counters[is_accepted ? "accepted_writes" : "rejected_writes"];
+      if (!is_accepted) return;
       cluster_.history.add_acknowledgement(response.last_position(), scheduler_.get_time_ms());
     });
   }

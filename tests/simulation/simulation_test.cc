@@ -25,5 +25,12 @@ TEST(SimulationTest, ClusterRunDependsOnlyOnSeed) {
   EXPECT_EQ(simulate_cluster(1), expected);
 }
 
+// The other properties hold trivially in a cluster that rejects its writes.
+TEST(SimulationTest, ClusterAcceptsMostWrites) {
+  Counters counters = simulate_cluster(1);
+  EXPECT_GT(counters["accepted_writes"], 100);
+  EXPECT_GT(counters["accepted_writes"], counters["rejected_writes"]);
+}
+
 }  // namespace
 }  // namespace kestrel::simulation
