@@ -22,7 +22,9 @@ without a bound beside one dead replica.
 **Cost.** While a log replica is down, the store keeps the files that existed when it stopped, and
 once more those at a later election of the log's leader or of a controller.
 
-**Open.** The tester's script still shows the growth: twelve rebuilds kept twelve times the bytes. By reading,
-the controller calls `observe_log_replicas` on every poll, and the first poll after a write sees running
-replicas whose heartbeats are merely late. It should observe once, after they have reported. That was not
-tried. Test: `test_builds_after_the_death_of_a_log_replica_are_collected`.
+**A second regression.** The store still grew while writes continued. One bound served all replicas, and it
+rose whenever a running replica's heartbeat was behind the newest position, which it always is under writes.
+The rule is now stated for each replica and build: a build stays while a replica may know it, but has not
+reported the position at which it was first seen to be unneeded. That needs no wait for heartbeats, and also
+covers a running replica that always lags. Tests: `LaggingLogReplicaTest` and
+`test_builds_after_the_death_of_a_log_replica_are_collected`.

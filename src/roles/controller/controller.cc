@@ -205,14 +205,10 @@ class Controller {
     const Clock::duration delay = convert_seconds(context_.node.settings.controller_gc_delay_s);
     GarbageCollector collector(*context_.store, delay);
     const auto read_manifest = [&]() -> Result<pb::Manifest> {
+      ASSIGN_OR_RETURN(const auto cluster, client_.get_cluster_status(make_deadline(5s)));
       ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(10s)));
-      // A current log replica reports the position with its next heartbeat.
-      for (const Deadline deadline = make_deadline(2s);; std::this_thread::sleep_for(200ms)) {
-        ASSIGN_OR_RETURN(const auto cluster, client_.get_cluster_status(make_deadline(5s)));
-        const bool are_all_current = collector.observe_log_replicas(
-            cluster, latest.commit_position(), latest.manifest().last_id());
-        if (are_all_current || Clock::now() >= deadline) break;
-      }
+      collector.observe_log_replicas(cluster, latest.commit_position(),
+                                     latest.manifest().last_id());
       return std::move(*latest.mutable_manifest());
     };
     while (true) {

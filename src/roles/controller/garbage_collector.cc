@@ -7,27 +7,33 @@
 
 namespace kestrel::controller {
 
-bool GarbageCollector::observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
+void GarbageCollector::observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
                                             std::uint64_t last_id) {
-  std::map<std::string, LogPosition> positions;
-  bool is_any_running = false;
+  std::map<std::string, LogReplica> replicas;
   for (const pb::LogMember& member : cluster.members()) {
     if (!member.is_voter() && !member.is_demoted()) continue;
     const auto found = std::ranges::find(cluster.nodes(), member.name(), &pb::NodeStatus::name);
     const pb::NodeStatus& node =
         found == cluster.nodes().end() ? pb::NodeStatus::default_instance() : *found;
-    if (node.applied_position() >= position) continue;
-    positions[member.name()] = node.applied_position();
-    is_any_running |= !summary::is_node_silent(node);
+    const LogReplica current{node.applied_position(), summary::is_node_silent(node), last_id};
+    const LogReplica& previous = log_replicas_[member.name()];
+    const bool has_stayed_down = previous.is_silent && current.is_silent &&
+                                 previous.reported_position == current.reported_position;
+    replicas[member.name()] = has_stayed_down ? previous : current;
   }
-  if (positions.empty()) {
-    last_retained_id_ = 0;
-  } else if (is_any_running || positions != lagging_positions_) {
-    // Otherwise they have stayed down since the previous call, and know no later build.
-    last_retained_id_ = last_id;
-  }
-  lagging_positions_ = std::move(positions);
-  return lagging_positions_.empty();
+  log_replicas_ = std::move(replicas);
+  manifest_position_ = position;
+  // A forced recovery can lower the position.
+  for (auto& [build_id, release] : releases_)
+    release.position = std::min(release.position, position);
+}
+
+bool GarbageCollector::is_needed_by_log_replica(std::uint64_t build_id,
+                                                const Release& release) const {
+  return std::ranges::any_of(log_replicas_, [&](const auto& entry) {
+    const LogReplica& replica = entry.second;
+    return build_id <= replica.last_known_id && replica.reported_position < release.position;
+  });
 }
 
 Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
@@ -36,18 +42,19 @@ Status GarbageCollector::collect_garbage(const ManifestReader& read_manifest,
   // Read after the listing, so that its history is the one that wrote the listed objects.
   ASSIGN_OR_RETURN(const pb::Manifest manifest, read_manifest());
   const std::set<std::uint64_t> needed_ids = manifest::list_needed_build_ids(manifest);
-  std::map<std::uint64_t, Clock::time_point> release_times;
+  std::map<std::uint64_t, Release> releases;
   std::vector<std::string> expired_keys;
   for (const store::ObjectInfo& object : objects) {
     const std::optional<std::uint64_t> build_id = manifest::parse_build_id(object.key);
     // An ID above last_id was allocated by a later manifest.
     if (!build_id || *build_id > manifest.last_id() || needed_ids.contains(*build_id)) continue;
-    const auto release = release_times_.emplace(*build_id, now).first;
-    release_times.insert(*release);
-    if (now - release->second >= delay_ && *build_id > last_retained_id_)
+    const Release& release =
+        releases_.try_emplace(*build_id, Release{now, manifest_position_}).first->second;
+    releases.emplace(*build_id, release);
+    if (now - release.time >= delay_ && !is_needed_by_log_replica(*build_id, release))
       expired_keys.push_back(object.key);
   }
-  release_times_ = std::move(release_times);
+  releases_ = std::move(releases);
   // The store reports the outcome of its last delete in the node's status.
   std::stable_partition(expired_keys.begin(), expired_keys.end(),
                         [&](const auto& key) { return key != failed_key_; });

@@ -26,21 +26,33 @@ class GarbageCollector {
   std::uint64_t get_deleted_count() const { return deleted_count_; }
 
   // A forced recovery may return to the manifest of any log replica, whose files must then exist.
+  // A build is therefore kept while a replica may know it, but has not applied its release.
   // Call this with the `position` and `last_id` of each manifest that collect_garbage reads.
-  // Returns false if a replica lacks it. The builds that such a replica may know are then kept.
-  bool observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
+  // `cluster` must be read before that manifest, so that a silent replica knows no later one.
+  void observe_log_replicas(const pb::ClusterStatus& cluster, LogPosition position,
                             std::uint64_t last_id);
 
  private:
+  // When a build was first seen to be unneeded.
+  struct Release {
+    Clock::time_point time;
+    LogPosition position = 0;
+  };
+  struct LogReplica {
+    LogPosition reported_position = 0;
+    bool is_silent = false;
+    std::uint64_t last_known_id = 0;  // An upper bound.
+  };
+
+  bool is_needed_by_log_replica(std::uint64_t build_id, const Release& release) const;
+
   store::ObjectStore& store_;
   const Clock::duration delay_;
   std::uint64_t deleted_count_ = 0;
   std::string failed_key_;  // Of the last delete that failed.
-  // When each build was first seen to be unneeded.
-  std::map<std::uint64_t, Clock::time_point> release_times_;
-  // The last reported position of each log replica that lags.
-  std::map<std::string, LogPosition> lagging_positions_;
-  std::uint64_t last_retained_id_ = 0;
+  std::map<std::uint64_t, Release> releases_;
+  std::map<std::string, LogReplica> log_replicas_;
+  LogPosition manifest_position_ = 0;
 };
 
 }  // namespace kestrel::controller

@@ -126,5 +126,59 @@ TEST_F(StoreMaintenanceTest, ScrubDetectsMissingRowsWithoutFileChecksums) {
   EXPECT_TRUE(absl::IsDataLoss(scrub_snapshot()));
 }
 
+class LaggingLogReplicaTest : public StoreMaintenanceTest {
+ protected:
+  pb::NodeStatus& add_voter(const std::string& name) {
+    pb::LogMember& member = *cluster.add_members();
+    member.set_name(name);
+    member.set_is_voter(true);
+    pb::NodeStatus& node = *cluster.add_nodes();
+    node.set_name(name);
+    node.set_incarnation(1);
+    return node;
+  }
+
+  // Returns the number of objects that all passes have deleted.
+  std::uint64_t collect_at_position(LogPosition position) {
+    collector.observe_log_replicas(cluster, position, current.last_id());
+    EXPECT_OK(collector.collect_garbage([&] { return current; }, {}));
+    return collector.get_deleted_count();
+  }
+
+  GarbageCollector collector{*store, 0s};
+  pb::ClusterStatus cluster;
+};
+
+TEST_F(LaggingLogReplicaTest, RunningReplicaRetainsABuildUntilItHasAppliedTheRelease) {
+  pb::NodeStatus& running = add_voter("log-0");
+  ASSERT_OK(store->put_object("builds/12-replaced", "x"));
+  running.set_applied_position(99);
+  EXPECT_EQ(collect_at_position(100), 0);
+  EXPECT_EQ(collect_at_position(200), 0);
+  running.set_applied_position(100);
+  EXPECT_EQ(collect_at_position(300), 1);
+}
+
+TEST_F(LaggingLogReplicaTest, DeadReplicaRetainsOnlyEarlierBuildsWhileWritesContinue) {
+  pb::NodeStatus& running = add_voter("log-0");
+  pb::NodeStatus& dead = add_voter("log-1");
+  dead.set_applied_position(50);
+  dead.set_is_disconnected(true);
+  ASSERT_OK(store->put_object("builds/12-earlier", "x"));
+  running.set_applied_position(99);
+  EXPECT_EQ(collect_at_position(100), 0);
+
+  current.set_last_id(30);
+  ASSERT_OK(store->put_object("builds/25-later", "x"));
+  running.set_applied_position(199);
+  EXPECT_EQ(collect_at_position(200), 0);
+  running.set_applied_position(299);
+  EXPECT_EQ(collect_at_position(300), 1);
+  EXPECT_OK(store->get_object("builds/12-earlier"));
+
+  cluster.mutable_members()->RemoveLast();
+  EXPECT_EQ(collect_at_position(300), 2);
+}
+
 }  // namespace
 }  // namespace kestrel::controller

@@ -6,10 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.harness.polling import wait_until
 from tests.harness.processes import list_file_sizes
-from tests.known_issues.expectation import check_promise, known_issue
 
 
-@known_issue(reason="a running replica's heartbeat delay counts as lag, which retains every build")
 def test_builds_after_the_death_of_a_log_replica_are_collected(start_cluster):
     cluster = start_cluster({"controller.gc_delay_s": 3})
     gateway = cluster.gateway
@@ -36,8 +34,11 @@ def test_builds_after_the_death_of_a_log_replica_are_collected(start_cluster):
             replaced_paths = rebuild_row_files(1)
             assert replaced_paths
             assert rebuild_row_files(2)
-            time.sleep(15)
+            wait_until(
+                lambda: not all(path.exists() for path in replaced_paths),
+                "the deletion of a replaced file",
+                15,
+            )
         finally:
             stop_event.set()
         writer.result()
-    check_promise(not all(path.exists() for path in replaced_paths), "no replaced file is deleted")
