@@ -71,7 +71,9 @@ store::StoreOptions make_store_options(const Settings& settings) {
 
 Result<ClusterConfig> load_cluster_config(const Path& path) {
   ASSIGN_OR_RETURN(const toml::table document, read_config_document(path));
-  return parse_config_document(document, path);
+  ASSIGN_OR_RETURN(ClusterConfig cluster, parse_config_document(document, path));
+  cluster.file_path = std::filesystem::absolute(path);
+  return cluster;
 }
 
 }  // namespace kestrel::config

@@ -51,6 +51,8 @@ struct ClusterConfig {
   // The log replicas at creation. Later membership is recorded in the log.
   std::vector<std::string> initial_log_members;
   std::vector<NodeConfig> nodes;
+  // The file that load_cluster_config read. Empty for any other origin.
+  Path file_path;
 
   Result<NodeConfig> find_node(std::string_view name) const;
   std::vector<std::string> get_addresses(Role role) const;

@@ -31,6 +31,9 @@ inline constexpr std::uint32_t kImportConflictLevel = 3;
 inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
 // A retry finds the write of a revoked API key.
 inline constexpr std::uint32_t kKeyRotationLevel = 3;
+// No log leader removes a voter from a sealed configuration.
+inline constexpr std::uint32_t kSealedConfigurationLevel = 3;
+inline constexpr std::uint32_t kCommitMarkerLevel = 3;  // Log replicas use the commit marker.
 // Every removal may have a version, and applies even if the version table is full.
 inline constexpr std::uint32_t kRemovalVersionLevel = 3;
 // An idempotency key is stored with AppendIdentity.request_fingerprint.

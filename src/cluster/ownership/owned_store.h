@@ -38,6 +38,10 @@ class OwnedStore final : public store::ObjectStore {
 
   // Describes the current reason why operations fail, or returns "" if there is none.
   std::string get_current_error() const;
+  // Returns a handle whose operations neither set nor clear the errors of this one.
+  std::shared_ptr<OwnedStore> make_unreported_handle() const {
+    return std::make_shared<OwnedStore>(store_, owner_);
+  }
 
   Status put_object(const std::string& key, std::string_view bytes) override;
   Status create_object(const std::string& key, std::string_view bytes) override;
