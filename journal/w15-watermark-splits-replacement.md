@@ -13,3 +13,7 @@ among them, the boundary is ambiguous, and the handoff waits for the chunk.
 **Test.** `TaskRunnerTest.WatermarkDividesNoReplacementWhoseRecordIsLost`.
 
 **Cost.** Two more passes over the hot row files, in that case only.
+
+**First attempt.** It also consulted the row files for a position that only the log holds, found no row, and
+kept the position. Another independent model tester showed that with a store outage of 100 s. Such a handoff
+now waits for the record, which it has to read anyway. Test: `WatermarkDividesNoReplacementThatOnlyTheLogHolds`.

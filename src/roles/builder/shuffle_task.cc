@@ -70,7 +70,9 @@ Result<TimeMs> extend_to_boundary(TaskContext& context) {
       });
   if (!status.ok()) {
     // A part of a divided shuffle lacks the rows of the other parts.
-    if (task.failure_count() < kMaxFailureCount || task.shuffle().skips_log()) return status;
+    const bool is_in_row_sets =
+        position <= task.log_after_position() && !task.shuffle().skips_log();
+    if (task.failure_count() < kMaxFailureCount || !is_in_row_sets) return status;
     ASSIGN_OR_RETURN(const LogPosition boundary, find_boundary_in_row_sets(context, position));
     request.set_max_position(boundary);
   }

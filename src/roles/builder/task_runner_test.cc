@@ -66,6 +66,7 @@ class TaskRunnerTest : public testing::Test {
                       const log_client::LogClient::RecordVisitor& visit) const {
     read_ranges.push_back(range);
     if (range.after_position < lost_position) return absl::UnavailableError("the chunk is lost");
+    if (read_ranges.size() <= failed_read_count) return absl::UnavailableError("the store is down");
     for (const pb::Record& record : records) {
       if (record.last_position() > range.after_position &&
           record.first_position() <= range.through_position) {
@@ -201,6 +202,7 @@ class TaskRunnerTest : public testing::Test {
   pb::Manifest current = manifest::make_initial_manifest();
   std::deque<pb::Record> records;
   LogPosition position = 0;
+  std::size_t failed_read_count = 0;
   LogPosition lost_position = 0;  // The records up to here are unreadable.
   TimeMs first_time_ms = 0;
   std::uint64_t memory_budget_bytes = 1 << 30;
@@ -368,6 +370,17 @@ TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementWhoseRecordIsLost) {
     task.set_failure_count(2);
     EXPECT_EQ(run_attempt(task).value().watermark(), expected_watermark);
   }
+}
+
+TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementThatOnlyTheLogHolds) {
+  replace_product(7, 0, 3);
+  pb::HandoffRequest request;
+  request.set_max_position(1);
+  pb::Task task = manifest::make_shuffle_task(current, request);
+  task.set_failure_count(2);
+  failed_read_count = 1;
+  EXPECT_TRUE(absl::IsUnavailable(run_attempt(task).status()));
+  EXPECT_EQ(run_attempt(task).value().watermark(), 3);
 }
 
 TEST_F(TaskRunnerTest, ShuffleThatSkipsTheLogMovesAWholeReplacement) {
