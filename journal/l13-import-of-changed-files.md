@@ -23,3 +23,7 @@ A run ID in the store: the log already says what was saved.
 
 **Cost.** Touching a file during the command fails it. Resuming on another machine, or from a pipe, repeats
 step 1.
+
+**State files.** Another independent model tester found that the check covered only the rows' files, so an import
+of a `--delisted` or `--visibility` file that was still being written succeeded. The source now keeps and checks
+those files too. Test: `FileSourceTest.ChangedStateFileIsAnError`. A piped state file's copy stays until the end.

@@ -37,3 +37,11 @@ record holds no identity of its sender, so both logs and archives have the same 
 differs: it holds a hash of a key that depends on the earlier files, for 25 hours. A later import must replace
 the row in the first cluster and keep it in the second, and cannot tell which one it runs in. It keeps the row,
 because that loses nothing, and prints the count.
+
+**Later finds of an independent model tester.** In an idle cluster two runs had the same start position, and each
+took the other for the later one. A run now starts with one manifest update. Test:
+`test_later_import_wins_although_no_write_separates_the_starts`. Also, any other import made the command refuse all
+versions of products, and "other" was judged by the rows alone. That refused harmless versions, and accepted the same
+rows with other delistings. The command now compares each product with the earlier imports' records. Test:
+`test_later_import_stores_no_version_that_keeps_the_state_of_an_earlier_one`. After a bulk import it still refuses every
+`images` version, because only a pass over all row files could name that import's products.

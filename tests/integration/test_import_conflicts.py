@@ -1,5 +1,9 @@
 """An import never undoes an acknowledged write, and never lets the lower version win."""
 
+import signal
+import subprocess
+from contextlib import ExitStack
+
 import pytest
 
 from tests.harness.images import make_image, make_vector
@@ -49,6 +53,55 @@ def test_repeated_import_restores_rows_that_another_import_replaced(cluster, tmp
     assert_found(cluster.gateway, first, wait_for_writes(cluster.gateway))
 
 
+def test_later_import_wins_although_no_write_separates_the_starts(cluster, tmp_path):
+    cluster.gateway.change_visibility([1, 2], mode="public")
+    processes = []
+    with ExitStack() as stack:
+        commands = []
+        for merchant_id in (1, 2):
+            directory = tmp_path / f"merchant-{merchant_id}"
+            directory.mkdir()
+            rows = [make_image(index, merchant_id=merchant_id) for index in range(3000)]
+            arguments = [*write_options(directory, jsonl=rows), "--as-uploads", "--threads=1"]
+            commands.append([cluster.binary, *arguments, "--config", cluster.config_path])
+        for command in commands:
+            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE))
+            stack.callback(process.kill)
+            assert any(b"Reading input" in line for line in process.stderr)
+            process.send_signal(signal.SIGSTOP)
+            processes.append(process)
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+            assert process.wait(60) == 0
+    wait_for_writes(cluster.gateway)
+    assert cluster.gateway.call_endpoint("GET", "/v1/images/2999")["merchant_id"] == "2"
+
+
+def test_later_import_stores_no_version_that_keeps_the_state_of_an_earlier_one(cluster, tmp_path):
+    rows = [make_image(index, product_id=index) for index in (1, 2)]
+    upload_files(cluster, tmp_path, jsonl=rows[:1], delisted=[{"product_id": 1}])
+    for kind, later_rows in (("listing", rows[:1]), ("images", rows[1:])):
+        versions = [{"type": kind, "id": 1, "version": 9}]
+        with pytest.raises(RuntimeError, match="product_id=1 of an earlier one"):
+            upload_files(cluster, tmp_path, jsonl=later_rows, versions=versions)
+    versions = [{"type": kind, "id": 2, "version": 9} for kind in ("listing", "images")]
+    upload_files(cluster, tmp_path, jsonl=rows[1:], versions=versions)
+    for action in ("delist", "delete"):
+        body = {"product_ids": [2], "versions": [8]}
+        reply = cluster.gateway.call_endpoint("POST", f"/v1/products/{action}", body)
+        assert reply["stale_ids"] == ["2"]
+
+
+def test_import_with_versions_can_be_repeated(cluster, tmp_path):
+    files = {
+        "jsonl": [make_image(1, product_id=1)],
+        "delisted": [{"product_id": 1}],
+        "versions": [{"type": "listing", "id": 1, "version": 9}],
+    }
+    upload_files(cluster, tmp_path, **files)
+    assert "Skipped 1 images that another run saved" in upload_files(cluster, tmp_path, **files)
+
+
 def test_lower_version_and_default_mode_do_not_override_a_bulk_import(cluster, tmp_path):
     gateway = cluster.gateway
     rows = [make_image(index, product_id=index, merchant_id=1) for index in (1, 2)]
@@ -79,11 +132,13 @@ def test_lower_version_and_default_mode_do_not_override_a_bulk_import(cluster, t
     assert gateway.call_endpoint("GET", "/v1/merchants/1/visibility")["mode"] == "suspended"
     for image_id in (1, 2):
         assert not gateway.call_endpoint("GET", f"/v1/images/{image_id}")["listed"]
-    for item_id, version, message in (
-        (2, 9, "has version=10 in the cluster"),
-        (2, 11, "has version=10 in the cluster"),
-        (3, 11, "cannot store versions of products"),
+    for kind, item_id, version, message in (
+        ("listing", 2, 9, "has version=10 in the cluster"),
+        ("listing", 2, 11, "has version=10 in the cluster"),
+        ("images", 3, 11, "cannot store versions of products"),
     ):
-        versions = [{"type": "listing", "id": item_id, "version": version}]
+        versions = [{"type": kind, "id": item_id, "version": version}]
         with pytest.raises(RuntimeError, match=message):
-            upload_files(cluster, tmp_path, jsonl=rows, versions=versions)
+            upload_files(
+                cluster, tmp_path, jsonl=rows, delisted=[{"product_id": 2}], versions=versions
+            )

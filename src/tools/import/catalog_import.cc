@@ -48,6 +48,14 @@ bool is_applied(const pb::Write& write, const log_client::LogState& log) {
   return import_id == 0 || import_id == log.manifest->import_id();
 }
 
+Status make_version_error(std::string_view action) {
+  return make_error(StatusCode::kInvalidArgument,
+                    "this import cannot {} of an earlier one, so it cannot store versions of "
+                    "products that may require that. Send these products through the API, or "
+                    "import them without --versions; no image was imported",
+                    action);
+}
+
 Result<absl::flat_hash_set<MerchantId>> find_merchants_with_mode(log_client::LogClient& client,
                                                                  const log_client::LogState& log,
                                                                  TimeMs time_ms) {
@@ -86,9 +94,9 @@ class CatalogImport {
   }
 
   Status append_writes(std::span<const MerchantId> merchant_ids) {
+    RETURN_IF_ERROR(check_bulk_import());
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
     RETURN_IF_ERROR(version_conflicts_.check_conflicts());
-    RETURN_IF_ERROR(check_product_versions());
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
@@ -126,17 +134,34 @@ class CatalogImport {
     return rules;
   }
 
-  // An import only adds, so its versions would make the events that remove something stale.
-  Status check_product_versions() const {
-    const auto has_product_versions = [](const pb::Write& write) {
+  // An import only adds. Its version of a product would make the event stale that removes what
+  // `earlier`, a write of another import, has added.
+  Status check_product_versions(const pb::Write& earlier) const {
+    for (const ProductId id : earlier.delist_products().ids()) {
+      if (version_conflicts_.has_version(pb::VERSION_KIND_LISTING, id) &&
+          !std::ranges::binary_search(product_ids_, id)) {
+        return make_version_error(fmt::format("relist product_id={}", id));
+      }
+    }
+    if (earlier.import_origin().source_checksum() == run_.source_checksum) return {};
+    for (const ProductId id : earlier.upload_images().product_ids()) {
+      if (version_conflicts_.has_version(pb::VERSION_KIND_IMAGES, id)) {
+        return make_version_error(fmt::format("delete images of product_id={}", id));
+      }
+    }
+    return {};
+  }
+
+  // The log does not name the products of a bulk import.
+  Status check_bulk_import() const {
+    const auto has_image_versions = [](const pb::Write& write) {
       return write.has_import_versions() &&
-             write.import_versions().kind() != pb::VERSION_KIND_RULES;
+             write.import_versions().kind() == pb::VERSION_KIND_IMAGES;
     };
-    if (!has_other_import_ || std::ranges::none_of(state_.writes, has_product_versions)) return {};
-    return absl::InvalidArgumentError(
-        "an import cannot delete or relist what an earlier one loaded, so it cannot store versions "
-        "of products. Send these products through the API, or import them without --versions; "
-        "nothing was imported");
+    if (initial_.manifest->imported_through_position() == 0 ||
+        std::ranges::none_of(state_.writes, has_image_versions))
+      return {};
+    return make_version_error("delete the images");
   }
 
   // The version of omitted rules would make the event that holds them stale.
@@ -176,8 +201,9 @@ class CatalogImport {
         {after_position, confirmation.commit_position(), /*with_vectors=*/false},
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
-          const std::uint64_t source = record.write().import_origin().source_checksum();
-          has_other_import_ |= source != 0 && source != run_.source_checksum;
+          if (record.write().has_import_origin() && is_applied(record.write(), initial_)) {
+            RETURN_IF_ERROR(check_product_versions(record.write()));
+          }
           if (record.last_position() > run_.overwritten_position &&
               is_applied(record.write(), initial_)) {
             version_conflicts_.add_write(record.write());
@@ -238,7 +264,6 @@ class CatalogImport {
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
   std::shared_ptr<const visibility::RuleSet> rules_ = std::make_shared<visibility::RuleSet>();
-  bool has_other_import_ = initial_.manifest->imported_through_position() > 0;
   pb::ImportOrigin origin_;
   record::OverrideSet overrides_;  // Up to origin_.checked_position.
 };

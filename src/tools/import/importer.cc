@@ -86,6 +86,16 @@ Result<pb::ManifestResponse> wait_for_conflict_checks(log_client::LogClient& cli
                     get_message(state.status()), get_version());
 }
 
+// Imports are ordered by their start positions, which would be equal in an idle cluster.
+Result<pb::ManifestResponse> append_start_record(log_client::LogClient& client) {
+  const auto allocate_id = [](pb::ManifestUpdate& update) {
+    manifest::allocate_ids(*update.mutable_manifest());
+    return Status();
+  };
+  RETURN_IF_ERROR(client.update_manifest(allocate_id, make_deadline(kLogTimeout)).status());
+  return client.get_manifest(make_deadline(kLogTimeout));
+}
+
 Status make_conflict_error(const pb::Job& job) {
   return make_error(StatusCode::kFailedPrecondition,
                     "another import is in progress ({}); resume it with the same files and "
@@ -380,7 +390,8 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
                          const ImportOptions& options) {
   const spdlog::stopwatch stopwatch;
   log_client::LogClient client(cluster);
-  ASSIGN_OR_RETURN(const pb::ManifestResponse start, wait_for_conflict_checks(client));
+  RETURN_IF_ERROR(wait_for_conflict_checks(client).status());
+  ASSIGN_OR_RETURN(const pb::ManifestResponse start, append_start_record(client));
   ASSIGN_OR_RETURN(const auto workspace,
                    LocalWorkspace::create(source, options, get_wall_time_ms()));
   ASSIGN_OR_RETURN(const CheckedInput input, check_input(workspace->get_context(), {}));

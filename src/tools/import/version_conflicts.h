@@ -21,6 +21,9 @@ class VersionConflicts {
   void add_write(const pb::Write& write);
   // Returns kInvalidArgument, which names an item, if there is a conflict.
   Status check_conflicts() const;
+  bool has_version(pb::VersionKind kind, std::uint64_t id) const {
+    return find_imported_version({kind, id}).has_value();
+  }
 
  private:
   using Item = std::pair<pb::VersionKind, std::uint64_t>;

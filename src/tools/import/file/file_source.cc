@@ -18,6 +18,14 @@ Status add_file_context(const Status& status, const std::string& name) {
   return status.ok() ? status : make_error(status.code(), "{}: {}", name, get_message(status));
 }
 
+Result<std::vector<InputPath>> open_input_paths(const std::vector<std::string>& names) {
+  std::vector<InputPath> inputs;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(inputs.emplace_back(), open_input_path(name));
+  }
+  return inputs;
+}
+
 // Prefixes errors with the file's name.
 class NamedReader final : public BlockReader {
  public:
@@ -47,7 +55,10 @@ class FileSource final : public bulk_import::RowSource {
     signature_ =
         compute_checksum(fmt::format("{} {}", parsing.time_zone ? parsing.time_zone->name() : "",
                                      parsing.allows_ambiguous_times));
-    ASSIGN_OR_RETURN(state_, read_catalog_state(options_));
+    ASSIGN_OR_RETURN(state_files_.delistings, open_input_paths(options_.delisted_paths));
+    ASSIGN_OR_RETURN(state_files_.rules, open_input_paths(options_.rules_paths));
+    ASSIGN_OR_RETURN(state_files_.versions, open_input_paths(options_.version_paths));
+    ASSIGN_OR_RETURN(state_, read_catalog_state(state_files_, options_));
     signature_ = compute_checksum(state_.fingerprint, signature_);
     for (std::size_t index = 0; index < options_.csv_paths.size(); ++index) {
       sizes_.push_back(0);
@@ -96,7 +107,8 @@ class FileSource final : public bulk_import::RowSource {
   std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
 
   Status check_files_unmodified() const override {
-    for (const auto* files : {&text_files_, &vector_files_}) {
+    for (const auto* files : {&text_files_, &vector_files_, &state_files_.delistings,
+                              &state_files_.rules, &state_files_.versions}) {
       for (const InputPath& input : *files) RETURN_IF_ERROR(check_file_unmodified(input));
     }
     return {};
@@ -133,6 +145,7 @@ class FileSource final : public bulk_import::RowSource {
   const FileSourceOptions options_;
   std::vector<InputPath> text_files_;  // The CSV files come first.
   std::vector<InputPath> vector_files_;
+  StateFiles state_files_;
   std::vector<std::uint64_t> sizes_;
   bulk_import::CatalogState state_;
   std::uint64_t signature_ = 0;

@@ -357,5 +357,22 @@ TEST_F(FileSourceTest, ConflictingRowsWithOneTimeAreRejected) {
               testing::ContainsRegex("row 2: image_id: 5 .*a.jsonl: row 1"));
 }
 
+TEST_F(FileSourceTest, ChangedStateFileIsAnError) {
+  for (const auto& [paths, line] :
+       {std::pair(&FileSourceOptions::delisted_paths, R"({"product_id": 1})"),
+        std::pair(&FileSourceOptions::rules_paths, R"({"merchant_id": 1, "mode": "public"})"),
+        std::pair(&FileSourceOptions::version_paths,
+                  R"({"type": "rules", "id": 1, "version": 1})")}) {
+    FileSourceOptions options;
+    options.*paths = {write_input("state.jsonl", line)};
+    const auto source = open_file_source(options);
+    ASSERT_OK(source.status());
+    EXPECT_OK((*source)->check_files_unmodified());
+    write_input("state.jsonl", fmt::format("{0}\n{0}", line));
+    EXPECT_THAT(get_message((*source)->check_files_unmodified()),
+                HasSubstr("state.jsonl: changed"));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::import_file

@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "roles/gateway/api_values.h"
 #include "roles/gateway/write_json.h"
-#include "tools/import/file/input_path.h"
 #include "tools/import/file/json_lines_file.h"
 #include "tools/import/file/line_reader.h"
 
@@ -16,8 +15,7 @@ namespace {
 // Within the log's limits whatever the stored lists hold, and not paced as a bulk edit.
 constexpr std::size_t kMaxItemsPerWrite = 10'000;
 
-Status visit_file_lines(const Path& path, http::JsonVisitor visit) {
-  ASSIGN_OR_RETURN(const InputPath input, open_input_path(path));
+Status visit_file_lines(const InputPath& input, http::JsonVisitor visit) {
   ASSIGN_OR_RETURN(LineReader lines, LineReader::open(input.path));
   http::JsonReader reader;
   while (true) {
@@ -32,9 +30,9 @@ Status visit_file_lines(const Path& path, http::JsonVisitor visit) {
   }
 }
 
-Status visit_lines(const std::string& path, http::JsonVisitor visit) {
+Status visit_lines(const InputPath& path, http::JsonVisitor visit) {
   const Status status = visit_file_lines(path, visit);
-  return status.ok() ? status : make_error(status.code(), "{}: {}", path, get_message(status));
+  return status.ok() ? status : make_error(status.code(), "{}: {}", path.name, get_message(status));
 }
 
 class RuleWriteBuilder {
@@ -63,7 +61,7 @@ class RuleWriteBuilder {
 };
 
 // Appends the blocks and regions, then the approvals, then the modes. Returns the merchant count.
-Result<std::size_t> read_rules(const std::vector<std::string>& paths,
+Result<std::size_t> read_rules(const std::vector<InputPath>& paths,
                                std::vector<pb::Write>& writes) {
   RuleWriteBuilder restrictions;
   RuleWriteBuilder grants;
@@ -86,11 +84,11 @@ Result<std::size_t> read_rules(const std::vector<std::string>& paths,
       line.report_error(fmt::format("merchant {} has another mode in an earlier row", id));
     }
   };
-  for (const std::string& path : paths) {
+  for (const InputPath& path : paths) {
     RETURN_IF_ERROR(visit_lines(path, read_line));
     if (std::exchange(line_count, 0) > 0) continue;
     return make_error(StatusCode::kInvalidArgument,
-                      "{}: has no rules; omit it from --visibility if that is intended", path);
+                      "{}: has no rules; omit it from --visibility if that is intended", path.name);
   }
   for (const auto& [merchant_id, mode] : modes) grants.add_item(merchant_id).set_mode(mode);
   restrictions.move_writes(writes);
@@ -99,14 +97,14 @@ Result<std::size_t> read_rules(const std::vector<std::string>& paths,
 }
 
 // Returns the product count.
-Result<std::size_t> read_delistings(const std::vector<std::string>& paths,
+Result<std::size_t> read_delistings(const std::vector<InputPath>& paths,
                                     std::vector<pb::Write>& writes) {
   std::size_t product_count = 0;
   const auto add_product = [&](const http::JsonValue& value) {
     if (product_count++ % gateway::kMaxItemCount == 0) writes.emplace_back();
     writes.back().mutable_delist_products()->add_ids(value.read_id());
   };
-  for (const std::string& path : paths) {
+  for (const InputPath& path : paths) {
     RETURN_IF_ERROR(visit_lines(path, [&](const http::JsonValue& line) {
       line.read_object({{"product_id", http::kRequired, add_product}});
     }));
@@ -122,10 +120,10 @@ struct VersionLine {
 };
 
 // Keeps the highest version of each item, and returns the item count.
-Result<std::size_t> read_versions(const std::vector<std::string>& paths,
+Result<std::size_t> read_versions(const std::vector<InputPath>& paths,
                                   std::vector<pb::Write>& writes) {
   std::deque<VersionLine> lines;
-  for (const std::string& path : paths) {
+  for (const InputPath& path : paths) {
     RETURN_IF_ERROR(visit_lines(path, [&](const http::JsonValue& object) {
       VersionLine& line = lines.emplace_back();
       const auto read_kind = [&](const http::JsonValue& value) {
@@ -162,17 +160,18 @@ Result<std::size_t> read_versions(const std::vector<std::string>& paths,
 
 }  // namespace
 
-Result<bulk_import::CatalogState> read_catalog_state(const FileSourceOptions& options) {
+Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
+                                                     const FileSourceOptions& options) {
   bulk_import::CatalogState state{{}, options.merchant_mode, options.keeps_existing_rules};
-  ASSIGN_OR_RETURN(const auto product_count, read_delistings(options.delisted_paths, state.writes));
-  ASSIGN_OR_RETURN(const auto merchant_count, read_rules(options.rules_paths, state.writes));
-  ASSIGN_OR_RETURN(const auto version_count, read_versions(options.version_paths, state.writes));
+  ASSIGN_OR_RETURN(const auto product_count, read_delistings(files.delistings, state.writes));
+  ASSIGN_OR_RETURN(const auto merchant_count, read_rules(files.rules, state.writes));
+  ASSIGN_OR_RETURN(const auto version_count, read_versions(files.versions, state.writes));
   if (version_count > 0) fmt::print("Read {} versions.\n", version_count);
   std::uint64_t checksum = 0;
   for (const pb::Write& write : state.writes) {
     checksum = compute_checksum(write.SerializeAsString(), checksum);
   }
-  if (!options.rules_paths.empty() || !options.delisted_paths.empty()) {
+  if (!files.rules.empty() || !files.delistings.empty()) {
     fmt::print("Read the rules of {} merchants, and {} delisted products. Checksum: {:016x}\n",
                merchant_count, product_count, checksum);
   }

@@ -3,13 +3,21 @@
 #pragma once
 
 #include "tools/import/file/file_source.h"
+#include "tools/import/file/input_path.h"
 
 namespace kestrel::import_file {
 
 // By pb::VersionKind.
 inline constexpr std::array<std::string_view, 3> kVersionKindNames = {"images", "listing", "rules"};
 
+struct StateFiles {
+  std::vector<InputPath> delistings;
+  std::vector<InputPath> rules;
+  std::vector<InputPath> versions;
+};
+
 // The lists of several lines of one merchant are combined. Prints a summary.
-Result<bulk_import::CatalogState> read_catalog_state(const FileSourceOptions& options);
+Result<bulk_import::CatalogState> read_catalog_state(const StateFiles& files,
+                                                     const FileSourceOptions& options);
 
 }  // namespace kestrel::import_file
