@@ -1,5 +1,4 @@
 // Scripted schedules in which a peer has an outdated member list or release, or is superseded.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/manifest/feature_level.h"
@@ -100,16 +99,59 @@ TEST_F(DuplicateProcessTest, SupersededProcessFormsNoSecondMajority) {
   EXPECT_TRUE(log.get_consensus(b).is_recovering());
 }
 
-TEST_F(DuplicateProcessTest, KnownIssueSupersededProcessCountsOnceEveryPeerHasRestarted) {
+TEST_F(DuplicateProcessTest, OnlyOneProcessCountsAfterEveryPeerHasRestarted) {
+  for (const int index : {a, c}) log.crash_replica(index);
   log.network = {};
   isolate_replica(3);
-  for (const int index : {a, c}) log.crash_replica(index);
   scheduler.run_for(100);
   for (const int index : {a, c}) log.start_replica(index);
   scheduler.run_for(3000);
-  const bool are_both_counted =
-      !log.get_consensus(b).is_recovering() && !log.get_consensus(3).is_recovering();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_both_counted), "are_both_counted");
+  isolate_replica(c);
+  ASSERT_TRUE(commit_command());
+  scheduler.run_for(1000);
+
+  log.network = {};
+  isolate_replica(a);
+  isolate_replica(b);
+  EXPECT_FALSE(scheduler.run_until([&] { return log.is_leader(3) || log.is_leader(c); }, 5000));
+  EXPECT_TRUE(log.get_consensus(3).is_recovering());
+}
+
+TEST_F(DuplicateProcessTest, SupersededProcessDoesNotVouchForAnErasedPeer) {
+  log.store->is_down = true;
+  isolate_replica(c);
+  ASSERT_TRUE(commit_command());
+  log.crash_replica(3);
+  log.replace_disk(a, {});
+  log.store->is_down = false;
+  scheduler.run_for(100);
+  log.network = {};
+  log.start_replica(a);
+  EXPECT_FALSE(commit_command());
+}
+
+TEST_F(OutdatedPeerTest, RecoveryByPollWaitsUntilThePeersHaveStoredItsClaim) {
+  ReplicaMachine& machine = log.get_machine(c);
+  machine.min_write_latency_ms = machine.max_write_latency_ms = 1000;
+  log.crash_replica(b);
+  log.start_replica(b);
+  EXPECT_FALSE(scheduler.run_until([&] { return log.has_recovered(b); }, 900));
+  EXPECT_TRUE(scheduler.run_until([&] { return log.has_recovered(b); }, 5000));
+}
+
+TEST_F(OutdatedPeerTest, EmptyDuplicateExitsBeforeTheIntactProcess) {
+  ReplicaMachine& duplicate = log.get_machine(3);
+  duplicate.edit_options = [this](auto& options) { options.name = SimulatedLog::get_name(b); };
+  // As with a long log, the duplicate does not finish its copy.
+  log.network.should_drop = [this](const raft::wire::Message& message) {
+    return message.recipient() == SimulatedLog::get_name(b) &&
+           (message.has_append_request() || message.has_copy_response());
+  };
+  restart_with_disk(3, {});
+  duplicate.had_disk_error = true;
+  const std::uint64_t intact_id = log.get_machine(b).process->get_id();
+  EXPECT_TRUE(scheduler.run_until([&] { return !duplicate.process; }, 5000));
+  EXPECT_NE(log.find_process(b, intact_id), nullptr);
 }
 
 TEST_F(OutdatedPeerTest, OlderReleaseDoesNotRecoverInAFullRestart) {

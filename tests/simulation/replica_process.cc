@@ -91,7 +91,8 @@ ReplicaProcess::ReplicaProcess(SimulatedLog& log, int index, std::uint64_t id,
               std::make_unique<Environment>(*this), *this),
       archive_(log.store),
       reader_(state_machine_.get_index(), driver_, archive_),
-      archiver_(log.get_options().settings, state_machine_, driver_, archive_) {}
+      archiver_(log.get_options().settings, state_machine_, driver_, archive_),
+      marker_updater_(log.store, driver_) {}
 
 Status ReplicaProcess::start_process() {
   ASSIGN_OR_RETURN(replica::LoadedState loaded, driver_.load_state());
@@ -100,6 +101,7 @@ Status ReplicaProcess::start_process() {
   scheduler_.counters["starts_with_trimmed_log"] += loaded.first_required_index > 1;
   RETURN_IF_ERROR(driver_.start_replica(std::move(loaded)));
   post_task(Thread::kSnapshot, 0, [this] { run_archiver(); });
+  update_commit_marker();
   return {};
 }
 
@@ -200,6 +202,12 @@ void ReplicaProcess::check_step() {
   log_.trace_event(index_, "recovered");
   log_.get_checker().check_recovery(*consensus, commit_index_at_start_);
   log_.check_retention();
+}
+
+void ReplicaProcess::update_commit_marker() {
+  const Clock::time_point now{std::chrono::milliseconds(scheduler_.get_time_ms())};
+  marker_updater_.run_step(now, state_machine_.get_summary().is_open).IgnoreError();
+  post_task(Thread::kSnapshot, 200, [this] { update_commit_marker(); });
 }
 
 void ReplicaProcess::run_archiver() {

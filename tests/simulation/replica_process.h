@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "roles/log/archiver.h"
+#include "roles/log/commit_marker.h"
 #include "roles/log/replica/driver.h"
 #include "simulation/scheduler.h"
 
@@ -49,6 +50,7 @@ class ReplicaProcess final : private replica::StateMachine {
   TimeMs draw_latency_ms(replica::Thread thread);
   void check_step();
   void run_archiver();
+  void update_commit_marker();
 
   SimulatedLog& log_;
   Scheduler& scheduler_;
@@ -66,6 +68,7 @@ class ReplicaProcess final : private replica::StateMachine {
   archive::Archive archive_;
   const log::RecordReader reader_;
   log::Archiver archiver_;
+  log::CommitMarkerUpdater marker_updater_;
 };
 
 }  // namespace kestrel::simulation

@@ -21,6 +21,7 @@ LogOptions LogOptions::draw_small_sizes(Scheduler& scheduler) {
   options.replica.transfer_bytes = scheduler.draw_option({2000, 100'000});
   options.replica.consensus.voter_timeout_ms = scheduler.draw_option({100, 1000, 180'000});
   options.replica.consensus.join_timeout_ms = scheduler.draw_option({500, 5000});
+  options.replica.sealing_feature_level = 0;
   options.settings.log_trim = scheduler.draw_percent(70);
   options.settings.log_chunk_kb = scheduler.draw_option({1, 1, 4});
   options.settings.log_scrub_interval_s = scheduler.draw_option({1, 5});
@@ -34,6 +35,7 @@ SimulatedLog::SimulatedLog(Scheduler& scheduler, int member_count, int spare_cou
       scheduler_(scheduler),
       options_(std::move(options)) {
   options_.replica.cluster_id = kClusterId;
+  options_.replica.consensus.uses_commit_marker = true;
   options_.replica.is_cluster_new = [this] { return get_commit_index() == 0; };
   for (int index = 0; index < member_count; ++index) {
     options_.replica.initial_members.push_back({get_name(index), get_name(index)});

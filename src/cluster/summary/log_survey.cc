@@ -55,6 +55,12 @@ std::string LogSurvey::format_summary() const {
   if (const auto names = list_awaited_members(); !names.empty()) {
     text += fmt::format("; recovery waits for {}", fmt::join(names, ", "));
   }
+  std::set<std::string> problems;
+  for (const SurveyedReplica& replica : replicas) {
+    if (replica.description) problems.insert(replica.description->recovery_problem());
+  }
+  problems.erase("");
+  for (const std::string& problem : problems) text += "; " + problem;
   return text;
 }
 

@@ -91,6 +91,8 @@ class ScriptedReplica final : public replica::Replica {
   MOCK_METHOD(void, add_member, (std::string, std::string, StatusCallback), (override));
   MOCK_METHOD(void, remove_member, (std::string, StatusCallback), (override));
   MOCK_METHOD(void, force_recovery, (), (override));
+  MOCK_METHOD(void, observe_commit_marker, (std::int64_t, raft::wire::CommitMarker), (override));
+  MOCK_METHOD(void, report_unreachable_leader, (), (override));
   MOCK_METHOD(void, report_waiting_client, (), (override));
 
   replica::ReplicaStatus status;

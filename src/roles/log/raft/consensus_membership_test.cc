@@ -25,6 +25,7 @@ class MembershipTest : public testing::Test {
     Entries entries;
     std::set<std::string> configured_names;
     bool has_lost_log = false;
+    bool reaches_store = true;
   };
 
   // Replica "a" becomes the leader.
@@ -54,6 +55,8 @@ class MembershipTest : public testing::Test {
                                       .incarnation = ++incarnation,
                                       .initial_configuration = initial_configuration,
                                       .configured_names = replica.configured_names,
+                                      .uses_commit_marker = uses_commit_marker,
+                                      .quorum_timeout_ms = quorum_timeout_ms,
                                       .voter_timeout_ms = kVoterTimeoutMs,
                                       .join_timeout_ms = kJoinTimeoutMs},
                               state, ClockReading{time_ms, time_ms});
@@ -65,8 +68,18 @@ class MembershipTest : public testing::Test {
     for (const char name : names) replicas[name].process.reset();
   }
 
+  void update_commit_marker(Consensus& process) {
+    if (process.is_leader() && process.has_commit_in_term()) {
+      const Log& log = process.get_log();
+      *commit_marker.mutable_entry() = encode_entry_id(log.get_id(process.get_commit_index()));
+      *commit_marker.mutable_configuration() = log.get_configuration();
+    }
+    process.observe_commit_marker(commit_marker);
+  }
+
   void step_replica(Replica& replica) {
     replica.process->advance_clock({time_ms, time_ms});
+    if (uses_commit_marker && replica.reaches_store) update_commit_marker(*replica.process);
     Output output = replica.process->take_output();
     for (wire::Message& message : output.messages) messages.push_back(std::move(message));
     for (const LoadRequest& load : output.loads) {
@@ -132,6 +145,10 @@ class MembershipTest : public testing::Test {
     return false;
   }
 
+  void force_recovery(const std::string& names) {
+    for (const char name : names) get_consensus(name).force_recovery();
+  }
+
   void add_replicas(const std::string& names) {
     for (const char name : names) {
       ASSERT_OK(get_consensus('a').add_member({name}, {name}));
@@ -156,6 +173,12 @@ class MembershipTest : public testing::Test {
     for (const char name : {'a', 'b', 'c'}) replicas[name] = {};
   }
 
+  void start_sealed_cluster() {
+    start_cluster("abc");
+    get_consensus('a').allow_sealing();
+    add_replicas("d");
+  }
+
   void start_cluster_with_demoted_replica() {
     start_cluster("abcde");
     stop_replicas("e");
@@ -164,6 +187,9 @@ class MembershipTest : public testing::Test {
   }
 
   wire::Configuration initial_configuration;
+  TimeMs quorum_timeout_ms = Options().quorum_timeout_ms;
+  bool uses_commit_marker = false;
+  wire::CommitMarker commit_marker;
   std::map<char, Replica> replicas;
   std::vector<wire::Message> messages;
   std::function<bool(const wire::Message&)> should_drop;
@@ -226,14 +252,6 @@ TEST_F(MembershipTest, RemovedReplicasDoNotRecoverWithTheAnswersOfAnErasedVoter)
   EXPECT_EQ(format_configuration(), "ade//");
 }
 
-TEST_F(MembershipTest, KnownIssueRemovedReplicasFormALogWithAnErasedVoterWhoseFileIsOutdated) {
-  replace_and_erase_initial_replicas();
-  for (const char name : {'b', 'c'}) replicas[name].entries = {replicas['d'].entries[0]};
-  start_replicas("abc");
-  const bool has_second_log = commits_command();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_log), "has_second_log");
-}
-
 TEST_F(MembershipTest, RestartedReplicaKeepsItsCommittedConfigurations) {
   replace_and_erase_initial_replicas();
   const Entries expected_entries = replicas['d'].entries;
@@ -253,7 +271,7 @@ TEST_F(MembershipTest, DemotedReplicaCountsTowardTheMajorityOfAForcedRecovery) {
   stop_replicas("cd");
   start_replicas("be");
   EXPECT_FALSE(commits_command());
-  for (const char name : {'a', 'b', 'e'}) get_consensus(name).force_recovery();
+  force_recovery("abe");
   EXPECT_TRUE(commits_command());
   EXPECT_EQ(format_configuration(), "abcde//");
   EXPECT_TRUE(get_consensus('e').get_log().contains(expected_entry));
@@ -267,26 +285,88 @@ TEST_F(MembershipTest, KnownIssueRestartBesideDeadVoterOfThreeStopsTheLog) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
 }
 
-TEST_F(MembershipTest, KnownIssueRestartBesideDeadVoterOfFourStopsTheLog) {
-  start_cluster("abc");
-  add_replicas("d");
-  stop_replicas("c");
+TEST_F(MembershipTest, ErasedVoterOfFourRecoversBesideADeadOne) {
+  start_sealed_cluster();
+  should_drop = [](const wire::Message& message) { return message.recipient() == "b"; };
+  ASSERT_TRUE(commits_command());
+  const EntryId expected_entry = get_consensus('a').get_log().get_last_id();
+  should_drop = {};
+  stop_replicas("a");
+  replicas['d'] = {.configured_names = {"a", "b", "c"}, .has_lost_log = true};
   start_replicas("d");
-  const bool is_available = commits_command();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+  EXPECT_TRUE(commits_command());
+  EXPECT_TRUE(get_consensus('d').get_log().contains(expected_entry));
 }
 
-TEST_F(MembershipTest, KnownIssueEmptyDiskBesideOldDiskLosesCommittedEntry) {
-  start_cluster("abc");
-  const Entries old_entries = replicas['b'].entries;
-  stop_replicas("c");
+TEST_F(MembershipTest, RecoveringVotersDoNotCountTowardTheHalf) {
+  start_sealed_cluster();
+  stop_replicas("a");
+  start_replicas("cd");
+  EXPECT_FALSE(commits_command());
+}
+
+TEST_F(MembershipTest, HalfThatMayHaveMissedARemovalEndsNoRecovery) {
+  start_sealed_cluster();
+  const Entries old_entries = replicas['d'].entries;
+  should_drop = [](const wire::Message& message) {
+    const auto is_removal = [](const wire::Entry& entry) {
+      return entry.configuration().members_size() == 3;
+    };
+    return message.recipient() != "d" &&
+           std::ranges::any_of(message.append_request().slice().entries(), is_removal);
+  };
+  remove_replicas("bb");
+  ASSERT_EQ(format_configuration(), "acd//");
   ASSERT_TRUE(commits_command());
-  const EntryId entry = get_consensus('a').get_log().get_last_id();
-  replicas['a'] = {.has_lost_log = true};
-  replicas['b'].entries = old_entries;
-  start_replicas("abc");
-  const bool is_entry_lost = commits_command() && !get_consensus('c').get_log().contains(entry);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_entry_lost), "is_entry_lost");
+  stop_replicas("ad");
+  run_for(100);
+  replicas['d'].entries = old_entries;
+  start_replicas("d");
+  EXPECT_FALSE(commits_command());
+}
+
+// The leader "a" counts an acknowledgement that "d" has forgotten.
+TEST_F(MembershipTest, RecoveryWithHalfOfTheVotersDeposesTheSilentLeader) {
+  quorum_timeout_ms = 60'000;
+  start_sealed_cluster();
+  const Entries old_entries = replicas['d'].entries;
+  std::string reachable_name = "d";
+  should_drop = [&](const wire::Message& message) {
+    return message.has_vote_request() ||
+           (message.sender() == "a" && message.recipient() != reachable_name) ||
+           (message.recipient() == "a" && message.sender() != reachable_name);
+  };
+  const EntryId entry = get_consensus('a').propose_command("command").value();
+  run_for(100);
+  reachable_name.clear();
+  replicas['d'].entries = old_entries;
+  start_replicas("d");
+  run_for(kSettleTimeMs);
+  ASSERT_FALSE(get_consensus('d').is_recovering());
+  reachable_name = "b";
+  run_for(kSettleTimeMs);
+  EXPECT_LT(get_consensus('a').get_commit_index(), entry.index);
+}
+
+TEST_F(MembershipTest, SecondForcedRecoveryExceedsATermThatNoParticipantKnows) {
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    replicas.clear();
+    messages.clear();
+    initial_configuration.Clear();
+    start_cluster("abc");
+    stop_replicas("c");
+    start_replicas("ab");
+    force_recovery("ab");
+    ASSERT_TRUE(commits_command());
+    const Term first_term = get_consensus('a').get_term();
+    stop_replicas("ab");
+    run_for(kSettleTimeMs);
+    replicas['b'] = {.has_lost_log = true};
+    start_replicas("bc");
+    force_recovery("bc");
+    ASSERT_TRUE(commits_command());
+    EXPECT_GT(get_consensus('c').get_term(), first_term);
+  }
 }
 
 TEST_F(MembershipTest, LeaderThatCannotServeResignsOnlyForAVoterThatCan) {
@@ -329,6 +409,15 @@ TEST_F(MembershipTest, StandbyDoesNotBlockFullRestart) {
   start_cluster("abc");
   ASSERT_OK(get_consensus('a').add_member("d", "d"));
   run_for(100);
+  start_replicas("abc");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MembershipTest, ConfiguredNodeThatNeverJoinedDoesNotBlockFullRestart) {
+  start_cluster("abc");
+  ASSERT_OK(get_consensus('a').add_member("d", "d"));
+  run_until_configuration("abc//");
+  for (const char name : {'a', 'b', 'c'}) replicas[name].configured_names = {"a", "b", "c", "d"};
   start_replicas("abc");
   EXPECT_TRUE(commits_command());
 }
@@ -455,6 +544,134 @@ TEST_F(MembershipTest, LeaderResignsInsteadOfRemovingItself) {
   EXPECT_EQ(get_consensus('a').remove_member("a").status().code(), StatusCode::kFailedPrecondition);
   EXPECT_FALSE(get_consensus('a').is_leader());
   EXPECT_EQ(format_configuration(), "abc//");
+}
+
+class MarkerRecoveryTest : public MembershipTest {
+ protected:
+  MarkerRecoveryTest() { uses_commit_marker = true; }
+
+  void set_store_access(const std::string& names, bool reaches_store) {
+    for (const char name : names) replicas[name].reaches_store = reaches_store;
+  }
+
+  // Leaves the stopped initial replicas with disks from before "b" and "c" were replaced.
+  void replace_and_roll_back_initial_replicas() {
+    replace_and_erase_initial_replicas();
+    for (const char name : {'a', 'b', 'c'}) replicas[name].entries = {replicas['d'].entries[0]};
+    run_for(100);
+  }
+
+  // Only "a" and "b" commit an entry. The first is then erased, and the second rolled back.
+  void lose_entry_on_two_disks(bool is_marker_updated) {
+    start_cluster("abc");
+    const Entries old_entries = replicas['b'].entries;
+    stop_replicas("c");
+    set_store_access("a", is_marker_updated);
+    ASSERT_TRUE(commits_command());
+    stop_replicas("ab");
+    run_for(100);
+    replicas['a'] = {.has_lost_log = true};
+    replicas['b'].entries = old_entries;
+  }
+};
+
+TEST_F(MarkerRecoveryTest, RemovedReplicasFormNoLogWithAnErasedVoterWhoseFileIsOutdated) {
+  replace_and_roll_back_initial_replicas();
+  replicas['a'] = {.has_lost_log = true};
+  for (const bool reaches_store : {false, true}) {
+    set_store_access("abc", reaches_store);
+    start_replicas("abc");
+    EXPECT_FALSE(commits_command());
+  }
+  EXPECT_THAT(get_consensus('a').get_awaited_peers(), ElementsAre("d", "e"));
+  start_replicas("de");
+  EXPECT_TRUE(commits_command());
+  EXPECT_EQ(format_configuration(), "ade//");
+}
+
+TEST_F(MarkerRecoveryTest, OldDisksFormNoLogIfOneOfThemReadsTheMarker) {
+  replace_and_roll_back_initial_replicas();
+  set_store_access("bc", false);
+  start_replicas("abc");
+  EXPECT_FALSE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, KnownIssueRemovedReplicasFormALogDuringAStoreOutage) {
+  replace_and_roll_back_initial_replicas();
+  set_store_access("abc", false);
+  start_replicas("abc");
+  const bool has_second_log = commits_command();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_log), "has_second_log");
+}
+
+TEST_F(MarkerRecoveryTest, RestartOfIntactReplicasNeedsNoStore) {
+  start_cluster("abc");
+  set_store_access("abc", false);
+  start_replicas("abc");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, ErasedVoterOfTwoNeedsNoStore) {
+  start_cluster("ab");
+  replicas['b'] = {.has_lost_log = true};
+  set_store_access("ab", false);
+  start_replicas("b");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, EmptyDiskBesideOldDiskRecoversOnlyByForce) {
+  lose_entry_on_two_disks(/*is_marker_updated=*/true);
+  start_replicas("abc");
+  EXPECT_FALSE(commits_command());
+  force_recovery("abc");
+  set_store_access("abc", false);
+  EXPECT_TRUE(commits_command());
+
+  // The marker still names the entry that was given up.
+  set_store_access("abc", true);
+  start_replicas("abc");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, RollbackOfEveryDiskIsDetectedByOneReplica) {
+  lose_entry_on_two_disks(/*is_marker_updated=*/true);
+  replicas['a'] = {.entries = replicas['b'].entries};
+  set_store_access("bc", false);
+  start_replicas("abc");
+  EXPECT_FALSE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, KnownIssueEmptyDiskBesideOldDiskLosesEntryAfterTheMarker) {
+  lose_entry_on_two_disks(/*is_marker_updated=*/false);
+  start_replicas("abc");
+  const bool is_entry_lost = commits_command();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_entry_lost), "is_entry_lost");
+}
+
+TEST_F(MarkerRecoveryTest, SoleVoterGetsAPeerOnlyAfterTheMarkerHasPassedItsOldDisks) {
+  start_cluster("a");
+  const Entries old_entries = replicas['a'].entries;
+  set_store_access("a", false);
+  add_replicas("b");
+  EXPECT_EQ(format_configuration(), "a/b/");
+  set_store_access("a", true);
+  run_until_configuration("ab//");
+  stop_replicas("ab");
+  run_for(100);
+  for (const bool reaches_store : {false, true}) {
+    replicas['a'] = {.entries = old_entries, .reaches_store = reaches_store};
+    start_replicas("a");
+    EXPECT_FALSE(commits_command());
+  }
+}
+
+TEST_F(MarkerRecoveryTest, FailedAdditionDoesNotBlockTheRestartOfASoleVoter) {
+  start_cluster("a");
+  ASSERT_OK(get_consensus('a').add_member("b", "b"));
+  run_for(100);
+  replicas['a'].configured_names = {"a", "b"};
+  start_replicas("a");
+  EXPECT_TRUE(commits_command());
 }
 
 TEST(ConfigurationTest, MemberHidesStandbyOfTheSameName) {

@@ -18,6 +18,7 @@ class LogIdentity {
  public:
   // Until entry 1 `is_committed`, another leader may replace it.
   void observe_log(const raft::Log& log, bool is_committed);
+  TimeMs get_first_entry_time_ms() const { return first_entry_time_ms_; }
   void describe_log(wire::DeliverRequest& request) const;
   // Returns false for a request of another log, and reports its sender once.
   bool admit_request(const wire::DeliverRequest& request);

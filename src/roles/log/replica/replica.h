@@ -39,6 +39,8 @@ struct ReplicaOptions {
   std::uint32_t feature_level = 0;
   // A peer needs this level even while the state machine requires less.
   std::uint32_t min_peer_feature_level = 0;
+  // From this required level on, see raft::Consensus::allow_sealing.
+  std::uint32_t sealing_feature_level = UINT32_MAX;
   // Used while the local log is empty. A replica that is not listed waits for add_member.
   std::vector<Member> initial_members;
   // Addresses by member name. These, and those in `initial_members`, override the ones in the log.
@@ -64,7 +66,7 @@ struct ReplicaOptions {
   std::uint64_t cached_entry_bytes = 64 << 20;
   // The size of a response to a peer that fetches entries or a snapshot.
   std::uint64_t transfer_bytes = 4 << 20;
-  // The timeouts and limits. The replica sets the other fields.
+  // The timeouts, the limits and uses_commit_marker. The replica sets the other fields.
   raft::Options consensus;
   // ReplicaStatus::is_disk_low is set below this much free space.
   std::uint64_t low_disk_bytes = 256 << 20;
@@ -77,6 +79,8 @@ struct ReplicaStatus {
   std::uint64_t term = 0;
   // See LogIdentity. 0 if it is not known yet.
   std::int64_t log_id = 0;
+  // The ID that the log has if its entry 1 is committed. 0 while it is empty.
+  std::int64_t tentative_log_id = 0;
   // With a log_id: a release before 0.4.0 created the log.
   bool is_upgraded_log = false;
   // Empty if no leader is known.
@@ -86,6 +90,8 @@ struct ReplicaStatus {
   std::vector<Member> members;
   // The silent members that recovery waits for.
   std::set<std::string> awaited_members;
+  // Any other reason why recovery waits, with the remedy. Refers to a string literal.
+  std::string_view recovery_problem;
   // read_entries serves [first_index, applied_index].
   EntryIndex first_index = 1;
   // The highest first index that this replica has, or that a peer has reported.
@@ -93,6 +99,10 @@ struct ReplicaStatus {
   EntryIndex applied_index = 0;
   EntryIndex commit_index = 0;
   EntryIndex snapshot_index = 0;
+  // May precede commit_index.
+  raft::EntryId committed_entry;
+  // The entry of the last observed commit marker, unless the log lacks it.
+  std::optional<raft::EntryId> verified_marker_entry;
   std::uint64_t log_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
   // On the leader: its own disk is low, or that of a voter that answers. The
@@ -145,8 +155,14 @@ class Replica {
   // up-to-date log among the members that answer, without waiting for the others. Loses
   // acknowledged writes if only those others hold them.
   virtual void force_recovery() = 0;
+  // Reports the stored marker of the log `log_id`; see raft::Options::uses_commit_marker. A leader
+  // whose log lacks the marker's entry stops with an error.
+  virtual void observe_commit_marker(std::int64_t log_id, raft::wire::CommitMarker marker) = 0;
   // A client is searching for the leader. A leader that no client reaches meanwhile resigns.
   virtual void report_waiting_client() = 0;
+  // A client reaches this replica but no leader. If that lasts, the leader resigns although other
+  // clients reach it. Each replica does so at most once in 30 s.
+  virtual void report_unreachable_leader() = 0;
 
   // Declares that the entries up to `index` are durable elsewhere, and replaces the last such call.
   // This replica then deletes whole segment files, once a snapshot covers them, and its peers no

@@ -1,0 +1,76 @@
+#include "roles/log/commit_marker.h"
+
+#include "cluster/archive/envelope.h"
+#include "cluster/archive/log_marker.h"
+
+namespace kestrel::log {
+namespace {
+
+constexpr std::string_view kMagic = "KCMT";
+constexpr std::chrono::seconds kUpdateInterval{2};
+// Allows several attempts within the time that a recovery waits for the marker.
+constexpr std::chrono::milliseconds kRecoveryReadInterval{500};
+
+raft::wire::Configuration encode_voters(const replica::ReplicaStatus& status) {
+  raft::wire::Configuration configuration;
+  for (const replica::Member& member : status.members) {
+    if (!member.is_voter) continue;
+    raft::wire::Member& voter = *configuration.add_members();
+    voter.set_name(member.name);
+    voter.set_address(member.address);
+    voter.set_is_voter(true);
+  }
+  return configuration;
+}
+
+}  // namespace
+
+std::string format_commit_marker_key(std::int64_t log_id) {
+  return fmt::format("log/commit-{}", log_id);
+}
+
+Result<raft::wire::CommitMarker> read_commit_marker(store::ObjectStore& store,
+                                                    std::int64_t log_id) {
+  const std::string key = format_commit_marker_key(log_id);
+  const Result<std::string> bytes = store.get_object(key);
+  raft::wire::CommitMarker marker;
+  const Status status =
+      bytes.ok() ? archive::decode_envelope(kMagic, key, *bytes, marker) : bytes.status();
+  if (absl::IsNotFound(status) || absl::IsDataLoss(status)) return raft::wire::CommitMarker();
+  RETURN_IF_ERROR(status);
+  return marker;
+}
+
+Status CommitMarkerUpdater::run_step(Clock::time_point now, bool is_open) {
+  const replica::ReplicaStatus status = replica_.get_status();
+  const std::int64_t log_id = status.tentative_log_id;
+  const bool may_write = status.is_leader && is_open;
+  if (log_id == 0 || (!status.is_recovering && !may_write)) return {};
+  raft::wire::CommitMarker marker;
+  if (may_write) *marker.mutable_configuration() = encode_voters(status);
+  const std::string voters = marker.configuration().SerializeAsString();
+  if (std::exchange(last_voters_, voters) == voters && now < next_read_time_) return {};
+  next_read_time_ = now + (may_write ? kUpdateInterval : kRecoveryReadInterval);
+
+  ASSIGN_OR_RETURN(const raft::wire::CommitMarker stored, read_commit_marker(*store_, log_id));
+  replica_.observe_commit_marker(log_id, stored);
+  const raft::EntryId stored_entry = raft::get_entry_id(stored.entry());
+  if (!may_write || stored_entry >= status.committed_entry) return {};
+  if (status.verified_marker_entry != stored_entry) {
+    // A log that lacks the stored entry must not erase the evidence.
+    next_read_time_ = now;
+    return {};
+  }
+  if (!stored.has_entry()) {
+    ASSIGN_OR_RETURN(const bool is_own_store,
+                     archive::match_log_marker(*store_, log_id, is_open, status.is_upgraded_log));
+    if (!is_own_store) return {};
+  }
+  *marker.mutable_entry() = raft::encode_entry_id(status.committed_entry);
+  RETURN_IF_ERROR(store_->put_object(format_commit_marker_key(log_id),
+                                     archive::encode_envelope(kMagic, marker)));
+  replica_.observe_commit_marker(log_id, std::move(marker));
+  return {};
+}
+
+}  // namespace kestrel::log
