@@ -16,10 +16,13 @@ which the excess is measured again.
 **Failed attempt.** A second tester paused half of the nodes. The repair served every partition at once, which ended
 the outage. Several missing nodes, a quarter of all or more, now count as an outage too (`OutageOfHalfOfTheHotNodes...`).
 
-**Open** (`KnownIssueRebootOfOneHotNode...`). One node that exceeds `controller.node_timeout_s` while every partition is served is a real loss of
-memory, and can start a handoff. Keeping the capacity would let uploads overfill the survivors.
+**Third attempt.** A third tester paused one of two racks. Its nodes timed out in different steps, and the first one
+alone lowered the capacity, as the reboot of one node did. Any missing node now keeps the capacity while the others
+have memory, and the quarter counts silent nodes. A lack of memory that a job met during the outage no longer starts a
+handoff after it (`RebootOfOneHotNode...`, `HotNodesThatTimeOutInTurn...`). If uploads do exhaust a survivor beside one
+missing node, the handoff starts at once, because they would otherwise not be searchable.
 
 **Tests.** `BlockedJobTest.OutageOfTheHotTier...` and `GradualStartAfterARestore...`, which the planner of 0.3.0 fails;
 `PermanentLossOfMostHotNodesEndsInAHandoff`.
 
-**Cost.** After a permanent loss of most hot nodes, the handoff that makes the rest fit starts 15 minutes later.
+**Cost.** After a permanent loss of hot nodes, the handoff that makes the rest fit starts 15 minutes later.

@@ -238,8 +238,8 @@ int BlockedJobs::count_handoff_halvings() const {
   return backoff == backoffs_.end() ? 0 : backoff->second.cancellation_count;
 }
 
-double BlockedJobs::take_handoff_share() {
-  if (!std::exchange(lacks_hot_memory_, false)) return 0;
+double BlockedJobs::take_handoff_share(const ClusterView& view) {
+  if (!std::exchange(lacks_hot_memory_, false) || view.has_hot_outage) return 0;
   return kFirstHandoffShare * (1 << std::min(shortage_handoff_count_++, kMaxHandoffShareDoublings));
 }
 

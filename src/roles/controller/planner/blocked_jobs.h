@@ -45,8 +45,8 @@ class BlockedJobs {
   // Each cancelled handoff adds one, and each committed one subtracts one.
   int count_handoff_halvings() const;
   // Returns the share of the hot tier that a handoff should take to end a lack of memory, or 0. It
-  // doubles with each such result while the lack recurs.
-  double take_handoff_share();
+  // doubles with each such result while the lack recurs. A lack during an outage is dropped.
+  double take_handoff_share(const ClusterView& view);
   // Names each job that cannot advance, the resource that it lacks and the remedy.
   std::vector<std::string> list_messages() const;
 

@@ -294,8 +294,8 @@ void start_jobs(const ClusterView& view, bool has_watermark_moved, BlockedJobs& 
   });
   // Requests fail only on a full queue or an uncommitted position, and neither applies here.
   if (manifest.handoff_requests().empty()) request_handoff_by_memory(view, manifest);
-  if (manifest.handoff_requests().empty() && !view.has_hot_outage) {
-    request_handoff_of_share(view, blocked_jobs.take_handoff_share(), manifest);
+  if (manifest.handoff_requests().empty()) {
+    request_handoff_of_share(view, blocked_jobs.take_handoff_share(view), manifest);
   }
   if (manifest.handoff_requests().empty()) request_handoff_for_oversized_partition(view, manifest);
   if (manifest.handoff_requests().empty()) request_handoff_by_age(view, manifest);

@@ -1,7 +1,5 @@
 // Every job must finish once the live rows fit the running nodes.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
-
 #include <numeric>
 
 #include "support/limited_cluster_fixture.h"
@@ -131,7 +129,8 @@ TEST_F(BlockedJobTest, OutageOfHalfOfTheHotNodesStartsNoHandoff) {
   EXPECT_EQ(current.watermark(), 0);
 }
 
-TEST_F(BlockedJobTest, KnownIssueRebootOfOneHotNodeOfAFullTierStartsNoHandoff) {
+TEST_F(BlockedJobTest, RebootOfOneHotNodeOfAFullTierStartsNoHandoff) {
+  for (int index = 0; index < 5; ++index) hot_node_names.push_back(fmt::format("hot-{}", index));
   start_cluster(5);
   fill_hot_tier(0.75);
   for (const bool is_silent : {true, false}) {
@@ -139,7 +138,32 @@ TEST_F(BlockedJobTest, KnownIssueRebootOfOneHotNodeOfAFullTierStartsNoHandoff) {
     run_for_seconds(120);
   }
   ASSERT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(current.watermark(), 0), "watermark");
+  EXPECT_EQ(current.watermark(), 0);
+}
+
+TEST_F(BlockedJobTest, HotNodesThatTimeOutInTurnStartNoHandoff) {
+  for (int index = 0; index < 4; ++index) hot_node_names.push_back(fmt::format("hot-{}", index));
+  start_cluster(4);
+  fill_hot_tier(0.7);
+  for (const bool is_silent : {true, false}) {
+    for (const int index : {0, 1}) {
+      get_node(kHot, index).is_silent = is_silent;
+      run_for_seconds(10);
+    }
+    run_for_seconds(600);
+  }
+  ASSERT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
+  EXPECT_EQ(current.watermark(), 0);
+}
+
+TEST_F(BlockedJobTest, PermanentLossOfOneHotNodeOfAFullTierEndsInAHandoff) {
+  for (int index = 0; index < 5; ++index) hot_node_names.push_back(fmt::format("hot-{}", index));
+  start_cluster(5);
+  fill_hot_tier(0.75);
+  get_node(kHot, 0).is_silent = true;
+  run_for_seconds(1000);
+  ASSERT_TRUE(wait_for_recovery(kRecoveryTimeoutS));
+  EXPECT_GT(current.watermark(), 0);
 }
 
 TEST_F(BlockedJobTest, GradualStartAfterARestoreStartsNoHandoff) {

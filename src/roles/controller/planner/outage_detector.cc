@@ -39,21 +39,25 @@ bool OutageDetector::detect_hot_outage(const ClusterView& view, const pb::Manife
                                        std::span<const std::string> configured_names) {
   const TimeMs now_ms = view.nodes.get_observed_time_ms();
   std::set<std::string> names;
+  bool lacks_memory = false;
   for (const auto* node :
        view.nodes.list_nodes(get_tier_name(Tier::kHot), view.get_node_timeout_ms())) {
     names.insert(node->name());
+    lacks_memory |= node->is_out_of_memory();
   }
   if (!std::ranges::includes(live_names_, names)) start_time_ms_ = now_ms;
   if (names != live_names_) change_time_ms_ = now_ms;
   live_names_ = std::move(names);
   const std::set<std::string> expected_names = list_expected_names(manifest, configured_names);
-  const std::size_t missing_count = std::ranges::count_if(
-      expected_names, [&](const std::string& name) { return !live_names_.contains(name); });
-  if (now_ms >= change_time_ms_ + kMaxLoadTimeoutMs || missing_count == 0) {
+  if (now_ms >= change_time_ms_ + kMaxLoadTimeoutMs ||
+      std::ranges::includes(live_names_, expected_names)) {
     start_time_ms_ = -kNextStartTimeoutMs;
     return false;
   }
-  return (missing_count > 1 && 4 * missing_count >= expected_names.size()) ||
+  // Nodes that stop together time out in different steps.
+  const std::size_t silent_count = std::ranges::count_if(
+      expected_names, [&](const std::string& name) { return !view.nodes.is_responsive(name); });
+  return !lacks_memory || (silent_count > 1 && 4 * silent_count >= expected_names.size()) ||
          now_ms < start_time_ms_ + kNextStartTimeoutMs ||
          !std::ranges::all_of(manifest.hot().partitions(),
                               [&](const auto& partition) { return is_served(view, partition); });
