@@ -1,6 +1,7 @@
 // Log nodes in one process, with real sockets, files and a directory store.
 #pragma once
 
+#include "cluster/config/creation_record.h"
 #include "cluster/log_client/log_client.h"
 #include "roles/log/log_node.h"
 #include "support/log_writes.h"
@@ -13,7 +14,8 @@ class LogCluster {
  public:
   LogCluster() {
     context.credentials = reservations_.options.credentials;
-    context.cluster.cluster_id = reservations_.get_address(0);
+    context.cluster.cluster_id = config::generate_cluster_id();
+    context.cluster.directory = config_directory_.get_path();
     context.store = std::make_shared<ownership::OwnedStore>(
         store::open_object_store({.url = get_store_directory()}).value(),
         context.cluster.cluster_id);
@@ -82,6 +84,7 @@ class LogCluster {
 
  private:
   replica::ReplicaCluster reservations_;  // Provides ports and directories; never started.
+  TemporaryDirectory config_directory_;
   TemporaryDirectory store_directory_;
   std::array<std::unique_ptr<log::LogNode>, 4> nodes_;
   std::optional<log_client::LogClient> client_;

@@ -111,8 +111,8 @@ Status OwnedStore::claim_store() {
     ASSIGN_OR_RETURN(std::optional<std::string> owner, read_owner(*store_));
     if (!owner) {
       // A restore by release 0.1.0 leaves objects and a restore marker, but no owner.
-      ASSIGN_OR_RETURN(const auto restore, read_marker(*store_, archive::kRestoreMarkerKey));
-      Status status = restore ? Status() : check_store_is_unused(*store_);
+      ASSIGN_OR_RETURN(const bool is_restored, has_restore_marker());
+      Status status = is_restored ? Status() : check_store_is_unused(*store_);
       if (status.ok()) status = check_store_is_not_managed(*store_);
       if (status.ok()) status = store_->create_object(archive::kOwnerMarkerKey, owner_);
       // A concurrent claim decides, whatever this one has seen.
@@ -142,6 +142,11 @@ Status OwnedStore::check_owner() {
 
 Result<bool> OwnedStore::has_creation_marker() {
   ASSIGN_OR_RETURN(const auto marker, read_marker(*store_, archive::kCreationMarkerKey));
+  return marker.has_value();
+}
+
+Result<bool> OwnedStore::has_restore_marker() {
+  ASSIGN_OR_RETURN(const auto marker, read_marker(*store_, archive::kRestoreMarkerKey));
   return marker.has_value();
 }
 

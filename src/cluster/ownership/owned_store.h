@@ -35,6 +35,8 @@ class OwnedStore final : public store::ObjectStore {
   Status check_owner();
   // Whether any cluster's log has opened in this store. Needs no ownership.
   Result<bool> has_creation_marker();
+  // Whether `kestrel restore` has begun. Needs no ownership, which release 0.1.0 did not record.
+  Result<bool> has_restore_marker();
 
   // Describes the current reason why operations fail, or returns "" if there is none.
   std::string get_current_error() const;

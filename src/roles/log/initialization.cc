@@ -9,6 +9,7 @@
 #include "base/secrets.h"
 #include "cluster/archive/archive.h"
 #include "cluster/archive/markers.h"
+#include "cluster/config/creation_record.h"
 #include "cluster/manifest/layout.h"
 #include "cluster/manifest/requests.h"
 #include "cluster/manifest/retention.h"
@@ -127,19 +128,29 @@ Status check_store_has_no_data(store::ObjectStore& store) {
   return {};
 }
 
-bool is_cluster_new(const std::shared_ptr<ownership::OwnedStore>& store) {
-  const Result<bool> has_marker = store->has_creation_marker();
-  if (has_marker.ok() && !*has_marker) return true;
-  const Status status = has_marker.ok() ? store->check_owner() : has_marker.status();
-  if (!status.ok()) spdlog::error("cannot start a new log: {}", get_message(status));
-  return false;
+Result<bool> may_create_log(const config::ClusterContext& context) {
+  ASSIGN_OR_RETURN(const bool has_marker, context.store->has_creation_marker());
+  if (has_marker) {
+    RETURN_IF_ERROR(context.store->check_owner());
+    return false;
+  }
+  const Status status = config::check_first_start(context.cluster, context.store->get_url());
+  // With `kestrel restore`, the operator has asked for a new log.
+  if (status.ok() || context.store->has_restore_marker().value_or(false)) return true;
+  return status;
+}
+
+bool is_cluster_new(const config::ClusterContext& context) {
+  const Result<bool> is_new = may_create_log(context);
+  if (!is_new.ok()) spdlog::error("cannot start a new log: {}", get_message(is_new.status()));
+  return is_new.value_or(false);
 }
 
 }  // namespace
 
 std::function<bool()> make_cluster_creation_check(const config::ClusterContext& context) {
-  return [store = context.store, result = std::make_shared<std::future<bool>>()] {
-    if (!result->valid()) *result = std::async(std::launch::async, is_cluster_new, store);
+  return [context, result = std::make_shared<std::future<bool>>()] {
+    if (!result->valid()) *result = std::async(std::launch::async, is_cluster_new, context);
     return result->wait_for(kMaxCreationCheckDelay) == std::future_status::ready && result->get();
   };
 }

@@ -1,8 +1,9 @@
 // A start while the data volumes and the store are empty mount points.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/archive/log_marker.h"
+#include "cluster/archive/markers.h"
+#include "roles/log/initialization.h"
 #include "support/log_cluster.h"
 #include "support/status_assertions.h"
 
@@ -24,6 +25,11 @@ class SecondLogTest : public testing::Test, public LogCluster {
       fs::rename(get_mount_point(volume), volumes_.get_path() / std::to_string(volume));
       fs::create_directory(get_mount_point(volume));
     }
+  }
+
+  // Does what the refusal advises for a start without the cluster's data.
+  void start_second_log() {
+    ASSERT_TRUE(fs::remove(config::get_creation_record_path(context.cluster)));
     start_nodes();
   }
 
@@ -42,12 +48,35 @@ class SecondLogTest : public testing::Test, public LogCluster {
   TemporaryDirectory volumes_;
 };
 
-TEST_F(SecondLogTest, KnownIssueEmptyMountPointsCreateALog) {
-  const bool has_log = get_client().confirm_commit(get_deadline()).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_log), "has_log");
+TEST_F(SecondLogTest, EmptyMountPointsCreateNoLog) {
+  start_nodes();
+  EXPECT_FALSE(get_client().confirm_commit(make_deadline(std::chrono::seconds(2))).ok());
+  EXPECT_TRUE(fs::is_empty(get_store_directory()));
+
+  stop_nodes();
+  for (int volume = 0; volume <= kStoreVolume; ++volume) mount_volume(volume);
+  start_nodes();
+  EXPECT_EQ(read_log(3), expected_records);
+}
+
+TEST_F(SecondLogTest, RestorePermitsIt) {
+  const auto is_cluster_new = make_cluster_creation_check(context);
+  ASSERT_OK(context.store->claim_store());
+  EXPECT_FALSE(is_cluster_new());
+  ASSERT_OK(archive::write_descriptor(*context.store, archive::kRestoreMarkerKey, {}));
+  EXPECT_TRUE(wait_until(is_cluster_new));
+}
+
+TEST_F(SecondLogTest, ExistingLogWritesAMissingCreationRecord) {
+  const Path path = config::get_creation_record_path(context.cluster);
+  ASSERT_TRUE(fs::remove(path));
+  for (int volume = 0; volume <= kStoreVolume; ++volume) mount_volume(volume);
+  start_nodes();
+  EXPECT_TRUE(wait_until([&] { return fs::exists(path); }));
 }
 
 TEST_F(SecondLogTest, ReplicaOfTheFirstLogIgnoresIt) {
+  start_second_log();
   // The restart gives the second log the higher term.
   find_leader();
   stop_nodes();
@@ -70,6 +99,7 @@ TEST_F(SecondLogTest, ReplicaOfTheFirstLogIgnoresIt) {
 }
 
 TEST_F(SecondLogTest, StopsWhenItFindsTheStoreOfTheFirstLog) {
+  start_second_log();
   find_leader();
   commit_write(make_first_manifest_write());
   const int leader = find_leader();
