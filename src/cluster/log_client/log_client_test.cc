@@ -7,9 +7,12 @@
 
 #include "base/version.h"
 #include "cluster/log_client/follower.h"
+#include "cluster/log_client/record_fetcher.h"
 #include "cluster/proto/log_methods.h"
+#include "io/rpc/address.h"
 #include "support/log_writes.h"
 #include "support/replica_cluster.h"
+#include "support/slow_proxy.h"
 
 namespace kestrel::log_client {
 namespace {
@@ -46,6 +49,9 @@ class FakeReplica {
       record.set_first_position(request.after_position() + 1);
       record.set_last_position(request.after_position() + 1);
       record.set_term(record_term);
+      if (deleted_id_count > 0)
+        record.mutable_write()->mutable_delete_images()->mutable_ids()->Resize(deleted_id_count,
+                                                                               UINT64_MAX);
       if (!request.omits_writes()) std::this_thread::sleep_for(transfer_time_ms.load() * 1ms);
       if (request.after_position() < position) response.add_records(record.SerializeAsString());
     });
@@ -57,6 +63,7 @@ class FakeReplica {
   std::atomic<std::uint64_t> term = 0;
   std::atomic<LogPosition> position = 0;
   std::atomic<std::uint64_t> record_term = 0;
+  std::atomic<int> deleted_id_count = 0;     // Of each record.
   std::atomic<TimeMs> transfer_time_ms = 0;  // Of a record with its write.
   std::atomic<TimeMs> time_ms = 1000;
   // Of the last append.
@@ -166,6 +173,20 @@ TEST_F(LogClientTest, FollowerAdvancesThroughRecordsThatArriveSlowly) {
   first.transfer_time_ms = second.transfer_time_ms = 520;
   first.position = second.position = 3;
   EXPECT_TRUE(wait_until([&] { return follower.get_state().value_or(LogState()).position == 3; }));
+}
+
+TEST_F(LogClientTest, FetcherLeavesAReplicaWhoseResponseArrivesSlowly) {
+  first.position = second.position = 1;
+  first.deleted_id_count = 200'000;  // Takes over 15 s through the proxy.
+  const SlowProxy proxy("127.0.0.1", rpc::parse_address(first.address)->port);
+  ReplicaSet replicas(credentials, {proxy.get_address(), second.address}, nullptr);
+  ASSERT_TRUE(
+      replicas.call_replica(proxy.get_address(), log_methods::kDescribe, {}, make_deadline(60s))
+          .ok());
+  replicas.skip_read_address(second.address);
+  RecordFetcher fetcher(replicas, 250ms);
+  ASSERT_TRUE(wait_until([&] { return fetcher.fetch_records({}).ok(); }));
+  EXPECT_EQ(fetcher.get_address(), second.address);
 }
 
 TEST_F(LogClientTest, FollowerStopsIfTheNextReplicaHasItsLastRecordInAnotherTerm) {

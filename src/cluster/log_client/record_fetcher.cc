@@ -1,5 +1,7 @@
 #include "cluster/log_client/record_fetcher.h"
 
+#include <condition_variable>
+#include <deque>
 #include <thread>
 
 #include "cluster/manifest/feature_level.h"
@@ -9,6 +11,35 @@ namespace {
 
 constexpr std::chrono::milliseconds kLongPollDuration{100};
 constexpr int kMaxTimeoutFactor = 8;
+
+// Passes the responses to one request from the loop to the caller, which may have left.
+class ResponseQueue {
+ public:
+  struct Item {
+    std::string address;
+    Result<pb::ReadRecordsResponse> response;
+  };
+
+  void push_item(Item item) {
+    const std::lock_guard lock(mutex_);
+    items_.push_back(std::move(item));
+    condition_.notify_one();
+  }
+
+  std::optional<Item> pop_item(Clock::duration timeout) {
+    std::unique_lock lock(mutex_);
+    if (!condition_.wait_for(lock, timeout, [this] { return !items_.empty(); }))
+      return std::nullopt;
+    Item item = std::move(items_.front());
+    items_.pop_front();
+    return item;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<Item> items_;
+};
 
 }  // namespace
 
@@ -31,11 +62,52 @@ Result<RecordBatch> RecordFetcher::fetch_record_header(LogPosition position) {
   return send_request(std::move(request));
 }
 
+Result<pb::ReadRecordsResponse> RecordFetcher::call_with_hedging(
+    const pb::ReadRecordsRequest& request) {
+  const auto queue = std::make_shared<ResponseQueue>();
+  std::set<std::string> pending_addresses;
+  std::size_t hedge_count = 0;
+  const auto ask_replica = [&](const std::string& address) {
+    if (!pending_addresses.insert(address).second) return;
+    replicas_.start_replica_call(address, log_methods::kReadRecords, request,
+                                 make_deadline(kLongPollDuration + timeout_),
+                                 [queue, address](auto response) {
+                                   queue->push_item({address, std::move(response)});
+                                 });
+  };
+  const Clock::time_point start_time = Clock::now();
+  // A call that lasts this long is receiving its response, or it would have timed out.
+  const Clock::duration slow_duration = kLongPollDuration + 2 * timeout_;
+  ask_replica(address_);
+  while (true) {
+    std::optional<ResponseQueue::Item> item =
+        queue->pop_item(std::max(slow_duration, 2 * expected_duration_));
+    if (!item) {
+      // A header verifies the log of one replica.
+      if (request.omits_writes()) continue;
+      std::vector<std::string> addresses = replicas_.list_read_addresses();
+      std::erase(addresses, address_);
+      if (!addresses.empty()) ask_replica(addresses[hedge_count++ % addresses.size()]);
+    } else if (item->address == address_) {
+      const Clock::duration duration = Clock::now() - start_time;
+      if (hedge_count > 0) expected_duration_ = duration;
+      if (duration < slow_duration && !request.omits_writes()) expected_duration_ = {};
+      return std::move(item->response);
+    } else if (item->response.ok() && !item->response->records().empty()) {
+      address_ = item->address;
+      replicas_.select_read_address(address_);
+      expected_duration_ = {};
+      return std::move(item->response);
+    } else {
+      pending_addresses.erase(item->address);
+    }
+  }
+}
+
 Result<RecordBatch> RecordFetcher::send_request(pb::ReadRecordsRequest request) {
   request.set_feature_level(manifest::kFeatureLevel);
   request.set_wait_ms(kLongPollDuration.count());
-  const auto response = replicas_.call_replica(address_, log_methods::kReadRecords, request,
-                                               make_deadline(kLongPollDuration + timeout_));
+  const auto response = call_with_hedging(request);
   if (!response.ok()) {
     if (absl::IsDeadlineExceeded(response.status())) {
       timeout_ = std::min(2 * timeout_, kMaxTimeoutFactor * initial_timeout_);

@@ -40,6 +40,17 @@ std::string ReplicaSet::get_read_address() {
   return read_addresses_[read_index_ % read_addresses_.size()];
 }
 
+std::vector<std::string> ReplicaSet::list_read_addresses() {
+  const std::lock_guard lock(mutex_);
+  return read_addresses_;
+}
+
+void ReplicaSet::select_read_address(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  const auto match = std::ranges::find(read_addresses_, address);
+  if (match != read_addresses_.end()) read_index_ = match - read_addresses_.begin();
+}
+
 void ReplicaSet::skip_read_address(const std::string& address) {
   const std::lock_guard lock(mutex_);
   if (read_addresses_[read_index_ % read_addresses_.size()] == address) ++read_index_;

@@ -53,19 +53,28 @@ class ReplicaSet {
     });
   }
 
-  // Makes one blocking attempt. A response that keeps arriving may outlast `deadline`.
+  // Makes one attempt. A response that keeps arriving may outlast `deadline`.
+  template <typename M>
+  void start_replica_call(std::string address, const M& method, typename M::Request request,
+                          Deadline deadline, rpc::Callback<typename M::Response> done) {
+    loop_.post_task([=, this, address = std::move(address), request = std::move(request),
+                     done = std::move(done)] {
+      get_peer(address).channel.call(method, request, deadline, done, deadline - Clock::now());
+    });
+  }
+
   template <typename M>
   Result<typename M::Response> call_replica(const std::string& address, const M& method,
                                             const typename M::Request& request, Deadline deadline) {
-    return rpc::wait_for_result<typename M::Response>([&](auto done) {
-      loop_.post_task([&, done] {
-        get_peer(address).channel.call(method, request, deadline, done, deadline - Clock::now());
-      });
-    });
+    return rpc::wait_for_result<typename M::Response>(
+        [&](auto done) { start_replica_call(address, method, request, deadline, done); });
   }
 
   // The replica that this process reads from. Processes start at random replicas.
   std::string get_read_address();
+  std::vector<std::string> list_read_addresses();
+  // Does nothing unless list_read_addresses contains `address`.
+  void select_read_address(const std::string& address);
   // Moves on to the next replica, unless that has happened since `address` was returned.
   void skip_read_address(const std::string& address);
 
