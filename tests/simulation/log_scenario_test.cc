@@ -187,25 +187,6 @@ TEST(LogScenarioTest, RemovalBesideFullDiskIsRefused) {
   EXPECT_TRUE(absl::IsInvalidArgument(removal)) << removal;
 }
 
-// A power loss kept the second entry of an unsynced batch on two replicas, but not the first.
-TEST(LogScenarioTest, KnownIssueReorderedTornBatchStopsTheLog) {
-  Scenario test(3, 1, {.replica = {.segment_bytes = 1}});
-  test.log.crash_replica(test.c);
-  test.isolate_replica(test.b, true, false);
-  for (int count = 0; count < 2; ++count) test.log.propose_command(test.a, "torn", [](auto) {});
-  test.scheduler.run_for(100);
-  for (const int index : {test.a, test.b}) {
-    DiskImage image = test.log.get_machine(index).disk.copy_image();
-    image.at(fmt::format("{:020}.log", test.log.get_commit_index() + 1)).clear();
-    test.log.replace_disk(index, image);
-  }
-  test.scheduler.run_for(100);
-  test.log.network = {};
-  for (const int index : {0, 1, 2}) test.log.start_replica(index);
-  const bool is_available = test.commit_command();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
-}
-
 TEST(LogScenarioTest, AppliedEntryIsNotReadFromADiskThatStillHoldsAnUncommittedOne) {
   LogOptions options;
   options.replica.cached_entry_bytes = 0;

@@ -1,7 +1,9 @@
 // A disk that loses a write keeps valid frames of the entries that its replica truncated.
 #include <gtest/gtest.h>
 
+#include "roles/log/replica/storage.h"
 #include "simulation/simulated_log.h"
+#include "support/status_assertions.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -73,6 +75,87 @@ TEST_P(StaleFrameTest, ScrubberReplacesThoseOfAnOldSegment) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutAGap, StaleFrameTest, testing::Values(0, 1));
+
+// Logs of a release before 0.4.0, whose first entry of a term does not name the previous term.
+// The parameter is the replica that has the stale entry.
+class EarlierReleaseStaleFrameTest : public testing::TestWithParam<int> {
+ protected:
+  // The log has a configuration of term 1, and then one entry for each of `terms`.
+  void install_log(int ordinal, const std::vector<raft::Term>& terms) {
+    raft::wire::Entry entry;
+    entry.set_index(1);
+    entry.set_term(1);
+    entry.set_time_ms(1);
+    for (int index = 0; index < 3; ++index) {
+      raft::wire::Member& member = *entry.mutable_configuration()->add_members();
+      member.set_name(SimulatedLog::get_name(index));
+      member.set_is_voter(true);
+    }
+    raft::Entries entries = {std::make_shared<raft::wire::Entry>(entry)};
+    for (const raft::Term term : terms) {
+      term == entry.term() ? entry.set_command("stale") : entry.clear_payload();
+      entry.set_index(entry.index() + 1);
+      entry.set_term(term);
+      entries.push_back(std::make_shared<raft::wire::Entry>(entry));
+    }
+    SimulatedFileSystem disk(scheduler);
+    replica::ReplicaOptions options = log.get_options().replica;
+    options.file_system = &disk;
+    replica::Storage storage(options);
+    ASSERT_OK(storage.load_state());
+    ASSERT_OK(
+        storage.write_batch({.term = entry.term(), .entries = entries, .clears_log_loss = true}));
+    log.replace_disk(get_index(ordinal), disk.copy_image());
+  }
+
+  void start_replicas(std::initializer_list<int> ordinals) {
+    for (const int ordinal : ordinals) log.start_replica(get_index(ordinal));
+    scheduler.run_for(10'000);
+  }
+
+  void expect_repaired_logs() {
+    for (int index = 0; index < 3; ++index) {
+      ASSERT_TRUE(log.has_recovered(index));
+      EXPECT_TRUE(log.get_consensus(index).get_log().contains({2, 2})) << index;
+    }
+  }
+
+  static int get_index(int ordinal) { return (GetParam() + ordinal) % 3; }
+
+  Scheduler scheduler{1};
+  SimulatedLog log{scheduler, 3, 0};
+};
+
+TEST_P(EarlierReleaseStaleFrameTest, TwoPeersOverruleIt) {
+  install_log(0, {1, 3});
+  install_log(1, {2, 3});
+  install_log(2, {2, 3});
+  start_replicas({0, 1});
+  start_replicas({2});
+  expect_repaired_logs();
+}
+
+TEST_P(EarlierReleaseStaleFrameTest, TwoCopiesThatDifferWaitForAForcedRecovery) {
+  install_log(0, {1, 3});
+  install_log(1, {2, 3});
+  install_log(2, {});
+  start_replicas({0, 1, 2});
+  ASSERT_EQ(log.find_leader(), -1);
+  for (int index = 0; index < 3; ++index)
+    log.get_machine(index).process->get_driver().force_recovery();
+  scheduler.run_for(15'000);
+  expect_repaired_logs();
+}
+
+TEST_P(EarlierReleaseStaleFrameTest, TermsThatNoPeerHoldsDoNotStopTheLog) {
+  install_log(0, {2, 3});
+  install_log(1, {2, 4});
+  install_log(2, {2, 5});
+  start_replicas({0, 1, 2});
+  expect_repaired_logs();
+}
+
+INSTANTIATE_TEST_SUITE_P(OnEachReplica, EarlierReleaseStaleFrameTest, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace kestrel::simulation

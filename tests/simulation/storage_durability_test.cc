@@ -1,5 +1,4 @@
 // The replica's files under failed reads and syncs, and under a crash at each step of a change.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/log/replica/storage.h"
@@ -110,14 +109,18 @@ TEST_F(StorageDurabilityTest, FullDiskStoresEntriesInTheReserveFile) {
   EXPECT_EQ(loaded.state.summary.last_index(), 29);
 }
 
-TEST_F(StorageDurabilityTest, KnownIssueRestartFreesTheReserveThatIsInUse) {
+TEST_F(StorageDurabilityTest, RestartAndTruncationKeepTheReserveThatIsInUse) {
   disk_.load_image({{"reserve", std::string(2000, '\0')}});
   restart_process();
   disk_.is_full = true;
   ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 1)}));
   restart_process();
-  const bool is_stored = storage_->write_batch({1, 0, make_entries(2, 2)}).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(2, 9)}));
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(4, 5)}));
+  const LoadedState loaded = restart_machine();
+  EXPECT_TRUE(loaded.is_complete());
+  EXPECT_EQ(loaded.state.summary.last_index(), 5);
+  EXPECT_OK(storage_->write_batch({1, 0, make_entries(6, 30)}));
 }
 
 TEST_F(StorageDurabilityTest, ReadErrorsFailTheStartAndChangeNoFile) {

@@ -23,6 +23,11 @@ raft::Entries take_matching_entries(wire::FetchEntriesResponse& response,
 
 }  // namespace
 
+bool is_answer_of_peer(const Status& status) {
+  return status.ok() || absl::IsOutOfRange(status) || absl::IsDataLoss(status) ||
+         absl::IsNotFound(status);
+}
+
 Result<raft::Entries> Fetcher::fetch_entries(const std::vector<std::string>& addresses,
                                              raft::Index first_index, raft::EntryId last_entry,
                                              raft::Term previous_term) const {

@@ -8,6 +8,9 @@
 
 namespace kestrel::replica {
 
+// Whether a peer's fetch_entries ended with `status` because of what its log holds.
+bool is_answer_of_peer(const Status& status);
+
 class Fetcher {
  public:
   // The references must outlive the fetcher.

@@ -26,6 +26,10 @@ constexpr std::size_t kMagicOffset = offsetof(FrameHeader, magic);
 
 }  // namespace
 
+std::uint64_t get_frame_size(std::uint64_t payload_size) {
+  return sizeof(FrameHeader) + payload_size;
+}
+
 void append_frame(const FrameFormat& format, const Frame& frame, std::string& output) {
   KESTREL_CHECK(frame.payload.size() <= kMaxPayloadBytes, "size={}", frame.payload.size());
   FrameHeader header{0, {}, kVersion, frame.sequence, frame.payload.size()};
@@ -55,7 +59,7 @@ Result<Frame> FrameReader::read_frame() {
   if (view_array_bytes(header.magic) != format_.magic || header.payload_size > kMaxPayloadBytes) {
     return make_corruption_error("invalid frame header");
   }
-  const std::uint64_t frame_size = sizeof(header) + header.payload_size;
+  const std::uint64_t frame_size = get_frame_size(header.payload_size);
   ASSIGN_OR_RETURN(bytes, peek_bytes(frame_size));
   bytes = bytes.substr(0, frame_size);
   if (compute_checksum(bytes.substr(kMagicOffset), format_.checksum_seed) != header.checksum) {

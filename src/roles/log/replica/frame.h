@@ -20,6 +20,7 @@ struct Frame {
   std::string_view payload;
 };
 
+std::uint64_t get_frame_size(std::uint64_t payload_size);
 void append_frame(const FrameFormat& format, const Frame& frame, std::string& output);
 
 // Reads the frames that a file held when it was opened. Not thread-safe.

@@ -72,8 +72,8 @@ void Scrubber::repair_damaged_entries() {
   }
   if (damaged_index_ < log_.get_first_index() || damaged_index_ > log_.get_durable_index()) return;
   const raft::EntryId first_entry = log_.get_id(damaged_index_);
-  const raft::EntryId last_entry =
-      log_.get_id(std::min(damaged_index_ + kRepairEntryCount, log_.get_durable_index()));
+  const raft::EntryId last_entry = log_.get_id(
+      std::min(damaged_index_ + kRepairEntryCount + extra_entry_count_, log_.get_durable_index()));
   context_.jobs.run_job(
       repair_job_, Thread::kTransfer,
       [this, first_entry, last_entry, addresses = context_.peers.list_addresses()] {
@@ -96,7 +96,14 @@ void Scrubber::overwrite_entries(const raft::Entries& entries) {
   context_.jobs.run_job(
       repair_job_, Thread::kWrite,
       [this, entries] { return context_.storage.get_segments().overwrite_entries(entries); },
-      [this](const Status& status) { finish_repair(status); });
+      [this, entries](const Status& status) {
+        // Without a valid predecessor, the entries must reach the end of the damage or the segment.
+        const bool may_be_too_few =
+            absl::IsDataLoss(status) && context_.storage.get_segments().find_segment(
+                                            entries.back()->index()) <= entries.front()->index();
+        extra_entry_count_ = may_be_too_few ? 2 * entries.size() : 0;
+        finish_repair(status);
+      });
 }
 
 void Scrubber::finish_repair(const Status& status) {

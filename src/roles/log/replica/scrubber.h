@@ -28,6 +28,7 @@ class Scrubber {
   Snapshotter& snapshotter_;
   raft::Index scrub_index_ = 0;
   raft::Index damaged_index_ = 0;
+  raft::Index extra_entry_count_ = 0;  // For the next repair to fetch.
   Job file_job_, scrub_job_, repair_job_;
 };
 

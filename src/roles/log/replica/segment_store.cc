@@ -17,6 +17,7 @@ using raft::Index;
 constexpr std::uint64_t kCheckpointIntervalBytes = 256 << 10;
 constexpr std::uint64_t kTailSearchBytes = 16 << 10;
 constexpr std::uint64_t kRewriteStepBytes = 1 << 20;
+constexpr std::uint64_t kSectorBytes = 512;
 
 Result<raft::wire::Entry> parse_entry(const Frame& frame) {
   raft::wire::Entry entry;
@@ -27,13 +28,18 @@ Result<raft::wire::Entry> parse_entry(const Frame& frame) {
   return make_error(StatusCode::kDataLoss, "malformed log entry: index={}", frame.sequence);
 }
 
-std::optional<Frame> find_frame(FrameReader& reader, Index index) {
+std::optional<Frame> find_frame(FrameReader& reader, Index first_index, Index last_index) {
   while (!reader.is_at_end()) {
     const Result<Frame> frame = reader.read_frame();
-    if (frame.ok() && frame->sequence == index) return *frame;
+    if (frame.ok() && frame->sequence >= first_index && frame->sequence <= last_index)
+      return *frame;
     if (!frame.ok()) reader.skip_to_next_magic().IgnoreError();
   }
   return std::nullopt;
+}
+
+bool has_only_zeros(std::string_view bytes) {
+  return bytes.find_first_not_of('\0') == std::string_view::npos;
 }
 
 // A failed sync may have dropped dirty pages, so it must not look like a retryable full disk.
@@ -44,11 +50,12 @@ Status forbid_retry(const Status& status) {
 }  // namespace
 
 SegmentStore::SegmentStore(IndexedFiles files, std::uint64_t checksum_seed,
-                           std::uint64_t segment_bytes, Path reserve_path)
+                           std::uint64_t segment_bytes, Path reserve_path, Path sync_marker_path)
     : files_(std::move(files)),
       format_{"KLOG", checksum_seed},
       segment_bytes_(segment_bytes),
-      reserve_path_(std::move(reserve_path)) {}
+      reserve_path_(std::move(reserve_path)),
+      sync_marker_(files_.file_system, std::move(sync_marker_path)) {}
 
 Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary& summary,
                                                          Index first_required_index) {
@@ -64,6 +71,7 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
     // Offsets after a gap are provisional, so those of an earlier scan are dropped.
     ++truncation_count_;
     checkpoints_.clear();
+    unchecked_term_starts_.clear();
     // While the log has a gap, peers may still fetch the entries after it.
     end_.index = std::numeric_limits<Index>::max();
   }
@@ -93,8 +101,13 @@ Result<std::optional<LogGap>> SegmentStore::scan_entries(raft::wire::LogSummary&
   }
   auto& ranges = scan.damaged_ranges;
   if (precedes_snapshot) ranges.push_back({scan.end.index, snapshot_entry});
-  if (!ranges.empty())
-    return LogGap{ranges[0], {ranges.begin() + 1, ranges.end()}, scan.last_entry};
+  if (!ranges.empty()) {
+    ASSIGN_OR_RETURN(const Index first_unsynced_index, sync_marker_.read_index());
+    const bool may_be_torn =
+        scan.has_only_torn_ranges &&
+        ranges[0].first_index >= std::max(first_unsynced_index, snapshot_entry.index + 1);
+    return LogGap{ranges[0], {ranges.begin() + 1, ranges.end()}, scan.last_entry, may_be_torn};
+  }
   if (const std::uint64_t size = files_.get_size(scan.end.segment); size > scan.end.offset) {
     spdlog::warn("truncating the log's torn tail: index={} size_bytes={}", scan.end.index,
                  size - scan.end.offset);
@@ -145,7 +158,17 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
                              offset != (segment == scan.end.segment ? scan.end.offset : 0) ||
                              !follows_term(entry, scan.previous_term);
     auto& ranges = scan.damaged_ranges;
-    if (follows_gap) ranges.push_back({scan.end.index, id, scan.previous_term});
+    if (follows_gap) {
+      ranges.push_back({scan.end.index, id, scan.previous_term});
+      // An append syncs a segment before it creates the next one.
+      scan.has_only_torn_ranges &= scan.end.segment == segments_.rbegin()->first;
+      if (scan.has_only_torn_ranges) {
+        ASSIGN_OR_RETURN(scan.has_only_torn_ranges,
+                         has_unwritten_sector(segment, scan.end.offset, offset));
+      }
+    }
+    const bool is_unchecked = id.index > scan.snapshot_entry.index + 1 &&
+                              id.term != scan.previous_term && entry.previous_term() == 0;
     scan.previous_term = id.term;
     if (id.index > scan.snapshot_entry.index && ranges.empty()) {
       raft::extend_summary(scan.summary, entry);
@@ -154,10 +177,23 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     scan.end = {id.index + 1, segment, reader.get_offset()};
     if (!ranges.empty() && ranges[0].first_index == id.index) continue;
     const std::lock_guard lock(mutex_);
+    if (is_unchecked) unchecked_term_starts_.push_back(id.index);
     if (follows_gap) checkpoints_[id.index] = offset;
     add_checkpoint({id.index, segment, offset});
   }
   return {};
+}
+
+Result<bool> SegmentStore::has_unwritten_sector(Index segment, std::uint64_t first_offset,
+                                                std::uint64_t end_offset) const {
+  ASSIGN_OR_RETURN(const FilePointer file, files_.open_file(segment, O_RDONLY));
+  std::string bytes;
+  for (std::uint64_t offset = first_offset;; offset += bytes.size()) {
+    bytes.resize(kSectorBytes - offset % kSectorBytes);
+    if (offset + bytes.size() > end_offset) return false;
+    RETURN_IF_ERROR(file->read_at(offset, bytes.data(), bytes.size()));
+    if (has_only_zeros(bytes)) return true;
+  }
 }
 
 Status SegmentStore::append_entries(const raft::Entries& entries) {
@@ -188,6 +224,7 @@ Result<raft::Entries::const_iterator> SegmentStore::append_to_segment(
            end_.offset + bytes.size() < std::max(segment_bytes_, reserved_bytes_));
   RETURN_IF_ERROR(active_file_->write_at(end_.offset, bytes));
   RETURN_IF_ERROR(forbid_retry(active_file_->sync()));
+  RETURN_IF_ERROR(sync_marker_.write_index(end_.index + (entry - first_entry)));
 
   const std::lock_guard lock(mutex_);
   add_checkpoint(end_);
@@ -229,8 +266,35 @@ Status SegmentStore::overwrite_entries(const raft::Entries& entries) {
   // An earlier entry stays damaged if every peer has trimmed it.
   const Index segment = find_segment(index);
   ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
-  RETURN_IF_ERROR(find_entry(reader, segment, index - 1).status());
-  return overwrite_entries_at({index, segment, reader.get_offset()}, entries);
+  if (find_entry(reader, segment, index - 1).ok())
+    return overwrite_entries_at({index, segment, reader.get_offset()}, entries);
+  ASSIGN_OR_RETURN(const Location derived_location, locate_from_successor(entries));
+  return overwrite_entries_at(derived_location, entries);
+}
+
+Result<SegmentStore::Location> SegmentStore::locate_from_successor(
+    const raft::Entries& entries) const {
+  const Index index = entries.front()->index();
+  const Index segment = find_segment(index);
+  const auto next_segment = segments_.upper_bound(segment);
+  Location successor = next_segment == segments_.end()
+                           ? end_
+                           : Location{next_segment->first, segment, segments_.at(segment)};
+  ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
+  if (const std::optional<Frame> frame = find_frame(reader, index + 1, successor.index - 1)) {
+    successor = {frame->sequence, segment,
+                 reader.get_offset() - get_frame_size(frame->payload.size())};
+    ASSIGN_OR_RETURN(reader, open_reader(segment, successor.offset));
+    RETURN_IF_ERROR(find_entry(reader, segment, successor.index).status());
+  }
+  std::uint64_t size_bytes = 0;
+  for (const raft::EntryPointer& entry : entries) {
+    if (entry->index() < successor.index) size_bytes += get_frame_size(entry->ByteSizeLong());
+  }
+  if (successor.index <= index + entries.size() && size_bytes <= successor.offset)
+    return Location{index, segment, successor.offset - size_bytes};
+  return make_error(StatusCode::kDataLoss, "cannot locate log entry index={} from index={}", index,
+                    successor.index);
 }
 
 // Checkpoints after a gap may be those of a misplaced block, so locations are verified by reading.
@@ -278,6 +342,7 @@ Status SegmentStore::reset_entries(Index next_index) {
     end_.index = next_index;
   }
   while (!segments_.empty()) RETURN_IF_ERROR(remove_segment(segments_.rbegin()->first));
+  RETURN_IF_ERROR(forbid_retry(sync_marker_.write_index_durably(next_index)));
   return create_segment(next_index);
 }
 
@@ -341,6 +406,11 @@ Index SegmentStore::take_damaged_index(Index min_index) {
   const std::lock_guard lock(mutex_);
   const Index index = std::exchange(damaged_index_, 0);
   return index > 0 && index < min_index ? requested_index_ : index;
+}
+
+std::vector<Index> SegmentStore::list_unchecked_term_starts() const {
+  const std::lock_guard lock(mutex_);
+  return unchecked_term_starts_;
 }
 
 Index SegmentStore::get_first_index() const {
@@ -414,10 +484,10 @@ Result<raft::wire::Entry> SegmentStore::parse_expected_entry(const Result<Frame>
 
 Result<raft::wire::Entry> SegmentStore::find_entry(FrameReader& reader, Index segment,
                                                    Index index) const {
-  if (const std::optional<Frame> frame = find_frame(reader, index)) {
+  if (const std::optional<Frame> frame = find_frame(reader, index, index)) {
     // Of two frames with one index, either may be a misplaced one.
     ASSIGN_OR_RETURN(FrameReader suffix, open_reader(segment, reader.get_offset()));
-    if (!find_frame(suffix, index)) return parse_expected_entry(*frame, index);
+    if (!find_frame(suffix, index, index)) return parse_expected_entry(*frame, index);
   }
   return make_error(StatusCode::kDataLoss, "no unique valid frame: index={} path={}", index,
                     files_.get_path(segment).string());
@@ -535,11 +605,28 @@ Status SegmentStore::set_end(const Location& end) {
   while (segments_.rbegin()->first > end.segment) {
     RETURN_IF_ERROR(remove_segment(segments_.rbegin()->first));
   }
-  ASSIGN_OR_RETURN(active_file_, files_.open_file(end.segment, O_WRONLY));
-  RETURN_IF_ERROR(active_file_->truncate(end.offset));
-  reserved_bytes_ = 0;
+  RETURN_IF_ERROR(sync_marker_.write_index_durably(end.index));
+  ASSIGN_OR_RETURN(active_file_, files_.open_file(end.segment, O_RDWR));
+  ASSIGN_OR_RETURN(reserved_bytes_, measure_active_reserve());
+  if (reserved_bytes_ > 0) {
+    Status status =
+        active_file_->write_at(end.offset, std::string(reserved_bytes_ - end.offset, '\0'));
+    if (!status.ok() && !absl::IsResourceExhausted(status)) return status;
+    // A copy-on-write file system needs free space to overwrite.
+    if (!status.ok()) reserved_bytes_ = 0;
+  }
+  if (reserved_bytes_ == 0) RETURN_IF_ERROR(active_file_->truncate(end.offset));
   RETURN_IF_ERROR(active_file_->sync());
   return files_.sync_directory();
+}
+
+Result<std::uint64_t> SegmentStore::measure_active_reserve() const {
+  if (reserve_path_.empty() || files_.file_system.get_file_size(reserve_path_).ok()) return 0;
+  ASSIGN_OR_RETURN(const std::uint64_t size, active_file_->get_size());
+  if (size < end_.offset + kSectorBytes) return 0;
+  std::string bytes(kSectorBytes, '\0');
+  RETURN_IF_ERROR(active_file_->read_at(size - bytes.size(), bytes.data(), bytes.size()));
+  return has_only_zeros(bytes) ? size : 0;
 }
 
 }  // namespace kestrel::replica

@@ -14,11 +14,12 @@
 #include "roles/log/raft/types.h"
 #include "roles/log/replica/frame.h"
 #include "roles/log/replica/indexed_files.h"
+#include "roles/log/replica/sync_marker.h"
 
 namespace kestrel::replica {
 
-// Unreadable entries that are followed by a known one, so they are not a torn tail. The range is
-// empty if the known entry does not continue the one that is stored before it.
+// Unreadable entries that are followed by a known one. The range is empty if the known entry does
+// not continue the one that is stored before it.
 struct DamagedRange {
   raft::Index first_index = 0;
   // A log that holds this entry also holds the missing ones.
@@ -32,13 +33,16 @@ struct LogGap : DamagedRange {
   std::vector<DamagedRange> later_ranges;
   // The most up-to-date one of the snapshot's entry and the readable entries.
   raft::EntryId last_known_entry;
+  // True if a power loss during one append explains every range: each has a sector of zeros, and
+  // lies in the last segment among the entries that are not known to have been synced.
+  bool may_be_torn = false;
 };
 
 class SegmentStore {
  public:
   // On a full disk, an allocated file of zeros at `reserve_path` becomes the next segment.
   SegmentStore(IndexedFiles files, std::uint64_t checksum_seed, std::uint64_t segment_bytes,
-               Path reserve_path = {});
+               Path reserve_path = {}, Path sync_marker_path = {});
 
   // Verifies the segments from the snapshot described by `summary` on, and that the earlier ones
   // are consecutive. Extends `summary` with the later entries, removes a torn tail and makes the
@@ -52,6 +56,7 @@ class SegmentStore {
   // kResourceExhausted, for a full disk, may be retried.
   Status append_entries(const raft::Entries& entries);
   // Rewrites damaged entries in place. `entries` must equal those first stored at their indexes.
+  // Returns kDataLoss if nothing shows their offset, which a longer range of entries may do.
   Status overwrite_entries(const raft::Entries& entries);
   // Rewrites gap.later_ranges in order, once the gap's first range is rewritten. Stops without an
   // error where it cannot read or fetch: the next scan reports that range.
@@ -78,6 +83,9 @@ class SegmentStore {
   raft::Index take_damaged_index(raft::Index min_index = 0);
   // Whether an entry with a command was scanned or appended.
   bool has_seen_command() const { return has_seen_command_; }
+  // The entries after the snapshot that begin a term without naming the previous one, as releases
+  // before 0.4.0 wrote them. The last scan could not check the entries that precede them.
+  std::vector<raft::Index> list_unchecked_term_starts() const;
   raft::Index get_first_index() const;
   // The first index of the segment that holds `index`, or of the nearest one.
   raft::Index find_segment(raft::Index index) const;
@@ -106,10 +114,14 @@ class SegmentStore {
     // Of the entry before `end`.
     raft::Term previous_term = 0;
     raft::EntryId last_entry = snapshot_entry;
+    bool has_only_torn_ranges = true;
   };
 
   Result<bool> ends_with_entry(raft::Index segment, raft::Index index) const;
   Status scan_segment(raft::Index segment, Scan& scan);
+  // Whether [first_offset, end_offset) has zeros from its start, or a sector's, to a sector's end.
+  Result<bool> has_unwritten_sector(raft::Index segment, std::uint64_t first_offset,
+                                    std::uint64_t end_offset) const;
   // Returns the nearest known location at or before `index`. Requires mutex_ and a stored index.
   Location find_checkpoint(raft::Index index) const;
   // Returns 0 if the term is unknown. Requires mutex_.
@@ -124,6 +136,8 @@ class SegmentStore {
   // Requires mutex_.
   void add_checkpoint(const Location& location);
   Result<Location> locate_entry(raft::Index index);
+  // Locates the first of `entries` from a later valid frame, or from the end of their segment.
+  Result<Location> locate_from_successor(const raft::Entries& entries) const;
   // Verifies the entries from `location` to just before `index`, which is in the same segment.
   Result<Location> skip_entries(Location location, raft::Index index) const;
   // `location` is that of the first entry.
@@ -139,12 +153,16 @@ class SegmentStore {
   // Returns false if there is no reserve file.
   Result<bool> create_segment_from_reserve();
   Status remove_segment(raft::Index segment);
+  // Removes the entries from `end` on. A reserve file that is in use keeps its size.
   Status set_end(const Location& end);
+  // Returns the size of active_file_ if it is the reserve file with free space, and otherwise 0.
+  Result<std::uint64_t> measure_active_reserve() const;
 
   const IndexedFiles files_;
   const FrameFormat format_;
   const std::uint64_t segment_bytes_;
   const Path reserve_path_;
+  SyncMarker sync_marker_;
   FilePointer active_file_;
   // The initial size of active_file_, if it was the reserve file.
   std::uint64_t reserved_bytes_ = 0;
@@ -156,6 +174,7 @@ class SegmentStore {
   std::map<raft::Index, std::uint64_t> checkpoints_;
   // The terms of the log's entries, by their first index. 0 after a gap.
   std::map<raft::Index, raft::Term> terms_;
+  std::vector<raft::Index> unchecked_term_starts_;
   Location end_;
   std::atomic<std::uint64_t> truncation_count_ = 0;
   std::atomic<bool> has_seen_command_ = false;

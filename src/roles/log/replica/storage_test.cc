@@ -1,6 +1,5 @@
 #include "roles/log/replica/storage.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -117,7 +116,7 @@ TEST_F(StorageTest, EntryWithoutAPayloadNeedNotBeginATerm) {
 }
 
 // Releases before 0.4.0 did not store that entry 4 follows term 2.
-TEST_F(StorageTest, KnownIssueStaleEntriesBeforeATermOfAnEarlierReleaseAreAccepted) {
+TEST_F(StorageTest, TermStartOfAnEarlierReleaseIsUncheckedUntilASnapshotCoversItsPredecessor) {
   raft::Entries entries = make_entries(1, 3, 1);
   auto entry = std::make_shared<raft::wire::Entry>(*make_entries(4, 4, 3)[0]);
   entry->clear_command();
@@ -127,15 +126,63 @@ TEST_F(StorageTest, KnownIssueStaleEntriesBeforeATermOfAnEarlierReleaseAreAccept
   entries.push_back(entry);
   ASSERT_OK(storage_->write_batch({3, 0, entries}));
   ASSERT_OK(File::open(get_segment_path(1), O_WRONLY)->write_at(0, stale_bytes));
-  const bool has_gap = reopen_storage().value().gap.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap), "has_gap");
+  ASSERT_OK(reopen_storage());
+  EXPECT_EQ(storage_->get_segments().list_unchecked_term_starts(), std::vector<Index>{4});
+  write_snapshot({1, 3});
+  ASSERT_OK(reopen_storage());
+  EXPECT_TRUE(storage_->get_segments().list_unchecked_term_starts().empty());
 }
 
-TEST_F(StorageTest, KnownIssueEntryNextToADamagedAbandonedOneIsNotRepaired) {
+TEST_F(StorageTest, EntryNextToADamagedAbandonedOneIsRepaired) {
   write_three_segments();
-  for (const int ordinal : {1, 2}) flip_file_byte(get_segment_path(6), ordinal * kFrameBytes + 50);
-  const bool is_repaired = storage_->get_segments().overwrite_entries(make_entries(8, 10, 1)).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
+  // The damage ends at a valid frame, at the end of a closed segment, and at the end of the log.
+  for (const auto& [segment, damaged_count] : {std::pair<Index, Index>{1, 2}, {6, 4}, {11, 4}}) {
+    const Path path = get_segment_path(segment);
+    flip_file_byte(path, kFrameBytes + 50);
+    const std::string expected_bytes = read_file(path).value();
+    for (Index ordinal = 2; ordinal <= damaged_count; ++ordinal)
+      flip_file_byte(path, ordinal * kFrameBytes + 50);
+    SegmentStore& segments = storage_->get_segments();
+    if (damaged_count > 2) {
+      EXPECT_TRUE(
+          absl::IsDataLoss(segments.overwrite_entries(make_entries(segment + 2, segment + 3, 1))));
+    }
+    ASSERT_OK(segments.overwrite_entries(make_entries(segment + 2, segment + 4, 1)));
+    EXPECT_EQ(read_file(path).value(), expected_bytes);
+    EXPECT_EQ(read_command(segment + 2).value(), segment + 2);
+  }
+}
+
+TEST_F(StorageTest, OnlyZerosAmongUnsyncedEntriesOfTheLastSegmentMayBeTorn) {
+  options_.segment_bytes = 6000;
+  ASSERT_OK(reopen_storage());
+  const Path marker_path = options_.directory / "synced";
+  const std::string initial_marker = read_file(marker_path).value();
+  // The segments are [1, 3] and [4, 6].
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 6, 1, 2000)}));
+  const auto may_be_torn = [&](Index segment, char filler) {
+    const std::string bytes = read_file(get_segment_path(segment)).value();
+    const File file = File::open(get_segment_path(segment), O_WRONLY).value();
+    EXPECT_OK(file.write_at(2560, std::string(512, filler)));
+    const LogGap gap = reopen_and_get_gap();
+    EXPECT_EQ(gap.first_index, segment + 1);
+    EXPECT_OK(file.write_at(0, bytes));
+    return gap.may_be_torn;
+  };
+  EXPECT_FALSE(may_be_torn(4, '\0'));
+  ASSERT_OK(write_file_atomically(marker_path, initial_marker));
+  EXPECT_TRUE(may_be_torn(4, '\0'));
+  EXPECT_FALSE(may_be_torn(4, 'x'));
+  EXPECT_FALSE(may_be_torn(1, '\0'));
+  fs::remove(marker_path);
+  EXPECT_FALSE(may_be_torn(4, '\0'));
+}
+
+TEST_F(StorageTest, SyncMarkerMatchesGoldenFile) {
+  const Path golden_path = Path(KESTREL_TEST_DATA) / "log_synced_v1.bin";
+  write_three_segments();
+  EXPECT_EQ(read_file(options_.directory / "synced").value(), read_file(golden_path).value());
+  EXPECT_EQ(SyncMarker(get_local_file_system(), golden_path).read_index().value(), 16);
 }
 
 TEST_F(StorageTest, InteriorCorruptionIsReportedAndNotTruncated) {

@@ -1,0 +1,46 @@
+#include "roles/log/replica/term_start_check.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace kestrel::replica {
+
+Result<std::optional<raft::Index>> TermStartCheck::find_invalid_term_start(
+    const Fetcher& fetcher, const raft::wire::LogSummary& summary,
+    const std::vector<raft::Index>& term_starts) const {
+  std::set<std::string> silent_addresses;
+  for (const raft::Index index : term_starts) {
+    const raft::Term local_term = raft::find_term(summary, index - 1);
+    // The term that precedes the entry, for each peer that holds it.
+    std::multiset<raft::Term> peer_terms;
+    for (const std::string& address : addresses) {
+      if (silent_addresses.contains(address) || peer_terms.contains(local_term)) continue;
+      const auto entries =
+          fetcher.fetch_entries({address}, index - 1, {raft::find_term(summary, index), index});
+      if (entries.ok()) peer_terms.insert(entries->front()->term());
+      if (!is_answer_of_peer(entries.status())) silent_addresses.insert(address);
+    }
+    if (peer_terms.contains(local_term)) continue;
+    if (peer_terms.empty()) {
+      const bool is_member_silent = std::ranges::any_of(member_addresses, [&](const auto& address) {
+        return silent_addresses.contains(address);
+      });
+      // The entry is uncommitted, or the peers have trimmed it.
+      if (!is_member_silent || has_peer_with_committed_entries || is_forced) continue;
+    } else if ((peer_terms.size() > 1 && has_peer_with_committed_entries) || is_forced) {
+      // Of two copies, either can be the stale one. Usually the later term replaced the earlier.
+      if (peer_terms.size() == 1 && *peer_terms.begin() < local_term) continue;
+      spdlog::error("the log has a stale entry: index={} term={} peer_terms=[{}]", index - 1,
+                    local_term, fmt::join(peer_terms, ", "));
+      return index;
+    }
+    spdlog::warn(
+        "log recovery is waiting for a peer that confirms entry index={} term={}: peer_terms=[{}] "
+        "silent_addresses=[{}]",
+        index - 1, local_term, fmt::join(peer_terms, ", "), fmt::join(silent_addresses, ", "));
+    return make_error(StatusCode::kUnavailable, "log entry index={} is not confirmed", index - 1);
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel::replica
