@@ -24,3 +24,7 @@ no name still passes, because it cannot be told from a quantity or a row index.
 
 **First attempt.** It compared only the year of a date such as `12/31/2027`. Every reading must now be past.
 It also missed names such as `published_date`.
+
+**Scheduled rows.** An independent model tester showed publication times some hours ahead that passed: the check ignored
+`--time-zone`, compared other formats than ISO 8601 by day, and skipped a member such as `published_at.iso`.
+`is_future_time` now judges all three. Test: `test_publication_time_is_compared_to_the_hour`.

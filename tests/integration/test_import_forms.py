@@ -3,7 +3,7 @@
 import csv
 import json
 import subprocess
-from datetime import date, timedelta
+from datetime import UTC, date, datetime, timedelta
 
 import numpy as np
 import pytest
@@ -90,6 +90,28 @@ def test_future_publication_is_refused(tmp_path, date_format):
     text = (date.today() + timedelta(days=3)).strftime(date_format)
     with pytest.raises(RuntimeError, match='field "published_at"'):
         check_csv_row(tmp_path, {"published_at": text})
+
+
+@pytest.mark.parametrize(
+    "value_format",
+    [
+        '"%F %T"',
+        '"%a, %d %b %Y %T GMT"',
+        '"%b %d, %Y %I:%M %p"',
+        '"%a %b %d %Y %T GMT+0000 (UTC)"',
+        '{"__type": "Date", "iso": "%FT%TZ"}',
+    ],
+)
+def test_publication_time_is_compared_to_the_hour(tmp_path, value_format):
+    def check_publication(hour_count):
+        text = (datetime.now(UTC) + timedelta(hours=hour_count)).strftime(value_format)
+        row = make_image(1, uploaded_at=TIME) | {"published_at": json.loads(text)}
+        path = write_json_lines(tmp_path / "images.jsonl", [row])
+        return check_files("--jsonl", path, "--time-zone", "UTC")
+
+    assert "files:1:" in check_publication(-1)
+    with pytest.raises(RuntimeError, match='field "published_at'):
+        check_publication(1)
 
 
 def test_gzip_file_without_bytes_is_refused(tmp_path):

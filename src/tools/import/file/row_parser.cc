@@ -65,12 +65,14 @@ Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
       "uploaded_at: missing{}; pass --allow-missing-times to use the time of the import", hint);
 }
 
-Status check_state_fields(const RawRow& raw) {
+Status check_state_fields(const RawRow& raw, const ParseOptions& options) {
   for (const auto& [field, text] : raw.unknown_texts) {
     if (field->is_declared) continue;
     const bool is_parent_ignorable = field->parent_meaning == FieldMeaning::kNone ||
                                      is_ignorable_value(field->parent_meaning, text);
-    if (is_parent_ignorable && is_ignorable_value(field->meaning, text)) continue;
+    const bool is_scheduled =
+        field->is_in_presence_time && is_future_time(trim_whitespace(text), options);
+    if (!is_scheduled && is_parent_ignorable && is_ignorable_value(field->meaning, text)) continue;
     const bool is_category = is_parent_ignorable && field->meaning == FieldMeaning::kCategory;
     if (is_category && raw.texts[kCategoryId]) continue;
     return make_error(StatusCode::kInvalidArgument,
@@ -130,6 +132,7 @@ UnknownField make_unknown_field(std::string_view name, const ParseOptions& optio
         field.parent_meaning = field.meaning;
       }
       field.meaning = find_field_meaning(component);
+      field.is_in_presence_time |= field.meaning == FieldMeaning::kPresenceTime;
     }
     begin = end + 1;
   }
@@ -157,7 +160,7 @@ Result<ImageRow> parse_row(const RawRow& raw, const ParseOptions& options) {
   row.vector = find_stored_form(raw.vector).value_or(encode_half_vector(*vector));
   ASSIGN_OR_RETURN(row.uploaded_at_ms, parse_time(raw, options));
   ASSIGN_OR_RETURN(row.category_id, parse_category(raw));
-  RETURN_IF_ERROR(check_state_fields(raw));
+  RETURN_IF_ERROR(check_state_fields(raw, options));
   return row;
 }
 

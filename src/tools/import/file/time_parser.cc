@@ -1,6 +1,7 @@
 #include "tools/import/file/time_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 
@@ -19,6 +20,12 @@ constexpr double kMinUnixSeconds = 1e9;
 constexpr double kMaxUnixSeconds = 1e10;
 // 1990. Earlier dates are placeholders, or Unix times that were converted with the wrong unit.
 constexpr TimeMs kMinTimeMs = 631'152'000'000;
+
+// No zone is ahead of this one, so no past local time lies in its future.
+absl::TimeZone get_earliest_zone() {
+  static const absl::TimeZone kZone = absl::FixedTimeZone(14 * 3600);
+  return kZone;
+}
 
 Status make_format_error() {
   return absl::InvalidArgumentError(
@@ -95,6 +102,24 @@ std::vector<absl::CivilDay> list_possible_days(std::string_view text) {
   return days;
 }
 
+// Returns the time of day in `text` and its UTC offset, if it has one, in the form of ISO 8601.
+std::string extract_time_of_day(std::string_view text) {
+  const std::size_t colon_index = text.find(':');
+  if (colon_index == std::string_view::npos || colon_index < 2) return "00:00";
+  const std::string time(text.substr(colon_index - 2));
+  for (const char* format : {" %I:%M:%S %p", " %I:%M %p", " %H:%M:%S", " %H:%M"}) {
+    std::tm parts = {};
+    const char* end = ::strptime(time.c_str(), format, &parts);
+    if (end == nullptr) continue;
+    std::string_view offset(end);
+    const bool is_utc = absl::StrContains(end, "GMT") || absl::StrContains(end, "UTC");
+    offset.remove_prefix(std::min(offset.find_first_of("+-"), offset.size()));
+    return fmt::format("{:02}:{:02}{}", parts.tm_hour, parts.tm_min,
+                       offset.empty() && is_utc ? "Z" : offset.substr(0, offset.find(' ')));
+  }
+  return "00:00";
+}
+
 }  // namespace
 
 Result<TimeMs> parse_upload_time(std::string_view text, const TimeOptions& options) {
@@ -107,15 +132,27 @@ Result<TimeMs> parse_upload_time(std::string_view text, const TimeOptions& optio
 }
 
 bool is_past_time(std::string_view text) {
-  // No zone is ahead of this one, so no past local time lies in its future.
-  static const absl::TimeZone kEarliestZone = absl::FixedTimeZone(14 * 3600);
-  const Status status = parse_upload_time(text, {.time_zone = kEarliestZone}).status();
+  const Status status = parse_upload_time(text, {.time_zone = get_earliest_zone()}).status();
   if (status != make_format_error()) return status.ok();
   const std::vector<absl::CivilDay> days = list_possible_days(text);
-  const absl::CivilDay today = absl::ToCivilDay(absl::Now(), kEarliestZone);
+  const absl::CivilDay today = absl::ToCivilDay(absl::Now(), get_earliest_zone());
   return !days.empty() && std::ranges::all_of(days, [&](absl::CivilDay day) {
     return day >= absl::ToCivilDay(absl::FromUnixMillis(kMinTimeMs), absl::UTCTimeZone()) &&
            day <= today;
+  });
+}
+
+bool is_future_time(std::string_view text, const TimeOptions& options) {
+  const TimeOptions parsing{.time_zone = options.time_zone.value_or(get_earliest_zone()),
+                            .allows_ambiguous_times = true,
+                            .max_time_ms = std::numeric_limits<TimeMs>::max()};
+  if (const Result<TimeMs> time_ms = parse_upload_time(text, parsing); time_ms.ok()) {
+    return *time_ms > options.max_time_ms;
+  }
+  if (text.find_first_not_of("0123456789") == std::string_view::npos) return false;
+  return std::ranges::any_of(list_possible_days(text), [&](absl::CivilDay day) {
+    const std::string time = absl::FormatCivilTime(day) + 'T' + extract_time_of_day(text);
+    return parse_upload_time(time, parsing).value_or(0) > options.max_time_ms;
   });
 }
 

@@ -25,5 +25,8 @@ Result<TimeMs> parse_upload_time(std::string_view text, const TimeOptions& optio
 // True for a time from 1990 until now, also in an ambiguous format such as 01/02/2026. False for
 // the placeholders of a missing time, such as NaT, 0001-01-01 or 9999-12-31.
 bool is_past_time(std::string_view text);
+// True for a time after options.max_time_ms. A local time without options.time_zone is that only
+// if it is in every zone.
+bool is_future_time(std::string_view text, const TimeOptions& options);
 
 }  // namespace kestrel::import_file
