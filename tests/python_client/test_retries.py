@@ -85,8 +85,29 @@ def test_error_exposes_retry_after(start_server, statuses, expected_s):
     assert raised.value.retry_after_s == expected_s
 
 
-def test_cause_is_a_reply_if_any_gateway_sent_one(start_server):
-    urls = [start_server(429).url, start_server(DISCONNECT).url]
+def test_throttled_writes_wait_only_once_for_a_stalled_gateway(start_server):
+    stalled, throttling = start_server(*[STALL] * 3), start_server(*[429] * 3)
+    client = Client([stalled.url, throttling.url], "key", attempt_timeout_s=1, retry_timeout_s=0)
+    for _ in range(3):
+        with pytest.raises(UnavailableError):
+            client.delete_images([1])
+    assert (len(stalled.requests), len(throttling.requests)) == (1, 3)
+
+
+def test_change_beyond_the_body_limit_is_refused_before_any_request(start_server):
+    server = start_server()
+    changes = [
+        VisibilityChange(1, mode="public"),
+        VisibilityChange(1, block_buyers=range(2**63, 2**63 + 400_000)),
+    ]
+    with pytest.raises(ValueError, match="divide its lists"):
+        Client(server.url, "key").change_visibility(changes)
+    assert server.requests == []
+
+
+@pytest.mark.parametrize("failure", [DISCONNECT, 503])
+def test_cause_is_a_reply_if_any_gateway_sent_one(start_server, failure):
+    urls = [start_server(429).url, start_server(failure).url]
     with pytest.raises(UnavailableError) as raised:
         Client(urls, "key", retry_timeout_s=0).delete_images([1])
     assert raised.value.__cause__.status == 429

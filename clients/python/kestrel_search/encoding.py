@@ -1,5 +1,6 @@
 """Converts Python and numpy values to the JSON values of the API."""
 
+import json
 import operator
 from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
@@ -15,6 +16,7 @@ MAX_CATEGORY_ID = 65_535
 MAX_REGION_LENGTH = 32
 MAX_REGION_COUNT = 1000
 MAX_BUYER_COUNT = 1_000_000
+MAX_BODY_BYTES = 8 << 20
 
 
 def encode_id(value: Id, name: str) -> str:
@@ -96,6 +98,11 @@ def encode_visibility_change(change: VisibilityChange) -> Json:
             raise ValueError(f"{added} and {removed} may each have {MAX_BUYER_COUNT} items")
         if shared := set(map(str.upper, lists[1])).intersection(map(str.upper, lists[0])):
             raise ValueError(f"{added} and {removed} both contain {min(shared)!r}")
+    if (size := len(json.dumps({"changes": [body]}, separators=(",", ":")))) > MAX_BODY_BYTES:
+        raise ValueError(
+            f"the change of merchant_id={body['merchant_id']} takes {size} bytes, expected at most "
+            f"{MAX_BODY_BYTES}; divide its lists among several changes"
+        )
     return body
 
 

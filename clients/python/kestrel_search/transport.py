@@ -1,6 +1,5 @@
 """Sends a request to one of several gateways, with failover and retries."""
 
-import itertools
 import json
 import os
 import random
@@ -13,10 +12,13 @@ from kestrel_search.errors import ApiError, UnavailableError
 from kestrel_search.models import Json
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+TOO_MANY_REQUESTS = 429
 INSUFFICIENT_STORAGE = 507
 CONNECTIONS_PER_GATEWAY = 32
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
+# For this long, a write that got 429 does not wait again for a gateway that has timed out.
+UNRESPONSIVE_DURATION_S = 60.0
 
 
 class Transport:
@@ -29,6 +31,7 @@ class Transport:
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
         self._urls = [url.rstrip("/") for url in urls]
         self._current_index = random.randrange(len(urls))
+        self._unresponsive_until = [0.0] * len(urls)
         self._headers = {
             "Authorization": f"Bearer {api_key.strip()}",
             "Content-Type": "application/json",
@@ -52,6 +55,13 @@ class Transport:
             self._pools_by_pid = {os.getpid(): pool}
         return pool
 
+    def _list_gateways(self) -> list[tuple[bool, int]]:
+        """Return (is_unresponsive, index) of each gateway, in the order of the attempts."""
+        now, first_index, count = time.monotonic(), self._current_index, len(self._urls)
+        indexes = [(first_index + offset) % count for offset in range(count)]
+        gateways = [(now < self._unresponsive_until[index], index) for index in indexes]
+        return sorted(gateways, key=lambda gateway: gateway[0])
+
     def send_request(
         self,
         method: str,
@@ -71,9 +81,11 @@ class Transport:
             delay_s = random.uniform(backoff_s / 2, backoff_s)
             retry_delays_s = []
             last_error: Exception | None = None
-            first_index = self._current_index
-            for index in itertools.chain(range(first_index, len(self._urls)), range(first_index)):
+            for is_unresponsive, index in self._list_gateways():
+                if is_unresponsive and idempotency_key and _is_throttled(last_error):
+                    break
                 url = self._urls[index] + path
+                start_time = time.monotonic()
                 try:
                     response = self._get_pool().request(
                         method, url, body=payload, headers=headers, timeout=attempt_timeout_s
@@ -82,6 +94,8 @@ class Transport:
                     # A gateway's reply says more than another one's silence.
                     last_error = last_error if isinstance(last_error, ApiError) else error
                     may_be_saved |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
+                    if time.monotonic() - start_time >= attempt_timeout_s:
+                        self._unresponsive_until[index] = time.monotonic() + UNRESPONSIVE_DURATION_S
                     continue
                 if response.status < 300:
                     try:
@@ -91,17 +105,19 @@ class Transport:
                         continue
                     self._current_index = index
                     return reply
-                last_error = _parse_error(response)
+                refusal = _parse_error(response)
                 may_be_saved |= response.status >= 500 and response.status != INSUFFICIENT_STORAGE
                 if response.status not in RETRYABLE_STATUSES:
                     self._current_index = index
                     if idempotency_key and may_be_saved:
-                        message = f"{method} {path}: an attempt may be saved, despite {last_error}"
-                        raise UnavailableError(message) from last_error
-                    raise last_error
+                        message = f"{method} {path}: an attempt may be saved, despite {refusal}"
+                        raise UnavailableError(message) from refusal
+                    raise refusal
                 if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
-                    last_error.retry_after_s = int(retry_after)
+                    refusal.retry_after_s = int(retry_after)
                     retry_delays_s.append(int(retry_after))
+                # A 429 shows that the cluster runs, whatever another gateway lacks.
+                last_error = last_error if _is_throttled(last_error) else refusal
             delay_s = max([delay_s, *retry_delays_s])
             if time.monotonic() + delay_s > deadline:
                 failure = UnavailableError(f"{method} {path}: {last_error}")
@@ -109,6 +125,10 @@ class Transport:
                 raise failure from last_error
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+def _is_throttled(error: Exception | None) -> bool:
+    return isinstance(error, ApiError) and error.status == TOO_MANY_REQUESTS
 
 
 def _parse_error(response: urllib3.BaseHTTPResponse) -> ApiError:
