@@ -1,13 +1,18 @@
-# B18: A change that shrinks the rules can get 507 (open)
+# B18: A change that shrinks the rules got 507
 
 Found by an independent model tester, on real processes.
 
 **Symptom.** Near the limit of the rules' memory, one change that revoked 100,000 buyers and approved 90,000
 got 507.
 
-**Cause.** The budget that the fix of H9 added counts every listed addition, and no removal.
+**Cause.** The budget that the fix of H9 added counted every listed addition, and no removal.
 
-**Status.** Open, and no fix was tried. The exact growth needs a lookup of each item, which must not run where
-it delays other writes. The budget stays, because without it the rules exhausted every search node.
+**Fix.** If that estimate does not fit, the leader applies the change to a copy of the rules, and decides by the exact
+growth. A bulk edit does so on a worker thread. The estimate is still what is reserved, because two concurrent changes may
+revoke the same buyers. Subtracting the listed removals was rejected: revoking absent buyers would bypass the limit.
 
-**Test.** `RuleBudgetTest.KnownIssueChangeThatRemovesMoreThanItAddsIsRefused`.
+**Twins, both confirmed by reading and fixed.** The suspension of a merchant without a rule counted as growth, and could
+get 507; it now has no limit. A new leader had no limit until heartbeats arrived. For its first 3 s, it now answers
+429 to a bulk edit beyond 16 MiB of rules while a member has not reported.
+
+**Tests.** `RuleBudgetTest`, `tests/integration/test_rule_memory.py`. **Cost.** Near the limit, the leader applies a change once more.

@@ -10,7 +10,7 @@ now last until the handler responds. Test: `OverloadTest.WriteKeepsItsWindowAfte
 `RuleBudget` now answers 507 to a write that would take them past half of the memory that indexes leave on any
 gateway or search node, or a sixth of its memory if that is more. A fixed sixth failed an existing test, whose rules take a
 third. Writes in progress count. Small writes have a higher limit, and
-those that add nothing always pass. The limits come from heartbeats, so a leader has none until its first ones arrive.
+those that add nothing always pass. Later fixes: [small writes](h9-small-rule-writes.md), [exact growth and new leaders](b18-shrinking-rule-change-is-refused.md).
 Tests: `RuleBudgetTest`, `tests/integration/test_rule_memory.py`.
 
 **A start needed 15 B more per buyer** than a running node, because it indexed all rules as one difference. It now

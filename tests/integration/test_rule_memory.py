@@ -13,5 +13,10 @@ def test_rules_that_do_not_fit_the_smallest_node_are_refused(start_cluster):
     assert get_write_status(1, rules) == 200
     assert get_write_status(2, rules) in (429, 507)
     wait_until(lambda: get_write_status(2, rules) == 507, "the permanent refusal")
+    exchange = {
+        "revoke_buyers": list(range(300_000)),
+        "approve_buyers": list(range(400_000, 690_000)),
+    }
+    gateway.change_visibility([1], **exchange)
     assert get_write_status(1, {"mode": "suspended"}) == 200
     wait_until(lambda: get_write_status(2, rules) == 200, "the freed memory")

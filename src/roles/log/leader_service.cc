@@ -13,11 +13,18 @@ namespace {
 using replica::ReadConfirmation;
 
 constexpr std::chrono::milliseconds kPacingInterval{10};
+// Holds any urgent rule change, which must not wait for a worker behind bulk edits.
+constexpr std::size_t kMaxInlineRuleBytes = 16 << 10;
 
 Status make_initializing_error() { return absl::UnavailableError("the log is initializing"); }
 
 pb::AppendResponse make_expired_rejection() {
   return make_rejection(pb::APPEND_OUTCOME_EXPIRED, "leader_deadline has passed");
+}
+
+// The staged rules include the live ones.
+const DeferredRules& get_all_rules(const StateSummary& summary) {
+  return summary.staged_rules ? *summary.staged_rules : summary.rules;
 }
 
 replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMessage> respond) {
@@ -56,12 +63,13 @@ LeaderService::LeaderService(rpc::Server& server, rpc::EventLoop& replica_loop, 
 Status LeaderService::record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection) {
   const replica::ReplicaStatus status = replica_.get_status();
   if (!status.is_leader) return absl::FailedPreconditionError("not the leader");
-  const auto manifest = state_machine_.get_summary().state.manifest;
+  const StateSummary summary = state_machine_.get_summary();
+  const auto& manifest = summary.state.manifest;
   const std::uint32_t min_level = std::max(kPreviousFeatureLevel, manifest->feature_level());
   node.set_is_refused(node.feature_level() < min_level);
   if (!node.is_refused())
     pacer_.record_heartbeat(remove_unserved_segments(node, *manifest), Clock::now());
-  rule_budget_.record_heartbeat(node, Clock::now());
+  rule_budget_.record_heartbeat(node, get_all_rules(summary), Clock::now());
   nodes_.record_heartbeat(status.term, std::move(node), std::move(connection), Clock::now());
   return {};
 }
@@ -168,13 +176,57 @@ void LeaderService::append_write(pb::AppendRequest request,
   }
   respond = pending_writes_.add_attempt(request.identity(), std::move(respond));
   if (!respond) return;
+  if (const auto rejection = check_table_capacity(summary, request))
+    return refuse_write(request.identity(), *rejection, respond);
+  if (request.write().has_change_visibility())
+    return reserve_rule_memory(std::move(request), std::move(respond));
+  submit_write(std::move(request), std::move(respond));
+}
+
+void LeaderService::reserve_rule_memory(pb::AppendRequest request,
+                                        rpc::Callback<pb::AppendResponse> respond,
+                                        std::optional<std::int64_t> exact_growth_bytes) {
+  const StateSummary summary = state_machine_.get_summary();
+  const DeferredRules& rules = get_all_rules(summary);
+  const auto reservation = RuleBudget::estimate_growth(rules, request.write().change_visibility());
+  if (reservation.byte_count == 0) return submit_write(std::move(request), std::move(respond));
+  const Clock::time_point now = Clock::now();
+  if (const replica::ReplicaStatus replica = replica_.get_status(); replica.is_leader) {
+    rule_budget_.expect_heartbeats(*summary.state.manifest,
+                                   nodes_.get_term_start(replica.term, now), now);
+  }
+  Status status = rule_budget_.reserve_bytes(
+      rules, reservation, exact_growth_bytes.value_or(reservation.byte_count), now);
+  if (status.ok()) {
+    return submit_write(std::move(request), [=, this](Result<pb::AppendResponse> response) {
+      const bool is_accepted = response.ok() && response->outcome() == pb::APPEND_OUTCOME_ACCEPTED;
+      rule_budget_.finish_write(reservation, is_accepted ? response->last_position() : 0);
+      respond(std::move(response));
+    });
+  }
+  const pb::AppendIdentity identity = request.identity();
+  // The estimate counts neither removals nor the items that are already stored.
+  if (!exact_growth_bytes) {
+    const bool is_small = request.write().ByteSizeLong() <= kMaxInlineRuleBytes;
+    auto reserve_exactly = [this, rules, request = std::move(request), respond]() mutable {
+      const auto growth = RuleBudget::compute_growth(rules, request.write().change_visibility());
+      reserve_rule_memory(std::move(request), respond, growth);
+    };
+    if (is_small) return reserve_exactly();
+    if (rule_workers_.try_submit(std::move(reserve_exactly))) return;
+    status = absl::UnavailableError("too many visibility writes wait near the limit of the rules");
+  }
+  const auto outcome =
+      absl::IsUnavailable(status) ? pb::APPEND_OUTCOME_UPLOAD_LIMIT : pb::APPEND_OUTCOME_NO_SPACE;
+  refuse_write(identity, make_rejection(outcome, get_message(status)), respond);
+}
+
+void LeaderService::submit_write(pb::AppendRequest request,
+                                 rpc::Callback<pb::AppendResponse> respond) {
   const Deadline deadline = clock_.get_deadline(request);
   if (Clock::now() > deadline) {
     return refuse_write(request.identity(), make_expired_rejection(), respond);
   }
-  if (const auto rejection = check_table_capacity(summary, request))
-    return refuse_write(request.identity(), *rejection, respond);
-  if (!reserve_rule_memory(summary, request, respond)) return;
   const WriteCost cost = estimate_write_cost(request.write());
   pb::LogCommand command;
   *command.mutable_identity() = request.identity();
@@ -186,28 +238,6 @@ void LeaderService::append_write(pb::AppendRequest request,
                            bytes = std::move(bytes), respond = std::move(respond)]() mutable {
     queue_write(std::move(bytes), identity, cost, deadline, std::move(respond));
   });
-}
-
-bool LeaderService::reserve_rule_memory(const StateSummary& summary,
-                                        const pb::AppendRequest& request,
-                                        rpc::Callback<pb::AppendResponse>& respond) {
-  // The staged rules include the live ones.
-  const Result<std::uint64_t> byte_count =
-      rule_budget_.reserve_bytes(summary.staged_rules ? *summary.staged_rules : summary.rules,
-                                 request.write().change_visibility(), Clock::now());
-  if (const Status& status = byte_count.status(); !status.ok()) {
-    const auto outcome =
-        absl::IsUnavailable(status) ? pb::APPEND_OUTCOME_UPLOAD_LIMIT : pb::APPEND_OUTCOME_NO_SPACE;
-    refuse_write(request.identity(), make_rejection(outcome, get_message(status)), respond);
-    return false;
-  }
-  if (*byte_count == 0) return true;
-  respond = [this, byte_count = *byte_count, respond](Result<pb::AppendResponse> response) {
-    const bool is_accepted = response.ok() && response->outcome() == pb::APPEND_OUTCOME_ACCEPTED;
-    rule_budget_.finish_write(byte_count, is_accepted ? response->last_position() : 0);
-    respond(std::move(response));
-  };
-  return true;
 }
 
 void LeaderService::queue_write(std::string command, const pb::AppendIdentity& identity,

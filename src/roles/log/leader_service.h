@@ -27,9 +27,10 @@ class LeaderService {
   void add_confirmed_handler(rpc::Server& server, const M& method, Handler handler);
   Status record_heartbeat(pb::NodeStatus node, rpc::ConnectionHandle connection);
   void append_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
-  // Returns false after refusing the write. Otherwise makes `respond` end the reservation.
-  bool reserve_rule_memory(const StateSummary& summary, const pb::AppendRequest& request,
-                           rpc::Callback<pb::AppendResponse>& respond);
+  // Calls submit_write, unless it refuses the write.
+  void reserve_rule_memory(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond,
+                           std::optional<std::int64_t> exact_growth_bytes = std::nullopt);
+  void submit_write(pb::AppendRequest request, rpc::Callback<pb::AppendResponse> respond);
   // Requires the replica's loop.
   void queue_write(std::string command, const pb::AppendIdentity& identity, const WriteCost& cost,
                    Deadline deadline, rpc::Callback<pb::AppendResponse> respond);
@@ -59,6 +60,8 @@ class LeaderService {
   NodeTable nodes_;
   RequestPool workers_{1};
   RequestPool manifest_workers_{1};  // Copying a large manifest would delay consensus.
+  // Computes the exact growth of writes near the limit of the rules.
+  WorkerPool rule_workers_{"log-rules", /*thread_count=*/1, /*queue_limit=*/8};
 };
 
 }  // namespace kestrel::log

@@ -38,6 +38,12 @@ void NodeTable::enter_term(std::uint64_t term, Clock::time_point now) {
   heartbeats_.clear();
 }
 
+Clock::time_point NodeTable::get_term_start(std::uint64_t term, Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  enter_term(term, now);
+  return term_started_at_;
+}
+
 void NodeTable::record_heartbeat(std::uint64_t term, pb::NodeStatus status,
                                  rpc::ConnectionHandle connection, Clock::time_point now) {
   const std::lock_guard lock(mutex_);

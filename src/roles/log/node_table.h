@@ -19,6 +19,8 @@ class NodeTable {
                         Clock::time_point now);
   // Sets status.nodes, status.refused_nodes and status.leader_age_ms.
   void fill_status(std::uint64_t term, Clock::time_point now, pb::ClusterStatus& status);
+  // Returns the time of the first call of any method with `term`.
+  Clock::time_point get_term_start(std::uint64_t term, Clock::time_point now);
 
  private:
   struct Heartbeat {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/mutex.h"
@@ -13,27 +14,54 @@ namespace kestrel::log {
 // smallest one's memory. Only the leader checks this, before it proposes a write. Thread-safe.
 class RuleBudget {
  public:
-  void record_heartbeat(const pb::NodeStatus& node, Clock::time_point now);
+  // Each class has at least the limit of the one before it.
+  enum WriteClass {
+    kBulk,
+    kSmall,        // Adds at most 500 buyers and regions.
+    kRestriction,  // Is small, and approves nobody.
+    kSuspension,   // Adds only suspended merchants. It has no limit.
+    kWriteClassCount,
+  };
 
-  // Returns the bytes that `changes` may add to `rules`, which the caller must pass to
-  // finish_write. Returns kResourceExhausted if they do not fit, or kUnavailable if only
-  // reservations exclude them.
-  Result<std::uint64_t> reserve_bytes(const DeferredRules& rules,
-                                      const pb::VisibilityChanges& changes, Clock::time_point now);
+  struct Reservation {
+    std::uint64_t byte_count = 0;  // An upper bound of the growth.
+    WriteClass write_class = kBulk;
+  };
+
+  static Reservation estimate_growth(const DeferredRules& rules,
+                                     const pb::VisibilityChanges& changes);
+  // Returns the exact growth in bytes, at the cost of applying `changes`.
+  static std::int64_t compute_growth(const DeferredRules& rules,
+                                     const pb::VisibilityChanges& changes);
+
+  void record_heartbeat(const pb::NodeStatus& node, const DeferredRules& rules,
+                        Clock::time_point now);
+  // Until a new leader's first heartbeats are due, assumes the least memory for silent members.
+  void expect_heartbeats(const pb::Manifest& manifest, Clock::time_point term_started_at,
+                         Clock::time_point now);
+
+  // After a success, the caller must call finish_write. Returns kResourceExhausted if the write
+  // does not fit, or kUnavailable if only reservations or missing heartbeats exclude it.
+  // `growth_bytes` is reservation.byte_count, or a result of compute_growth.
+  Status reserve_bytes(const DeferredRules& rules, const Reservation& reservation,
+                       std::int64_t growth_bytes, Clock::time_point now);
   // The bytes stay reserved until the applied rules reach `position`.
-  void finish_write(std::uint64_t byte_count, LogPosition position);
+  void finish_write(const Reservation& reservation, LogPosition position);
 
  private:
   struct NodeLimit {
-    std::uint64_t byte_count;
-    std::uint64_t small_write_bytes;  // The limit that applies to small writes.
-    Clock::time_point reported_at;
+    std::array<std::uint64_t, kWriteClassCount> byte_counts;
+    Clock::time_point expires_at;
+    bool is_reported = true;
   };
+
+  Status check_limits(std::uint64_t rule_bytes, WriteClass write_class, std::int64_t growth_bytes)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
   std::map<std::string, NodeLimit> limits_ ABSL_GUARDED_BY(mutex_);
-  std::uint64_t reserved_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::map<LogPosition, std::uint64_t> finished_bytes_ ABSL_GUARDED_BY(mutex_);
+  std::array<std::uint64_t, kWriteClassCount> reserved_bytes_ ABSL_GUARDED_BY(mutex_) = {};
+  std::multimap<LogPosition, Reservation> finished_writes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace kestrel::log
