@@ -434,24 +434,27 @@ components:
       required: [image_ids]
       properties:
         image_ids: {$ref: "#/components/schemas/WriteIds"}
+        versions: {$ref: "#/components/schemas/Versions"}
     ProductIds:
       type: object
       additionalProperties: false
       required: [product_ids]
       properties:
         product_ids: {$ref: "#/components/schemas/WriteIds"}
-        versions:
-          description: One for each product.
-          type: array
-          minItems: 1
-          maxItems: 1000
-          items: {$ref: "#/components/schemas/Version"}
+        versions: {$ref: "#/components/schemas/Versions"}
     MerchantIds:
       type: object
       additionalProperties: false
       required: [merchant_ids]
       properties:
         merchant_ids: {$ref: "#/components/schemas/WriteIds"}
+        versions: {$ref: "#/components/schemas/Versions"}
+    Versions:
+      description: One for each ID.
+      type: array
+      minItems: 1
+      maxItems: 1000
+      items: {$ref: "#/components/schemas/Version"}
     VisibilityChanges:
       type: object
       additionalProperties: false
@@ -472,6 +475,9 @@ components:
         unblock_buyers: {$ref: "#/components/schemas/BuyerIds"}
         exclude_regions: {$ref: "#/components/schemas/Regions"}
         include_regions: {$ref: "#/components/schemas/Regions"}
+        version:
+          $ref: "#/components/schemas/Version"
+          description: Only with a mode alone, and then in every change of the request.
     Visibility:
       type: object
       additionalProperties: false

@@ -11,6 +11,8 @@ Found by an independent model tester.
 | Times with short fields or a null byte passed | 400 | `JsonReaderTest.TimeHasTheFieldsOfRfc3339` |
 | With a wrong base URL, the client's `get_image` returned `None` | It raises `ApiError` | `test_wrong_base_url_is_not_reported_as_a_missing_image` |
 
-**Open.** Another body under one `Idempotency-Key` gets the first reply if it parses to the same write, such as a scaled
-vector. Nothing is lost. Hashing the body instead would give 409 to a retry that was serialized differently, or whose first
-attempt went through an earlier release, so that was not tried. Test: `test_other_body_with_the_same_effect_conflicts`.
+**Another body under one `Idempotency-Key`** got the first reply if it parsed to the same write, such as a scaled
+vector, because the log compared only the writes. A request now also carries a fingerprint of its endpoint, path ID
+and JSON value, which ignores how the value was serialized. From feature level 3 the log stores that one in place of the write's. A
+retry matches either, so it also finds a key from before the upgrade. Cost: one more pass over the parsed body of a write with a key.
+Tests: `test_other_body_with_the_same_effect_conflicts`, `KeyTableTest`, `JsonReaderTest`.

@@ -28,13 +28,27 @@ deadline only with log time, which can stand still.
 **Rejected.** `SO_TIMESTAMP`: in a trial, the kernel replaced the data's timestamp with that of the FIN.
 Asking for the age once per request: the end of a large body arrives only after the pause.
 
-**What remains.** A write can still be saved for 5 s after it reached a gateway's machine, whenever its
-client gives up. A delay before that machine, in a proxy or in the client's retransmissions, looks
-exactly like a new request, so no server can bound it. Versions order such writes.
+**Retries.** The retry of a dropped `PUT` still undid three removals that could not carry a version: the deletion
+of an image or merchant, and a change of the mode. From feature level 3 they can. A `PUT` whose version is not higher
+applies as if it had come first: its record lacks the deleted images, or the mode.
 
-**Tests.** `tests/integration/test_late_writes.py`, `LeaderClockTest`,
+Letting such a removal raise the `PUT`'s own stored version was rejected. The whole `PUT` would be stale, and its
+other images and blocked buyers lost. The reverse order stays as it was without versions: a late deletion of an image
+or merchant also deletes the images of a newer `PUT`, because the log does not know an image's product.
+
+**What no server can prevent.** A write can be saved for 5 s after it reached a gateway's machine. A request that
+arrives later, after a removal *without* a version, applies. Take two runs. In the first, a client's `PUT` is lost
+before any node reads it, an operator deletes the image, and the client retries. In the second, the operator
+deletes the image, and the merchant then sends the same `PUT` for the first time. Every node receives the same bytes at the same
+times, so both get the same outcome, and in the second the API requires the image to be saved. Only the
+sender knows the order, and a version is how it says so. The same holds for a delay in a proxy.
+Test: `test_retry_of_an_unsaved_event_does_not_undo_a_later_deletion`.
+
+**Tests.** `tests/integration/test_late_writes.py`, `LeaderClockTest`, `RemovalVersionTest`,
+`test_retry_of_an_unsaved_event_undoes_no_later_removal`,
 `LogClientTest.AuthorizedWriteIsNotRenewedAfterMoreLogTimeThanItsTimeout`.
 
 **Cost.** One `getsockopt` per socket read. One more quorum round for a write in flight during an election,
 and for a loop's first write after an idle minute. Writes in flight during a forward step of log time
-of over 4 s get 503, and so does a pipelined write that waited for 5 s behind others.
+of over 4 s get 503, and so does a pipelined write that waited for 5 s behind others. A `PUT` with a version needs two
+more lookups in the version table per image.

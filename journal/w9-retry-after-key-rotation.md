@@ -15,8 +15,19 @@ changes, and keys of earlier releases match too. A different write under that va
 delisting was then acknowledged without an effect. A match now gets 409, which names the saved position. A job of
 several requests must then go on behind the saved ones, and an unrelated client must choose another value.
 
-**Open.** While the old key is still valid, the new key's request is another write, as the API promises for two
-keys. Nothing in the request tells the two cases apart. Test: `test_retry_before_the_old_key_is_revoked_applies_once`.
+**Narrowed.** That 409 also met writes that are right under both readings. A write now applies if the log can tell
+that it changes nothing: all of its versions are stale, or its products already have that listing state. A feed with
+versions thus continues across a rotation. For other writes the log lacks the state to tell.
+
+**What no server can do.** Take two runs: key A saves a relisting, a third client delists the product, and key B sends A's
+request. In the first, B is A's successor and retries, so the product must stay delisted. In the second, B is another
+client, whose write the API promises to apply. Every node receives the same requests in both, so one of them ends wrongly. The
+keys' names, scopes and times of creation can be equal in both runs too. Only a statement that B succeeds A would differ, and
+the API has none.
+
+While A is valid, it can retry by itself, so B's write applies (`test_retry_before_the_old_key_is_revoked_applies_once`).
+Once A is revoked, B gets 409, which neither undoes a removal nor reports a false success
+(`test_equal_write_of_a_revoked_key_takes_effect`).
 
 **Test.** `test_retry_after_a_key_rotation_names_the_saved_write`. **Cost.** The newest keys are in a B-tree instead of
 a hash table, and a new key is looked up twice.

@@ -90,8 +90,9 @@ bool decode_json_request(std::string_view input) {
     return true;
   }
   return is_accepted(gateway::read_search_request, gateway::SearchRequest()) ||
-         is_accepted(gateway::read_id_list, "image_ids", pb::IdList()) ||
-         is_accepted(gateway::read_visibility_changes, pb::VisibilityChanges()) ||
+         is_accepted(gateway::read_id_list, "image_ids", &pb::Write::mutable_delete_images,
+                     pb::Write()) ||
+         is_accepted(gateway::read_visibility_changes, pb::Write()) ||
          is_accepted(gateway::read_visibility_replacement, 1, pb::Write());
 }
 

@@ -24,12 +24,31 @@ def test_retry_after_a_key_rotation_names_the_saved_write(module_cluster):
     positions = [int(reply.body["log_position"]) for reply in replies]
     successor = create_writer(gateway, "new")
     gateway.call_endpoint("DELETE", "/v1/admin/keys/old")
-    for reply, position in zip(send_writes(successor), positions, strict=True):
+    for index, (write, position) in enumerate(zip(WRITES, positions, strict=True)):
+        if write[1] == "/v1/products/relist":
+            gateway.delist_products([1])
+        reply = successor.send_request(*write, {"Idempotency-Key": str(index)})
         assert reply.status == 409
         assert f"log_position={position};" in reply.body["error"]["message"]
     # Other writes under the revoked key's values do not conflict.
     for reply in send_writes(successor, first_key=1):
         assert int(reply.body["log_position"]) > max(positions)
+
+
+def test_redundant_write_of_a_revoked_key_does_not_conflict(module_cluster):
+    gateway = module_cluster.gateway
+    rules_path = "/v1/merchants/4/visibility"
+    writes = [
+        ("POST", "/v1/products/delist", {"product_ids": [4]}, {"Idempotency-Key": "delist"}),
+        ("POST", "/v1/products/relist", {"product_ids": [5]}, {"Idempotency-Key": "relist"}),
+        ("PUT", rules_path, {"mode": "public", "version": 1}, {"Idempotency-Key": "rules"}),
+    ]
+    for name in ("revoked", "unrelated"):
+        writer = create_writer(gateway, name)
+        gateway.change_visibility([4], mode="suspended")
+        assert [writer.send_request(*write).status for write in writes] == [200] * 3
+        gateway.call_endpoint("DELETE", f"/v1/admin/keys/{name}")
+    assert gateway.call_endpoint("GET", rules_path)["mode"] == "suspended"
 
 
 def test_revocation_ends_a_reply_in_progress(module_cluster):

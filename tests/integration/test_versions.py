@@ -62,6 +62,27 @@ def test_images_listing_and_rules_have_separate_versions(gateway, item_id):
     assert get_listing(gateway, item_id) == {item_id: False}
 
 
+def test_retry_of_an_unsaved_event_undoes_no_later_removal(gateway, item_id):
+    deleted_id, suspended_id = item_id + 1, item_id + 2
+    gateway.change_visibility([deleted_id], mode="public")
+    change = {"merchant_id": suspended_id, "mode": "suspended", "version": 12}
+    for path, body in (
+        ("/v1/images/delete", {"image_ids": [item_id], "versions": [12]}),
+        ("/v1/merchants/delete", {"merchant_ids": [deleted_id], "versions": [12]}),
+        ("/v1/merchants/visibility", {"changes": [change]}),
+    ):
+        assert gateway.call_endpoint("POST", path, body)["stale_ids"] == []
+
+    assert put_images(gateway, item_id, [item_id, item_id + 9], version=11).status == 200
+    assert get_listing(gateway, item_id) == {item_id + 9: True}
+    assert put_images(gateway, deleted_id, [deleted_id], deleted_id, version=11).status == 200
+    assert get_listing(gateway, deleted_id) == {}
+    path = f"/v1/merchants/{suspended_id}/visibility"
+    gateway.call_endpoint("PUT", path, {"mode": "public", "blocked_buyers": [9], "version": 11})
+    rules = gateway.call_endpoint("GET", path)
+    assert (rules["mode"], rules["blocked_buyers"]) == ("suspended", ["9"])
+
+
 def test_other_items_apply_and_a_retry_gets_the_first_reply(module_cluster, gateway, item_id):
     product_ids = [item_id, item_id + 1, item_id + 2, item_id + 2]
     gateway.upload_images([make_image(product_id) for product_id in product_ids])
@@ -87,6 +108,7 @@ def test_redelivered_events_undo_nothing_after_an_export_and_import(
     source.gateway.call_endpoint("PUT", rules_path, {"mode": "suspended", "version": 7})
     put_images(source.gateway, 1, [1], version=7)
     post_products(source.gateway, "delete", [2], versions=[7])
+    source.gateway.call_endpoint("POST", "/v1/images/delete", {"image_ids": [4], "versions": [9]})
     delisted_ids = [1, *range(10, 11_000), 2**64 - 1]
     batches = [delisted_ids[index : index + 1000] for index in range(0, len(delisted_ids), 1000)]
     for batch in batches:
@@ -102,7 +124,7 @@ def test_redelivered_events_undo_nothing_after_an_export_and_import(
     assert put_images(gateway, 2, [2], version=7).body["stale_ids"] == ["2"]
     reply = gateway.call_endpoint("PUT", rules_path, {"mode": "public", "version": 6})
     assert reply["stale_ids"] == ["1"]
-    assert put_images(gateway, 1, [3], version=8).body["stale_ids"] == []
+    assert put_images(gateway, 1, [3, 4], version=8).body["stale_ids"] == []
     assert (get_listing(gateway, 1), get_listing(gateway, 2)) == ({3: False}, {})
 
 

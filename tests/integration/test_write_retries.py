@@ -47,6 +47,26 @@ def test_idempotency_key_belongs_to_the_api_key(module_cluster):
     assert module_cluster.gateway.send_request(*WRITES[4], headers).status == 200
 
 
+def test_other_body_with_the_same_effect_conflicts(module_cluster):
+    gateway = module_cluster.gateway
+    gateway.change_visibility([1], mode="public")
+    uploads = [
+        ("POST", "/v1/images", {"images": [make_image(3) | {"vector": [scale] * 64}]})
+        for scale in (1, 2)
+    ]
+    replacements = [
+        ("PUT", f"/v1/products/{product_id}/images", {"merchant_id": merchant_id, "images": []})
+        for product_id, merchant_id in ((1, 1), (1, 2), (2, 2))
+    ]
+    pairs = [uploads, replacements[:2], replacements[1:], (replacements[0], WRITES[5]), WRITES[6:8]]
+    for index, ((method, path, body), other) in enumerate(pairs):
+        headers = {"Idempotency-Key": f"pair-{index}"}
+        first = gateway.send_request(method, path, body, headers)
+        assert (first.status, gateway.send_request(*other, headers).status) == (200, 409), index
+        reordered_body = dict(reversed(body.items()))
+        assert gateway.send_request(method, path, reordered_body, headers).body == first.body
+
+
 @pytest.mark.parametrize("has_key", [True, False])
 def test_repeated_relistings_are_acknowledged(module_cluster, has_key):
     gateway = module_cluster.gateway

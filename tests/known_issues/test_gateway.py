@@ -1,6 +1,6 @@
 """Open bugs of the HTTP API."""
 
-from tests.harness.images import make_image, make_vector
+from tests.harness.images import make_vector
 from tests.integration.test_write_retries import create_writer
 from tests.known_issues.expectation import check_promise, known_issue
 
@@ -10,7 +10,7 @@ def make_replacement(image_id, **fields):
     return {"merchant_id": 1, "images": images, **fields}
 
 
-@known_issue(reason="the deletion of an image cannot carry a version")
+@known_issue(reason="nothing orders a removal without a version against a later request")
 def test_retry_of_an_unsaved_event_does_not_undo_a_later_deletion(module_cluster):
     gateway = module_cluster.gateway
     gateway.change_visibility([1], mode="public")
@@ -29,27 +29,11 @@ def test_retry_before_the_old_key_is_revoked_applies_once(module_cluster):
 
 
 @known_issue(reason="the log cannot tell a revoked key's successor from another client")
-def test_equal_write_of_a_revoked_key_does_not_conflict(module_cluster):
+def test_equal_write_of_a_revoked_key_takes_effect(module_cluster):
     gateway = module_cluster.gateway
     write = ("POST", "/v1/products/delist", {"product_ids": [4]}, {"Idempotency-Key": "delist"})
     assert create_writer(gateway, "revoked").send_request(*write).status == 200
+    gateway.relist_products([4])
     gateway.call_endpoint("DELETE", "/v1/admin/keys/revoked")
     status = create_writer(gateway, "unrelated").send_request(*write).status
     check_promise(status != 409, "another key's write got status=409")
-
-
-@known_issue(reason="the log compares the parsed writes, not the bodies")
-def test_other_body_with_the_same_effect_conflicts(module_cluster):
-    gateway = module_cluster.gateway
-    gateway.change_visibility([1], mode="public")
-    first, second = (
-        gateway.send_request(
-            "POST",
-            "/v1/images",
-            {"images": [make_image(3) | {"vector": [scale] * 64}]},
-            {"Idempotency-Key": "upload"},
-        ).status
-        for scale in (1, 2)
-    )
-    assert first == 200
-    check_promise(second == 409, f"the second body got status={second}")

@@ -65,6 +65,17 @@ def test_versions_span_batches_and_report_stale_ids(module_cluster):
         client.delist_products(ids, versions=[1])
 
 
+def test_every_removal_takes_a_version(module_cluster):
+    client = create_client(module_cluster)
+    suspension = VisibilityChange(40, mode="suspended", version=0)
+    for expected_ids in ([], [40]):
+        assert client.delete_images([40], versions=5).stale_ids == expected_ids
+        assert client.delete_merchant_images([40], versions=[5]).stale_ids == expected_ids
+        assert client.change_visibility([suspension]).stale_ids == expected_ids
+    with pytest.raises(ValueError, match=r"changes\[1\] must have a version"):
+        client.change_visibility([suspension, VisibilityChange(41, mode="suspended")])
+
+
 def test_search_with_large_ids_and_every_option(module_cluster):
     client = create_client(module_cluster)
     ids = np.array([2**53, 2**53 + 1, 2**63, 2**64 - 1], dtype=np.uint64)

@@ -178,9 +178,14 @@ class Client:
         return self._send_write("PUT", _get_product_images_path(product_id), body, key, 0)
 
     def delete_images(
-        self, image_ids: Iterable[Id], *, idempotency_key: str | None = None
+        self,
+        image_ids: Iterable[Id],
+        *,
+        versions: Id | Iterable[Id] | None = None,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
-        return self._write_ids("/v1/images/delete", "image_ids", image_ids, idempotency_key)
+        path = "/v1/images/delete"
+        return self._write_ids(path, "image_ids", image_ids, versions, idempotency_key)
 
     def delete_products(
         self,
@@ -189,7 +194,8 @@ class Client:
         versions: Id | Iterable[Id] | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
-        return self._write_products("/v1/products/delete", product_ids, versions, idempotency_key)
+        path = "/v1/products/delete"
+        return self._write_ids(path, "product_ids", product_ids, versions, idempotency_key)
 
     def delist_products(
         self,
@@ -198,7 +204,8 @@ class Client:
         versions: Id | Iterable[Id] | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
-        return self._write_products("/v1/products/delist", product_ids, versions, idempotency_key)
+        path = "/v1/products/delist"
+        return self._write_ids(path, "product_ids", product_ids, versions, idempotency_key)
 
     def relist_products(
         self,
@@ -207,19 +214,25 @@ class Client:
         versions: Id | Iterable[Id] | None = None,
         idempotency_key: str | None = None,
     ) -> WriteResult:
-        return self._write_products("/v1/products/relist", product_ids, versions, idempotency_key)
+        path = "/v1/products/relist"
+        return self._write_ids(path, "product_ids", product_ids, versions, idempotency_key)
 
     def delete_merchant_images(
-        self, merchant_ids: Iterable[Id], *, idempotency_key: str | None = None
+        self,
+        merchant_ids: Iterable[Id],
+        *,
+        versions: Id | Iterable[Id] | None = None,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
         path = "/v1/merchants/delete"
-        return self._write_ids(path, "merchant_ids", merchant_ids, idempotency_key)
+        return self._write_ids(path, "merchant_ids", merchant_ids, versions, idempotency_key)
 
     def change_visibility(
         self, changes: Iterable[VisibilityChange], *, idempotency_key: str | None = None
     ) -> WriteResult:
         items = [encode_visibility_change(change) for change in changes]
         _check_iterator(changes, items, idempotency_key)
+        _check_change_versions(items)
         return self._write_batches("/v1/merchants/visibility", "changes", items, idempotency_key)
 
     def replace_rules(
@@ -281,22 +294,22 @@ class Client:
                 return None
             raise
 
-    def _write_ids(self, path: str, field: str, ids: Iterable[Id], key: str | None) -> WriteResult:
-        items = order_items(encode_ids(ids, field), ids)
-        _check_iterator(ids, items, key)
-        return self._write_batches(path, field, items, key)
-
-    def _write_products(
-        self, path: str, ids: Iterable[Id], versions: Id | Iterable[Id] | None, key: str | None
+    def _write_ids(
+        self,
+        path: str,
+        field: str,
+        ids: Iterable[Id],
+        versions: Id | Iterable[Id] | None,
+        key: str | None,
     ) -> WriteResult:
-        if versions is None:
-            return self._write_ids(path, "product_ids", ids, key)
-        items = encode_ids(ids, "product_ids")
+        items = encode_ids(ids, field)
         _check_iterator(ids, items, key)
+        if versions is None:
+            return self._write_batches(path, field, order_items(items, ids), key)
         column = encode_id_column(versions, "versions", len(items))
         pairs = order_items(list(zip(items, column, strict=True)), ids)
         items, column = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
-        return self._write_batches(path, "product_ids", items, key, column)
+        return self._write_batches(path, field, items, key, column)
 
     def _write_batches(
         self,
@@ -336,6 +349,16 @@ def _check_iterator(source: Iterable[Any], items: list[Any], idempotency_key: st
             f"the iterator has no items, perhaps because an earlier call with "
             f"{idempotency_key=} exhausted it; pass a list"
         )
+
+
+def _check_change_versions(changes: list[Json]) -> None:
+    if any("version" in change for change in changes):
+        for index, change in enumerate(changes):
+            if {name for name in change if change[name]} != {"merchant_id", "mode", "version"}:
+                raise ValueError(
+                    f"a change has a version, so changes[{index}] must have a version and a mode, "
+                    "and no buyers or regions"
+                )
 
 
 def _get_merchant_path(merchant_id: Id) -> str:

@@ -48,6 +48,7 @@ class VisibilityChange(_RuleLists):
     unblock_buyers: Collection[Id] | None = None
     exclude_regions: Collection[str] | None = None
     include_regions: Collection[str] | None = None
+    version: Id | None = None  # Only with a mode alone.
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,7 @@ pb::AppendIdentity make_identity(const pb::Write& write, const AppendOptions& op
   if (!options.idempotency_key.empty()) {
     identity.set_key_hash(compute_sha256(options.idempotency_key).substr(0, kIdBytes));
     identity.set_key_owner(options.key_owner);
+    identity.set_request_fingerprint(options.request_fingerprint);
     identity.set_fingerprint(compute_checksum(write.SerializeAsString()));
   }
   return identity;

@@ -16,6 +16,12 @@ Status check_fields(std::initializer_list<FieldRequirement> fields, std::uint32_
   return {};
 }
 
+bool has_partial_change(const pb::Write& write) {
+  const auto& changes = write.change_visibility().changes();
+  return write.has_delete_images() || write.has_delete_merchants() ||
+         (!changes.empty() && !changes[0].replace());
+}
+
 }  // namespace
 
 Status check_write_features(const pb::Write& write, std::uint32_t feature_level) {
@@ -25,6 +31,10 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
           {"--as-uploads", kImportConflictLevel,
            write.has_import_origin() && write.has_upload_images()},
           {"version", kVersionLevel, !write.versions().empty() || write.has_import_versions()},
+          {"a version in this request", kRemovalVersionLevel,
+           !write.versions().empty() && has_partial_change(write)},
+          {"importing versions of this type", kRemovalVersionLevel,
+           write.import_versions().kind() > pb::VERSION_KIND_RULES},
       },
       feature_level);
 }

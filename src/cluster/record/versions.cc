@@ -2,7 +2,39 @@
 
 #include <algorithm>
 
+#include "base/vector.h"
+
 namespace kestrel::record {
+namespace {
+
+template <typename Values>
+void remove_elements(std::span<const std::uint32_t> indexes, Values& values) {
+  int kept_count = 0;
+  for (int index = 0; index < values.size(); ++index) {
+    if (!std::ranges::binary_search(indexes, static_cast<std::uint32_t>(index)))
+      values.SwapElements(kept_count++, index);
+  }
+  values.erase(values.begin() + kept_count, values.end());
+}
+
+}  // namespace
+
+bool changes_only_mode(const pb::VisibilityChange& change) {
+  return change.mode() != pb::MERCHANT_MODE_UNSPECIFIED && !change.replace() &&
+         change.approve_buyers().empty() && change.revoke_buyers().empty() &&
+         change.block_buyers().empty() && change.unblock_buyers().empty() &&
+         change.exclude_regions().empty() && change.include_regions().empty();
+}
+
+bool is_removal(const pb::Write& write) {
+  if (write.has_change_visibility()) {
+    return std::ranges::all_of(write.change_visibility().changes(), [](const auto& change) {
+      return change.mode() == pb::MERCHANT_MODE_SUSPENDED;
+    });
+  }
+  return write.has_delete_images() || write.has_delete_products() || write.has_delete_merchants() ||
+         write.has_delist_products();
+}
 
 std::vector<std::uint64_t> list_versioned_ids(const pb::Write& write) {
   if (write.versions().empty() || write.has_import_origin()) return {};
@@ -11,8 +43,12 @@ std::vector<std::uint64_t> list_versioned_ids(const pb::Write& write) {
   if (upload.replaces_product() && !upload.product_ids().empty()) ids = {upload.product_ids(0)};
   const auto& changes = write.change_visibility().changes();
   if (changes.size() == 1 && changes[0].replace()) ids = {changes[0].merchant_id()};
+  if (std::ranges::all_of(changes, changes_only_mode)) {
+    for (const pb::VisibilityChange& change : changes) ids.push_back(change.merchant_id());
+  }
   for (const pb::IdList* list :
-       {&write.delete_products(), &write.delist_products(), &write.relist_products()}) {
+       {&write.delete_images(), &write.delete_products(), &write.delete_merchants(),
+        &write.delist_products(), &write.relist_products()}) {
     ids.insert(ids.end(), list->ids().begin(), list->ids().end());
   }
   if (std::ssize(ids) != write.versions_size()) return {};
@@ -21,7 +57,11 @@ std::vector<std::uint64_t> list_versioned_ids(const pb::Write& write) {
 
 pb::VersionKind get_version_kind(const pb::Write& write) {
   if (write.has_upload_images() || write.has_delete_products()) return pb::VERSION_KIND_IMAGES;
-  return write.has_change_visibility() ? pb::VERSION_KIND_RULES : pb::VERSION_KIND_LISTING;
+  if (write.has_delete_images()) return pb::VERSION_KIND_IMAGE_DELETION;
+  if (write.has_delete_merchants()) return pb::VERSION_KIND_MERCHANT_DELETION;
+  const auto& changes = write.change_visibility().changes();
+  if (changes.empty()) return pb::VERSION_KIND_LISTING;
+  return changes[0].replace() ? pb::VERSION_KIND_RULES : pb::VERSION_KIND_MODE;
 }
 
 bool is_valid_version_list(const pb::VersionList& list) {
@@ -32,17 +72,38 @@ bool is_valid_version_list(const pb::VersionList& list) {
 
 void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write) {
   if (indexes.empty()) return;
-  pb::IdList& list = *(write.has_delete_products()   ? write.mutable_delete_products()
-                       : write.has_delist_products() ? write.mutable_delist_products()
-                                                     : write.mutable_relist_products());
-  for (auto* values : {list.mutable_ids(), write.mutable_versions()}) {
-    int kept_count = 0;
-    for (int index = 0; index < values->size(); ++index) {
-      if (!std::ranges::binary_search(indexes, static_cast<std::uint32_t>(index)))
-        (*values)[kept_count++] = (*values)[index];
-    }
-    values->Truncate(kept_count);
+  remove_elements(indexes, *write.mutable_versions());
+  if (write.has_change_visibility())
+    return remove_elements(indexes, *write.mutable_change_visibility()->mutable_changes());
+  pb::IdList& list = *(write.has_delete_images()      ? write.mutable_delete_images()
+                       : write.has_delete_products()  ? write.mutable_delete_products()
+                       : write.has_delete_merchants() ? write.mutable_delete_merchants()
+                       : write.has_delist_products()  ? write.mutable_delist_products()
+                                                      : write.mutable_relist_products());
+  remove_elements(indexes, *list.mutable_ids());
+}
+
+void remove_superseded_parts(std::span<const std::uint32_t> indexes, pb::Write& write) {
+  const int superseded_count = std::ssize(indexes);
+  if (superseded_count == 0) return;
+  if (write.has_change_visibility())
+    return write.mutable_change_visibility()->mutable_changes(0)->clear_mode();
+  pb::ImageUpload& upload = *write.mutable_upload_images();
+  if (superseded_count == upload.image_ids_size()) {
+    const std::uint64_t product_id = upload.product_ids(0);
+    return write.mutable_delete_products()->add_ids(product_id);
   }
+  std::string vectors;
+  for (std::uint32_t index = 0; index < upload.vectors().size() / sizeof(HalfVector); ++index) {
+    if (!std::ranges::binary_search(indexes, index))
+      vectors.append(upload.vectors(), index * sizeof(HalfVector), sizeof(HalfVector));
+  }
+  upload.set_vectors(std::move(vectors));
+  for (auto* ids :
+       {upload.mutable_image_ids(), upload.mutable_product_ids(), upload.mutable_merchant_ids()}) {
+    remove_elements(indexes, *ids);
+  }
+  remove_elements(indexes, *upload.mutable_category_ids());
 }
 
 }  // namespace kestrel::record

@@ -8,14 +8,26 @@
 
 namespace kestrel::record {
 
-// Returns the product or merchant of each version, or none if the versions do not match the write.
+bool changes_only_mode(const pb::VisibilityChange& change);
+// Whether `write` only deletes, delists or suspends.
+bool is_removal(const pb::Write& write);
+
+// Returns the ID that each version belongs to, or none if the versions do not match the write.
 std::vector<std::uint64_t> list_versioned_ids(const pb::Write& write);
 
 pb::VersionKind get_version_kind(const pb::Write& write);
+constexpr bool is_rule_version(pb::VersionKind kind) {
+  return kind == pb::VERSION_KIND_RULES || kind == pb::VERSION_KIND_MODE;
+}
 
 bool is_valid_version_list(const pb::VersionList& list);
 
 // Removes some, but not all, items of a versioned write. `indexes` are ascending.
 void remove_stale_items(std::span<const std::uint32_t> indexes, pb::Write& write);
+
+// Removes from a replacement what writes with higher versions have deleted or set: the images with
+// these ascending indexes, or for rules the mode, which has index 0. A replacement that loses all
+// of its images becomes a delete of the product.
+void remove_superseded_parts(std::span<const std::uint32_t> indexes, pb::Write& write);
 
 }  // namespace kestrel::record

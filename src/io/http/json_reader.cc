@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/bytes.h"
+
 namespace kestrel::http {
 namespace {
 
@@ -83,6 +85,34 @@ Status describe_parse_error(const std::string& text, simdjson::error_code error)
                         error == simdjson::NUMBER_ERROR ? "malformed or out-of-range number"
                         : error == simdjson::TAPE_ERROR ? "unexpected token or end of input"
                                                         : simdjson::error_message(error)));
+}
+
+template <typename Value>
+std::uint64_t hash_value(Value value, std::uint64_t seed) {
+  return compute_checksum(view_object_bytes(value), seed);
+}
+
+std::uint64_t hash_element(dom::element element, std::uint64_t seed) {
+  constexpr std::uint64_t kMaxExactInteger = 1ULL << std::numeric_limits<double>::digits;
+  const auto hash_integer = [&](std::uint64_t value) {
+    return value > kMaxExactInteger ? hash_value(value, ~seed) : hash_value<double>(value, seed);
+  };
+  if (std::uint64_t integer = 0; !element.get(integer)) return hash_integer(integer);
+  if (double number = 0; !element.get(number)) return hash_value(number, seed);
+  if (std::string_view text; !element.get(text)) {
+    const std::optional<std::uint64_t> integer = parse_decimal(text);
+    return integer ? hash_integer(*integer) : compute_checksum(text, seed + 1);
+  }
+  std::uint64_t hash = hash_value(static_cast<char>(element.type()), seed);
+  if (dom::array array; !element.get(array)) {
+    for (const dom::element item : array) hash = hash_element(item, hash);
+    hash = mix_bits(hash);  // Marks the end.
+  } else if (dom::object object; !element.get(object)) {
+    for (const auto [key, value] : object) hash += hash_element(value, compute_checksum(key));
+  } else if (bool value = false; !element.get(value)) {
+    hash = hash_value(value, hash);
+  }
+  return hash;
 }
 
 }  // namespace
@@ -209,6 +239,8 @@ absl::Time JsonValue::read_time() const {
   }
   return time;
 }
+
+std::uint64_t JsonValue::compute_fingerprint() const { return hash_element(element_, 0); }
 
 void JsonValue::report_error(std::string_view message) const {
   if (!has_error()) status_ = make_path_error(get_path(), message);

@@ -43,6 +43,10 @@ class JsonValue {
   // RFC 3339.
   absl::Time read_time() const;
 
+  // Ignores whitespace, the order of fields, and the notation of numbers, for which a decimal
+  // string counts too. The log stores results, so they must not change between releases.
+  std::uint64_t compute_fingerprint() const;
+
   void report_error(std::string_view message) const;
   bool has_error() const { return !status_.ok(); }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace kestrel::http {
 namespace {
 
@@ -27,6 +29,31 @@ TEST(JsonReaderTest, TimeHasTheFieldsOfRfc3339) {
   EXPECT_TRUE(is_valid(R"("2027-01-01t00:00:00.5+01:00")"));
   EXPECT_FALSE(is_valid(R"("2027-1-1T0:0:0Z")"));
   EXPECT_FALSE(is_valid(R"("2027-01-01T00:00:00Z\u0000x")"));
+}
+
+std::uint64_t compute_fingerprint(const std::string& text) {
+  std::uint64_t fingerprint = 0;
+  const auto visit = [&](const JsonValue& value) { fingerprint = value.compute_fingerprint(); };
+  EXPECT_TRUE(JsonReader().read_document(text, visit).ok()) << text;
+  return fingerprint;
+}
+
+TEST(JsonReaderTest, FingerprintIsStableAndIgnoresTheSerialization) {
+  for (const char* text :
+       {R"({"a":[1,-2,0.5],"b":{"c":"x","d":18446744073709551615}})",
+        R"({"b": {"d": "18446744073709551615", "c": "\u0078"}, "a": [1.0, -2.0, 5e-1]})"}) {
+    EXPECT_EQ(compute_fingerprint(text), 244341957879216637ULL);
+  }
+}
+
+TEST(JsonReaderTest, OtherValuesHaveOtherFingerprints) {
+  std::set<std::uint64_t> fingerprints;
+  for (const char* text :
+       {"[]", "{}", "[0]", "[0,0]", "[1,2]", "[2,1]", "[[1],2]", "[[1,2]]", "[1.0000001,2]",
+        "[true]", "[false]", "[9007199254740992]", "[9007199254740993]", R"({"a":1,"b":2})",
+        R"({"a":2,"b":1})", R"([{"a":1},{"a":2}])", R"([{"a":2},{"a":1}])"}) {
+    EXPECT_TRUE(fingerprints.insert(compute_fingerprint(text)).second) << text;
+  }
 }
 
 }  // namespace

@@ -139,11 +139,28 @@ TEST(WriteJsonTest, InvalidVectorNamesItsItem) {
   }
 }
 
+TEST(WriteJsonTest, VersionsRequireChangesOfTheModeAlone) {
+  const auto parse_second_change = [](const std::string& fields) {
+    pb::Write write;
+    return parse_body(R"({"changes": [{"merchant_id": 1, "mode": "suspended", "version": 5}, )"
+                      R"({"merchant_id": 2, )" +
+                          fields + "}]}",
+                      read_visibility_changes, write);
+  };
+  EXPECT_EQ(parse_second_change(R"("mode": "public", "version": 6)"), "");
+  EXPECT_EQ(parse_second_change(R"("mode": "public")"),
+            "changes[1]: expected a version in every change, or in none");
+  for (const char* fields :
+       {R"("version": 6)", R"("mode": "public", "block_buyers": [1], "version": 6)"}) {
+    EXPECT_THAT(parse_second_change(fields), StartsWith("changes[1]: version requires a mode"));
+  }
+}
+
 TEST(WriteJsonTest, ContradictoryChangeIsRejected) {
   const auto parse_change = [](const std::string& fields) {
-    pb::VisibilityChanges changes;
+    pb::Write write;
     return parse_body(R"({"changes": [{"merchant_id": 1, )" + fields + "}]}",
-                      read_visibility_changes, changes);
+                      read_visibility_changes, write);
   };
   EXPECT_EQ(parse_change(R"("approve_buyers": [1, 2], "revoke_buyers": ["2"])"),
             "changes[0]: approve_buyers and revoke_buyers both contain 2");

@@ -69,6 +69,12 @@ void send_append_result(const Call& call, const WriteSummary& write,
   call.send_json(writer.end_object());
 }
 
+// The log stores results, so they must not change between releases.
+std::uint64_t compute_request_fingerprint(const Call& call, const http::JsonValue& body) {
+  return compute_checksum(fmt::format("{} {}", call.route->name, call.parameters.id),
+                          body.compute_fingerprint());
+}
+
 void append_write(const Call& call,
                   absl::FunctionRef<void(const http::JsonValue&, pb::Write&)> read_write) {
   const std::optional<std::string>& key = call.get_request().idempotency_key;
@@ -78,7 +84,12 @@ void append_write(const Call& call,
                                        kMaxIdempotencyKeyBytes, key->size()));
   }
   pb::Write write;
-  if (!call.read_body([&](const auto& body) { read_write(body, write); })) return;
+  std::uint64_t request_fingerprint = 0;
+  const auto read_request = [&](const http::JsonValue& body) {
+    read_write(body, write);
+    if (key && !body.has_error()) request_fingerprint = compute_request_fingerprint(call, body);
+  };
+  if (!call.read_body(read_request)) return;
   const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
   if (!deadline) return;
   WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
@@ -87,6 +98,7 @@ void append_write(const Call& call,
       std::move(write),
       {.idempotency_key = key.value_or(""),
        .key_owner = call.client_id,
+       .request_fingerprint = request_fingerprint,
        .deadline = *deadline,
        .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
                                     call.client_id)},
@@ -97,15 +109,8 @@ void append_write(const Call& call,
 
 void append_id_list(const Call& call, std::string_view field_name,
                     pb::IdList* (pb::Write::*get_list)()) {
-  append_write(call, [&](auto& body, pb::Write& write) {
-    read_id_list(body, field_name, *(write.*get_list)());
-  });
-}
-
-void append_product_list(const Call& call, pb::IdList* (pb::Write::*get_list)()) {
-  append_write(call, [&](auto& body, pb::Write& write) {
-    read_product_list(body, *(write.*get_list)(), write);
-  });
+  append_write(
+      call, [&](auto& body, pb::Write& write) { read_id_list(body, field_name, get_list, write); });
 }
 
 }  // namespace
@@ -127,7 +132,7 @@ void handle_delete_images(const Call& call) {
 }
 
 void handle_delete_products(const Call& call) {
-  append_product_list(call, &pb::Write::mutable_delete_products);
+  append_id_list(call, "product_ids", &pb::Write::mutable_delete_products);
 }
 
 void handle_delete_merchants(const Call& call) {
@@ -135,17 +140,15 @@ void handle_delete_merchants(const Call& call) {
 }
 
 void handle_delist_products(const Call& call) {
-  append_product_list(call, &pb::Write::mutable_delist_products);
+  append_id_list(call, "product_ids", &pb::Write::mutable_delist_products);
 }
 
 void handle_relist_products(const Call& call) {
-  append_product_list(call, &pb::Write::mutable_relist_products);
+  append_id_list(call, "product_ids", &pb::Write::mutable_relist_products);
 }
 
 void handle_change_visibility(const Call& call) {
-  append_write(call, [](auto& body, pb::Write& write) {
-    read_visibility_changes(body, *write.mutable_change_visibility());
-  });
+  append_write(call, [](auto& body, pb::Write& write) { read_visibility_changes(body, write); });
 }
 
 void handle_replace_visibility(const Call& call) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/bytes.h"
+#include "cluster/record/versions.h"
 #include "roles/gateway/api_values.h"
 
 namespace kestrel::gateway {
@@ -44,7 +45,12 @@ void check_disjoint(const JsonValue& item, const List& added, const List& remove
   }
 }
 
-void read_change(const JsonValue& item, pb::VisibilityChange& change) {
+auto make_version_reader(pb::Write& write) {
+  return [&](const JsonValue& value) { write.add_versions(value.read_id()); };
+}
+
+// `change` is the last one of `write`.
+void read_change(const JsonValue& item, pb::VisibilityChange& change, pb::Write& write) {
   item.read_object({
       {"merchant_id", kRequired, [&](auto& value) { change.set_merchant_id(value.read_id()); }},
       {"mode", kOptional, make_mode_reader(change)},
@@ -54,17 +60,20 @@ void read_change(const JsonValue& item, pb::VisibilityChange& change) {
       {"unblock_buyers", kOptional, make_buyer_reader(change.mutable_unblock_buyers())},
       {"exclude_regions", kOptional, make_region_reader(change.mutable_exclude_regions())},
       {"include_regions", kOptional, make_region_reader(change.mutable_include_regions())},
+      {"version", kOptional, make_version_reader(write)},
   });
+  if (!write.versions().empty()) {
+    if (write.versions_size() != write.change_visibility().changes_size())
+      item.report_error("expected a version in every change, or in none");
+    if (!record::changes_only_mode(change))
+      item.report_error("version requires a mode, and no buyers or regions");
+  }
   check_disjoint(item, change.approve_buyers(), change.revoke_buyers(),
                  "approve_buyers and revoke_buyers");
   check_disjoint(item, change.block_buyers(), change.unblock_buyers(),
                  "block_buyers and unblock_buyers");
   check_disjoint(item, change.exclude_regions(), change.include_regions(),
                  "exclude_regions and include_regions");
-}
-
-auto make_version_reader(pb::Write& write) {
-  return [&](const JsonValue& value) { write.add_versions(value.read_id()); };
 }
 
 template <typename... OtherFields>
@@ -150,29 +159,27 @@ void read_product_replacement(const JsonValue& body, ProductId product_id, pb::W
   upload.set_replaces_product(true);
 }
 
-void read_id_list(const JsonValue& body, std::string_view field_name, pb::IdList& list) {
-  read_items(body, field_name, [&](auto& item) { list.add_ids(item.read_id()); });
-}
-
-void read_product_list(const JsonValue& body, pb::IdList& list, pb::Write& write) {
+void read_id_list(const JsonValue& body, std::string_view field_name,
+                  pb::IdList* (pb::Write::*get_list)(), pb::Write& write) {
+  pb::IdList& list = *(write.*get_list)();
   const auto make_reader = [](IdField* values) {
     return [=](const JsonValue& value) { read_ids(value, 1, kMaxItemCount, *values); };
   };
   body.read_object({
-      {"product_ids", kRequired, make_reader(list.mutable_ids())},
+      {field_name, kRequired, make_reader(list.mutable_ids())},
       {"versions", kOptional, make_reader(write.mutable_versions())},
   });
   if (body.has_error() || write.versions().empty() || write.versions_size() == list.ids_size())
     return;
-  body.report_error(fmt::format("versions has {} elements, expected one for each of {} product_ids",
-                                write.versions_size(), list.ids_size()));
+  body.report_error(fmt::format("versions has {} elements, expected one for each of {} {}",
+                                write.versions_size(), list.ids_size(), field_name));
 }
 
-void read_visibility_changes(const JsonValue& body, pb::VisibilityChanges& changes) {
+void read_visibility_changes(const JsonValue& body, pb::Write& write) {
   std::size_t region_count = 0;
   read_items(body, "changes", [&](const JsonValue& item) {
-    pb::VisibilityChange& change = *changes.add_changes();
-    read_change(item, change);
+    pb::VisibilityChange& change = *write.mutable_change_visibility()->add_changes();
+    read_change(item, change, write);
     region_count += change.exclude_regions_size() + change.include_regions_size();
     if (region_count <= kMaxRegionCountPerWrite) return;
     item.report_error(fmt::format("brings the request to {} regions, expected at most {}",

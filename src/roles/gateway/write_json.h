@@ -10,10 +10,9 @@ namespace kestrel::gateway {
 void read_image_upload(const http::JsonValue& body, pb::ImageUpload& upload);
 // A replacement without images becomes a delete of the product.
 void read_product_replacement(const http::JsonValue& body, ProductId product_id, pb::Write& write);
-void read_id_list(const http::JsonValue& body, std::string_view field_name, pb::IdList& list);
-// `list` is part of `write`.
-void read_product_list(const http::JsonValue& body, pb::IdList& list, pb::Write& write);
-void read_visibility_changes(const http::JsonValue& body, pb::VisibilityChanges& changes);
+void read_id_list(const http::JsonValue& body, std::string_view field_name,
+                  pb::IdList* (pb::Write::*get_list)(), pb::Write& write);
+void read_visibility_changes(const http::JsonValue& body, pb::Write& write);
 void read_visibility_replacement(const http::JsonValue& body, MerchantId merchant_id,
                                  pb::Write& write);
 // Reads rules in the form that GET /v1/merchants/{id}/visibility returns, as additions.

@@ -29,10 +29,17 @@ Hash128 load_key(const pb::AppendIdentity& identity, std::uint64_t owner) {
   return key;
 }
 
+// A key that was stored below kRequestFingerprintLevel has the fingerprint of its write.
+bool is_same_request(const pb::AppendIdentity& identity, const AcceptedWrite& write) {
+  return write.fingerprint == identity.fingerprint() ||
+         (identity.request_fingerprint() != 0 &&
+          write.fingerprint == identity.request_fingerprint());
+}
+
 pb::AppendResponse make_response(const pb::AppendIdentity& identity, const AcceptedWrite& write,
                                  const StaleIndexes* stale_indexes) {
   pb::AppendResponse response;
-  if (write.fingerprint != identity.fingerprint()) {
+  if (!is_same_request(identity, write)) {
     response.set_outcome(pb::APPEND_OUTCOME_KEY_CONFLICT);
     response.set_message("Idempotency-Key was already used with another request");
     return response;
@@ -98,7 +105,7 @@ std::optional<pb::AppendResponse> KeyTable::find_revoked_response(
     std::ranges::sort(keys);  // Every replica must choose the same of two writes at one position.
     for (const Hash128& key : keys) {
       const std::optional<AcceptedWrite> write = generation.keys->find_write(key);
-      if (write && write->fingerprint == identity.fingerprint() &&
+      if (write && is_same_request(identity, *write) &&
           !manifest::has_api_key(manifest, key[1] ^ hash[1]) &&
           (!latest || latest->last_position() < write->last_position)) {
         latest = make_response(identity, *write, generation.keys->find_stale_items(key));
@@ -124,7 +131,10 @@ void KeyTable::add_key(const pb::AppendIdentity& identity, const pb::AppendRespo
   const Hash128 key = load_key(identity, owner);
   KeyGeneration& keys = *generations_.back().keys;
   size_ -= keys.get_size();
-  keys.add_key(key, {identity.fingerprint(), acceptance.last_position()});
+  const bool stores_request =
+      feature_level >= manifest::kRequestFingerprintLevel && identity.request_fingerprint() != 0;
+  keys.add_key(key, {stores_request ? identity.request_fingerprint() : identity.fingerprint(),
+                     acceptance.last_position()});
   const auto& indexes = acceptance.stale_indexes();
   if (acceptance.are_all_items_stale() || !indexes.empty())
     keys.add_stale_items(key, StaleIndexes(indexes.begin(), indexes.end()));

@@ -38,5 +38,19 @@ TEST(KeyTableTest, KeyBelongsToItsOwnerFromLevel2AndEarlierKeysStayValid) {
   EXPECT_EQ(find_position("owned", 9), 0);
 }
 
+TEST(KeyTableTest, RequestsAreComparedFromLevel3AndEarlierKeysMatchByTheirWrite) {
+  for (const std::uint32_t feature_level : {2, 3}) {
+    KeyTable keys;
+    pb::AppendIdentity identity = make_identity("key", 7);
+    identity.set_fingerprint(1);
+    identity.set_request_fingerprint(2);
+    keys.add_key(identity, make_acceptance(10), 0, feature_level);
+    EXPECT_EQ(keys.find_response(identity).value_or(pb::AppendResponse()).last_position(), 10);
+    identity.set_request_fingerprint(3);
+    EXPECT_EQ(keys.find_response(identity).value_or(pb::AppendResponse()).outcome(),
+              feature_level == 2 ? pb::APPEND_OUTCOME_ACCEPTED : pb::APPEND_OUTCOME_KEY_CONFLICT);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::log

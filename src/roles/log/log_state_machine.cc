@@ -130,10 +130,27 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
     const pb::AppendIdentity& identity) const {
   if (const auto* response = requests_.find_response(identity)) return *response;
   if (identity.key_hash().empty()) return std::nullopt;
-  if (auto response = keys_.find_response(identity)) return response;
-  const auto revoked = keys_.find_revoked_response(identity, *state_.manifest);
-  if (!revoked) return std::nullopt;
-  // A retry must not apply again, and another client's write must not succeed without an effect.
+  return keys_.find_response(identity);
+}
+
+bool LogStateMachine::is_redundant(const pb::Write& write) const {
+  if (!write.versions().empty()) {
+    const auto stale_indexes = versions_.find_stale_items(write);
+    return stale_indexes.ok() && std::ssize(*stale_indexes) == write.versions_size();
+  }
+  const auto is_delisted = [&](ProductId id) { return delisted_products_.contains(id); };
+  if (write.has_delist_products())
+    return std::ranges::all_of(write.delist_products().ids(), is_delisted);
+  return write.has_relist_products() &&
+         std::ranges::none_of(write.relist_products().ids(), is_delisted);
+}
+
+std::optional<pb::AppendResponse> LogStateMachine::check_revoked_keys(
+    const pb::LogCommand& command) const {
+  const auto revoked = keys_.find_revoked_response(command.identity(), *state_.manifest);
+  // A retry must not change anything, and another client's write must not succeed without its
+  // effect. Only a redundant write satisfies both.
+  if (!revoked || is_redundant(command.write())) return std::nullopt;
   return make_rejection(
       pb::APPEND_OUTCOME_KEY_CONFLICT,
       fmt::format("a revoked API key saved this write with this Idempotency-Key, at "
@@ -144,6 +161,9 @@ std::optional<pb::AppendResponse> LogStateMachine::find_earlier_response(
 pb::AppendResponse LogStateMachine::apply_new_request(pb::LogCommand& command, TimeMs time_ms) {
   const pb::AppendIdentity& identity = command.identity();
   const bool has_key = !identity.key_hash().empty();
+  if (has_key) {
+    if (auto rejection = check_revoked_keys(command)) return *rejection;
+  }
   if (has_key && command.write().has_upload_images() && keys_.get_size() >= max_key_count_) {
     return make_rejection(pb::APPEND_OUTCOME_UPLOAD_LIMIT,
                           fmt::format("more than {} idempotency keys in 24 hours", max_key_count_));
@@ -171,6 +191,8 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
     return response;
   }
   record::remove_stale_items(*stale_indexes, write);
+  const std::vector<std::uint32_t> superseded = versions_.find_superseded_parts(write);
+  record::remove_superseded_parts(superseded, write);
   // Such an item is stale if the import commits, and must apply if it does not.
   if (staged_versions_ && checks_import_conflicts() &&
       staged_versions_->has_higher_version(write)) {
@@ -178,6 +200,7 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
                           "version: the bulk import in progress has a higher one; retry after it");
   }
   entry_edit_.mutable_stale_indexes()->Assign(stale_indexes->begin(), stale_indexes->end());
+  entry_edit_.mutable_superseded_indexes()->Assign(superseded.begin(), superseded.end());
   pb::AppendResponse response = apply_write(std::move(write), time_ms);
   *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
   return response;
@@ -319,8 +342,12 @@ bool LogStateMachine::checks_import_conflicts() const {
 }
 
 void LogStateMachine::advance_version_time(TimeMs time_ms) {
-  versions_.advance_time(time_ms);
-  if (staged_versions_) staged_versions_->advance_time(time_ms);
+  const auto advance_table = [&](VersionTable& table) {
+    table.advance_time(time_ms);
+    table.set_allows_overflow(get_required_feature_level() >= manifest::kRemovalVersionLevel);
+  };
+  advance_table(versions_);
+  if (staged_versions_) advance_table(*staged_versions_);
 }
 
 Status LogStateMachine::commit_record(pb::Record record) {

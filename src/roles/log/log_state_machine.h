@@ -76,7 +76,10 @@ class LogStateMachine final : public replica::StateMachine {
   pb::AppendResponse apply_versioned_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_write(pb::Write write, TimeMs time_ms);
   pb::AppendResponse apply_restored_records(pb::RecordList& list);
+  // Whether `write` is known to change nothing.
+  bool is_redundant(const pb::Write& write) const;
   // Each returns the rejection, if any.
+  std::optional<pb::AppendResponse> check_revoked_keys(const pb::LogCommand& command) const;
   std::optional<pb::AppendResponse> check_upload(const pb::ImageUpload& upload) const;
   std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;
   std::optional<pb::AppendResponse> remove_overridden_items(pb::Write& write);

@@ -5,7 +5,8 @@ namespace kestrel::log {
 PendingWrites::Responder PendingWrites::add_attempt(const pb::AppendIdentity& identity,
                                                     Responder respond) {
   if (identity.key_hash().empty()) return respond;
-  Key key{identity.key_hash(), identity.key_owner(), identity.fingerprint()};
+  Key key{identity.key_hash(), identity.key_owner(), identity.fingerprint(),
+          identity.request_fingerprint()};
   const MutexLock lock(mutex_);
   if (const auto [entry, is_first] = retries_.try_emplace(key); !is_first) {
     entry->second.push_back(std::move(respond));

@@ -21,7 +21,7 @@ class PendingWrites {
   Responder add_attempt(const pb::AppendIdentity& identity, Responder respond);
 
  private:
-  using Key = std::tuple<std::string, std::uint64_t, std::uint64_t>;
+  using Key = std::tuple<std::string, std::uint64_t, std::uint64_t, std::uint64_t>;
 
   std::vector<Responder> take_retries(const Key& key);
 

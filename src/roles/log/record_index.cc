@@ -29,6 +29,8 @@ std::uint64_t find_term(const pb::IndexBlock& block, LogPosition position) {
 void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
   record::remove_stale_items(std::span(edit.stale_indexes().data(), edit.stale_indexes_size()),
                              write);
+  record::remove_superseded_parts(
+      std::span(edit.superseded_indexes().data(), edit.superseded_indexes_size()), write);
   if (edit.has_staged_delistings()) {
     *write.mutable_upload_images()->mutable_staged_delistings() = edit.staged_delistings();
   }

@@ -1,6 +1,5 @@
 #include "roles/log/table_admission.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/log_writes.h"
@@ -29,14 +28,6 @@ TEST(TableAdmissionTest, RelistingsLeaveTheLastVersionsToRemovals) {
   EXPECT_TRUE(is_admitted(summary, make_versioned_listing(2, true)));
   EXPECT_TRUE(is_admitted(summary, make_listing_write(1, true)));
   EXPECT_TRUE(is_admitted(summary, make_versioned_listing(1, false)));
-}
-
-TEST(TableAdmissionTest, KnownIssueRemovalsThatFillTheVersionTableExcludeVersionedRemovals) {
-  VersionTable table(/*max_count=*/1);
-  table.add_versions(make_versioned_listing(1, false));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(table.find_stale_items(make_versioned_listing(2, false)).ok()),
-      "find_stale_items");
 }
 
 TEST(TableAdmissionTest, KeysOfRemovalsHaveAHigherBound) {

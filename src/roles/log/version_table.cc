@@ -16,6 +16,7 @@ constexpr std::size_t kSweptEntriesPerVersion = 64;
 // Without writes, a pass ends long before Entry::hour wraps.
 constexpr std::size_t kSweptEntriesPerHour = 1 << 16;
 constexpr std::size_t kEntriesPerBlock = 100'000;
+constexpr std::uint64_t kOverflowBucketCount = 1'048'573;  // A prime. Stored IDs depend on it.
 
 }  // namespace
 
@@ -65,32 +66,112 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
   }
   absl::flat_hash_map<std::uint64_t, std::optional<std::uint64_t>> versions_by_id;
   std::size_t new_count = 0;
+  std::vector<Entry> current_entries;
   for (std::uint32_t index = 0; const Entry& entry : entries) {
     const std::uint64_t version = entry.version;
     const auto [item, is_first] = versions_by_id.try_emplace(std::uint64_t{entry.id});
     if (is_first) {
-      const std::optional<Entry> stored = find_entry(entry);
-      if (stored) item->second = std::uint64_t{stored->version};
-      new_count += !stored;
+      item->second = find_version(entry);
+      new_count += !item->second || (entry.kind == pb::VERSION_KIND_MODE && !find_entry(entry));
     }
-    if (item->second >= version) stale_indexes.push_back(index);
+    item->second >= version ? stale_indexes.push_back(index) : current_entries.push_back(entry);
     item->second = std::max(item->second.value_or(0), version);
     ++index;
   }
+  if (allows_overflow_ && record::is_removal(write)) return stale_indexes;
   RETURN_IF_ERROR(
       check_capacity(new_count, max_count_ - (write.has_upload_images() ? max_count_ / 16 : 0)));
+  RETURN_IF_ERROR(check_overflow(write, std::move(current_entries)));
   return stale_indexes;
 }
 
+std::optional<std::uint64_t> VersionTable::find_version(const Entry& entry) const {
+  const std::optional<Entry> stored = find_entry(entry);
+  const auto version = stored ? std::optional(std::uint64_t{stored->version}) : std::nullopt;
+  if (entry.kind != pb::VERSION_KIND_MODE) return version;
+  return std::max(version, find_version({.id = entry.id, .kind = pb::VERSION_KIND_RULES}));
+}
+
+auto VersionTable::make_part_entries(const pb::Write& write)
+    -> std::vector<std::pair<Entry, std::uint32_t>> {
+  std::vector<std::pair<Entry, std::uint32_t>> parts;
+  const auto add_parts = [&](std::uint16_t kind, const auto& ids) {
+    for (std::uint32_t index = 0; const std::uint64_t id : ids)
+      parts.emplace_back(Entry{id, write.versions(0), kind}, index++);
+  };
+  add_parts(pb::VERSION_KIND_IMAGE_DELETION, write.upload_images().image_ids());
+  add_parts(pb::VERSION_KIND_MERCHANT_DELETION, write.upload_images().merchant_ids());
+  for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
+    if (change.replace() && change.mode() != pb::MERCHANT_MODE_UNSPECIFIED)
+      add_parts(pb::VERSION_KIND_MODE, std::array{change.merchant_id()});
+  }
+  return parts;
+}
+
+std::vector<std::uint32_t> VersionTable::find_superseded_parts(const pb::Write& write) const {
+  absl::btree_set<std::uint32_t> indexes;
+  for (const auto& [entry, index] : make_part_entries(write)) {
+    if (const auto stored = find_entry(entry); stored && stored->version >= entry.version)
+      indexes.insert(index);
+  }
+  return {indexes.begin(), indexes.end()};
+}
+
+VersionTable::Entry VersionTable::make_overflow_entry(Entry entry) {
+  entry.id = (entry.id * 8 + entry.kind) % kOverflowBucketCount;
+  entry.kind = pb::VERSION_KIND_OVERFLOW;
+  return entry;
+}
+
+Status VersionTable::check_overflow(const pb::Write& write, std::vector<Entry> entries) const {
+  if (entries.empty() ||
+      entries_.count_items_below({.kind = pb::VERSION_KIND_OVERFLOW}) == entries_.get_size()) {
+    return {};
+  }
+  for (const Entry& entry : std::vector(entries)) {
+    if (entry.kind == pb::VERSION_KIND_MODE)
+      entries.push_back({entry.id, entry.version, pb::VERSION_KIND_RULES});
+  }
+  for (const auto& part : make_part_entries(write)) entries.push_back(part.first);
+  for (const Entry& entry : entries) {
+    const std::optional<Entry> bucket = find_entry(make_overflow_entry(entry));
+    if (!bucket || bucket->version < entry.version) continue;
+    return make_error(
+        StatusCode::kResourceExhausted,
+        "version={} of id={} may precede a removal that was saved while the version table was "
+        "full: send the current state with a version above {}, or without one",
+        std::uint64_t{entry.version}, std::uint64_t{entry.id}, std::uint64_t{bucket->version});
+  }
+  return {};
+}
+
+std::vector<VersionTable::Entry> VersionTable::replace_excess_entries(
+    std::vector<Entry> entries) const {
+  absl::btree_set<Entry> added;
+  for (Entry& entry : entries) {
+    if (find_entry(entry) || added.contains(entry)) continue;
+    if (size_ + added.size() < max_count_) {
+      added.insert(entry);
+    } else {
+      entry = make_overflow_entry(entry);
+      entry.version = std::max(std::uint64_t{entry.version}, find_version(entry).value_or(0));
+    }
+  }
+  std::ranges::sort(entries, {}, [](const Entry& entry) { return entry.version; });
+  return entries;
+}
+
 bool VersionTable::has_higher_version(const pb::Write& write) const {
-  return std::ranges::any_of(make_entries(write), [this](const Entry& entry) {
-    const std::optional<Entry> stored = find_entry(entry);
-    return stored && stored->version > entry.version;
-  });
+  return !find_superseded_parts(write).empty() ||
+         std::ranges::any_of(make_entries(write), [this](const Entry& entry) {
+           return find_version(entry) > std::uint64_t{entry.version};
+         });
 }
 
 Status VersionTable::check_import(const pb::VersionList& list) const {
-  return check_capacity(make_imported_entries(list).size(), max_count_);
+  const bool is_overflow = list.kind() == pb::VERSION_KIND_OVERFLOW;
+  return check_capacity(make_imported_entries(list).size(),
+                        max_count_ + (is_overflow ? kOverflowBucketCount : 0));
 }
 
 Status VersionTable::check_capacity(std::size_t new_count, std::size_t max_count) const {
@@ -104,7 +185,9 @@ Status VersionTable::check_capacity(std::size_t new_count, std::size_t max_count
 
 void VersionTable::add_versions(const pb::Write& write) {
   if (write.versions().empty() && !write.has_import_versions()) return;
-  const std::vector<Entry> entries = make_entries(write);
+  std::vector<Entry> entries = make_entries(write);
+  if (allows_overflow_ && size_ + entries.size() > max_count_ && record::is_removal(write))
+    entries = replace_excess_entries(std::move(entries));
   std::vector<EntrySet::Edit> edits;
   // Of equal IDs, the set keeps the last item, which has the highest version.
   for (const Entry& entry : absl::btree_set<Entry>(entries.rbegin(), entries.rend())) {

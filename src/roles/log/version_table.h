@@ -1,5 +1,4 @@
-// The versions that clients give product images, listing states and merchant rules. See
-// pb::Write.versions.
+// The versions that clients give their writes. See pb::Write.versions.
 #pragma once
 
 #include <deque>
@@ -16,6 +15,10 @@ inline constexpr std::size_t kMaxVersionCount = 44'000'000;
 // Keeps a version for 169 to 170 hours after its write, at about 19 bytes. Deterministic: expired
 // versions are freed gradually, but no result depends on that. A snapshot shares its memory. Not
 // thread-safe.
+//
+// A removal must apply even if its version does not fit. The table then keeps only the highest such
+// version in each of about a million hash buckets, as VERSION_KIND_OVERFLOW. A write that one of
+// those removals may supersede is refused, because it is not known to be either stale or new.
 class VersionTable {
  public:
   explicit VersionTable(std::size_t max_count = kMaxVersionCount) : max_count_(max_count) {}
@@ -23,15 +26,20 @@ class VersionTable {
   // Call it with the time of each command, before the other methods. A step of more than 30
   // minutes is a corrected clock or an outage, and counts as 30 minutes.
   void advance_time(TimeMs time_ms);
+  // Call it after advance_time. Without overflow, a full table refuses removals too.
+  void set_allows_overflow(bool allows_overflow) { allows_overflow_ = allows_overflow; }
   // Returns the ascending indexes of the items whose version is not above the stored one, or above
   // that of an earlier item. Returns kInvalidArgument if the versions do not match the items, and
-  // kResourceExhausted if the others do not fit. The last sixteenth of the table takes no uploads.
+  // kResourceExhausted if the others do not fit or may precede an overflowed removal. The last
+  // sixteenth of the table takes no uploads.
   Result<std::vector<std::uint32_t>> find_stale_items(const pb::Write& write) const;
-  // Whether a stored version is above that of an item of `write`.
+  // Returns the argument of record::remove_superseded_parts.
+  std::vector<std::uint32_t> find_superseded_parts(const pb::Write& write) const;
+  // Whether a stored version is above that of an item of `write`, or supersedes a part of it.
   bool has_higher_version(const pb::Write& write) const;
   // Returns kResourceExhausted if the versions that a valid `list` would add do not fit.
   Status check_import(const pb::VersionList& list) const;
-  // Stores the versions of a record's write, whatever the limit.
+  // Stores the versions of a record's write. Only those that may overflow obey the limit.
   void add_versions(const pb::Write& write);
 
   std::size_t get_size() const { return size_; }
@@ -44,13 +52,13 @@ class VersionTable {
   void clear_versions() { *this = VersionTable(max_count_); }
 
  private:
-  static constexpr int kHourBitCount = 14;
+  static constexpr int kHourBitCount = 13;
   static constexpr std::size_t kRetentionHours = 170;
 
   struct [[gnu::packed]] Entry {
     std::uint64_t id = 0;
     std::uint64_t version = 0;
-    std::uint16_t kind : 2 = 0;
+    std::uint16_t kind : 3 = 0;
     std::uint16_t hour : kHourBitCount = 0;  // The low bits of get_hour() at its write.
 
     std::size_t get_age_hours(std::uint16_t current_hour) const {
@@ -70,6 +78,14 @@ class VersionTable {
   std::vector<Entry> make_entries(const pb::Write& write) const;
   // Returns the unexpired entries of `list` whose item has no stored version.
   std::vector<Entry> make_imported_entries(const pb::VersionList& list) const;
+  // Returns the entries that supersede a part of a replacement, each with the index of that part.
+  static std::vector<std::pair<Entry, std::uint32_t>> make_part_entries(const pb::Write& write);
+  static Entry make_overflow_entry(Entry entry);
+  // Replaces the entries that do not fit with those of their buckets.
+  std::vector<Entry> replace_excess_entries(std::vector<Entry> entries) const;
+  Status check_overflow(const pb::Write& write, std::vector<Entry> entries) const;
+  // Returns the stored version that the version of `entry` must exceed.
+  std::optional<std::uint64_t> find_version(const Entry& entry) const;
   Status check_capacity(std::size_t new_count, std::size_t max_count) const;
   std::uint16_t get_hour() const;
   std::size_t get_age_hours(const Entry& entry) const { return entry.get_age_hours(get_hour()); }
@@ -80,6 +96,7 @@ class VersionTable {
   void sweep_entries(std::size_t entry_count);
 
   std::size_t max_count_;
+  bool allows_overflow_ = false;
   EntrySet entries_;
   std::size_t sweep_index_ = 0;
   // The unexpired entries, by age and in total.

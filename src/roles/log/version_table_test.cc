@@ -141,8 +141,11 @@ TEST(VersionTableTest, FullTableRefusesNewVersionsUntilOthersExpire) {
 }
 
 TEST(VersionTableTest, VersionsMustMatchTheItems) {
-  for (pb::Write write :
-       {make_upload_write(1, 1), make_delete_write(1), make_mode_write(), make_delisting(1, 1)}) {
+  pb::Write deletion = make_delete_write(1);
+  deletion.mutable_delete_images()->add_ids(2);
+  pb::Write block = make_mode_write();
+  block.mutable_change_visibility()->mutable_changes(0)->add_block_buyers(1);
+  for (pb::Write write : {make_upload_write(1, 1), deletion, block, make_delisting(1, 1)}) {
     write.add_versions(1);
     EXPECT_TRUE(absl::IsInvalidArgument(VersionTable().find_stale_items(write).status()));
   }

@@ -140,8 +140,10 @@ Status write_version(pb::VersionKind kind, std::uint64_t id, std::uint64_t versi
 Status write_stored_versions(log_client::LogClient& client, const log_client::LogState& state,
                              LineWriter& writer) {
   if (state.manifest->feature_level() < manifest::kVersionLevel) return {};
-  for (const auto kind :
-       {pb::VERSION_KIND_IMAGES, pb::VERSION_KIND_LISTING, pb::VERSION_KIND_RULES}) {
+  const bool has_all_kinds = state.manifest->feature_level() >= manifest::kRemovalVersionLevel;
+  const pb::VersionKind last_kind = has_all_kinds ? pb::VersionKind_MAX : pb::VERSION_KIND_RULES;
+  for (int kind_number = 0; kind_number <= last_kind; ++kind_number) {
+    const auto kind = static_cast<pb::VersionKind>(kind_number);
     std::uint64_t min_id = 0;
     do {
       ASSIGN_OR_RETURN(

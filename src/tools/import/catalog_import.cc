@@ -4,6 +4,7 @@
 
 #include "cluster/manifest/layout.h"
 #include "cluster/record/import_overrides.h"
+#include "cluster/record/versions.h"
 #include "tools/import/log_upload.h"
 #include "tools/import/progress_printer.h"
 #include "tools/import/version_conflicts.h"
@@ -149,14 +150,23 @@ class CatalogImport {
         return make_version_error(fmt::format("delete images of product_id={}", id));
       }
     }
+    for (const ImageId id : earlier.upload_images().image_ids()) {
+      if (version_conflicts_.has_version(pb::VERSION_KIND_IMAGE_DELETION, id))
+        return make_version_error(fmt::format("delete image_id={}", id));
+    }
+    for (const MerchantId id : earlier.upload_images().merchant_ids()) {
+      if (version_conflicts_.has_version(pb::VERSION_KIND_MERCHANT_DELETION, id))
+        return make_version_error(fmt::format("delete images of merchant_id={}", id));
+    }
     return {};
   }
 
   // The log does not name the products of a bulk import.
   Status check_bulk_import() const {
     const auto has_image_versions = [](const pb::Write& write) {
-      return write.has_import_versions() &&
-             write.import_versions().kind() == pb::VERSION_KIND_IMAGES;
+      const pb::VersionKind kind = write.import_versions().kind();
+      return write.has_import_versions() && kind != pb::VERSION_KIND_LISTING &&
+             !record::is_rule_version(kind);
     };
     if (initial_.manifest->imported_through_position() == 0 ||
         std::ranges::none_of(state_.writes, has_image_versions))
@@ -167,7 +177,7 @@ class CatalogImport {
   // The version of omitted rules would make the event that holds them stale.
   pb::VersionList select_versions(const pb::Write& write) const {
     const pb::VersionList& list = write.import_versions();
-    if (list.kind() != pb::VERSION_KIND_RULES) return list;
+    if (!record::is_rule_version(list.kind())) return list;
     pb::VersionList selected;
     selected.set_kind(list.kind());
     for (int index = 0; index < list.ids_size(); ++index) {

@@ -3,6 +3,13 @@
 #include "cluster/record/versions.h"
 
 namespace kestrel::bulk_import {
+namespace {
+
+// By pb::VersionKind.
+constexpr std::array<std::string_view, pb::VersionKind_ARRAYSIZE> kItemNames = {
+    "product", "product", "merchant", "image", "merchant", "merchant", "bucket"};
+
+}  // namespace
 
 VersionConflicts::VersionConflicts(const CatalogState& state,
                                    const absl::flat_hash_set<MerchantId>& kept_merchant_ids)
@@ -42,13 +49,12 @@ Status VersionConflicts::check_conflicts() const {
                     "cluster and version={} in the files. If a client wrote it, apply the change "
                     "feed up to the files' versions, and run the command again. If an earlier "
                     "import did, send the changes through the API. No image was imported",
-                    conflicting_versions_.size(),
-                    item.first == pb::VERSION_KIND_RULES ? "merchant" : "product", item.second,
-                    version, imported_version);
+                    conflicting_versions_.size(), kItemNames[item.first], item.second, version,
+                    imported_version);
 }
 
 std::optional<std::uint64_t> VersionConflicts::find_imported_version(const Item& item) const {
-  if (item.first == pb::VERSION_KIND_RULES && kept_merchant_ids_.contains(item.second))
+  if (record::is_rule_version(item.first) && kept_merchant_ids_.contains(item.second))
     return std::nullopt;
   const auto entry = lists_by_last_item_.lower_bound(item);
   if (entry == lists_by_last_item_.end() || entry->first.first != item.first) return std::nullopt;

@@ -8,7 +8,8 @@
 namespace kestrel::import_file {
 
 // By pb::VersionKind.
-inline constexpr std::array<std::string_view, 3> kVersionKindNames = {"images", "listing", "rules"};
+inline constexpr std::array<std::string_view, pb::VersionKind_ARRAYSIZE> kVersionKindNames = {
+    "images", "listing", "rules", "image_deletion", "merchant_deletion", "mode", "overflow"};
 
 struct StateFiles {
   std::vector<InputPath> delistings;
