@@ -8,7 +8,29 @@ Found by an independent model tester.
 answers. The cold tier now works on its own copy of the hits, and a hot match drops it: 0 of 30 change.
 Test: `ReadTest.AutoDiscardsTheColdTierAfterALateHotMatch`.
 
-**`tiers=all`, open.** After a pause of 60 ms, 18 of 400 complete answers have other hits, because hot hits bound the
-approximate cold scan. No fix was tried. Waiting for the hot tier would let a slow hot node cost the cold range.
-Repeating the cold search would double its load just when nodes are slow. Never passing the bound is the setting
-`search.parallel_tiers`. Test: `ReadTest.KnownIssueLateHotTierChangesTheColdRequestOfACompleteAnswer`.
+**`tiers=all`, fixed.** After a pause of 60 ms, 18 of 400 complete answers had other hits, because hot hits bounded the
+approximate cold scan. The tiers of a search now share no hits, in either direction, and start together: 0 of 400 change.
+That was the mode `search.parallel_tiers`, apart from later rounds, so the setting is ignored now.
+Test: `SeededSearchTest.SeedsComeFromTheOwnTierWhicheverTierIsLate`.
+
+Two other fixes were not built. Waiting for the hot tier would let a slow hot node cost the cold range. Repeating the cold
+search would double its load just when nodes are slow.
+
+**Cost.** A tier without the match searches as for a query without one, even if the other tier has it. On `reference`
+that is [9 times the cold distances](w5-match-on-another-background.md#cost), in more partitions. With a quarter of
+the matches hot, a third of the `tiers=all` searches pay that instead of a tenth. An almost empty tier asks all its partitions.
+
+**Twins.** A hedge or retry carried the hits that had arrived meanwhile. It now has the seeds of its round
+(`HedgeCarriesTheSeedsOfTheFirstAttempt`).
+
+**A bug that the change exposed.** With the new timing, `StallingNodeTest` completed 81% of its searches. The code before the
+change also failed it with 5 of 7 other seeds. About half of the replies are delayed there, so eight intervals in a row had a
+delayed majority by chance, and the concurrency limit that this started never ended. A limit now starts at 70% (`ConcurrencyLimitTest`).
+
+**Open.** Within a tier, timing can still select between two approximate answers:
+
+- Replicas link uploads concurrently, so their graphs differ. The replica also decides which partitions share a request and its bound.
+- After half of the tier's time without the own partition, the probable ones are searched without seeds. If it answers after
+  all, the answer is complete. Repeating them would need a third attempt, and not sending them would leave a partial answer without hits.
+
+No fix was tried for these. Test: `SeededSearchTest.KnownIssueLateOwnPartitionChangesTheSeedsOfACompleteAnswer`.

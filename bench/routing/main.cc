@@ -248,10 +248,8 @@ void run_benchmark(const Options& options) {
   constexpr auto kHotOnly = query::TierSelection::kHotOnly;
   print_row("hot | parallel", {.tiers = kHotOnly, .has_parallel_partitions = true});
   print_row("hot | nearest first", {.tiers = kHotOnly});
-  print_row("all | parallel", {.has_parallel_tiers = true, .has_parallel_partitions = true});
-  print_row("all | hot first", {.has_parallel_partitions = true});
-  print_row("all | nearest first", {.has_parallel_tiers = true});
-  print_row("all | both", {});
+  print_row("all | parallel", {.has_parallel_partitions = true});
+  print_row("all | nearest first", {});
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ constexpr std::string_view kPositiveSettingKeys[] = {
     "partition.replicas",        "search.effort",           "search.queue_limit"};
 
 // Settings of the previous release, which shares its file with this one during an upgrade.
-constexpr std::string_view kIgnoredSettingKeys[] = {"gateway.max_batch_interval_ms"};
+constexpr std::string_view kIgnoredSettingKeys[] = {"gateway.max_batch_interval_ms",
+                                                    "search.parallel_tiers"};
 
 Status make_field_error(std::string_view field, std::string_view problem) {
   return make_error(StatusCode::kInvalidArgument, "'{}' {}", field, problem);

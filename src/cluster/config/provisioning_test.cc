@@ -116,7 +116,8 @@ TEST_F(ProvisioningTest, KeysOfAnotherClusterAreNotReplaced) {
 }
 
 TEST_F(ProvisioningTest, RemovedSettingOfThePreviousReleaseIsIgnored) {
-  ASSERT_OK(create_with_settings({"gateway.max_batch_interval_ms=0"}));
+  ASSERT_OK(
+      create_with_settings({"gateway.max_batch_interval_ms=0", "search.parallel_tiers=true"}));
 }
 
 // 192.0.2.0/24 is reserved for documentation.

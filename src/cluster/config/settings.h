@@ -54,7 +54,6 @@ struct Settings {
   // work: those of the hot tier, and those of the nearest partition. Off because they cost CPU,
   // messages and page reads. Turn them on if round trips dominate latency. See
   // journal/seeded-search.md.
-  bool search_parallel_tiers = false;
   bool search_parallel_partitions = false;
   double recall_cpu_percent = 0.5;
   std::uint64_t gateway_threads = 0;
@@ -100,7 +99,6 @@ struct Settings {
     visit("search.queue_limit", search_queue_limit);
 
     visit("search.effort", search_effort);
-    visit("search.parallel_tiers", search_parallel_tiers);
     visit("search.parallel_partitions", search_parallel_partitions);
     visit("recall.cpu_percent", recall_cpu_percent);
     visit("gateway.threads", gateway_threads);

@@ -73,7 +73,6 @@ void handle_search(const Call& call) {
   request.spec.received_at = call.get_request().received_at;
   const config::Settings& settings = call.worker->services.context.node.settings;
   request.spec.request.mutable_search()->set_effort(settings.search_effort);
-  request.spec.has_parallel_tiers = settings.search_parallel_tiers;
   request.spec.has_parallel_partitions = settings.search_parallel_partitions;
   if (const std::optional<ImageId> image_id = request.image_id) {
     return search_by_image(call, *image_id, std::move(request));

@@ -37,9 +37,11 @@ std::optional<ReadId> ConcurrencyLimit::take_waiting_read(Clock::time_point now)
 void ConcurrencyLimit::finish_interval(Clock::time_point now) {
   const bool is_limited = now < limited_until_;
   // A delay on a minority of the nodes loses no answer, and a node that serves under a tenth of the
-  // reads sheds its own overload.
+  // reads sheds its own overload. A limit sustains itself, so its start needs a majority that the
+  // few responses of an interval do not show by chance.
+  const double max_delayed_share = is_limited ? 0.5 : 0.7;
   const bool is_congested =
-      2 * delayed_count_ > response_count_ || 10 * shed_count_ > response_count_;
+      delayed_count_ > max_delayed_share * response_count_ || 10 * shed_count_ > response_count_;
   if (!is_congested) congested_interval_count_ = 0;
   if (!is_congested) {
     limit_ += 1 + std::min(limit_, peak_read_count_) / 8;

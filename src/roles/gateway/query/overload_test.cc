@@ -144,6 +144,17 @@ TEST_P(StallingNodeTest, QueueDelayWithinTheTimeoutLosesNoColdRange) {
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, StallingNodeTest, testing::Values(3, 8));
 
+TEST(ConcurrencyLimitTest, StartsOnlyIfFarMoreThanHalfOfTheResponsesAreDelayed) {
+  for (const int delayed_count : {3, 4}) {
+    ConcurrencyLimit limit;
+    for (int index = 0; index < 10; ++index) limit.add_read();
+    Clock::time_point now;
+    for (int index = 0; index < 100; ++index, now += 10ms)
+      limit.add_response(index % 5 < delayed_count ? Congestion::kDelayed : Congestion::kNone, now);
+    EXPECT_EQ(limit.has_free_slot(now), delayed_count == 3);
+  }
+}
+
 constexpr std::uint64_t kOrdinaryWork = 1'000'000;
 
 std::uint64_t learn_allowance(

@@ -33,9 +33,7 @@ struct ReadSpec {
   Clock::time_point received_at;  // The start of `timeout`.
   Clock::duration timeout = kDefaultReadTimeout;
   const IdDirectory* id_directory = nullptr;  // If null, every partition can hold any ID.
-  // See the settings search.parallel_tiers and search.parallel_partitions.
-  bool has_parallel_tiers = false;
-  bool has_parallel_partitions = false;
+  bool has_parallel_partitions = false;       // See the setting search.parallel_partitions.
   // Set for a sample of recall, which searches only this tier, and only on idle capacity.
   std::optional<Tier> measured_tier = std::nullopt;
   // If set, a lookup treats an image as absent for which it returns true at the read position.
@@ -54,7 +52,7 @@ struct Image {
   CategoryId category_id;
 };
 
-// What the tiers of one read have found so far.
+// What a read, or one tier of a search, has found so far.
 struct MergedHits {
   std::vector<Image> images;  // Merged.
   std::optional<HalfVector> vector;

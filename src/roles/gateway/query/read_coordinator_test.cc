@@ -1,6 +1,5 @@
 #include "roles/gateway/query/read_coordinator.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -379,13 +378,6 @@ TEST_F(ReadTest, AutoDiscardsTheColdTierAfterALateHotMatch) {
   const Result<ReadResult> result = run_read(spec);
   EXPECT_EQ(describe_ranges(result), "1-900 not_requested, 901-1000 covered");
   EXPECT_EQ(std::ranges::count(result->images, kHot, &Image::tier), 10);
-}
-
-TEST_F(ReadTest, KnownIssueLateHotTierChangesTheColdRequestOfACompleteAnswer) {
-  edit_tier(kHot, [](auto& node) { node.latency = 60ms; });
-  ASSERT_TRUE(run_read()->coverage.is_full());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_requests(kCold).back().search().seed_scores_size(), 10),
-                          "seed_scores_size");
 }
 
 TEST_F(ReadTest, LookupOfAHiddenImageEndsLikeThatOfAnUnknownOne) {

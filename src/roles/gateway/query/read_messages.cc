@@ -44,7 +44,7 @@ std::optional<std::uint64_t> find_id_key(const pb::ReadRequest& request) {
 }
 
 // Under a merchant cap, a node's hit can displace two seeds, so only their bounds are sent.
-void write_seeds(Tier tier, const std::vector<Image>& hits, std::optional<float> min_score,
+void write_seeds(const std::vector<Image>& hits, std::optional<float> min_score,
                  pb::SearchOperation& search) {
   search.clear_seed_keys();
   search.clear_seed_scores();
@@ -58,9 +58,7 @@ void write_seeds(Tier tier, const std::vector<Image>& hits, std::optional<float>
   search.mutable_seed_keys()->Reserve(hits.size());
   search.mutable_seed_scores()->Reserve(hits.size());
   for (const Image& hit : hits) {
-    // A row that both tiers return is a defect, which a shared key would hide.
-    const LogPosition row_key = hit.tier == tier ? hit.position : ~hit.position;
-    search.add_seed_keys(search.group_by_product() ? hit.product_id : row_key);
+    search.add_seed_keys(search.group_by_product() ? hit.product_id : hit.position);
     search.add_seed_scores(hit.score);
   }
 }

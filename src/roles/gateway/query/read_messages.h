@@ -9,9 +9,8 @@ namespace kestrel::query {
 HalfVector encode_query(const pb::SearchOperation& search);
 // Returns the ID that `request` is limited to, as a key of the IdDirectory.
 std::optional<std::uint64_t> find_id_key(const pb::ReadRequest& request);
-// Replaces the seeds and min_score of `search`, which goes to `tier`, from the merged `hits` so
-// far.
-void write_seeds(Tier tier, const std::vector<Image>& hits, std::optional<float> min_score,
+// Replaces the seeds and min_score of `search` from the merged `hits` of its tier.
+void write_seeds(const std::vector<Image>& hits, std::optional<float> min_score,
                  pb::SearchOperation& search);
 
 Failure convert_outcome(pb::TargetOutcome outcome);

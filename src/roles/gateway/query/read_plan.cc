@@ -11,11 +11,6 @@ namespace {
 // A longer execution would end with a read position outside the freshness bound.
 constexpr auto kMaxPlanDuration = std::chrono::seconds(3);
 
-// How long one tier waits for the other's hits.
-Clock::duration get_max_seed_wait(const ReadSpec& spec) {
-  return std::min<Clock::duration>(spec.timeout / 10, std::chrono::milliseconds(100));
-}
-
 }  // namespace
 
 Deadline get_cutoff(const ReadSpec& spec, Tier tier) {
@@ -30,23 +25,19 @@ ReadPlan::ReadPlan(const ReadSpec& spec, std::shared_ptr<const ClusterView> view
   for (const Tier tier : kTiers) {
     if (tier == kCold && spec.tiers == TierSelection::kHotOnly) continue;
     const Deadline cutoff = std::min(get_cutoff(spec, tier), now + kMaxPlanDuration);
-    MergedHits& hits =
-        tier == kCold && spec.tiers == TierSelection::kAuto ? auto_cold_hits_ : hits_;
+    MergedHits& hits = tier == kCold && spec.request.has_search() ? cold_search_hits_ : hits_;
     const TierRead& read = tiers_[tier].emplace(tier, spec, get_topology(), view_->nodes,
                                                 policies[tier], hits, min_position, cutoff);
     position = std::min(position, read.estimate_position(history, now));
   }
   read_record_ = history.round_up(std::max(position, min_position));
 
-  const bool is_seeded = spec.request.has_search() && !spec.has_parallel_tiers;
   active_tiers_[kHot] = &*tiers_[kHot];
-  active_tiers_[kHot]->start_read(is_seeded && spec.tiers == TierSelection::kAll, now);
-  const Deadline latest_cold_start = spec.received_at + spec.timeout / 3;
+  active_tiers_[kHot]->start_read(now);
   if (spec.tiers == TierSelection::kAuto) {
-    cold_start_deadline_ = latest_cold_start;
+    cold_start_deadline_ = spec.received_at + spec.timeout / 3;
   } else if (spec.tiers == TierSelection::kAll) {
-    cold_start_deadline_ =
-        is_seeded ? std::min(now + get_max_seed_wait(spec), latest_cold_start) : now;
+    cold_start_deadline_ = now;
   }
 }
 
@@ -61,10 +52,8 @@ void ReadPlan::advance_clock(Clock::time_point now) {
       spec_.tiers == TierSelection::kAuto && !hits_.images.empty() &&
       hits_.images.front().score >= std::max(spec_.match_score, spec_.min_score.value_or(-1));
   if (has_hot_match_) cold_start_deadline_.reset();
-  if (cold_start_deadline_ &&
-      (hot.is_finished() || hot.is_awaiting_bound() || now >= *cold_start_deadline_)) {
+  if (cold_start_deadline_ && (hot.is_finished() || now >= *cold_start_deadline_))
     start_cold_tier(now);
-  }
   TierRead* cold = active_tiers_[kCold];
   if (cold == nullptr) return;
   if (has_hot_match_) return cold->shed_read();
@@ -76,13 +65,6 @@ void ReadPlan::advance_clock(Clock::time_point now) {
   if (spec_.request.has_lookup() && hits_.images.empty() &&
       std::ranges::all_of(active_tiers_, is_covered)) {
     for (TierRead* tier : active_tiers_) tier->add_remaining_partitions(now);
-  }
-  if (!hot.is_awaiting_bound()) return;
-  if (!hot_resume_deadline_)
-    hot_resume_deadline_ = std::min(now + get_max_seed_wait(spec_), get_cutoff(spec_, kCold));
-  if (cold->has_complete_partition() || cold->is_finished() || now >= *hot_resume_deadline_) {
-    hot_resume_deadline_.reset();
-    hot.resume_search(now);
   }
 }
 
@@ -98,15 +80,13 @@ void ReadPlan::lower_cutoff(Deadline cutoff) {
 }
 
 void ReadPlan::start_cold_tier(Clock::time_point now) {
-  if (spec_.tiers == TierSelection::kAuto) auto_cold_hits_ = hits_;
   cold_start_deadline_.reset();
   active_tiers_[kCold] = &*tiers_[kCold];
-  active_tiers_[kCold]->start_read(/*may_await_bound=*/false, now);
+  active_tiers_[kCold]->start_read(now);
 }
 
 Deadline ReadPlan::get_next_wakeup() const {
-  Deadline wakeup = std::min(cold_start_deadline_.value_or(Deadline::max()),
-                             hot_resume_deadline_.value_or(Deadline::max()));
+  Deadline wakeup = cold_start_deadline_.value_or(Deadline::max());
   for (const TierRead* tier : active_tiers_) {
     if (tier != nullptr) wakeup = std::min(wakeup, tier->get_next_wakeup());
   }
@@ -122,9 +102,8 @@ bool ReadPlan::is_finished() const {
 }
 
 ReadResult ReadPlan::take_result() {
-  if (!has_hot_match_ && !auto_cold_hits_.images.empty()) {
-    std::ranges::copy_if(auto_cold_hits_.images, std::back_inserter(hits_.images),
-                         [](const Image& hit) { return hit.tier == kCold; });
+  if (!has_hot_match_ && !cold_search_hits_.images.empty()) {
+    std::ranges::copy(cold_search_hits_.images, std::back_inserter(hits_.images));
     merge_images(spec_.request, hits_.images);
   }
   ReadResult result{std::move(hits_.images), hits_.vector};

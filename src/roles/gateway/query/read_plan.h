@@ -18,6 +18,9 @@ Deadline get_cutoff(const ReadSpec& spec, Tier tier);
 
 // One execution of a read, which pins one manifest version and one read position for both tiers.
 // Free of I/O. Borrows `spec` and `policies`.
+//
+// The tiers of a search share no hits. A bound changes what an approximate index finds, so the
+// answer would depend on which tier replies first.
 class ReadPlan {
  public:
   // The read position is the highest one that the selected nodes are expected to have applied, but
@@ -49,15 +52,12 @@ class ReadPlan {
   const std::shared_ptr<const ClusterView> view_;
   AppliedRecord read_record_;
   MergedHits hits_;
-  // With kAuto, the cold tier works on a copy of hits_, so that a late hot match can discard it.
-  MergedHits auto_cold_hits_;
+  MergedHits cold_search_hits_;  // take_result() merges them into hits_.
   bool has_hot_match_ = false;
   PerTier<std::optional<TierRead>> tiers_;
   PerTier<TierRead*> active_tiers_ = {};
-  // Set while the cold tier waits for the hot hits, which seed it or, with kAuto, make it needless.
+  // Set until the cold tier starts. With kAuto, it waits for a hot match that makes it needless.
   std::optional<Deadline> cold_start_deadline_;
-  // Set while the hot tier has too few hits of its own, and waits for the cold ones.
-  std::optional<Deadline> hot_resume_deadline_;
 };
 
 }  // namespace kestrel::query

@@ -1,5 +1,6 @@
 // The order of a search's requests, and the hits that they carry, in simulated time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -32,43 +33,72 @@ class SeededSearchTest : public testing::Test, public FakeSearchCluster {
   }
 };
 
-TEST_F(SeededSearchTest, ColdRequestCarriesTheHotHitsUnlessTiersAreParallel) {
-  ReadSpec spec = make_search();
-  EXPECT_TRUE(run_read(spec)->coverage.is_full());
-  EXPECT_EQ(last_latency, 2ms);
-  EXPECT_EQ(list_requests(kCold).at(0).search().seed_scores_size(), 10);
-  edit_tier(kCold, [](auto& node) { node.requests.clear(); });
-  spec.has_parallel_tiers = true;
-  EXPECT_TRUE(run_read(spec)->coverage.is_full());
-  EXPECT_EQ(last_latency, 1ms);
-  EXPECT_EQ(list_requests(kCold).at(0).search().seed_scores_size(), 0);
-}
-
-TEST_F(SeededSearchTest, ColdTierWaitsForALateHotTierOnlyATenthOfTheTimeout) {
-  edit_tier(kHot, [](auto& node) { node.latency = 100ms; });
-  start_read(make_search(), [](const auto&) {});
-  advance_time(39ms);
-  EXPECT_TRUE(list_requests(kCold).empty());
-  advance_time(2ms);
-  EXPECT_EQ(list_requests(kCold).size(), 1);
-}
-
-TEST_F(SeededSearchTest, EmptyTierIsSearchedOnlyWithinTheBoundOfTheOther) {
-  for (const Tier tier : kTiers) {
-    for (const Tier other : kTiers)
-      edit_tier(other, [&](auto& node) { node.hits_per_segment = other == tier ? 0 : 10; });
-    const Result<ReadResult> result = run_read();
-    EXPECT_TRUE(result->coverage.is_full());
-    EXPECT_EQ(result->statistics.attempt_count, 2);
+TEST_F(SeededSearchTest, SeedsComeFromTheOwnTierWhicheverTierIsLate) {
+  constexpr PerTier<float> kBestScores = {-0.2F, -0.4F};
+  for (const TierSelection tiers : {TierSelection::kAll, TierSelection::kAuto}) {
+    for (const Tier late_tier : kTiers) {
+      for (const Tier tier : kTiers) {
+        edit_tier(tier, [&](FakeNode& node) {
+          node = {.latency = tier == late_tier ? 60ms : 1ms};
+          node.best_score = kBestScores[tier];
+        });
+      }
+      ASSERT_TRUE(run_read(make_search(tiers))->coverage.is_full());
+      for (const Tier tier : kTiers) {
+        std::set<float> best_seed_scores;
+        for (const pb::ReadRequest& request : list_requests(tier)) {
+          const auto& scores = request.search().seed_scores();
+          EXPECT_EQ(scores.empty(),
+                    request.targets(0).segment_id() == get_fake_segment_id(tier, 0));
+          if (!scores.empty()) best_seed_scores.insert(scores[0]);
+        }
+        EXPECT_THAT(best_seed_scores, testing::ElementsAre(kBestScores[tier]));
+      }
+      advance_time(2s);
+    }
   }
 }
 
-TEST_F(SeededSearchTest, ShortHotResultWaitsForAPausedColdTierOnlyBriefly) {
+TEST_F(SeededSearchTest, ColdTierDoesNotWaitForTheHotTier) {
+  EXPECT_TRUE(run_read()->coverage.is_full());
+  EXPECT_EQ(last_latency, 1ms);
+}
+
+TEST_F(SeededSearchTest, HedgeCarriesTheSeedsOfTheFirstAttempt) {
+  LogPosition position = 0;
+  add_images = [&](const pb::ReadRequest&, pb::ReadResponse& response) {
+    pb::Image& image = *response.add_images();
+    image.set_position(++position);
+    image.set_product_id(position);
+  };
+  for (const int index : {3, 5, 7}) get_node(kHot, index).latency = 200ms;
+  const Result<ReadResult> result = run_read(make_search(TierSelection::kHotOnly));
+  ASSERT_FALSE(result->coverage.is_partial());
+  ASSERT_GT(result->statistics.extra_attempt_count, 0);
+  for (const pb::ReadRequest& request : list_requests(kHot))
+    EXPECT_LE(request.search().seed_scores_size(), 1);
+}
+
+TEST_F(SeededSearchTest, KnownIssueLateOwnPartitionChangesTheSeedsOfACompleteAnswer) {
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
+  const Vector vector = {0.73F, 0, 0, 0, 0.683F};  // Near the boundary of partition 4.
+  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+  for (const int index : {0, 1}) get_node(kHot, index).latency = 200ms;
+  ASSERT_FALSE(run_read(spec)->coverage.is_partial());
+  const std::vector<pb::ReadRequest> requests = list_requests(kHot);
+  const auto neighbor =
+      std::ranges::find(requests, get_fake_segment_id(kHot, 4),
+                        [](const auto& request) { return request.targets(0).segment_id(); });
+  ASSERT_NE(neighbor, requests.end());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbor->search().seed_scores_size(), 10), "seed_scores_size");
+}
+
+TEST_F(SeededSearchTest, ShortHotResultDoesNotWaitForAPausedColdTier) {
   edit_tier(kHot, [](auto& node) { node.hits_per_segment = 0; });
   edit_tier(kCold, [&](auto& node) { node.paused_until = now.steady + 1h; });
   Result<ReadResult> result;
   start_read(make_search(), [&](const auto& value) { result = value; });
-  advance_time(43ms);
+  advance_time(3ms);
   EXPECT_GT(list_requests(kHot).size(), 1);
   advance_time(300ms);
   EXPECT_EQ(result->coverage.ranges[1].outcome.status, RangeStatus::kCovered);
@@ -150,8 +180,12 @@ TEST_F(SeededSearchTest, EffortAndTimeRangesWidenTheRoute) {
 }
 
 TEST_F(SeededSearchTest, FirstNodeOfAWideSearchGetsHalfOfTheAllowance) {
-  edit_tier(kHot, [](auto& node) { node.best_score = -0.5F; });
-  EXPECT_TRUE(run_read()->coverage.is_full());
+  ReadSpec spec = make_search();
+  Vector vector = {};
+  for (int axis = 0; axis < kFakePartitionCount; ++axis) vector[axis] = axis == 0 ? 0.37F : 0.24F;
+  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+  edit_tier(kCold, [](auto& node) { node.best_score = 1.009F; });  // No second round follows.
+  EXPECT_TRUE(run_read(spec)->coverage.is_full());
   EXPECT_EQ(list_requests(kCold).at(0).work_allowance(), AllowanceEstimator::kInitialAllowance / 2);
 }
 
@@ -198,7 +232,7 @@ TEST_F(SeededSearchTest, RequestsDoNotDependOnTheScoresOrTheNumberOfOtherSearche
     }
   }
   EXPECT_THAT(efforts_and_allowances,
-              testing::ElementsAre(std::tuple(false, 0.9F, AllowanceEstimator::kMinAllowance / 2),
+              testing::ElementsAre(std::tuple(false, 0.9F, AllowanceEstimator::kMinAllowance),
                                    std::tuple(true, 0.9F, AllowanceEstimator::kMinAllowance)));
 }
 
@@ -214,7 +248,6 @@ class ExactSearchTest : public SeededSearchTest {
   ReadSpec draw_search() {
     ReadSpec spec = make_search(draw_index(4) == 0 ? TierSelection::kAuto : TierSelection::kAll);
     spec.match_score = 2;
-    spec.has_parallel_tiers = draw_index(4) == 0;
     spec.has_parallel_partitions = draw_index(4) == 0;
     if (draw_index(4) == 0) spec.min_score = draw_index(10) / 10.0F;
     std::vector<double> components(kDimension);
@@ -332,7 +365,7 @@ TEST_F(ExactSearchTest, AnswerEqualsAFullScanWhateverTheOrderOfReplies) {
 
 TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
   int missing_count = 0;
-  for (int trial = 0; trial < 4000; ++trial) {
+  for (int trial = 0; trial < 5000; ++trial) {
     ReadSpec spec = draw_search();
     spec.request.mutable_search()->clear_max_per_merchant();
     draw_rows();

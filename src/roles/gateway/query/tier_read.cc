@@ -16,8 +16,6 @@ namespace {
 // A wider search takes about as long as a read of every partition.
 constexpr std::size_t kMaxRoutedPartitionCount = 32;
 
-// More partitions than this are worth a short wait for the other tier's bound.
-constexpr std::size_t kMaxUnboundedPartitionCount = 24;
 // The first node of a wider search has at most half of its work, and gets half of its allowance. A
 // search that cannot finish then ends sooner.
 constexpr std::size_t kMaxNarrowPartitionCount = 8;
@@ -27,8 +25,6 @@ constexpr std::size_t kMaxOptionalRank = 32;
 // expected distance to the last hit.
 constexpr float kCertainDistanceShare = 0.85F;
 constexpr float kImprobableDistanceShare = 1.35F;
-// Further hits lower the distance of the last one to about this share.
-constexpr float kFinalDistanceShare = 0.92F;
 
 constexpr Clock::duration kMinReplyTime = std::chrono::milliseconds(2);
 
@@ -87,15 +83,12 @@ void TierRead::list_partitions(LogPosition min_position) {
   }
 }
 
-void TierRead::start_read(bool may_await_bound, Clock::time_point now) {
-  may_await_bound_ = may_await_bound;
+void TierRead::start_read(Clock::time_point now) {
   if (route_.partitions.empty()) return;
   if (!spec_.request.has_search()) return start_round(probable_count_, 0, now);
-  const std::optional<float> bound = find_score_bound(spec_.request.search(), hits_.images);
-  expected_distance_ = bound ? kFinalDistanceShare * routing::convert_to_distance(*bound)
-                             : route_.expected_hit_distance;
   const std::size_t possible_count = route_.get_widened_count(find_bound().value_or(-1));
-  probable_count_ = std::min(route_.count_needed_partitions(expected_distance_), possible_count);
+  probable_count_ =
+      std::min(route_.count_needed_partitions(route_.expected_hit_distance), possible_count);
   start_round(spec_.has_parallel_partitions ? probable_count_ : route_.get_widened_count(1),
               spec_.has_parallel_partitions ? 0 : possible_count, now);
   // No replica of the query's own partition accepts a request.
@@ -130,8 +123,9 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
   add_targets(end);
   absl::InlinedVector<float, kMaxOptionalRank> optional_needs;
   for (std::size_t index = needed_count; index < end; ++index)
-    optional_needs.push_back(estimate_need(route_.partitions[index], expected_distance_));
+    optional_needs.push_back(estimate_need(route_.partitions[index], route_.expected_hit_distance));
   ++round_count_;
+  seeds_ = hits_.images;
   std::uint64_t allowance = work_allowance_ - std::min(work_allowance_, spent_work_);
   if (round_count_ == 1 && probable_count_ > std::max(needed_count, kMaxNarrowPartitionCount))
     allowance /= 2;
@@ -154,7 +148,7 @@ std::size_t TierRead::take_attempt(pb::ReadRequest& request, Clock::time_point n
     request.set_partition_count(route_.partitions.size());
     request.mutable_search()->set_has_hidden_neighbors(has_hidden_neighbors_);
     // A node finds its best rows more reliably without min_score, so the first round omits it.
-    write_seeds(tier_, hits_.images, round_count_ > 1 ? spec_.min_score : std::nullopt,
+    write_seeds(seeds_, round_count_ > 1 ? spec_.min_score : std::nullopt,
                 *request.mutable_search());
   }
   return attempt_index;
@@ -218,7 +212,7 @@ void TierRead::widen_route(std::optional<float> bound) {
 
 // Without a bound, too few rows pass the filters, and every partition is needed.
 void TierRead::continue_search(Clock::time_point now) {
-  if (!spec_.request.has_search() || is_awaiting_bound_) return;
+  if (!spec_.request.has_search()) return;
   const std::span<const Target> needed = coverage_.get_needed_targets();
   if (!std::ranges::all_of(needed, &Target::is_complete)) {
     if (round_count_ > 1 || (coverage_.has_open_target() && now < first_round_deadline_)) return;
@@ -238,17 +232,9 @@ void TierRead::continue_search(Clock::time_point now) {
         hits_.images.empty() ? *bound : std::max(*bound, hits_.images.front().score));
   }
   if (count <= coverage_.needed_count) return;
-  is_awaiting_bound_ =
-      std::exchange(may_await_bound_, false) && (!bound || count > kMaxUnboundedPartitionCount);
-  if (is_awaiting_bound_) return;
   if (count > kMaxRoutedPartitionCount || !bound) hedge_delay_ = &policy_.broadcast_delay;
   probable_count_ = count;
   start_round(count, 0, now);
-}
-
-void TierRead::resume_search(Clock::time_point now) {
-  is_awaiting_bound_ = false;
-  continue_search(now);
 }
 
 void TierRead::add_remaining_partitions(Clock::time_point now) {
@@ -268,7 +254,7 @@ void TierRead::advance_clock(Clock::time_point now) {
 }
 
 Deadline TierRead::get_next_wakeup() const {
-  if (!is_waiting_for_node()) return Deadline::max();
+  if (is_finished()) return Deadline::max();
   return std::min({cutoff_, first_round_deadline_, attempts_.get_next_hedge_time()});
 }
 

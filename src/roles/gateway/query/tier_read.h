@@ -8,8 +8,8 @@ namespace kestrel::query {
 // the requests for them. Free of I/O. Borrows every constructor argument.
 //
 // A search first asks one node for the query's own partition, and then the nodes of the partitions
-// within the bound of the hits. Every request carries the hits so far. A failure can only weaken
-// that bound, so it never removes a needed partition. See journal/seeded-search.md.
+// within the bound of the hits. Every request carries the hits of the earlier rounds. A failure
+// can only weaken that bound, so it never removes a needed partition. See journal/seeded-search.md.
 class TierRead {
  public:
   // Partitions that have not answered by `cutoff` are not covered. The read position will be at
@@ -23,11 +23,8 @@ class TierRead {
     return attempts_.estimate_position(history, *hedge_delay_, now);
   }
 
-  // Plans the first attempts. With `may_await_bound`, a search whose own hits would need many more
-  // partitions stops until resume_search().
-  void start_read(bool may_await_bound, Clock::time_point now);
-  bool is_awaiting_bound() const { return is_awaiting_bound_; }
-  void resume_search(Clock::time_point now);
+  // Plans the first attempts.
+  void start_read(Clock::time_point now);
   // Makes the partitions needed that the ID directory excluded.
   void add_remaining_partitions(Clock::time_point now);
 
@@ -46,8 +43,7 @@ class TierRead {
   void advance_clock(Clock::time_point now);
   Deadline get_next_wakeup() const;
 
-  bool is_finished() const { return !is_waiting_for_node() && !is_awaiting_bound_; }
-  bool has_complete_partition() const { return coverage_.get_searched_count() > 0; }
+  bool is_finished() const { return is_closed_ || !coverage_.has_open_target(); }
   TierOutcome get_outcome() const { return coverage_.get_outcome(); }
   // Reports the work of a finished search to the AllowanceEstimator.
   void record_work(Clock::time_point now) const;
@@ -55,7 +51,6 @@ class TierRead {
   void add_to_result(ReadResult& result) const;
 
  private:
-  bool is_waiting_for_node() const { return !is_closed_ && coverage_.has_open_target(); }
   bool can_match() const;
   // Lists the partitions of a read other than a search, those that can hold its ID first.
   void list_partitions(LogPosition min_position);
@@ -84,14 +79,14 @@ class TierRead {
   TierCoverage coverage_;  // Its targets are a prefix of route_.partitions.
   TierAttempts attempts_;
   std::size_t probable_count_ = 0;        // How many partitions the read will probably need.
-  float expected_distance_ = 0;           // To the last hit.
   std::optional<float> hidden_distance_;  // From the own partition's node, until it is applied.
   bool has_hidden_neighbors_ = false;
   std::uint32_t round_count_ = 0;
+  // The hits at the start of the round, so that a hedge or retry repeats the first attempt's
+  // search.
+  std::vector<Image> seeds_;
   // When a search stops waiting for the bound of its first round.
   Deadline first_round_deadline_ = Deadline::max();
-  bool may_await_bound_ = false;
-  bool is_awaiting_bound_ = false;
   bool is_closed_ = false;  // By the cutoff or shed_read().
 
   std::uint64_t spent_work_ = 0;
