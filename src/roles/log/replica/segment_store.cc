@@ -133,6 +133,7 @@ Result<bool> SegmentStore::ends_with_entry(Index segment, Index index) const {
 }
 
 Status SegmentStore::scan_segment(Index segment, Scan& scan) {
+  const auto next_segment = segments_.upper_bound(segment);
   ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
   while (!reader.is_at_end()) {
     const std::uint64_t offset = reader.get_offset();
@@ -143,6 +144,8 @@ Status SegmentStore::scan_segment(Index segment, Scan& scan) {
     }
     RETURN_IF_ERROR(frame.status());
     if (frame->sequence < std::max(scan.end.index, segment)) continue;
+    // Reads use the next segment's frame, so this one is stale or a copy.
+    if (next_segment != segments_.end() && frame->sequence >= next_segment->first) continue;
     ASSIGN_OR_RETURN(const raft::wire::Entry entry, parse_entry(*frame));
     const raft::EntryId id = raft::get_entry_id(entry);
     if (id.index <= scan.snapshot_entry.index &&

@@ -185,6 +185,24 @@ TEST_F(StorageTest, SyncMarkerMatchesGoldenFile) {
   EXPECT_EQ(SyncMarker(get_local_file_system(), golden_path).read_index().value(), 16);
 }
 
+TEST_F(StorageTest, StaleEntriesDoNotHideThoseOfTheNextSegment) {
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 9, 1, /*command_bytes=*/1)}));
+  const std::string stale_bytes = read_file(get_segment_path(1)).value();
+  raft::Entries entries = make_entries(2, 12, 2);
+  auto entry = std::make_shared<raft::wire::Entry>(*entries[0]);
+  entry->set_previous_term(1);
+  entries[0] = entry;
+  ASSERT_OK(storage_->write_batch({2, 0, entries}));
+  const Index next_segment = storage_->get_segments().find_segment(9);
+  ASSERT_GT(next_segment, 1);
+  ASSERT_OK(File::open(get_segment_path(1), O_WRONLY)->write_at(0, stale_bytes));
+
+  const LogGap gap = reopen_and_get_gap();
+  EXPECT_EQ(gap.first_index, next_segment);
+  ASSERT_OK(storage_->discard_gap(gap, 0));
+  EXPECT_EQ(reopen_and_get_last_entry(), (EntryId{1, next_segment - 1}));
+}
+
 TEST_F(StorageTest, InteriorCorruptionIsReportedAndNotTruncated) {
   write_three_segments();
   flip_file_byte(get_segment_path(6), 4 * kFrameBytes + 26);
