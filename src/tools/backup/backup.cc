@@ -177,14 +177,16 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   RETURN_IF_ERROR(target.put_object(run_key, ""));
   Result<pb::BackupDescriptor> descriptor =
       archive::read_descriptor(input, archive::kBackupDescriptorKey);
-  if (!descriptor.ok() && !absl::IsUnavailable(descriptor.status())) {
-    RETURN_IF_ERROR(target.delete_object(run_key));
-  }
   if (absl::IsNotFound(descriptor.status())) {
+    RETURN_IF_ERROR(target.delete_object(run_key));
     return make_error(StatusCode::kNotFound, "the input is not a complete backup: {}",
                       get_message(descriptor.status()));
   }
-  RETURN_IF_ERROR(descriptor.status());
+  if (!descriptor.ok()) {
+    return make_error(descriptor.status().code(),
+                      "cannot read the backup, and the cluster waits until a restore succeeds: {}",
+                      get_message(descriptor.status()));
+  }
   const Status status = archive::create_descriptor(target, archive::kRestoreMarkerKey, {});
   if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(check_no_other_chunks(target, *descriptor));

@@ -131,6 +131,17 @@ TEST_F(BackupTest, ClusterWaitsForARestoreThatWaitsForItsInput) {
   EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
 }
 
+TEST_F(BackupTest, ClusterWaitsAfterARestoreThatCannotReadItsInput) {
+  const std::string bytes = backup->get_object(archive::kBackupDescriptorKey).value();
+  ASSERT_OK(backup->put_object(archive::kBackupDescriptorKey, bytes.substr(1)));
+  ASSERT_FALSE(restore_backup(restored.context, *backup).ok());
+  restored.start_nodes();
+  EXPECT_FALSE(restored.get_client().confirm_commit(make_deadline(std::chrono::seconds(2))).ok());
+  ASSERT_OK(backup->put_object(archive::kBackupDescriptorKey, bytes));
+  ASSERT_OK(restore_backup(restored.context, *backup));
+  EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
+}
+
 TEST_F(BackupTest, ClusterStartsEmptyAfterARestoreWithoutABackup) {
   const auto empty = *store::open_object_store({.url = directory.get_path() / "empty"});
   EXPECT_TRUE(absl::IsNotFound(restore_backup(restored.context, *empty).status()));
