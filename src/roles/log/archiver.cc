@@ -37,6 +37,7 @@ Result<bool> Archiver::run_step(Clock::time_point now) {
 
   const bool is_scrub_due = now >= next_scrub_at_;
   if (is_scrub_due || trimmed_position_ != checked_position_) RETURN_IF_ERROR(check_listing());
+  if (is_scrub_due) rewritten_range_ = {};
   // A chunk that cannot be verified must not stop archiving.
   Status scrub_status = verify_suspect_chunks(is_scrub_due);
   if (is_scrub_due) {
@@ -179,6 +180,7 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
       !absl::IsNotFound(stored.status())) {
     return stored.status();
   }
+  if (is_unreadable && range == rewritten_range_) return stored.status();
   ASSIGN_OR_RETURN(const pb::RecordList local,
                    build_chunk(std::max(range.after_position, trimmed_position_),
                                range.last_position, std::numeric_limits<std::size_t>::max()));
@@ -219,6 +221,7 @@ Status Archiver::replace_chunk(ChunkRange range, const pb::RecordList& local) {
   }
   spdlog::warn("replacing damaged archive chunk key={}", range.get_key());
   RETURN_IF_ERROR(archive_.write_chunk(chunk).status());
+  rewritten_range_ = range;
   return archive::get_range(chunk) == range ? Status() : archive_.delete_chunk(range);
 }
 

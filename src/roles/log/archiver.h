@@ -73,6 +73,8 @@ class Archiver {
   // The value of trimmed_position_ at the last check_listing.
   LogPosition checked_position_ = 0;
   archive::ChunkRange scrubbed_range_;
+  // The last chunk that was rewritten in this scrub interval. A read error does not repeat that.
+  archive::ChunkRange rewritten_range_;
   Deadline next_scrub_at_;
   std::set<archive::ChunkRange> damaged_ranges_;
   // The local records up to here are archived.

@@ -219,6 +219,20 @@ TEST_F(ArchiverStepTest, ArchivingPassesADamagedChunkThatIsPartlyTrimmed) {
   EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
 }
 
+TEST_F(ArchiverStepTest, ChunkThatStaysUnreadableIsRewrittenOncePerScrubInterval) {
+  log.upload_images(200, 12);
+  ASSERT_TRUE(log.archiver->run_step(log.now).value());
+  const Path path = directory.get_path() / log.archive.list_chunks_at(1).at(0).get_key();
+  for (const bool is_first_failure : {true, false}) {
+    std::filesystem::remove(path);
+    ASSERT_EQ(::mknod(path.c_str(), S_IFSOCK | 0600, 0), 0);
+    EXPECT_EQ(log.archiver->run_step(log.now).ok(), is_first_failure);
+    EXPECT_EQ(std::filesystem::is_regular_file(path), is_first_failure);
+  }
+  EXPECT_OK(log.run_archiver());
+  EXPECT_TRUE(std::filesystem::is_regular_file(path));
+}
+
 TEST_F(ArchiverStepTest, UnreadableChunksAreReplacedOrReported) {
   const ChunkRange trimmed_range = archive_and_trim_first_block();
   const ChunkRange untrimmed_range = *log.archive.find_next_chunk(trimmed_range);

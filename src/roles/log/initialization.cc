@@ -171,7 +171,8 @@ Status initialize_log(const config::ClusterContext& context, const LogStateMachi
       ASSIGN_OR_RETURN(const auto runs, context.store->list_objects(archive::kRestoreRunKeyPrefix));
       if (!was_created && !runs.empty()) return absl::UnavailableError(kUnfinishedRestoreMessage);
       RETURN_IF_ERROR(check_store_has_no_data(*context.store));
-      RETURN_IF_ERROR(archive::claim_origin(*context.store, {}));
+      // The lack of an origin shows match_log_marker that an earlier release has used the store.
+      if (!was_created) RETURN_IF_ERROR(archive::claim_origin(*context.store, {}));
     }
   } else {
     RETURN_IF_ERROR(backup.status());

@@ -110,5 +110,19 @@ TEST_F(SecondLogTest, StopsWhenItFindsTheStoreOfTheFirstLog) {
               testing::HasSubstr("belongs to another log"));
 }
 
+TEST(UnopenedLogTest, DoesNotClaimAStoreOfAnEarlierRelease) {
+  const LogCluster cluster;
+  ownership::OwnedStore& store = *cluster.context.store;
+  ASSERT_OK(store.claim_store());
+  ASSERT_OK(store.put_object(archive::kCreationMarkerKey, cluster.context.cluster.cluster_id));
+  const LogStateMachine state_machine;
+  ASSERT_OK(initialize_log(cluster.context, state_machine, [](const std::string&) {
+    pb::AppendResponse response;
+    response.set_outcome(pb::APPEND_OUTCOME_ACCEPTED);
+    return response.SerializeAsString();
+  }));
+  EXPECT_FALSE(archive::match_log_marker(store, /*log_id=*/1, /*is_open=*/true).value());
+}
+
 }  // namespace
 }  // namespace kestrel::log
