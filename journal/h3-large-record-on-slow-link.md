@@ -13,5 +13,10 @@ archive, and the pages of the bootstrap state.
 
 **Tests.** `LogClientTest.FollowerAdvancesThroughRecordsThatArriveSlowly` and `SlowLinkTest`.
 
-**Cost.** A node stays with a replica whose link is slow but moving until the response ends. Replicas
+**Regression.** A node then stayed with a replica whose link was slow but moving, although a fast one existed.
+After 600 ms the fetcher now asks one more replica at a time, and takes the first response with records. It cancels
+nothing, so a link that is slow for all still makes progress. After a lost hedge it waits twice that response's
+duration. Test: `FetcherLeavesAReplicaWhoseResponseArrivesSlowly`.
+
+**Cost.** The first slow response can be downloaded from several replicas. Replicas
 of earlier releases send the whole record for a verification.

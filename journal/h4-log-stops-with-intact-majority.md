@@ -15,10 +15,14 @@ Four cases, found by independent model testers.
   never commit. The leader now refuses a removal unless a majority of the remaining voters answers,
   has recovered, and has stored entries within 3 s. Tests: `RemovalBesideFullDiskIsRefused` and
   `RemovalBesideDeadVoterIsRefused`.
-- **Open: a power loss leaves a hole in an unsynced batch on two replicas of three.** They wait for
-  `kestrel recover-log`, which loses nothing. The files are the same as after damage to two copies
-  of a committed entry, so no rule on today's format is safe. Frames would have to mark where a
-  synced batch ends. Test: `KnownIssueReorderedTornBatchStopsTheLog`.
+- **A power loss left a hole in an unsynced batch on two replicas of three.** The files were the same
+  as after damage to two copies of a committed entry. A new file, `synced`, now follows each sync. A
+  gap is cut if it lies after that index, in the last segment, has a sector of zeros, and every member
+  has answered five times without supplying it. The file is not synced, which would double the syncs,
+  so it lags after a power loss. A committed entry is thus given up only if every copy of it is
+  damaged, and was zeroed within the writeback delay. Marking batches in the frames was rejected: it
+  needs a feature level, and never protects the last batch of an idle log. Tests: `TornBatchTest` and
+  `OnlyZerosAmongUnsyncedEntriesOfTheLastSegmentMayBeTorn`. It costs one 32-byte write per append.
 
 **Also open.** A leader that some clients reach keeps leading, so the others stay without the log.
 Test: `KnownIssueLeaderStaysAlthoughSomeClientsCannotReachIt`.

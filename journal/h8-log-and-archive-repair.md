@@ -8,6 +8,5 @@ Found by independent model testers.
 | A corrupt chunk at the trim boundary stopped archiving after a restart | Its verification failed at every step | The chunk is reported and skipped, and its untrimmed records go into a new one | `ArchiverStepTest.ArchivingPassesADamagedChunkThatIsPartlyTrimmed` |
 | A chunk with a bad sector stopped archiving | Its I/O error was taken for an outage | It is rewritten from the log or other chunks, or else reported and skipped | `ArchiverStepTest.UnreadableChunksAreReplacedOrReported` |
 | A damaged entry behind one that all peers had trimmed stayed damaged | Reads reported the earlier entry, and no entry could be located across damage | The requested entry is reported, and located from its predecessor | `StorageTest.DamagedEntryBehindAnAbandonedOneIsRepaired` |
-
-If one damaged range holds both the last abandoned entry and the next one, that one has no valid
-predecessor, and is still not rewritten. Its reads go to the peers.
+| One damaged range held both the last abandoned entry and the next one | That one had no valid predecessor | It is located from the next valid frame or the segment's end, and the fetch grows until it reaches that | `StorageTest.EntryNextToADamagedAbandonedOneIsRepaired` |
+| By reading: a chunk whose reads kept failing was rewritten without a pause | Each rewrite counted as progress | One rewrite per scrub interval | `ArchiverStepTest.ChunkThatStaysUnreadableIsRewrittenOncePerScrubInterval` |

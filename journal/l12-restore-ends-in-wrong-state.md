@@ -27,3 +27,6 @@ record with the backup's. An open log refuses a store that has a restore marker 
 
 A few small objects. A first version shared one marker between runs, so a wrong `--input` kept the
 cluster from starting; an independent model tester found that.
+Its fix then released the cluster after any
+permanent error, such as expired credentials, which another tester showed. Only a missing descriptor does so now.
+Test: `ClusterWaitsAfterARestoreThatCannotReadItsInput`.

@@ -11,18 +11,30 @@ of another log. The store's `log/id` names its log. The archiver checks it befor
 replica checks it every 2 s and exits on a mismatch, which keeps the second log's controller from
 collecting the real store. An open log also exits if its store was emptied and restored again.
 
-**Still open.** Such a start still creates the second log, which serves an empty catalog. The log
-replicas' input equals that of a first start. A token from `kestrel init` does not help: the command
-does not reach the store or the data directories, and nodes cannot consume a token in the read-only
-configuration directory. Two fixes exist, and neither was tried, for lack of time: an operator's
-command that permits the creation, or a log ID in the other nodes' data directories, which helps while
-those are mounted. The unit now has `RequiresMountsFor=`.
+**No second log.** That left an empty catalog that was served as healthy, because the replicas' input equalled
+that of a first start. Log nodes now write a creation record beside `cluster.toml`, the one place that such a
+start can see. With it, only a restore marker permits a log. One replica that refuses suffices, because a creation
+needs all members. The absence of the record proves nothing in two cases, so a directory store then gets no log
+without a restore either:
+
+- The record cannot be written. The unit now permits that one directory; this was not run under systemd.
+- An earlier release created the cluster. New cluster IDs have a prefix, since those releases reject a new key.
+
+Rejected: a token from `kestrel init`, which the documented procedure does not copy, and which each later
+distribution of the files would revive; a claim of the store by `init`, which may run before the volume is mounted
+or on another machine; and a log ID in the other nodes' data directories, which can be unmounted too. If the
+configuration directory is also reset, as in a container image, no input differs from a first start.
 
 A tester then let a second log adopt a store of 0.3.0, which has no `log/id`. Entry 1 now shows whether
 this release created the log, and such a log refuses a store with `log/owner` but no `log/origin`. A
-store of 0.1.0 has neither, like one whose markers were deleted, so the first open log adopts it.
+store of 0.1.0 has neither, like one whose markers were deleted, so the first open log adopts it. A log that
+had not opened also supplied the missing `log/origin` itself, which it no longer does. Both need a second log of an
+earlier release's cluster in a directory store, and only `kestrel restore` still creates one.
 
-**Tests.** `SecondLogTest`, `ArchiverStepTest.ArchiveOfAnotherLogStaysUnchanged`, and the marker
+**Tests.** `SecondLogTest`, `UnopenedLogTest`, `CreationRecordTest`,
+`ArchiverStepTest.ArchiveOfAnotherLogStaysUnchanged`, and the marker
 tests of `ArchiveTest`.
 
 **Cost.** One small read of the store per replica every 2 s.
+A first start with a directory store needs a
+writable `state` directory, and the configuration of `kestrel init` 0.4.0.

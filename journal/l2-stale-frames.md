@@ -17,13 +17,23 @@ replaced a correct archive chunk. An old segment file with aligned frames showed
 - A stale frame before the snapshot is damage. It reset the whole log before.
 
 A checksum chained over frames was rejected: it needs a new format, and protects no existing file.
-In files of earlier releases, a stale run that ends exactly before the first entry of a later term
-is detected only if a snapshot covers it.
+
+**Files of earlier releases.** A stale run that ends exactly before the first entry of a later term is a valid
+log by itself. A start therefore asks the peers for the term before each such entry after the snapshot. One
+equal answer confirms it, and two others cut the log. One against one cannot be decided, since a replacement can
+have the lower term: both wait for a third copy, or for `recover-log`, which prefers the higher term. The check
+ends with the snapshot that follows the upgrade. Stale entries that an earlier release has already applied into
+its snapshot are not detected.
+
+**Stale entries beyond their segment.** An independent model tester found that small stale entries could reach past
+the next segment's first index. The scan preferred them, and the cut then failed at every start. It now ignores them.
 
 A first version required a new term after every entry without a payload. The log simulation showed that
 a membership request that changes nothing appends one too.
 
 **Test.** `StaleFrameTest` in `tests/simulation`: at start, before the snapshot and in an old segment,
-each with and without a gap.
+each with and without a gap. `EarlierReleaseStaleFrameTest` and `StaleEntriesDoNotHideThoseOfTheNextSegment`.
 
 **Cost.** A read from disk also parses the entries that it skips, at most 256 KiB. Not measured.
+The first start
+of an upgraded replica fetches two entries for each term since its snapshot, and waits for a peer.

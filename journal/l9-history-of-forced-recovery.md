@@ -18,8 +18,9 @@ any chunk. A follower compared its last record only after 500 ms of silence.
 - A follower compares position, time and term before it applies a batch from another replica, or one
   that arrives after a gap. Deltas and mask checkpoints store the term, in version 2.
 
-Records from before level 3 have only the time check. The controller's part of this bug, which deleted
-live files, has its own fix in the garbage collector.
+The controller's part of this bug, which deleted live files, has its own fix in the garbage collector.
+
+Records from before level 3 have only the time check.
 
 **Tests.** `ArchiverStepTest`, `ChainTest.IgnoresDeltasOfAnotherTermWithEqualPositionsAndTimes` and
 `LogClientTest.FollowerStopsIfTheNextReplicaHasItsLastRecordInAnotherTerm`.
