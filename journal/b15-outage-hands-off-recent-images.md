@@ -22,6 +22,10 @@ have memory, and the quarter counts silent nodes. A lack of memory that a job me
 handoff after it (`RebootOfOneHotNode...`, `HotNodesThatTimeOutInTurn...`). If uploads do exhaust a survivor beside one
 missing node, the handoff starts at once, because they would otherwise not be searchable.
 
+**Twin.** The same tester stopped the larger of two builders during a hot rebuild. The task exceeded the other's
+memory, which passed for identical vectors, and half of the tier became cold. Such a job is now cancelled in favor of the
+split that the lower partition limit asks for (`BuilderOutageTest`).
+
 **Tests.** `BlockedJobTest.OutageOfTheHotTier...` and `GradualStartAfterARestore...`, which the planner of 0.3.0 fails;
 `PermanentLossOfMostHotNodesEndsInAHandoff`.
 

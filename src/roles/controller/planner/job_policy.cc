@@ -200,6 +200,21 @@ void request_handoff_by_memory(const ClusterView& view, pb::Manifest& manifest) 
       view, (std::min<double>(excess_rows, step_rows) + headroom_rows / 2.0) / row_count, manifest);
 }
 
+// The partition limit falls when the largest builder stops. A split then fits the others.
+void cancel_oversized_hot_rewrites(const ClusterView& view, pb::Manifest& manifest) {
+  manifest::erase_matching(*manifest.mutable_jobs(), [&](const pb::Job& job) {
+    pb::Partition* partition =
+        manifest::find_by_id(*manifest.mutable_hot()->mutable_partitions(), job.partition_id());
+    if (partition == nullptr || job.kind() == pb::JOB_KIND_SPLIT ||
+        !job.tasks(0).has_exceeded_memory() ||
+        select_rewrite(view, manifest, Tier::kHot, *partition) != pb::JOB_KIND_SPLIT) {
+      return false;
+    }
+    partition->set_needs_rebuild(true);
+    return true;
+  });
+}
+
 // A hot partition is one snapshot. If identical vectors keep it from being split and no builder can
 // hold it, only a handoff makes it smaller.
 void request_handoff_for_oversized_partition(const ClusterView& view, pb::Manifest& manifest) {
@@ -284,6 +299,7 @@ void refresh_rewrite_task(const ClusterView& view, const pb::Manifest& manifest,
 
 void start_jobs(const ClusterView& view, bool has_watermark_moved, BlockedJobs& blocked_jobs,
                 pb::Manifest& manifest) {
+  cancel_oversized_hot_rewrites(view, manifest);
   start_rewrites(view, Tier::kHot, blocked_jobs, manifest);
   if (manifest.has_pending_import() || manifest::find_job(manifest, pb::JOB_KIND_HANDOFF)) return;
 

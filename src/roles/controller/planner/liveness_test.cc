@@ -194,6 +194,28 @@ TEST_F(BlockedJobTest, PermanentLossOfMostHotNodesEndsInAHandoff) {
   EXPECT_GT(current.watermark(), 0);
 }
 
+using BuilderOutageTest = PlannerFixture;
+
+TEST_F(BuilderOutageTest, HotPartitionThatOnlyTheLostBuilderHeldIsSplitAndStaysHot) {
+  nodes["builder-1"].status.set_memory_capacity_bytes(64 << 20);
+  start_with_rows(500'000);
+  run_for_seconds(30);
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
+  edit_manifest([](pb::Manifest& next) { manifest::request_rebuild(next); });
+  run_for_seconds(1);
+  nodes["builder-0"].is_silent = true;
+  run_for_seconds(100);
+  ASSERT_NE(current.jobs(0).kind(), pb::JOB_KIND_SPLIT);
+  edit_manifest([](pb::Manifest& next) {
+    const std::uint64_t attempt_id = next.jobs(0).tasks(0).attempt_id();
+    ASSERT_TRUE(manifest::fail_attempt(next, attempt_id, absl::ResourceExhaustedError("")).ok());
+  });
+  nodes["builder-1"].is_stalled = false;
+  run_for_seconds(60);
+  EXPECT_EQ(current.watermark(), 0);
+  EXPECT_GT(current.hot().partitions_size(), 1);
+}
+
 // The replicas of the first cold segment serve it, but finish no other load.
 class StalledLoadTest : public PlannerFixture {
  protected:
