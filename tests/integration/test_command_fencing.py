@@ -121,6 +121,20 @@ def test_shards_in_a_new_directory_do_not_join_an_abandoned_export(source, tmp_p
     assert read_images(tmp_path / "new").keys() & {0, 1} == {0}
 
 
+def test_interrupted_shard_is_resumed_in_another_directory(source, tmp_path):
+    output = tmp_path / "out"
+    source.run_cli("export", "--output", output, "--shard", "1/2")
+    command = make_export_command(source, tmp_path / "lost", "--shard", "0/2")
+    with pytest.raises(RuntimeError):
+        run_command("prlimit", "--fsize=20000", "--core=0", *command)
+    source.gateway.delete_images([2])
+    source.run_cli("export", "--output", output, "--shard", "0/2", "--resume")
+    descriptors = [json.loads(path.read_text()) for path in output.glob("export-*.json")]
+    assert descriptors[0]["log_position"] == descriptors[1]["log_position"]
+    with pytest.raises(RuntimeError, match="no export in progress lacks shard 0/2"):
+        run_command(*command, "--resume")
+
+
 def test_sharded_export_succeeds_after_the_advised_rebuild(source, tmp_path):
     for path in (source.directory / "store/builds").glob("*.rows"):
         path.unlink()

@@ -37,6 +37,10 @@ void add_export_command(CLI::App& app) {
   command->add_option("--output", arguments->options.output_directory, "Output directory")
       ->required();
   command->add_option("--shard", arguments->shard, kShardDescription)->capture_default_str();
+  command
+      ->add_flag("--resume", arguments->options.should_resume,
+                 "Repeat an interrupted shard in another directory")
+      ->needs("--shard");
   command->add_option("--threads", arguments->options.thread_count, "Threads that write files")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();

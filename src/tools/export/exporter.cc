@@ -101,7 +101,7 @@ Result<ExportDescriptor> export_catalog(const config::ClusterContext& cluster,
   }
   log_client::LogClient client(cluster);
   SharedExport shared(client, *cluster.store, options.shard_index, options.shard_count,
-                      lock.get_output_id());
+                      lock.get_output_id(), options.should_resume);
   Result<ExportDescriptor> descriptor = export_shard(cluster, options, client, shared, lock);
   if (!descriptor.ok()) {
     shared.fail_shard(descriptor.status()).IgnoreError();

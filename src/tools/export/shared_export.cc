@@ -51,6 +51,11 @@ Result<pb::ExportPlan> SharedExport::open_plan(const PlanFactory& create_plan,
       if (status.ok()) break;
       if (!absl::IsAlreadyExists(status)) return status;
     }
+    if (should_resume_) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "no export in progress lacks shard {}/{}; run every shard without --resume",
+                        shard_index_, shard_count_);
+    }
     ASSIGN_OR_RETURN(export_id_, start_export(create_plan, state_paths, export_id_));
   }
   pin_.emplace(client_, get_pin_prefix() + std::to_string(export_id_)).keep_pin();
@@ -155,8 +160,9 @@ Status SharedExport::claim_shard(std::uint64_t export_id) const {
   Status status = store_.get_object(make_marker_key(export_id, shard_index_)).status();
   if (status.ok()) return absl::AlreadyExistsError("the shard has finished");
   if (!absl::IsNotFound(status)) return status;
-  return store::claim_contents(store_, make_key(export_id, fmt::format("started-{}", shard_index_)),
-                               output_id_);
+  status = store::claim_contents(
+      store_, make_key(export_id, fmt::format("started-{}", shard_index_)), output_id_);
+  return should_resume_ && absl::IsAlreadyExists(status) ? Status() : status;
 }
 
 }  // namespace kestrel::catalog_export

@@ -4,7 +4,7 @@
 // export-of-N-ID that keeps it and its row files. Later shards of the same count join that pin.
 // Each claims its shard for its output directory when it starts, and stores a marker when it ends.
 // The last removes the pin. A shard that has finished, or that was claimed for another directory,
-// belongs to an earlier run of all shards, and so starts a new export.
+// belongs to an earlier run of all shards, and so starts a new export, unless it is resumed.
 #pragma once
 
 #include "cluster/proto/export.pb.h"
@@ -20,12 +20,13 @@ class SharedExport {
   using PlanFactory = std::function<Result<pb::ExportPlan>(backup::ManifestPin& pin)>;
 
   SharedExport(log_client::LogClient& client, store::ObjectStore& store, std::uint64_t shard_index,
-               std::uint64_t shard_count, std::string output_id)
+               std::uint64_t shard_count, std::string output_id, bool should_resume)
       : client_(client),
         store_(store),
         shard_index_(shard_index),
         shard_count_(shard_count),
-        output_id_(std::move(output_id)) {}
+        output_id_(std::move(output_id)),
+        should_resume_(should_resume) {}
 
   // Joins the export in progress, or starts one. Afterwards, shard 0 has the plan's state files at
   // `state_paths`. The plan's objects stay in the store while this object exists.
@@ -53,6 +54,7 @@ class SharedExport {
   const std::uint64_t shard_index_;
   const std::uint64_t shard_count_;
   const std::string output_id_;
+  const bool should_resume_;
   std::uint64_t export_id_ = 0;
   std::optional<backup::ManifestPin> pin_;
 };
