@@ -1,5 +1,4 @@
 // Scripted schedules for known failure modes of replicated logs.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/log_scenario.h"
@@ -161,18 +160,30 @@ TEST(LogScenarioTest, RemovalBesideDeadVoterIsRefused) {
   EXPECT_TRUE(test.commit_command());
 }
 
-TEST(LogScenarioTest, KnownIssueLeaderStaysAlthoughSomeClientsCannotReachIt) {
+TEST(LogScenarioTest, LeaderYieldsIfSomeClientsCannotReachIt) {
   Scenario test(3);
   bool is_served = false;
   test.scheduler.repeat_task(40, [&] {
     test.log.confirm_read(test.a, [](const auto&) {});
     for (const int index : {test.b, test.c}) {
       test.get_driver(index).report_waiting_client();
+      test.get_driver(index).report_unreachable_leader();
       test.log.confirm_read(index, [&](const auto&) { is_served = true; });
     }
   });
-  test.scheduler.run_for(5000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  EXPECT_TRUE(test.scheduler.run_until([&] { return is_served; }, 1000));
+}
+
+TEST(LogScenarioTest, ElectionsAreBoundedIfEveryLeaderMissesSomeClient) {
+  Scenario test(3);
+  const raft::Term first_term = test.log.get_consensus(test.a).get_term();
+  test.scheduler.repeat_task(40, [&] {
+    for (const int index : {0, 1, 2}) {
+      if (!test.log.is_leader(index)) test.get_driver(index).report_unreachable_leader();
+    }
+  });
+  test.scheduler.run_for(25'000);
+  EXPECT_LE(test.log.get_consensus(test.a).get_term(), first_term + 3);
 }
 
 TEST(LogScenarioTest, RemovalBesideFullDiskIsRefused) {

@@ -52,13 +52,14 @@ Result<typename M::Response> read_list_page(ReplicaSet& replicas, const M& metho
 }  // namespace
 
 LogClient::LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
-                     rpc::EventLoop* loop)
-    : replicas_(
-          std::make_unique<ReplicaSet>(std::move(credentials), std::move(seed_addresses), loop)),
+                     rpc::EventLoop* loop, Path config_path)
+    : replicas_(std::make_unique<ReplicaSet>(std::move(credentials), std::move(seed_addresses),
+                                             loop, std::move(config_path))),
       appender_(std::make_unique<Appender>(*replicas_)) {}
 
 LogClient::LogClient(const config::ClusterContext& context, rpc::EventLoop* loop)
-    : LogClient(context.credentials, context.cluster.get_addresses(config::Role::kLog), loop) {}
+    : LogClient(context.credentials, context.cluster.get_addresses(config::Role::kLog), loop,
+                context.cluster.file_path) {}
 
 LogClient::~LogClient() { replicas_->get_loop().stop(); }
 

@@ -65,7 +65,7 @@ class LogClient {
 
   // If `loop` is given, it is the client's thread, and the destructor stops it.
   LogClient(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
-            rpc::EventLoop* loop = nullptr);
+            rpc::EventLoop* loop = nullptr, Path config_path = {});
   explicit LogClient(const config::ClusterContext& context, rpc::EventLoop* loop = nullptr);
   ~LogClient();
 

@@ -23,7 +23,8 @@ using namespace std::chrono_literals;
 class FakeReplica {
  public:
   explicit FakeReplica(const rpc::Credentials& credentials) : server_({&loop_}, credentials) {
-    add_method(log_methods::kDescribe, [this](auto&, auto& response) {
+    add_method(log_methods::kDescribe, [this](auto& request, auto& response) {
+      if (request.is_leader_unreachable()) has_cut_off_client = true;
       response.set_is_leader(term > 0);
       response.set_term(term);
     });
@@ -60,6 +61,7 @@ class FakeReplica {
 
   std::string address;
   std::atomic<bool> is_silent = false;
+  std::atomic<bool> has_cut_off_client = false;
   std::atomic<std::uint64_t> term = 0;
   std::atomic<LogPosition> position = 0;
   std::atomic<std::uint64_t> record_term = 0;
@@ -120,6 +122,13 @@ TEST_F(LogClientTest, AppendMovesFromASilentLeaderWithTheSameRequestId) {
   second.term = 2;
   EXPECT_EQ(response.get().value().outcome(), pb::APPEND_OUTCOME_ACCEPTED);
   EXPECT_EQ(second.request_id_hash, first.request_id_hash);
+}
+
+TEST_F(LogClientTest, FollowerLearnsThatTheLeaderIsUnreachable) {
+  auto response = append_to_silent_leader();
+  EXPECT_TRUE(wait_until([&] { return second.has_cut_off_client.load(); }));
+  second.term = 2;
+  EXPECT_TRUE(response.get().ok());
 }
 
 TEST_F(LogClientTest, AppendFailsAtItsDeadlineWithoutALeader) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "cluster/config/cluster_config.h"
+
 namespace kestrel::log_client {
 namespace {
 
@@ -13,6 +15,11 @@ constexpr auto kDiscoveryInterval = 40ms;
 constexpr auto kSlowAttemptThreshold = 150ms;
 constexpr auto kProbeTimeout = 1s;
 constexpr auto kMemberRefreshInterval = 3s;
+constexpr auto kSpareProbeDelay = 300ms;
+// Exceeds an election timeout, so that a leader's stall causes no election that it would not
+// anyway.
+constexpr auto kLeaderSilenceTimeout = 900ms;
+constexpr auto kSeedReloadInterval = 2s;
 
 bool is_retryable(const Status& status) {
   return absl::IsFailedPrecondition(status) || absl::IsUnavailable(status) ||
@@ -23,9 +30,10 @@ bool is_retryable(const Status& status) {
 }  // namespace
 
 ReplicaSet::ReplicaSet(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
-                       rpc::EventLoop* loop)
+                       rpc::EventLoop* loop, Path config_path)
     : loop_(loop != nullptr ? *loop : own_loop_.emplace()),
       credentials_(std::move(credentials)),
+      config_path_(std::move(config_path)),
       seed_addresses_(std::move(seed_addresses)),
       read_addresses_(seed_addresses_),
       read_index_(std::random_device()()) {
@@ -104,11 +112,12 @@ void ReplicaSet::run_discovery_tick() {
   const bool has_waiting_call = std::any_of(calls_.begin(), calls_.end(), [&](const auto& entry) {
     return entry.second->address.empty() || now - entry.second->sent_at > kSlowAttemptThreshold;
   });
-  if (has_waiting_call || now - probed_at_ >= kMemberRefreshInterval)
+  const bool is_leaderless = leaderless_since_ <= now - kProbeTimeout;
+  if (has_waiting_call ||
+      now - probed_at_ >= (is_leaderless ? kProbeTimeout : kMemberRefreshInterval))
     probe_replicas(has_waiting_call);
   discovery_time_ = Deadline::max();
-  schedule_discovery(calls_.empty() ? probed_at_ + kMemberRefreshInterval
-                                    : now + kDiscoveryInterval);
+  schedule_discovery(calls_.empty() ? make_deadline(kProbeTimeout) : now + kDiscoveryInterval);
 }
 
 void ReplicaSet::schedule_discovery(Deadline time) {
@@ -121,17 +130,54 @@ void ReplicaSet::probe_replicas(bool has_waiting_call) {
   pb::DescribeRequest request;
   request.set_is_waiting(has_waiting_call);
   probed_at_ = Clock::now();
+  leaderless_since_ = std::min(leaderless_since_, probed_at_);
+  if (probed_at_ - leaderless_since_ > kLeaderSilenceTimeout) {
+    request.set_is_leader_unreachable(has_waiting_call);
+    reload_seed_addresses();
+  }
   member_addresses_.insert(seed_addresses_.begin(), seed_addresses_.end());
   for (const std::string& address : member_addresses_) {
     Peer& peer = get_peer(address);
+    peer.unanswered_since = std::min(peer.unanswered_since, probed_at_);
+    if (probed_at_ - std::max(peer.unanswered_since, leaderless_since_) > kSpareProbeDelay) {
+      send_spare_probe(peer, request);
+    }
     if (std::exchange(peer.is_probe_pending, true)) continue;
     peer.channel.call(log_methods::kDescribe, request, make_deadline(kProbeTimeout),
                       [this, &peer](const Result<pb::ReplicaDescription>& description) {
                         peer.is_probe_pending = false;
                         if (!description.ok()) return skip_read_address(peer.channel.get_address());
+                        peer.unanswered_since = Clock::time_point::max();
                         handle_description(peer.channel.get_address(), *description);
                       });
   }
+}
+
+void ReplicaSet::send_spare_probe(Peer& peer, const pb::DescribeRequest& request) {
+  if (std::exchange(peer.is_spare_probe_pending, true)) return;
+  peer.spare_channel.call(log_methods::kDescribe, request, make_deadline(kProbeTimeout),
+                          [this, &peer](const Result<pb::ReplicaDescription>& description) {
+                            peer.is_spare_probe_pending = false;
+                            if (description.ok() && description->is_leader()) {
+                              leaderless_since_ = Clock::time_point::max();
+                            }
+                          });
+}
+
+// Every replica may have been replaced while this process was paused or cut off.
+void ReplicaSet::reload_seed_addresses() {
+  if (reloaded_addresses_.valid()) {
+    if (reloaded_addresses_.wait_for(0s) != std::future_status::ready) return;
+    if (auto addresses = reloaded_addresses_.get(); !addresses.empty()) {
+      seed_addresses_ = std::move(addresses);
+    }
+  }
+  if (config_path_.empty() || probed_at_ - reloaded_at_ < kSeedReloadInterval) return;
+  reloaded_at_ = probed_at_;
+  reloaded_addresses_ = std::async(std::launch::async, [path = config_path_] {
+    const Result<config::ClusterConfig> cluster = config::load_cluster_config(path);
+    return cluster.ok() ? cluster->get_addresses(config::Role::kLog) : std::vector<std::string>();
+  });
 }
 
 void ReplicaSet::handle_description(const std::string& address,
@@ -146,6 +192,7 @@ void ReplicaSet::handle_description(const std::string& address,
   }
   if (!is_newest_leader) return;
 
+  leaderless_since_ = Clock::time_point::max();
   leader_address_ = address;
   leader_term_ = description.term();
   if (!voter_addresses.empty()) {

@@ -1,6 +1,7 @@
 // Internal to log_client.
 #pragma once
 
+#include <future>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -8,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "cluster/proto/log_methods.h"
 #include "io/rpc/channel.h"
 #include "io/rpc/wait_for_result.h"
@@ -22,8 +24,9 @@ inline constexpr std::chrono::milliseconds kRetryDelay{20};
 class ReplicaSet {
  public:
   // Starts a loop of its own if `loop` is null. The destructor stops the loop in either case.
+  // While no leader answers, the seeds are read again from `config_path`, unless that is empty.
   ReplicaSet(rpc::Credentials credentials, std::vector<std::string> seed_addresses,
-             rpc::EventLoop* loop);
+             rpc::EventLoop* loop, Path config_path = {});
   ~ReplicaSet();
 
   // Sends `request` to the leader, and again to each new leader, until a response, a permanent
@@ -97,10 +100,15 @@ class ReplicaSet {
   };
   struct Peer {
     Peer(rpc::EventLoop& loop, const rpc::Credentials& credentials, const std::string& address)
-        : channel(loop, credentials, address) {}
+        : channel(loop, credentials, address), spare_channel(loop, credentials, address) {}
 
     rpc::Channel channel;
     bool is_probe_pending = false;
+    // When the oldest probe was sent that no answer on `channel` has followed.
+    Clock::time_point unanswered_since = Clock::time_point::max();
+    // Carries only probes, to tell a busy `channel` from an unreachable replica.
+    rpc::Channel spare_channel;
+    bool is_spare_probe_pending = false;
   };
 
   Peer& get_peer(const std::string& address);
@@ -113,12 +121,15 @@ class ReplicaSet {
   // Runs the next tick no later than `time`.
   void schedule_discovery(Deadline time);
   void probe_replicas(bool has_waiting_call);
+  void send_spare_probe(Peer& peer, const pb::DescribeRequest& request);
+  void reload_seed_addresses();
   void handle_description(const std::string& address, const pb::ReplicaDescription& description);
 
   std::optional<rpc::EventLoop> own_loop_;
   rpc::EventLoop& loop_;
   const rpc::Credentials credentials_;
-  const std::vector<std::string> seed_addresses_;
+  const Path config_path_;
+  std::vector<std::string> seed_addresses_;  // Used only on the loop's thread.
 
   std::mutex mutex_;
   std::vector<std::string> read_addresses_;  // Guarded by mutex_. The voters, or else the seeds.
@@ -132,6 +143,10 @@ class ReplicaSet {
   std::string leader_address_;  // Empty if unknown.
   std::uint64_t leader_term_ = 0;
   Clock::time_point probed_at_;
+  // When the oldest probes were sent that no leader's answer has followed.
+  Clock::time_point leaderless_since_ = Clock::time_point::max();
+  std::future<std::vector<std::string>> reloaded_addresses_;
+  Clock::time_point reloaded_at_;
   rpc::Timer discovery_timer_{loop_};
   Deadline discovery_time_ = Deadline::max();
 };
