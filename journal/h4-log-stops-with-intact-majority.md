@@ -24,7 +24,10 @@ Four cases, found by independent model testers.
   needs a feature level, and never protects the last batch of an idle log. Tests: `TornBatchTest` and
   `OnlyZerosAmongUnsyncedEntriesOfTheLastSegmentMayBeTorn`. It costs one 32-byte write per append.
 
-**Also open.** A leader that some clients reach keeps leading, so the others stay without the log.
-Test: `KnownIssueLeaderStaysAlthoughSomeClientsCannotReachIt`.
+**A leader that only some clients reached** kept leading. A client now tells the followers when no leader has
+answered its probes for 900 ms, and the leader resigns after 200 ms of such reports. A second connection
+keeps a busy link from counting as a cut. Each replica yields at most once in 30 s, which bounds the elections
+if no replica suits every client; some clients then stay without the log. Tests:
+`LeaderYieldsIfSomeClientsCannotReachIt` and `FollowerLearnsThatTheLeaderIsUnreachable`.
 
 **Cost.** One more election in the first two cases.

@@ -16,6 +16,7 @@ growth from one replica no longer applies, because that growth is refused (L1).
 An added replica that moved with an empty disk had the same cause. An empty replica now polls every
 log node in its `cluster.toml`. Test: `AddedReplicaWithAnEmptyDiskContactsItsPeersFirst`.
 
-**Open.** A node that is paused or cut off while every log replica is replaced does not find the log
-until it restarts, because it reads `cluster.toml` only once. No fix was attempted. See
-`tests/known_issues/test_log_addresses.py`.
+A node that was paused or cut off while every log replica was replaced never found the log, because it read
+`cluster.toml` only once. While no leader answers, it now reads the log's addresses from that file every 2 s.
+The voters in the store's commit marker would not do, because gateways have no access to the store. Test:
+`test_log_discovery.py`.

@@ -15,27 +15,34 @@ the present configuration tolerates can be a majority of an earlier one.
 2. Polls do not end recovery while a peer reports a later log, or while a log node of `cluster.toml`
    that the log never lists has not answered. Such a replica's own answers do not count either.
 3. A replica never truncates its second newest configuration, which is always committed.
-4. `kestrel node add` and `replace` refuse to give a sole replica a peer. An old image of its
-   machine, with the old `cluster.toml`, would recover alone, and no rule on the other replicas can
-   stop that.
+4. The leader keeps a commit marker in the object store: its last committed entry and the voters. Polls do
+   not end recovery without that entry, and a leader that lacks it exits. A sole voter always waits for the
+   marker, and promotes a second one only once the marker covers the learner. This replaced a refusal of
+   any growth from one replica, which had withdrawn P174 and P178 for such a log.
 
 Rule 2 was first tried without discounting the blocked replica's answers. The model then shows two
 removed replicas that recover with them.
 
-**Open.** Recovery can still end with an old member list if every member of that list runs with an
-old disk, and none has a `cluster.toml` that names a later member. That takes removed replicas that
-are started again, reused names, or a log that once had one or two voters. A member list in the
-object store would close it, but then every full restart would need the store. See
-`KnownIssueRemovedReplicas...` in `consensus_membership_test.cc`.
+**Open, and impossible without giving up a promise.** Recovery can still end with an old member list if
+every member of that list runs from an old image with an old `cluster.toml`, no current member reaches them,
+and none can read a marker that is later than the images. Take two runs. In the first, all replicas stop at
+time T and restart during an outage of the store; P16 and P123 require the log to serve. In the second,
+images are taken at T, the members change, and the images start while cut off from the store and the new
+members; P12 requires them not to serve. Their disks and messages are the same in both. We wait 2 s for the
+store and then serve, unless a disk is empty or there is one voter. The second log's leaders exit once they
+read the marker. See `KnownIssueRemovedReplicasFormALogDuringAStoreOutage`. A marker that membership changes
+wait for was rejected, because P13 promises replacement without the store.
 
-**Test.** `consensus_membership_test.cc` has a test and `mutants.toml` a mutant for each of rules 1
-to 3, and `test_sole_log_replica_gets_no_peer` covers rule 4. `simulate membership` grows and
-shrinks the log, with a bound on lost disks that follows the voters. `spec/membership_history.pml`
-is new.
+**Test.** `consensus_membership_test.cc` has a test and `mutants.toml` a mutant for each rule.
+`CommitMarkerTest` and `test_old_machine_image_of_a_former_sole_replica_forms_no_log` cover the marker's
+storage. `simulate membership` grows and shrinks the log, with a bound on lost disks that follows the
+voters. `spec/membership_history.pml` is new, and `spec/recovery.pml` checks growth from one voter.
 
-**Cost.** A full restart waits for a log node in `cluster.toml` that was never added. With two of
-five replicas dead, both must be removed before one is added. A log of one replica grows only by
-backup and restore.
+**Cost.** A full restart waits for a log node that was written into `cluster.toml` by hand and never added:
+it looks like a member that the old logs do not know, and the marker may lag. A node whose `node add` failed
+does not block (`ConfiguredNodeThatNeverJoinedDoesNotBlockFullRestart`). With two of five replicas dead, both
+must be removed before one is added. The leader makes one small read and write of the store every 2 s. During
+an outage of the store, a full restart takes 2 s longer, and one with an empty disk or a sole replica waits.
 
 An independent model tester then found that `node replace` waited without a reason when two of five
 replicas were dead, because of rule 1. It now refuses and names the other dead replica.

@@ -16,11 +16,17 @@ Two attempts failed in the simulation. An exit at the first outranking stopped h
 of 400 seeds, and an exit at the second in 2 of 1,000. A late message of an ended process can
 outrank its successor if the clock has stepped back.
 
-**Open.** The ranks are not stored. If every other replica restarts while the newer process is cut
-off and the older one answers, both count until they hear of each other. A fix needs a stored
-format. See `DuplicateProcessTest.KnownIssue...`.
+The ranks were first kept only in memory, so both processes counted after every peer had restarted. They are
+now in the `term` file. A replica ignores polls until the ranks that it knows are durable, and writes a rejoin
+entry after them. Every recovery therefore leaves its rank on more disks than may be lost. An outranked
+process also counts as an empty disk, since it lacks what the other acknowledged.
 
-**Test.** `DuplicateProcessTest.SupersededProcessFormsNoSecondMajority`, and
+A tester's lead was confirmed: the earlier process always reached the limit first, so an empty duplicate
+ended the intact replica. A process that has yet to copy the log now has the lower limit.
+
+**Test.** `DuplicateProcessTest`, `RecoveryByPollWaitsUntilThePeersHaveStoredItsClaim`,
+`EmptyDuplicateExitsBeforeTheIntactProcess`, and
 `test_outdated_operator_directory_revokes_the_current_certificates` for the name.
 
-**Cost.** About 30 bytes per replica in each message between replicas.
+**Cost.** About 30 bytes per replica in each message between replicas, and one `fdatasync` on each replica
+for each start of any. A peer whose disk hangs now counts as silent for a restarted replica.

@@ -84,6 +84,14 @@ CHECKS = [
         ),
         ["POLL_SKIPS_CONFIGURED_NODES"],
     ),
+    # The same growth with outdated configuration files.
+    *remove_each_rule(
+        Check(
+            "recovery",
+            "GROWTH MARKER N=3 VOTERS=1 CHANGEABLE=2 TERMS=2 ENTRIES=4 CAMPAIGNS=1 RESTARTS=1",
+        ),
+        ["RECOVERY_IGNORES_MARKER", "GROWTH_IGNORES_MARKER"],
+    ),
     # Any sequence of additions and removals, with outdated configuration files.
     *remove_each_rule(
         Check("membership_history", "N=5 MAX_REPLICAS=5 VOTERS=3 MIN_VOTERS=3"),
@@ -119,6 +127,17 @@ GROWTH_BOUNDS = (
 LARGE_CHECKS = [
     Check("handoff", "POSITIONS=3 ATTEMPTS=3"),
     Check("membership_history", "N=6 MAX_REPLICAS=6 VOTERS=3 MIN_VOTERS=3"),
+    *remove_each_rule(
+        Check("recovery", "SEALED N=4 TERMS=3 ENTRIES=1 CAMPAIGNS=1 RESTARTS=2"),
+        ["HALF_KEEPS_TERM"],
+    ),
+    *remove_each_rule(
+        Check(
+            "recovery",
+            "SEALED N=4 CONFIGURED=3 CHANGEABLE=1 TERMS=3 ENTRIES=2 CAMPAIGNS=1 RESTARTS=1",
+        ),
+        ["REMOVAL_IGNORES_SEAL"],
+    ),
     Check("recovery", GROWTH_BOUNDS),
     Check("recovery", f"{GROWTH_BOUNDS} LAGGING=2", "WEAK_GROWTH_SKIPS_VOTER"),
     Check("recovery", "N=3 TERMS=3 ENTRIES=2 CAMPAIGNS=2 RESTARTS=3"),

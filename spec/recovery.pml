@@ -46,12 +46,40 @@
 #if defined(GROWTH) && !defined(CURRENT_FILES) && !defined(WEAK_GROWTH_SKIPS_VOTER)
 #define RULE_GROWTH
 #endif
+/* With MARKER, a leader may store any committed entry as the commit marker. Recovery needs that
+ * entry, and a sole voter promotes a learner only once the marker has reached its configuration. */
+#ifdef MARKER
+byte marker;
+#endif
+#if defined(MARKER) && !defined(WEAK_RECOVERY_IGNORES_MARKER)
+#define HOLDS_MARKED_ENTRY HAS(prefix[last[self]], marker)
+#else
+#define HOLDS_MARKED_ENTRY true
+#endif
+#if defined(MARKER) && !defined(WEAK_GROWTH_IGNORES_MARKER)
+#define IS_MARKER_CURRENT (COUNT(OWN_VOTERS) > 1 || HAS(prefix[marker], configuration_entry[last[self]]))
+#else
+#define IS_MARKER_CURRENT true
+#endif
 #ifdef GROWTH
 byte committed_voters = (1 << VOTERS) - 1;
 byte stored;  /* Replicas that acknowledged the newest configuration. A restart does not clear it. */
 #define TOLERATED_LOSSES ((COUNT(committed_voters) - 1) / 2)
 #else
 #define TOLERATED_LOSSES LOSSES
+#endif
+
+/* With SEALED, the configuration of entry 0 is sealed: the next one has the same voters. Two
+ * recovered voters of its four then end a recovery, once they have passed the terms that they knew.
+ * Polls of every member are left out, to bound the search. */
+#ifdef SEALED
+byte recovered_answers[5];
+byte fenced;  /* Recovering replicas that have raised their term for that purpose. */
+#endif
+#if defined(SEALED) && !defined(WEAK_REMOVAL_IGNORES_SEAL)
+#define MAY_CHANGE_VOTERS (configuration_entry[last[self]] != 0)
+#else
+#define MAY_CHANGE_VOTERS true
 #endif
 
 /* An optional bound: only the first RESTARTABLE replicas restart. */
@@ -204,7 +232,8 @@ inline append_configuration() {
 #endif
 
 #ifdef GROWTH
-#define MAY_ADMIT(i) (BIT(i) == OWN_VOTERS + 1 && (!HAS(members[last[self]], i) || MAY_PROMOTE))
+#define MAY_ADMIT(i) (BIT(i) == OWN_VOTERS + 1 && \
+                      (!HAS(members[last[self]], i) || (MAY_PROMOTE && IS_MARKER_CURRENT)))
 #else
 #define MAY_ADMIT(i) true
 #endif
@@ -219,7 +248,7 @@ inline admit_replica(peer) {
 
 inline remove_member(peer) {
   MAY_CHANGE && IS_CHANGEABLE(peer) && peer != self && HAS(members[last[self]], peer) &&
-      (!HAS(OWN_VOTERS, peer) || MAY_LOSE_VOTER) ->
+      MAY_CHANGE_VOTERS && (!HAS(OWN_VOTERS, peer) || MAY_LOSE_VOTER) ->
   append_configuration();
   OWN_VOTERS = OWN_VOTERS & ~BIT(peer);
   members[last[self]] = members[last[self]] & ~BIT(peer)
@@ -290,11 +319,44 @@ inline poll_peer(peer) {
   required[self] = (RANK(last[peer]) > required[self] -> RANK(last[peer]) : required[self])
 }
 
+#ifdef SEALED
+#define HAS_RECOVERED_HALF (configuration_entry[last[self]] == 0 && COUNT(recovered_answers[self]) >= 2)
+#define IS_HALF_COMPLETE (HAS(fenced, self) && HAS_RECOVERED_HALF)
+
+inline poll_recovered_peer(peer) {
+  peer < N && HAS(recovering, self) && !HAS(recovering, peer) &&
+      (!HAS(fenced, self) || term[peer] >= term[self]) ->
+  observe_term(term[peer]);
+  recovered_answers[self] = recovered_answers[self] | BIT(peer);
+  required[self] = (RANK(last[peer]) > required[self] -> RANK(last[peer]) : required[self])
+}
+
+inline receive_poll(peer) {
+  HAS(fenced, peer) && term[peer] > term[self] -> observe_term(term[peer])
+}
+
+inline raise_term() {
+  !HAS(fenced, self) && HAS_RECOVERED_HALF ->
+#ifndef WEAK_HALF_KEEPS_TERM
+  observe_term(term[self] + 1);
+#endif
+  fenced = fenced | BIT(self);
+  recovered_answers[self] = 0
+}
+
+#define FORGET_HALF recovered_answers[self] = 0; fenced = fenced & ~BIT(self);
+#else
+#define IS_HALF_COMPLETE false
+#define FORGET_HALF
+#endif
+
 /* Committing entry `e` also commits the rejoin entries before it. */
 inline end_recovery(e) {
   HAS(recovering, self) &&
       ((HAS(committed, e) && HAS(prefix[last[self]], e) && (prefix[e] & rejoin_entries[self])) ||
-       (HAS(members[last[self]], self) && IS_POLL_COMPLETE && RANK(last[self]) >= required[self])) ->
+       (HAS(members[last[self]], self) && (IS_POLL_COMPLETE || IS_HALF_COMPLETE) &&
+        RANK(last[self]) >= required[self] && HOLDS_MARKED_ENTRY)) ->
+  FORGET_HALF
   recovering = recovering & ~BIT(self);
   lost = lost & ~BIT(self);
 #ifndef WEAK_VOTE_IN_RECOVERY_TERM
@@ -323,6 +385,7 @@ inline copy_log(peer) {
 
 inline restart_replica() {
   restart_count++;
+  FORGET_HALF
   restarted = (self == restarted -> self + 1 : restarted);
   recovering = recovering | BIT(self);
   end_leadership();
@@ -384,7 +447,17 @@ end:
   :: ANY_OF_FIVE(accept_entry)
   :: ANY_OF_FIVE(commit_entry)
   :: ANY_OF_FIVE(grant_vote)
+#ifndef SEALED
   :: ANY_OF_FIVE(poll_peer)
+#else
+  :: ANY_OF_FIVE(poll_recovered_peer)
+  :: ANY_OF_FIVE(receive_poll)
+  :: d_step { raise_term() }
+  :: d_step { CHANGEABLE > 0 && MAY_CHANGE && configuration_entry[last[self]] == 0 -> append_configuration() }
+#endif
+#ifdef MARKER
+  :: d_step { HAS(leaders, self) && HAS(committed, last[self]) -> marker = last[self] }
+#endif
   :: ANY_OF_FIVE(copy_log)
   :: ANY_OF_FIVE(end_recovery)
   :: ANY_OF_FIVE(roll_back_disk)

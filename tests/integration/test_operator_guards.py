@@ -1,5 +1,6 @@
 """Operator commands stay safe with outdated files, concurrent runs and failed nodes."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -31,6 +32,10 @@ def add_node(cluster, name, role, config_path=None):
     options = [f"--role={role}", f"--address={address}", "--timeout=30"]
     config_path = config_path or cluster.config_path
     run_command(cluster.binary, "node", "add", name, *options, "--config", config_path)
+
+
+def read_manifest(cluster):
+    return json.loads(cluster.run_cli("status", "--json"))["manifest"]
 
 
 def wait_for_revocation(cluster, tls_directory, name):
@@ -81,6 +86,12 @@ def test_commands_work_after_a_rotation_that_replaced_only_the_key_file(cluster)
     assert "CERTIFICATE" not in key_path.read_text()
 
 
+def test_concurrent_rotations_leave_a_valid_identity(cluster):
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(cluster.run_cli, ["rotate-certificate"] * 4))
+    assert "admin" in cluster.run_cli("key", "list")
+
+
 def test_concurrent_additions_keep_every_node_and_the_last_gateway_stays(cluster):
     names = [f"builder-{index}" for index in range(1, 9)]
     addresses = [cluster.provision_node(name, "builder")[0] for name in names]
@@ -116,6 +127,21 @@ def test_concurrent_removals_leave_a_gateway(cluster):
     assert "gateway nodes run on 0 machines" in errors[0]
 
 
+def test_paused_removal_leaves_a_node_that_was_added_again(cluster):
+    command = [cluster.binary, "node", "remove", "gateway-1", "--config", cluster.config_path]
+    # A full pipe blocks the command at the message that follows the start of the drain.
+    read_end, write_end = os.pipe()
+    os.write(write_end, b" " * fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ))
+    with subprocess.Popen(command, stderr=write_end), os.fdopen(read_end) as output:
+        os.close(write_end)
+        wait_until(lambda: read_manifest(cluster).get("draining_nodes"), "the drain")
+        cluster.run_cli("node", "remove", "gateway-1")
+        add_node(cluster, "gateway-1", "gateway")
+        assert "has added node gateway-1 again" in output.read()
+    assert "gateway-1" in tomllib.loads(cluster.config_path.read_text())["nodes"]
+    assert len(read_manifest(cluster)["revoked_certificates"]) == 1
+
+
 def test_addition_keeps_the_file_mode_and_refuses_other_options_when_repeated(cluster):
     cluster.config_path.chmod(0o644)
     address, _ = cluster.provision_node("builder-1", "builder")
@@ -128,12 +154,27 @@ def test_addition_keeps_the_file_mode_and_refuses_other_options_when_repeated(cl
             cluster.run_cli(*arguments, option)
 
 
-def test_sole_log_replica_gets_no_peer(start_cluster):
+def test_old_machine_image_of_a_former_sole_replica_forms_no_log(start_cluster, tmp_path):
     cluster = start_cluster(cluster_type=ServedCluster, log=1)
-    expected_config = cluster.config_path.read_text()
-    with pytest.raises(RuntimeError, match="restore a backup"):
-        add_node(cluster, "log-1", "log")
-    assert cluster.config_path.read_text() == expected_config
+    old_config = cluster.config_path.read_text()
+    cluster.copy_disk("log-0", tmp_path / "image")
+    for name in ("log-1", "log-2"):
+        join_node(cluster, name, "log", "add", name, "--role=log")
+    position = cluster.gateway.delete_images([1])
+    cluster.kill_nodes("log-0", "log-1", "log-2")
+    directory = cluster.nodes["log-0"].data_directory
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "image", directory)
+    new_config = cluster.config_path.read_text()
+    cluster.config_path.write_text(old_config)
+    cluster.start_nodes("log-0")
+    with pytest.raises(RuntimeError, match="recovery waits for log-1, log-2"):
+        cluster.run_cli("status")
+
+    cluster.config_path.write_text(new_config)
+    cluster.start_nodes("log-1", "log-2")
+    cluster.wait_until_ready()
+    assert cluster.gateway.delete_images([2]) > position
 
 
 def test_replacement_beside_another_dead_replica_is_refused(start_cluster):

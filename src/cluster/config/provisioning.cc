@@ -142,14 +142,6 @@ Status write_identity(const ClusterConfig& cluster, const std::string& name,
   return replace_file(key_path, identity->private_key_pem);
 }
 
-// Waits for an exclusive lock on tls/. The file cannot hold it, because each change replaces that.
-Result<File> lock_config(const Path& config_path) {
-  const Path lock_path = config_path.parent_path() / "tls";
-  ASSIGN_OR_RETURN(File file, File::open(lock_path, O_RDONLY | O_DIRECTORY));
-  if (::flock(file.get_descriptor(), LOCK_EX) == 0) return file;
-  return make_file_error(errno, "flock", lock_path);
-}
-
 // Issues certificates to the nodes that `previous` lacks, then writes the configuration file.
 Status write_config(const ClusterConfig& cluster, const ClusterConfig& previous,
                     const toml::table& document, const Path& config_path) {
@@ -235,6 +227,14 @@ Status issue_operator_certificate(const ClusterConfig& cluster) {
   ASSIGN_OR_RETURN(const rpc::Identity authority, cluster.read_identity("ca"));
   const std::string name(kOperatorName);
   return write_identity(cluster, name, rpc::issue_certificate(authority, name, {}, kOperatorName));
+}
+
+// The file cannot hold the lock, because each change replaces that.
+Result<File> lock_config(const Path& config_path) {
+  const Path lock_path = config_path.parent_path() / "tls";
+  ASSIGN_OR_RETURN(File file, File::open(lock_path, O_RDONLY | O_DIRECTORY));
+  if (::flock(file.get_descriptor(), LOCK_EX) == 0) return file;
+  return make_file_error(errno, "flock", lock_path);
 }
 
 Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change) {

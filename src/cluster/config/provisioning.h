@@ -46,6 +46,9 @@ Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& 
 // Overwrites tls/admin.crt and tls/admin.key with a new identity. Requires tls/ca.key.
 Status issue_operator_certificate(const ClusterConfig& cluster);
 
+// Waits for an exclusive lock on tls/, which change_cluster_config takes too.
+Result<File> lock_config(const Path& config_path);
+
 // Adding a node requires tls/ca.key.
 Result<ClusterConfig> change_cluster_config(const Path& config_path, const ConfigChange& change);
 

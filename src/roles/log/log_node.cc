@@ -13,6 +13,7 @@
 #include "io/rpc/wait_for_result.h"
 #include "roles/log/access_guard.h"
 #include "roles/log/archiver.h"
+#include "roles/log/commit_marker.h"
 #include "roles/log/initialization.h"
 #include "roles/log/leader_service.h"
 #include "roles/log/read_service.h"
@@ -31,6 +32,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   options.name = context.node.name;
   options.feature_level = manifest::kFeatureLevel;
   options.min_peer_feature_level = kPreviousFeatureLevel;
+  options.sealing_feature_level = manifest::kSealedConfigurationLevel;
   options.address = context.node.address;
   for (const config::NodeConfig& node : context.cluster.nodes) {
     if (node.role == config::Role::kLog) options.configured_addresses[node.name] = node.address;
@@ -51,6 +53,7 @@ Result<replica::ReplicaOptions> make_replica_options(const config::NodeContext& 
   options.segment_bytes = 4 * (settings.log_chunk_kb << 10);
   options.snapshot_interval_bytes = 4 * options.segment_bytes;
   options.low_disk_bytes = settings.log_min_free_mb << 20;
+  options.consensus.uses_commit_marker = true;
   options.consensus.voter_timeout_ms = static_cast<TimeMs>(
       1000 * std::clamp<std::uint64_t>(settings.log_voter_timeout_s, 1, UINT32_MAX));
   return options;
@@ -63,6 +66,7 @@ class RunningLogNode final : public LogNode {
   ~RunningLogNode() override {
     heartbeat_reporter_.reset();
     maintenance_thread_ = {};
+    marker_thread_ = {};
     rule_thread_ = {};
     server_.reset();
     fan_out_loop_.stop();
@@ -84,6 +88,7 @@ class RunningLogNode final : public LogNode {
     read_service_.emplace(*server_, *replica_, state_machine_, tail_cache_, reader);
     server_->add_interceptor(log_methods::kDescribe, [this](const auto&, const auto& request) {
       if (request.is_waiting()) replica_->report_waiting_client();
+      if (request.is_leader_unreachable()) replica_->report_unreachable_leader();
       return Status();
     });
     access_guard_.emplace(*server_, context_, state_machine_);
@@ -94,6 +99,8 @@ class RunningLogNode final : public LogNode {
     });
     maintenance_thread_ =
         std::jthread([this](const std::stop_token& token) { run_maintenance(token); });
+    marker_thread_ =
+        std::jthread([this](const std::stop_token& token) { update_commit_marker(token); });
     heartbeat_reporter_.emplace(client_, context_, [this](auto& status) { fill_status(status); });
     return {};
   }
@@ -171,6 +178,19 @@ class RunningLogNode final : public LogNode {
     }
   }
 
+  void update_commit_marker(const std::stop_token& stop_token) {
+    // A former leader writes nothing that would clear the error of its last write.
+    CommitMarkerUpdater updater(context_.store->make_unreported_handle(), *replica_);
+    for (Deadline next_warning_time;
+         sleep_unless_stopped(stop_token, CommitMarkerUpdater::kStepInterval);) {
+      const bool is_open = state_machine_.get_summary().is_open;
+      const Status status = updater.run_step(Clock::now(), is_open);
+      if (status.ok() || !is_open || Clock::now() < next_warning_time) continue;
+      next_warning_time = make_deadline(30s);
+      spdlog::warn("cannot access the commit marker: {}", get_message(status));
+    }
+  }
+
   void fill_status(pb::NodeStatus& node) const {
     const replica::ReplicaStatus status = replica_->get_status();
     const StateSummary summary = state_machine_.get_summary();
@@ -212,6 +232,7 @@ class RunningLogNode final : public LogNode {
   std::optional<Archiver> archiver_;
   std::jthread rule_thread_;
   std::jthread maintenance_thread_;
+  std::jthread marker_thread_;
   log_client::LogClient client_{context_};
   std::optional<log_client::HeartbeatReporter> heartbeat_reporter_;
 };

@@ -53,6 +53,7 @@ Status rotate_operator_certificate(const Path& config_path) {
   constexpr auto kLogTimeout = std::chrono::seconds(30);
   ASSIGN_OR_RETURN(const config::ClusterConfig cluster, config::load_cluster_config(config_path));
   const Path path = cluster.get_certificate_path(std::string(config::kOperatorName));
+  ASSIGN_OR_RETURN(const File lock, config::lock_config(config_path));
   // The copies outlive an interrupted call, whose successor would otherwise not know the serials.
   const Path previous_directory = Path(path) += ".previous";
   ASSIGN_OR_RETURN(const rpc::Identity identity, cluster.read_identity(config::kOperatorName));
