@@ -12,3 +12,6 @@ always accepts.
 **Tests.** `test_sets_are_sent_in_the_same_order_by_every_process`, `test_long_rule_lists_end_a_batch`.
 
 **Cost.** A call with long lists takes more batches, each of which is atomic.
+
+A later model tester showed that a set of `VisibilityChange` objects was not sorted. It is now.
+Test: `test_sets_are_sent_in_the_same_order_by_every_process`.

@@ -18,3 +18,6 @@ raises `UnavailableError`.
 **Cost.** A job with its own key must pass a list if it may have no items.
 
 **First attempt.** It missed iterators inside a `VisibilityChange` or `Rules`, which now copy them.
+
+A later model tester showed that a progress bar around a generator was not taken for an iterator. The client now
+treats every iterable but containers and arrays as one. Test: `test_repetition_with_an_exhausted_iterator_is_refused`.

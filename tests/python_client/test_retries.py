@@ -141,18 +141,30 @@ def test_write_is_rejected_only_if_no_attempt_can_apply(start_server, first_repl
         Client(start_server(first_reply, 409).url, "key").delete_images([1])
 
 
-def test_repetition_with_an_exhausted_iterator_is_refused(start_server):
+class IteratorWrapper:
+    """Like a progress bar, it is no Iterator, but yields its items only once."""
+
+    def __init__(self, items):
+        self.iterator = iter(items)
+
+    def __iter__(self):
+        return self.iterator
+
+
+@pytest.mark.parametrize("wrap_items", [iter, IteratorWrapper])
+def test_repetition_with_an_exhausted_iterator_is_refused(start_server, wrap_items):
     client = Client(start_server(503).url, "key", retry_timeout_s=0)
-    product_ids = iter([1, 2])
+    product_ids = wrap_items([1, 2])
     with pytest.raises(UnavailableError) as raised:
         client.delist_products(product_ids)
     with pytest.raises(ValueError, match="exhausted"):
         client.delist_products(product_ids, idempotency_key=raised.value.idempotency_key)
 
 
-def test_repeated_change_sends_the_items_of_its_iterator_again(start_server):
+@pytest.mark.parametrize("wrap_items", [iter, IteratorWrapper])
+def test_repeated_change_sends_the_items_of_its_iterator_again(start_server, wrap_items):
     server = start_server()
-    change = VisibilityChange(1, block_buyers=iter([7]))
+    change = VisibilityChange(1, block_buyers=wrap_items([7]))
     for _ in range(2):
         Client(server.url, "key").change_visibility([change])
     assert [body["changes"][0]["block_buyers"] for _, body in server.requests] == [["7"], ["7"]]
@@ -166,6 +178,8 @@ def test_sets_are_sent_in_the_same_order_by_every_process(start_server):
     assert server.requests[0][1] == {"product_ids": sorted(ids), "versions": sorted(ids)}
     change = server.requests[1][1]["changes"][0]
     assert change["block_buyers"] == change["exclude_regions"] == sorted(ids)
+    client.change_visibility({VisibilityChange(value, "suspended") for value in ids})
+    assert [change["merchant_id"] for change in server.requests[2][1]["changes"]] == sorted(ids)
 
 
 @pytest.mark.parametrize(

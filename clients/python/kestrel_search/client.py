@@ -33,6 +33,7 @@ from kestrel_search.models import (
     SearchResult,
     VisibilityChange,
     WriteResult,
+    is_single_pass,
 )
 from kestrel_search.transport import Transport
 
@@ -233,6 +234,8 @@ class Client:
         items = [encode_visibility_change(change) for change in changes]
         _check_iterator(changes, items, idempotency_key)
         _check_change_versions(items)
+        if isinstance(changes, set | frozenset):  # Its order differs in another process.
+            items.sort(key=repr)
         return self._write_batches("/v1/merchants/visibility", "changes", items, idempotency_key)
 
     def replace_rules(
@@ -344,7 +347,7 @@ class Client:
 
 def _check_iterator(source: Iterable[Any], items: list[Any], idempotency_key: str | None) -> None:
     """Without this, repeating a failed call would send nothing and report success."""
-    if idempotency_key and not items and isinstance(source, Iterator):
+    if idempotency_key and not items and is_single_pass(source):
         raise ValueError(
             f"the iterator has no items, perhaps because an earlier call with "
             f"{idempotency_key=} exhausted it; pass a list"

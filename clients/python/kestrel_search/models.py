@@ -1,6 +1,6 @@
 """Typed requests and replies. Field names and meanings are those of the HTTP API."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Mapping, MappingView, Sequence, Set
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Literal, Self, SupportsIndex
@@ -28,11 +28,17 @@ class Buyer:
     region: str | None = None
 
 
+def is_single_pass(value: object) -> bool:
+    """Whether iterating may exhaust `value`. Wrappers of generators can pass for a Collection."""
+    is_container = isinstance(value, Sequence | Set | Mapping | MappingView)
+    return isinstance(value, Iterable) and not is_container and not hasattr(value, "__array__")
+
+
 class _RuleLists:
     def __post_init__(self) -> None:
         """Copy iterators, which would be empty when a failed write is repeated."""
         for name, value in vars(self).items():
-            if isinstance(value, Iterator):
+            if is_single_pass(value):
                 object.__setattr__(self, name, tuple(value))
 
 
