@@ -8,6 +8,11 @@ stops after 100,000 values. Any body of 2 MiB or more also pauses its key's clas
 parse, so that a series of them leaves the loop half of its time. One such parse still delays the loop's other
 requests by its own duration. Test: `JsonReaderTest`; the pause has none.
 
+**Long subnormal numbers** made one such parse take 4 s, as a later model tester showed: simdjson converts a number of
+over 19 digits by repeated decimal shifts. The reader now first replaces those that have an exponent with the shortest form
+of the same double. Another key's slowest search then took 0.55 s on a loaded machine. Cost: two `memchr` passes over each
+body. Test: `JsonReaderTest.TimeForLongNumbersDoesNotGrowWithTheirExponent`.
+
 **Chosen product IDs** shared one hash bucket, so four delistings stalled every hot node for 14 s. The
 tables of image, product, merchant and category IDs, and of vectors, now use a random seed per process.
 Snapshots keep the unseeded form, and are rehashed when they are written and loaded. A snapshot of the golden

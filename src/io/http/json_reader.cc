@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/bytes.h"
+#include "io/http/long_numbers.h"
 
 namespace kestrel::http {
 namespace {
@@ -260,15 +261,17 @@ JsonReader::JsonReader() {
 
 Status JsonReader::read_document(const std::string& text, JsonVisitor visit) {
   if (text.empty()) return read_document("{}", visit);
-  const std::size_t offset = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  const bool needs_copy = text.capacity() - text.size() < simdjson::SIMDJSON_PADDING;
+  const std::optional<std::string> shortened = shorten_long_numbers(text);
+  const std::string& json = shortened ? *shortened : text;
+  const std::size_t offset = json.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  const bool needs_copy = json.capacity() - json.size() < simdjson::SIMDJSON_PADDING;
   dom::element root;
   Status status;
   const auto error =
-      parser_.parse(text.data() + offset, text.size() - offset, needs_copy).get(root);
+      parser_.parse(json.data() + offset, json.size() - offset, needs_copy).get(root);
   if (!error) visit(JsonValue(root, status));
   if (text.size() > kMaxReusedDocumentBytes) *this = JsonReader();
-  return error ? describe_parse_error(text.substr(offset), error) : status;
+  return error ? describe_parse_error(json.substr(offset), error) : status;
 }
 
 }  // namespace kestrel::http

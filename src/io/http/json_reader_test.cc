@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/thread_cpu_time.h"
+
 namespace kestrel::http {
 namespace {
 
@@ -20,6 +22,38 @@ TEST(JsonReaderTest, SearchForAnInvalidTokenIsBounded) {
   std::string text = R"({"a": [)";
   for (int index = 0; index < 200'000; ++index) text += "1,";
   EXPECT_THAT(get_parse_error(text + "NaN]}"), testing::StartsWith("body: invalid JSON"));
+}
+
+TEST(JsonReaderTest, TimeForLongNumbersDoesNotGrowWithTheirExponent) {
+  const auto measure_parse = [](const std::string& exponent) {
+    std::string text = "[";
+    for (int index = 0; index < 20'000; ++index)
+      text += "7.47032822920623272088284e" + exponent + ",";
+    const auto start_time = read_thread_cpu_time();
+    EXPECT_EQ(get_parse_error(text + "0]"), "");
+    return read_thread_cpu_time() - start_time;
+  };
+  EXPECT_LT(measure_parse("-320"), 5 * measure_parse("-001"));
+}
+
+TEST(JsonReaderTest, LongNumbersKeepTheirValuesAndErrors) {
+  const std::string digits = "2.4703282292062327208828439643412";
+  for (const std::string& number :
+       {digits + "e-324", "-" + digits + "E+300", digits + "e-999", digits + "e0"}) {
+    const auto visit = [&](const JsonValue& value) {
+      value.read_object(
+          {{"a", kRequired, [&](auto& text) { EXPECT_EQ(text.read_string(), "\" " + number); }},
+           {"b", kRequired, [&](auto& item) {
+              EXPECT_EQ(item.read_number(-1e308, 1e308), std::strtod(number.c_str(), nullptr));
+            }}});
+    };
+    const std::string text = fmt::format(R"({{"a": "\" {0}", "b": {0}}})", number);
+    EXPECT_TRUE(JsonReader().read_document(text, visit).ok()) << number;
+  }
+  for (const std::string& number :
+       {"0" + digits + "e1", "+" + digits + "e1", digits + "e", digits + "e1.5", digits + "e999"}) {
+    EXPECT_THAT(get_parse_error("[" + number + "]"), testing::HasSubstr("invalid JSON")) << number;
+  }
 }
 
 TEST(JsonReaderTest, TimeHasTheFieldsOfRfc3339) {
