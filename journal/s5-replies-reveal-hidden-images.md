@@ -9,6 +9,7 @@ by `image_id` got 404 for a hidden image and 503 for an unknown one.
 
 **Fix.** Keys without the `read` scope get 0 for every count. That includes partitions, nodes and attempts,
 because hidden rows widen a route. A lookup discards a hidden image and continues as for an unknown one.
+A second model tester showed that the 503 named another tier for a hidden image, so its message is now constant.
 The duration of a search still depends on all stored images.
 
 **Tests.** `test_search_key_cannot_tell_a_hidden_image_from_an_unknown_one`,

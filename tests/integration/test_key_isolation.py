@@ -95,3 +95,10 @@ def test_search_key_cannot_tell_a_hidden_image_from_an_unknown_one(cluster):
     for image_id in (20, 21):
         body = {"image_id": image_id, "buyer": DEFAULT_BUYER, "min_log_position": position}
         assert shop.send_request("POST", "/v1/search", body).error == (503, "incomplete_coverage")
+
+    cluster.pause_nodes(*cluster.get_node_names("hot"))
+    for image_id in (20, 21):
+        response = shop.send_request("POST", "/v1/search", body | {"image_id": image_id})
+        assert response.body["error"]["message"] == (
+            "image_id: the image was not found, and a partition did not answer"
+        )

@@ -21,8 +21,11 @@ void search_by_vector(const Call& call, SearchRequest& request) {
 // A hidden image gets the same response as an unknown one.
 void search_by_found_image(const Call& call, SearchRequest& request,
                            const query::ReadResult& lookup) {
-  if (lookup.images.empty() && lookup.coverage.is_partial())
-    return call.send_coverage_error(lookup.coverage);
+  if (lookup.images.empty() && lookup.coverage.is_partial()) {
+    // Which ranges are not covered depends on where a hidden image is stored.
+    return call.send_error(503, "incomplete_coverage",
+                           "image_id: the image was not found, and a partition did not answer");
+  }
   pb::SearchOperation& search = *request.spec.request.mutable_search();
   Result<bool> is_visible = false;
   if (lookup.vector && !lookup.images[0].is_delisted) {
