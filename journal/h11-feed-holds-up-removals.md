@@ -19,5 +19,5 @@ precedence as the error's cause.
 
 **A faulty gateway beside a full hot tier.** An independent model tester found that its 503 replaced the other's 429 as
 the cause, so the feed saw an outage, and that a paused one cost each refused upload 10 s. A 429 now stays the
-cause, and a write that got one skips gateways that timed out within a minute. Tests:
+cause, and a write that got one skips gateways that timed out or sent a 5xx within a minute. Tests:
 `test_cause_is_a_reply_if_any_gateway_sent_one`, `test_throttled_writes_wait_only_once_for_a_stalled_gateway`.

@@ -85,8 +85,9 @@ def test_error_exposes_retry_after(start_server, statuses, expected_s):
     assert raised.value.retry_after_s == expected_s
 
 
-def test_throttled_writes_wait_only_once_for_a_stalled_gateway(start_server):
-    stalled, throttling = start_server(*[STALL] * 3), start_server(*[429] * 3)
+@pytest.mark.parametrize("failure", [STALL, 503])
+def test_throttled_writes_wait_only_once_for_a_stalled_gateway(start_server, failure):
+    stalled, throttling = start_server(*[failure] * 3), start_server(*[429] * 3)
     client = Client([stalled.url, throttling.url], "key", attempt_timeout_s=1, retry_timeout_s=0)
     for _ in range(3):
         with pytest.raises(UnavailableError):

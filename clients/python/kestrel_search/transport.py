@@ -17,8 +17,8 @@ INSUFFICIENT_STORAGE = 507
 CONNECTIONS_PER_GATEWAY = 32
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
-# For this long, a write that got 429 does not wait again for a gateway that has timed out.
-UNRESPONSIVE_DURATION_S = 60.0
+# For this long, a write that got 429 does not wait for a gateway that timed out or sent a 5xx.
+FAULTY_DURATION_S = 60.0
 
 
 class Transport:
@@ -31,7 +31,7 @@ class Transport:
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
         self._urls = [url.rstrip("/") for url in urls]
         self._current_index = random.randrange(len(urls))
-        self._unresponsive_until = [0.0] * len(urls)
+        self._faulty_until = [0.0] * len(urls)
         self._headers = {
             "Authorization": f"Bearer {api_key.strip()}",
             "Content-Type": "application/json",
@@ -56,10 +56,10 @@ class Transport:
         return pool
 
     def _list_gateways(self) -> list[tuple[bool, int]]:
-        """Return (is_unresponsive, index) of each gateway, in the order of the attempts."""
+        """Return (is_faulty, index) of each gateway, in the order of the attempts."""
         now, first_index, count = time.monotonic(), self._current_index, len(self._urls)
         indexes = [(first_index + offset) % count for offset in range(count)]
-        gateways = [(now < self._unresponsive_until[index], index) for index in indexes]
+        gateways = [(now < self._faulty_until[index], index) for index in indexes]
         return sorted(gateways, key=lambda gateway: gateway[0])
 
     def send_request(
@@ -81,8 +81,8 @@ class Transport:
             delay_s = random.uniform(backoff_s / 2, backoff_s)
             retry_delays_s = []
             last_error: Exception | None = None
-            for is_unresponsive, index in self._list_gateways():
-                if is_unresponsive and idempotency_key and _is_throttled(last_error):
+            for is_faulty, index in self._list_gateways():
+                if is_faulty and idempotency_key and _is_throttled(last_error):
                     break
                 url = self._urls[index] + path
                 start_time = time.monotonic()
@@ -95,7 +95,7 @@ class Transport:
                     last_error = last_error if isinstance(last_error, ApiError) else error
                     may_be_saved |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
                     if time.monotonic() - start_time >= attempt_timeout_s:
-                        self._unresponsive_until[index] = time.monotonic() + UNRESPONSIVE_DURATION_S
+                        self._faulty_until[index] = time.monotonic() + FAULTY_DURATION_S
                     continue
                 if response.status < 300:
                     try:
@@ -103,7 +103,7 @@ class Transport:
                     except ValueError as error:  # A proxy truncated the reply.
                         last_error, may_be_saved = error, True
                         continue
-                    self._current_index = index
+                    self._current_index, self._faulty_until[index] = index, 0
                     return reply
                 refusal = _parse_error(response)
                 may_be_saved |= response.status >= 500 and response.status != INSUFFICIENT_STORAGE
@@ -116,6 +116,8 @@ class Transport:
                 if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
                     refusal.retry_after_s = int(retry_after)
                     retry_delays_s.append(int(retry_after))
+                if response.status >= 500:
+                    self._faulty_until[index] = time.monotonic() + FAULTY_DURATION_S
                 # A 429 shows that the cluster runs, whatever another gateway lacks.
                 last_error = last_error if _is_throttled(last_error) else refusal
             delay_s = max([delay_s, *retry_delays_s])
