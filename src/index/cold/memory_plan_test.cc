@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "index/common/row_costs.h"
 #include "support/cold_segment_fixture.h"
 
@@ -8,18 +6,22 @@ namespace {
 
 using MemoryPlanTest = ColdSegmentFixture;
 
-TEST_F(MemoryPlanTest, KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow) {
+TEST_F(MemoryPlanTest, MerchantsAndCategoriesCostAtMostTheirPlannedSize) {
   std::vector<ImageRow> rows = make_rows(100'000);
-  for (ImageRow& row : rows) {
-    row.product_id = row.merchant_id = mix_bits(row.image_id);
-    row.category_id = row.image_id;
+  for (const index::KeyCounts keys : {index::KeyCounts{100'000, 65'536}, {5000, 20'000}}) {
+    for (ImageRow& row : rows) {
+      row.product_id = mix_bits(row.image_id);
+      row.merchant_id = mix_bits(row.image_id % keys.merchant_count);
+      row.category_id = row.image_id % keys.category_count;
+    }
+    const index::IndexUsage usage = add_segment(rows).get_usage();
+    const double key_bytes = index::compute_key_bytes_per_row(Tier::kCold, keys, rows.size());
+    const double max_bytes = index::kResidentBytesPerRow[Tier::kCold] + key_bytes;
+    EXPECT_LE(max_bytes, index::kMaxResidentBytesPerRow[Tier::kCold]);
+    EXPECT_LE(usage.memory_bytes, rows.size() * max_bytes);
+    EXPECT_LE(usage.disk_bytes, rows.size() * (index::kColdDiskBytesPerRow + key_bytes));
+    EXPECT_LE(usage.disk_bytes, rows.size() * index::kMaxColdDiskBytesPerRow);
   }
-  const index::IndexUsage usage = add_segment(rows).get_usage();
-  EXPECT_LE(usage.memory_bytes / rows.size(), index::kMaxResidentBytesPerRow[Tier::kCold]);
-  EXPECT_LE(usage.disk_bytes / rows.size(), index::kMaxColdDiskBytesPerRow);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(usage.memory_bytes / rows.size(), index::kResidentBytesPerRow[Tier::kCold]),
-      "kResidentBytesPerRow");
 }
 
 }  // namespace

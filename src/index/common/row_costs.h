@@ -1,5 +1,5 @@
 // Upper bounds on the memory and disk space of one row, for capacity planning and admission. They
-// are reached when no two rows belong to the same product, and assume many rows per merchant.
+// are reached when no two rows belong to the same product, and exclude compute_key_bytes_per_row.
 #pragma once
 
 #include <algorithm>
@@ -23,6 +23,21 @@ inline constexpr std::uint64_t kColdDiskBytesPerRow = 240;
 // share one.
 inline constexpr PerTier<std::uint64_t> kMaxResidentBytesPerRow = {440, 70};
 inline constexpr std::uint64_t kMaxColdDiskBytesPerRow = 280;
+
+// Upper bounds on the distinct values among some rows.
+struct KeyCounts {
+  std::uint64_t merchant_count = 0;
+  std::uint64_t category_count = 0;
+};
+
+// The memory of the merchants and categories of an index of `row_count` rows, per row.
+inline double compute_key_bytes_per_row(Tier tier, KeyCounts keys, std::uint64_t row_count) {
+  constexpr PerTier<double> kBytesPerMerchant = {110, 28};
+  constexpr PerTier<double> kBytesPerCategory = {94, 9};
+  return (kBytesPerMerchant[tier] * std::min(keys.merchant_count, row_count) +
+          kBytesPerCategory[tier] * std::min(keys.category_count, row_count)) /
+         std::max<std::uint64_t>(row_count, 1);
+}
 
 // What a builder's tasks may use together. The rest is for its code, the manifest, the change cache
 // and log buffers.

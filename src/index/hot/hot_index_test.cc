@@ -170,6 +170,14 @@ TEST_F(HotIndexTest, MemoryIsWithinBounds) {
     row.category_id = row.image_id % 100;
   }
   EXPECT_LE(measure_bytes_per_row(), index::kResidentBytesPerRow[Tier::kHot]);
+  for (ImageRow& row : data_.rows) {
+    row.merchant_id = row.image_id;
+    row.category_id = row.position;
+  }
+  create_index(kRowCount - 1000);
+  EXPECT_LE(index_->get_usage().memory_bytes / kRowCount,
+            index::kResidentBytesPerRow[Tier::kHot] +
+                index::compute_key_bytes_per_row(Tier::kHot, {kRowCount, kRowCount}, kRowCount));
 }
 
 TEST_F(HotIndexTest, ReadersFindEveryAppendedRowDuringLinking) {

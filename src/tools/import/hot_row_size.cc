@@ -15,8 +15,10 @@ namespace {
 constexpr std::uint64_t kMaxBytesPerRow = index::kResidentBytesPerRow[Tier::kHot];
 // With fewer rows, the fixed costs of an index dominate.
 constexpr std::size_t kMinRowCount = 10'000;
-// A partition has far more rows per merchant than the sample.
+// A partition has other numbers of rows per merchant and category than the sample, so the admission
+// adds their cost.
 constexpr MerchantId kMerchantCount = 256;
+constexpr CategoryId kCategoryMask = 0xAAAA;  // Leaves 256 values, and about their bit width.
 
 }  // namespace
 
@@ -30,6 +32,7 @@ Result<std::uint32_t> measure_hot_bytes_per_row(std::vector<ImageRow> product_sa
   for (ImageRow& row : product_sample) {
     row.position = ++position;
     row.merchant_id = 1 + mix_bits(row.merchant_id) % kMerchantCount;
+    row.category_id &= kCategoryMask;
   }
   const int descriptor = ::memfd_create("kestrel-import", MFD_CLOEXEC);
   if (descriptor < 0) return make_file_error(errno, "memfd_create", "kestrel-import");

@@ -1,5 +1,7 @@
 #include "tools/import/import_plan.h"
 
+#include <bitset>
+#include <cmath>
 #include <map>
 
 #include "base/secrets.h"
@@ -113,22 +115,33 @@ pb::TierLayout make_staged_layout(pb::RoutingNode root, pb::Manifest& manifest) 
   return layout;
 }
 
-// Measures the plan's hot_bytes_per_row if the limits depend on it.
+// Each category of the sample stands for as many as each of its rows does.
+index::KeyCounts estimate_key_counts(const InputScan& scan, std::span<const ImageRow> sample) {
+  std::bitset<std::numeric_limits<CategoryId>::max() + 1> categories;
+  for (const ImageRow& row : sample) categories.set(row.category_id);
+  return {scan.merchant_ids.size(),
+          std::min(categories.count() * scan.get_row_count() / sample.size(), categories.size())};
+}
+
+// Measures the size of a hot row if the limits depend on it. Sets the plan's hot_bytes_per_row.
 Result<planner::ImportLimits> compute_limits(const ImportContext& context, const InputScan& scan,
-                                             const DistinctRows& rows, const pb::Manifest& manifest,
-                                             pb::ImportPlan& plan) {
+                                             const DistinctRows& rows, index::KeyCounts key_counts,
+                                             const pb::Manifest& manifest, pb::ImportPlan& plan) {
   const std::uint64_t hot_row_count = rows.row_count - rows.aged_row_count;
-  const planner::ImportLimits limits = planner::compute_import_limits(
-      manifest, rows.row_count, hot_row_count, index::kResidentBytesPerRow[Tier::kHot]);
-  if (hot_row_count <= limits.max_hot_row_count &&
-      limits.count_partitions(Tier::kHot, hot_row_count) <= 1) {
-    return limits;
+  const planner::ImportKeys keys{
+      key_counts, {context.options.hot_partition_count, context.options.cold_partition_count}};
+  planner::ImportLimits limits = planner::compute_import_limits(
+      manifest, rows.row_count, hot_row_count, index::kResidentBytesPerRow[Tier::kHot], keys);
+  if (hot_row_count > limits.max_hot_row_count ||
+      limits.count_partitions(Tier::kHot, hot_row_count) > 1) {
+    ASSIGN_OR_RETURN(std::vector<ImageRow> sample, read_product_sample(context, scan));
+    ASSIGN_OR_RETURN(const std::uint32_t byte_count,
+                     measure_hot_bytes_per_row(std::move(sample), context.options.thread_count));
+    limits =
+        planner::compute_import_limits(manifest, rows.row_count, hot_row_count, byte_count, keys);
   }
-  ASSIGN_OR_RETURN(std::vector<ImageRow> sample, read_product_sample(context, scan));
-  ASSIGN_OR_RETURN(const std::uint32_t byte_count,
-                   measure_hot_bytes_per_row(std::move(sample), context.options.thread_count));
-  plan.set_hot_bytes_per_row(byte_count);
-  return planner::compute_import_limits(manifest, rows.row_count, hot_row_count, byte_count);
+  plan.set_hot_bytes_per_row(std::lround(limits.bytes_per_row[Tier::kHot]));
+  return limits;
 }
 
 // Sets the plan's tiers and the roots. The newest `hot_count` imported rows are hot.
@@ -139,8 +152,8 @@ Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampl
   pb::ImportPlan& plan = prepared.plan;
   const std::uint64_t cold_count = rows.row_count - hot_count;
   plan.set_cold_row_count(cold_count);
-  RETURN_IF_ERROR(
-      planner::check_cold_capacity(cluster.manifest, cold_count + plan.cold_upload_count()));
+  RETURN_IF_ERROR(planner::check_cold_capacity(
+      cluster.manifest, cold_count + plan.cold_upload_count(), limits.bytes_per_row[Tier::kCold]));
   TimeKey last_cold_key{std::numeric_limits<TimeMs>::min(), 0, 0};
   if (cold_count > 0) {
     ASSIGN_OR_RETURN(last_cold_key, find_key_by_rank(context, rows, cold_count - 1));
@@ -232,9 +245,10 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
     plan.mutable_overlap()->set_first_upload_time_ms(uploads.first_hot_time_ms);
     plan.mutable_overlap()->set_last_imported_time_ms(prepared.last_time_ms);
   }
-  ASSIGN_OR_RETURN(const planner::ImportLimits limits,
-                   compute_limits(context, scan, rows, cluster.manifest, plan));
   ASSIGN_OR_RETURN(const std::vector<ImageRow> sample, read_sample(context, scan));
+  ASSIGN_OR_RETURN(const planner::ImportLimits limits,
+                   compute_limits(context, scan, rows, estimate_key_counts(scan, sample),
+                                  cluster.manifest, plan));
   const LogPosition last_position = cluster.manifest.reserved_position_count();
   std::uint64_t hot_count = std::min(
       {rows.row_count - rows.aged_row_count,
