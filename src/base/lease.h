@@ -3,12 +3,15 @@
 #include <memory>
 #include <vector>
 
+#include "base/buffer_memory.h"
+
 namespace kestrel {
 
 // Exclusive use of a default-constructed T from the calling thread's pool, for buffers that are too
 // expensive to allocate per search. Unlike a thread_local, it may be held while a fiber yields. The
 // object keeps the contents of its last use. The most recently returned one is leased first, so it
-// is likely in the CPU's caches. A pool grows to the thread's largest number of concurrent leases.
+// is likely in the CPU's caches. All pools together keep at most a quarter of the limit of
+// buffer_memory.h.
 template <typename T>
 class Lease {
  public:
@@ -18,7 +21,10 @@ class Lease {
     object_ = std::move(pool.back());
     pool.pop_back();
   }
-  ~Lease() { get_pool().push_back(std::move(object_)); }
+  ~Lease() {
+    if (get_buffer_bytes() <= get_buffer_limit_bytes() / 4)
+      get_pool().push_back(std::move(object_));
+  }
   Lease(const Lease&) = delete;
   Lease& operator=(const Lease&) = delete;
 

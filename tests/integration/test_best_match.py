@@ -16,7 +16,8 @@ def test_small_limit_returns_a_prefix_of_the_default_answer(cluster):
     queries = normalize_vectors(corpus.vectors[:300] + 0.6 * sample_directions(random, 300, 1.5))
 
     for index, query in enumerate(queries.tolist()):
+        fields = {"timeout_ms": 3000} | ({"max_per_merchant": 1} if index % 3 == 2 else {})
         limit = 1 + index % 3
-        expected = cluster.gateway.search_until_complete(query, timeout_ms=3000)["hits"][:limit]
-        answer = cluster.gateway.search_until_complete(query, limit=limit, timeout_ms=3000)
+        expected = cluster.gateway.search_until_complete(query, **fields)["hits"][:limit]
+        answer = cluster.gateway.search_until_complete(query, limit=limit, **fields)
         assert answer["hits"] == expected

@@ -5,6 +5,7 @@
 #include "index/cold/cell_frontier.h"
 #include "index/cold/scan_width.h"
 #include "index/cold/segment_search.h"
+#include "index/common/planted_matches.h"
 
 namespace kestrel::cold {
 namespace {
@@ -28,6 +29,7 @@ constexpr float kMinFilteredShare = 0.7F;  // Of cell_width.
 constexpr std::size_t kMinFilteredRowCount = 1'000'000;
 // The filtered and the far class have a probe in only one of this many samples.
 constexpr std::size_t kRareClassInterval = 3;
+constexpr float kWidthPerMatchLevel = 1.2F;
 constexpr int kBisectionCount = 5;
 // A sample reads this many rows, from a range of the file that spans a few cells.
 constexpr std::size_t kLocalRowCount = 8;
@@ -43,6 +45,8 @@ struct Probe {
   float min_score = -1;
   bool is_filtered = false;
   bool is_secondary = false;  // See search_with_widths.
+  // Otherwise the widths must suffice for a query with a near match, which scans no further.
+  bool seeks_match = false;
   std::size_t expected_count = 0;
   float best_expected_score = 0;
   float worst_expected_score = 0;
@@ -91,10 +95,43 @@ class Calibrator {
       widths.far_width = kMinWidths.far_width;
       RETURN_IF_ERROR(raise_width(&Sample::far_query, &ScanWidths::far_width, widths));
     }
-    return widths;
+    ASSIGN_OR_RETURN(const std::size_t level, find_match_level(widths));
+    return widen_for_matches(widths, level);
   }
 
  private:
+  static ScanWidths widen_for_matches(ScanWidths widths, std::size_t level) {
+    for (float* width :
+         {&widths.cell_width, &widths.secondary_width, &widths.filtered_width, &widths.far_width}) {
+      *width *= std::pow(kWidthPerMatchLevel, level);
+    }
+    return widths;
+  }
+
+  Result<std::size_t> find_match_level(ScanWidths widths) const {
+    std::vector<Vector> rows(index::kPlantedRowCount);
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      ASSIGN_OR_RETURN(const std::vector<StoredRow> local_rows, read_local_rows(~index));
+      rows[index] = decode_half_vector(local_rows[0].vector);
+      normalize_in_place(rows[index]);
+    }
+    std::vector<std::size_t> levels(rows.size());
+    RETURN_IF_ERROR(run_parallel_tasks(thread_count_, rows.size(), [&](std::size_t index) {
+      Status status;
+      const auto find_best_score = [&](const Vector& vector, std::size_t level) {
+        const Probe probe{.vector = vector, .seeks_match = true};
+        index::HitCollector hits(probe.limit, true);
+        const Result<bool> is_complete =
+            search_within_allowance(probe, widen_for_matches(widths, level), hits);
+        status.Update(is_complete.status());
+        return is_complete.value_or(false) ? hits.get_best_score() : INFINITY;
+      };
+      levels[index] = index::measure_match_level(rows, index, find_best_score);
+      return status;
+    }));
+    return index::select_match_level(std::move(levels));
+  }
+
   // Leaves both distances 0 if random vectors are not clearly farther than the other queries.
   void describe_far_queries(ScanWidths& widths) const {
     const ResidentSections& resident = segment_.get_file().resident;
@@ -193,7 +230,7 @@ class Calibrator {
                              .min_score = probe.min_score,
                              .budget = budget};
     if (probe.excluded_product_id) query.excluded_product_ids = {&*probe.excluded_product_id, 1};
-    return search_with_widths(query, segment_, widths, probe.is_secondary, hits);
+    return search_with_widths(query, segment_, widths, probe.is_secondary, probe.seeks_match, hits);
   }
 
   // Returns false if the search was truncated.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "index/cold/arrays.h"
+#include "index/common/page_widening.h"
 
 namespace kestrel::cold {
 namespace {
@@ -31,6 +32,14 @@ float get_max_member_offset(const Cell& cell) {
   return has_members(cell) ? cell.member_norm_scale.decode_norm(UINT8_MAX) : 0;
 }
 
+// A row that the first stage rejects on every page becomes the best match of a later one.
+float compute_page_deviation_count(const index::SearchQuery& query) {
+  const std::size_t count = query.excluded_product_ids.size();
+  return count < index::kCalibratedLimit
+             ? 0
+             : index::kFirstPageDeviations * index::compute_page_widening(count);
+}
+
 }  // namespace
 
 CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& query,
@@ -40,6 +49,7 @@ CodeScanner::CodeScanner(const SegmentFile& file, const index::SearchQuery& quer
       codebook_(resident_.codebook[0]),
       rotated_query_(convert_to_fixed_point(codebook_.basis.rotate_vector(query.vector))),
       margins_(margins),
+      min_deviation_count_(compute_page_deviation_count(query)),
       filter_(filter),
       source_(source),
       pool_(pool),
@@ -99,7 +109,8 @@ float CodeScanner::compute_max_node_distance(const Cell& cell, float max_distanc
 
 void CodeScanner::update_margins() {
   is_bounded_by_min_score_ = pool_.is_bounded_by_min_score();
-  member_width_ = margins_.nodes * (is_bounded_by_min_score_ ? kMinScoreMemberWidth : kMemberWidth);
+  const bool is_strict = is_bounded_by_min_score_ || min_deviation_count_ > 0;
+  member_width_ = margins_.nodes * (is_strict ? kMinScoreMemberWidth : kMemberWidth);
 }
 
 inline bool CodeScanner::widen_estimate(DistanceEstimate& estimate, float max_distance) const {
@@ -162,8 +173,9 @@ void CodeScanner::scan_queued_cells() {
   update_margins();
   // The exponent keeps the first stage selective at a high effort.
   const float deviation_count =
-      (is_bounded_by_min_score_ ? kMinScoreSignDeviationCount : kSignDeviationCount) *
-      std::pow(margins_.nodes, 0.7F);
+      std::max(min_deviation_count_,
+               (is_bounded_by_min_score_ ? kMinScoreSignDeviationCount : kSignDeviationCount) *
+                   std::pow(margins_.nodes, 0.7F));
   while (next_range_index_ < end_index) {
     prefetch_range(next_range_index_ + 2);
     if (pending_count_ >= kMaxPendingNodeCount) score_pending_nodes(/*scores_all=*/false);

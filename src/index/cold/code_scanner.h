@@ -143,6 +143,7 @@ class CodeScanner {
   const Codebook& codebook_;
   const simd::FixedPointVector rotated_query_;
   const MarginFactors margins_;
+  const float min_deviation_count_;  // Of the first stage. Positive only for a later page.
   const SegmentFilter& filter_;
   CandidateSource& source_;
   const CandidatePool& pool_;

@@ -12,13 +12,25 @@ namespace kestrel::cold {
 
 Result<std::unique_ptr<ColdSegment>> ColdSegment::open(const Path& path) {
   ASSIGN_OR_RETURN(SegmentFile file, SegmentFile::open(path));
-  auto segment = std::make_unique<ColdSegment>(std::move(file));
-  SegmentHeader& header = segment->file_.header;
-  if (header.version == 1) {
-    ASSIGN_OR_RETURN(header.scan_widths, calibrate_scan_widths(*segment, kConversionThreadCount));
+  std::size_t delisted_count = 0;
+  for (const std::uint32_t mask : file.resident.delisted_masks)
+    delisted_count += std::popcount(mask);
+  if (file.header.version == 1 ||
+      delisted_count > index::kMaxCalibratedDelistedShare * file.header.image_count) {
+    RETURN_IF_ERROR(calibrate_file(file, kConversionThreadCount));
   }
-  segment->file_.pages.bypass_page_cache();
-  return segment;
+  file.pages.bypass_page_cache();
+  return std::make_unique<ColdSegment>(std::move(file));
+}
+
+Status ColdSegment::calibrate_file(SegmentFile& file, std::size_t thread_count) {
+  auto delisted_masks = std::exchange(file.resident.delisted_masks, {});
+  ColdSegment listed_segment(std::move(file));
+  const Result<ScanWidths> widths = calibrate_scan_widths(listed_segment, thread_count);
+  file = std::move(listed_segment.file_);
+  file.resident.delisted_masks = std::move(delisted_masks);
+  ASSIGN_OR_RETURN(file.header.scan_widths, widths);
+  return {};
 }
 
 ColdSegment::ColdSegment(SegmentFile file) : file_(std::move(file)), masks_(file_) {

@@ -17,6 +17,9 @@ class ColdSegment final : public index::SegmentIndex {
   // Loads and verifies the resident sections. Pages are verified whenever they are read.
   // Returns kDataLoss for a corrupt or truncated file. A file of version 1 is read completely.
   static Result<std::unique_ptr<ColdSegment>> open(const Path& path);
+  // Sets file.header.scan_widths. Delisted rows count, so that the widths suffice after a
+  // relisting.
+  static Status calibrate_file(SegmentFile& file, std::size_t thread_count);
   explicit ColdSegment(SegmentFile file);
 
   Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,

@@ -3,8 +3,8 @@
 #include "base/parallel_tasks.h"
 #include "index/cold/arrays.h"
 #include "index/cold/block_graph.h"
-#include "index/cold/calibration.h"
 #include "index/cold/cell_encoder.h"
+#include "index/cold/cold_segment.h"
 #include "index/cold/node_grouping.h"
 #include "index/cold/row_attributes.h"
 
@@ -212,12 +212,8 @@ Status build_segment(std::span<const ImageRow> rows, const Path& path, std::size
   ASSIGN_OR_RETURN(const File file, File::open(path, O_WRONLY | O_CREAT | O_TRUNC));
   RETURN_IF_ERROR(SegmentWriter(rows, file, thread_count).write_segment());
   ASSIGN_OR_RETURN(SegmentFile written_file, SegmentFile::open(path));
-  // The widths must also suffice after a relisting.
-  written_file.resident.delisted_masks = {};
-  const ColdSegment segment(std::move(written_file));
-  SegmentHeader final_header = segment.get_file().header;
-  ASSIGN_OR_RETURN(final_header.scan_widths, calibrate_scan_widths(segment, thread_count));
-  RETURN_IF_ERROR(write_header(file, final_header));
+  RETURN_IF_ERROR(ColdSegment::calibrate_file(written_file, thread_count));
+  RETURN_IF_ERROR(write_header(file, written_file.header));
   return file.sync();
 }
 

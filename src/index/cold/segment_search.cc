@@ -60,15 +60,15 @@ MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive) {
 struct SegmentSearch {
   SegmentSearch(const SearchQuery& query, const simd::CentroidQuery& centroid_query,
                 SearchTarget& target, std::uint32_t target_index,
-                std::optional<ScanWidths> trial_widths, bool shares_bound, CandidatePool& pool)
+                std::optional<ScanWidths> trial_widths, float match_effort, bool shares_bound,
+                CandidatePool& pool)
       : target(target),
         pool(pool),
         index(*static_cast<const ColdSegment*>(target.index)),
         file(index.get_file()),
         is_exhaustive(query.is_exhaustive || is_scanned_exhaustively(file)),
         widths(trial_widths.value_or(file.header.scan_widths)),
-        // The widths must suffice for a query with a near match, which this does not help.
-        match_weight(trial_widths || is_exhaustive ? 0 : kMatchOffsetWeight * query.effort),
+        match_weight(is_exhaustive ? 0 : kMatchOffsetWeight * match_effort),
         filter(index, query),
         source(file, query, target_index, filter, pool),
         scanner(file, query, choose_margins(query, is_exhaustive), filter, source, pool),
@@ -159,10 +159,11 @@ struct SegmentSearch {
 class Search {
  public:
   Search(const SearchQuery& query, std::span<SearchTarget> targets, index::HitCollector& hits,
-         std::optional<ScanWidths> trial_widths)
+         std::optional<ScanWidths> trial_widths, float match_effort)
       : query_(query),
         targets_(targets),
         trial_widths_(trial_widths),
+        match_effort_(match_effort),
         scorer_(query.vector),
         centroid_query_(simd::quantize_vector(encode_half_vector(query.vector))),
         hits_(hits),
@@ -197,7 +198,7 @@ class Search {
       if (!charge_budget()) return;
       if (!target.status.ok()) continue;
       start_segment(segments_.emplace_back(query_, centroid_query_, target, segments_.size(),
-                                           trial_widths_, shares_bound_, pool_));
+                                           trial_widths_, match_effort_, shares_bound_, pool_));
     }
     while (true) {
       while (charge_budget() && !pool_.needs_early_read() && scan_next_cells()) {
@@ -470,6 +471,7 @@ class Search {
   const SearchQuery& query_;
   const std::span<SearchTarget> targets_;
   const std::optional<ScanWidths> trial_widths_;
+  const float match_effort_;
   const index::Scorer scorer_;
   const simd::CentroidQuery centroid_query_;
   index::HitCollector& hits_;
@@ -491,13 +493,13 @@ SearchStatistics search_segments(const SearchQuery& query, std::span<SearchTarge
                                  index::HitCollector& hits) {
   SearchQuery widened_query = query;
   widened_query.effort *= index::compute_page_widening(query.excluded_product_ids.size());
-  return Search(widened_query, targets, hits, std::nullopt).run_passes();
+  return Search(widened_query, targets, hits, std::nullopt, widened_query.effort).run_passes();
 }
 
 Status search_with_widths(const SearchQuery& query, const ColdSegment& segment, ScanWidths widths,
-                          bool is_secondary, index::HitCollector& hits) {
+                          bool is_secondary, bool seeks_match, index::HitCollector& hits) {
   SearchTarget target{&segment, is_secondary ? kUnboundedDistance : 0};
-  Search(query, {&target, 1}, hits, widths).run_passes();
+  Search(query, {&target, 1}, hits, widths, seeks_match ? 1 : 0).run_passes();
   return target.status;
 }
 

@@ -25,8 +25,9 @@ index::SearchStatistics search_segments(const index::SearchQuery& query,
 
 // For calibration: searches with other widths than the segment's, and ignores the edges of
 // excluded products, which would lead straight to their neighbors. If `is_secondary`, skips the
-// nearest cells and the edges.
+// nearest cells and the edges. The further scan for the best match runs only if `seeks_match`.
 Status search_with_widths(const index::SearchQuery& query, const ColdSegment& segment,
-                          ScanWidths widths, bool is_secondary, index::HitCollector& hits);
+                          ScanWidths widths, bool is_secondary, bool seeks_match,
+                          index::HitCollector& hits);
 
 }  // namespace kestrel::cold

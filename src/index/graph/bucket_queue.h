@@ -5,13 +5,14 @@
 #include <bit>
 #include <cstdint>
 #include <span>
-#include <vector>
+
+#include "base/buffer_memory.h"
 
 namespace kestrel::graph {
 
 // Grows a buffer whose size serves as its capacity.
 template <typename T>
-void reserve_buffer(std::vector<T>& buffer, std::size_t size) {
+void reserve_buffer(CountedVector<T>& buffer, std::size_t size) {
   if (buffer.size() < size) [[unlikely]]
     buffer.resize(2 * size);
 }
@@ -87,7 +88,7 @@ class BucketQueue {
 
   std::array<std::uint32_t, kLastBucket + 64> heads_;
   std::array<std::uint64_t, kLastBucket / 64 + 1> occupied_words_{};  // One bit per bucket.
-  std::vector<std::uint32_t> links_;
+  CountedVector<std::uint32_t> links_;
   std::uint32_t front_bucket_ = kLastBucket;  // Every lower bucket is empty.
   std::uint32_t slot_count_ = 0;
 };

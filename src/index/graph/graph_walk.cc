@@ -57,14 +57,14 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
   clear_visited_nodes();
   bottom_ = &states_[bottom_index];
   std::uint32_t linked_count = 0;
-  std::uint32_t* visited_words = visited_words_.data();
+  std::size_t word_count = 0;
   for (std::size_t level = bottom_index;; ++level) {
     top_ = &states_[level];
     top_->layer = &graph.layers[level];
     linked_count = top_->layer->linked_count;
     top_->node_count = top_->layer->nodes.size();
     linked_count = std::min(linked_count, top_->node_count);
-    top_->visited_words = std::exchange(visited_words, visited_words + top_->node_count / 32 + 1);
+    word_count += top_->get_word_count();
     top_->min_queued_cosine = kInfinity;
     top_->max_unqueued_cosine = simd::kTakenCosine;
     top_->squared_length_sum = std::numeric_limits<float>::min();
@@ -78,6 +78,11 @@ void GraphWalk::start_search(const SearchGraph& graph, std::size_t bottom_index,
       break;
     }
   }
+  if (visited_words_.size() < word_count)
+    visited_words_ = CountedVector<std::uint32_t>(word_count + word_count / 8);
+  std::uint32_t* words = visited_words_.data();
+  for (LayerState* state = bottom_; state <= top_; ++state)
+    state->visited_words = std::exchange(words, words + state->get_word_count());
   scan_layer(*top_, linked_count);
   is_descending_ = true;
   expand_upper_layers(kMaxUpperHopCount);
@@ -88,7 +93,7 @@ void GraphWalk::clear_visited_nodes() {
   for (LayerState& state : states_) {
     std::uint32_t* const words = state.visited_words;
     if (state.visited_count > state.node_count / kNodesPerClearedWord) {
-      std::fill_n(words, state.node_count / 32 + 1, 0);
+      std::fill_n(words, state.get_word_count(), 0);
     } else {
 #pragma GCC unroll 8
       for (const std::uint32_t index :

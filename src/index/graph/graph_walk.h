@@ -11,7 +11,6 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "index/graph/bucket_queue.h"
 #include "index/graph/search_graph.h"
@@ -103,8 +102,8 @@ class GraphWalk {
   };
   // Nodes and their cosines, by slot. The sizes of the arrays are capacities.
   struct ScoredNodes {
-    std::vector<std::uint32_t> indexes;
-    std::vector<float> cosines;
+    CountedVector<std::uint32_t> indexes;
+    CountedVector<float> cosines;
 
     void reserve_slots(std::size_t count);
   };
@@ -121,13 +120,14 @@ class GraphWalk {
     float max_unqueued_cosine = 0;  // Of the scored nodes.
     ScoredNodes queued;             // An index may have kEntryFlag.
     BucketQueue queue;
-    std::vector<ReachedNode> expanded;
-    std::vector<ReachedNode> deferred;  // Reached, but beyond the limits at the time.
+    CountedVector<ReachedNode> expanded;
+    CountedVector<ReachedNode> deferred;  // Reached, but beyond the limits at the time.
     // Over the reached nodes. Their quotient is a mean that short edges hardly affect.
     float squared_length_sum = 0;
     float cubed_length_sum = 0;
-    std::vector<float> beam;  // Ascending distances, padded with infinity.
+    CountedVector<float> beam;  // Ascending distances, padded with infinity.
 
+    std::size_t get_word_count() const { return node_count / 32 + 1; }
     // Returns false if the node was visited before.
     bool add_visited_node(std::uint32_t index, float cosine);
   };
@@ -177,7 +177,7 @@ class GraphWalk {
   LayerState* bottom_ = nullptr;
   LayerState* top_ = nullptr;
   const simd::WalkKernels* kernels_ = nullptr;
-  simd::HugeArray<std::uint32_t> visited_words_{2 * kMaxNodeCount / 32};  // For all layers.
+  CountedVector<std::uint32_t> visited_words_;  // For all layers.
   simd::PrefetchBatch prefetches_;
   std::array<SelectedNode, kMaxSelectedCount> selected_;
   std::array<ReachedNode, kMaxSelectedCount> reached_;

@@ -6,8 +6,10 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "index/common/planted_matches.h"
 #include "index/hot/graph_search.h"
 #include "index/hot/row_scanner.h"
+#include "index/hot/search_planner.h"
 
 namespace kestrel::hot {
 namespace {
@@ -68,6 +70,10 @@ constexpr std::uint32_t kSamplesPerAllNodes = 4096;
 constexpr std::uint32_t kMaxGrowthUnderInitialScans = 4;
 // A selection costs more than a sample of a small index, so it waits for this fraction of new ones.
 constexpr std::size_t kSamplesPerNewSample = 32;
+constexpr std::size_t kSamplesPerPlantedRow = 3;
+// In a smaller index, the planner replaces any walk beyond the ordinary one with a scan.
+constexpr std::size_t kMinPlantedRowCount = 8192;
+constexpr float kMatchEffortPerLevel = 1.3F;
 
 Vector get_row_vector(const IndexData& data, const StoredRow& row) {
   return decode_half_vector(simd::dequantize_fine_vector(data.get_fine_vector(row)));
@@ -75,6 +81,12 @@ Vector get_row_vector(const IndexData& data, const StoredRow& row) {
 
 index::WorkUnits get_max_work(const IndexData& data) {
   return kMaxWork + kMaxWorkPerNode * data.get_bottom_layer().nodes.size();
+}
+
+index::WorkBudget make_sample_budget(const IndexData& data) {
+  return index::WorkBudget(Deadline::max(), [max_work = get_max_work(data)](index::WorkUnits work) {
+    return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
+  });
 }
 
 struct SampleQuery {
@@ -88,10 +100,7 @@ struct SampleQuery {
 struct ExactSearch {
   ExactSearch(const IndexData& data, const SampleQuery& sample_query)
       : sample(sample_query),
-        budget(Deadline::max(),
-               [max_work = get_max_work(data)](index::WorkUnits work) {
-                 return work > max_work ? index::make_work_limit_error(work, max_work) : Status();
-               }),
+        budget(make_sample_budget(data)),
         matcher(data, query, scorer, hits) {}
 
   const SampleQuery sample;
@@ -323,6 +332,47 @@ Calibration select_calibration(const IndexData& data, std::vector<CalibrationSam
   return calibration;
 }
 
+// Leaves out the deleted and evicted rows that it draws.
+std::vector<Vector> draw_planted_rows(const IndexData& data, std::size_t seed) {
+  const RowRange rows{data.first_row, data.rows.size()};
+  std::vector<Vector> vectors;
+  if (rows.size() < kMinPlantedRowCount) return vectors;
+  for (std::size_t index = 0; index < index::kPlantedRowCount; ++index) {
+    const std::uint32_t row_index = rows.begin + mix_bits(mix_bits(seed) + index) % rows.size();
+    if (data.is_removed(row_index) ||
+        data.states.is_masked(row_index, index::ReadView().read_position)) {
+      continue;
+    }
+    const Vector vector = get_row_vector(data, data.rows.read_row(row_index));
+    const std::vector<double> components(vector.begin(), vector.end());
+    vectors.push_back(normalize_vector(components).value_or(vector));
+  }
+  return vectors;
+}
+
+std::size_t plant_row(const IndexData& data, std::span<const Vector> rows, std::size_t row_index) {
+  const MerchantFilter visibility = MerchantFilter::make_unrestricted();
+  index::SearchQuery query{
+      .view = {.read_position = data.rows.read_field(data.rows.size() - 1, kPosition)},
+      .visibility = &visibility,
+      .includes_delisted = true};
+  return index::measure_match_level(rows, row_index, [&](const Vector& vector, std::size_t level) {
+    index::WorkBudget budget = make_sample_budget(data);
+    query.vector = vector;
+    query.budget = &budget;
+    index::HitCollector hits(query.limit, query.group_by_product);
+    index::SearchStatistics statistics;
+    const Status status =
+        search_index(data, query, data.calibration.load(), std::pow(kMatchEffortPerLevel, level),
+                     /*is_primary=*/true, hits, statistics);
+    return status.ok() ? hits.get_best_score() : INFINITY;
+  });
+}
+
+float select_match_effort(const std::deque<std::size_t>& levels) {
+  return std::pow(kMatchEffortPerLevel, index::select_match_level({levels.begin(), levels.end()}));
+}
+
 }  // namespace
 
 void calibrate_index(IndexData& data, std::size_t thread_count) {
@@ -341,7 +391,22 @@ OnlineCalibrator::OnlineCalibrator(IndexData& data)
       initial_calibration_(data.calibration.load()),
       initial_row_count_(data.rows.size()),
       initial_node_count_(data.get_bottom_layer().linked_count),
-      sampled_node_count_(initial_node_count_) {}
+      sampled_node_count_(initial_node_count_) {
+  const std::vector<Vector> rows = draw_planted_rows(data, 0);
+  for (std::size_t index = 0; index < rows.size(); ++index)
+    match_levels_.push_back(plant_row(data, rows, index));
+  data.match_effort = select_match_effort(match_levels_);
+}
+
+void OnlineCalibrator::update_match_effort(std::size_t sample_index) {
+  const std::vector<Vector> rows = draw_planted_rows(data_, sample_index + 1);
+  if (rows.empty()) return;
+  const std::size_t level = plant_row(data_, rows, 0);
+  const std::lock_guard lock(mutex_);
+  match_levels_.push_back(level);
+  if (match_levels_.size() > index::kPlantedRowCount) match_levels_.pop_front();
+  data_.match_effort = select_match_effort(match_levels_);
+}
 
 void OnlineCalibrator::update_calibration() {
   std::unique_lock lock(mutex_);
@@ -358,6 +423,7 @@ void OnlineCalibrator::update_calibration() {
   sampled_node_count_ += interval;
   const std::size_t sample_index = sample_count_++;
   lock.unlock();
+  if (sample_index % kSamplesPerPlantedRow == 0) update_match_effort(sample_index);
   std::vector<CalibrationSample> samples = measure_samples(data_, rows, sample_index, 1);
   if (samples.empty()) return;
   samples[0].node_count = node_count;

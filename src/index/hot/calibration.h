@@ -33,7 +33,8 @@ struct CalibrationSample {
 void calibrate_index(IndexData& data, std::size_t thread_count);
 
 // Keeps data.calibration sufficient for the rows that are added after its construction, which may
-// differ from the earlier ones. Borrows `data`. Thread-safe.
+// differ from the earlier ones. Also sets data.match_effort from planted matches, at its
+// construction and as rows are added. Borrows `data`. Thread-safe.
 class OnlineCalibrator {
  public:
   explicit OnlineCalibrator(IndexData& data);
@@ -43,6 +44,8 @@ class OnlineCalibrator {
   void update_calibration();
 
  private:
+  void update_match_effort(std::size_t sample_index);
+
   IndexData& data_;
   const Calibration initial_calibration_;
   const std::uint32_t initial_row_count_;
@@ -52,6 +55,7 @@ class OnlineCalibrator {
   std::size_t sample_count_ = 0;
   std::size_t new_sample_count_ = 0;  // Since the last selection.
   std::deque<CalibrationSample> recent_samples_;
+  std::deque<std::size_t> match_levels_;  // Of the most recently planted rows.
 };
 
 }  // namespace kestrel::hot

@@ -105,7 +105,7 @@ inline void CandidateQueue::add_candidate(const Candidate& candidate) {
 }
 
 bool CandidateQueue::run_step(float min_score) {
-  std::vector<Candidate>& started = buffers_->started;
+  CountedVector<Candidate>& started = buffers_->started;
   const std::uint32_t end = started.size();
   start_candidates(min_score);
   if (stage_begins_[0] == started.size()) return false;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "base/lease.h"
 #include "index/graph/bucket_queue.h"
 #include "index/hot/row_matcher.h"
@@ -41,8 +39,8 @@ class CandidateQueue {
   };
   struct Buffers {
     graph::BucketQueue queue;
-    std::vector<Candidate> queued;  // By slot.
-    std::vector<Candidate> started;
+    CountedVector<Candidate> queued;  // By slot.
+    CountedVector<Candidate> started;
   };
 
   void clear_buffers();

@@ -48,9 +48,13 @@ constexpr int kBisectionStepCount = 9;
 // See compute_match_distance. journal/w5-match-on-another-background.md has the measurements.
 constexpr float kMatchEdgeWeight = 1.2F;
 constexpr float kMaxMatchEdgeLength = 1.4F;
+constexpr float kLayerScanWorkPerWalkWork = 2;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
 constexpr std::size_t kUpdateDivisor = 2;
+constexpr std::size_t kMaxBufferBytesPerWorkUnit = 4;
+// Shorter walks have small buffers, and continue when longer ones have exhausted the limit.
+constexpr index::WorkUnits kMinLongWalkWork = 100'000;
 
 // The more nodes lie within the bound, the more expanded nodes have an edge to each of them, so
 // filtered searches and large limits need less margin. About half of those nodes are then nearer
@@ -90,9 +94,17 @@ GraphSearch::GraphSearch(RowMatcher& matcher, const Calibration& calibration, fl
   walk_->start_search(matcher.get_data().graph, 0, matcher.get_components(), beam_width_, limits_);
 }
 
+index::WorkUnits GraphSearch::get_max_work() {
+  return get_buffer_limit_bytes() / 2 / kMaxBufferBytesPerWorkUnit;
+}
+
 bool GraphSearch::run_until(index::WorkUnits max_work) {
+  max_work = std::min(max_work, get_max_work());
   bool has_converged = false;
   while (!has_converged && !matcher_.is_stopped() && matcher_.get_spent_work() < max_work) {
+    is_out_of_memory_ =
+        charged_work_ > kMinLongWalkWork && get_buffer_bytes() > get_buffer_limit_bytes();
+    if (is_out_of_memory_) break;
     has_converged = !run_step() && !resume_search();
     const index::WorkUnits work =
         walk_->get_distance_count() * kVisitedNodeCost +
@@ -105,7 +117,7 @@ bool GraphSearch::run_until(index::WorkUnits max_work) {
 
 bool GraphSearch::run_step() {
   const bool has_walked = walk_->run_step();
-  std::vector<graph::ReachedNode>& groups = buffers_->prefetched_groups;
+  CountedVector<graph::ReachedNode>& groups = buffers_->prefetched_groups;
   const std::size_t group_count = groups.size();
   for (const graph::ReachedNode& group : groups) open_group(group);
   groups.clear();
@@ -128,7 +140,7 @@ bool GraphSearch::resume_search() {
   update_weights();
   update_limits();
   return select_deferred_groups() || run_step() || walk_->resume_search() || add_unlinked_nodes() ||
-         scan_upper_layer() || extend_walk() || start_match_walk();
+         scan_upper_layer() || extend_walk() || start_match_walk() || scan_match_layer();
 }
 
 void GraphSearch::add_reached_nodes() {
@@ -156,7 +168,8 @@ void GraphSearch::add_reached_nodes() {
 
 inline bool GraphSearch::may_hold_hit(const graph::ReachedNode& group) const {
   const float weight = group.distance <= group_beam_.back() ? 1 : high_gain_;
-  return group.distance - weight * group.radius < limits_.bound;
+  return group.distance - weight * group.radius < limits_.bound ||
+         group.distance - group.radius < best_hit_distance_;
 }
 
 bool GraphSearch::select_deferred_groups() {
@@ -215,7 +228,7 @@ float GraphSearch::get_high_gain() const {
 // which would shorten the walk. This restores the difference if the index's own nodes are nearly as
 // good, and fades out as they get too far to be likely hits.
 float GraphSearch::compute_shared_bound_margin() const {
-  std::vector<OpenedNode>& nodes = buffers_->near_nodes;
+  CountedVector<OpenedNode>& nodes = buffers_->near_nodes;
   const auto rank = static_cast<std::size_t>(kFullMarginNodeCount) - 1;
   if (nodes.size() <= rank) return 0;
   std::ranges::nth_element(nodes, nodes.begin() + rank, {}, &OpenedNode::distance);
@@ -229,7 +242,7 @@ void GraphSearch::update_weights() {
   high_gain_ = get_high_gain();
   limits_ = {.bound = bound, .margin = margin_};
   if (std::isfinite(bound)) {
-    std::vector<OpenedNode>& nodes = buffers_->near_nodes;
+    CountedVector<OpenedNode>& nodes = buffers_->near_nodes;
     // Neither loop has a branch, which could not be predicted.
     const float near_distance = bound * (1 + get_near_margin());
     std::size_t near_count = 0;
@@ -273,7 +286,7 @@ void GraphSearch::update_weights() {
 // expanded neighbors of the hits that were found predicts that, on every data set alike. It is low
 // for a query unlike the calibration's samples, such as one at the center of a cluster.
 bool GraphSearch::extend_walk() {
-  std::vector<OpenedNode>& nodes = buffers_->near_nodes;
+  CountedVector<OpenedNode>& nodes = buffers_->near_nodes;
   const float min_count = kMinExpandedNeighborCount * std::min(matcher_.get_query().effort, 1.0F);
   if (expanded_distance_ > 0 || min_count < kMinCheckedNeighborCount || limits_.bound == INFINITY)
     return false;
@@ -326,7 +339,24 @@ bool GraphSearch::start_match_walk() {
   // Outside a tight cluster, a match is as far from other nodes as the query is.
   match_edge_length_ = std::max(walk_->get_mean_edge_length(), walk_->get_nearest_distance());
   update_limits();
+  min_deferring_gain_ = 0;
+  select_deferred_groups();
   return true;
+}
+
+// No edge may lead from the query's cluster to that of its match, but an upper layer covers them
+// all. A best hit far within the bound is a match already.
+bool GraphSearch::scan_match_layer() {
+  if (limits_.covered_distance <= limits_.bound) return false;
+  const auto& layers = matcher_.get_data().graph.layers;
+  const float max_work = kLayerScanWorkPerWalkWork * match_effort_ * match_effort_ * charged_work_;
+  for (std::uint8_t layer_index = 1; layer_index < scanned_layer_; ++layer_index) {
+    if (layers[layer_index].nodes.size() * kScannedNodeCost > max_work) continue;
+    scanned_layer_ = layer_index;
+    walk_->scan_upper_layer(layer_index);
+    return true;
+  }
+  return false;
 }
 
 // The edges of a match are about orthogonal to its offset from the query, so their squares add up.
@@ -355,8 +385,14 @@ void GraphSearch::update_limits() {
           ? max_radius
           : std::min(max_reached_radius_,
                      kLargeRadiusFactor * weighted_radius_sum_ / radius_weight_sum_);
-  limits_.reached_distance = std::max(bound + high_gain_ * limits_.max_radius,
-                                      std::min(bound + max_radius, group_beam_.back()));
+  // The gains of other groups say nothing about that of the best match.
+  if (is_seeking_match()) {
+    best_hit_distance_ =
+        std::min(bound, get_max_distance(matcher_.get_collector().get_best_score()));
+  }
+  limits_.reached_distance = std::max({bound + high_gain_ * limits_.max_radius,
+                                       std::min(bound + max_radius, group_beam_.back()),
+                                       best_hit_distance_ + max_reached_radius_});
   walk_->set_limits(limits_);
 }
 

@@ -29,8 +29,12 @@ class GraphSearch {
   GraphSearch(RowMatcher& matcher, const Calibration& calibration, float match_effort = 0);
 
   // Continues until the search converges, and then returns true, or until the matcher has stopped
-  // or has spent `max_work` in total.
+  // or has spent `max_work` or get_max_work() in total, or until is_out_of_memory().
   bool run_until(index::WorkUnits max_work);
+  // The buffers of a walk with this much work take about half of get_buffer_limit_bytes() at most.
+  static index::WorkUnits get_max_work();
+  // True if this is a long walk, and concurrent ones have exceeded get_buffer_limit_bytes().
+  bool is_out_of_memory() const { return is_out_of_memory_; }
 
   std::size_t get_distance_count() const {
     return walk_->get_distance_count() + walk_->get_scanned_count() + queue_.get_member_count();
@@ -54,9 +58,9 @@ class GraphSearch {
     bool is_group;
   };
   struct Buffers {
-    std::vector<graph::ReachedNode> prefetched_groups;
-    std::vector<graph::ReachedNode> deferred_groups;  // Too far to open when they were reached.
-    std::vector<OpenedNode> near_nodes;
+    CountedVector<graph::ReachedNode> prefetched_groups;
+    CountedVector<graph::ReachedNode> deferred_groups;  // Too far to open when they were reached.
+    CountedVector<OpenedNode> near_nodes;
   };
 
   // Returns false if every stage is idle.
@@ -78,6 +82,9 @@ class GraphSearch {
   // Extends the walk to the neighbors of any row above the best hit. Returns false if it already
   // has.
   bool start_match_walk();
+  // Scans the lowest upper layer that costs little more than the walk has. Returns false if it
+  // already has.
+  bool scan_match_layer();
   float compute_match_distance() const;
   // Derives the weights from the opened nodes, in time linear in their number.
   void update_weights();
@@ -92,9 +99,12 @@ class GraphSearch {
   float margin_ = 0;  // The calibrated margin for the current bound.
   std::uint8_t scanned_layer_ = graph::kLayerCount;
   bool is_secondary_;
+  bool is_out_of_memory_ = false;
   std::size_t beam_width_;
   float expanded_distance_ = 0;             // Set by extend_walk.
   std::optional<float> match_edge_length_;  // Set by start_match_walk.
+  // From then on, a group is opened if the triangle inequality admits a member this near.
+  float best_hit_distance_ = -INFINITY;
   index::WorkUnits charged_work_ = 0;
   graph::WalkLimits limits_;
   std::size_t weighted_node_count_ = 0;  // At the last update_weights.

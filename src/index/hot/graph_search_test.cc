@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "base/buffer_memory.h"
 #include "support/background_dataset.h"
 #include "support/hot_index_fixture.h"
 
@@ -50,6 +53,33 @@ TEST_F(GraphSearchTest, QueryWithoutAMatchStaysFarWithinTheAllowance) {
   };
   EXPECT_LT(measure_work(absent_rows),
             3 * measure_work(std::span(data_.rows).first(absent_rows.size())));
+}
+
+TEST_F(GraphSearchTest, WalksAmongDelistedRowsKeepTheBufferLimit) {
+  data_ = dataset::make_background_dataset(60'000, 0, 0);
+  for (ImageRow& row : data_.rows) row.is_delisted = row.image_id >= 5 ? 1 : 0;
+  ASSERT_OK(index_->append_rows(data_.rows));
+  const absl::Cleanup remove_limit = [] { set_buffer_limit_bytes(SIZE_MAX); };
+  query_.vector = dataset::decode_unit_vector(data_.rows[0].vector);
+  const std::size_t initial_bytes = get_buffer_bytes();  // The pools of earlier tests.
+  std::size_t retained_bytes = 0;
+  const auto run_search = [&] {
+    index::SearchTarget target{.index = index_.get()};
+    index::HitCollector hits(query_.limit, query_.group_by_product);
+    std::thread([&] {
+      search_indexes(query_, {&target, 1}, hits);
+      retained_bytes = get_buffer_bytes() - initial_bytes;
+    }).join();
+    return target.status.ok() ? Result<std::size_t>(hits.get_hits().size()) : target.status;
+  };
+  const std::size_t limit_bytes = initial_bytes + (2 << 20);
+  set_buffer_limit_bytes(limit_bytes);
+  EXPECT_EQ(run_search().value(), 5);
+  EXPECT_LE(retained_bytes, limit_bytes / 4);
+
+  const CountedVector<char> concurrent_buffers(limit_bytes);
+  EXPECT_EQ(run_search().status().code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(retained_bytes, limit_bytes);
 }
 
 }  // namespace

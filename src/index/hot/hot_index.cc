@@ -327,7 +327,7 @@ index::SearchStatistics search_indexes(const index::SearchQuery& query,
     target_query.effort =
         query.effort * compute_effort_share(query, target, hits, calibration.near_distance);
     calibration.scale_margins(target_query.effort * widening);
-    target.status = search_index(data, target_query, calibration, query.effort,
+    target.status = search_index(data, target_query, calibration, query.effort * data.match_effort,
                                  target.routing_gap <= 0, hits, statistics);
   }
   return statistics;

@@ -215,6 +215,8 @@ struct IndexData {
 
   std::atomic<float> neighbor_distance = 0;  // See photo_grouping.h.
   SharedCalibration calibration;
+  // See GraphSearch. A snapshot does not store it: OnlineCalibrator derives it.
+  std::atomic<float> match_effort = 1;
 
   // Once the index is linked online, this serializes the writers of layer 0 and of `groups`, and
   // guards the next field.

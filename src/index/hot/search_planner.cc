@@ -97,6 +97,15 @@ class IndexSearch {
     statistics_.distance_count += run_cheapest_scan();
   }
 
+  Status get_status() const {
+    if (is_out_of_memory_) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "the buffers of concurrent searches exceed limit_bytes={}",
+                        get_buffer_limit_bytes());
+    }
+    return matcher_.is_stopped() ? query_.budget->get_status() : Status();
+  }
+
  private:
   simd::Int8Vector encode_query() const {
     return simd::quantize_vector(encode_half_vector(query_.vector));
@@ -215,8 +224,12 @@ class IndexSearch {
     WorkUnits work_limit = kMinGraphWork + data_.merchants.get_list_count() * kListedMerchantCost;
     bool has_converged = false;
     while (!has_converged && !matcher_.is_stopped() &&
-           matcher_.get_spent_work() < get_max_graph_work()) {
+           matcher_.get_spent_work() <
+               std::min(get_max_graph_work(), GraphSearch::get_max_work())) {
       has_converged = search.run_until(std::min(work_limit, get_max_graph_work()));
+      // A scan needs no memory, but load must not change the hits of a complete answer.
+      is_out_of_memory_ = search.is_out_of_memory();
+      if (is_out_of_memory_) return true;
       if (!has_converged && matcher_.are_most_rows_hidden()) select_merchants();
       if (!has_converged && may_declare_work_) declare_far_work(search);
       if (search.is_seeking_match() && !is_far_query(search))
@@ -272,6 +285,7 @@ class IndexSearch {
   RegionPlan region_plan_;
   bool has_selected_merchants_ = false;
   bool may_declare_work_;
+  bool is_out_of_memory_ = false;
 };
 
 }  // namespace
@@ -281,8 +295,9 @@ Status search_index(const IndexData& data, const index::SearchQuery& query,
                     index::HitCollector& hits, index::SearchStatistics& statistics) {
   const index::Scorer scorer(query.vector);
   RowMatcher matcher(data, query, scorer, hits);
-  IndexSearch(matcher, calibration, match_effort, is_primary, statistics).run_search();
-  return matcher.is_stopped() ? query.budget->get_status() : Status();
+  IndexSearch search(matcher, calibration, match_effort, is_primary, statistics);
+  search.run_search();
+  return search.get_status();
 }
 
 }  // namespace kestrel::hot

@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'K', 'S', 'T', 'R', 'L', 'H', 'O', 'T'};
 constexpr std::uint32_t kVersion = index::kFormatVersion[Tier::kHot];
-// Releases before 0.4.0 calibrated only on listed rows, which describe nothing if they are few.
-constexpr double kMaxCalibratedDelistedShare = 0.9;
 
 struct Header {
   std::array<char, 8> magic;
@@ -96,7 +94,7 @@ Status read_snapshot(const ByteSource& source, IndexData& data) {
   for (const std::uint32_t row_index : delisted_rows.get_span())
     data.states.initialize_delisted(row_index);
   RETURN_IF_ERROR(stream.verify_end_of_file());
-  if (delisted_rows.size() > kMaxCalibratedDelistedShare * data.rows.size())
+  if (delisted_rows.size() > index::kMaxCalibratedDelistedShare * data.rows.size())
     calibrate_index(data, /*thread_count=*/1);
   return {};
 }

@@ -12,6 +12,10 @@ constexpr auto kPeakWindow = std::chrono::minutes(5);
 
 }  // namespace
 
+std::uint64_t compute_buffer_limit_bytes(std::uint64_t process_limit_bytes) {
+  return process_limit_bytes / 32 + std::min<std::uint64_t>(process_limit_bytes / 32, 8 << 20);
+}
+
 void MemoryBudget::add_sample(Clock::time_point now, std::uint64_t resident_bytes,
                               std::uint64_t index_bytes, bool is_estimate) {
   overhead_bytes_ = std::max(resident_bytes - std::min(resident_bytes, index_bytes),

@@ -7,6 +7,9 @@
 
 namespace kestrel::search_node {
 
+// For set_buffer_limit_bytes: 12.5 MB of 200 MB and about 1 GB of 32 GB.
+std::uint64_t compute_buffer_limit_bytes(std::uint64_t process_limit_bytes);
+
 // Divides a search node's memory between its indexes and everything else, which it measures: rules,
 // log records, buffers, thread stacks, code and allocator overhead. Not thread-safe.
 //

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/buffer_memory.h"
 #include "base/resident_memory.h"
 #include "cluster/config/access_policy.h"
 #include "cluster/config/host_sharing.h"
@@ -12,6 +13,7 @@
 #include "cluster/log_client/heartbeat_reporter.h"
 #include "cluster/proto/search_methods.h"
 #include "io/rpc/server.h"
+#include "roles/search_node/memory_budget.h"
 #include "roles/search_node/search_node.h"
 
 namespace kestrel::search_node {
@@ -39,6 +41,7 @@ Status run_node(Tier tier, const config::NodeContext& context) {
   log_client::LogClient client(context);
   std::optional<log_client::HeartbeatReporter> reporter;
   NodeOptions options = make_node_options(tier, context, client);
+  set_buffer_limit_bytes(compute_buffer_limit_bytes(options.memory_limit_bytes));
   // It runs only after the follower has started, and `reporter` is set before that.
   options.request_heartbeat = [&] { reporter.value().request_heartbeat(); };
   const auto schedule = std::make_shared<log_client::PollSchedule>();
