@@ -24,3 +24,9 @@ independent model tester found that. A recovery from an index file now
 
 `test_only_a_lasting_read_error_is_damage`, `LatePutOfAFailedShuffleDoesNotReplaceTheRepeatedOutput` and
 `test_backup_accepts_a_damaged_section_that_no_segment_uses`.
+
+**Two regressions of the handoff's restart**, found by an independent model tester. The log did not permit a builder
+to set `needs_job_restart`, so it refused that report and every later one, and handoffs hung. And any `kAborted` set the
+field, also that of a builder's restart, which discarded the finished tasks. The field is now permitted, needs feature
+level 3, and follows only `make_job_restart_error`. Tests: `BuilderEndsOnlyItsOwnAttempt`,
+`BuilderRestartKeepsTheFinishedTasks`.

@@ -9,6 +9,7 @@ namespace kestrel::manifest {
 namespace {
 
 constexpr std::size_t kMaxErrorLength = 300;
+constexpr const char* kJobRestartPayload = "kestrel/job-restart";
 
 Result<pb::Task*> end_attempt(pb::Manifest& manifest, std::uint64_t attempt_id) {
   auto* task = const_cast<pb::Task*>(find_attempt(manifest, attempt_id));
@@ -40,12 +41,19 @@ Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
   return {};
 }
 
+Status make_job_restart_error(std::string_view cause) {
+  Status status = make_error(StatusCode::kAborted, "the handoff must start again: {}", cause);
+  status.SetPayload(kJobRestartPayload, {});
+  return status;
+}
+
 Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Status& error) {
   ASSIGN_OR_RETURN(auto* task, end_attempt(manifest, attempt_id));
   task->set_failure_count(task->failure_count() + 1);
   // A protobuf string must be valid UTF-8.
   task->set_last_error(absl::CHexEscape(get_message(error).substr(0, kMaxErrorLength)));
-  task->set_needs_job_restart(absl::IsAborted(error));
+  task->set_needs_job_restart(manifest.feature_level() >= kJobRestartLevel &&
+                              error.GetPayload(kJobRestartPayload).has_value());
   task->set_has_exceeded_memory(absl::IsResourceExhausted(error));
   return {};
 }

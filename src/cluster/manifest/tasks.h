@@ -12,7 +12,8 @@ const pb::Task* find_attempt(const pb::Manifest& manifest, std::uint64_t attempt
 
 Status complete_attempt(pb::Manifest& manifest, std::uint64_t attempt_id,
                         const pb::TaskResult& result);
-// kAborted in a handoff makes the controller start that job again.
+// An attempt of a handoff that fails with this error makes the controller start that job again.
+Status make_job_restart_error(std::string_view cause);
 Status fail_attempt(pb::Manifest& manifest, std::uint64_t attempt_id, const Status& error);
 
 // Returns a base for edits of the running attempts of `builder`, without the cost of copying the

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/manifest/task_factory.h"
+#include "cluster/manifest/tasks.h"
 #include "cluster/row_file/row_set.h"
 #include "roles/builder/build_task.h"
 #include "roles/builder/row_recovery.h"
@@ -101,8 +102,7 @@ Result<pb::TaskResult> run_build_with_repair(const TaskContext& context) {
   if (is_handoff_build && absl::IsDataLoss(verify_row_sets(context, uncommitted))) {
     // A vector that was recovered from an index file can route to another partition, so every build
     // of a handoff must read the same shuffle.
-    return make_error(StatusCode::kAborted, "the handoff must start again: {}",
-                      get_message(result.status()));
+    return manifest::make_job_restart_error(get_message(result.status()));
   }
   fallback.task.mutable_row_sets()->MergeFrom(uncommitted);
   return run_build_task(fallback);

@@ -47,6 +47,7 @@ pb::Task clear_attempt_outcome(pb::Task task) {
   task.clear_failure_count();
   task.clear_last_error();
   task.clear_has_exceeded_memory();
+  task.clear_needs_job_restart();
   return task;
 }
 

@@ -129,6 +129,14 @@ TEST_F(WritePermissionsTest, GatewaysRequestJobsButDoNotPlacePartitions) {
 
 TEST_F(WritePermissionsTest, BuilderEndsOnlyItsOwnAttempt) {
   EXPECT_EQ(list_permitted_roles(complete_own_attempt), "controller builder");
+  for (const Status& error :
+       {absl::ResourceExhaustedError(""), manifest::make_job_restart_error("")}) {
+    current.set_feature_level(kFeatureLevel);
+    EXPECT_EQ(list_permitted_roles([&](pb::Manifest& next) {
+                EXPECT_TRUE(manifest::fail_attempt(next, 7, error).ok());
+              }),
+              "controller builder");
+  }
   for (const std::uint64_t attempt_id : {7, 8}) {
     EXPECT_EQ(
         list_permitted_roles([attempt_id](pb::Manifest& next) {
