@@ -38,6 +38,7 @@ lint: build-all
 	ruff check .
 	mypy
 	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(CORE_COUNT) \
+	    env GLIBC_TUNABLES=glibc.malloc.hugetlb=1 \
 	    clang-tidy -p build/release --quiet --extra-arg=-fno-caret-diagnostics
 
 format: test-tools

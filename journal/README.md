@@ -133,9 +133,11 @@ another broken promise, and U a suspicion.
 - [l6-feature-level-lost-at-restart](l6-feature-level-lost-at-restart.md): a full restart admitted a replica of an earlier release
 - [l7-replica-runs-twice](l7-replica-runs-twice.md): two processes under one name formed two majorities
 - [l8-forced-recovery-destroys-data](l8-forced-recovery-destroys-data.md): a forced recovery destroyed what intact disks held
+- [l9-forced-terms-out-of-order](l9-forced-terms-out-of-order.md): a later forced recovery could choose a lower term
 - [l9-history-of-forced-recovery](l9-history-of-forced-recovery.md): the history that a forced recovery gave up returned
 - [l10-majority-of-empty-disks](l10-majority-of-empty-disks.md): an empty start of a dead replica lost writes without consent
 - [l11-overlapping-commands](l11-overlapping-commands.md): two runs of one command were not fenced
+- [l11-paused-node-removal](l11-paused-node-removal.md): a paused `node remove` revoked a node that was added again
 - [l12-restore-ends-in-wrong-state](l12-restore-ends-in-wrong-state.md): a restore ended with another state, an empty catalog or no start
 - [l13-import-of-changed-files](l13-import-of-changed-files.md): An import confirmed rows that it had not loaded
 - [l14-uploads-of-an-import-undo-writes](l14-uploads-of-an-import-undo-writes.md): `import --as-uploads` undid acknowledged writes
@@ -186,7 +188,7 @@ another broken promise, and U a suspicion.
 - [h8-store-damage-not-repaired](h8-store-damage-not-repaired.md): damaged store files with an intact copy stopped handoffs and backups
 - [h9-gateway-and-rule-memory](h9-gateway-and-rule-memory.md): reset writes and accumulated rules exceeded memory limits
 - [h9-search-node-memory](h9-search-node-memory.md): lists, toggles and rule replacements took search nodes beyond their memory
-- [h9-small-rule-writes](h9-small-rule-writes.md): Many small rule writes exceed a node's memory (open)
+- [h9-small-rule-writes](h9-small-rule-writes.md): Many small rule writes exceeded a node's memory
 - [h10-wrong-clock-stops-handoffs](h10-wrong-clock-stops-handoffs.md): one wrong clock stopped all handoffs
 - [h11-feed-holds-up-removals](h11-feed-holds-up-removals.md): The feed example held up removals
 - [h12-log-waits-for-operator](h12-log-waits-for-operator.md): the log waited for an operator although a majority ran
@@ -215,10 +217,12 @@ another broken promise, and U a suspicion.
 - [b14-hot-delay-changes-answer](b14-hot-delay-changes-answer.md): a delay of the hot nodes changed complete answers
 - [b15-outage-hands-off-recent-images](b15-outage-hands-off-recent-images.md): A transient drop of the hot capacity hands off recent images
 - [b17-lagging-replica-blocks-writes](b17-lagging-replica-blocks-writes.md): one lagging replica stopped all writes after a snapshot
-- [b18-shrinking-rule-change-is-refused](b18-shrinking-rule-change-is-refused.md): A change that shrinks the rules can get 507 (open)
+- [b18-shrinking-rule-change-is-refused](b18-shrinking-rule-change-is-refused.md): A change that shrinks the rules got 507
 - [u-idempotency-table-size](u-idempotency-table-size.md): the idempotency table had no bound for removals
 - [u-interrupted-certificate-rotation](u-interrupted-certificate-rotation.md): a power loss during `rotate-certificate` left a mismatched pair
+- [u-manifest-feature-gate](u-manifest-feature-gate.md): manifest fields have no general feature gate
 - [u-moving-a-store](u-moving-a-store.md): moving a store by copying it
+- [u-other-durability-leads](u-other-durability-leads.md): the other leads on stored data
 - [u-planner-overfills-disk](u-planner-overfills-disk.md): The planner overfills a disk with some ID sequences
 - [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery
 - [u-relistings-starve-deletes](u-relistings-starve-deletes.md): small relistings starved larger deletes
