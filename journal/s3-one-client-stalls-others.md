@@ -25,6 +25,14 @@ that have not started are limited by descriptors rather than by the memory of a 
 reconnecting clients, 0 of 281 deletes from another address failed. Test:
 `HandshakeFloodTest.DisplacesNoHandshakeOfAnotherAddress`.
 
-**Open.** From the flood's own address, 4 of 10 deletes still timed out. The gateway completed about 165
-handshakes per second on that machine, so 3,000 need 18 s in any order. Before the handshake, nothing tells
-two clients of one address apart. Test: `HandshakeFloodTest.KnownIssueDisplacesHandshakesOfItsOwnAddress`.
+**Second attempt.** From the flood's own address, 4 of 10 deletes still timed out. The gateway's only handshake thread was
+saturated while both loops were idle, so each loop now has one. In four runs on a loaded machine, 1 of 198 deletes then
+failed, against 14 of 35 in three runs before. Cost: handshakes can take half of a busy gateway's CPU time instead of a third.
+
+A profile put 73% of that time in elliptic curve multiplication, on a host whose OpenSSL settings prefer P-384, at 35 times
+the cost of X25519. Overriding the groups was rejected, because they are the operator's security policy.
+
+**Open.** A larger flood still excludes clients of its own address, and no order of service prevents that. The API key
+arrives only after the handshake, and until then a flood's connection can send the same bytes at the same times as a
+client's. If more arrive than the gateway can complete, each therefore has the same chance of being dropped.
+Test: `HandshakeFloodTest.KnownIssueDisplacesHandshakesOfItsOwnAddress`.

@@ -75,8 +75,8 @@ class Server::State : public std::enable_shared_from_this<State> {
     CertificateSource& source =
         certificate.emplace(options.certificate_chain_path, options.private_key_path);
     RETURN_IF_ERROR(source.load_files().status());
-    // One per two loops, so that handshakes cannot take most of the CPU time.
-    const std::size_t thread_count = (shards_.size() + 1) / 2;
+    // One per loop: a backlog of handshakes can use every idle core, and half of a busy one.
+    const std::size_t thread_count = shards_.size();
     while (handshake_threads_.size() < thread_count) {
       handshake_threads_.emplace_back(source, options.limits.header_timeout,
                                       1 + compute_capacity().handshake_count / thread_count,
