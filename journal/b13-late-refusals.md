@@ -12,7 +12,12 @@ pacing. This replaces the faster pacing that began once clients disconnected.
 before the change, the slowest at 786 ms, and none after it. At 100, 2,594 were late before it. After it, the client measured 40
 at up to 102 ms. `bench.overload` was not run again.
 
-**Tests.** `OverloadTest.ReadIsRefusedWithinItsOwnTimeout`, `SearchJsonTest.TimeoutIsFoundWithoutParsing`.
+**A gap, found by reading.** A read that could start on arrival, but lost the capacity to another of the same round, still
+waited 200 ms. Every read that its first round does not start now gets the early refusal. The scan also misread
+a `timeout_ms` with an exponent.
+
+**Tests.** `ReadThatLosesTheLastCapacityIsRefusedWithinItsOwnTimeout`,
+`OverloadTest.ReadIsRefusedWithinItsOwnTimeout`, `SearchJsonTest.TimeoutIsFoundWithoutParsing`.
 
 **Cost.** Thousands of connections that retry at once get more refusals per second, which lowers the share of capacity
 under overload. That share already missed its target.

@@ -18,8 +18,6 @@ constexpr auto kRefusalInterval = 250us;
 constexpr auto kSaturatedRefusalInterval = 600us;
 // Pacing delays the refusal of a request other than a read by at most this long.
 constexpr auto kMaxRefusalDelay = 700ms;
-// A read behind fewer requests, which nothing else holds back, starts within a round or two.
-constexpr std::size_t kMinBacklogCount = 64;
 constexpr auto kMaxRefusalBurst = 40 * kRefusalInterval;
 constexpr std::size_t kMinRequestBytes = 4 << 10;
 // Except for uploads, a client may always have this many requests in progress, so that its
@@ -38,10 +36,7 @@ void AdmissionQueue::add_request(std::shared_ptr<Connection> connection) {
   const Flow flow = connection->get_flow();
   ClassState& state = get_state(flow.request_class);
   const Clock::time_point now = connection->get_request().received_at;
-  if (is_read(flow.request_class) &&
-      (state.waiting.get_size() >= kMinBacklogCount || !can_start(flow))) {
-    schedule_early_refusal(connection);
-  }
+  if (is_read(flow.request_class)) new_reads_.push_back({connection, now});
   state.waiting.push_item(flow.client_id, {std::move(connection), round_number_}, now);
   if (can_start(flow) || !is_tick_scheduled_) schedule_round();
 }
@@ -85,6 +80,7 @@ void AdmissionQueue::close() {
   is_closed_ = true;
   classes_ = {};
   refusals_.clear();
+  new_reads_.clear();
 }
 
 AdmissionQueue::ClassState& AdmissionQueue::get_state(RequestClass request_class) {
@@ -128,6 +124,10 @@ void AdmissionQueue::run_round() {
     expire_requests(request_class, Clock::now());
     has_startable_request |= start_requests(request_class);
   }
+  for (const Refusal& read : new_reads_) {
+    if (read.connection->is_waiting(read.received_at)) schedule_early_refusal(read.connection);
+  }
+  new_reads_.clear();
   send_refusals(has_startable_request ? kSaturatedRefusalInterval : kRefusalInterval, Clock::now());
   is_round_scheduled_ = false;
   if (has_startable_request) return schedule_round();

@@ -69,6 +69,8 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   const Limits limits_;
   std::array<ClassState, kRequestClasses.size()> classes_;
   std::multimap<Deadline, Refusal> refusals_;  // By get_refusal_deadline().
+  // Added since the last round. Those that the next one does not start may need an early refusal.
+  std::vector<Refusal> new_reads_;
   Clock::time_point next_refusal_at_;
   std::uint64_t round_number_ = 0;
   bool is_round_scheduled_ = false;

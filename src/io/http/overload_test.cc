@@ -49,6 +49,7 @@ class OverloadTest : public HttpServerTest {
   void handle_request(Exchange exchange) override {
     const Request& request = exchange.get_request();
     started_keys.push_back(request.authorization);
+    if (request.body == "saturate") allows_reads = false;
     if (request.body != "hold") return exchange.send_response({});
     if (request.target == "/list") {
       EXPECT_TRUE(exchange.reserve_response_memory(1 << 20));
@@ -198,6 +199,20 @@ TEST_F(OverloadTest, ReadIsRefusedWithinItsOwnTimeout) {
   options.limits.read_queue_timeout = 1h;
   read_timeout = 20ms;
   const tcp::socket socket = send_text(make_request("/read", "a"));
+  EXPECT_TRUE(wait_until([&] { return shed_count == 1; }));
+}
+
+TEST_F(OverloadTest, ReadThatLosesTheLastCapacityIsRefusedWithinItsOwnTimeout) {
+  options.limits.read_queue_timeout = 1h;
+  read_timeout = 20ms;
+  std::string request = make_request("/read", "a", "saturate");
+  request.pop_back();
+  std::vector<tcp::socket> sockets = send_copies(2, request);
+  // The loop receives both before it starts either.
+  loops[0].run_and_wait([&] {
+    for (tcp::socket& socket : sockets) boost::asio::write(socket, boost::asio::buffer("e", 1));
+    std::this_thread::sleep_for(100ms);
+  });
   EXPECT_TRUE(wait_until([&] { return shed_count == 1; }));
 }
 

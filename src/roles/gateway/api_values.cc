@@ -56,10 +56,10 @@ std::optional<Clock::duration> scan_timeout(std::string_view body) {
   if (key_index == std::string_view::npos) return std::nullopt;
   body.remove_prefix(
       std::min(body.find_first_not_of(": \t\r\n", key_index + kKey.size()), body.size()));
-  std::uint16_t timeout_ms = 0;
+  double timeout_ms = 0;
   std::from_chars(body.data(), body.data() + body.size(), timeout_ms);
-  if (timeout_ms == 0) return std::nullopt;
-  return std::chrono::milliseconds(timeout_ms);
+  if (!(timeout_ms >= 1 && timeout_ms <= kMaxTimeoutMs)) return std::nullopt;
+  return std::chrono::milliseconds(static_cast<int>(timeout_ms));
 }
 
 Clock::duration read_timeout(const http::JsonValue& value) {

@@ -171,6 +171,7 @@ TEST(WriteJsonTest, ContradictoryChangeIsRejected) {
 
 TEST_F(SearchJsonTest, TimeoutIsFoundWithoutParsing) {
   EXPECT_EQ(scan_timeout(R"({"limit": 3, "timeout_ms" : 60000})"), std::chrono::minutes(1));
+  EXPECT_EQ(scan_timeout(R"({"timeout_ms": 0.5e2})"), std::chrono::milliseconds(50));
   EXPECT_EQ(scan_timeout(R"({"limit": 3})"), std::nullopt);
   EXPECT_EQ(scan_timeout(R"({"timeout_ms")"), std::nullopt);
 }
