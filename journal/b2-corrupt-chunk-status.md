@@ -13,3 +13,7 @@ uses the same client.
 A restarted replica reports the damage again at the next read or scrub of the chunk.
 
 **Test.** `ArchiverStepTest.FollowerReportsADamagedChunkFromItsFirstReadUntilItsRepair`.
+
+The tester's script for the leader change no longer sees `corruption` at all: the leader still has the chunk in
+its read cache, and rewrites it byte for byte. `ScrubberRewritesATrimmedChunkThatAReadHasCached` shows that, and
+`FormerLeaderStopsReportingAChunkThatIsCopiedBack` runs the script's steps without a cached copy.

@@ -20,7 +20,15 @@ any chunk. A follower compared its last record only after 500 ms of silence.
 
 The controller's part of this bug, which deleted live files, has its own fix in the garbage collector.
 
-Records from before level 3 have only the time check.
+**Before level 3.** Older replicas must derive equal records, so these have no term. The index keeps a 32-bit
+checksum of each instead, which covers a forced recovery during an upgrade. That costs 4 bytes per record until the
+level rises. Test: `RecordWithoutATermIsIdentifiedByItsChecksum`.
+
+**Open.** If an earlier release ran the recovered log and stored its index, those records have only the time check.
+Once they are trimmed, no fix exists: exchange the two histories' writes, and the index and the set of chunks are the
+same, while the other chunk is the right one. Test: `KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease`. Before
+level 3, running nodes and deltas also compare only position and time, which repeat while log time stands still. They
+receive records without some vectors, so the checksum does not carry over to them; that was not tried.
 
 **Tests.** `ArchiverStepTest`, `ChainTest.IgnoresDeltasOfAnotherTermWithEqualPositionsAndTimes` and
 `LogClientTest.FollowerStopsIfTheNextReplicaHasItsLastRecordInAnotherTerm`.

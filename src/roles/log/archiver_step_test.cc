@@ -175,10 +175,31 @@ TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
   EXPECT_EQ(log.read_image_id(20).status().code(), StatusCode::kDataLoss);
 }
 
-TEST(RecordIndexTest, KnownIssueLostRecordWithoutATermMatchesOneOfEqualTime) {
+TEST(RecordIndexTest, RecordWithoutATermIsIdentifiedByItsChecksum) {
   RecordIndex index;
-  index.add_entry({1, 1000, "command"}, {},
-                  std::array{make_record(make_delete_write(1), {}, 1000)});
+  const auto make_deletion = [](ImageId id, LogPosition position) {
+    return make_record(make_delete_write(id), {position - 1}, 1000);
+  };
+  for (const LogPosition position : {1, 2}) {
+    index.add_entry({position, 1000, "command"}, {position - 1},
+                    std::array{make_deletion(position, position)});
+  }
+  for (const LogPosition position : {1, 2}) {
+    EXPECT_TRUE(index.matches_record(make_deletion(position, position)));
+    EXPECT_FALSE(index.matches_record(make_deletion(3 - position, position)));
+  }
+}
+
+// The block is what release 0.3.0 stored for the deletion of image 1.
+TEST(RecordIndexTest, KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease) {
+  pb::IndexBlock block;
+  block.set_first_entry_index(1);
+  block.set_last_entry_index(1);
+  block.set_last_position(1);
+  block.set_last_time_ms(1000);
+  RecordIndex index;
+  index.replace_blocks({block});
+  ASSERT_TRUE(index.matches_record(make_record(make_delete_write(1), {}, 1000)));
   const bool is_served = index.matches_record(make_record(make_delete_write(2), {}, 1000));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
@@ -263,6 +284,30 @@ TEST_F(ArchiverStepTest, FollowerReportsADamagedChunkFromItsFirstReadUntilItsRep
   ASSERT_OK(log.run_archiver());
   EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 0);
   EXPECT_OK(log.archive.read_chunk(range));
+}
+
+TEST_F(ArchiverStepTest, FormerLeaderStopsReportingAChunkThatIsCopiedBack) {
+  const ChunkRange range = archive_and_trim_first_block();
+  const std::string bytes = store->get_object(range.get_key()).value();
+  corrupt_chunk(range);
+  ASSERT_OK(log.run_archiver());
+  ASSERT_EQ(log.archiver->get_damaged_chunk_count(), 1);
+  log.status.is_leader = false;
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
+  ASSERT_OK(store->put_object(range.get_key(), bytes));
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 0);
+}
+
+TEST_F(ArchiverStepTest, ScrubberRewritesATrimmedChunkThatAReadHasCached) {
+  const ChunkRange range = archive_and_trim_first_block();
+  const std::string bytes = store->get_object(range.get_key()).value();
+  ASSERT_OK(log.read_image_id(8));
+  corrupt_chunk(range);
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 0);
+  EXPECT_EQ(store->get_object(range.get_key()).value(), bytes);
 }
 
 TEST_F(ArchiverStepTest, StalledArchiveReadsDelayNoLocalRead) {

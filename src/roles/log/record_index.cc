@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "cluster/record/import_overrides.h"
 #include "cluster/record/versions.h"
 
@@ -24,6 +25,27 @@ std::uint64_t find_term(const pb::IndexBlock& block, LogPosition position) {
   const auto& starts = block.term_starts();
   const auto next = std::ranges::upper_bound(starts, position, {}, &pb::TermStart::position);
   return next == starts.begin() ? 0 : std::prev(next)->term();
+}
+
+std::uint32_t compute_record_checksum(const pb::Record& record) {
+  return compute_checksum(record.SerializeAsString());
+}
+
+void add_record_checksum(const pb::Record& record, pb::IndexBlock& block) {
+  // A replica of an earlier release may have extended the block without checksums.
+  if (block.checksummed_last_position() + 1 != record.first_position()) {
+    block.clear_record_checksums();
+    block.set_checksummed_after_position(record.first_position() - 1);
+  }
+  block.add_record_checksums(compute_record_checksum(record));
+  block.set_checksummed_last_position(record.last_position());
+}
+
+// True also if the block has no checksum for the positions of `record`.
+bool matches_checksum(const pb::IndexBlock& block, const pb::Record& record) {
+  return record.last_position() <= block.checksummed_after_position() ||
+         record.first_position() > block.checksummed_last_position() ||
+         std::ranges::count(block.record_checksums(), compute_record_checksum(record)) > 0;
 }
 
 void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
@@ -119,6 +141,8 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_last_entry_index(entry.index);
   block.set_last_position(records.back().last_position());
   block.set_last_time_ms(records.back().time_ms());
+  // Only a restore has several records in one entry, and those are the same in every history.
+  if (records.size() == 1 && records[0].term() == 0) add_record_checksum(records[0], block);
   for (const pb::Record& record : records) {
     if (record.term() != find_term(block, record.first_position())) {
       pb::TermStart& start = *block.add_term_starts();
@@ -165,7 +189,8 @@ bool RecordIndex::matches_record(const pb::Record& record) const {
   return block && record.first_position() > block->previous_position() &&
          record.time_ms() >= block->previous_time_ms() &&
          record.time_ms() <= block->last_time_ms() &&
-         record.term() == find_term(*block, record.first_position());
+         record.term() == find_term(*block, record.first_position()) &&
+         matches_checksum(*block, record);
 }
 
 std::optional<pb::Record> RecordIndex::find_block_end(LogPosition position) const {

@@ -54,7 +54,8 @@ class RecordIndex {
   Block find_block_by_entry(replica::EntryIndex entry_index) const;
 
   // Whether the position, time and term of `record` can be those of an applied one. This rejects
-  // the archived records that a forced recovery gave up.
+  // the archived records that a forced recovery gave up. A record without a term is identified by
+  // its checksum, unless a release before 0.4.0 indexed it.
   bool matches_record(const pb::Record& record) const;
   // Returns the last position, the time and the term of the record that ends a block at `position`.
   std::optional<pb::Record> find_block_end(LogPosition position) const;
