@@ -14,6 +14,7 @@ The status was mostly healthy.
   20 s without progress the heartbeat names the component, and the log leader no longer resets its age. The existing
   failover applies, and the status gives the reason.
 - A builder loses its tasks after 10 s with a store error while another builder has none.
+  [Later finds](h5-store-errors-by-progress.md) refined that rule.
 - Gateways report the search nodes that answer no probe for 3 s. One that every ready gateway lists is not ready,
   nor are its segments. `node replace` waits until a new search node has been ready for 6 s.
 - The 15-minute rule for stalled loads now also covers staged segments.

@@ -9,6 +9,7 @@
 
 #include "cluster/archive/markers.h"
 #include "cluster/manifest/retention.h"
+#include "io/store/pending_request.h"
 #include "io/store/retry.h"
 
 namespace kestrel::ownership {
@@ -175,8 +176,8 @@ std::string OwnedStore::get_current_error() const {
     }
   }
   if (!unanswered_check_time_ || now - *unanswered_check_time_ < kMaxCheckDuration) {
-    // A builder's operation has no outcome during its 30 minutes of retries.
-    return replace_unprintable_bytes(store::get_retried_error());
+    // A blocked or retried operation has no outcome yet.
+    return replace_unprintable_bytes(store::get_pending_request_error());
   }
   return fmt::format("the object store at url={} does not answer", get_url());
 }

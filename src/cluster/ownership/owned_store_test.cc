@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 
+#include "io/store/pending_request.h"
 #include "io/store/retry.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
@@ -156,6 +157,7 @@ TEST_F(OwnedStoreTest, ErrorIsReportedWhileARequestIsRetried) {
   const OwnedStore owned = open_as("a");
   std::vector<std::string> errors;
   const auto send_attempt = [&]() -> store::AttemptResult {
+    if (errors.empty()) std::this_thread::sleep_for(store::kRetriedErrorTimeout);
     errors.push_back(owned.get_current_error());
     return {errors.size() < 4 ? absl::UnavailableError("SlowDown") : Status()};
   };

@@ -10,8 +10,10 @@
 #include <regex>
 #include <thread>
 
+#include "base/progress_timer.h"
 #include "base/secrets.h"
 #include "io/store/file_transfer.h"
+#include "io/store/pending_request.h"
 
 namespace kestrel::store {
 namespace {
@@ -24,17 +26,29 @@ bool is_temporary_key(const std::string& key) {
 
 constexpr const char* kReadErrorPayload = "kestrel/read-error";
 
+// System calls on a stalled mount block without a timeout.
+class FileRequest : public PendingRequest {
+ public:
+  FileRequest(std::string_view operation, const Path& root) {
+    set_error(fmt::format("a {} in the object store at url={} makes no progress", operation,
+                          root.string()),
+              kStallTimeout);
+  }
+};
+
 class DirectoryStore final : public ObjectStore {
  public:
   DirectoryStore(Path root, Clock::duration temporary_file_timeout)
       : root_(std::move(root)), temporary_file_timeout_(temporary_file_timeout) {}
 
   Status put_object(const std::string& key, std::string_view bytes) override {
+    const FileRequest request("write", root_);
     return write_object(key, [&](const File& file) { return file.write_at(0, bytes); });
   }
 
   // link(2), unlike rename(2), never replaces its target, and is atomic on NFS too.
   Status create_object(const std::string& key, std::string_view bytes) override {
+    const FileRequest request("write", root_);
     const std::string temporary_key =
         fmt::format("{}.{}{}", key, generate_random_token(8), kTemporaryFileSuffix);
     RETURN_IF_ERROR(put_object(temporary_key, bytes));
@@ -47,12 +61,14 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::string> get_object(const std::string& key) override {
+    const FileRequest request("read", root_);
     RETURN_IF_ERROR(check_root());
     return read_file(root_ / key);
   }
 
   Result<std::string> get_object_range(const std::string& key, std::uint64_t offset,
                                        std::uint64_t size) override {
+    const FileRequest request("read", root_);
     for (int attempt_count = 1;; ++attempt_count) {
       RETURN_IF_ERROR(check_root());
       ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
@@ -72,8 +88,10 @@ class DirectoryStore final : public ObjectStore {
   Result<ObjectDigest> upload_file(const std::string& key, const Path& source) override {
     ASSIGN_OR_RETURN(const File input, File::open(source, O_RDONLY));
     ASSIGN_OR_RETURN(const ObjectDigest digest, compute_file_digest(input));
+    const FileRequest request("write", root_);
     RETURN_IF_ERROR(write_object(key, [&](const File& output) {
       return transfer_parts(kUploadThreadCount, digest.size_bytes, [&](auto offset, auto size) {
+        request.record_progress();
         const Result<std::string> bytes = read_file_range(input, offset, size);
         return bytes.ok() ? output.write_back_at(offset, *bytes) : bytes.status();
       });
@@ -82,15 +100,18 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    const FileRequest request("listing", root_);
     RETURN_IF_ERROR(check_root());
     std::vector<ObjectInfo> objects;
-    RETURN_IF_ERROR(collect_objects(prefix.substr(0, prefix.rfind('/') + 1), prefix, objects));
+    RETURN_IF_ERROR(
+        collect_objects(prefix.substr(0, prefix.rfind('/') + 1), prefix, request, objects));
     remove_temporary_files(prefix, objects);
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
   }
 
   Status delete_object(const std::string& key) override {
+    const FileRequest request("delete", root_);
     RETURN_IF_ERROR(check_root());
     const Path path = root_ / key;
     if (::unlink(path.c_str()) != 0 && errno != ENOENT)
@@ -101,6 +122,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Status sync_object(const std::string& key) override {
+    const FileRequest request("write", root_);
     RETURN_IF_ERROR(check_root());
     ASSIGN_OR_RETURN(const File file, File::open(root_ / key, O_RDONLY));
     RETURN_IF_ERROR(file.sync());
@@ -186,20 +208,21 @@ class DirectoryStore final : public ObjectStore {
 
   // `directory_key` is empty or ends with '/'.
   Status collect_objects(const std::string& directory_key, const std::string& prefix,
-                         std::vector<ObjectInfo>& objects) {
+                         const FileRequest& request, std::vector<ObjectInfo>& objects) {
     const Result<std::vector<Path>> paths = list_directory(root_ / directory_key);
     if (absl::IsNotFound(paths.status())) return {};
     RETURN_IF_ERROR(paths.status());
     for (const Path& path : *paths) {
       const std::string key = directory_key + path.filename().string();
       if (!key.starts_with(prefix)) continue;
+      request.record_progress();
       struct stat attributes {};
       if (::stat(path.c_str(), &attributes) != 0) {
         if (errno == ENOENT) continue;
         return make_file_error(errno, "stat", path);
       }
       if (S_ISDIR(attributes.st_mode)) {
-        RETURN_IF_ERROR(collect_objects(key + '/', prefix, objects));
+        RETURN_IF_ERROR(collect_objects(key + '/', prefix, request, objects));
       } else {
         objects.push_back({key, static_cast<std::uint64_t>(attributes.st_size)});
       }

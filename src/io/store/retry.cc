@@ -1,13 +1,12 @@
 #include "io/store/retry.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
-#include <map>
-#include <mutex>
 #include <random>
+
+#include "io/store/pending_request.h"
 
 namespace kestrel::store {
 namespace {
@@ -40,47 +39,23 @@ void log_progress(const Status& error, Clock::duration elapsed, Clock::duration 
                timeout / 1s, get_message(error));
 }
 
-struct RetriedErrors {
-  std::mutex mutex;
-  std::map<const void*, std::string> by_request;
-};
-
-// Never destroyed, because threads may retry while the process exits.
-RetriedErrors& get_retried_errors() {
-  static auto* const kErrors = new RetriedErrors();
-  return *kErrors;
-}
-
-// An empty `message` ends the request.
-void set_retried_error(const void* request, const std::string& message) {
-  RetriedErrors& errors = get_retried_errors();
-  const std::lock_guard lock(errors.mutex);
-  errors.by_request.erase(request);
-  if (!message.empty()) errors.by_request.emplace(request, message);
-}
-
 }  // namespace
 
-std::string get_retried_error() {
-  RetriedErrors& errors = get_retried_errors();
-  const std::lock_guard lock(errors.mutex);
-  return errors.by_request.empty() ? "" : errors.by_request.begin()->second;
-}
-
 Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
-                     const RetryClock& clock) {
+                     const RetryClock& clock, std::string request_kind) {
   const Clock::time_point start_time = clock.get_time();
   Clock::duration backoff = kFirstBackoff;
-  const absl::Cleanup end_request = [&] { set_retried_error(&start_time, ""); };
+  const PendingRequest request(std::move(request_kind));
   for (int attempt_count = 1;; ++attempt_count) {
     const AttemptResult result = send_attempt();
+    if (result.status.ok()) request.record_progress();
     if (!absl::IsUnavailable(result.status)) return result.status;
     const Clock::duration elapsed = clock.get_time() - start_time;
     const Clock::duration delay = std::max(add_jitter(backoff), result.retry_after);
     if (attempt_count >= kMinAttemptCount || delay > kMaxEarlyDelay) {
       if (elapsed + delay > timeout) return result.status;
       log_progress(result.status, elapsed, timeout);
-      set_retried_error(&start_time, get_message(result.status));
+      request.set_error(get_message(result.status));
     }
     clock.sleep_for(delay);
     backoff = std::min(2 * backoff, kMaxBackoff);

@@ -23,12 +23,8 @@ struct RetryClock {
 
 // Repeats `send_attempt` while it returns kUnavailable: three attempts, and further ones until
 // `timeout` has passed. Never retries before `retry_after`, and gives up if that is too late.
-// Logs the progress of a long outage.
+// Logs the progress of a long outage. The call is a PendingRequest of `request_kind`.
 Status retry_request(Clock::duration timeout, const std::function<AttemptResult()>& send_attempt,
-                     const RetryClock& clock = {});
-
-// Returns the last error of a request that this process is still retrying after its first three
-// attempts, or "" if there is none. Thread-safe.
-std::string get_retried_error();
+                     const RetryClock& clock = {}, std::string request_kind = "");
 
 }  // namespace kestrel::store

@@ -178,14 +178,17 @@ S3Client::S3Client(std::string bucket_url, StoreOptions options, S3Credentials c
 Result<S3Response> S3Client::send_request(const S3Request& request) {
   Handle handle = acquire_handle();
   S3Response response;
-  const Status status = retry_request(options_.retry_timeout, [&] {
+  const auto run_attempt = [&] {
     AttemptResult result = send_attempt(handle.get(), request, response = {});
     if (!result.status.ok()) {
       result.status = make_error(result.status.code(), "S3 {} {}/{}: {}", request.method,
                                  bucket_url_, request.key, get_message(result.status));
     }
     return result;
-  });
+  };
+  // A server can accept one kind and fail another, and the owner marker is read without a range.
+  const std::string request_kind = request.method + (request.byte_range.empty() ? "" : " range");
+  const Status status = retry_request(options_.retry_timeout, run_attempt, {}, request_kind);
   const std::lock_guard lock(mutex_);
   idle_handles_.push_back(std::move(handle));
   RETURN_IF_ERROR(status);

@@ -9,6 +9,7 @@
 #include "index/cold/cold_segment.h"
 #include "index/hot/hot_index.h"
 #include "io/store/directory_store.h"
+#include "io/store/pending_request.h"
 
 namespace kestrel::builder {
 namespace {
@@ -34,19 +35,27 @@ Result<OpenIndex> open_index(Tier tier, const Path& path) {
   return OpenIndex{std::move(snapshot), std::move(merchant_ids)};
 }
 
+Result<std::vector<ImageRow>> read_rows_with_retries(const TaskContext& context,
+                                                     const pb::RowSet& row_set,
+                                                     std::uint64_t file_index) {
+  const Deadline deadline = make_deadline(kReadErrorTimeout);
+  const store::PendingRequest request;
+  while (true) {
+    RETURN_IF_ERROR(context.check_assignment());
+    auto rows = row_file::read_file_rows(context.store, row_set, file_index);
+    if (!store::is_read_error(rows.status()) || Clock::now() >= deadline) return rows;
+    request.set_error(get_message(rows.status()));
+  }
+}
+
 // Returns the sorted positions of the copied rows.
 Result<std::vector<LogPosition>> copy_intact_rows(const TaskContext& context,
                                                   const pb::Segment& segment,
                                                   row_file::RowSetWriter& writer) {
   std::vector<LogPosition> positions;
-  const Deadline deadline = make_deadline(kReadErrorTimeout);
   for (const pb::RowSet& row_set : segment.row_sets()) {
     for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
-      Result<std::vector<ImageRow>> rows;
-      do {
-        RETURN_IF_ERROR(context.check_assignment());
-        rows = row_file::read_file_rows(context.store, row_set, index);
-      } while (store::is_read_error(rows.status()) && Clock::now() < deadline);
+      const auto rows = read_rows_with_retries(context, row_set, index);
       if (absl::IsDataLoss(rows.status())) continue;
       RETURN_IF_ERROR(rows.status());
       for (const ImageRow& row : *rows) {

@@ -10,12 +10,14 @@
 #include "cluster/routing/router.h"
 #include "index/cold/cold_segment.h"
 #include "index/common/row_costs.h"
+#include "io/store/pending_request.h"
 #include "roles/controller/planner/job_commit.h"
 #include "roles/controller/planner/job_policy.h"
 #include "support/import_rows.h"
 #include "support/row_sets.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 #include "tools/import/synthetic_source.h"
 #include "tools/synthetic/embedding.h"
 
@@ -759,6 +761,10 @@ TEST_F(TaskRunnerTest, TransientReadErrorsKeepImportedVectorsExact) {
   std::filesystem::create_symlink("/proc/self/mem", Path(store->get_url()) / key);
   const std::jthread repair([&] {
     std::this_thread::sleep_for(std::chrono::seconds(7));
+    EXPECT_TRUE(wait_until([&] {
+      const Clock::time_point report_time = Clock::now() + store::kRetriedErrorTimeout;
+      return store::get_pending_request_error(report_time).find(key) != std::string::npos;
+    }));
     EXPECT_OK(store->put_object(key, bytes));
   });
   const auto rows = read_rows(commit_snapshot());

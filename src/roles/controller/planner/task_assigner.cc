@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxQueuedRewriteRows = 500'000;
 constexpr std::uint64_t kMaxQueuedHandoffRows = 4'000'000;
 constexpr TimeMs kMinBackoffMs = 125;
 constexpr std::uint32_t kMaxBackoffDoublings = 7;
+// As long as a builder retries a request.
+constexpr TimeMs kMaxStoreTimeoutMs = 1'800'000;
 
 struct BuilderQueue {
   const pb::NodeStatus* status = nullptr;
@@ -150,11 +152,29 @@ bool TaskAssigner::lacks_store(const ClusterView& view, const std::string& build
          view.nodes.get_observed_time_ms() - error->second >= kBuilderTimeoutMs;
 }
 
+bool TaskAssigner::expire_stalled_attempt(const ClusterView& view, const pb::Job& job,
+                                          int task_index) {
+  const pb::Task& task = job.tasks(task_index);
+  const TimeMs now_ms = view.nodes.get_observed_time_ms();
+  AttemptTimer& timer = attempt_timers_[{job.id(), task_index}];
+  if (std::exchange(timer.attempt_id, task.attempt_id()) != task.attempt_id())
+    timer.start_time_ms = timer.progress_time_ms = now_ms;
+  const pb::NodeStatus* builder = view.nodes.find_status(task.builder());
+  if (builder != nullptr && builder->store_error().empty()) timer.progress_time_ms = now_ms;
+  const TimeMs timeout_ms = std::clamp(timer.progress_time_ms - timer.start_time_ms,
+                                       timer.store_timeout_ms, kMaxStoreTimeoutMs);
+  if (!lacks_store(view, task.builder()) || now_ms - timer.progress_time_ms < timeout_ms)
+    return false;
+  timer.store_timeout_ms = std::min(2 * timeout_ms, kMaxStoreTimeoutMs);
+  return true;
+}
+
 void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest) {
   BuilderQueues queues;
   for (const auto* node : list_usable_builders(view, manifest)) queues[node->name()].status = node;
   for (pb::Job& job : *manifest.mutable_jobs()) {
-    for (pb::Task& task : *job.mutable_tasks()) {
+    for (int index = 0; index < job.tasks_size(); ++index) {
+      pb::Task& task = *job.mutable_tasks(index);
       if (task.attempt_id() == 0) continue;
       if (has_builder_restarted(view, task)) {
         // The task may be the cause, for example by exhausting the builder's memory.
@@ -162,7 +182,7 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
                                absl::AbortedError("the builder restarted"))
             .IgnoreError();
       } else if (!queues.empty() &&
-                 (is_builder_silent(view, task) || lacks_store(view, task.builder()))) {
+                 (is_builder_silent(view, task) || expire_stalled_attempt(view, job, index))) {
         task.clear_attempt_id();
       } else if (const auto queue = queues.find(task.builder()); queue != queues.end()) {
         queue->second.add_task(task);
@@ -185,9 +205,11 @@ void TaskAssigner::assign_tasks(const ClusterView& view, pb::Manifest& manifest)
       }
     }
   }
-  std::erase_if(failure_times_ms_, [&](const auto& entry) {
+  const auto has_job_ended = [&](const auto& entry) {
     return manifest::find_by_id(manifest.jobs(), std::get<0>(entry.first)) == nullptr;
-  });
+  };
+  std::erase_if(failure_times_ms_, has_job_ended);
+  std::erase_if(attempt_timers_, has_job_ended);
 }
 
 }  // namespace kestrel::planner
