@@ -32,7 +32,10 @@ ReadService::ReadService(rpc::Server& server, const replica::Replica& replica,
     state_workers_.submit_request(respond, [this, request]() -> Result<pb::StatePage> {
       ASSIGN_OR_RETURN(const LogState state, select_state(request));
       RETURN_IF_ERROR(check_reader_level(*state.manifest, request.feature_level()));
-      return state.export_page(request.cursor());
+      if (request.cursor() == 0) return paged_states_.export_first_page(state);
+      pb::StatePage page = state.export_page(request.cursor());
+      if (page.next_cursor() == 0) paged_states_.finish_read(state.position);
+      return page;
     });
   });
   server.add_handler(log_methods::kListDelisted, [this](const auto& request, const auto& respond) {
@@ -118,19 +121,10 @@ Result<pb::ReadRecordsResponse> ReadService::make_response(
 }
 
 Result<LogState> ReadService::select_state(const pb::StatePageRequest& request) {
-  constexpr std::size_t kMaxPagedStateCount = 64;
   RETURN_IF_ERROR(check_serving());
-  const std::lock_guard lock(mutex_);
-  if (request.cursor() > 0) {
-    const auto iterator = paged_states_.find(request.position());
-    if (iterator != paged_states_.end()) return iterator->second;
-    return make_error(StatusCode::kUnavailable, "the state at position={} has expired",
-                      request.position());
-  }
+  if (request.cursor() > 0) return paged_states_.find_state(request.position());
   const LogState state = state_machine_.compute_state();
   RETURN_IF_ERROR(check_position(state, request));
-  paged_states_[state.position] = state;
-  if (paged_states_.size() > kMaxPagedStateCount) paged_states_.erase(paged_states_.begin());
   return state;
 }
 

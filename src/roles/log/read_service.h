@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "roles/log/log_state_machine.h"
+#include "roles/log/paged_states.h"
 #include "roles/log/record_reader.h"
 #include "roles/log/request_pool.h"
 #include "roles/log/tail_cache.h"
@@ -33,8 +32,7 @@ class ReadService {
 
   VectorSelector selector_;
 
-  std::mutex mutex_;
-  std::map<LogPosition, LogState> paged_states_;  // Guarded by mutex_. Recent bootstraps.
+  PagedStates paged_states_;
   // Separate pools, so that reads blocked by a store outage delay no others. record_workers_
   // submits to archive_workers_, so it must be destroyed first.
   RequestPool archive_workers_{4};
