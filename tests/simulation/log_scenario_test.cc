@@ -319,6 +319,17 @@ TEST(LogScenarioTest, LeaderWithStalledDiskResigns) {
   EXPECT_TRUE(test.commit_command(50));
 }
 
+TEST(LogScenarioTest, StatusReportsAHungWriteButNotAFullDisk) {
+  Scenario test(5);
+  ReplicaMachine& machine = test.log.get_machine(test.b);
+  machine.min_write_latency_ms = machine.max_write_latency_ms = 60'000;
+  test.log.get_machine(test.c).disk.is_full = true;
+  ASSERT_TRUE(test.commit_command());
+  test.scheduler.run_for(21'000);
+  EXPECT_GT(test.get_driver(test.b).get_status().pending_write_ms, 20'000);
+  EXPECT_EQ(test.get_driver(test.c).get_status().pending_write_ms, 0);
+}
+
 TEST(LogScenarioTest, EntryTimeIgnoresLeaderWithWrongClock) {
   for (const TimeMs error_ms : {-1'000'000'000, 1'000'000'000}) {
     Scenario test(3);

@@ -67,6 +67,19 @@ TEST_F(OutdatedPeerTest, HalfOfTheVotersMayHaveMissedARemoval) {
   expect_no_discard_beside({1, 2});
 }
 
+TEST_F(OutdatedPeerTest, PeerThatLacksTheGrowthDoesNotLowerTheVoterCount) {
+  const DiskImage old_image = log.get_machine(2).disk.copy_image();
+  change_member(3, true);
+  change_member(4, true);
+  ASSERT_EQ(raft::count_voters(log.get_consensus(4).get_log().get_configuration()), 5);
+  log.replace_disk(2, old_image);
+  log.crash_replica(4);
+  log.network.should_drop = [](const raft::wire::Message& message) {
+    return message.has_copy_response() && message.sender() == "E";
+  };
+  expect_no_discard_beside({2, 4});
+}
+
 TEST_F(OutdatedPeerTest, LearnerDoesNotCountAsIntactVoter) {
   change_member(3, true);
   log.crash_replica(1);

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/progress_timer.h"
 #include "base/sleep.h"
 #include "cluster/archive/log_marker.h"
 #include "cluster/config/creation_record.h"
@@ -195,6 +196,7 @@ class RunningLogNode final : public LogNode {
     const replica::ReplicaStatus status = replica_->get_status();
     const StateSummary summary = state_machine_.get_summary();
     node.set_is_ready(!status.is_recovering && summary.is_open);
+    if (status.pending_write_ms * 1ms > kStallTimeout) node.set_stalled_component("log disk");
     node.set_applied_position(summary.state.position);
     auto& metrics = *node.mutable_metrics();
     metrics["log_term"] = status.term;

@@ -109,6 +109,8 @@ struct ReplicaStatus {
   // application should then refuse large commands, which leaves the rest for small ones.
   bool is_disk_low = false;
   bool is_own_disk_low = false;
+  // How long the current write has taken. 0 if there is none, or if it waits for disk space.
+  TimeMs pending_write_ms = 0;
 };
 
 struct ReadConfirmation {
