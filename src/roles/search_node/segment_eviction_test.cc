@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/delta/hot_delta.h"
 #include "roles/search_node/delta_recorder.h"
+#include "support/intercepted_store.h"
 #include "support/search_node_fixture.h"
 
 namespace kestrel::search_node {
@@ -222,16 +224,46 @@ TEST_F(DeltaTest, DeltasOfALostLogSuffixAreIgnored) {
 }
 
 TEST_F(DeltaTest, ReleasedSegmentLeavesNoFileAlthoughItsSavesWereQueued) {
+  // The second save cannot write its file, and then blocks in the store, so the later ones queue.
+  const auto is_released = std::make_shared<std::atomic<bool>>(false);
+  const std::string file_name = fmt::format("{}.delta", kRowCount + 10);
+  options.store = std::make_shared<InterceptedStore>(options.store, file_name, [is_released] {
+    EXPECT_TRUE(wait_until([&] { return is_released->load(); }));
+  });
   start_node();
-  while (state.position < kRowCount + 2000) append_write("");
-  get_layout().mutable_partitions(0)->clear_replicas();
+  pb::Partition& partition = *get_layout().mutable_partitions(0);
+  std::filesystem::create_directories(
+      SegmentCache(options).get_delta_directory(partition.segments(0)) / file_name);
+  while (state.position < kRowCount + 500) append_write("");
+  partition.clear_replicas();
   commit_manifest();
-  // The directory is also empty for a moment between the release and the next queued save.
-  EXPECT_TRUE(wait_until([&] {
-    const bool was_empty = std::filesystem::is_empty(options.cache_directory);
-    std::this_thread::sleep_for(std::chrono::seconds(1));
-    return was_empty && std::filesystem::is_empty(options.cache_directory);
-  }));
+  ASSERT_TRUE(wait_until([&] { return get_status().segments().empty(); }));
+  *is_released = true;
+
+  // Saves run in order, so a delta of another segment follows all of those.
+  partition.add_replicas("node");
+  partition.mutable_segments(0)->set_id(2);
+  commit_manifest();
+  while (state.position < kRowCount + 535) append_write("");
+  ASSERT_TRUE(wait_until([&] { return read_stored_delta(kRowCount + 520).ok(); }));
+  for (const auto& entry : std::filesystem::directory_iterator(options.cache_directory)) {
+    EXPECT_THAT(entry.path().filename().string(), testing::StartsWith("2-"));
+  }
+}
+
+TEST_F(DeltaTest, KnownIssueAlteredDeltaInTheStoreRestoresADeletedImage) {
+  start_node();
+  write_history();
+  node.reset();
+  std::filesystem::remove_all(options.cache_directory);
+  delta::HotDelta delta = read_stored_delta(kRowCount).value();
+  delta.changes.erase(delta.changes.begin());
+  ASSERT_OK(options.store->put_object(
+      delta::make_delta_key(get_layout().partitions(0).segments(0), kRowCount),
+      delta::encode_delta(delta)));
+  start_node();
+  const auto image_ids = search_hot_images(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(image_ids, Not(Contains(1))), "image_ids");
 }
 
 TEST_F(DeltaTest, ChainContinuesThroughAnEvictionAndKeepsItsWatermark) {
