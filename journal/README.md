@@ -178,7 +178,9 @@ another broken promise, and U a suspicion.
 - [h2-deleted-rows-block-builds](h2-deleted-rows-block-builds.md): Deleted rows counted against a build's memory
 - [h3-large-record-on-slow-link](h3-large-record-on-slow-link.md): one large write stopped every node on a slow link
 - [h4-log-stops-with-intact-majority](h4-log-stops-with-intact-majority.md): the log stopped although a majority was intact
+- [h5-hung-log-disk](h5-hung-log-disk.md): a log replica whose `fsync` hung stayed ready
 - [h5-stalled-nodes-send-heartbeats](h5-stalled-nodes-send-heartbeats.md): A stuck or unreachable node still sends heartbeats
+- [h5-store-errors-by-progress](h5-store-errors-by-progress.md): store errors followed the last reply instead of progress
 - [h6-log-replica-address](h6-log-replica-address.md): a log replica that was added again at another address never joined
 - [h6-outdated-host-addresses](h6-outdated-host-addresses.md): connections kept wrong or silent addresses
 - [h6-stalled-store-connection](h6-stalled-store-connection.md): retries reused a stalled HTTP/2 connection to the store
@@ -218,8 +220,11 @@ another broken promise, and U a suspicion.
 - [b15-outage-hands-off-recent-images](b15-outage-hands-off-recent-images.md): A transient drop of the hot capacity hands off recent images
 - [b17-lagging-replica-blocks-writes](b17-lagging-replica-blocks-writes.md): one lagging replica stopped all writes after a snapshot
 - [b18-shrinking-rule-change-is-refused](b18-shrinking-rule-change-is-refused.md): A change that shrinks the rules got 507
+- [u-builder-memory-on-identical-vectors](u-builder-memory-on-identical-vectors.md): a builder exceeds its memory on identical vectors
+- [u-failed-directory-read](u-failed-directory-read.md): a failed directory read ended a node with an exception
 - [u-idempotency-table-size](u-idempotency-table-size.md): the idempotency table had no bound for removals
 - [u-interrupted-certificate-rotation](u-interrupted-certificate-rotation.md): a power loss during `rotate-certificate` left a mismatched pair
+- [u-log-keeps-old-rule-sets](u-log-keeps-old-rule-sets.md): log replicas kept 64 old rule sets
 - [u-manifest-feature-gate](u-manifest-feature-gate.md): manifest fields have no general feature gate
 - [u-moving-a-store](u-moving-a-store.md): moving a store by copying it
 - [u-other-durability-leads](u-other-durability-leads.md): the other leads on stored data
@@ -227,5 +232,8 @@ another broken promise, and U a suspicion.
 - [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery
 - [u-relistings-starve-deletes](u-relistings-starve-deletes.md): small relistings starved larger deletes
 - [u-repeated-shuffle-routes-rows-differently](u-repeated-shuffle-routes-rows-differently.md): a repeated shuffle could lose or duplicate recovered rows
+- [u-replicas-unload-after-memory-spike](u-replicas-unload-after-memory-spike.md): all replicas may unload a partition after a memory spike
 - [u-restore-flags-race](u-restore-flags-race.md): `restore_flags` raced with `count_masked`
+- [u-search-node-credentials](u-search-node-credentials.md): a search node's store credentials can alter what other nodes serve
 - [u-search-node-files-after-restore](u-search-node-files-after-restore.md): a search node's files from before a restore
+- [u-unexplained-fault-test-failure](u-unexplained-fault-test-failure.md): one unexplained failure of a fault test
