@@ -192,9 +192,12 @@ TEST_F(LogClientTest, FetcherLeavesAReplicaWhoseResponseArrivesSlowly) {
   ASSERT_TRUE(
       replicas.call_replica(proxy.get_address(), log_methods::kDescribe, {}, make_deadline(60s))
           .ok());
-  replicas.skip_read_address(second.address);
   RecordFetcher fetcher(replicas, 250ms);
-  ASSERT_TRUE(wait_until([&] { return fetcher.fetch_records({}).ok(); }));
+  // Every attempt begins at the proxy, also after a timeout.
+  ASSERT_TRUE(wait_until([&] {
+    replicas.select_read_address(proxy.get_address());
+    return fetcher.fetch_records({}).ok();
+  }));
   EXPECT_EQ(fetcher.get_address(), second.address);
 }
 
