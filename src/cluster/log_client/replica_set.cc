@@ -138,8 +138,7 @@ void ReplicaSet::probe_replicas(bool has_waiting_call) {
   member_addresses_.insert(seed_addresses_.begin(), seed_addresses_.end());
   for (const std::string& address : member_addresses_) {
     Peer& peer = get_peer(address);
-    peer.unanswered_since = std::min(peer.unanswered_since, probed_at_);
-    if (probed_at_ - std::max(peer.unanswered_since, leaderless_since_) > kSpareProbeDelay) {
+    if (address == leader_address_ && probed_at_ - leaderless_since_ > kSpareProbeDelay) {
       send_spare_probe(peer, request);
     }
     if (std::exchange(peer.is_probe_pending, true)) continue;
@@ -147,7 +146,6 @@ void ReplicaSet::probe_replicas(bool has_waiting_call) {
                       [this, &peer](const Result<pb::ReplicaDescription>& description) {
                         peer.is_probe_pending = false;
                         if (!description.ok()) return skip_read_address(peer.channel.get_address());
-                        peer.unanswered_since = Clock::time_point::max();
                         handle_description(peer.channel.get_address(), *description);
                       });
   }

@@ -104,8 +104,6 @@ class ReplicaSet {
 
     rpc::Channel channel;
     bool is_probe_pending = false;
-    // When the oldest probe was sent that no answer on `channel` has followed.
-    Clock::time_point unanswered_since = Clock::time_point::max();
     // Carries only probes, to tell a busy `channel` from an unreachable replica.
     rpc::Channel spare_channel;
     bool is_spare_probe_pending = false;
