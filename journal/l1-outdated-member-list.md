@@ -48,3 +48,6 @@ An independent model tester then found that `node replace` waited without a reas
 replicas were dead, because of rule 1. It now refuses and names the other dead replica.
 `node add` also lists a replica in the log before it writes `cluster.toml`, so that a killed command
 cannot block a restart through rule 2.
+
+Another found that `node replace` of a sole replica added the new one and then failed, because a removal must
+leave two voters. It is now refused before any change, and names the way: add two, then remove the first.

@@ -12,7 +12,8 @@ file, that its certificate file is unchanged. A drain that is cancelled now ends
 same tester saw two concurrent `rotate-certificate` commands leave a mismatched key pair; they now take that
 lock.
 
-**Limit.** A command that is paused before its drain begins acts as if it had been started when it resumes.
+**Limit.** A command that is paused before its drain begins still drains the node when it resumes, which
+`node drain --cancel` reverses. It then finds the certificates that it read at its start revoked, and fails.
 
 **Tests.** `test_paused_removal_leaves_a_node_that_was_added_again` and
 `test_concurrent_rotations_leave_a_valid_identity`.

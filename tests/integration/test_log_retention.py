@@ -157,19 +157,25 @@ def test_gap_in_the_archive_is_reported_and_never_covered(start_cluster, tmp_pat
     assert_log_holds_every_image(cluster)
 
 
-def test_segment_that_every_replica_lost_needs_forced_recovery(start_cluster):
+@pytest.mark.parametrize(("segment_index", "damage"), [(0, "missing"), (1, "corrupt")])
+def test_segment_that_every_replica_lost_needs_forced_recovery(
+    start_cluster, segment_index, damage
+):
     cluster = start_archiving_cluster(start_cluster, should_trim=False)
     upload_past_snapshot(cluster)
     names = cluster.get_node_names("log")
+    # No snapshot covers this write.
+    position = cluster.gateway.delete_images([len(IMAGES)])
     cluster.kill_nodes(*names)
     for name in names:
-        list_log_files(cluster, name, "*.log")[0].unlink()
+        list_log_files(cluster, name, "*.log")[segment_index].unlink()
     cluster.start_nodes(*names)
     wait_until(
-        lambda: all("entries are missing" in cluster.get_log_path(n).read_text() for n in names),
+        lambda: all(f"entries are {damage}" in cluster.get_log_path(n).read_text() for n in names),
         "failed repairs",
     )
     response = cluster.gateway.send_request("POST", "/v1/images/delete", {"image_ids": [1]})
     assert response.error == (503, "log_unavailable")
-    cluster.run_cli("recover-log", "--accept-data-loss")
+    output = cluster.run_cli("recover-log", "--accept-data-loss")
+    assert int(output.split()[-1].rstrip(".")) >= position
     assert_log_holds_every_image(cluster)
