@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kMarginCount = 4;
 constexpr auto kPeakWindow = std::chrono::minutes(5);
+constexpr auto kMinPeakDuration = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -24,7 +25,15 @@ void MemoryBudget::add_sample(Clock::time_point now, std::uint64_t resident_byte
     peak_overhead_bytes_ = {0, peak_overhead_bytes_[0]};
     window_end_time_ = now + kPeakWindow;
   }
-  peak_overhead_bytes_[0] = std::max(peak_overhead_bytes_[0], overhead_bytes_);
+  if (recent_samples_.empty() || now - recent_samples_.back().time >= std::chrono::seconds(1))
+    recent_samples_.push_back({now, overhead_bytes_});
+  Sample& newest = recent_samples_.back();
+  newest.overhead_bytes = std::min(newest.overhead_bytes, overhead_bytes_);
+  while (recent_samples_.size() > 1 && now - recent_samples_[1].time >= kMinPeakDuration)
+    recent_samples_.pop_front();
+  peak_overhead_bytes_[0] =
+      std::max(peak_overhead_bytes_[0],
+               std::ranges::min(recent_samples_, {}, &Sample::overhead_bytes).overhead_bytes);
 }
 
 std::uint64_t MemoryBudget::get_index_limit_bytes(int margin_count) const {
@@ -36,7 +45,7 @@ std::uint64_t MemoryBudget::get_reserved_bytes() const {
 }
 
 std::uint64_t MemoryBudget::get_staging_limit_bytes() const {
-  return compute_limit_bytes(std::ranges::max(peak_overhead_bytes_));
+  return compute_limit_bytes(std::max(std::ranges::max(peak_overhead_bytes_), overhead_bytes_));
 }
 
 std::uint64_t MemoryBudget::compute_limit_bytes(std::uint64_t overhead_bytes) const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 
 #include "base/types.h"
 
@@ -28,18 +29,24 @@ class MemoryBudget {
 
   // The limit on the total memory of indexes, plus `margin_count` margins.
   std::uint64_t get_index_limit_bytes(int margin_count = 0) const;
-  // The next two follow the peak of the last 5 to 10 minutes, so that neither the controller's
-  // limits nor the admission of a staged segment changes with each burst.
+  // The next two follow the highest overhead that has lasted for 30 s in the last 5 to 10 minutes.
+  // A burst must not lower the controller's limits, because a handoff cannot be undone.
   std::uint64_t get_reserved_bytes() const;  // pb::NodeStatus::reserved_memory_bytes
   std::uint64_t get_staging_limit_bytes() const;
 
  private:
+  struct Sample {
+    Clock::time_point time;
+    std::uint64_t overhead_bytes;
+  };
+
   std::uint64_t compute_limit_bytes(std::uint64_t overhead_bytes) const;
   std::uint64_t get_margin_bytes() const;
 
   const std::uint64_t process_limit_bytes_;
   std::uint64_t pool_limit_bytes_ = UINT64_MAX;
   std::uint64_t overhead_bytes_ = 0;
+  std::deque<Sample> recent_samples_;                      // The lowest of each second.
   std::array<std::uint64_t, 2> peak_overhead_bytes_ = {};  // In this window and the previous one.
   Clock::time_point window_end_time_;
 };

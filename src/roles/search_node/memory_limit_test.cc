@@ -31,6 +31,22 @@ TEST(MemoryBudgetTest, IndexThatIsNotResidentYetDoesNotHideTheOverhead) {
   EXPECT_EQ(budget.get_index_limit_bytes(), 120 * kMegabyte);
 }
 
+TEST(MemoryBudgetTest, ReportedReserveIgnoresABurstAndFollowsALastingOverhead) {
+  MemoryBudget budget(256 * kMegabyte);
+  Clock::time_point now;
+  const auto add_samples = [&](std::uint64_t overhead_mb, Clock::duration duration) {
+    for (const Clock::time_point end = now + duration; now < end; now += 200ms)
+      budget.add_sample(now, overhead_mb * kMegabyte, 0, /*is_estimate=*/false);
+  };
+  add_samples(20, 5s);
+  add_samples(100, 25s);
+  EXPECT_EQ(budget.get_reserved_bytes(), 56 * kMegabyte);
+  EXPECT_EQ(budget.get_staging_limit_bytes(), 120 * kMegabyte);
+  add_samples(40, 35s);
+  EXPECT_EQ(budget.get_reserved_bytes(), 76 * kMegabyte);
+  EXPECT_EQ(budget.get_staging_limit_bytes(), 180 * kMegabyte);
+}
+
 TEST(MemoryBudgetTest, ReportedReserveForgetsAPeakAfterTwoWindows) {
   MemoryBudget budget(256 * kMegabyte);
   budget.add_sample({}, 100 * kMegabyte, 0, /*is_estimate=*/false);
