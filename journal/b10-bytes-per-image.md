@@ -8,6 +8,11 @@ them, so it ignored the excess even when nodes reported it.
 
 **Fix.** The planner now uses measured sizes, up to bounds that include those costs. Test: `FootprintTest`. No cost for searches.
 
-**Open.** The sizes themselves are unchanged, because smaller ones need new file formats. The admission of an import and the
-hot tier's headroom still assume the old bounds for rows that are not built yet:
-`MemoryPlanTest.KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow`.
+An import adds the cost of its merchants and categories to each row, for the size of its partitions, before it divides the
+tiers and checks the cold capacity. It knows its merchants, and extrapolates its categories from its sample. Tests:
+`ImportAdmissionTest`; `MemoryPlanTest` and `HotIndexTest.MemoryIsWithinBounds` check the costs against real indexes.
+
+**Open.** The sizes themselves are unchanged, because smaller ones need new file formats. So the tester's script still measures
+261.7, 38.0 and 243.8 B. The hot capacity assumes 236 B for future uploads until the measured mean is higher, and a cold segment
+counts 33 B per row until a node has loaded it. Assuming 440 and 70 B there would halve what any data may use, and was not tried.
+Test: `MemoryPlanTest.KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow`.

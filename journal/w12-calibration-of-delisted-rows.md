@@ -9,8 +9,10 @@ default margin. A relisting starts no new sample.
 so a node calibrates it again at load if over 90% of its rows are delisted. The tester measured 0.998 at 97%.
 
 **Twin.** A cold build without listed rows took the widest scan, but one with a few calibrated on those alone. It now
-ignores the listing state too. No loss was shown there, and it has no test.
+ignores the listing state too. Segments of earlier releases keep such widths, though. With 3% or 0.1% of 300,000 rows listed,
+`one-photo` got the lowest width, 5.5, instead of 5.7, and `listings` needs 12.3 with all rows. So a cold node too calibrates again at
+load if over 90% of the rows are delisted, and its conversion of a version 1 file ignores the listing state. The loss of recall was not measured.
 
-**Test.** `DelistedCalibrationTest`.
+**Test.** `DelistedCalibrationTest`, `ColdCalibrationTest`.
 
 **Cost.** Loading such a snapshot takes 600 to 1,800 more scans of it, on one thread. Searches get the margin that their data needs.

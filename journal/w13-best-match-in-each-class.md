@@ -19,9 +19,42 @@ the match is a sparse node with long edges. The length now counts as at least th
 | At least that of the index's sparsest nodes | 0.0%, 0.0%, 0.3% | 73,243; 957,775 |
 | **At least the nearest node's distance** | 0.0%, 0.0%, 0.0% | 28,048; 249,328 |
 
-**Test.** `test_recall_holds_in_every_class_and_stage` checks each class by itself over the snapshot, split and cold stages. It
-allows one query more than 1%, because a class has as few as 33.
+## The remaining causes
 
-**Not shown to be fixed.** In graphs that uploads built, single runs at 40,000 rows still missed 1 of 100 on `activations`, and
-before the last change 3 of 33 fifth pages on `drift`; two runs after it missed none. I did not find the cause, and have no deterministic
-test. The suite was not run again at 500,000 rows, nor on `dense-2250m`, whose recall was 0.959.
+The suite still missed 2 of 166 fifth pages on `activations`. I then examined each miss of single indexes with 80,000 to 300,000
+rows. The graphs of uploads were not the cause.
+
+| Cause | Fix | Missed before | After |
+|---|---|---|---|
+| A hot group was opened only if its member needed no higher gain than other groups had | The triangle inequality decides, against the best hit | `activations`: 1 of 600 without a match, 1 of 150 fifth pages | 0 of 1,000, 0 of 250 |
+| No edge led from the query's cluster to that of the match | Without a clear match, the walk scans the lowest upper layer that costs at most twice its own work | Tight clusters on 6 backgrounds: 8 of 1,000 | 7 of 2,000 |
+| The cold scan's first stage rejected a row on every page: its margin grew only with the 0.7th power of the page's widening | It gets the full widening | 4 backgrounds: 14 of 250 fifth pages | 0 of 400 |
+| So did the margin for the members of a cold node | Later pages use the margin of `min_score` | Fifth pages of `listings`: 6 of 600; of `long-tail`: 7 of 250 | 0 of 600, 0 of 500 |
+
+## Planted matches
+
+Each index now plants 192 stored rows (`planted_matches.h`). If more than one is missed, a hot index lengthens its walk for the
+best match, and a cold build raises its widths. A hot index does that at every load and as uploads arrive, so no format changes.
+Cold segments of earlier releases keep their widths until they are rebuilt.
+
+The offsets follow differences between the means of regions. Differences between single rows were too easy: 0 of 1,000 missed where
+the others missed 7. The calibration raised nothing on the corpora above, whose misses are below 1%. It cannot resolve less.
+On a graph whose test removes incoming edges, it lowers the misses from 14 to 7 of 500.
+
+## Tests
+
+`BestMatchTest`, `LaterPageTest` and `PlantedMatchesTest`. The scan of an upper layer and the raising of cold widths have no test of
+their own. `test_recall_holds_in_every_class_and_stage` checks each class by itself, now with the graphs of uploads too. It allows one
+query more than 1%, because a class has as few as 33. [docs/recall.md](../docs/recall.md) has the suite's results.
+
+## Cost
+
+A hot search without a clear match scans an upper layer: 9,000 distances instead of 2,000 on the tight clusters, of which the added
+ones cost a quarter as much. The groups added up to 1,000, and 7,000 on a fifth page. Loading a hot index takes up to about 1,000 more searches on
+one thread, and a cold build as many.
+
+## Misses that remain
+
+They were below 1% in every class measured. The highest were 0.35% on the tight clusters, for outliers whose nearest neighbors are 1.4
+times as far from the query as the best hit, and 0.4% on a cold `listings`, in wide cells beside a tight cluster. Doubling the least offset of the
+cold rule made that 0.17%. I did not keep it, because it lengthens every cold search without a near match.

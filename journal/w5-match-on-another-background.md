@@ -26,9 +26,8 @@ did, which also covers an own partition without rows in the range. `search.effor
 
 The index rules are geometric and not exact bounds. They read nothing from a stored calibration, so they hold for
 the files of earlier releases. Calibration runs without them, because its margins must suffice when a near match
-switches them off. **The builds' calibrations still have no planted matches.** A planted offset must guess the direction
-in which queries differ, and a background need not be a main axis of the catalog. I chose the constants on
-planted matches offline instead, and the recall suite now checks them.
+switches them off. I chose the constants on planted matches offline. [W13](w13-best-match-in-each-class.md) later added
+planted matches to the calibration of each index, which widens the search where the constants do not suffice.
 
 ## Measurements
 

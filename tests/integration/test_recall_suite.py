@@ -31,9 +31,11 @@ def test_recall_holds_in_every_class_and_stage(name, tmp_path):
     for query_class in {row.query_class for row in measurements}:
         stages = [row for row in measurements if row.query_class == query_class]
         assert np.mean([row.recall for row in stages]) >= MIN_RECALL, stages
-        # One query can exceed the target by itself. Graphs of uploads do not always meet it.
+        # One query can exceed the target by itself.
+        max_share = MAX_MISSING_BEST_SHARE + 1 / stages[0].query_count
         built_shares = [row.missing_best_share for row in stages if row.stage != "hot, uploaded"]
-        assert np.mean(built_shares) < MAX_MISSING_BEST_SHARE + 1 / stages[0].query_count, stages
+        assert np.mean(built_shares) < max_share, stages
+        assert np.mean([row.missing_best_share for row in stages]) < max_share, stages
     assert np.mean([row.missing_best_share for row in measurements]) < MAX_MISSING_BEST_SHARE
     assert np.mean([row.low_recall_share for row in measurements]) < MAX_LOW_RECALL_SHARE
 

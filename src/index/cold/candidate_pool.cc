@@ -82,6 +82,11 @@ void CandidatePool::add_candidate(const Candidate& candidate) {
       is_superseded(candidate)) {
     return;
   }
+  // Until a read gives its merchant a bound, every row of that merchant becomes a candidate.
+  if (has_merchant_cap() && candidate.estimate >= admission_bound_ &&
+      candidate.estimate < provisional_hits_.get_score_bound(candidate.merchant_id)) {
+    hits_.count_rejection(candidate.merchant_id);
+  }
   candidates_.push_back(candidate);
   add_provisional_hit(candidate);
   if (candidates_.size() < next_prune_size_) return;
@@ -105,6 +110,7 @@ void CandidatePool::record_score(std::uint64_t product_key, float score) {
 
 void CandidatePool::update_bounds() {
   provisional_hits_ = index::HitCollector(provisional_limit_, true, hits_.get_max_per_merchant());
+  provisional_hits_.raise_best_score(hits_.get_best_score());
   for (index::Hit hit : hits_.get_hits()) {
     if (!query_.group_by_product) hit.product_id = hit.position;
     provisional_hits_.add_hit(hit);

@@ -33,6 +33,9 @@ constexpr float kMatchOffsetWeight = 0.9F;
 constexpr float kOffsetPerNearestDistance = 1.5F;
 constexpr float kMaxOffsetPerBestDistance = 2;
 constexpr std::size_t kCellsPerStep = 16;
+// A dominant merchant interrupts the scan only between steps, and all its rows are scored until
+// then.
+constexpr std::size_t kCappedCellsPerStep = 2;
 constexpr std::size_t kSelectedCellsPerStep = 128;
 constexpr std::size_t kMinShortListRowCount = 4096;
 constexpr std::size_t kCellsPerShortListRow = 5;
@@ -254,7 +257,7 @@ class Search {
 
   void start_segment(SegmentSearch& segment) {
     if (segment.target.routing_gap <= 0 && segment.should_select_chunks()) {
-      scan_selected_rows(segment, segment.frontier.pop_nearest_cells());
+      scan_selected_rows(segment, segment.frontier.pop_nearest_cells(), /*are_nearest_cells=*/true);
     } else if (segment.target.routing_gap <= 0) {
       if (should_list_rows(segment)) return list_rows(segment);
       segment.scanner.queue_cells(segment.frontier.pop_nearest_cells(), /*are_nearest_cells=*/true);
@@ -300,14 +303,24 @@ class Search {
     scan_rows(segment, *rows);
   }
 
-  void scan_selected_rows(SegmentSearch& segment, std::span<const std::uint32_t> cell_indexes) {
+  void scan_selected_rows(SegmentSearch& segment, std::span<const std::uint32_t> cell_indexes,
+                          bool are_nearest_cells = false) {
     if (!segment.chunks) {
       hits_.assume_hidden_neighbors();
       segment.chunks.emplace(segment.file, segment.filter,
                              segment.list_plan.value().merchant_indexes);
       scan_rows(segment, segment.chunks->list_copy_rows());
     }
-    scan_rows(segment, segment.chunks->list_cell_rows(cell_indexes));
+    // A cell that one selected merchant fills is scanned, because listed rows skip the first stage.
+    std::vector<std::uint32_t> filled_cells;
+    std::vector<std::uint32_t> other_cells;
+    for (const std::uint32_t cell_index : cell_indexes) {
+      const std::uint32_t owner = segment.file.resident.cells[cell_index].sole_merchant_index;
+      const bool is_filled = owner != kMixedMerchants && segment.filter.is_visible(owner);
+      (is_filled && !are_nearest_cells ? filled_cells : other_cells).push_back(cell_index);
+    }
+    scan_rows(segment, segment.chunks->list_cell_rows(other_cells));
+    segment.scanner.queue_cells(filled_cells, /*are_nearest_cells=*/false);
   }
 
   void scan_rows(SegmentSearch& segment, std::span<const std::uint32_t> rows) {
@@ -344,8 +357,9 @@ class Search {
       list_rows(*nearest);
     } else {
       nearest->scanner.queue_cells(
-          nearest->frontier.pop_cells(kCellsPerStep, nearest->predict_scan_distance(),
-                                      nearest->compute_max_scan_distance()),
+          nearest->frontier.pop_cells(
+              pool_.has_merchant_cap() ? kCappedCellsPerStep : kCellsPerStep,
+              nearest->predict_scan_distance(), nearest->compute_max_scan_distance()),
           /*are_nearest_cells=*/false);
       nearest->scanner.scan_queued_cells();
       // A search without seeds scans further while its bound is in the pipeline. Calibration must

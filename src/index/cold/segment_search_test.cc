@@ -375,6 +375,19 @@ TEST_F(SegmentSearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
   }
 }
 
+TEST_F(SegmentSearchTest, CapOverFewerMerchantsThanTheLimitScoresFewRows) {
+  std::vector<ImageRow> rows = make_rows(60'000);
+  for (ImageRow& row : rows) row.merchant_id = row.product_id % 5;
+  add_segment(rows);
+  max_per_merchant_ = 1;
+  std::size_t distance_count = 0;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    expect_exact_result(make_query(synthetic::embed_query(seed * 1000, seed)));
+    distance_count += statistics_.distance_count;
+  }
+  EXPECT_LT(distance_count / 10, rows.size() * 3 / 4);
+}
+
 TEST_F(SegmentSearchTest, KnownIssueCapOverManyClusteredMerchantsScoresEveryRow) {
   constexpr std::size_t kMerchantCount = 40;
   // At this cost, a partition of 10M rows finishes within the default timeout.

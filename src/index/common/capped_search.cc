@@ -24,10 +24,12 @@ class CappedSearch {
       hits_.watch_rejections(
           std::max(kMinRejectedRowCount, std::exchange(work_, 0) / kRejectedRowCost));
       if (run_pass(query, hits_)) return statistics_;
+      // With many large merchants, one for each pass would score most rows of the others.
+      for (const MerchantId merchant_id : hits_.list_rejected_merchants(kMinRejectedRowCount / 2)) {
+        search_merchant(merchant_id);
+        others.remove_merchant(merchant_id);
+      }
       query.interrupted_work += work_;
-      const MerchantId merchant_id = hits_.get_dominant_merchant().value_or(0);
-      search_merchant(merchant_id);
-      others.remove_merchant(merchant_id);
     }
   }
 
@@ -41,6 +43,7 @@ class CappedSearch {
     query.limit = std::max(hits_.get_candidates_per_merchant(), kCalibratedLimit);
     query.min_score = std::max(query.min_score, hits_.get_score_bound(merchant_id));
     HitCollector merchant_hits(query.limit, query.group_by_product);
+    merchant_hits.raise_best_score(hits_.get_best_score());
     run_pass(query, merchant_hits);
     for (const Hit& hit : merchant_hits.get_hits()) hits_.add_hit(hit);
   }

@@ -27,6 +27,15 @@ void HitCollector::count_rejection(MerchantId merchant_id, Candidates& candidate
     dominant_merchant_id_ = merchant_id;
 }
 
+std::vector<MerchantId> HitCollector::list_rejected_merchants(std::size_t min_count) const {
+  std::vector<MerchantId> merchant_ids;
+  for (const auto& [merchant_id, candidates] : candidates_) {
+    if (candidates.rejection_count >= min_count) merchant_ids.push_back(merchant_id);
+  }
+  std::ranges::sort(merchant_ids);
+  return merchant_ids;
+}
+
 std::vector<Hit> HitCollector::list_candidates() const {
   std::vector<Hit> candidates = hits_;
   std::erase_if(candidates, [](const Hit& hit) { return hit.uploaded_at_ms == kSeedTimeMs; });

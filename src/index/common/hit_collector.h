@@ -71,8 +71,10 @@ class HitCollector {
   }
 
   bool is_full() const { return hits_.size() == limit_; }
+  // Reports the score of a hit that precedes this result, so that no search seeks a worse match.
+  void raise_best_score(float score) { min_best_score_ = std::max(min_best_score_, score); }
   float get_best_score() const {
-    return hits_.empty() ? -std::numeric_limits<float>::infinity() : hits_.front().score;
+    return hits_.empty() ? min_best_score_ : std::max(min_best_score_, hits_.front().score);
   }
   // A row with a lower score cannot enter the result.
   float get_score_bound() const {
@@ -82,9 +84,15 @@ class HitCollector {
   float get_score_bound(MerchantId merchant_id) const;
   // Returns true if that bound excludes a row with at most `max_score`. Counts the rejection.
   bool reject_row(MerchantId merchant_id, float max_score);
+  // Counts a row that the cap will probably reject.
+  void count_rejection(MerchantId merchant_id) {
+    count_rejection(merchant_id, candidates_[merchant_id]);
+  }
   // Starts counting again. A merchant becomes dominant when the cap has rejected `count` of its
   // rows.
   void watch_rejections(std::size_t count);
+  // Returns the merchants with at least `min_count` rejections since then, ascending.
+  std::vector<MerchantId> list_rejected_merchants(std::size_t min_count) const;
   std::optional<MerchantId> get_dominant_merchant() const { return dominant_merchant_id_; }
   std::uint32_t get_candidates_per_merchant() const { return candidates_per_merchant_; }
   std::uint32_t get_max_per_merchant() const { return max_per_merchant_; }
@@ -123,6 +131,7 @@ class HitCollector {
   std::uint32_t max_per_merchant_;
   std::uint32_t candidates_per_merchant_;
   std::vector<Hit> hits_;
+  float min_best_score_ = -std::numeric_limits<float>::infinity();
   std::array<float, 10> hidden_scores_;  // A heap with the lowest first.
   absl::flat_hash_map<MerchantId, Candidates> candidates_;
   std::size_t max_rejection_count_ = 0;

@@ -9,6 +9,7 @@
 #include "index/graph/graph_walk.h"
 #include "index/hot/candidate_queue.h"
 #include "index/hot/member_scores.h"
+#include "index/hot/merchant_bounds.h"
 
 namespace kestrel::hot {
 namespace {
@@ -239,6 +240,9 @@ std::size_t scan_nodes(RowMatcher& matcher, std::uint32_t first_node, std::uint3
   simd::PrefetchBatch prefetches;
   CandidateQueue queue(matcher, prefetches);
   std::array<float, kBatchSize> cosines;
+  std::array<NearNode, kBatchSize> near_nodes;
+  std::optional<MerchantBounds> merchant_bounds;
+  if (matcher.get_collector().get_max_per_merchant() > 0) merchant_bounds.emplace(matcher);
   std::uint32_t begin = first_node;
   while (begin < node_count && !matcher.is_stopped()) {
     const std::uint32_t count = std::min<std::uint32_t>(kBatchSize, node_count - begin);
@@ -246,12 +250,16 @@ std::size_t scan_nodes(RowMatcher& matcher, std::uint32_t first_node, std::uint3
     const float bound = matcher.get_distance_bound();
     const float min_cosine = graph::convert_to_cosine(bound + max_radius);
     const std::size_t member_count = queue.get_member_count();
+    std::size_t near_count = 0;
     for (std::uint32_t offset = 0; offset < count; ++offset) {
       if (!(cosines[offset] >= min_cosine)) continue;
       const float distance = graph::convert_to_length(cosines[offset]);
       if (distance - graph::decode_length(layer.nodes[begin + offset].radius) > bound) continue;
-      queue.add_node(begin + offset, distance);
+      near_nodes[near_count++] = {begin + offset, distance};
     }
+    const std::span nodes(near_nodes.data(), near_count);
+    for (const NearNode node : merchant_bounds ? merchant_bounds->select_nodes(nodes) : nodes)
+      queue.add_node(node.index, node.distance);
     queue.offer_all_rows();
     matcher.charge_work(count * kScannedNodeCost +
                         (queue.get_member_count() - member_count) * kMemberCost);

@@ -7,7 +7,7 @@
 namespace kestrel::hot {
 
 // Reads the nodes [first_node, end_node) in storage order, and opens those that the triangle
-// inequality cannot exclude.
+// inequality cannot exclude. Under a merchant cap, it applies each merchant's bound.
 std::size_t scan_nodes(RowMatcher& matcher, std::uint32_t first_node = 0,
                        std::uint32_t end_node = UINT32_MAX);
 // Reads the rows of the matcher's range.

@@ -19,10 +19,9 @@ constexpr WorkUnits kMinGraphWork = 25'000;
 constexpr double kFilterExponent = 0.55;
 // If the typical graph search costs more than the scan, an easy query still gets this fraction.
 constexpr WorkUnits kScanWorkPerTrialWork = 6;
-// Under a merchant cap, every large cluster of one merchant interrupts a walk or a scan of nodes. A
-// scan of rows applies each merchant's bound, and takes over once they have cost this fraction of
-// it.
-constexpr WorkUnits kRowScanWorkPerInterruptedWork = 4;
+// Under a merchant cap, every large cluster of one merchant interrupts a walk. A scan applies each
+// merchant's bound, and takes over once the interruptions have cost this much for each row.
+constexpr WorkUnits kMaxInterruptedWorkPerRow = 5;
 
 // A query is far if, after this multiple of the typical graph work, its nearest node is still this
 // share of the way from Calibration::near_distance to the far distance. Its walk then costs at
@@ -83,15 +82,12 @@ class IndexSearch {
 
   void run_search() {
     if (!matcher_.charge_work(0) || matcher_.get_eligible_row_count() == 0) return;
-    if (query_.interrupted_work * kRowScanWorkPerInterruptedWork >
-        matcher_.get_eligible_row_count() * kScannedRowCost) {
-      matcher_.get_collector().assume_hidden_neighbors();
-      statistics_.distance_count += scan_row_range(matcher_);
-      return;
-    }
     if (!query_.category_ids.empty()) select_categories();
     if (!query_.merchant_ids.empty() || query_.is_exhaustive) select_merchants();
-    if (!query_.is_exhaustive && get_max_graph_work() > 0 && search_graph()) return;
+    const bool may_walk =
+        !query_.is_exhaustive &&
+        query_.interrupted_work <= kMaxInterruptedWorkPerRow * matcher_.get_eligible_row_count();
+    if (may_walk && get_max_graph_work() > 0 && search_graph()) return;
     if (matcher_.is_stopped()) return;
     select_merchants();
     statistics_.distance_count += run_cheapest_scan();
@@ -167,10 +163,14 @@ class IndexSearch {
     const std::size_t row_count = get_min_row_count();
     if (region_plan_.work < get_exact_scan_work()) return scan_regions();
     const bool is_list_long = get_node_scan_work() < row_count * kScannedRowCost;
-    if (is_list_long && query_.interrupted_work == 0) return scan_nodes(matcher_);
-    matcher_.get_collector().assume_hidden_neighbors();
-    if (is_list_long || row_count == matcher_.get_eligible_row_count())
-      return scan_row_range(matcher_);
+    index::HitCollector& hits = matcher_.get_collector();
+    if (!is_list_long || hits.get_max_per_merchant() > 0) hits.assume_hidden_neighbors();
+    if (is_list_long) {
+      // Another interruption would only repeat this scan.
+      if (query_.interrupted_work > 0) hits.watch_rejections(SIZE_MAX);
+      return scan_nodes(matcher_);
+    }
+    if (row_count == matcher_.get_eligible_row_count()) return scan_row_range(matcher_);
     return row_count == merchants_.row_count
                ? scan_lists(matcher_, data_.merchants, kMerchantIndex, merchants_.list_indexes)
                : scan_lists(matcher_, data_.categories, kCategoryId, categories_.list_indexes);

@@ -99,7 +99,7 @@ TEST_F(SearchTest, CapOverManyClusteredMerchantsCostsAboutOneScan) {
   query_.limit = kMerchantCount - 2;
   max_per_merchant_ = 1;
   const std::vector<index::Hit> actual = search_row(data_.rows[0]);
-  EXPECT_LT(budget.get_spent_work(), 100 * kRowCount);
+  EXPECT_LT(budget.get_spent_work(), 50 * kRowCount);
 
   const index::Scorer scorer(decode_half_vector(data_.rows[0].vector));
   std::vector<float> expected_scores(kMerchantCount, -1);
@@ -110,6 +110,29 @@ TEST_F(SearchTest, CapOverManyClusteredMerchantsCostsAboutOneScan) {
   std::ranges::sort(expected_scores, std::greater());
   expected_scores.resize(query_.limit);
   EXPECT_TRUE(std::ranges::equal(actual, expected_scores, {}, &index::Hit::score));
+}
+
+TEST_F(SearchTest, CappedScanOfGroupsAndCopiesFindsEachMerchantsBestRow) {
+  constexpr std::size_t kMerchantCount = 7;
+  generate_rows(3000);
+  for (ImageRow& row : data_.rows) {
+    row.merchant_id = row.image_id % kMerchantCount;
+    if (row.image_id % 5 == 4) row.vector = data_.rows[row.image_id / 2].vector;
+  }
+  create_index(data_.rows.size());
+  query_.is_exhaustive = true;
+  query_.group_by_product = false;
+  max_per_merchant_ = 1;
+  for (const Vector& vector : data_.queries) {
+    const index::Scorer scorer(vector);
+    std::vector<float> expected_scores(kMerchantCount, -1);
+    for (const ImageRow& row : data_.rows) {
+      float& score = expected_scores[row.merchant_id];
+      score = std::max(score, scorer.compute_score(row.vector));
+    }
+    std::ranges::sort(expected_scores, std::greater());
+    EXPECT_TRUE(std::ranges::equal(search_vector(vector), expected_scores, {}, &index::Hit::score));
+  }
 }
 
 TEST_F(SearchTest, ShortCappedResultDoesNotScanTheFullMerchant) {
