@@ -16,7 +16,15 @@ at up to 102 ms. `bench.overload` was not run again.
 waited 200 ms. Every read that its first round does not start now gets the early refusal. The scan also misread
 a `timeout_ms` with an exponent.
 
-**Tests.** `ReadThatLosesTheLastCapacityIsRefusedWithinItsOwnTimeout`,
+**The wait in the socket** did not count, so a reply after another key's large body could be late. It now counts, up to half
+of the timeout. A request that has already waited for all of it is answered as before.
+
+**Open.** A loop that is busy for longer still answers late, since it cannot refuse what it has not read. Bursts of 3,000
+searches on one loop ran on a machine with a load average over 100. At `timeout_ms=100`, the slowest reply took 112 to 207 ms in
+five runs. At 400, four runs had no late reply, and one had 1,053, at up to 526 ms. Two runs, that one included, counted
+the wait in the socket; the noise hid any effect. Test: `KnownIssueLoopThatIsBusyBeyondTheTimeoutRespondsLate`.
+
+**Tests.** `TimeoutOfAReadIncludesItsWaitInTheSocket`, `ReadThatLosesTheLastCapacityIsRefusedWithinItsOwnTimeout`,
 `OverloadTest.ReadIsRefusedWithinItsOwnTimeout`, `SearchJsonTest.TimeoutIsFoundWithoutParsing`.
 
 **Cost.** Thousands of connections that retry at once get more refusals per second, which lowers the share of capacity

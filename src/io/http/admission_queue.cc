@@ -51,7 +51,8 @@ void AdmissionQueue::add_refusal(std::shared_ptr<Connection> connection) {
 Deadline AdmissionQueue::get_refusal_deadline(const Connection& connection) const {
   if (!is_read(connection.get_flow().request_class)) return make_deadline(kMaxRefusalDelay);
   const Request& request = connection.get_request();
-  return request.received_at + handler_.get_read_timeout(request) * 3 / 4;
+  const Clock::duration timeout = handler_.get_read_timeout(request);
+  return get_timeout_start(request, timeout) + timeout * 3 / 4;
 }
 
 void AdmissionQueue::schedule_early_refusal(const std::shared_ptr<Connection>& connection) {

@@ -23,4 +23,11 @@ Response make_error_response(int status, std::string_view code, std::string_view
           .headers = status == 429 ? "Retry-After: 1\r\n" : ""};
 }
 
+Clock::time_point get_timeout_start(const Request& request, Clock::duration timeout) {
+  constexpr std::chrono::milliseconds kMaxKernelTick{10};  // The resolution of arrived_at.
+  const Clock::duration delay = request.received_at - request.arrived_at;
+  if (delay <= kMaxKernelTick || delay >= timeout) return request.received_at;
+  return request.received_at - std::min(delay, timeout / 2);
+}
+
 }  // namespace kestrel::http

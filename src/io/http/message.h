@@ -32,6 +32,10 @@ struct Request {
   Clock::time_point arrived_at;
 };
 
+// Returns the start of a read's `timeout`. The time for which a busy loop left the request unread
+// counts, up to half of `timeout`, unless the response is late in any case.
+Clock::time_point get_timeout_start(const Request& request, Clock::duration timeout);
+
 // A request must not take effect later than this after Request::arrived_at.
 inline constexpr std::chrono::seconds kMaxWriteAge{5};
 

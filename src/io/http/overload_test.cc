@@ -1,4 +1,6 @@
 // Admission, connection slots and disconnected clients, on one loop.
+#include <gtest/gtest-spi.h>
+
 #include "support/http_server_fixture.h"
 #include "support/wait_until.h"
 
@@ -63,6 +65,23 @@ class OverloadTest : public HttpServerTest {
   }
 
   Clock::duration get_read_timeout(const Request&) override { return read_timeout; }
+
+  // Returns the time from the arrival of a read, at a loop that is busy for `duration`, to its 429.
+  Clock::duration measure_refusal_after_busy_loop(Clock::duration duration) {
+    allows_reads = false;
+    options.limits.read_queue_timeout = 1h;
+    std::string request = make_request("/read", "a", "x");
+    request.pop_back();
+    tcp::socket socket = send_text(request);
+    Clock::time_point sent_at;
+    loops[0].run_and_wait([&] {
+      sent_at = Clock::now();
+      boost::asio::write(socket, boost::asio::buffer("x", 1));
+      std::this_thread::sleep_for(duration);
+    });
+    EXPECT_THAT(exchange_text(socket, ""), StartsWith("HTTP/1.1 429"));
+    return Clock::now() - sent_at;
+  }
 
   void release_writes() {
     loops[0].run_and_wait([this] {
@@ -214,6 +233,17 @@ TEST_F(OverloadTest, ReadThatLosesTheLastCapacityIsRefusedWithinItsOwnTimeout) {
     std::this_thread::sleep_for(100ms);
   });
   EXPECT_TRUE(wait_until([&] { return shed_count == 1; }));
+}
+
+TEST_F(OverloadTest, TimeoutOfAReadIncludesItsWaitInTheSocket) {
+  read_timeout = 4s;
+  EXPECT_LT(measure_refusal_after_busy_loop(1100ms), read_timeout);
+}
+
+TEST_F(OverloadTest, KnownIssueLoopThatIsBusyBeyondTheTimeoutRespondsLate) {
+  read_timeout = 20ms;
+  const bool is_late = measure_refusal_after_busy_loop(30ms) > read_timeout;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
 }
 
 }  // namespace

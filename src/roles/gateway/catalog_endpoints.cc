@@ -134,7 +134,9 @@ void handle_count_images(const Call& call) {
         {"timeout_ms", http::kOptional, [&](auto& value) { spec.timeout = read_timeout(value); }},
     });
   };
-  if (call.read_body(read_request)) start_catalog_read(call, std::move(spec), send_counts);
+  if (!call.read_body(read_request)) return;
+  spec.received_at = http::get_timeout_start(call.get_request(), spec.timeout);
+  start_catalog_read(call, std::move(spec), send_counts);
 }
 
 }  // namespace kestrel::gateway

@@ -73,7 +73,7 @@ void search_by_image(const Call& call, ImageId image_id, SearchRequest request) 
 void handle_search(const Call& call) {
   SearchRequest request;
   if (!call.read_body([&](const auto& body) { read_search_request(body, request); })) return;
-  request.spec.received_at = call.get_request().received_at;
+  request.spec.received_at = http::get_timeout_start(call.get_request(), request.spec.timeout);
   const config::Settings& settings = call.worker->services.context.node.settings;
   request.spec.request.mutable_search()->set_effort(settings.search_effort);
   request.spec.has_parallel_partitions = settings.search_parallel_partitions;
