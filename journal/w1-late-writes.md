@@ -36,6 +36,10 @@ Letting such a removal raise the `PUT`'s own stored version was rejected. The wh
 other images and blocked buyers lost. The reverse order stays as it was without versions: a late deletion of an image
 or merchant also deletes the images of a newer `PUT`, because the log does not know an image's product.
 
+A model tester then showed that an import compared a client's write only with imported versions of its own kind, so an
+older `PUT` beat an exported deletion or suspension for good. The import now fails in that case until the feed has caught
+up, and also if an older deletion would mask newer imported rows. Test: `VersionConflictsTest`.
+
 **What no server can prevent.** A write can be saved for 5 s after it reached a gateway's machine. A request that
 arrives later, after a removal *without* a version, applies. Take two runs. In the first, a client's `PUT` is lost
 before any node reads it, an operator deletes the image, and the client retries. In the second, the operator

@@ -44,16 +44,19 @@ def test_state_field_that_only_another_process_saw_is_refused(cluster, tmp_path)
 def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_path):
     gateway = cluster.gateway
     gateway.call_endpoint("PUT", "/v1/merchants/1/visibility", {"mode": "public", "version": 3})
+    equal_rules = {"merchant_id": 3, "mode": "public", "blocked_buyers": [7]}
+    gateway.call_endpoint("PUT", "/v1/merchants/3/visibility", equal_rules)
     options = write_options(
         tmp_path,
-        visibility=[{"merchant_id": index, "blocked_buyers": [7]} for index in (1, 2)],
-        versions=[{"type": "rules", "id": index, "version": 7} for index in (1, 2)],
+        visibility=[{"merchant_id": index, "blocked_buyers": [7]} for index in (1, 2)]
+        + [equal_rules],
+        versions=[{"type": "rules", "id": index, "version": 7} for index in (1, 2, 3)],
     )[1:]
     arguments = run_first_scan(cluster, tmp_path, ROWS[:100], "--keep-existing-rules", *options)
     gateway.change_visibility([2], mode="public")
     cluster.run_cli(*arguments)
     wait_for_writes(gateway)
     assert [read_rules(gateway, index)["blocked_buyers"] for index in (1, 2)] == [[], ["7"]]
-    for index, stale_ids in ((1, []), (2, ["2"])):
+    for index, stale_ids in ((1, []), (2, ["2"]), (3, ["3"])):
         path, body = f"/v1/merchants/{index}/visibility", {"mode": "suspended", "version": 7}
         assert gateway.call_endpoint("PUT", path, body)["stale_ids"] == stale_ids

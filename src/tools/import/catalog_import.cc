@@ -44,6 +44,30 @@ bool has_item(const visibility::MerchantRule& rule, pb::MerchantMode mode,
       .contains(item.buyer_id);
 }
 
+bool are_equal(const visibility::MerchantRule& left, const visibility::MerchantRule& right) {
+  return left.mode == right.mode &&
+         left.approved_buyers.list_items() == right.approved_buyers.list_items() &&
+         left.blocked_buyers.list_items() == right.blocked_buyers.list_items() &&
+         left.excluded_regions.list_items() == right.excluded_regions.list_items();
+}
+
+// Returns those of `merchant_ids` whose rules in `stored` differ from the ones in `state`.
+absl::flat_hash_set<MerchantId> find_differing_merchants(
+    const visibility::RuleSet& stored, const CatalogState& state,
+    absl::flat_hash_set<MerchantId> merchant_ids) {
+  if (merchant_ids.empty()) return {};
+  auto imported = std::make_shared<const visibility::RuleSet>();
+  for (const pb::Write& write : state.writes)
+    imported = imported->apply_changes(write.change_visibility());
+  absl::erase_if(merchant_ids, [&](MerchantId id) {
+    const visibility::MerchantRule* stored_rule = stored.find_rule(id);
+    const visibility::MerchantRule* imported_rule = imported->find_rule(id);
+    return stored_rule != nullptr && imported_rule != nullptr &&
+           are_equal(*stored_rule, *imported_rule);
+  });
+  return merchant_ids;
+}
+
 bool is_applied(const pb::Write& write, const log_client::LogState& log) {
   const std::uint64_t import_id = write.import_origin().import_id();
   return import_id == 0 || import_id == log.manifest->import_id();
@@ -84,6 +108,8 @@ class CatalogImport {
         initial_(std::move(initial)),
         run_(run),
         kept_merchant_ids_(std::move(kept_merchant_ids)),
+        differing_merchant_ids_(
+            find_differing_merchants(*initial_.rules, state, kept_merchant_ids_)),
         version_conflicts_(state, kept_merchant_ids_) {
     origin_.set_import_id(run.import_id);
     for (const pb::Write& write : state.writes) {
@@ -181,7 +207,7 @@ class CatalogImport {
     pb::VersionList selected;
     selected.set_kind(list.kind());
     for (int index = 0; index < list.ids_size(); ++index) {
-      if (kept_merchant_ids_.contains(list.ids(index))) continue;
+      if (differing_merchant_ids_.contains(list.ids(index))) continue;
       selected.add_ids(list.ids(index));
       selected.add_versions(list.versions(index));
       selected.add_ages_hours(list.ages_hours(index));
@@ -270,6 +296,7 @@ class CatalogImport {
   const log_client::LogState initial_;
   const ImportRun run_;
   const absl::flat_hash_set<MerchantId> kept_merchant_ids_;
+  const absl::flat_hash_set<MerchantId> differing_merchant_ids_;  // Kept, with other rules.
   VersionConflicts version_conflicts_;
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.

@@ -21,18 +21,27 @@ VersionConflicts::VersionConflicts(const CatalogState& state,
 }
 
 void VersionConflicts::add_write(const pb::Write& write) {
+  const auto record_product = [&](const Item& item) {
+    if (item.first == pb::VERSION_KIND_IMAGES && find_imported_version(item))
+      received_product_ids_.insert(item.second);
+  };
   for (int index = 0; const std::uint64_t id : record::list_versioned_ids(write)) {
     const Item item{record::get_version_kind(write), id};
-    if (const std::uint64_t version = write.versions(index++);
-        version < find_imported_version(item)) {
+    const std::uint64_t version = write.versions(index++);
+    record_product(item);
+    if (write.has_delete_images() || write.has_delete_merchants())
+      min_deletion_version_ = std::min(min_deletion_version_, version);
+    if (version < find_imported_version(item)) {
       conflicting_versions_[item] = version;
     } else {
       conflicting_versions_.erase(item);
     }
   }
+  if (!write.versions().empty()) add_other_kinds(write);
   const pb::VersionList& earlier = write.import_versions();
   for (int index = 0; index < earlier.ids_size(); ++index) {
     const Item item{earlier.kind(), earlier.ids(index)};
+    record_product(item);
     if (const auto version = find_imported_version(item);
         version && version != earlier.versions(index)) {
       conflicting_versions_[item] = earlier.versions(index);
@@ -40,16 +49,55 @@ void VersionConflicts::add_write(const pb::Write& write) {
   }
 }
 
+void VersionConflicts::add_other_kinds(const pb::Write& write) {
+  const auto add_if_older = [&](const Item& item, std::uint64_t version) {
+    const bool is_older = version <= find_imported_version(item);
+    if (is_older) conflicting_versions_[item] = version;
+    return is_older;
+  };
+  for (const ImageId id : write.upload_images().image_ids()) {
+    const Item deletion{pb::VERSION_KIND_IMAGE_DELETION, id};
+    if (!add_if_older(deletion, write.versions(0))) conflicting_versions_.erase(deletion);
+  }
+  for (const MerchantId id : write.upload_images().merchant_ids())
+    add_if_older({pb::VERSION_KIND_MERCHANT_DELETION, id}, write.versions(0));
+  for (int index = 0; const pb::VisibilityChange& change : write.change_visibility().changes()) {
+    const std::uint64_t version = write.versions(index++);
+    const Item mode{pb::VERSION_KIND_MODE, change.merchant_id()};
+    if (!change.replace()) {
+      add_if_older({pb::VERSION_KIND_RULES, change.merchant_id()}, version);
+    } else if (change.mode() != pb::MERCHANT_MODE_UNSPECIFIED && !add_if_older(mode, version)) {
+      conflicting_versions_.erase(mode);
+    }
+  }
+}
+
+VersionConflicts::Conflicts VersionConflicts::find_deletion_conflicts() const {
+  Conflicts conflicts;
+  for (const auto& [last_item, list] : lists_by_last_item_) {
+    if (list->kind() != pb::VERSION_KIND_IMAGES) continue;
+    for (int index = 0; index < list->ids_size(); ++index) {
+      if (list->versions(index) > min_deletion_version_ &&
+          !received_product_ids_.contains(list->ids(index))) {
+        conflicts[{list->kind(), list->ids(index)}] = min_deletion_version_;
+      }
+    }
+  }
+  return conflicts;
+}
+
 Status VersionConflicts::check_conflicts() const {
-  if (conflicting_versions_.empty()) return {};
-  const auto& [item, version] = *conflicting_versions_.begin();
+  const Conflicts conflicts =
+      conflicting_versions_.empty() ? find_deletion_conflicts() : conflicting_versions_;
+  if (conflicts.empty()) return {};
+  const auto& [item, version] = *conflicts.begin();
   const std::uint64_t imported_version = find_imported_version(item).value_or(0);
   return make_error(StatusCode::kInvalidArgument,
                     "the lower version of {} items would win: {}_id={} has version={} in the "
                     "cluster and version={} in the files. If a client wrote it, apply the change "
                     "feed up to the files' versions, and run the command again. If an earlier "
                     "import did, send the changes through the API. No image was imported",
-                    conflicting_versions_.size(), kItemNames[item.first], item.second, version,
+                    conflicts.size(), kItemNames[item.first], item.second, version,
                     imported_version);
 }
 

@@ -27,12 +27,20 @@ class VersionConflicts {
 
  private:
   using Item = std::pair<pb::VersionKind, std::uint64_t>;
+  using Conflicts = std::map<Item, std::uint64_t>;  // The cluster's version, by imported item.
 
+  // Compares a write with the imported versions of other kinds that the log orders it against.
+  void add_other_kinds(const pb::Write& write);
+  // The deletion of an image or merchant masks imported rows of products that it does not name. It
+  // conflicts with each newer version of a product's images that the cluster has not received.
+  Conflicts find_deletion_conflicts() const;
   std::optional<std::uint64_t> find_imported_version(const Item& item) const;
 
   const absl::flat_hash_set<MerchantId>& kept_merchant_ids_;
   std::map<Item, const pb::VersionList*> lists_by_last_item_;
-  std::map<Item, std::uint64_t> conflicting_versions_;
+  Conflicts conflicting_versions_;
+  std::uint64_t min_deletion_version_ = UINT64_MAX;
+  absl::flat_hash_set<ProductId> received_product_ids_;  // Of those with an imported version.
 };
 
 }  // namespace kestrel::bulk_import

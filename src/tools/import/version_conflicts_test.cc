@@ -1,0 +1,50 @@
+#include "tools/import/version_conflicts.h"
+
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+namespace kestrel::bulk_import {
+namespace {
+
+pb::Write parse_write(const std::string& text) {
+  pb::Write write;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &write)) << text;
+  return write;
+}
+
+TEST(VersionConflictsTest, OlderWriteOfAnotherKindConflictsUntilTheFeedHasCaughtUp) {
+  const std::string images =
+      "upload_images { image_ids: 1 product_ids: 1 merchant_ids: 1 replaces_product: true }";
+  const std::string image_deletion = "delete_images { ids: 1 }";
+  const std::string merchant_deletion = "delete_merchants { ids: 1 }";
+  const std::string mode = "change_visibility { changes { merchant_id: 1 mode: 1 } }";
+  const std::string rules =
+      "change_visibility { changes { merchant_id: 1 mode: 1 replace: true } }";
+  // The imported kind, the event that it stems from, and the other write.
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"IMAGE_DELETION", image_deletion, images},
+      {"MERCHANT_DELETION", merchant_deletion, images},
+      {"MODE", mode, rules},
+      {"RULES", rules, mode},
+      {"IMAGES", images, image_deletion},
+      {"IMAGES", images, merchant_deletion}};
+  const absl::flat_hash_set<MerchantId> kept_merchant_ids;
+  for (const auto& [kind, event, other] : cases) {
+    SCOPED_TRACE(kind);
+    CatalogState state;
+    state.writes.push_back(
+        parse_write("import_versions { ids: 1 versions: 10 kind: VERSION_KIND_" + kind + "}"));
+    VersionConflicts older(state, kept_merchant_ids);
+    older.add_write(parse_write(other + " versions: 5"));
+    EXPECT_FALSE(older.check_conflicts().ok());
+    older.add_write(parse_write(event + " versions: 10"));
+    EXPECT_TRUE(older.check_conflicts().ok());
+
+    VersionConflicts newer(state, kept_merchant_ids);
+    newer.add_write(parse_write(other + " versions: 11"));
+    EXPECT_TRUE(newer.check_conflicts().ok());
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::bulk_import
