@@ -41,13 +41,14 @@ bool HotSegment::evict_rows(LogPosition watermark, std::size_t thread_count,
   return index_.evict_rows(watermark, thread_count, stop_token);
 }
 
-void HotSegment::link_rows(const std::stop_token& stop_token) {
-  while (!stop_token.stop_requested() && index_.link_pending_rows(kLinkBatchSize) > 0) {
+void HotSegment::link_rows(const std::stop_token& stop_token, std::size_t max_row_count) {
+  for (std::size_t row_count = 0; row_count < max_row_count; row_count += kLinkBatchSize) {
+    if (stop_token.stop_requested() || index_.link_pending_rows(kLinkBatchSize) == 0) return;
   }
 }
 
 void HotSegment::link_first_rows() {
-  if (index_.get_usage().row_count <= kFirstLinkedRowCount) link_rows({});
+  if (index_.get_usage().row_count <= kFirstLinkedRowCount) link_rows({}, SIZE_MAX);
 }
 
 Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full) {

@@ -27,7 +27,7 @@ class HotSegment final : public ServedSegment {
 
   std::optional<PartitionId> get_appended_partition() const override { return partition_id_; }
   std::size_t get_unlinked_row_count() const override { return index_.get_pending_row_count(); }
-  void link_rows(const std::stop_token& stop_token) override;
+  void link_rows(const std::stop_token& stop_token, std::size_t max_row_count) override;
   void link_first_rows() override;
 
  private:

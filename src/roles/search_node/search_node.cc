@@ -78,7 +78,7 @@ void SearchNode::schedule_linking(const ServingState& state) {
                  get_link_thread_count(options_));
     for (std::size_t index = 0; index < task_count; ++index) {
       // The rows of a refused task are submitted again after the next batch.
-      link_pool_.try_submit([segment = entry.second] { segment->link_rows({}); });
+      link_pool_.try_submit([segment = entry.second] { segment->link_rows({}, SIZE_MAX); });
     }
   }
 }

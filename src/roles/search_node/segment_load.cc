@@ -56,6 +56,8 @@ std::shared_ptr<ServedSegment> SegmentLoad::get_segment() const {
 
 std::optional<Status> SegmentLoad::get_result() const {
   const MutexLock lock(mutex_);
+  if (result_ && result_->ok() && thread_.get_stop_token().stop_requested())
+    return absl::CancelledError("the load was cancelled");
   return result_;
 }
 

@@ -29,7 +29,8 @@ class SegmentLoad {
   void set_segment(std::shared_ptr<ServedSegment> segment);
   // Null until the file is open.
   std::shared_ptr<ServedSegment> get_segment() const;
-  // Empty while the attempt runs. OK means that the segment has joined the table.
+  // Empty while the attempt runs. OK means that the segment has joined the table. A stop request
+  // turns it into kCancelled, because nothing would end the link backlog.
   std::optional<Status> get_result() const;
 
  private:

@@ -24,7 +24,9 @@ bool SegmentSlot::is_load_due() const {
 }
 
 void SegmentSlots::unload_segment(SegmentSlot& slot) {
-  if (std::exchange(slot.is_served, false)) table_.remove_segment(slot.assignment.segment.id());
+  // A cancelled load may have joined the table too.
+  if (slot.get_segment()) table_.remove_segment(slot.assignment.segment.id());
+  slot.is_served = false;
   slot.withdrawal_time.reset();
   if (auto segment = slot.get_segment()) unloaded_segments_.push_back(std::move(segment));
   slot.load.reset();

@@ -15,6 +15,9 @@ constexpr LogPosition kRetainedPositionCount = 8 * kBatchPositionCount;
 // A joining segment applies at most this many positions while it blocks the live stream.
 constexpr LogPosition kMaxBlockingPositionCount = 3 * kBatchPositionCount;
 constexpr std::size_t kRowsPerLinkThread = 1'024;
+// If uploads replace this share of a link backlog while it is linked at reduced priority, the rest
+// becomes ordinary unlinked rows, which pace uploads.
+constexpr double kMaxRemainingBacklogShare = 0.9;
 // The ID lookups that pay for waking a thread. In the cold tier about one in 100 reads the disk.
 constexpr std::size_t kWorkPerThread = 4096;
 // Cold segments mostly wait for reads.
@@ -168,8 +171,14 @@ Status SegmentTable::catch_up_and_publish(const std::shared_ptr<ServedSegment>& 
 }
 
 void SegmentTable::link_rows(ServedSegment& segment, const std::stop_token& stop_token) const {
-  run_in_parallel(options_.thread_count, segment.get_unlinked_row_count(), kRowsPerLinkThread,
-                  [&](std::size_t, std::size_t, std::size_t) { segment.link_rows(stop_token); });
+  std::size_t row_count = 0;
+  do {
+    row_count = segment.get_unlinked_row_count();
+    run_in_parallel(options_.thread_count, row_count, kRowsPerLinkThread,
+                    [&](std::size_t begin, std::size_t end, std::size_t) {
+                      segment.link_rows(stop_token, end - begin);
+                    });
+  } while (segment.get_unlinked_row_count() < row_count * kMaxRemainingBacklogShare);
 }
 
 void SegmentTable::link_backlog(ServedSegment& segment, const std::stop_token& stop_token) {

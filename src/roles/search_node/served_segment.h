@@ -49,8 +49,8 @@ class ServedSegment {
   // The partition whose uploaded rows it appends, if any.
   virtual std::optional<PartitionId> get_appended_partition() const { return std::nullopt; }
   virtual std::size_t get_unlinked_row_count() const { return 0; }
-  // Inserts appended rows into the graph until none is left.
-  virtual void link_rows(const std::stop_token& /*stop_token*/) {}
+  // Inserts appended rows into the graph until none is left, or about `max_row_count` are linked.
+  virtual void link_rows(const std::stop_token& /*stop_token*/, std::size_t /*max_row_count*/) {}
   // A load calls it after each batch that it reads from the log. Other rows are linked last.
   virtual void link_first_rows() {}
   // True while its load links the rows that it replayed. Searches scan those, so they are complete
