@@ -22,6 +22,8 @@ The status was mostly healthy.
 **Failed attempt.** With only the gateways' report, `node replace` of a small cluster still finished before it came.
 Excluding an idle builder with a store error kept that error from being cleared, as a second tester showed. The 10 s
 now count only while the builder has a task.
+Two controllers with stalled disks each took the other for silent, and took control in turn. A stalled one now leaves
+control to a stalled one that is still connected (`StalledControllerReplacesAStalledOneOnlyAfterItsExit`).
 
 **Twins.** Log replicas and gateways use the same probe, so the status shows them too.
 

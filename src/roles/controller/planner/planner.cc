@@ -26,7 +26,14 @@ void clear_unsupported_fields(pb::Manifest& next) {
 bool Planner::may_control(const pb::Manifest& manifest) const {
   const std::string& active = manifest.controller();
   const std::string& self = options_.controller_name;
-  return active.empty() || active == self || !nodes_.is_responsive(active) ||
+  if (active.empty() || active == self) return true;
+  const auto is_stalled = [&](const std::string& name) {
+    const pb::NodeStatus* status = nodes_.find_status(name);
+    return status != nullptr && !status->is_disconnected() && !status->stalled_component().empty();
+  };
+  // Both count as silent although they may still plan, so they would take control in turn.
+  if (is_stalled(active) && is_stalled(self)) return false;
+  return !nodes_.is_responsive(active) ||
          (manifest::contains_name(manifest.draining_nodes(), active) &&
           !manifest::contains_name(manifest.draining_nodes(), self));
 }

@@ -34,6 +34,23 @@ TEST_F(PlannerTest, StandbyFinishesHandoffOfSilentController) {
   EXPECT_EQ(current.controller(), "controller-1");
 }
 
+TEST_F(PlannerTest, StalledControllerReplacesAStalledOneOnlyAfterItsExit) {
+  start_with_rows(1000);
+  ASSERT_EQ(current.controller(), "controller-0");
+  Planner standby({.controller_name = "controller-1"});
+  std::vector statuses = {nodes["controller-0"].status, nodes["controller-1"].status};
+  TimeMs time_ms = 0;
+  for (; time_ms < 30'000; time_ms += 100) {
+    for (pb::NodeStatus& status : statuses) {
+      status.set_stalled_component("disk");
+      status.set_age_ms(time_ms);
+    }
+    ASSERT_FALSE(standby.plan_next_manifest(current, {1000}, statuses, time_ms).has_value());
+  }
+  statuses[0].set_is_disconnected(true);
+  EXPECT_TRUE(standby.plan_next_manifest(current, {1000}, statuses, time_ms).has_value());
+}
+
 TEST_F(PlannerTest, WatermarkWaitsForAReadyColdReplica) {
   start_with_rows(1000);
   nodes["cold-0"].is_stalled = nodes["cold-1"].is_stalled = true;
