@@ -156,8 +156,7 @@ def test_pipe_is_read_like_a_file(tmp_path):
     assert result.stdout.strip() == check_files("--jsonl", path).strip()
 
 
-def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_cluster, tmp_path):
-    cluster = start_cluster({"builder:node.memory_mb": 2})
+def write_identical_images(tmp_path):
     images = [
         image
         | {
@@ -166,8 +165,31 @@ def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_c
         }
         for image in IMAGES
     ]
-    path = write_json_lines(tmp_path / "images.jsonl", images)
+    return write_json_lines(tmp_path / "images.jsonl", images)
+
+
+def test_import_that_starts_before_any_builder_fits_the_builder(start_cluster, tmp_path):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+    cluster.kill_nodes("builder-0")
+    # A new log leader has no heartbeat of the builder.
+    cluster.restart_nodes(*cluster.get_node_names("log"))
+    cluster.wait_until_ready()
+    arguments = ["import", "--jsonl", write_identical_images(tmp_path), "--merchant-mode=public"]
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(cluster.run_cli, *arguments, timeout_s=120)
+        with pytest.raises(TimeoutError):
+            command.result(timeout=3)
+        cluster.start_nodes("builder-0")
+        command.result()
+    hot_count, cold_count = cluster.gateway.count_images()
+    assert hot_count + cold_count == len(IMAGES)
+    assert hot_count < 4700
+
+
+def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_cluster, tmp_path):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+    path = write_identical_images(tmp_path)
     cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", timeout_s=120)
     hot_count, cold_count = cluster.gateway.count_images()
-    assert hot_count + cold_count == len(images)
+    assert hot_count + cold_count == len(IMAGES)
     assert 2200 < hot_count < 4700  # The build budget of 1.5 MB holds 4,766 rows.

@@ -54,14 +54,14 @@ bool are_files_written(const pb::Manifest& manifest) {
          (job != nullptr && job->import_plan().are_files_written());
 }
 
-// Returns the maximum value if no builder is known.
+// Returns 0 if no builder is known.
 std::uint64_t find_max_build_budget(const pb::ClusterStatus& status) {
   std::uint64_t memory_bytes = 0;
   for (const pb::NodeStatus& node : status.nodes()) {
     if (node.role() == "builder")
       memory_bytes = std::max(memory_bytes, node.memory_capacity_bytes());
   }
-  return memory_bytes > 0 ? index::compute_build_budget_bytes(memory_bytes) : UINT64_MAX;
+  return memory_bytes > 0 ? index::compute_build_budget_bytes(memory_bytes) : 0;
 }
 
 bool has_hot_capacity(const pb::Manifest& manifest) { return manifest.hot_capacity_rows() > 0; }
@@ -233,11 +233,18 @@ class Importer {
     return update_manifest(set_plan).status();
   }
 
-  // If a handoff commits meanwhile, it only suspends further ones for the next attempt.
+  // The caller repeats it until the job exists. If a handoff commits meanwhile, it only suspends
+  // further ones for the next attempt.
   Status start_job(const ImportContext& context, const CheckedInput& input,
                    const pb::ManifestResponse& state, TimeMs cutoff_time_ms) {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status,
                      client_.get_cluster_status(make_deadline(kLogTimeout)));
+    if (find_max_build_budget(status) == 0) {
+      if (!std::exchange(has_waited_for_builder_, true))
+        fmt::print(stderr, "Waiting for a builder, whose memory the plan depends on.\n");
+      std::this_thread::sleep_for(kSlowPollInterval);
+      return {};
+    }
     const Clock::time_point start_time = Clock::now();
     ASSIGN_OR_RETURN(PreparedImport prepared,
                      prepare_import(context, input.scan, input.rows,
@@ -377,6 +384,7 @@ class Importer {
   const RecordReader read_records_;
   pb::ImportPreparation preparation_;
   std::string fingerprint_;  // Empty until the rows are read.
+  bool has_waited_for_builder_ = false;
 };
 
 }  // namespace
