@@ -252,6 +252,7 @@ class HandshakeFloodTest : public HttpsServerTest {
  protected:
   // Returns whether a handshake from `host` stays open while 127.0.0.1 exceeds the limit.
   bool survives_flood(const char* host) {
+    loop_count = 1;  // One handshake thread handles the connections in their order.
     options.limits.header_timeout = 1h;
     options.limits.min_overflow_count = options.limits.max_connections = 2;
     const tcp::endpoint endpoint = open_connection().remote_endpoint();
