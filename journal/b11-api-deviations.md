@@ -15,4 +15,5 @@ Found by an independent model tester.
 vector, because the log compared only the writes. A request now also carries a fingerprint of its endpoint, path ID
 and JSON value, which ignores how the value was serialized. From feature level 3 the log stores that one in place of the write's. A
 retry matches either, so it also finds a key from before the upgrade. Cost: one more pass over the parsed body of a write with a key.
+A model tester showed that the regions "1" and "01" first had one fingerprint; a leading zero now counts.
 Tests: `test_other_body_with_the_same_effect_conflicts`, `KeyTableTest`, `JsonReaderTest`.

@@ -102,7 +102,8 @@ std::uint64_t hash_element(dom::element element, std::uint64_t seed) {
   if (double number = 0; !element.get(number)) return hash_value(number, seed);
   if (std::string_view text; !element.get(text)) {
     const std::optional<std::uint64_t> integer = parse_decimal(text);
-    return integer ? hash_integer(*integer) : compute_checksum(text, seed + 1);
+    const bool has_leading_zero = text.size() > 1 && text[0] == '0';  // Significant in a region.
+    return integer && !has_leading_zero ? hash_integer(*integer) : compute_checksum(text, seed + 1);
   }
   std::uint64_t hash = hash_value(static_cast<char>(element.type()), seed);
   if (dom::array array; !element.get(array)) {

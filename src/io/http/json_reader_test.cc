@@ -84,8 +84,8 @@ TEST(JsonReaderTest, OtherValuesHaveOtherFingerprints) {
   std::set<std::uint64_t> fingerprints;
   for (const char* text :
        {"[]", "{}", "[0]", "[0,0]", "[1,2]", "[2,1]", "[[1],2]", "[[1,2]]", "[1.0000001,2]",
-        "[true]", "[false]", "[9007199254740992]", "[9007199254740993]", R"({"a":1,"b":2})",
-        R"({"a":2,"b":1})", R"([{"a":1},{"a":2}])", R"([{"a":2},{"a":1}])"}) {
+        R"(["1"])", R"(["01"])", "[true]", "[false]", "[9007199254740992]", "[9007199254740993]",
+        R"({"a":1,"b":2})", R"({"a":2,"b":1})", R"([{"a":1},{"a":2}])", R"([{"a":2},{"a":1}])"}) {
     EXPECT_TRUE(fingerprints.insert(compute_fingerprint(text)).second) << text;
   }
 }
