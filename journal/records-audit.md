@@ -84,3 +84,4 @@ majority's forward step from a real interval, such as long downtime. No fix was 
 **An import without a builder: fixed.** The command assumed unlimited build memory, so it could plan a hot partition of
 identical vectors that no builder holds, and then wait forever. It now waits for a builder before it plans. Test:
 `test_import_that_starts_before_any_builder_fits_the_builder`.
+Without the fix it shows the oversized plan; the wait itself was inferred.

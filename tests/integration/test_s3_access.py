@@ -100,7 +100,9 @@ def test_command_retries_a_throttling_store_for_thirty_minutes(source, minio, pr
         key_path,
     ]
     started_at = time.monotonic()
-    with pytest.raises(RuntimeError, match=r"(?s)of 1800 s used.*kestrel: S3 GET"):
+    with pytest.raises(
+        RuntimeError, match=r"(?s)of 1800 s used.*kestrel: cannot read the backup[^:]*: S3 GET"
+    ):
         run_command(*prefix, source.binary, "restore", *options)
     assert (time.monotonic() - started_at) * speedup >= 1790
     assert 3 < len(paths) <= 8 + 1800 / 5
