@@ -363,6 +363,27 @@ TEST_F(ExactSearchTest, AnswerEqualsAFullScanWhateverTheOrderOfReplies) {
   EXPECT_GT(full_merchant_count, 1000);
 }
 
+// The first node may already have searched every partition that the last hit makes needed.
+TEST_F(ExactSearchTest, FindsABestMatchInAnyPartitionThatCanHoldIt) {
+  int uncalibrated_count = 0;
+  for (int trial = 0; trial < 500; ++trial) {
+    ReadSpec spec = draw_search();
+    spec.tiers = TierSelection::kHotOnly;
+    spec.min_score.reset();
+    const routing::Route route =
+        coordinator.get_topology()->layouts[kHot].router->route_query(encode_half_vector(vector));
+    const std::size_t rank = 1 + draw_index(4);
+    const float score = routing::convert_to_score(route.partitions[rank].boundary_distance);
+    const float other_score = score - 1e-5F;
+    uncalibrated_count += rank >= route.get_widened_count(other_score);
+    rows = {{route.partitions[rank].partition_id, {{.position = 500, .score = score}}}};
+    for (ImageId id = 1; id <= spec.request.search().limit(); ++id)
+      rows[route.partitions[0].partition_id].push_back({id, id, id, id, 0, other_score});
+    ASSERT_EQ(run_read(spec)->images.at(0).score, score) << "trial=" << trial;
+  }
+  EXPECT_GT(uncalibrated_count, 100);
+}
+
 TEST_F(ExactSearchTest, FailuresCauseNoThirdRequestAndNoHitFromAMissingRange) {
   int missing_count = 0;
   for (int trial = 0; trial < 5000; ++trial) {

@@ -235,6 +235,8 @@ void TierRead::continue_search(Clock::time_point now) {
   if (count > kMaxRoutedPartitionCount || !bound) hedge_delay_ = &policy_.broadcast_delay;
   probable_count_ = count;
   start_round(count, 0, now);
+  // No response follows if the first round has searched these partitions as optional ones.
+  if (!coverage_.has_open_target()) continue_search(now);
 }
 
 void TierRead::add_remaining_partitions(Clock::time_point now) {
