@@ -51,3 +51,5 @@ cannot block a restart through rule 2.
 
 Another found that `node replace` of a sole replica added the new one and then failed, because a removal must
 leave two voters. It is now refused before any change, and names the way: add two, then remove the first.
+That tester also showed that a marker with a bad sector never advanced again. The leader now replaces one
+that stays unreadable for 10 s (`OnlyALastingReadErrorReplacesIt`). Errors of the marker are only logged.

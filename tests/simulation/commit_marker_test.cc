@@ -31,6 +31,15 @@ TEST_F(CommitMarkerTest, FollowsCommitsAndReplacesACorruptObject) {
   }
 }
 
+TEST_F(CommitMarkerTest, OnlyALastingReadErrorReplacesIt) {
+  log.store->unreadable_key = log::format_commit_marker_key(get_driver(a).get_status().log_id);
+  ASSERT_TRUE(commit_command());
+  const auto is_replaced = [&] { return log.store->unreadable_key.empty(); };
+  EXPECT_FALSE(scheduler.run_until(is_replaced, 8000));
+  ASSERT_TRUE(scheduler.run_until(is_replaced, 8000));
+  EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
+}
+
 TEST_F(CommitMarkerTest, DeposedLeaderNeitherStopsNorLowersIt) {
   isolate_replica(a);
   ASSERT_TRUE(commit_command());

@@ -8,6 +8,7 @@ namespace kestrel::simulation {
 
 Status SimulatedStore::put_object(const std::string& key, std::string_view bytes) {
   RETURN_IF_ERROR(check_availability());
+  if (key == unreadable_key) unreadable_key.clear();
   const bool is_new_chunk = key.starts_with(archive::kChunkKeyPrefix) && !objects_.contains(key);
   scheduler_.counters["archived_chunks"] += is_new_chunk;
   Object object{std::string(bytes)};
@@ -40,6 +41,11 @@ Status SimulatedStore::create_object(const std::string& key, std::string_view by
 
 Result<std::string> SimulatedStore::get_object(const std::string& key) {
   RETURN_IF_ERROR(check_availability());
+  if (key == unreadable_key) {
+    Status status = absl::DataLossError("input/output error");
+    status.SetPayload("kestrel/read-error", {});  // As in the directory store.
+    return status;
+  }
   const auto object = objects_.find(key);
   if (object == objects_.end()) return absl::NotFoundError(key);
   return object->second.bytes;

@@ -31,6 +31,8 @@ class SimulatedStore final : public store::ObjectStore {
   // Intact and durable log chunks hold every position up to the returned one.
   LogPosition find_archived_position() const;
 
+  // Reads of this key fail with an I/O error until the next put.
+  std::string unreadable_key;
   bool is_down = false;
   PutFault put_fault = PutFault::kNone;
 

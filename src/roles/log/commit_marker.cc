@@ -2,6 +2,7 @@
 
 #include "cluster/archive/envelope.h"
 #include "cluster/archive/log_marker.h"
+#include "io/store/directory_store.h"
 
 namespace kestrel::log {
 namespace {
@@ -10,6 +11,7 @@ constexpr std::string_view kMagic = "KCMT";
 constexpr std::chrono::seconds kUpdateInterval{2};
 // Allows several attempts within the time that a recovery waits for the marker.
 constexpr std::chrono::milliseconds kRecoveryReadInterval{500};
+constexpr int kMaxReadErrorCount = 5;
 
 raft::wire::Configuration encode_voters(const replica::ReplicaStatus& status) {
   raft::wire::Configuration configuration;
@@ -33,6 +35,10 @@ Result<raft::wire::CommitMarker> read_commit_marker(store::ObjectStore& store,
                                                     std::int64_t log_id) {
   const std::string key = format_commit_marker_key(log_id);
   const Result<std::string> bytes = store.get_object(key);
+  // An I/O error says nothing about the stored bytes.
+  if (store::is_read_error(bytes.status())) {
+    return absl::UnknownError(bytes.status().message());
+  }
   raft::wire::CommitMarker marker;
   const Status status =
       bytes.ok() ? archive::decode_envelope(kMagic, key, *bytes, marker) : bytes.status();
@@ -52,7 +58,13 @@ Status CommitMarkerUpdater::run_step(Clock::time_point now, bool is_open) {
   if (std::exchange(last_voters_, voters) == voters && now < next_read_time_) return {};
   next_read_time_ = now + (may_write ? kUpdateInterval : kRecoveryReadInterval);
 
-  ASSIGN_OR_RETURN(const raft::wire::CommitMarker stored, read_commit_marker(*store_, log_id));
+  Result<raft::wire::CommitMarker> read = read_commit_marker(*store_, log_id);
+  // A bad sector fails every read until the object is replaced. Recovery never assumes that.
+  read_error_count_ = may_write && absl::IsUnknown(read.status()) ? read_error_count_ + 1 : 0;
+  if (read_error_count_ > kMaxReadErrorCount && status.verified_marker_entry) {
+    read = raft::wire::CommitMarker();
+  }
+  ASSIGN_OR_RETURN(const raft::wire::CommitMarker stored, std::move(read));
   replica_.observe_commit_marker(log_id, stored);
   const raft::EntryId stored_entry = raft::get_entry_id(stored.entry());
   if (!may_write || stored_entry >= status.committed_entry) return {};

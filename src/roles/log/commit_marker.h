@@ -28,6 +28,8 @@ class CommitMarkerUpdater {
   const std::shared_ptr<store::ObjectStore> store_;
   replica::Replica& replica_;
   Clock::time_point next_read_time_;
+  // Consecutive I/O errors of a leader's reads.
+  int read_error_count_ = 0;
   // The voters that the last step tried to store, serialized. Empty if it did not lead.
   std::string last_voters_;
 };
