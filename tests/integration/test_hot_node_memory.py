@@ -30,7 +30,7 @@ def test_searches_among_delisted_rows_fit_a_hot_node(start_cluster):
         gateway.send_request("POST", "/v1/search", body)
 
     with ThreadPoolExecutor(200) as executor:
-        for _ in range(10):
+        for _ in range(30):
             # The pause makes the searches concurrent, however fast the node is.
             cluster.pause_nodes("hot-0")
             replies = executor.map(search_vector, generator.normal(size=(200, 64)).tolist())
