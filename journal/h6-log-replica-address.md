@@ -20,3 +20,7 @@ A node that was paused or cut off while every log replica was replaced never fou
 `cluster.toml` only once. While no leader answers, it now reads the log's addresses from that file every 2 s.
 The voters in the store's commit marker would not do, because gateways have no access to the store. Test:
 `test_log_discovery.py`.
+
+Its expected-failure predecessor slept 4 s and then sent a write, which has a timeout of its own. No promise
+bounds this time, and without the fix the node never recovers, so the test now polls for up to 20 s. In three
+runs the node served 1.2 to 1.7 s after it resumed.

@@ -23,7 +23,7 @@ the present configuration tolerates can be a majority of an earlier one.
 Rule 2 was first tried without discounting the blocked replica's answers. The model then shows two
 removed replicas that recover with them.
 
-**Open, and impossible without giving up a promise.** Recovery can still end with an old member list if
+**Open, as a chosen trade-off between promises.** Recovery can still end with an old member list if
 every member of that list runs from an old image with an old `cluster.toml`, no current member reaches them,
 and none can read a marker that is later than the images. Take two runs. In the first, all replicas stop at
 time T and restart during an outage of the store; P16 and P123 require the log to serve. In the second,
