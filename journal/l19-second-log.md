@@ -41,3 +41,5 @@ writable `state` directory, and the configuration of `kestrel init` 0.4.0.
 
 A new cluster whose creation took over 10 s logged that it was "not known to be new", and blamed the store.
 Only a replica whose check has not succeeded does so now. Test: `RecoveryReportTest`.
+
+**Open.** The reset configuration directory: `KnownIssueResetConfigurationDirectoryCreatesALog`.

@@ -37,3 +37,6 @@ each with and without a gap. `EarlierReleaseStaleFrameTest` and `StaleEntriesDoN
 **Cost.** A read from disk also parses the entries that it skips, at most 256 KiB. Not measured.
 The first start
 of an upgraded replica fetches two entries for each term since its snapshot, and waits for a peer.
+
+**Open.** `KnownIssueStaleEntriesInASnapshotOfAnEarlierReleaseAreAccepted`. Comparing the snapshot's terms with the peers'
+would detect them; there was no time to try it.

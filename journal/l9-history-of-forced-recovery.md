@@ -25,8 +25,10 @@ checksum of each instead, which covers a forced recovery during an upgrade. That
 level rises. Test: `RecordWithoutATermIsIdentifiedByItsChecksum`.
 
 **Open.** If an earlier release ran the recovered log and stored its index, those records have only the time check.
-Once they are trimmed, no fix exists: exchange the two histories' writes, and the index and the set of chunks are the
-same, while the other chunk is the right one. Test: `KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease`. Before
+Once they are trimmed, the right one of two chunks cannot be chosen. A read could still fail if two listed chunks pass
+that check and differ, as an independent model reviewer noted. That was written, but its upgrade tests did not finish
+in time. Only a stale chunk that is the sole copy cannot be detected: nothing that remains contradicts it.
+Test: `KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease`. Before
 level 3, running nodes and deltas also compare only position and time, which repeat while log time stands still. They
 receive records without some vectors, so the checksum does not carry over to them; that was not tried.
 

@@ -1,5 +1,6 @@
 // A start while the data volumes and the store are empty mount points.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/archive/log_marker.h"
 #include "cluster/archive/markers.h"
@@ -57,6 +58,13 @@ TEST_F(SecondLogTest, EmptyMountPointsCreateNoLog) {
   for (int volume = 0; volume <= kStoreVolume; ++volume) mount_volume(volume);
   start_nodes();
   EXPECT_EQ(read_log(3), expected_records);
+}
+
+TEST_F(SecondLogTest, KnownIssueResetConfigurationDirectoryCreatesALog) {
+  fs::remove_all(config::get_creation_record_path(context.cluster).parent_path());
+  start_nodes();
+  const bool has_log = get_client().confirm_commit(get_deadline()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_log), "has_log");
 }
 
 TEST_F(SecondLogTest, RestorePermitsIt) {

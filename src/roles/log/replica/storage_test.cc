@@ -1,5 +1,6 @@
 #include "roles/log/replica/storage.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -131,6 +132,19 @@ TEST_F(StorageTest, TermStartOfAnEarlierReleaseIsUncheckedUntilASnapshotCoversIt
   write_snapshot({1, 3});
   ASSERT_OK(reopen_storage());
   EXPECT_TRUE(storage_->get_segments().list_unchecked_term_starts().empty());
+}
+
+// Entry 4 followed an entry of term 2, but a release before 0.4.0 has applied a stale one of
+// term 1.
+TEST_F(StorageTest, KnownIssueStaleEntriesInASnapshotOfAnEarlierReleaseAreAccepted) {
+  raft::Entries entries = make_entries(1, 3, 1);
+  auto entry = std::make_shared<raft::wire::Entry>(*make_entries(4, 4, 3)[0]);
+  entry->clear_command();
+  entries.push_back(entry);
+  ASSERT_OK(storage_->write_batch({3, 0, entries}));
+  write_snapshot({1, 3});
+  const bool is_accepted = reopen_storage().value().is_complete();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
 TEST_F(StorageTest, EntryNextToADamagedAbandonedOneIsRepaired) {
