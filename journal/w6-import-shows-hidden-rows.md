@@ -28,3 +28,5 @@ It also missed names such as `published_date`.
 **Scheduled rows.** An independent model tester showed publication times some hours ahead that passed: the check ignored
 `--time-zone`, compared other formats than ISO 8601 by day, and skipped a member such as `published_at.iso`.
 `is_future_time` now judges all three. Test: `test_publication_time_is_compared_to_the_hour`.
+A second tester found that a time of day in an unknown format passed for midnight. It now counts as the end of
+that day, so such a row of today is refused (`test_unreadable_time_of_day_does_not_pass_for_midnight`).

@@ -114,6 +114,17 @@ def test_publication_time_is_compared_to_the_hour(tmp_path, value_format):
         check_publication(1)
 
 
+@pytest.mark.parametrize(
+    "time_format", ["%Y%m%d%H%M%S", "%d-%b-%y %I.%M.%S %p", "%F %I:%M:%S.000 %p", "%d/%b/%Y:%T"]
+)
+def test_unreadable_time_of_day_does_not_pass_for_midnight(tmp_path, time_format):
+    text = (datetime.now(UTC) + timedelta(hours=1)).strftime(time_format)
+    row = make_image(1, uploaded_at=TIME) | {"published_at": text}
+    path = write_json_lines(tmp_path / "images.jsonl", [row])
+    with pytest.raises(RuntimeError, match='field "published_at"'):
+        check_files("--jsonl", path, "--time-zone", "UTC")
+
+
 def test_gzip_file_without_bytes_is_refused(tmp_path):
     (tmp_path / "part.jsonl.gz").touch()
     path = write_json_lines(tmp_path / "images.jsonl", [make_image(1)])

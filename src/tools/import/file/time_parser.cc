@@ -9,6 +9,7 @@
 #include <charconv>
 #include <cmath>
 #include <ctime>
+#include <utility>
 #include <vector>
 
 namespace kestrel::import_file {
@@ -20,6 +21,7 @@ constexpr double kMinUnixSeconds = 1e9;
 constexpr double kMaxUnixSeconds = 1e10;
 // 1990. Earlier dates are placeholders, or Unix times that were converted with the wrong unit.
 constexpr TimeMs kMinTimeMs = 631'152'000'000;
+constexpr std::size_t kCompactDateSize = 8;
 
 // No zone is ahead of this one, so no past local time lies in its future.
 absl::TimeZone get_earliest_zone() {
@@ -79,7 +81,6 @@ Result<TimeMs> parse_calendar_time(std::string_view text, const TimeOptions& opt
 
 // Returns each reading of the date that `text` starts with.
 std::vector<absl::CivilDay> list_possible_days(std::string_view text) {
-  constexpr std::size_t kCompactDateSize = 8;
   const bool is_compact =
       std::ranges::all_of(text.substr(0, kCompactDateSize), absl::ascii_isdigit);
   if (is_compact && text.size() < kCompactDateSize) return {};
@@ -103,21 +104,29 @@ std::vector<absl::CivilDay> list_possible_days(std::string_view text) {
 }
 
 // Returns the time of day in `text` and its UTC offset, if it has one, in the form of ISO 8601.
+// One in an unknown format may be as late as the end of the day.
 std::string extract_time_of_day(std::string_view text) {
+  constexpr const char* kEndOfDay = "23:59";
   const std::size_t colon_index = text.find(':');
-  if (colon_index == std::string_view::npos || colon_index < 2) return "00:00";
+  if (colon_index == std::string_view::npos) {
+    return std::cmp_greater(std::ranges::count_if(text, absl::ascii_isdigit), kCompactDateSize)
+               ? kEndOfDay
+               : "00:00";
+  }
+  if (colon_index < 3 || std::ranges::all_of(text.substr(colon_index - 3, 3), absl::ascii_isdigit))
+    return kEndOfDay;
   const std::string time(text.substr(colon_index - 2));
   for (const char* format : {" %I:%M:%S %p", " %I:%M %p", " %H:%M:%S", " %H:%M"}) {
     std::tm parts = {};
     const char* end = ::strptime(time.c_str(), format, &parts);
-    if (end == nullptr) continue;
+    if (end == nullptr || absl::StrContains(absl::AsciiStrToUpper(end), "PM")) continue;
     std::string_view offset(end);
     const bool is_utc = absl::StrContains(end, "GMT") || absl::StrContains(end, "UTC");
     offset.remove_prefix(std::min(offset.find_first_of("+-"), offset.size()));
     return fmt::format("{:02}:{:02}{}", parts.tm_hour, parts.tm_min,
                        offset.empty() && is_utc ? "Z" : offset.substr(0, offset.find(' ')));
   }
-  return "00:00";
+  return kEndOfDay;
 }
 
 }  // namespace
@@ -149,7 +158,8 @@ bool is_future_time(std::string_view text, const TimeOptions& options) {
   if (const Result<TimeMs> time_ms = parse_upload_time(text, parsing); time_ms.ok()) {
     return *time_ms > options.max_time_ms;
   }
-  if (text.find_first_not_of("0123456789") == std::string_view::npos) return false;
+  // A member of a time, such as its nanoseconds, has up to nine digits.
+  if (text.size() <= 9 && std::ranges::all_of(text, absl::ascii_isdigit)) return false;
   return std::ranges::any_of(list_possible_days(text), [&](absl::CivilDay day) {
     const std::string time = absl::FormatCivilTime(day) + 'T' + extract_time_of_day(text);
     return parse_upload_time(time, parsing).value_or(0) > options.max_time_ms;
