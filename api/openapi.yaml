@@ -257,7 +257,7 @@ components:
       description: >-
         Repeated within 24 hours with the same API key, it returns the first successful reply and
         changes nothing. With another body it gets 409, as it does if a revoked API key saved the
-        same write with it.
+        same write with it, unless that has versions or is a listing change without an effect.
       schema: {type: string, minLength: 1, maxLength: 255}
   requestBodies:
     ProductIds:

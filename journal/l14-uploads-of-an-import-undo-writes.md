@@ -24,7 +24,7 @@ of all written IDs: it grows with the log, so the command instead keeps one flag
 `tests/integration/test_import_conflicts.py`. Two older tests expected a deleted image to return; they now
 expect that only with `--overwrite`.
 
-**Cost.** A third read of the files, a read of the log per 50 million rows, and a confirmation before each
+**Cost.** A third read of the files, a read of the log per 40 million rows, and a confirmation before each
 write. Log replicas copy each upload's image IDs into a window of 256 KiB. The command needs feature level 3.
 
 **First attempt.** `--overwrite` skipped a row that it had saved within 24 hours, even if a client had deleted
@@ -45,3 +45,7 @@ versions of products, and "other" was judged by the rows alone. That refused har
 rows with other delistings. The command now compares each product with the earlier imports' records. Test:
 `test_later_import_stores_no_version_that_keeps_the_state_of_an_earlier_one`. After a bulk import it still refuses every
 `images` version, because only a pass over all row files could name that import's products.
+
+**Open**, found by an independent model tester. A row that moves an image to a product or merchant that a client has
+deleted is skipped, so the earlier import's image stays. No fix was tried yet. It needs an imported deletion that the
+log checks like an imported upload, so that it cannot remove a client's newer image.

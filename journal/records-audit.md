@@ -19,7 +19,7 @@ P and N numbers are the promises and stated limits of that commit.
 | a24, c28 | Manifest fields without a gate | [U](u-manifest-feature-gate.md) |
 | a41 | A shard joins an abandoned export | L11 |
 | a42, b23, c9 | `--as-uploads` and changed input | L13, L14. P145 and P146 permit an interrupted run's partial effect |
-| a1, a2, a8, a31, b3, b15, c11, c37, c38 | Missed best matches and low recall | W4, W5, W13; README |
+| a1, a2, a8, a31, b3, b15, c11, c37, c38 | Missed best matches and low recall | W4, W5, W13 |
 | a4 | A cold hit just above `min_score` | W5, whose cold test sets `min_score` to the match's score |
 | c12 to c14 | Outdated recall figures | B12 |
 | a5 | Recovered rows change their partition | W11. P187 permits the quantization |
@@ -33,9 +33,9 @@ P and N numbers are the promises and stated limits of that commit.
 | a15 | The idempotency table's size | [U](u-idempotency-table-size.md) |
 | a16, b36, c20 | A majority of clocks steps forward and back | README; see below |
 | c36 | An import planned before any builder has reported | Fixed; see below |
-| a17, b4, b6, c19 | Memory of rules and of toggles | H9; README |
+| a17, b4, b6, c19 | Memory of rules and of toggles | H9 |
 | a43 | S3 with a wrong clock | H10. Amazon S3 itself is still untested |
-| b12, c23 | A full version table refuses removals | B1; README |
+| b12, c23 | A full version table refuses removals | B1 |
 | a13, a34, b13, b14, c16 | Late answers and overload | B13; README |
 | b29 | `max_per_merchant` | B4; README |
 | a18, c18 | Handshake floods | S3; README |
