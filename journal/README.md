@@ -236,4 +236,7 @@ another broken promise, and U a suspicion.
 - [u-restore-flags-race](u-restore-flags-race.md): `restore_flags` raced with `count_masked`
 - [u-search-node-credentials](u-search-node-credentials.md): a search node's store credentials can alter what other nodes serve
 - [u-search-node-files-after-restore](u-search-node-files-after-restore.md): a search node's files from before a restore
+- [u-snapshot-pending-on-starved-node](u-snapshot-pending-on-starved-node.md): a replacement snapshot stayed pending on a starved node
+- [u-stopped-load-blocks-evictions](u-stopped-load-blocks-evictions.md): a stop request during a load blocked evictions
 - [u-unexplained-fault-test-failure](u-unexplained-fault-test-failure.md): one unexplained failure of a fault test
+- [records-audit](records-audit.md): Audit of the defects that earlier records admitted

@@ -52,6 +52,7 @@ def test_live_writes_win_over_imported_history(start_cluster):
         position = gateway.upload_images(live_images)
         answer = gateway.search_vector(live_images[0]["vector"], min_log_position=position)
         assert answer["partial"]
+        assert answer["hits"], answer
         assert answer["hits"][0]["image_id"] == str(10**6)
         assert gateway.send_request("GET", "/v1/images/5").status == 503
         cluster.resume_nodes("builder-0")
