@@ -58,3 +58,6 @@ one thread, and a cold build as many.
 They were below 1% in every class measured. The highest were 0.35% on the tight clusters, for outliers whose nearest neighbors are 1.4
 times as far from the query as the best hit, and 0.4% on a cold `listings`, in wide cells beside a tight cluster. Doubling the least offset of the
 cold rule made that 0.17%. I did not keep it, because it lengthens every cold search without a near match.
+
+**Cost of all search and write fixes together**, at c0226c4 against 0.3.0: 2,782 against 981 us of CPU per search, and
+25.3 against 23.4 ms per write. At a24078f it was 1,862 us. docs/performance.md has the method.
