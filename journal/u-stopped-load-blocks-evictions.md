@@ -7,3 +7,6 @@ If the segment stayed assigned, it never became ready, and the node evicted noth
 cancelled, leaves the table and starts again.
 
 **Test.** `SegmentLoadTest.StopRequestAfterTheJoinCancelsTheLoad`.
+
+**First attempt.** It also cancelled a finished load without a backlog, so a segment that retired right after its load
+was dropped before its retirement delay. `RetiredSegmentFollowsLogUntilItIsReleased` failed in about one run of six.

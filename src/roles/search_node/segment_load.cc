@@ -56,8 +56,10 @@ std::shared_ptr<ServedSegment> SegmentLoad::get_segment() const {
 
 std::optional<Status> SegmentLoad::get_result() const {
   const MutexLock lock(mutex_);
-  if (result_ && result_->ok() && thread_.get_stop_token().stop_requested())
+  if (result_ && result_->ok() && thread_.get_stop_token().stop_requested() &&
+      segment_->has_link_backlog()) {
     return absl::CancelledError("the load was cancelled");
+  }
   return result_;
 }
 

@@ -30,7 +30,7 @@ class SegmentLoad {
   // Null until the file is open.
   std::shared_ptr<ServedSegment> get_segment() const;
   // Empty while the attempt runs. OK means that the segment has joined the table. A stop request
-  // turns it into kCancelled, because nothing would end the link backlog.
+  // turns it into kCancelled while there is a link backlog, because nothing would end that.
   std::optional<Status> get_result() const;
 
  private:

@@ -38,7 +38,7 @@ void SegmentLoader::advance_slots() {
 
 bool SegmentLoader::advance_slot(SegmentSlot& slot) {
   if (slot.load && !slot.is_served) {
-    if (slot.retirement_time) slot.load->request_stop();
+    if (slot.retirement_time && !slot.load->get_result()) slot.load->request_stop();
     const std::optional<Status> result = slot.load->get_result();
     if (!result) return false;
     finish_load(slot, *result);
