@@ -19,6 +19,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / "build/release"
 MAX_SEED_COUNT = 30_000
+THREAD_COUNT = 8  # The mutant with the rarest violation needs thousands of seeds.
 TEST_TARGETS = {
     "scenarios": "simulation_test",
     "raft": "raft_test",
@@ -57,7 +58,7 @@ def build_mutant(mutant: dict[str, str], target: str, directory: Path) -> Path:
 def check_mutant(name: str, mutant: dict[str, str]) -> bool:
     """Returns whether the mutant's detector reports it. A crash does not count."""
     is_scripted = mutant["detector"] in TEST_TARGETS
-    arguments = [mutant["detector"], "--threads=1", f"--seeds={MAX_SEED_COUNT}"]
+    arguments = [mutant["detector"], f"--threads={THREAD_COUNT}", f"--seeds={MAX_SEED_COUNT}"]
     with tempfile.TemporaryDirectory() as directory:
         target = TEST_TARGETS.get(mutant["detector"], "simulate")
         program = build_mutant(mutant, target, Path(directory))
