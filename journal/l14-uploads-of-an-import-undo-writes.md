@@ -46,6 +46,12 @@ rows with other delistings. The command now compares each product with the earli
 `test_later_import_stores_no_version_that_keeps_the_state_of_an_earlier_one`. After a bulk import it still refuses every
 `images` version, because only a pass over all row files could name that import's products.
 
-**Open**, found by an independent model tester. A row that moves an image to a product or merchant that a client has
-deleted is skipped, so the earlier import's image stays. No fix was tried yet. It needs an imported deletion that the
-log checks like an imported upload, so that it cannot remove a client's newer image.
+**Moved images**, found by an independent model tester. A row that moved an image to a product or merchant that a
+client had deleted was skipped, so the earlier import's image stayed under its old owner. In the order that the manual
+promises, the row replaces that image and the client's write then deletes it. The command now sends such rows as an
+imported deletion, which the log rejects if a client or a later import has written the image since the check. It
+does so even if the ID is unknown, because the deletion must also beat a stalled earlier import and a bulk import.
+An image that `--overwrite` restored with the same owner stays; the next plain run would otherwise delete it again.
+Tests: `test_image_that_moves_to_a_deleted_owner_is_deleted`,
+`ImportedWriteTest.DeletionIsRejectedIfAnUncheckedWriteNamesItsImage`. Cost: one log position per such row, and 8
+bytes per row in the command.

@@ -39,6 +39,37 @@ def test_uploads_of_an_import_skip_what_clients_wrote(cluster, tmp_path):
     assert_found(gateway, rows, wait_for_writes(gateway))
 
 
+def test_image_that_moves_to_a_deleted_owner_is_deleted(cluster, tmp_path):
+    gateway = cluster.gateway
+    first = [make_image(index, product_id=index, merchant_id=1) for index in range(1, 6)]
+    changes = [{"merchant_id": 2}, {"product_id": 20}, {"product_id": 30}, {"merchant_id": 2}, {}]
+    moved = [row | change for row, change in zip(first, changes, strict=True)]
+    replacement = make_image(30, product_id=30, merchant_id=1)
+    upload_files(cluster, tmp_path, jsonl=first)
+    gateway.write_items("/v1/merchants/delete", "merchant_ids", [2])
+    gateway.write_items("/v1/products/delete", "product_ids", [20])
+    gateway.replace_product(30, [replacement], 1)
+    gateway.upload_images([first[3]])
+
+    def check_import(rows, expected_rows, *options):
+        output = upload_files(cluster, tmp_path, *options, jsonl=rows)
+        position = wait_for_writes(gateway)
+        assert_found(gateway, [*expected_rows, replacement], position)
+        expected_ids = {row["image_id"] for row in expected_rows}
+        assert_absent(
+            gateway, [row for row in first if row["image_id"] not in expected_ids], position
+        )
+        return output
+
+    assert "image for 3 of them" in check_import(moved, first[3:])
+    assert "Deleted" not in check_import(moved, first[3:])
+    check_import(first, first)
+    check_import(moved, first[3:])
+    check_import(moved, moved, "--overwrite")
+    # Of the images that --overwrite has restored, only the one with another owner is deleted.
+    check_import([moved[0], moved[1] | {"merchant_id": 2}], [moved[0], *moved[2:]])
+
+
 def test_repeated_import_restores_rows_that_another_import_replaced(cluster, tmp_path):
     first = [make_image(index) for index in range(10)]
     second = [row | {"vector": make_vector(100 + row["image_id"])} for row in first[:6]]

@@ -29,7 +29,7 @@ Status check_write_features(const pb::Write& write, std::uint32_t feature_level)
       {
           {"importing rules or delistings", kImportLevel, write.has_import_origin()},
           {"--as-uploads", kImportConflictLevel,
-           write.has_import_origin() && write.has_upload_images()},
+           write.has_import_origin() && (write.has_upload_images() || write.has_delete_images())},
           {"version", kVersionLevel, !write.versions().empty() || write.has_import_versions()},
           {"a version in this request", kRemovalVersionLevel,
            !write.versions().empty() && has_partial_change(write)},

@@ -25,6 +25,8 @@ bool IdFlags::get_flag(std::uint64_t id) const {
   return match != ids_.end() && *match == id && flags_[match - ids_.begin()];
 }
 
+bool IdFlags::contains(std::uint64_t id) const { return std::ranges::binary_search(ids_, id); }
+
 RowOverrides::RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId> product_ids,
                            std::vector<MerchantId> merchant_ids, LogPosition start_position)
     : images_(std::move(image_ids)),
@@ -44,6 +46,10 @@ void RowOverrides::add_write(const pb::Write& write) {
 bool RowOverrides::contains(ImageId image_id, ProductId product_id, MerchantId merchant_id) const {
   return images_.get_flag(image_id) || products_.get_flag(product_id) ||
          merchants_.get_flag(merchant_id);
+}
+
+bool is_imported_row_write(const pb::Write& write) {
+  return write.has_import_origin() && (write.has_upload_images() || write.has_delete_images());
 }
 
 pb::Write extract_row_overrides(const pb::Write& write) {

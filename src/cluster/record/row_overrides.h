@@ -18,6 +18,7 @@ class IdFlags {
   // Ignores unknown IDs.
   void set_flags(std::span<const std::uint64_t> ids, bool value);
   bool get_flag(std::uint64_t id) const;
+  bool contains(std::uint64_t id) const;
 
  private:
   std::vector<std::uint64_t> ids_;  // Sorted and distinct.
@@ -32,6 +33,7 @@ class RowOverrides {
 
   void add_write(const pb::Write& write);
   bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id) const;
+  bool contains_image(ImageId image_id) const { return images_.get_flag(image_id); }
 
  private:
   IdFlags images_;
@@ -39,6 +41,9 @@ class RowOverrides {
   IdFlags merchants_;
   LogPosition start_position_;  // See pb::ImportOrigin.
 };
+
+// Whether `write` is an upload or an image deletion of `kestrel import --as-uploads`.
+bool is_imported_row_write(const pb::Write& write);
 
 // Returns the part of `write` that RowOverrides reads, or an empty write.
 pb::Write extract_row_overrides(const pb::Write& write);

@@ -286,6 +286,35 @@ TEST(ImportedWriteTest, UploadIsRejectedIfAnUncheckedWriteOverridesARow) {
   }
 }
 
+TEST(ImportedWriteTest, DeletionIsRejectedIfAnUncheckedWriteNamesItsImage) {
+  std::vector<pb::Write> writes(2, make_upload_write(2, 1));
+  writes[1].mutable_import_origin()->set_start_position(6);
+  for (pb::Write& write : writes) {
+    LogFixture log;
+    log.update_manifest([](auto& next) { next.set_feature_level(manifest::kImportConflictLevel); });
+    pb::Write deletion = make_delete_write(2);
+    deletion.mutable_import_origin()->set_start_position(5);
+    EXPECT_FALSE(manifest::check_write_features(deletion, manifest::kImportLevel).ok());
+    for (pb::Write* item : {&deletion, &write}) {
+      if (!item->has_import_origin()) continue;
+      item->mutable_import_origin()->set_checked_position(log.follower.position);
+    }
+    log.apply_live_write(write);
+    log.restart_machine();
+    EXPECT_EQ(log.apply_write(deletion), pb::APPEND_OUTCOME_IMPORT_OUTDATED);
+
+    pb::Write earlier_upload = make_upload_write(2, 1);
+    earlier_upload.mutable_import_origin()->set_start_position(4);
+    for (pb::Write* item : {&deletion, &earlier_upload})
+      item->mutable_import_origin()->set_checked_position(log.follower.position);
+    log.apply_live_write(make_upload_write(4, 1));
+    log.apply_live_write(earlier_upload);
+    earlier_upload.mutable_import_origin()->set_checked_position(log.follower.position);
+    EXPECT_EQ(log.apply_write(deletion), pb::APPEND_OUTCOME_ACCEPTED);
+    EXPECT_EQ(log.apply_write(earlier_upload), pb::APPEND_OUTCOME_IMPORT_OUTDATED);
+  }
+}
+
 pb::Write make_version_import(std::uint64_t import_id, std::initializer_list<ProductId> ids) {
   pb::Write write;
   write.mutable_import_origin()->set_import_id(import_id);

@@ -6,6 +6,7 @@
 #include "cluster/log_client/staged_copy.h"
 #include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/layout.h"
+#include "cluster/record/row_overrides.h"
 #include "cluster/record/versions.h"
 
 namespace kestrel::log {
@@ -207,7 +208,8 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
 }
 
 pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms) {
-  if ((write.has_import_origin() && !write.has_upload_images()) || write.has_import_versions()) {
+  const bool has_imported_rows = record::is_imported_row_write(write);
+  if ((write.has_import_origin() && !has_imported_rows) || write.has_import_versions()) {
     if (auto rejection = remove_overridden_items(write)) return *rejection;
   }
   if (!write.has_update_manifest() && count_positions(write) == 0)
@@ -221,13 +223,12 @@ pb::AppendResponse LogStateMachine::apply_write(pb::Write write, TimeMs time_ms)
                             fmt::format("merchant_id={} already has a mode", change.merchant_id()));
     }
   } else if (write.has_upload_images()) {
-    pb::ImageUpload& upload = *write.mutable_upload_images();
-    if (auto rejection = check_upload(upload)) return *rejection;
-    if (write.has_import_origin() && !overrides_.is_upload_current(write)) {
-      return make_outdated_rejection(write.import_origin());
-    }
-    stamp_delisted_images(upload);
+    if (auto rejection = check_upload(write.upload_images())) return *rejection;
   }
+  if (has_imported_rows && !overrides_.are_rows_current(write)) {
+    return make_outdated_rejection(write.import_origin());
+  }
+  if (write.has_upload_images()) stamp_delisted_images(*write.mutable_upload_images());
   pb::Record record = make_record(
       std::move(write), {state_.position, state_.time_ms, state_.uploaded_image_count}, time_ms);
   if (get_required_feature_level() >= manifest::kRecordTermLevel) record.set_term(entry_term_);

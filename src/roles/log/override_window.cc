@@ -36,11 +36,13 @@ std::optional<record::OverrideSet> OverrideWindow::collect_overrides(LogPosition
   return overrides;
 }
 
-bool OverrideWindow::is_upload_current(const pb::Write& write) const {
+bool OverrideWindow::are_rows_current(const pb::Write& write) const {
   const LogPosition position = write.import_origin().checked_position();
   if (position < after_position_) return false;
   const pb::ImageUpload& upload = write.upload_images();
-  record::RowOverrides overrides({upload.image_ids().begin(), upload.image_ids().end()},
+  const auto& deleted_ids = write.delete_images().ids();
+  const auto& image_ids = write.has_delete_images() ? deleted_ids : upload.image_ids();
+  record::RowOverrides overrides({image_ids.begin(), image_ids.end()},
                                  {upload.product_ids().begin(), upload.product_ids().end()},
                                  {upload.merchant_ids().begin(), upload.merchant_ids().end()},
                                  write.import_origin().start_position());
@@ -53,7 +55,8 @@ bool OverrideWindow::is_upload_current(const pb::Write& write) const {
       return false;
     }
   }
-  return true;
+  return std::ranges::none_of(deleted_ids,
+                              [&](ImageId id) { return overrides.contains_image(id); });
 }
 
 SnapshotPart OverrideWindow::capture_snapshot() const {

@@ -26,8 +26,8 @@ class OverrideWindow {
   void add_record(const pb::Record& record, bool with_rows = true);
   // Returns nothing if the window no longer holds every override after `position`.
   std::optional<record::OverrideSet> collect_overrides(LogPosition position) const;
-  // Whether no write after the imported upload's checked_position overrides one of its rows.
-  bool is_upload_current(const pb::Write& write) const;
+  // Whether no write after checked_position overrides a row of the imported upload or deletion.
+  bool are_rows_current(const pb::Write& write) const;
   SnapshotPart capture_snapshot() const;
 
  private:

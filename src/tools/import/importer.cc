@@ -421,6 +421,12 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
         "deleted. See --overwrite.\n",
         counts.overridden_count);
   }
+  if (counts.deleted_count > 0) {
+    fmt::print(
+        "Deleted any earlier import's image for {} of them, whose product or merchant a client "
+        "had replaced or deleted.\n",
+        counts.deleted_count);
+  }
   fmt::print("Imported {} images in {:.1f} s.\n", counts.uploaded_count, stopwatch);
   return {};
 }

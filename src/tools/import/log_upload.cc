@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t kRowsPerWrite = 1000;
 constexpr std::uint64_t kRowsPerBatch = 250 * kRowsPerWrite;
-// An UploadFilter takes up to 60 bytes per row, and reads the whole log.
+// An UploadFilter takes about 70 bytes per row, and reads the whole log.
 constexpr std::uint64_t kBatchesPerFilter = 160;
 constexpr auto kAppendTimeout = 30s;
 // 20,000 images per second. Hot nodes must index them without delaying live uploads.
@@ -58,11 +58,26 @@ Result<UploadFilter::RowIds> read_row_ids(const ImportContext& context, const In
   return ids;
 }
 
+Status delete_replaced_images(log_client::LogClient& client, std::span<const ImageRow> rows,
+                              const UploadFilter& filter, UploadCounts& counts) {
+  pb::Write write;
+  for (const ImageRow& row : rows) {
+    if (filter.needs_deletion(row)) write.mutable_delete_images()->add_ids(row.image_id);
+  }
+  if (!write.has_delete_images()) return {};
+  *write.mutable_import_origin() = filter.get_origin();
+  RETURN_IF_ERROR(append_write(client, write));
+  counts.deleted_count += write.delete_images().ids_size();
+  return {};
+}
+
 Status upload_filtered_rows(log_client::LogClient& client, std::vector<ImageRow> rows,
                             UploadFilter& filter, UploadCounts& counts) {
   Status status;
   do {
     RETURN_IF_ERROR(filter.read_new_records(client));
+    status = delete_replaced_images(client, rows, filter, counts);
+    if (!status.ok()) continue;
     counts.overridden_count +=
         std::erase_if(rows, std::bind_front(&UploadFilter::is_overridden, &filter));
     counts.saved_count += std::erase_if(rows, std::bind_front(&UploadFilter::is_saved, &filter));
@@ -127,9 +142,11 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
           std::span(batch).subspan(begin, std::min(kRowsPerWrite, batch.size() - begin));
       if (write_index % options.shard_count == options.shard_index) {
         const Deadline next_write_time = make_deadline(kMinWriteInterval * options.shard_count);
-        const std::uint64_t previous_count = counts.uploaded_count;
+        const std::uint64_t previous_count = counts.uploaded_count + counts.deleted_count;
         RETURN_IF_ERROR(upload_filtered_rows(client, {part.begin(), part.end()}, *filter, counts));
-        if (counts.uploaded_count > previous_count) std::this_thread::sleep_until(next_write_time);
+        if (counts.uploaded_count + counts.deleted_count > previous_count) {
+          std::this_thread::sleep_until(next_write_time);
+        }
       }
       progress.add_progress(part.size());
     }

@@ -14,6 +14,7 @@ struct UploadCounts {
   std::uint64_t uploaded_count = 0;
   std::uint64_t saved_count = 0;       // By another run with the same rows, within 24 hours.
   std::uint64_t overridden_count = 0;  // See record::RowOverrides.
+  std::uint64_t deleted_count = 0;     // Of those, see UploadFilter::needs_deletion.
 };
 
 // Uploads the share of the rows that `options` selects, except saved and overridden ones. They get

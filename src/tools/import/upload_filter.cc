@@ -8,6 +8,7 @@ UploadFilter::UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs st
       min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
       overwritten_position_(overwritten_position),
       saved_images_(ids.image_ids),
+      deleted_images_(saved_images_),
       overrides_(std::move(ids.image_ids), std::move(ids.product_ids), std::move(ids.merchant_ids),
                  origin.start_position()) {}
 
@@ -24,14 +25,39 @@ Status UploadFilter::read_new_records(log_client::LogClient& client) {
   return {};
 }
 
+bool UploadFilter::needs_deletion(const ImageRow& row) const {
+  if (!is_overridden(row) || overrides_.contains_image(row.image_id) || is_saved(row) ||
+      deleted_images_.get_flag(row.image_id)) {
+    return false;
+  }
+  const auto restored = restored_owners_.find(row.image_id);
+  return restored == restored_owners_.end() ||
+         restored->second != Owner(row.product_id, row.merchant_id);
+}
+
+void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
+  const pb::ImageUpload& upload = write.upload_images();
+  const bool is_deletion = write.has_delete_images();
+  const auto& id_list = is_deletion ? write.delete_images().ids() : upload.image_ids();
+  const std::span<const ImageId> ids(id_list.data(), id_list.size());
+  saved_images_.set_flags(ids, is_saved && !is_deletion);
+  deleted_images_.set_flags(ids, is_saved && is_deletion);
+  for (const ImageId id : ids) restored_owners_.erase(id);
+  for (int index = 0; index < upload.image_ids_size(); ++index) {
+    const Owner owner(upload.product_ids(index), upload.merchant_ids(index));
+    if (saved_images_.contains(ids[index]) &&
+        overrides_.contains(ids[index], owner.first, owner.second)) {
+      restored_owners_[ids[index]] = owner;
+    }
+  }
+}
+
 void UploadFilter::add_record(const pb::Record& record) {
   const pb::Write& write = record.write();
   if (write.has_import_origin()) {
     const bool is_same_source =
         write.import_origin().source_checksum() == origin_.source_checksum();
-    const auto& ids = write.upload_images().image_ids();
-    saved_images_.set_flags(std::span(ids.data(), ids.size()),
-                            is_same_source && record.time_ms() >= min_saved_time_ms_);
+    add_imported_rows(write, is_same_source && record.time_ms() >= min_saved_time_ms_);
     if (is_same_source && !overwritten_ && record.last_position() <= overwritten_position_) {
       overwritten_ = overrides_;
     }

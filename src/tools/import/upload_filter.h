@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
 #include "cluster/record/row_overrides.h"
@@ -33,14 +35,23 @@ class UploadFilter {
   bool is_overridden(const ImageRow& row) const {
     return overrides_.contains(row.image_id, row.product_id, row.merchant_id);
   }
+  // Whether only the row's product or merchant is overridden. The row would then have replaced the
+  // image of an earlier import, and been deleted, so that image must be deleted instead.
+  bool needs_deletion(const ImageRow& row) const;
 
  private:
+  using Owner = std::pair<ProductId, MerchantId>;
+
   void add_record(const pb::Record& record);
+  void add_imported_rows(const pb::Write& write, bool is_saved);
 
   pb::ImportOrigin origin_;
   const TimeMs min_saved_time_ms_;
   const LogPosition overwritten_position_;
   record::IdFlags saved_images_;
+  record::IdFlags deleted_images_;  // Like saved_images_, for imported deletions.
+  // The images whose last import was an upload that only --overwrite permits.
+  absl::flat_hash_map<ImageId, Owner> restored_owners_;
   record::RowOverrides overrides_;
   // The writes from the first saved row to overwritten_position_.
   std::optional<record::RowOverrides> overwritten_;
