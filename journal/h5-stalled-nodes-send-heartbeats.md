@@ -25,6 +25,10 @@ now count only while the builder has a task.
 Two controllers with stalled disks each took the other for silent, and took control in turn. A stalled one now leaves
 control to a stalled one that is still connected (`StalledControllerReplacesAStalledOneOnlyAfterItsExit`).
 
+**A change of the log leader** reset a stalled node's age, as an independent model tester suspected. The node got new work for 3 s, and was never
+replaced if leaders changed more often than `controller.node_timeout_s`. A stalled heartbeat now never shortens the silence that a controller has
+observed (`LeaderChangeDoesNotResetTheSilenceOfAStalledNode`). A change of the controller resets nothing, because the leader holds the age and standbys observe it too.
+
 **Twins.** Log replicas and gateways use the same probe, so the status shows them too.
 
 **Tests.** `test_stuck_jobs.py`, `NodeReadinessTest`, `ReachabilityTableTest`, `TaskAssignerTest`, `StalledLoadTest`.

@@ -36,7 +36,10 @@ void NodeTable::update_statuses(std::span<const pb::NodeStatus> statuses,
       entry.load_progress_time_ms = observed_time_ms_;
     }
     entry.status = status;
-    entry.heartbeat_time_ms = observed_time_ms_ - static_cast<TimeMs>(status.age_ms());
+    const TimeMs time_ms = observed_time_ms_ - static_cast<TimeMs>(status.age_ms());
+    // Each log leader counts a stalled node's age_ms from the start of its own term.
+    entry.heartbeat_time_ms =
+        status.stalled_component().empty() ? time_ms : std::min(time_ms, entry.heartbeat_time_ms);
     if (!is_responsive(status.name()))
       entry.readmission_time_ms = observed_time_ms_ + kReadmissionDelayMs;
     entry.segments.clear();
