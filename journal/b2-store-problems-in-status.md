@@ -20,3 +20,10 @@ request that it still retries. The scrubber waits out an outage. This costs one 
 
 `test_missing_files_are_reported_until_they_return` and `ErrorIsReportedWhileARequestIsRetried`. The
 scrubber's retry has no test in the project.
+
+## Truncated files
+
+A lead of an independent model tester: the comparison ignored sizes, so a truncated file waited for the daily scrub. An index file's size
+is now compared with the manifest. A row file's is compared with its directory, which a controller reads once for each file and size, in two
+requests. Only a segment whose own section is cut counts as incomplete, so a rebuild ends the problem.
+Tests: `TruncatedFileMakesItsSegmentIncomplete` and `TruncationOfALaterSectionLeavesASegmentComplete`.

@@ -204,6 +204,7 @@ class Controller {
   [[noreturn]] void run_garbage_collection() {
     const Clock::duration delay = convert_seconds(context_.node.settings.controller_gc_delay_s);
     GarbageCollector collector(*context_.store, delay);
+    IncompleteSegmentFinder finder(*context_.store);
     const auto read_manifest = [&]() -> Result<pb::Manifest> {
       ASSIGN_OR_RETURN(const auto cluster, client_.get_cluster_status(make_deadline(5s)));
       ASSIGN_OR_RETURN(pb::ManifestResponse latest, client_.get_manifest(make_deadline(10s)));
@@ -217,24 +218,25 @@ class Controller {
       const Status status = collector.collect_garbage(read_manifest, Clock::now());
       deleted_object_count_ = collector.get_deleted_count();
       if (!status.ok()) spdlog::warn("cannot collect garbage: {}", get_message(status));
-      if (const Status result = repair_incomplete_segments(); !result.ok()) {
+      if (const Status result = repair_incomplete_segments(finder); !result.ok()) {
         spdlog::warn("cannot check for missing files: {}", get_message(result));
       }
     }
   }
 
   // A segment must be incomplete in two passes, because the manifest may be older than a listing.
-  Status repair_incomplete_segments() {
+  Status repair_incomplete_segments(IncompleteSegmentFinder& finder) {
     const auto manifest = get_manifest_if_active();
     if (manifest == nullptr) return {};
-    ASSIGN_OR_RETURN(const auto segment_ids, list_incomplete_segments(*context_.store, *manifest));
+    ASSIGN_OR_RETURN(const auto segment_ids, finder.list_incomplete_segments(*manifest));
     const auto previous_ids = std::exchange(suspected_segment_ids_, segment_ids);
     std::set<SegmentId> confirmed_ids;
     for (const SegmentId id : segment_ids) {
       if (!previous_ids.contains(id)) continue;
       confirmed_ids.insert(id);
       if (incomplete_segment_ids_.contains(id)) continue;
-      RETURN_IF_ERROR(request_repair(id, absl::DataLossError("a stored file is missing")));
+      RETURN_IF_ERROR(
+          request_repair(id, absl::DataLossError("a stored file is missing or truncated")));
     }
     const std::lock_guard lock(mutex_);
     incomplete_segment_ids_ = std::move(confirmed_ids);

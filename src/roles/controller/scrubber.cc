@@ -49,26 +49,56 @@ Status scrub_segment(store::ObjectStore& store, const pb::Segment& segment,
                     row_count, segment.row_count());
 }
 
-Result<std::set<SegmentId>> list_incomplete_segments(store::ObjectStore& store,
-                                                     const pb::Manifest& manifest) {
-  ASSIGN_OR_RETURN(const auto objects, store.list_objects(manifest::kBuildKeyPrefix));
+Result<std::set<SegmentId>> IncompleteSegmentFinder::list_incomplete_segments(
+    const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const auto objects, store_.list_objects(manifest::kBuildKeyPrefix));
+  const auto find_object = [&](const std::string& key) -> const store::ObjectInfo* {
+    const auto object = std::ranges::lower_bound(objects, key, {}, &store::ObjectInfo::key);
+    return object != objects.end() && object->key == key ? &*object : nullptr;
+  };
+  std::erase_if(verified_sizes_, [&](const auto& entry) {
+    const store::ObjectInfo* object = find_object(entry.first);
+    return object == nullptr || object->size_bytes != entry.second;
+  });
   std::set<SegmentId> segment_ids;
   for (const pb::Partition* partition : manifest::list_partitions(manifest)) {
     for (const pb::Segment& segment : partition->segments()) {
-      const auto check_key = [&](const std::string& key) {
-        if (!std::ranges::binary_search(objects, key, {}, &store::ObjectInfo::key)) {
+      if (segment.has_index_file()) {
+        const store::ObjectInfo* object = find_object(segment.index_file().key());
+        if (object == nullptr || object->size_bytes < segment.index_file().size_bytes())
           segment_ids.insert(segment.id());
-        }
-      };
-      if (segment.has_index_file()) check_key(segment.index_file().key());
+      }
       for (const pb::RowSet& row_set : segment.row_sets()) {
         for (std::uint64_t index = 0; index < row_set.file_count(); ++index) {
-          check_key(manifest::make_row_file_key(row_set.key_prefix(), index));
+          const store::ObjectInfo* object =
+              find_object(manifest::make_row_file_key(row_set.key_prefix(), index));
+          if (object == nullptr || is_truncated(*object, row_set)) segment_ids.insert(segment.id());
         }
       }
     }
   }
   return segment_ids;
+}
+
+bool IncompleteSegmentFinder::is_truncated(const store::ObjectInfo& object,
+                                           const pb::RowSet& row_set) {
+  if (verified_sizes_.contains(object.key)) return false;
+  bool is_directory_truncated = false;
+  const auto read_range = [&](std::uint64_t offset, std::uint64_t size) -> Result<std::string> {
+    is_directory_truncated = offset + size > object.size_bytes;
+    if (is_directory_truncated) return absl::DataLossError("the directory is truncated");
+    return store_.get_object_range(object.key, offset, size);
+  };
+  const auto sections = row_file::read_directory(read_range, object.key);
+  // Other errors are left to scrub_segment, and the next pass reads the directory again.
+  if (!sections.ok()) return is_directory_truncated;
+  const auto is_incomplete = [&](const row_file::Section& section) {
+    return section.offset + section.row_count * sizeof(ImageRow) > object.size_bytes;
+  };
+  if (std::ranges::none_of(*sections, is_incomplete))
+    verified_sizes_[object.key] = object.size_bytes;
+  const auto section = std::ranges::find(*sections, row_set.section_id(), &row_file::Section::id);
+  return section != sections->end() && is_incomplete(*section);
 }
 
 }  // namespace kestrel::controller

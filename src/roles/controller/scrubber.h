@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "cluster/proto/manifest.pb.h"
@@ -13,8 +14,21 @@ namespace kestrel::controller {
 Status scrub_segment(store::ObjectStore& store, const pb::Segment& segment,
                      const std::function<void(std::uint64_t byte_count)>& throttle);
 
-// Returns the committed segments with a file that the store does not list.
-Result<std::set<SegmentId>> list_incomplete_segments(store::ObjectStore& store,
-                                                     const pb::Manifest& manifest);
+// Compares a listing of the store with the manifest. Not thread-safe. Borrows `store`.
+class IncompleteSegmentFinder {
+ public:
+  explicit IncompleteSegmentFinder(store::ObjectStore& store) : store_(store) {}
+
+  // Returns the committed segments with a file that is missing or truncated. The manifest has no
+  // sizes of row files, so this reads the directory of each one that is new or has a new size.
+  Result<std::set<SegmentId>> list_incomplete_segments(const pb::Manifest& manifest);
+
+ private:
+  // Returns true if `object` ends before the end of the row set's section.
+  bool is_truncated(const store::ObjectInfo& object, const pb::RowSet& row_set);
+
+  store::ObjectStore& store_;
+  std::map<std::string, std::uint64_t> verified_sizes_;  // Of the row files with every section.
+};
 
 }  // namespace kestrel::controller

@@ -126,6 +126,37 @@ TEST_F(StoreMaintenanceTest, ScrubDetectsMissingRowsWithoutFileChecksums) {
   EXPECT_TRUE(absl::IsDataLoss(scrub_snapshot()));
 }
 
+TEST_F(StoreMaintenanceTest, TruncatedFileMakesItsSegmentIncomplete) {
+  snapshot.set_id(11);
+  *current.mutable_hot()->add_partitions()->add_segments() = snapshot;
+  IncompleteSegmentFinder finder(*store);
+  for (const std::string& key :
+       {snapshot.index_file().key(), manifest::make_row_file_key("builds/5-import", 0)}) {
+    const std::string bytes = store->get_object(key).value();
+    for (const std::size_t size : {bytes.size(), bytes.size() - 1, std::size_t{0}, bytes.size()}) {
+      ASSERT_OK(store->put_object(key, bytes.substr(0, size)));
+      EXPECT_EQ(finder.list_incomplete_segments(current).value().contains(11), size < bytes.size())
+          << "key=" << key << " size=" << size;
+    }
+  }
+}
+
+TEST_F(StoreMaintenanceTest, TruncationOfALaterSectionLeavesASegmentComplete) {
+  row_file::RowSetWriter writer(*store, "builds/5-import", 100);
+  for (const std::uint64_t section_id : {0, 1}) ASSERT_OK(writer.add_row({}, section_id));
+  *snapshot.mutable_row_sets(0) = *writer.finish_files();
+  for (const std::uint64_t section_id : {0, 1}) {
+    snapshot.set_id(section_id);
+    snapshot.mutable_row_sets(0)->set_section_id(section_id);
+    *current.mutable_hot()->add_partitions()->add_segments() = snapshot;
+  }
+  const std::string key = manifest::make_row_file_key("builds/5-import", 0);
+  const std::string bytes = store->get_object(key).value();
+  ASSERT_OK(store->put_object(key, bytes.substr(0, bytes.size() - sizeof(ImageRow))));
+  EXPECT_THAT(IncompleteSegmentFinder(*store).list_incomplete_segments(current).value(),
+              testing::ElementsAre(1));
+}
+
 class LaggingLogReplicaTest : public StoreMaintenanceTest {
  protected:
   pb::NodeStatus& add_voter(const std::string& name) {
