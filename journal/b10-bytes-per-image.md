@@ -12,7 +12,14 @@ An import adds the cost of its merchants and categories to each row, for the siz
 tiers and checks the cold capacity. It knows its merchants, and extrapolates its categories from its sample. Tests:
 `ImportAdmissionTest`; `MemoryPlanTest` and `HotIndexTest.MemoryIsWithinBounds` check the costs against real indexes.
 
-**Open.** The sizes themselves are unchanged, because smaller ones need new file formats. So the tester's script still measures
-261.7, 38.0 and 243.8 B. The hot capacity assumes 236 B for future uploads until the measured mean is higher, and a cold segment
-counts 33 B per row until a node has loaded it. Assuming 440 and 70 B there would halve what any data may use, and was not tried.
-Test: `MemoryPlanTest.KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow`.
+A cold segment still counted 33 B per row until a node had loaded it, both in the planner and in the node that admitted the load.
+The builder now records its memory in `Segment.memory_bytes`, which earlier releases keep as an unknown field.
+Test: `PlannerCountsAnUnloadedColdSegmentAtItsRealSize`.
+
+**Failed attempt.** The hot capacity assumes 236 B for future uploads until the measured mean is higher. With 440 B there, the simulated
+clusters lost 10% to 38% of their hot capacity on ordinary data, and 13 planner tests failed: 3B images on 16 machines no longer kept their
+recent quarter hot. It would protect only a cluster without a controller, since a running one lowers the capacity as larger rows arrive.
+A node whose memory fills stops indexing, and answers partially.
+
+**Open.** That assumption remains. So do the sizes themselves, because smaller ones need new formats of both index files: the tester's script still
+measures 261.7, 38.0 and 243.8 B. Test: `MemoryPlanTest.KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow`.

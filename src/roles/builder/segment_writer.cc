@@ -30,53 +30,56 @@ Status check_positions(const TaskContext& context, std::span<const ImageRow> row
                     context.task.build().partition_id(), *repeated);
 }
 
-// Returns the row count that the file has. A hot build empties `rows`.
-Result<std::uint64_t> build_and_verify_index(const TaskContext& context,
-                                             std::pmr::vector<ImageRow>& rows, const Path& path,
-                                             const simd::ScratchSpace& scratch) {
+// Returns the row count that the file has and, if it is cold, its memory. A hot build empties
+// `rows`.
+Result<index::IndexUsage> build_and_verify_index(const TaskContext& context,
+                                                 std::pmr::vector<ImageRow>& rows, const Path& path,
+                                                 const simd::ScratchSpace& scratch) {
   if (context.task.build().is_hot()) {
     RETURN_IF_ERROR(hot::build_snapshot(std::move(rows), path, context.thread_count, scratch));
-    return hot::verify_snapshot_file(path);
+    ASSIGN_OR_RETURN(const std::uint64_t row_count, hot::verify_snapshot_file(path));
+    return index::IndexUsage{.row_count = row_count};
   }
   RETURN_IF_ERROR(cold::build_segment(rows, path, context.thread_count));
   ASSIGN_OR_RETURN(const auto segment, cold::ColdSegment::open(path));
-  return segment->get_usage().row_count;
+  return segment->get_usage();
 }
 
 Status build_index_file(const TaskContext& context, std::pmr::vector<ImageRow>& rows,
-                        const Path& path, const simd::ScratchSpace& scratch) {
+                        const Path& path, const simd::ScratchSpace& scratch, pb::Segment& segment) {
   const std::uint64_t expected_count = rows.size();
   const std::lock_guard lock(context.compute_mutex);
   // The next build's budget assumes that this one's memory has returned to the kernel.
   const absl::Cleanup release_memory = [] { ::malloc_trim(0); };
   RETURN_IF_ERROR(context.check_assignment());
   const spdlog::stopwatch stopwatch;
-  const Result<std::uint64_t> result = build_and_verify_index(context, rows, path, scratch);
+  const Result<index::IndexUsage> result = build_and_verify_index(context, rows, path, scratch);
   // Callers take kDataLoss to mean a corrupt input.
   if (absl::IsDataLoss(result.status())) return absl::InternalError(result.status().message());
-  ASSIGN_OR_RETURN(const std::uint64_t row_count, result);
-  if (row_count != expected_count) {
-    return make_error(StatusCode::kInternal, "built index has row_count={}, expected {}", row_count,
-                      expected_count);
+  ASSIGN_OR_RETURN(const index::IndexUsage usage, result);
+  if (usage.row_count != expected_count) {
+    return make_error(StatusCode::kInternal, "built index has row_count={}, expected {}",
+                      usage.row_count, expected_count);
   }
+  segment.set_memory_bytes(usage.memory_bytes);
   spdlog::info("built index: attempt_id={} row_count={} seconds={:.2f}", context.task.attempt_id(),
-               row_count, stopwatch);
+               usage.row_count, stopwatch);
   return context.check_assignment();
 }
 
-Result<pb::ObjectReference> write_index_file(const TaskContext& context, const std::string& key,
-                                             std::pmr::vector<ImageRow>& rows,
-                                             const simd::ScratchSpace& scratch) {
+Status write_index_file(const TaskContext& context, const std::string& key,
+                        std::pmr::vector<ImageRow>& rows, const simd::ScratchSpace& scratch,
+                        pb::Segment& segment) {
   const Path path = context.temporary_directory / Path(key).filename();
   const absl::Cleanup remove_file = [&] { ::unlink(path.c_str()); };
   RETURN_IF_ERROR(create_directories_durably(context.temporary_directory));
-  RETURN_IF_ERROR(build_index_file(context, rows, path, scratch));
+  RETURN_IF_ERROR(build_index_file(context, rows, path, scratch, segment));
   ASSIGN_OR_RETURN(const store::ObjectDigest digest, context.store.upload_file(key, path));
-  pb::ObjectReference reference;
+  pb::ObjectReference& reference = *segment.mutable_index_file();
   reference.set_key(key);
   reference.set_size_bytes(digest.size_bytes);
   reference.set_checksum(digest.checksum);
-  return reference;
+  return {};
 }
 
 Result<pb::RowSet> write_row_set(const TaskContext& context, const std::string& key_prefix,
@@ -131,7 +134,7 @@ Result<pb::Segment> write_segment(const TaskContext& context, SegmentId segment_
   });
   if (task.build().is_hot()) row_set.wait();
   const std::string key = key_prefix + (task.build().is_hot() ? ".hot" : ".cold");
-  ASSIGN_OR_RETURN(*segment.mutable_index_file(), write_index_file(context, key, rows, scratch));
+  RETURN_IF_ERROR(write_index_file(context, key, rows, scratch, segment));
   segment.set_format_version(
       index::kFormatVersion[task.build().is_hot() ? Tier::kHot : Tier::kCold]);
   if (task.build().keeps_row_sets()) *segment.mutable_row_sets() = task.row_sets();

@@ -14,10 +14,12 @@ class ColdPolicy final : public SegmentPolicy {
         checkpointer_(context_.options, context_.cache, context_.table) {}
 
   std::uint64_t estimate_memory_bytes(const pb::Segment& segment) const override {
-    return segment.row_count() * index::kResidentBytesPerRow[Tier::kCold];
+    return segment.memory_bytes() > 0
+               ? segment.memory_bytes()
+               : segment.row_count() * index::kResidentBytesPerRow[Tier::kCold];
   }
 
-  // The estimate is an upper bound, and the controller has placed a live segment by its real size.
+  // The controller has placed a live segment by its real size.
   std::uint64_t get_load_limit_bytes(const SegmentAssignment& assignment) const override {
     return assignment.is_live ? UINT64_MAX : context_.memory.get_staging_limit_bytes();
   }

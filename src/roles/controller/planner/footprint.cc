@@ -28,9 +28,9 @@ Footprint measure_segment(const ClusterView& view, Tier tier, const pb::Partitio
                       .memory_bytes = static_cast<double>(usage.memory_bytes),
                       .disk_bytes = static_cast<double>(segment.index_file().size_bytes())};
   if (usage.memory_bytes == 0) {
-    footprint.memory_bytes = tier == Tier::kHot && footprint.disk_bytes > 0
-                                 ? footprint.disk_bytes
-                                 : footprint.row_count * index::kResidentBytesPerRow[tier];
+    const double built_bytes = tier == Tier::kHot ? footprint.disk_bytes : segment.memory_bytes();
+    footprint.memory_bytes =
+        built_bytes > 0 ? built_bytes : footprint.row_count * index::kResidentBytesPerRow[tier];
   }
   return footprint;
 }

@@ -1,5 +1,5 @@
 // The memory and disk space of partitions. Each figure is the best one known: what a replica
-// reports, then the size of the index file, then the bounds of index/common/row_costs.h.
+// reports, then what the builder measured, then the bounds of index/common/row_costs.h.
 #pragma once
 
 #include <vector>
