@@ -27,10 +27,18 @@ the matches hot, a third of the `tiers=all` searches pay that instead of a tenth
 change also failed it with 5 of 7 other seeds. About half of the replies are delayed there, so eight intervals in a row had a
 delayed majority by chance, and the concurrency limit that this started never ended. A limit now starts at 70% (`ConcurrencyLimitTest`).
 
-**Open.** Within a tier, timing can still select between two approximate answers:
+**A late own partition, fixed.** After half of the tier's time without the own partition, the probable ones are searched without seeds.
+If it answered after all, their hits entered a complete answer. Those attempts now complete no partition, and only a partial answer has their
+hits. When the own partition answers, the search goes on as if it had been on time. The unseeded attempts are not hedged, so the seeded one is
+a partition's second, and may go to the same node. Tests: `SeedDependentSearchTest`.
 
-- Replicas link uploads concurrently, so their graphs differ. The replica also decides which partitions share a request and its bound.
-- After half of the tier's time without the own partition, the probable ones are searched without seeds. If it answers after
-  all, the answer is complete. Repeating them would need a third attempt, and not sending them would leave a partial answer without hits.
+Its cost falls on searches whose first reply takes over 170 ms of the default 400. They take another round, and end partial if the time or the budget of
+extra attempts does not allow it. The overload and tail latency simulations still meet their limits.
 
-No fix was tried for these. Test: `SeededSearchTest.KnownIssueLateOwnPartitionChangesTheSeedsOfACompleteAnswer`.
+**Open.** Load selects the replica, and replicas can give different approximate answers:
+
+- The replica decides which partitions share a request and its bound. One request per partition would remove that, and multiply the messages.
+- Replicas link uploads concurrently and at their own pace, so their graphs differ. Equal answers would need the graph as of the read
+  position, and so a serial linker that every search waits for. Only exact search avoids that.
+
+No fix was built, because the second cause would remain. Test: `SeededSearchTest.KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAnswer`.

@@ -79,18 +79,80 @@ TEST_F(SeededSearchTest, HedgeCarriesTheSeedsOfTheFirstAttempt) {
     EXPECT_LE(request.search().seed_scores_size(), 1);
 }
 
-TEST_F(SeededSearchTest, KnownIssueLateOwnPartitionChangesTheSeedsOfACompleteAnswer) {
+// As in an approximate index, the hits of a partition depend on the bound that its search has.
+class SeedDependentSearchTest : public SeededSearchTest {
+ protected:
+  SeedDependentSearchTest() {
+    const Vector vector = {0.73F, 0, 0, 0, 0.683F};  // Near the boundary of partition 4.
+    spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+    add_images = [](const pb::ReadRequest& request, pb::ReadResponse& response) {
+      const SegmentId segment_id = request.targets(0).segment_id();
+      response.set_pruned_target_count(request.targets_size() - 1);
+      const bool is_own = segment_id == get_fake_segment_id(kHot, 0);
+      for (int index = 0; index < (is_own ? 10 : 1); ++index) {
+        pb::Image& image = *response.add_images();
+        image.set_image_id(segment_id * 100 + index + request.search().seed_scores_size());
+        image.set_product_id(image.image_id());
+        image.set_position(image.image_id());
+        image.set_score(is_own ? 0.99F : 0.995F);
+      }
+    };
+  }
+
+  std::set<ImageId> search_image_ids(RangeStatus expected_status = RangeStatus::kCovered) {
+    const Result<ReadResult> result = run_read(spec);
+    EXPECT_EQ(result->coverage.ranges[1].outcome.status, expected_status);
+    std::set<ImageId> image_ids;
+    for (const Image& image : result->images) image_ids.insert(image.image_id);
+    advance_time(2s);
+    return image_ids;
+  }
+
   ReadSpec spec = make_search(TierSelection::kHotOnly);
-  const Vector vector = {0.73F, 0, 0, 0, 0.683F};  // Near the boundary of partition 4.
-  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+};
+
+TEST_F(SeedDependentSearchTest, LateOwnPartitionDoesNotChangeACompleteAnswer) {
+  for (const int replica_count : {2, 1}) {
+    set_manifest(make_fake_manifest(kNodeCount, replica_count));
+    edit_tier(kHot, [](auto& node) { node.latency = 1ms; });
+    const std::set<ImageId> expected = search_image_ids();
+    // The reply without seeds arrives before that of the own partition, or after it.
+    for (const auto neighbor_latency : {1ms, 40ms}) {
+      for (const int index : {0, 1}) get_node(kHot, index).latency = 200ms;
+      for (const int index : {4, 5}) get_node(kHot, index).latency = neighbor_latency;
+      EXPECT_EQ(search_image_ids(), expected) << "replica_count=" << replica_count;
+    }
+  }
+}
+
+TEST_F(SeedDependentSearchTest, HitsWithoutSeedsAreKeptInAPartialAnswer) {
   for (const int index : {0, 1}) get_node(kHot, index).latency = 200ms;
-  ASSERT_FALSE(run_read(spec)->coverage.is_partial());
-  const std::vector<pb::ReadRequest> requests = list_requests(kHot);
-  const auto neighbor =
-      std::ranges::find(requests, get_fake_segment_id(kHot, 4),
-                        [](const auto& request) { return request.targets(0).segment_id(); });
-  ASSERT_NE(neighbor, requests.end());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbor->search().seed_scores_size(), 10), "seed_scores_size");
+  schedule_event(190ms, [&] {
+    for (const int index : {4, 5}) get_node(kHot, index).is_down = true;
+  });
+  EXPECT_THAT(search_image_ids(RangeStatus::kPartial),
+              testing::Contains(get_fake_segment_id(kHot, 4) * 100));
+}
+
+// A node that holds both partitions searches them in one request, and the second without seeds.
+TEST_F(SeededSearchTest, KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAnswer) {
+  ReadSpec spec = make_search(TierSelection::kHotOnly);
+  const Vector vector = {0.73F, 0.683F};  // Near the boundary of partition 1.
+  spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+  std::set<int> seed_counts;
+  for (const int slow_index : {0, 1}) {
+    edit_tier(kHot, [](auto& node) { node = {}; });
+    get_node(kHot, slow_index).latency = 1s;
+    ASSERT_FALSE(run_read(spec)->coverage.is_partial());
+    get_node(kHot, slow_index).requests.clear();
+    for (const pb::ReadRequest& request : list_requests(kHot)) {
+      if (std::ranges::count(request.targets(), get_fake_segment_id(kHot, 1),
+                             &pb::SegmentTarget::segment_id) > 0) {
+        seed_counts.insert(request.search().seed_scores_size());
+      }
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed_counts.size(), 1), "seed_counts");
 }
 
 TEST_F(SeededSearchTest, ShortHotResultDoesNotWaitForAPausedColdTier) {

@@ -58,7 +58,8 @@ void TierAttempts::plan_attempts(const TargetIndexes& indexes,
   for (const std::uint32_t index : indexes) {
     const Target& target = coverage_.targets[index];
     const bool is_optional = index >= coverage_.needed_count;
-    choices.push_back({target.partition, target.first_node, is_optional,
+    const NodeHealth* excluded_node = target.has_fallback_result ? nullptr : target.first_node;
+    choices.push_back({target.partition, excluded_node, is_optional,
                        is_optional ? optional_needs[index - coverage_.needed_count] : 1});
   }
   const SelectionOptions options{
@@ -85,6 +86,7 @@ void TierAttempts::plan_attempts(const TargetIndexes& indexes,
       attempt->node = choice.node;
       attempt->kind = kind;
       attempt->hedge_delay = hedge_delay_;
+      attempt->is_fallback = fallback_index_ && indexes[choice_index] >= *fallback_index_;
     }
     attempt->target_indexes.push_back(indexes[choice_index]);
     attempt->work_allowance = std::max(attempt->work_allowance, target.first_allowance);
@@ -109,6 +111,7 @@ std::size_t TierAttempts::take_attempt(Clock::time_point now) {
   attempt.sent_at = now;
   if (attempt.kind == AttemptKind::kFirst) {
     policy_.budget.record_attempt(attempt.kind, now);
+    if (attempt.is_fallback) return sent_count_++;
     attempt.latest_hedge_at = now + std::max(cutoff_ - now, Clock::duration::zero()) / 2;
     attempt.hedge_at =
         std::min(now + attempt.hedge_delay->get_hedge_delay(), attempt.latest_hedge_at);
@@ -122,6 +125,7 @@ void TierAttempts::finish_attempt(std::size_t index, Clock::time_point now) {
   attempt.hedge_at = Deadline::max();
   for (const std::uint32_t target_index : attempt.target_indexes)
     --coverage_.targets[target_index].pending_count;
+  if (attempt.is_fallback && fallback_index_) return;
   plan_extra_attempts(attempt.target_indexes, AttemptKind::kRetry, now);
 }
 

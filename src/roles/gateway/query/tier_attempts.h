@@ -28,6 +28,9 @@ struct Attempt {
   HedgeDelay* hedge_delay;
   TargetIndexes target_indexes;
   std::uint64_t work_allowance = 0;
+  // Searches later partitions without the seeds of a late first round. Seeds change what an index
+  // finds, so only a partial answer has its hits. The extra attempt is reserved for the seeds.
+  bool is_fallback = false;
   bool is_answered = false;
   Clock::time_point sent_at;
   Deadline hedge_at = Deadline::max();
@@ -50,6 +53,10 @@ class TierAttempts {
   // needed: a node that holds one too searches it, unless it is beyond the node's bound.
   void start_round(std::size_t first_index, std::span<const float> optional_needs,
                    std::uint64_t work_allowance, HedgeDelay& hedge_delay, Clock::time_point now);
+
+  // Until it is reset, new attempts for only the targets from `first_index` on are fallbacks.
+  void set_fallback_index(std::optional<std::size_t> first_index) { fallback_index_ = first_index; }
+  std::optional<std::size_t> get_fallback_index() const { return fallback_index_; }
 
   bool has_unsent_attempt() const { return sent_count_ < attempts_.size(); }
   // Marks the next attempt as sent, and returns its index.
@@ -79,6 +86,7 @@ class TierAttempts {
   HedgeDelay* hedge_delay_ = nullptr;  // Of the current round.
   absl::InlinedVector<Attempt, 4> attempts_;
   std::size_t sent_count_ = 0;
+  std::optional<std::size_t> fallback_index_;
 };
 
 }  // namespace kestrel::query

@@ -7,7 +7,7 @@
 namespace kestrel::query {
 
 bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& node, bool is_count,
-                                   const pb::ReadResponse* response) {
+                                   bool is_fallback, const pb::ReadResponse* response) {
   int segment_count = 0;
   for (const std::uint32_t index : indexes) {
     segment_count += targets[index].partition->segment_ids.size();
@@ -40,10 +40,14 @@ bool TierCoverage::accept_response(const TargetIndexes& indexes, NodeHealth& nod
     const bool is_searched = target.failure == Failure::kNone && !is_pruned;
     has_result |= is_searched || target.failure == Failure::kWorkLimit;
     if (target.is_complete) continue;
+    target.is_truncated |= target.failure == Failure::kWorkLimit;
+    if (is_searched && !target.has_fallback_result) ++searched_count_;
+    if (is_fallback && target.failure == Failure::kNone) {
+      target.has_fallback_result = true;
+      target.failure = Failure::kTimeout;
+    }
     target.is_complete = target.failure == Failure::kNone;
     target.is_pruned = target.is_complete && is_pruned;
-    target.is_truncated |= target.failure == Failure::kWorkLimit;
-    if (is_searched) ++searched_count_;
     if (is_searched) image_count_ += image_count;
   }
   has_result_ |= has_result;

@@ -17,6 +17,7 @@ struct Target {
   bool is_complete = false;
   bool is_pruned = false;     // Complete without a search, by its max_score.
   bool is_truncated = false;  // A replica answered WORK_LIMIT, so it gets no further attempt.
+  bool has_fallback_result = false;  // See Attempt::is_fallback.
   Failure failure = Failure::kTimeout;
   // Of the attempts that name it, whether it was needed then or not.
   std::uint8_t attempt_count = 0;
@@ -32,9 +33,9 @@ using TargetIndexes = absl::InlinedVector<std::uint32_t, 8>;  // Ascending.
 class TierCoverage {
  public:
   // Returns true if the images of `response` belong in the answer. `response` is null after a
-  // transport error.
+  // transport error. With `is_fallback`, it completes no target.
   bool accept_response(const TargetIndexes& indexes, NodeHealth& node, bool is_count,
-                       const pb::ReadResponse* response);
+                       bool is_fallback, const pb::ReadResponse* response);
 
   std::span<const Target> get_needed_targets() const { return {targets.data(), needed_count}; }
   // Whether a needed target is incomplete, and an attempt may still complete it.

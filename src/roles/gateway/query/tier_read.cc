@@ -124,8 +124,11 @@ void TierRead::start_round(std::size_t needed_count, std::size_t optional_end,
   absl::InlinedVector<float, kMaxOptionalRank> optional_needs;
   for (std::size_t index = needed_count; index < end; ++index)
     optional_needs.push_back(estimate_need(route_.partitions[index], route_.expected_hit_distance));
-  ++round_count_;
-  seeds_ = hits_.images;
+  // Hedges and retries of the first round remain possible during a fallback.
+  if (!attempts_.get_fallback_index()) {
+    ++round_count_;
+    seeds_ = hits_.images;
+  }
   std::uint64_t allowance = work_allowance_ - std::min(work_allowance_, spent_work_);
   if (round_count_ == 1 && probable_count_ > std::max(needed_count, kMaxNarrowPartitionCount))
     allowance /= 2;
@@ -187,13 +190,24 @@ void TierRead::handle_response(std::size_t attempt_index, const pb::ReadResponse
     if (attempt.target_indexes[0] == 0 && response->has_hidden_score())
       hidden_distance_ = routing::convert_to_distance(response->hidden_score());
   }
+  MergedHits& hits = attempt.is_fallback ? fallback_hits_ : hits_;
   if (coverage_.accept_response(attempt.target_indexes, *attempt.node, spec_.request.has_count(),
-                                response) &&
-      append_images(tier_, *response, hits_)) {
-    merge_images(spec_.request, hits_.images);
+                                attempt.is_fallback, response) &&
+      append_images(tier_, *response, hits)) {
+    merge_images(spec_.request, hits.images);
   }
   attempts_.finish_attempt(attempt_index, now);
   continue_search(now);
+  merge_fallback_hits();
+}
+
+void TierRead::merge_fallback_hits() {
+  if (fallback_hits_.images.empty() || !is_finished() ||
+      get_outcome().status == RangeStatus::kCovered) {
+    return;
+  }
+  std::ranges::copy(std::exchange(fallback_hits_.images, {}), std::back_inserter(hits_.images));
+  merge_images(spec_.request, hits_.images);
 }
 
 void TierRead::widen_route(std::optional<float> bound) {
@@ -213,15 +227,24 @@ void TierRead::widen_route(std::optional<float> bound) {
 // Without a bound, too few rows pass the filters, and every partition is needed.
 void TierRead::continue_search(Clock::time_point now) {
   if (!spec_.request.has_search()) return;
-  const std::span<const Target> needed = coverage_.get_needed_targets();
+  const std::optional<std::size_t> fallback_index = attempts_.get_fallback_index();
+  const std::span<const Target> needed =
+      coverage_.get_needed_targets().first(fallback_index.value_or(coverage_.needed_count));
   if (!std::ranges::all_of(needed, &Target::is_complete)) {
-    if (round_count_ > 1 || (coverage_.has_open_target() && now < first_round_deadline_)) return;
+    if (round_count_ > 1 || fallback_index ||
+        (coverage_.has_open_target() && now < first_round_deadline_))
+      return;
     // The answer will probably be partial. The probable partitions still give it good hits.
     first_round_deadline_ = Deadline::max();
-    if (probable_count_ > needed.size() && std::ranges::none_of(needed, &Target::is_truncated))
+    if (probable_count_ > needed.size() && std::ranges::none_of(needed, &Target::is_truncated)) {
+      if (coverage_.has_open_target()) attempts_.set_fallback_index(needed.size());
       start_round(probable_count_, 0, now);
+    }
     return;
   }
+  // After a fallback, the search continues as if the first round had been on time.
+  attempts_.set_fallback_index(std::nullopt);
+  coverage_.needed_count = needed.size();
   first_round_deadline_ = Deadline::max();
   const std::optional<float> bound = find_bound();
   widen_route(bound);
@@ -250,7 +273,7 @@ void TierRead::shed_read() {
 
 void TierRead::advance_clock(Clock::time_point now) {
   is_closed_ |= now >= cutoff_;
-  if (is_finished()) return;
+  if (is_finished()) return merge_fallback_hits();
   if (now >= first_round_deadline_) continue_search(now);
   attempts_.plan_due_hedges(now);
 }

@@ -64,6 +64,8 @@ class TierRead {
   void widen_route(std::optional<float> bound);
   // Starts the next round of a search, if it is due and needed.
   void continue_search(Clock::time_point now);
+  // Adds fallback_hits_ to the answer once it is known to be partial.
+  void merge_fallback_hits();
 
   const Tier tier_;
   const ReadSpec& spec_;
@@ -85,6 +87,7 @@ class TierRead {
   // The hits at the start of the round, so that a hedge or retry repeats the first attempt's
   // search.
   std::vector<Image> seeds_;
+  MergedHits fallback_hits_;  // See Attempt::is_fallback.
   // When a search stops waiting for the bound of its first round.
   Deadline first_round_deadline_ = Deadline::max();
   bool is_closed_ = false;  // By the cutoff or shed_read().
