@@ -187,6 +187,11 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
                       "cannot read the backup, and the cluster waits until a restore succeeds: {}",
                       get_message(descriptor.status()));
   }
+  // The owner marker tells an outage from a missing object. Release 0.1.0 wrote none.
+  ownership::OwnedStore owned_input(
+      {std::shared_ptr<void>(), &input}, ownership::format_backup_owner(descriptor->cluster_id()),
+      ownership::OwnedStore::Writes::kRequired, store::kLongRetryTimeout);
+  store::ObjectStore& source = owned_input.check_owner().ok() ? owned_input : input;
   const Status status = archive::create_descriptor(target, archive::kRestoreMarkerKey, {});
   if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(check_no_other_chunks(target, *descriptor));
@@ -197,7 +202,7 @@ Result<pb::BackupDescriptor> restore_backup(const config::ClusterContext& cluste
   };
   RETURN_IF_ERROR(claim_target());
   std::vector objects(descriptor->objects().begin(), descriptor->objects().end());
-  RETURN_IF_ERROR(copy_objects(input, target, objects, {.check_target = claim_target}));
+  RETURN_IF_ERROR(copy_objects(source, target, objects, {.check_target = claim_target}));
   RETURN_IF_ERROR(claim_target());
   RETURN_IF_ERROR(check_objects_exist(target, *descriptor));
   RETURN_IF_ERROR(archive::write_descriptor(target, archive::kRestoreMarkerKey, *descriptor));

@@ -131,6 +131,28 @@ TEST_F(BackupTest, ClusterWaitsForARestoreThatWaitsForItsInput) {
   EXPECT_GT(restored.commit_write(make_delete_write(1)), descriptor.position());
 }
 
+TEST_F(BackupTest, RestoreWaitsOutAnOutageOfItsInputDirectory) {
+  const TemporaryDirectory unmounted;
+  const Path path = directory.get_path();
+  std::jthread mount_thread;
+  InterceptedStore input(backup, "log/chunks/", [&] {
+    // The empty mount point remains.
+    std::filesystem::rename(path, unmounted.get_path());
+    std::filesystem::create_directory(path);
+    mount_thread = std::jthread([&] {
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+      std::filesystem::rename(unmounted.get_path(), path);
+    });
+  });
+  EXPECT_OK(restore_backup(restored.context, input));
+}
+
+TEST_F(BackupTest, RestoreNamesAMissingObject) {
+  ASSERT_OK(backup->delete_object(descriptor.objects(0).key()));
+  EXPECT_THAT(get_message(restore_backup(restored.context, *backup).status()),
+              testing::HasSubstr(descriptor.objects(0).key()));
+}
+
 TEST_F(BackupTest, ClusterWaitsAfterARestoreThatCannotReadItsInput) {
   const std::string bytes = backup->get_object(archive::kBackupDescriptorKey).value();
   ASSERT_OK(backup->put_object(archive::kBackupDescriptorKey, bytes.substr(1)));
