@@ -28,6 +28,11 @@ A shard that never started in an abandoned export still joins it within 30 minut
 started then begins another export, and shards of two exports are refused together. On an S3 server
 without conditional writes, two claims at the same instant can both succeed.
 
+The claim also kept an interrupted shard from being repeated in a new directory, as release 0.3.0 had promised. It now
+joins if another shard has finished, because a new run of all shards is then noticed at that one. Before that, the first
+shard of a new run and a repeated one have the same input, so only `--resume` can tell them apart.
+Test: `InterruptedShardJoinsAFinishedOneFromAnotherDirectory`.
+
 ## Tests
 
 `StalledBackupDoesNotReplaceAFinishedOne`, `StoreOfAStalledRestoreAcceptsOnlyTheSameBackup`,

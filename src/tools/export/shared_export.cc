@@ -45,8 +45,13 @@ Result<pb::ExportPlan> SharedExport::open_plan(const PlanFactory& create_plan,
   if (shard_count_ == 1) return create_plan(pin_.emplace(client_, make_private_pin_name()));
   ASSIGN_OR_RETURN(const auto latest, client_.get_manifest(make_deadline(kLogTimeout)));
   export_id_ = find_export_id(latest.manifest());
-  while (true) {
-    if (export_id_ != 0) {
+  // Only a running controller removes an expired pin.
+  const auto& pins = latest.manifest().pins();
+  const auto pin =
+      std::ranges::find(pins, get_pin_prefix() + std::to_string(export_id_), &pb::Pin::name);
+  for (bool is_in_progress = pin != pins.end() && pin->expires_at_ms() >= latest.log_time_ms();;
+       is_in_progress = true) {
+    if (is_in_progress) {
       const Status status = claim_shard(export_id_);
       if (status.ok()) break;
       if (!absl::IsAlreadyExists(status)) return status;
@@ -162,7 +167,10 @@ Status SharedExport::claim_shard(std::uint64_t export_id) const {
   if (!absl::IsNotFound(status)) return status;
   status = store::claim_contents(
       store_, make_key(export_id, fmt::format("started-{}", shard_index_)), output_id_);
-  return should_resume_ && absl::IsAlreadyExists(status) ? Status() : status;
+  if (!absl::IsAlreadyExists(status)) return status;
+  // A new run of all shards repeats the finished one too, which then starts a new export.
+  ASSIGN_OR_RETURN(const auto markers, store_.list_objects(make_key(export_id, "finished-")));
+  return should_resume_ || !markers.empty() ? Status() : status;
 }
 
 }  // namespace kestrel::catalog_export

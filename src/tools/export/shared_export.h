@@ -3,8 +3,9 @@
 // The first shard stores the plan as builds/ID-export-plan, and publishes a pin named
 // export-of-N-ID that keeps it and its row files. Later shards of the same count join that pin.
 // Each claims its shard for its output directory when it starts, and stores a marker when it ends.
-// The last removes the pin. A shard that has finished, or that was claimed for another directory,
-// belongs to an earlier run of all shards, and so starts a new export, unless it is resumed.
+// The last removes the pin. A shard that has finished belongs to an earlier run of all shards, and
+// so starts a new export. So does one that was claimed for another directory, unless it is resumed
+// or another shard has finished.
 #pragma once
 
 #include "cluster/proto/export.pb.h"
