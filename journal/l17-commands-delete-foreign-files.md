@@ -19,3 +19,9 @@ only names with its own random suffix, and lists every other file as an object. 
 
 `test_export_keeps_foreign_files`, `test_export_that_is_killed_while_it_publishes_can_be_repeated` and
 `ListingRemovesOnlyItsOwnTemporaryFilesThatStayUnchanged`.
+
+## Nodes
+
+Another independent model tester found the same at a node's start: a builder emptied `builds/` in its `data_dir`, and a
+search node `segments/`, with a backup in one of them. Both now delete only entries with the names that they give, which
+every release has kept. Test: `test_starting_node_deletes_only_its_own_files`.

@@ -103,6 +103,30 @@ def test_export_keeps_foreign_files(source, tmp_path):
     assert paths[1].read_text() == "foreign"
 
 
+def test_starting_node_deletes_only_its_own_files(cluster):
+    temporary_suffix = ".0123456789abcdef.tmp"
+    cached_names = [f"999-{0:016}.{suffix}" for suffix in ("index", "masks", "deltas/1")]
+    leftover_names = {
+        ("builder-0", "builds"): ["7-8.hot", "7-repair-8.cold", "7-recovered-8"],
+        ("hot-0", "segments"): cached_names,
+        ("cold-0", "segments"): cached_names,
+    }
+    node_names = [node_name for node_name, _ in leftover_names]
+    cluster.kill_nodes(*node_names)
+    own_paths, foreign_paths = [], []
+    for (node_name, directory_name), names in leftover_names.items():
+        directory = cluster.nodes[node_name].data_directory / directory_name
+        own_paths += [directory / name for name in (*names, names[0] + temporary_suffix)]
+        foreign_paths += [directory / name for name in ("notes.index", "backup/builds/7-8.hot")]
+    for path in own_paths + foreign_paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    cluster.start_nodes(*node_names)
+    wait_until(lambda: not any(path.exists() for path in own_paths), "the removal of leftovers")
+    cluster.wait_until_ready()
+    assert [path for path in foreign_paths if not path.exists()] == []
+
+
 def test_export_that_is_killed_while_it_publishes_can_be_repeated(source, tmp_path):
     tracer = ["strace", "-o", "/dev/null", "-e", "inject=rename:signal=KILL:when=3"]
     subprocess.run([*tracer, *make_export_command(source, tmp_path)], check=False)

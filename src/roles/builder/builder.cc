@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 
 #include <atomic>
+#include <regex>
 #include <span>
 
 #include "cluster/log_client/follower.h"
@@ -246,7 +247,12 @@ class Builder {
 
 Status run_builder(const config::NodeContext& context) {
   const Path temporary_directory = context.node.data_directory / "builds";
-  std::filesystem::remove_all(temporary_directory);
+  // An operator may keep other files there. See write_index_file and recover_segment_rows.
+  const std::regex own_name(
+      R"(\d+-((repair-)?\d+\.(hot|cold)|recovered-\d+)(\.[0-9a-f]{16}\.tmp)?)");
+  for (const Path& path : list_directory(temporary_directory).value_or(std::vector<Path>())) {
+    if (std::regex_match(path.filename().string(), own_name)) std::filesystem::remove(path);
+  }
   Builder(context).run_workers(temporary_directory);
 }
 

@@ -134,7 +134,7 @@ TEST_P(BothTiersTest, RestartReusesCacheAndReplaysMasks) {
   node.reset();
   const LogPosition position = append_write("delete_images { ids: 2 }");
   std::filesystem::remove_all(directory.get_path() / "store");
-  ASSERT_OK(write_file_atomically(options.cache_directory / "stale.index", "stale"));
+  ASSERT_OK(write_file_atomically(options.cache_directory / "999-0123456789abcdef.index", "stale"));
   start_node();
 
   EXPECT_EQ(count_images(state.position), kRowCount - 2);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
+#include <regex>
 #include <set>
 
 #include "roles/search_node/disk_space.h"
@@ -27,6 +28,13 @@ Status verify_file(const Path& path, const pb::ObjectReference& object) {
   if (digest.checksum == object.checksum()) return {};
   return make_error(StatusCode::kDataLoss, "path={} has checksum={:#x}, expected {:#x}",
                     path.string(), digest.checksum, object.checksum());
+}
+
+// An operator may keep other files in the directory. See SegmentCache::get_path.
+bool is_cache_entry(const Path& path) {
+  static const auto* const kPattern =
+      new std::regex(R"(\d+-[0-9a-f]{16}\.(index|masks|deltas)(\.[0-9a-f]{16}\.tmp)?)");
+  return std::regex_match(path.filename().string(), *kPattern);
 }
 
 void remove_path(const Path& path) {
@@ -108,7 +116,7 @@ void SegmentCache::remove_unassigned_files(std::span<const SegmentAssignment> as
   }
   // After a failed listing, the next call removes the files.
   for (const Path& path : list_directory(options_.cache_directory).value_or(std::vector<Path>())) {
-    if (!assigned_paths.contains(path)) remove_path(path);
+    if (!assigned_paths.contains(path) && is_cache_entry(path)) remove_path(path);
   }
 }
 
