@@ -13,8 +13,8 @@ with `{"`. A name that ended in `status` was never tested for words such as `ban
 object in a cell are judged as fields. A publication time must lie between 1990 and now. Fields that state
 that a row is shown must occur in all JSON rows or in none, also across shards.
 
-**Limit.** The checks rest on English word lists and on Boolean values. A numeric flag with an unknown name or
-no name still passes, because it cannot be told from a quantity or a row index.
+**Limit.** The checks rest on word lists and on Boolean values. A code such as `z=3` passes: the same bytes can be
+a quantity, which must be ignored. The command lists such fields.
 
 **Tests.** `tests/integration/test_import_forms.py`,
 `test_state_field_that_only_another_process_saw_is_refused`. `StateThatWouldBeIgnoredIsRejected` accepted
@@ -30,3 +30,16 @@ It also missed names such as `published_date`.
 `is_future_time` now judges all three. Test: `test_publication_time_is_compared_to_the_hour`.
 A second tester found that a time of day in an unknown format passed for midnight. It now counts as the end of
 that day, so such a row of today is refused (`test_unreadable_time_of_day_does_not_pass_for_midnight`).
+
+A third tester showed zone names, `p.m.`, times without `--time-zone` and objects such as `{"year": 2030}` that passed.
+Each earlier fix had taken what it could not read for the earliest possibility. The rule is now the opposite: text after a
+date is understood wholly, or counts as the end of that day in the last zone, and an object needs a member that is a past time.
+Rows of the last 12 hours without an offset thus need `--time-zone`. Tests:
+`test_publication_time_counts_at_its_latest_reading`, `test_publication_object_without_a_past_time_is_refused`.
+
+**Numeric and non-English states**, a lead from review, shown with `--dry-run`: `lkz=1`, `gelöscht_am` and `etat=supprimé`
+passed. One value cannot tell a flag from a quantity, but a whole column can. The scan now collects the kinds of each
+unknown field's values, across shards, and refuses a field that has both Boolean values and no other. The word lists
+have more languages. Treating every 0 or 1 as a flag was rejected, because it refuses each column of quantities.
+Tests: `test_column_of_booleans_in_another_form_is_refused`, `test_ordinary_column_is_ignored`,
+`test_values_of_a_field_are_compared_across_processes`.

@@ -23,3 +23,8 @@ commit.
 stored one made the deletions and relistings stale which such an import cannot apply. Only a cluster's first
 import may now have versions of products. The check also wrongly included the rules that
 `--keep-existing-rules` omits.
+
+**Unrelated deletions.** An independent model tester showed that one versioned deletion of any image or merchant refused
+every import with a higher version of any product, for good. The check knew no rows, and so assumed that the deletion
+masked one. If a deletion is older than an imported version, the command now reads the rows again and refuses only
+one that it masks. Test: `test_only_a_deletion_of_imported_rows_conflicts_with_their_version`.

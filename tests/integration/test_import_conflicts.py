@@ -123,6 +123,25 @@ def test_later_import_stores_no_version_that_keeps_the_state_of_an_earlier_one(c
         assert reply["stale_ids"] == ["2"]
 
 
+@pytest.mark.parametrize("options", [(), ("--as-uploads",)])
+def test_only_a_deletion_of_imported_rows_conflicts_with_their_version(cluster, tmp_path, options):
+    gateway = cluster.gateway
+    gateway.call_endpoint("POST", "/v1/images/delete", {"image_ids": [900], "versions": [2]})
+    gateway.call_endpoint("POST", "/v1/merchants/delete", {"merchant_ids": [900], "versions": [2]})
+
+    def import_row(row):
+        versions = [{"type": "images", "id": 1, "version": 5}]
+        arguments = write_options(tmp_path, jsonl=[row], versions=versions)
+        cluster.run_cli(*arguments, "--merchant-mode=public", *options)
+
+    row = make_image(1, product_id=1, merchant_id=1)
+    for name in ("image_id", "merchant_id"):
+        with pytest.raises(RuntimeError, match=f"deleted {name}=900 with version=2"):
+            import_row(row | {name: 900})
+    import_row(row)
+    assert_found(gateway, [row], wait_for_writes(gateway))
+
+
 def test_import_with_versions_can_be_repeated(cluster, tmp_path):
     files = {
         "jsonl": [make_image(1, product_id=1)],

@@ -3,7 +3,7 @@
 import csv
 import json
 import subprocess
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta, timezone
 
 import numpy as np
 import pytest
@@ -59,6 +59,9 @@ def test_piped_state_file_equals_a_regular_one(tmp_path, option, line):
         ("deleted_status", "true"),
         *((name, "") for name in ("published_date", "datePublished", "published_at_utc")),
         ("ban_status", "active"),
+        *(("gelöscht_am", TIME), ("GELÖSCHT", 1), ("aktiv", 0), ("sichtbar", "nein"), ("删除", 1)),
+        *(("nicht_aktiv", True), ("veröffentlicht_am", "2999-01-01"), ("published_at.year", 2999)),
+        *(("etat", value) for value in ("SUPPRIMÉ", "eliminado", "Gesperrt", "已下架")),
     ],
 )
 def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
@@ -77,10 +80,61 @@ def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
         ({"title": "[New] True Religion jeans [M]", "size": {"eu": 42}, "": 0}, "utf-8"),
         ({"x" + "ö" * 30: "a"}, "utf-8"),
         ({"Größe": "M"}, "cp1252"),
+        (
+            {"aktiv": "WAHR", "gelöscht": "nein", "estado": "nuevo", "数量": 1, "lang": "ja"},
+            "utf-8",
+        ),
     ],
 )
 def test_harmless_cells_are_ignored(tmp_path, fields, encoding):
     assert check_csv_row(tmp_path, fields, encoding) == check_csv_row(tmp_path, {})
+
+
+def check_csv_text(directory, text, row_count, *options):
+    (directory / "ids.csv").write_text(text)
+    np.save(directory / "vectors.npy", np.ones((row_count, 64)))
+    paths = ["--csv", directory / "ids.csv", "--vectors", directory / "vectors.npy"]
+    return check_files(*paths, *options)
+
+
+def check_csv_column(directory, name, values, *options):
+    lines = [f"{index},1,1,{TIME},{values[index % len(values)]}\n" for index in range(20)]
+    text = f"image_id,product_id,merchant_id,uploaded_at,{name}\n" + "".join(lines)
+    return check_csv_text(directory, text, len(lines), *options)
+
+
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [("lkz", [0, 1]), ("", [0, 1]), ("del", ["", 1.0]), ("上架", "是否"), ("web", ["t", "f"])],
+)
+def test_column_of_booleans_in_another_form_is_refused(tmp_path, name, values):
+    with pytest.raises(RuntimeError, match=f'field "{name or "column 5"}" has only Boolean'):
+        check_csv_column(tmp_path, name, values)
+    assert "files:20:" in check_csv_column(
+        tmp_path, name, values, "--ignore-field", name or "column 5"
+    )
+
+
+@pytest.mark.parametrize("values", [[0, 1, 2], [1], [0, ""], "mf"])
+def test_ordinary_column_is_ignored(tmp_path, values):
+    assert "files:20:" in check_csv_column(tmp_path, "x", values)
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells", "removed_count"),
+    [
+        ("uploaded_at,merchant_id", f"{TIME},37140", 2),
+        ("merchant_id,uploaded_at", "1,2026-01-31 19:00+05:30", 3),
+        ("merchant_id,uploaded_at,category_id", f"1,{TIME},7", 2),
+        ("merchant_id,uploaded_at,deleted", f"1,{TIME},false", 5),
+    ],
+)
+def test_file_that_is_truncated_in_its_last_row_is_refused(tmp_path, columns, cells, removed_count):
+    text = f"image_id,product_id,{columns}\n1,1,{cells}\n2,1,{cells}"
+    assert check_csv_text(tmp_path, text, 2) == check_csv_text(tmp_path, text + "\n", 2)
+    with pytest.raises(RuntimeError, match="row 3: the file seems truncated"):
+        check_csv_text(tmp_path, text[:-removed_count], 2)
+    assert "files:2:" in check_csv_text(tmp_path, text[:-removed_count] + "\n", 2)
 
 
 @pytest.mark.parametrize(
@@ -123,6 +177,42 @@ def test_unreadable_time_of_day_does_not_pass_for_midnight(tmp_path, time_format
     path = write_json_lines(tmp_path / "images.jsonl", [row])
     with pytest.raises(RuntimeError, match='field "published_at"'):
         check_files("--jsonl", path, "--time-zone", "UTC")
+
+
+@pytest.mark.parametrize(
+    ("time_format", "options"),
+    [
+        ("%FT%T-08:00[America/Los_Angeles]", ["--time-zone=UTC"]),
+        ("%F %T PST", ["--time-zone=UTC"]),
+        ("%a, %d %b %Y %T PST", ["--time-zone=UTC"]),
+        ("%b. %d, %Y, 11:59 p.m.", ["--time-zone=America/Los_Angeles"]),
+        ("%b %d %Y 11 PM", ["--time-zone=America/Los_Angeles"]),
+        ("%F %T", []),
+    ],
+)
+def test_publication_time_counts_at_its_latest_reading(tmp_path, time_format, options):
+    def check_publication(hour_count):
+        time = datetime.now(timezone(timedelta(hours=-8))) + timedelta(hours=hour_count)
+        row = make_image(1, uploaded_at=TIME) | {"published_at": time.strftime(time_format)}
+        return check_files("--jsonl", write_json_lines(tmp_path / "images.jsonl", [row]), *options)
+
+    assert "files:1:" in check_publication(-48)
+    with pytest.raises(RuntimeError, match='field "published_at"'):
+        check_publication(1)
+
+
+@pytest.mark.parametrize("value", [{"year": 2999, "month": 1, "day": 1}, {"web": None}])
+def test_publication_object_without_a_past_time_is_refused(tmp_path, value):
+    row = make_image(1, uploaded_at=TIME) | {"published_at": value, "listed_at": TIME}
+    with pytest.raises(RuntimeError, match=r'field "published_at\.'):
+        check_files("--jsonl", write_json_lines(tmp_path / "images.jsonl", [row]))
+
+
+@pytest.mark.parametrize("option", ["--jsonl", "--delisted", "--versions"])
+def test_directory_with_a_size_of_zero_is_refused(tmp_path, option):
+    path = write_json_lines(tmp_path / "images.jsonl", [make_image(1)])
+    with pytest.raises(RuntimeError, match="/proc/self: is a directory"):
+        check_files("--jsonl", path, option, "/proc/self")
 
 
 def test_gzip_file_without_bytes_is_refused(tmp_path):

@@ -1,10 +1,12 @@
 """A sharded or resumed import compares what each of its processes has read."""
 
 import subprocess
+from contextlib import nullcontext
 
 import pytest
 
 from tests.harness.images import make_image
+from tests.harness.polling import wait_until
 from tests.integration.test_import_files import write_json_lines
 from tests.integration.test_import_forms import TIME
 from tests.integration.test_import_state import read_rules, wait_for_writes, write_options
@@ -12,11 +14,12 @@ from tests.integration.test_import_state import read_rules, wait_for_writes, wri
 ROWS = [make_image(index, product_id=1, uploaded_at=TIME) for index in range(200)]
 
 
-def run_first_scan(cluster, directory, first_rows, *options):
+def run_first_scan(cluster, directory, first_rows, *options, last_fields=None):
     """Interrupt an import after it has read the first of two files. Return its arguments."""
     arguments = ["import", *options, "--merchant-mode=public", "--jsonl"]
     arguments.append(write_json_lines(directory / "first.jsonl", first_rows))
-    arguments.append(write_json_lines(directory / "second.jsonl", ROWS[100:]))
+    last_rows = [row | (last_fields or {}) for row in ROWS[100:]]
+    arguments.append(write_json_lines(directory / "second.jsonl", last_rows))
     command = [cluster.binary, *arguments, "--config", cluster.config_path, "--shard=0/2"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         is_waiting = any(line.startswith("Waiting for shard 1") for line in process.stderr)
@@ -33,6 +36,31 @@ def test_resumed_import_notices_an_edit_of_a_finished_file(cluster, tmp_path):
     cluster.run_cli(*arguments)
     wait_for_writes(cluster.gateway)
     assert cluster.gateway.call_endpoint("GET", "/v1/images/50")["product_id"] == "2"
+
+
+def test_repeated_import_waits_until_its_images_are_searchable(cluster, tmp_path):
+    arguments = [*write_options(tmp_path, jsonl=ROWS), "--merchant-mode=public"]
+    cluster.run_cli(*arguments)
+    node_names = [*cluster.get_node_names("hot"), *cluster.get_node_names("cold")]
+    cluster.kill_nodes(*node_names)
+    wait_until(lambda: "unavailable" in str(cluster.gateway.get_status()["problems"]), "the outage")
+    command = [cluster.binary, *arguments, "--config", cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        is_waiting = any("Waiting for search nodes" in line for line in process.stderr)
+        cluster.start_nodes(*node_names)
+        process.communicate()
+    assert (is_waiting, process.returncode) == (True, 0)
+
+
+@pytest.mark.parametrize(("first_value", "is_boolean"), [(1, True), (2, False)])
+def test_values_of_a_field_are_compared_across_processes(
+    cluster, tmp_path, first_value, is_boolean
+):
+    arguments = run_first_scan(
+        cluster, tmp_path, [row | {"x": first_value} for row in ROWS[:100]], last_fields={"x": 0}
+    )
+    with pytest.raises(RuntimeError, match='"x" has only Boolean') if is_boolean else nullcontext():
+        cluster.run_cli(*arguments)
 
 
 def test_state_field_that_only_another_process_saw_is_refused(cluster, tmp_path):

@@ -123,7 +123,7 @@ class CatalogImport {
   Status append_writes(std::span<const MerchantId> merchant_ids) {
     RETURN_IF_ERROR(check_bulk_import());
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
-    RETURN_IF_ERROR(version_conflicts_.check_conflicts());
+    RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
@@ -134,7 +134,7 @@ class CatalogImport {
     // The log accepts no lower version from here on.
     if (std::ranges::any_of(state_.writes, &pb::Write::has_import_versions)) {
       RETURN_IF_ERROR(read_overrides());
-      RETURN_IF_ERROR(version_conflicts_.check_conflicts());
+      RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
     }
     // No record overrides a mode, so these need no check.
     origin_.set_checked_position(std::max(origin_.checked_position(), initial_.position));

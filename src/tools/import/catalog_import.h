@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/log_client/log_client.h"
-#include "tools/import/row_source.h"
+#include "tools/import/version_conflicts.h"
 
 namespace kestrel::bulk_import {
 
@@ -16,6 +16,7 @@ struct ImportRun {
   TimeMs start_time_ms = 0;
   LogPosition overwritten_position = 0;
   std::uint64_t source_checksum = 0;  // See pb::ImportOrigin.
+  InputReader read_input = [](const auto&) { return Status(); };
 };
 
 // Stages the state for the pending import with `import_id`, or applies it at once if that is 0.

@@ -44,6 +44,17 @@ Result<CheckedInput> check_input(const ImportContext& context,
   return input;
 }
 
+InputReader make_input_reader(const ImportContext& context, const InputScan& scan) {
+  return [&](const auto& visit) {
+    ParallelReader reader(context.source, context.start_time_ms, context.options.thread_count);
+    return reader.read_slices(scan.make_slices(0, scan.get_row_count()),
+                              [&](RowLocation, std::span<const ImageRow> rows) {
+                                visit(rows);
+                                return Status();
+                              });
+  };
+}
+
 const pb::Job* find_import_job(const pb::Manifest& manifest) {
   return manifest::find_job(manifest, pb::JOB_KIND_IMPORT);
 }
@@ -161,11 +172,10 @@ class Importer {
     if (manifest.reserved_position_count() == 0 && !are_files_written(manifest)) {
       return absl::FailedPreconditionError(
           "an earlier release created this cluster, and reserved no positions for a bulk import, "
-          "so "
-          "nothing was imported. Create a new cluster, send it the writes that this one has had, "
-          "and "
-          "import there. Or pass --as-uploads, after --abort if an import is in progress, to send "
-          "uploads, which get the current time");
+          ""
+          "so nothing was imported. Create a new cluster, send it the writes that this one has "
+          "had, and import there. Or pass --as-uploads, after --abort if an import is in "
+          "progress, to send uploads, which get the current time");
     }
     const bool is_same_input =
         manifest.has_import_preparation() &&
@@ -218,7 +228,9 @@ class Importer {
     const auto stage_state = [&](std::size_t, const std::string&) -> Result<pb::ImportTaskResult> {
       RETURN_IF_ERROR(append_catalog_state(client_, source_.get_catalog_state(),
                                            input.scan.merchant_ids,
-                                           {job_id, context.start_time_ms}));
+                                           {.import_id = job_id,
+                                            .start_time_ms = context.start_time_ms,
+                                            .read_input = make_input_reader(context, input.scan)}));
       return pb::ImportTaskResult();
     };
     RETURN_IF_ERROR(
@@ -325,15 +337,14 @@ class Importer {
 
   // Nodes that lack the space for both load a partition only after the commit has freed the old
   // ones.
-  Status wait_for_replicas(const pb::Job& job) {
+  Status wait_for_replicas() {
     for (bool has_printed = false;; std::this_thread::sleep_for(kSlowPollInterval)) {
       ASSIGN_OR_RETURN(const pb::ManifestResponse state, get_manifest());
       ASSIGN_OR_RETURN(const pb::ClusterStatus status,
                        client_.get_cluster_status(make_deadline(kLogTimeout)));
       const auto is_served = [&](Tier tier) {
-        return manifest::get_staged_layout(job, tier).partitions().empty() ||
-               summary::summarize_tier(manifest::get_layout(state.manifest(), tier), status, 1)
-                       .unavailable_partition_count == 0;
+        return summary::summarize_tier(manifest::get_layout(state.manifest(), tier), status, 1)
+                   .unavailable_partition_count == 0;
       };
       if (std::ranges::all_of(kTiers, is_served)) return {};
       if (std::exchange(has_printed, true)) continue;
@@ -349,7 +360,6 @@ class Importer {
     if (const pb::Job* job = find_import_job(state.manifest())) {
       row_count = job->import_plan().row_count();
       ASSIGN_OR_RETURN(manifest, wait_for_builds(*job));
-      RETURN_IF_ERROR(wait_for_replicas(*job));
     }
     ASSIGN_OR_RETURN(const std::string fingerprint, get_fingerprint());
     if (fingerprint != manifest.imported_source_fingerprint()) {
@@ -368,6 +378,7 @@ class Importer {
           "applied. Send the differences through the API",
           manifest.imported_state_fingerprint(), state);
     }
+    RETURN_IF_ERROR(wait_for_replicas());
     if (row_count) {
       fmt::print("Imported {} images in {:.1f} s.\n", *row_count, stopwatch_);
     } else {
@@ -409,7 +420,8 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
       client, state, input.scan.merchant_ids,
       {.start_time_ms = start.log_time_ms(),
        .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0,
-       .source_checksum = input.scan.compute_source_checksum()}));
+       .source_checksum = input.scan.compute_source_checksum(),
+       .read_input = make_input_reader(workspace->get_context(), input.scan)}));
   ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
                                                           input.scan, input.rows, options, start));
   if (counts.saved_count > 0) {

@@ -92,6 +92,8 @@ class ScanTask {
       result_.set_has_json_rows(true);
       result_.mutable_presence_fields()->Assign(names->begin(), names->end());
     }
+    const FieldValueKinds value_kinds = context_.source.get_value_kinds();
+    result_.mutable_value_kinds()->insert(value_kinds.begin(), value_kinds.end());
     return std::move(result_);
   }
 
@@ -229,6 +231,7 @@ Result<InputScan> scan_input(const ImportContext& context) {
   std::uint64_t row_checksum = 0;
   absl::flat_hash_set<MerchantId> merchant_ids;
   std::set<std::string> ignored_fields;
+  FieldValueKinds value_kinds;
   for (const pb::ImportTaskResult& result : results) {
     for (const std::uint64_t row_count : result.file_row_counts()) {
       scan.first_ordinals.push_back(scan.get_row_count() + row_count);
@@ -237,6 +240,7 @@ Result<InputScan> scan_input(const ImportContext& context) {
     scan.input_checksum += result.input_checksum();
     merchant_ids.insert(result.merchant_ids().begin(), result.merchant_ids().end());
     ignored_fields.insert(result.ignored_fields().begin(), result.ignored_fields().end());
+    for (const auto& [name, kinds] : result.value_kinds()) value_kinds[name] |= kinds;
     scan.samples.MergeFrom(result.samples());
     scan.sample_priority_limit =
         std::min(scan.sample_priority_limit, result.sample_priority_limit());
@@ -245,6 +249,7 @@ Result<InputScan> scan_input(const ImportContext& context) {
         std::min(scan.product_sample_priority_limit, result.product_sample_priority_limit());
   }
   if (scan.get_row_count() == 0) return absl::InvalidArgumentError("the input files have no rows");
+  RETURN_IF_ERROR(check_boolean_fields(value_kinds, scan.get_row_count()));
   scan.fingerprint = context.source.get_fingerprint().value_or(
       format_fingerprint(scan.get_row_count(), row_checksum));
   scan.merchant_ids.assign(merchant_ids.begin(), merchant_ids.end());

@@ -11,6 +11,7 @@
 
 #include "base/image_row.h"
 #include "cluster/proto/record.pb.h"
+#include "tools/import/boolean_fields.h"
 
 namespace kestrel::bulk_import {
 
@@ -76,6 +77,8 @@ class RowSource {
   // The sorted names of those that state that a row is shown, such as `published_at`. They are the
   // same in every JSON Lines row. Returns nothing before the first one is parsed.
   virtual std::optional<std::vector<std::string>> list_presence_fields() const { return {}; }
+  // Of the ignored fields in the rows parsed so far.
+  virtual FieldValueKinds get_value_kinds() const { return {}; }
   // Changes when a file is modified, but also differs between copies of the same files.
   virtual std::uint64_t get_metadata_checksum() const { return 0; }
   // Returns kInvalidArgument if a file was modified after the source was opened.

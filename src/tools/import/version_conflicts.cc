@@ -1,5 +1,7 @@
 #include "tools/import/version_conflicts.h"
 
+#include <mutex>
+
 #include "cluster/record/versions.h"
 
 namespace kestrel::bulk_import {
@@ -29,8 +31,10 @@ void VersionConflicts::add_write(const pb::Write& write) {
     const Item item{record::get_version_kind(write), id};
     const std::uint64_t version = write.versions(index++);
     record_product(item);
-    if (write.has_delete_images() || write.has_delete_merchants())
-      min_deletion_version_ = std::min(min_deletion_version_, version);
+    if (write.has_delete_images() || write.has_delete_merchants()) {
+      std::uint64_t& min_version = deletion_versions_.try_emplace(item, version).first->second;
+      min_version = std::min(min_version, version);
+    }
     if (version < find_imported_version(item)) {
       conflicting_versions_[item] = version;
     } else {
@@ -72,32 +76,61 @@ void VersionConflicts::add_other_kinds(const pb::Write& write) {
   }
 }
 
-VersionConflicts::Conflicts VersionConflicts::find_deletion_conflicts() const {
-  Conflicts conflicts;
+bool VersionConflicts::has_newer_product(std::uint64_t version) const {
   for (const auto& [last_item, list] : lists_by_last_item_) {
     if (list->kind() != pb::VERSION_KIND_IMAGES) continue;
     for (int index = 0; index < list->ids_size(); ++index) {
-      if (list->versions(index) > min_deletion_version_ &&
-          !received_product_ids_.contains(list->ids(index))) {
-        conflicts[{list->kind(), list->ids(index)}] = min_deletion_version_;
-      }
+      if (list->versions(index) > version && !received_product_ids_.contains(list->ids(index)))
+        return true;
     }
   }
-  return conflicts;
+  return false;
 }
 
-Status VersionConflicts::check_conflicts() const {
-  const Conflicts conflicts =
-      conflicting_versions_.empty() ? find_deletion_conflicts() : conflicting_versions_;
-  if (conflicts.empty()) return {};
-  const auto& [item, version] = *conflicts.begin();
+Status VersionConflicts::check_deletions(const InputReader& read_input) {
+  std::uint64_t min_version = UINT64_MAX;
+  for (const auto& [item, version] : deletion_versions_)
+    min_version = std::min(min_version, version);
+  std::mutex mutex;
+  Status conflict;
+  const auto check_row = [&](const ImageRow& row, const Item& item) {
+    const auto deletion = deletion_versions_.find(item);
+    if (deletion == deletion_versions_.end() || received_product_ids_.contains(row.product_id))
+      return;
+    const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, row.product_id});
+    if (version <= deletion->second) return;
+    const std::lock_guard lock(mutex);
+    if (!conflict.ok()) return;
+    conflict =
+        make_error(StatusCode::kInvalidArgument,
+                   "the lower version would win: a client deleted {}_id={} with version={}, "
+                   "and the files have it in product_id={} with version={}. Apply the change "
+                   "feed up to the files' versions, and run the command again. No image was "
+                   "imported",
+                   kItemNames[item.first], item.second, deletion->second, row.product_id, *version);
+  };
+  if (has_newer_product(min_version)) {
+    RETURN_IF_ERROR(read_input([&](std::span<const ImageRow> rows) {
+      for (const ImageRow& row : rows) {
+        check_row(row, {pb::VERSION_KIND_IMAGE_DELETION, row.image_id});
+        check_row(row, {pb::VERSION_KIND_MERCHANT_DELETION, row.merchant_id});
+      }
+    }));
+  }
+  if (conflict.ok()) deletion_versions_.clear();
+  return conflict;
+}
+
+Status VersionConflicts::check_conflicts(const InputReader& read_input) {
+  if (conflicting_versions_.empty()) return check_deletions(read_input);
+  const auto& [item, version] = *conflicting_versions_.begin();
   const std::uint64_t imported_version = find_imported_version(item).value_or(0);
   return make_error(StatusCode::kInvalidArgument,
                     "the lower version of {} items would win: {}_id={} has version={} in the "
                     "cluster and version={} in the files. If a client wrote it, apply the change "
                     "feed up to the files' versions, and run the command again. If an earlier "
                     "import did, send the changes through the API. No image was imported",
-                    conflicts.size(), kItemNames[item.first], item.second, version,
+                    conflicting_versions_.size(), kItemNames[item.first], item.second, version,
                     imported_version);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
@@ -7,6 +8,9 @@
 #include "tools/import/row_source.h"
 
 namespace kestrel::bulk_import {
+
+// Passes all rows of the import to the visitor, in blocks and possibly from several threads.
+using InputReader = std::function<Status(const std::function<void(std::span<const ImageRow>)>&)>;
 
 // Finds the items for which an import would let the lower version win: a client's write always
 // overrides the import, and the import replaces the rows of an earlier one but not its versions.
@@ -19,8 +23,9 @@ class VersionConflicts {
 
   // Takes the writes that have applied, in the log's order.
   void add_write(const pb::Write& write);
-  // Returns kInvalidArgument, which names an item, if there is a conflict.
-  Status check_conflicts() const;
+  // Returns kInvalidArgument, which names an item, if there is a conflict. Calls `read_input` only
+  // if a deletion since the last call may be one.
+  Status check_conflicts(const InputReader& read_input);
   bool has_version(pb::VersionKind kind, std::uint64_t id) const {
     return find_imported_version({kind, id}).has_value();
   }
@@ -33,13 +38,15 @@ class VersionConflicts {
   void add_other_kinds(const pb::Write& write);
   // The deletion of an image or merchant masks imported rows of products that it does not name. It
   // conflicts with each newer version of a product's images that the cluster has not received.
-  Conflicts find_deletion_conflicts() const;
+  Status check_deletions(const InputReader& read_input);
+  bool has_newer_product(std::uint64_t version) const;
   std::optional<std::uint64_t> find_imported_version(const Item& item) const;
 
   const absl::flat_hash_set<MerchantId>& kept_merchant_ids_;
   std::map<Item, const pb::VersionList*> lists_by_last_item_;
   Conflicts conflicting_versions_;
-  std::uint64_t min_deletion_version_ = UINT64_MAX;
+  // The lowest version of each deletion that check_deletions has not passed.
+  absl::flat_hash_map<Item, std::uint64_t> deletion_versions_;
   absl::flat_hash_set<ProductId> received_product_ids_;  // Of those with an imported version.
 };
 

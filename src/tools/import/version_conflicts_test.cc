@@ -12,6 +12,11 @@ pb::Write parse_write(const std::string& text) {
   return write;
 }
 
+Status read_input(const std::function<void(std::span<const ImageRow>)>& visit) {
+  visit(std::array{ImageRow{.image_id = 1, .product_id = 1, .merchant_id = 1}});
+  return {};
+}
+
 TEST(VersionConflictsTest, OlderWriteOfAnotherKindConflictsUntilTheFeedHasCaughtUp) {
   const std::string images =
       "upload_images { image_ids: 1 product_ids: 1 merchant_ids: 1 replaces_product: true }";
@@ -36,13 +41,13 @@ TEST(VersionConflictsTest, OlderWriteOfAnotherKindConflictsUntilTheFeedHasCaught
         parse_write("import_versions { ids: 1 versions: 10 kind: VERSION_KIND_" + kind + "}"));
     VersionConflicts older(state, kept_merchant_ids);
     older.add_write(parse_write(other + " versions: 5"));
-    EXPECT_FALSE(older.check_conflicts().ok());
+    EXPECT_FALSE(older.check_conflicts(read_input).ok());
     older.add_write(parse_write(event + " versions: 10"));
-    EXPECT_TRUE(older.check_conflicts().ok());
+    EXPECT_TRUE(older.check_conflicts(read_input).ok());
 
     VersionConflicts newer(state, kept_merchant_ids);
     newer.add_write(parse_write(other + " versions: 11"));
-    EXPECT_TRUE(newer.check_conflicts().ok());
+    EXPECT_TRUE(newer.check_conflicts(read_input).ok());
   }
 }
 

@@ -90,6 +90,7 @@ class CsvReader final : public bulk_import::BlockReader {
     TextRecords records;
     while (!records.is_full(max_row_count)) {
       ASSIGN_OR_RETURN(const auto text, read_data_record());
+      if (text) RETURN_IF_ERROR(check_record_complete(*text));
       if (text && ++row_count_ <= vectors_.get_row_count()) {
         records.add_record(*text, record_line_number_);
       } else if (!text || records.get_count() > 0) {
@@ -150,6 +151,29 @@ class CsvReader final : public bulk_import::BlockReader {
     }
   }
 
+  // The last row needs no line terminator, so only its form can show that the file ends within it.
+  Status check_record_complete(std::string_view text) {
+    const std::size_t last_cell_size = text.size() - (text.rfind(delimiter_) + 1);
+    const bool is_shortest = row_count_ > 0 && last_cell_size < min_last_cell_size_;
+    min_last_cell_size_ = std::min(min_last_cell_size_, last_cell_size);
+    if (lines_.is_line_terminated()) return {};
+    Cells cells;
+    bool is_quoted = false;
+    split_line(text, delimiter_, cells, is_quoted);
+    const auto unknown = unknown_columns_.find(header_.size() - 1);
+    const bool is_last_cell_ignored =
+        unknown != unknown_columns_.end() &&
+        (unknown->second.is_declared || unknown->second.meaning == FieldMeaning::kNone);
+    if (cells.size() >= count_used_cells(header_) &&
+        (!is_shortest || is_last_cell_ignored || text.ends_with('"'))) {
+      return {};
+    }
+    return make_error(StatusCode::kInvalidArgument,
+                      "row {}: the file seems truncated: it ends without a line terminator in cell "
+                      "{} of {}, which is {}. If the row is complete, append a line terminator",
+                      record_line_number_, cells.size(), header_.size(), quote_text(cells.back()));
+  }
+
   // Sets record_ and cells_.
   Status read_continued_record(std::string_view first_line) {
     record_ = first_line;
@@ -168,8 +192,8 @@ class CsvReader final : public bulk_import::BlockReader {
   }
 
   // `cells` is a buffer.
-  Result<ImageRow> parse_record(std::string_view text, std::span<const double> vector,
-                                Cells& cells) const {
+  Result<ImageRow> parse_record(std::string_view text, std::span<const double> vector, Cells& cells,
+                                BlockValueKinds& value_kinds) const {
     bool is_quoted = false;
     cells.clear();
     split_line(text, delimiter_, cells, is_quoted);
@@ -181,9 +205,11 @@ class CsvReader final : public bulk_import::BlockReader {
     RawRow raw{.vector = vector};
     for (const auto& [field, column] : columns_) raw.texts[field] = cells[column];
     for (const auto& [column, field] : unknown_columns_) {
+      value_kinds.add_value(field, cells[column]);
       raw.unknown_texts.emplace_back(&field, cells[column]);
     }
     for (const auto& [column, field] : unnamed_columns_) {
+      value_kinds.add_value(field, cells[column]);
       if (is_blank_or_row_index(cells[column])) continue;
       raw.unknown_texts.emplace_back(&field, cells[column]);
       ignored_fields_.add_name(field.name);
@@ -195,9 +221,11 @@ class CsvReader final : public bulk_import::BlockReader {
                     std::span<ImageRow> rows) const {
     ASSIGN_OR_RETURN(VectorBlock vectors, vectors_.read_block(first_row_index, rows.size()));
     Cells cells;
+    BlockValueKinds value_kinds;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const std::span<const double> vector = vectors.get_vector(index);
-      const Result<ImageRow> row = parse_record(records.get_text(index), vector, cells);
+      const Result<ImageRow> row =
+          parse_record(records.get_text(index), vector, cells, value_kinds);
       if (row.ok()) {
         rows[index] = *row;
         continue;
@@ -207,6 +235,7 @@ class CsvReader final : public bulk_import::BlockReader {
       return make_error(status.code(), "{} (index {} of {})", get_message(status),
                         first_row_index + index, vectors_.get_path().string());
     }
+    ignored_fields_.add_value_kinds(value_kinds);
     return {};
   }
 
@@ -226,6 +255,7 @@ class CsvReader final : public bulk_import::BlockReader {
   Cells cells_;
   std::uint64_t record_line_number_ = 0;
   std::uint64_t row_count_ = 0;
+  std::size_t min_last_cell_size_ = SIZE_MAX;
 };
 
 }  // namespace

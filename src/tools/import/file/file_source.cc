@@ -104,6 +104,9 @@ class FileSource final : public bulk_import::RowSource {
   std::optional<std::vector<std::string>> list_presence_fields() const override {
     return ignored_fields_.list_presence_names();
   }
+  bulk_import::FieldValueKinds get_value_kinds() const override {
+    return ignored_fields_.get_value_kinds();
+  }
   std::uint64_t get_metadata_checksum() const override { return metadata_checksum_; }
 
   Status check_files_unmodified() const override {

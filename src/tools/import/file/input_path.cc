@@ -36,6 +36,11 @@ Result<std::uint64_t> compute_metadata_checksum(const Path& path) {
 Result<InputPath> open_input_path(const std::string& name) {
   InputPath input{name, name};
   std::error_code ignored_error;
+  // Some file systems report a size of 0, so no read would fail.
+  if (std::filesystem::is_directory(input.path, ignored_error)) {
+    return make_error(StatusCode::kInvalidArgument, "{}: is a directory; name the files in it",
+                      name);
+  }
   if (std::filesystem::is_other(input.path, ignored_error)) {
     ASSIGN_OR_RETURN(input.copy, copy_to_unlinked_file(input.path));
     input.path = fmt::format("/proc/self/fd/{}", input.copy.get_descriptor());

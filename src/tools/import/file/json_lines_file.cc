@@ -160,17 +160,20 @@ class JsonLinesReader final : public bulk_import::BlockReader {
   Status parse_rows(const TextRecords& records, std::span<ImageRow> rows) const {
     ObjectParser parser(options_, ignored_fields_);
     std::vector<std::string> previous_names;
+    BlockValueKinds value_kinds;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const Result<RawRow> raw = parser.parse_line(records.get_text(index));
       const Result<ImageRow> row = raw.ok() ? parse_row(*raw, options_) : raw.status();
       if (!row.ok()) return add_row_context(row.status(), records.get_line_number(index));
       rows[index] = *row;
+      for (const auto& [field, text] : raw->unknown_texts) value_kinds.add_value(*field, text);
       std::vector<std::string> names = list_presence_names(*raw);
       if (index > 0 && names == previous_names) continue;
       RETURN_IF_ERROR(add_row_context(ignored_fields_.add_presence_names(names),
                                       records.get_line_number(index)));
       previous_names = std::move(names);
     }
+    ignored_fields_.add_value_kinds(value_kinds);
     return {};
   }
 

@@ -76,6 +76,7 @@ Result<std::optional<std::string_view>> LineReader::read_line() {
       continue;
     }
     if (text.empty()) return std::nullopt;
+    is_line_terminated_ = line.size() < text.size();
     is_after_carriage_return_ = text.substr(line.size()).starts_with('\r');
     offset_ += std::min(line.size() + 1, text.size());
     ++line_number_;

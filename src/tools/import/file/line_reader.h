@@ -18,6 +18,8 @@ class LineReader {
   Result<std::optional<std::string_view>> read_line();
   // Of the last returned line, from 1.
   std::uint64_t get_line_number() const { return line_number_; }
+  // False if the file ends within the last returned line.
+  bool is_line_terminated() const { return is_line_terminated_; }
 
  private:
   Status fill_buffer();
@@ -26,6 +28,7 @@ class LineReader {
   std::string buffer_;
   std::size_t offset_ = 0;
   bool is_at_end_ = false;
+  bool is_line_terminated_ = true;
   bool is_after_carriage_return_ = false;
   std::uint64_t line_number_ = 0;
 };

@@ -65,14 +65,33 @@ Result<TimeMs> parse_time(const RawRow& raw, const ParseOptions& options) {
       "uploaded_at: missing{}; pass --allow-missing-times to use the time of the import", hint);
 }
 
+// True for a member of an object such as `published_at` if no member is a past time.
+bool lacks_presence_time(const RawRow& raw, const UnknownField& field) {
+  if (field.presence_time_name.empty() || field.meaning == FieldMeaning::kPresenceTime)
+    return false;
+  return std::ranges::none_of(raw.unknown_texts, [&](const auto& member) {
+    return member.first->presence_time_name == field.presence_time_name &&
+           is_past_time(trim_whitespace(member.second));
+  });
+}
+
 Status check_state_fields(const RawRow& raw, const ParseOptions& options) {
   for (const auto& [field, text] : raw.unknown_texts) {
     if (field->is_declared) continue;
     const bool is_parent_ignorable = field->parent_meaning == FieldMeaning::kNone ||
                                      is_ignorable_value(field->parent_meaning, text);
     const bool is_scheduled =
-        field->is_in_presence_time && is_future_time(trim_whitespace(text), options);
-    if (!is_scheduled && is_parent_ignorable && is_ignorable_value(field->meaning, text)) continue;
+        !field->presence_time_name.empty() && is_future_time(trim_whitespace(text), options);
+    if (!is_scheduled && !lacks_presence_time(raw, *field) && is_parent_ignorable &&
+        is_ignorable_value(field->meaning, text)) {
+      continue;
+    }
+    if (is_scheduled && !options.time_zone && is_past_time(trim_whitespace(text))) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "field {} is {}, which may be in the future, but a row carries no listing "
+                        "state. Pass --time-zone, or --ignore-field if it hides no row",
+                        quote_text(field->name), quote_text(text));
+    }
     const bool is_category = is_parent_ignorable && field->meaning == FieldMeaning::kCategory;
     if (is_category && raw.texts[kCategoryId]) continue;
     return make_error(StatusCode::kInvalidArgument,
@@ -132,7 +151,9 @@ UnknownField make_unknown_field(std::string_view name, const ParseOptions& optio
         field.parent_meaning = field.meaning;
       }
       field.meaning = find_field_meaning(component);
-      field.is_in_presence_time |= field.meaning == FieldMeaning::kPresenceTime;
+      if (field.meaning == FieldMeaning::kPresenceTime && field.presence_time_name.empty()) {
+        field.presence_time_name = name.substr(0, end);
+      }
     }
     begin = end + 1;
   }

@@ -31,8 +31,8 @@ struct UnknownField {
   FieldMeaning meaning = FieldMeaning::kNone;
   // Of an enclosing field, such as `status` in `status.name`. It also judges the value.
   FieldMeaning parent_meaning = FieldMeaning::kNone;
-  // This or an enclosing field has the meaning kPresenceTime.
-  bool is_in_presence_time = false;
+  // This or the outermost enclosing field with the meaning kPresenceTime. Empty without one.
+  std::string presence_time_name = {};
 };
 
 // The name of a nested field is a path such as `product.listed`.

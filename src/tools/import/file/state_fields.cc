@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tools/import/file/line_reader.h"
+#include "tools/import/file/state_words.h"
 #include "tools/import/file/time_parser.h"
 
 namespace kestrel::import_file {
@@ -18,26 +19,7 @@ bool is_one_of(std::string_view text, std::initializer_list<std::string_view> op
   return std::ranges::find(options, text) != options.end();
 }
 
-bool is_presence_word(std::string_view word) {
-  return is_one_of(word, {"listed", "active", "enabled", "visible", "published", "available",
-                          "public", "live", "searchable", "approved"});
-}
-
-bool is_absence_word(std::string_view word) {
-  return is_one_of(
-      word,
-      {"delisted",    "unlisted",    "deleted",      "removed",     "hidden",     "archived",
-       "disabled",    "inactive",    "suspended",    "private",     "banned",     "blocked",
-       "draft",       "rejected",    "unpublished",  "deactivated", "trashed",    "purged",
-       "withdrawn",   "expired",     "discontinued", "quarantined", "flagged",    "spam",
-       "unapproved",  "disapproved", "unavailable",  "invisible",   "restricted", "pending",
-       "softdeleted", "takendown",   "takedown",     "tombstone",   "tombstoned", "approvedonly"});
-}
-
-bool is_true(std::string_view text) { return is_one_of(text, {"true", "t", "yes", "y"}); }
-bool is_false(std::string_view text) { return is_one_of(text, {"false", "f", "no", "n"}); }
-bool is_one(std::string_view text) { return is_one_of(text, {"1", "1.0"}); }
-bool is_zero(std::string_view text) { return is_one_of(text, {"0", "0.0"}); }
+bool is_null(std::string_view text) { return is_one_of(text, {"", "null", "\\n"}); }
 
 // Returns the runs of letters in lower case. A capital after a small letter starts a word.
 Words split_words(std::string_view text) {
@@ -93,11 +75,11 @@ bool names_hidden_state(std::string_view value) {
              return is_absence_word(word) || is_one_of(word, {"true", "false"});
            });
   }
-  if (value.size() > kMaxConstantSize || value.empty() || !absl::ascii_isalpha(value[0]))
-    return false;
+  if (value.size() > kMaxConstantSize || value.empty()) return false;
+  if (!absl::ascii_isalpha(value[0])) return is_absence_word(value);
   const bool is_constant = std::ranges::all_of(
       value, [](char character) { return absl::ascii_isalpha(character) || character == '_'; });
-  return is_absence_word(normalize_name(value)) ||
+  return is_absence_word(remove_non_ascii_bytes(normalize_name(value))) ||
          (is_constant && std::ranges::any_of(split_words(value), is_absence_word));
 }
 
@@ -126,12 +108,22 @@ FieldMeaning find_field_meaning(std::string_view name) {
     return FieldMeaning::kAbsence;
   }
   Words words = split_words(name);
+  if (const std::string ascii_name = remove_non_ascii_bytes(name); ascii_name != name) {
+    const Words joined_words = split_words(ascii_name);
+    words.insert(words.begin(), joined_words.begin(), joined_words.end());
+  }
   const auto has_word = [&](std::initializer_list<std::string_view> options) {
     return std::ranges::find_first_of(words, options) != words.end();
   };
-  if (has_word({"not", "non"})) return FieldMeaning::kFlag;
+  const bool has_presence_word = std::ranges::any_of(words, is_presence_word);
+  if (has_word({"not", "non"}) ||
+      (has_presence_word && has_word({"no", "nicht", "pas", "nao", "niet"}))) {
+    return FieldMeaning::kFlag;
+  }
+  const bool has_foreign_time_suffix =
+      has_presence_word && is_one_of(words.back(), {"am", "le", "el", "il", "em", "op"});
   const bool is_status = is_presence_word(stem) || stem == "mode" || stem.ends_with("status") ||
-                         stem == "state" ||
+                         is_one_of(stem, {"state", "statut"}) ||
                          (!words.empty() && is_one_of(words.back(), {"state", "visibility"}));
   const bool is_time = stem.ends_with("at") || stem.ends_with("on");
   words.emplace_back(stem.substr(0, stem.size() - (is_time ? 2 : 0)));
@@ -140,7 +132,7 @@ FieldMeaning find_field_meaning(std::string_view name) {
     return FieldMeaning::kAbsence;
   }
   if (is_status) return FieldMeaning::kStatus;
-  if ((is_time && is_presence_word(words.back())) ||
+  if ((is_time && is_presence_word(words.back())) || has_foreign_time_suffix ||
       (has_word({"published", "listed", "approved"}) &&
        has_word({"at", "date", "datetime", "time", "timestamp", "ts"}))) {
     return FieldMeaning::kPresenceTime;
@@ -162,10 +154,17 @@ bool is_presence_value(FieldMeaning meaning, std::string_view value) {
          (meaning == FieldMeaning::kStatus && is_one(value));
 }
 
+bulk_import::ValueKind classify_value(std::string_view value) {
+  const std::string text = absl::AsciiStrToLower(std::string(trim_whitespace(value)));
+  if (is_true(text) || is_one(text)) return bulk_import::kTrueValue;
+  return is_false(text) || is_zero(text) || is_null(text) ? bulk_import::kFalseValue
+                                                          : bulk_import::kOtherValue;
+}
+
 bool is_ignorable_value(FieldMeaning meaning, std::string_view value) {
   value = trim_whitespace(value);
   const std::string text = absl::AsciiStrToLower(std::string(value));
-  if (is_one_of(text, {"", "null", "\\n"})) return meaning != FieldMeaning::kPresenceTime;
+  if (is_null(text)) return meaning != FieldMeaning::kPresenceTime;
   switch (meaning) {
     case FieldMeaning::kNone:
       // One letter is more often a size or a gender, and "NO" a country.

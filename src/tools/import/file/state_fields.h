@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "tools/import/boolean_fields.h"
+
 namespace kestrel::import_file {
 
 // What a field's name says about its values.
@@ -29,6 +31,8 @@ bool is_wrapper_name(std::string_view name);
 
 // True if the value says that its row is shown, and a writer may omit the opposite one.
 bool is_presence_value(FieldMeaning meaning, std::string_view value);
+
+bulk_import::ValueKind classify_value(std::string_view value);
 
 // False if ignoring the value might change a result.
 bool is_ignorable_value(FieldMeaning meaning, std::string_view value);
