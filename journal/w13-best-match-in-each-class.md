@@ -43,8 +43,9 @@ On a graph whose test removes incoming edges, it lowers the misses from 14 to 7 
 
 ## Tests
 
-`BestMatchTest`, `LaterPageTest` and `PlantedMatchesTest`. The scan of an upper layer and the raising of cold widths have no test of
-their own. `test_recall_holds_in_every_class_and_stage` checks each class by itself, now with the graphs of uploads too. It allows one
+`BestMatchTest`, `LaterPageTest` and `PlantedMatchesTest`. `ScanOfAnUpperLayerFindsAMatchWithoutIncomingEdges` misses 20 of 20 matches without that scan.
+`PlantedMatchesRaiseWidthsThatSufficeForOtherQueries` distorts a cold segment's extents, because none of 52 small synthetic shapes made the calibration raise a width.
+`test_recall_holds_in_every_class_and_stage` checks each class by itself, now with the graphs of uploads too. It allows one
 query more than 1%, because a class has as few as 33. [docs/recall.md](../docs/recall.md) has the suite's results.
 
 ## Cost

@@ -1,5 +1,6 @@
 #include "index/cold/calibration.h"
 
+#include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
 
 namespace kestrel::cold {
@@ -24,6 +25,26 @@ TEST_F(ColdCalibrationTest, LoadReplacesWidthsThatFewListedRowsGave) {
             view_object_bytes(expected));
   for (const index::Hit& hit : search_index(make_query(perturb_vector({}, 1, 1))))
     EXPECT_EQ(hit.product_id % 30, 0);
+}
+
+// The extents overstate the distances of far cells. Only a match on another background lies in one.
+TEST_F(ColdCalibrationTest, PlantedMatchesRaiseWidthsThatSufficeForOtherQueries) {
+  const dataset::Dataset data = dataset::make_background_dataset(34'000, 200, 0.5);
+  add_segment(data.rows);
+  const auto count_misses = [&](bool is_calibrated) {
+    SegmentFile file = SegmentFile::open(get_segment_path(0)).value();
+    for (simd::ExtentTile& tile : file.resident.tree.cell_extents) {
+      for (float& variance : tile.cosine_variances) variance *= 0.1F;
+      for (float& norm : tile.min_norms) norm /= 0.6F;
+    }
+    if (is_calibrated) {
+      EXPECT_OK(ColdSegment::calibrate_file(file, 4));
+    }
+    segments_[0] = std::make_unique<ColdSegment>(std::move(file));
+    return dataset::count_missed_matches(
+        data, [&](const Vector& vector, float) { return search_index(make_query(vector)); });
+  };
+  EXPECT_LT(count_misses(true), 0.75 * count_misses(false));
 }
 
 }  // namespace
