@@ -44,13 +44,31 @@ Result<std::string> encode_chunk(const pb::RecordList& chunk) {
                     get_range(chunk).get_key());
 }
 
-bool has_valid_record(const pb::RecordList& chunk, LogPosition position,
-                      const Archive::RecordPredicate& is_valid) {
+// Returns nullptr if `chunk` has no record at `position` that satisfies `is_valid`.
+const pb::Record* find_valid_record(const pb::RecordList& chunk, LogPosition position,
+                                    const Archive::RecordPredicate& is_valid) {
   const auto record = std::partition_point(
       chunk.records().begin(), chunk.records().end(),
       [&](const pb::Record& other) { return other.last_position() < position; });
-  return record != chunk.records().end() && record->first_position() <= position &&
-         (!is_valid || is_valid(*record));
+  if (record == chunk.records().end() || record->first_position() > position) return nullptr;
+  return !is_valid || is_valid(*record) ? &*record : nullptr;
+}
+
+// Returns the first valid record of `chunk` in `range` that differs from a valid one of `other`.
+const pb::Record* find_differing_record(const pb::RecordList& chunk, const pb::RecordList& other,
+                                        ChunkRange range,
+                                        const Archive::RecordPredicate& is_valid) {
+  for (const pb::Record& record : chunk.records()) {
+    if (record.last_position() <= range.after_position) continue;
+    if (record.first_position() > range.last_position) break;
+    for (const LogPosition position : {record.first_position(), record.last_position()}) {
+      const pb::Record* other_record = find_valid_record(other, position, is_valid);
+      if (other_record && other_record->SerializeAsString() != record.SerializeAsString() &&
+          is_valid(record))
+        return &record;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -114,7 +132,7 @@ Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(
   {
     const std::lock_guard lock(mutex_);
     for (const auto& chunk : cached_chunks_) {
-      if (has_valid_record(*chunk, position, is_valid)) return chunk;
+      if (find_valid_record(*chunk, position, is_valid)) return chunk;
     }
   }
   Status error =
@@ -126,7 +144,7 @@ Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(
       if (!tried_ranges.insert(range).second) continue;
       Result<pb::RecordList> chunk = read_chunk(range);
       if (absl::IsNotFound(chunk.status())) continue;
-      if (chunk.ok() && !has_valid_record(*chunk, position, is_valid)) {
+      if (chunk.ok() && !find_valid_record(*chunk, position, is_valid)) {
         chunk = make_error(StatusCode::kDataLoss, "position={} of key={} is not this log's record",
                            position, range.get_key());
       }
@@ -141,6 +159,31 @@ Result<std::shared_ptr<const pb::RecordList>> Archive::load_chunk_at(
     }
   }
   return error;
+}
+
+Result<std::optional<RecordConflict>> Archive::find_conflict(const pb::RecordList& chunk,
+                                                             ChunkRange range,
+                                                             const RecordPredicate& is_valid) {
+  std::optional<RecordConflict> conflict;
+  for (const ChunkRange other_range : list_overlapping_chunks(range)) {
+    if (other_range == get_range(chunk)) continue;
+    const Result<pb::RecordList> other = read_chunk(other_range);
+    if (absl::IsNotFound(other.status()) || absl::IsDataLoss(other.status())) continue;
+    RETURN_IF_ERROR(other.status());
+    const pb::Record* record = find_differing_record(chunk, *other, range, is_valid);
+    if (record == nullptr) continue;
+    range.last_position = record->first_position() - 1;
+    conflict = {
+        record->first_position(),
+        make_error(StatusCode::kDataLoss,
+                   "key={} and key={} hold different records at position={}; delete the "
+                   "one that was written before `kestrel recover-log`",
+                   get_range(chunk).get_key(), other_range.get_key(), record->first_position())};
+    const std::lock_guard lock(mutex_);
+    rejected_ranges_.insert({get_range(chunk), other_range});
+    cached_chunks_.clear();
+  }
+  return conflict;
 }
 
 std::set<ChunkRange> Archive::take_rejected_chunks() {
@@ -160,11 +203,16 @@ Status Archive::refresh_listing() {
 }
 
 std::vector<ChunkRange> Archive::list_chunks_at(LogPosition position) const {
+  if (position == 0) return {};
+  return list_overlapping_chunks({.last_position = position, .after_position = position - 1});
+}
+
+std::vector<ChunkRange> Archive::list_overlapping_chunks(ChunkRange range) const {
   const std::lock_guard lock(mutex_);
   std::vector<ChunkRange> ranges;
-  std::copy_if(ranges_.lower_bound({.last_position = position}), ranges_.end(),
+  std::copy_if(ranges_.lower_bound({.last_position = range.after_position + 1}), ranges_.end(),
                std::back_inserter(ranges),
-               [&](ChunkRange range) { return range.after_position < position; });
+               [&](ChunkRange other) { return other.after_position < range.last_position; });
   return ranges;
 }
 

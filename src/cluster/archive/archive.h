@@ -26,6 +26,11 @@ struct ChunkRange {
   std::string get_key() const;
 };
 
+struct RecordConflict {
+  LogPosition first_position = 0;
+  Status error;  // kDataLoss. Names both chunks.
+};
+
 // Requires at least one record.
 ChunkRange get_range(const pb::RecordList& chunk);
 
@@ -50,7 +55,11 @@ class Archive {
   using RecordPredicate = std::function<bool(const pb::Record&)>;
   Result<std::shared_ptr<const pb::RecordList>> load_chunk_at(LogPosition position,
                                                               const RecordPredicate& is_valid = {});
-  // Returns and forgets the chunks that load_chunk_at found unusable.
+  // Returns the first record of `chunk` in `range` that differs from that of another listed chunk,
+  // although both satisfy `is_valid`. Both chunks then count as unusable.
+  Result<std::optional<RecordConflict>> find_conflict(const pb::RecordList& chunk, ChunkRange range,
+                                                      const RecordPredicate& is_valid);
+  // Returns and forgets the chunks that were found unusable.
   std::set<ChunkRange> take_rejected_chunks();
 
   Status refresh_listing();
@@ -62,6 +71,8 @@ class Archive {
   std::vector<ChunkRange> list_gaps(LogPosition last_position) const;
 
  private:
+  std::vector<ChunkRange> list_overlapping_chunks(ChunkRange range) const;
+
   const std::shared_ptr<store::ObjectStore> store_;
   mutable std::mutex mutex_;  // Guards the fields below.
   std::set<ChunkRange> ranges_;

@@ -135,9 +135,16 @@ Result<bool> Archiver::archive_next_chunk() {
     RETURN_IF_ERROR(archive_.refresh_listing());
     if (find_next_undamaged_chunk()) return true;
     if (!status_.is_leader && !is_urgent) return false;
-    ASSIGN_OR_RETURN(const pb::RecordList chunk, build_chunk(archived_position_, applied_position_,
-                                                             settings_.log_chunk_kb << 10));
+    ASSIGN_OR_RETURN(pb::RecordList chunk, build_chunk(archived_position_, applied_position_,
+                                                       settings_.log_chunk_kb << 10));
     if (chunk.records().empty()) return false;
+    // A chunk that must not be replaced may have this key. One more record gives another one.
+    while (archive_.has_chunk(archive::get_range(chunk)) && replica_.is_current()) {
+      ASSIGN_OR_RETURN(const pb::RecordList next,
+                       build_chunk(archive::get_range(chunk).last_position, applied_position_, 0));
+      if (next.records().empty()) return false;
+      chunk.MergeFrom(next);
+    }
     RETURN_IF_ERROR(archive_.check_log_id(status_.log_id, status_.is_upgraded_log));
     RETURN_IF_ERROR(archive_.create_chunk(chunk));
     return true;
@@ -186,8 +193,14 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
                                range.last_position, std::numeric_limits<std::size_t>::max()));
   const auto matches_index =
       std::bind_front(&RecordIndex::matches_record, &state_machine_.get_index());
-  const bool is_intact = stored.ok() && ends_with_records(*stored, local) &&
-                         std::ranges::all_of(stored->records(), matches_index);
+  bool is_intact = stored.ok() && ends_with_records(*stored, local) &&
+                   std::ranges::all_of(stored->records(), matches_index);
+  if (is_intact) {
+    const ChunkRange trimmed_range{std::min(range.last_position, trimmed_position_),
+                                   range.after_position};
+    ASSIGN_OR_RETURN(const auto conflict, reader_.find_conflict(*stored, trimmed_range));
+    is_intact = !conflict;
+  }
   Status status;
   if (!is_intact) {
     const bool is_newer = stored.ok() && stored->records().rbegin()->term() > status_.term;

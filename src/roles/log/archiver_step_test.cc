@@ -3,6 +3,8 @@
 #include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
+#include <deque>
+
 #include "base/version.h"
 #include "cluster/proto/log_methods.h"
 #include "io/rpc/channel.h"
@@ -26,10 +28,12 @@ constexpr std::uint64_t kBlockEntryCount = 4;
 // Every entry has the same time, as while log time stands still.
 class ScriptedReplica final : public replica::Replica {
  public:
-  explicit ScriptedReplica(std::shared_ptr<store::ObjectStore> store) : archive(std::move(store)) {
+  explicit ScriptedReplica(std::shared_ptr<store::ObjectStore> store,
+                           std::uint32_t feature_level = kFeatureLevel)
+      : archive(std::move(store)) {
     status = {.is_recovering = false, .is_leader = true, .term = 1, .log_id = 1};
     pb::Write write = make_first_manifest_write();
-    write.mutable_update_manifest()->mutable_manifest()->set_feature_level(kFeatureLevel);
+    write.mutable_update_manifest()->mutable_manifest()->set_feature_level(feature_level);
     apply_write(std::move(write));
     apply_write(make_mode_write());
     restart_archiver();
@@ -73,6 +77,29 @@ class ScriptedReplica final : public replica::Replica {
     const RecordReader reader(state_machine_.get_index(), *this, archive);
     ASSIGN_OR_RETURN(const auto records, reader.read_records(position - 1));
     return records.at(0).write().upload_images().image_ids(0);
+  }
+
+  // Leaves the index as a release before 0.4.0 stored it.
+  void remove_record_checksums() {
+    std::deque<std::string> blocks;
+    ASSERT_OK(state_machine_.capture_snapshot()([&](std::string_view bytes) {
+      pb::LogSnapshotBlock block;
+      block.ParseFromString(std::string(bytes));
+      for (pb::IndexBlock& index_block : *block.mutable_index_blocks()) {
+        index_block.clear_record_checksums();
+        index_block.clear_checksummed_after_position();
+        index_block.clear_checksummed_last_position();
+      }
+      blocks.push_back(block.SerializeAsString());
+      return Status();
+    }));
+    ASSERT_OK(state_machine_.restore_snapshot(status.applied_index, [&] {
+      std::optional<std::string> block;
+      if (blocks.empty()) return block;
+      block = std::move(blocks.front());
+      blocks.pop_front();
+      return block;
+    }));
   }
 
   const LogStateMachine& get_state_machine() const { return state_machine_; }
@@ -202,6 +229,102 @@ TEST(RecordIndexTest, KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease) {
   ASSERT_TRUE(index.matches_record(make_record(make_delete_write(1), {}, 1000)));
   const bool is_served = index.matches_record(make_record(make_delete_write(2), {}, 1000));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+}
+
+// A log that an earlier release indexed and trimmed. A forced recovery gave up the uploads of image
+// 100 from position 12 on, and a chunk with them remains.
+class EarlierReleaseArchiveTest : public ArchiverStepTest {
+ protected:
+  void SetUp() override {
+    for (ScriptedReplica* replica : {&old_log, &old_lost_log}) replica->upload_images(200, 3);
+    old_log.upload_images(200, 9);
+    old_lost_log.upload_images(100, 9);
+    old_log.remove_record_checksums();
+  }
+
+  void write_chunk(ScriptedReplica& replica, ChunkRange range) {
+    const RecordReader reader(replica.get_state_machine().get_index(), replica, replica.archive);
+    pb::RecordList chunk;
+    for (LogPosition position = range.after_position; position < range.last_position;) {
+      *chunk.add_records() = reader.read_local_records(position).value().at(0);
+      position = chunk.records().rbegin()->last_position();
+    }
+    ASSERT_OK(replica.archive.write_chunk(chunk));
+    ASSERT_OK(old_log.archive.refresh_listing());
+  }
+
+  // Returns the position after which a reader from position 1 gets no further record.
+  LogPosition read_until_error() {
+    old_log.status.first_index = old_log.status.max_first_index = old_log.status.applied_index + 1;
+    const RecordReader reader(old_log.get_state_machine().get_index(), old_log, old_log.archive);
+    for (LogPosition position = 0;;) {
+      const auto records = reader.read_records(position);
+      if (!records.ok()) {
+        EXPECT_EQ(records.status().code(),
+                  position < 38 ? StatusCode::kDataLoss : StatusCode::kUnavailable);
+        return position;
+      }
+      for (const pb::Record& record : *records) {
+        EXPECT_THAT(record.write().upload_images().image_ids(),
+                    testing::Not(testing::Contains(100)));
+      }
+      position = records->back().last_position();
+    }
+  }
+
+  ScriptedReplica old_log{store, kPreviousFeatureLevel};
+  ScriptedReplica old_lost_log{store, kPreviousFeatureLevel};
+};
+
+TEST_F(EarlierReleaseArchiveTest, ConflictingChunksAreReportedUntilOneIsDeleted) {
+  write_chunk(old_lost_log, {20, 0});
+  write_chunk(old_log, {38, 0});
+  EXPECT_EQ(read_until_error(), 11);
+  ASSERT_OK(old_log.archiver->run_step(old_log.now));
+  EXPECT_GT(old_log.archiver->get_damaged_chunk_count(), 0);
+
+  ASSERT_OK(store->delete_object(ChunkRange{20, 0}.get_key()));
+  EXPECT_EQ(read_until_error(), 38);
+  ASSERT_OK(old_log.run_archiver());
+  EXPECT_EQ(old_log.archiver->get_damaged_chunk_count(), 0);
+}
+
+TEST_F(EarlierReleaseArchiveTest, ConflictWithAChunkThatBeginsLaterEndsTheRead) {
+  write_chunk(old_lost_log, {20, 0});
+  write_chunk(old_log, {38, 8});
+  EXPECT_EQ(read_until_error(), 11);
+}
+
+TEST_F(EarlierReleaseArchiveTest, OverlappingChunksThatAgreeAreRead) {
+  write_chunk(old_log, {20, 0});
+  write_chunk(old_log, {38, 8});
+  write_chunk(old_log, {23, 17});
+  corrupt_chunk({23, 17});
+  EXPECT_EQ(read_until_error(), 38);
+}
+
+TEST_F(EarlierReleaseArchiveTest, UntrimmedRecordsResolveAConflict) {
+  write_chunk(old_lost_log, {20, 0});
+  write_chunk(old_log, {38, 0});
+  old_log.status.first_index = old_log.status.max_first_index = kBlockEntryCount + 1;
+  ASSERT_OK(old_log.run_archiver());
+  EXPECT_EQ(old_log.archiver->get_damaged_chunk_count(), 0);
+  EXPECT_EQ(read_until_error(), 38);
+}
+
+// A wrong clock gave the first of two forced recoveries the higher term.
+TEST_F(ArchiverStepTest, ArchivingPassesAbandonedChunksOfALaterTerm) {
+  lost_log.status.term = 2'000'001;
+  force_recovery();
+  const ChunkRange abandoned_range = lost_log.archive.list_chunks_at(20).at(0);
+  EXPECT_OK(log.run_archiver());
+  EXPECT_GE(log.archiver->get_archived_position(), 32);
+  EXPECT_GT(log.archiver->get_damaged_chunk_count(), 0);
+  EXPECT_EQ(log.archive.read_chunk(abandoned_range).value().records(0).term(), 2'000'001);
+  log.status.first_index = log.status.applied_index + 1;
+  for (LogPosition position = 3; position <= 32; ++position) {
+    EXPECT_EQ(log.read_image_id(position).value_or(0), 200) << position;
+  }
 }
 
 TEST_F(ArchiverStepTest, OnlyTheRecoveredLogReplacesChunks) {

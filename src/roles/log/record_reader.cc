@@ -26,23 +26,45 @@ Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition aft
 Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_position) const {
   auto local_records = read_local_records(after_position);
   if (local_records.ok() || absl::IsUnavailable(local_records.status())) return local_records;
-  const auto chunk = archive_.load_chunk_at(after_position + 1,
-                                            std::bind_front(&RecordIndex::matches_record, &index_));
-  if (!chunk.ok()) {
-    const bool is_lost = absl::IsOutOfRange(local_records.status()) &&
-                         (absl::IsDataLoss(chunk.status()) || absl::IsNotFound(chunk.status()));
-    return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",
-                      get_message(local_records.status()), get_message(chunk.status()));
-  }
+  auto records = read_archived_records(after_position);
+  if (records.ok()) return records;
+  const bool is_lost = absl::IsOutOfRange(local_records.status()) &&
+                       (absl::IsDataLoss(records.status()) || absl::IsNotFound(records.status()));
+  return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",
+                    get_message(local_records.status()), get_message(records.status()));
+}
+
+Result<std::vector<pb::Record>> RecordReader::read_archived_records(
+    LogPosition after_position) const {
+  ASSIGN_OR_RETURN(const auto chunk,
+                   archive_.load_chunk_at(after_position + 1,
+                                          std::bind_front(&RecordIndex::matches_record, &index_)));
   std::vector<pb::Record> records;
   std::size_t size_bytes = 0;
-  for (const pb::Record& record : (*chunk)->records()) {
+  LogPosition last_position = after_position;
+  for (const pb::Record& record : chunk->records()) {
     if (record.last_position() <= after_position) continue;
     if (!index_.matches_record(record)) break;
+    last_position = record.last_position();
     size_bytes += records.emplace_back(record).ByteSizeLong();
     if (size_bytes >= kMaxResponseBytes) break;
   }
+  ASSIGN_OR_RETURN(const auto conflict, find_conflict(*chunk, {last_position, after_position}));
+  if (!conflict) return records;
+  std::erase_if(records, [&](const pb::Record& record) {
+    return record.first_position() >= conflict->first_position;
+  });
+  if (records.empty()) return conflict->error;
   return records;
+}
+
+Result<std::optional<archive::RecordConflict>> RecordReader::find_conflict(
+    const pb::RecordList& chunk, archive::ChunkRange range) const {
+  // Once a record has a term, all later ones have.
+  if (range.after_position >= range.last_position || chunk.records(0).term() != 0)
+    return std::nullopt;
+  return archive_.find_conflict(chunk, range,
+                                std::bind_front(&RecordIndex::matches_record, &index_));
 }
 
 Result<LogPosition> RecordReader::find_position_before(TimeMs time_ms,

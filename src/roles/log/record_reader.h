@@ -14,14 +14,20 @@ class RecordReader {
 
   // Returns about 1 MiB of consecutive records, from the one that contains after_position + 1.
   // Uses the archive if the local entries are trimmed or corrupt. Returns kDataLoss if they are
-  // trimmed, and the archive has no intact copy.
+  // trimmed, and the archive has no intact copy, or two that differ.
   Result<std::vector<pb::Record>> read_records(LogPosition after_position) const;
   Result<std::vector<pb::Record>> read_local_records(LogPosition after_position) const;
 
   // Returns the last position of the last record before `time_ms`, at most `applied_position`.
   Result<LogPosition> find_position_before(TimeMs time_ms, LogPosition applied_position) const;
 
+  // See Archive::find_conflict. Only records without a term can conflict.
+  Result<std::optional<archive::RecordConflict>> find_conflict(const pb::RecordList& chunk,
+                                                               archive::ChunkRange range) const;
+
  private:
+  Result<std::vector<pb::Record>> read_archived_records(LogPosition after_position) const;
+
   const RecordIndex& index_;
   replica::Replica& replica_;
   archive::Archive& archive_;
