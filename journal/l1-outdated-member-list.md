@@ -23,15 +23,31 @@ the present configuration tolerates can be a majority of an earlier one.
 Rule 2 was first tried without discounting the blocked replica's answers. The model then shows two
 removed replicas that recover with them.
 
-**Open, as a chosen trade-off between promises.** Recovery can still end with an old member list if
-every member of that list runs from an old image with an old `cluster.toml`, no current member reaches them,
-and none can read a marker that is later than the images. Take two runs. In the first, all replicas stop at
-time T and restart during an outage of the store; P16 and P123 require the log to serve. In the second,
-images are taken at T, the members change, and the images start while cut off from the store and the new
-members; P12 requires them not to serve. Their disks and messages are the same in both. We wait 2 s for the
-store and then serve, unless a disk is empty or there is one voter. The second log's leaders exit once they
-read the marker. See `KnownIssueRemovedReplicasFormALogDuringAStoreOutage`. A marker that membership changes
-wait for was rejected, because P13 promises replacement without the store.
+**Open, impossible while P16 and P123 hold.** Recovery can still end with an old member list if every member of that
+list runs from an old image with an old `cluster.toml`, no current member reaches them, and none can read a marker that
+is later than the images. Proof: let A, B and C be the voters at time T.
+
+- In run 1, all three stop at T, and start a day later during an outage of the store. P16 requires the log to be
+  available once all are up, and P123 forbids a write or search to wait for the store.
+- In run 2, their machines are imaged at T. D and E replace B and C, and acknowledge a write. A day after T the three
+  images start, cut off from the store, D and E. Only one current voter has lost data, so P12 forbids a log without
+  that write.
+
+In both runs A, B and C have the same disks, files and clocks, and receive the same messages. Any rule therefore acts
+alike in both, and breaks a promise in one. Nothing that happens after T can help, because it reaches neither the
+images nor anything that they can read: not a marker that membership changes wait for (which P13 also forbids), a
+revocation, or a record on the removed machines. A lease that expires with the wall clock stops run 1 too.
+
+Waiting for the marker at every full restart is the only rule that saves run 2. It fails
+`RestartOfIntactReplicasNeedsNoStore`, and turns a power cut beside a slow store into an outage. We wait 2 s for the
+store and then serve, unless a disk is empty or there is one voter. The second log's leaders exit once they read the
+marker. See `KnownIssueRemovedReplicasFormALogDuringAStoreOutage`.
+
+**The second log could pass the marker.** Its first election often takes the marker's term, and enough writes take its
+index. It then seemed to hold the marked entry, kept running and replaced the marker. The first entry of a term and the
+marker now name the leader's random incarnation, which summaries keep. Terms that an earlier release led or put into a
+snapshot have none, and are compared as before. Tests: `OldDisksThatReachItsTermAndIndexAgainLackTheMarkedEntry` and
+`LeaderStopsIfAnotherLeaderCommittedAnEntryWithItsId`. It costs 9 bytes per term.
 
 **Test.** `consensus_membership_test.cc` has a test and `mutants.toml` a mutant for each rule.
 `CommitMarkerTest` and `test_old_machine_image_of_a_former_sole_replica_forms_no_log` cover the marker's
@@ -50,6 +66,6 @@ replicas were dead, because of rule 1. It now refuses and names the other dead r
 cannot block a restart through rule 2.
 
 Another found that `node replace` of a sole replica added the new one and then failed, because a removal must
-leave two voters. It is now refused before any change, and names the way: add two, then remove the first.
+leave two voters. See [P178](p178-sole-log-replica.md).
 That tester also showed that a marker with a bad sector never advanced again. The leader now replaces one
-that stays unreadable for 10 s (`OnlyALastingReadErrorReplacesIt`). Errors of the marker are only logged.
+that stays unreadable for 10 s (`OnlyALastingReadErrorReplacesIt`). Other errors are [in the status](l1-marker-errors-in-status.md).

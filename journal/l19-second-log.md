@@ -42,4 +42,10 @@ writable `state` directory, and the configuration of `kestrel init` 0.4.0.
 A new cluster whose creation took over 10 s logged that it was "not known to be new", and blamed the store.
 Only a replica whose check has not succeeded does so now. Test: `RecoveryReportTest`.
 
-**Open.** The reset configuration directory: `KnownIssueResetConfigurationDirectoryCreatesALog`.
+**Open, impossible.** The reset configuration directory: `KnownIssueResetConfigurationDirectoryCreatesALog`. Proof: in run 1,
+an operator copies the files of `kestrel init` to new machines and starts the nodes, which must create a log without a
+further command, as the deployment guide has always said. In run 2, the same files were used before, and the machines
+start with their original images and without any volume. Every file that any node can read is equal in both runs, the
+store's included, and so are the messages. Only the clock differs, and run 1 may begin at any time after `init`. Any
+rule therefore creates a log in both runs or in neither. The real log stays intact, and the second one exits once it
+sees the real store.

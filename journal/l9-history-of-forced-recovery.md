@@ -24,13 +24,21 @@ The controller's part of this bug, which deleted live files, has its own fix in 
 checksum of each instead, which covers a forced recovery during an upgrade. That costs 4 bytes per record until the
 level rises. Test: `RecordWithoutATermIsIdentifiedByItsChecksum`.
 
-**Open.** If an earlier release ran the recovered log and stored its index, those records have only the time check.
-Once they are trimmed, the right one of two chunks cannot be chosen. A read could still fail if two listed chunks pass
-that check and differ, as an independent model reviewer noted. That was written, but its upgrade tests did not finish
-in time. Only a stale chunk that is the sole copy cannot be detected: nothing that remains contradicts it.
-Test: `KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease`. Before
-level 3, running nodes and deltas also compare only position and time, which repeat while log time stands still. They
-receive records without some vectors, so the checksum does not carry over to them; that was not tried.
+Running nodes and deltas compare only position and time before level 3, and both repeated while log time stood still.
+They receive records without some vectors, so the checksum cannot serve them. The first entry after a forced recovery now
+advances a standing log time by 1 to 1,000 ms. Entries carry their time, so earlier releases apply this alike. The step
+follows the random term, so two recoveries of the same log repeat it once in 1,000 times.
+Test: `ForcedRecoveryRepeatsNoLostTimeWhileLogTimeStandsStill`.
+
+**An index of an earlier release** has only the time check, and a reader took the first of two chunks that passed it, as
+an independent model reviewer noted. It now compares records without a term with every listed chunk that overlaps them,
+and fails at the first difference. The archiver replaces the wrong chunk if it has the records, and otherwise reports both.
+This reads overlapping chunks again for each MiB, and one with an I/O error fails the read. Test: `EarlierReleaseArchiveTest`.
+
+**Open, impossible.** A stale chunk that is the only copy of trimmed records is served, if an earlier release stored the
+index. Take two runs under that release that differ only in which of two deletions at one position and time a forced
+recovery kept, and in which the same chunk remains. Index, log and store are equal in both, and one of them must serve
+the chunk. Test: `KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease`.
 
 **Tests.** `ArchiverStepTest`, `ChainTest.IgnoresDeltasOfAnotherTermWithEqualPositionsAndTimes` and
 `LogClientTest.FollowerStopsIfTheNextReplicaHasItsLastRecordInAnotherTerm`.

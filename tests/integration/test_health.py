@@ -113,6 +113,22 @@ def test_empty_mount_point_is_reported_and_stays_empty(cluster, tmp_path):
     wait_until_healthy(cluster)
 
 
+def test_unwritable_commit_marker_is_reported_until_it_is_written(cluster):
+    (path,) = wait_until(lambda: list(cluster.directory.glob("store/log/commit-*[0-9]")), "marker")
+
+    def replace_marker_with_directory():
+        path.unlink()
+        path.mkdir()
+        return True
+
+    wait_until(replace_marker_with_directory, "a directory at the marker's path")
+    cluster.gateway.delete_images([1])
+    wait_for_problem(cluster, "store_error", "cannot update the commit marker")
+    path.rmdir()
+    wait_until_healthy(cluster)
+    assert path.is_file()
+
+
 def test_cluster_leaves_the_store_of_another_cluster_unchanged(start_cluster):
     owner = start_cluster()
     fill_tiers(owner, IMAGES, [])

@@ -57,6 +57,26 @@ def test_every_node_of_a_role_is_replaced(start_cluster, role):
     assert gateway.count_images() == counts
 
 
+def test_sole_log_replica_is_replaced(start_cluster):
+    cluster = start_cluster(cluster_type=ServedCluster, log=1)
+    gateway = cluster.gateway
+    position = fill_tiers(cluster, [], IMAGES[:100])
+    old_config = cluster.config_path.read_text()
+    join_node(cluster, "new-log", "log", "replace", "log-0", "new-log")
+    cluster.kill_nodes("log-0")
+    # The running nodes of other machines have not received the new file.
+    new_config = cluster.config_path.read_text()
+    cluster.config_path.write_text(old_config)
+    assert gateway.delete_images([0]) > position
+    assert_found(gateway, IMAGES[1:100], position)
+    cluster.config_path.write_text(new_config)
+    cluster.wait_until_ready()
+    cluster.restart_nodes(*(node.name for node in cluster.nodes.values() if node.pid))
+    cluster.wait_until_ready()
+    assert gateway.count_images() == (99, 0)
+    assert gateway.get_log_leader() == "new-log"
+
+
 @pytest.mark.parametrize("is_leader", [False, True])
 @pytest.mark.parametrize("dies_during_command", [False, True])
 def test_replacement_of_a_dead_log_replica_may_restart_once_it_votes(

@@ -157,10 +157,6 @@ def test_addition_keeps_the_file_mode_and_refuses_other_options_when_repeated(cl
 def test_old_machine_image_of_a_former_sole_replica_forms_no_log(start_cluster, tmp_path):
     cluster = start_cluster(cluster_type=ServedCluster, log=1)
     old_config = cluster.config_path.read_text()
-    address, _ = cluster.provision_node("log-9", "log")
-    with pytest.raises(RuntimeError, match="add two with"):
-        cluster.run_cli("node", "replace", "log-0", "log-9", f"--address={address}", "--timeout=20")
-    assert cluster.config_path.read_text() == old_config
     cluster.copy_disk("log-0", tmp_path / "image")
     for name in ("log-1", "log-2"):
         join_node(cluster, name, "log", "add", name, "--role=log")

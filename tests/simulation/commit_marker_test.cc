@@ -40,6 +40,26 @@ TEST_F(CommitMarkerTest, OnlyALastingReadErrorReplacesIt) {
   EXPECT_EQ(read_marked_entry().index, log.get_commit_index());
 }
 
+TEST_F(CommitMarkerTest, LastingFailureIsAProblemUntilASuccessOrTheEndOfTheLeadership) {
+  log::CommitMarkerUpdater updater(log.store, get_driver(a));
+  const auto run_updater = [&](TimeMs duration_ms) {
+    Clock::time_point now;
+    for (; duration_ms > 0; duration_ms -= 200) {
+      scheduler.run_for(200);
+      now = Clock::time_point(std::chrono::milliseconds(scheduler.get_time_ms()));
+      updater.run_step(now, /*is_open=*/true).IgnoreError();
+    }
+    return updater.get_problem(now);
+  };
+  for (const bool loses_leadership : {false, true}) {
+    log.store->is_down = true;
+    EXPECT_EQ(run_updater(8000), "");
+    EXPECT_THAT(run_updater(5000), testing::HasSubstr("cannot update the commit marker"));
+    loses_leadership ? log.pause_replica(a, 2000) : void(log.store->is_down = false);
+    EXPECT_EQ(run_updater(3000), "");
+  }
+}
+
 TEST_F(CommitMarkerTest, DeposedLeaderNeitherStopsNorLowersIt) {
   isolate_replica(a);
   ASSERT_TRUE(commit_command());

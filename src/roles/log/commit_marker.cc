@@ -12,6 +12,7 @@ constexpr std::chrono::seconds kUpdateInterval{2};
 // Allows several attempts within the time that a recovery waits for the marker.
 constexpr std::chrono::milliseconds kRecoveryReadInterval{500};
 constexpr int kMaxReadErrorCount = 5;
+constexpr std::chrono::seconds kProblemDelay{10};
 
 raft::wire::Configuration encode_voters(const replica::ReplicaStatus& status) {
   raft::wire::Configuration configuration;
@@ -49,15 +50,39 @@ Result<raft::wire::CommitMarker> read_commit_marker(store::ObjectStore& store,
 
 Status CommitMarkerUpdater::run_step(Clock::time_point now, bool is_open) {
   const replica::ReplicaStatus status = replica_.get_status();
-  const std::int64_t log_id = status.tentative_log_id;
   const bool may_write = status.is_leader && is_open;
-  if (log_id == 0 || (!status.is_recovering && !may_write)) return {};
+  if (!may_write) {
+    const std::lock_guard lock(mutex_);
+    pending_since_.reset();
+  }
+  if (status.tentative_log_id == 0 || (!status.is_recovering && !may_write)) return {};
   raft::wire::CommitMarker marker;
   if (may_write) *marker.mutable_configuration() = encode_voters(status);
   const std::string voters = marker.configuration().SerializeAsString();
   if (std::exchange(last_voters_, voters) == voters && now < next_read_time_) return {};
   next_read_time_ = now + (may_write ? kUpdateInterval : kRecoveryReadInterval);
+  std::unique_lock lock(mutex_);
+  if (may_write && !pending_since_) pending_since_ = now;
+  lock.unlock();
+  Status result = update_marker(status, may_write, std::move(marker), now);
+  lock.lock();
+  last_error_ = result;
+  // An update that is due again has not reached its write.
+  if (result.ok() && next_read_time_ > now) pending_since_.reset();
+  return result;
+}
 
+std::string CommitMarkerUpdater::get_problem(Clock::time_point now) const {
+  if (!replica_.get_status().is_leader) return "";
+  const std::lock_guard lock(mutex_);
+  if (!pending_since_ || now < *pending_since_ + kProblemDelay) return "";
+  return fmt::format("cannot update the commit marker, which detects lost log disks: {}",
+                     last_error_.ok() ? "the store does not answer" : get_message(last_error_));
+}
+
+Status CommitMarkerUpdater::update_marker(const replica::ReplicaStatus& status, bool may_write,
+                                          raft::wire::CommitMarker marker, Clock::time_point now) {
+  const std::int64_t log_id = status.tentative_log_id;
   Result<raft::wire::CommitMarker> read = read_commit_marker(*store_, log_id);
   // A bad sector fails every read until the object is replaced. Recovery never assumes that.
   read_error_count_ = may_write && absl::IsUnknown(read.status()) ? read_error_count_ + 1 : 0;
@@ -74,11 +99,13 @@ Status CommitMarkerUpdater::run_step(Clock::time_point now, bool is_open) {
     return {};
   }
   if (!stored.has_entry()) {
-    ASSIGN_OR_RETURN(const bool is_own_store,
-                     archive::match_log_marker(*store_, log_id, is_open, status.is_upgraded_log));
+    ASSIGN_OR_RETURN(
+        const bool is_own_store,
+        archive::match_log_marker(*store_, log_id, /*is_open=*/true, status.is_upgraded_log));
     if (!is_own_store) return {};
   }
   *marker.mutable_entry() = raft::encode_entry_id(status.committed_entry);
+  marker.set_leader_incarnation(status.leader_incarnation);
   RETURN_IF_ERROR(store_->put_object(format_commit_marker_key(log_id),
                                      archive::encode_envelope(kMagic, marker)));
   replica_.observe_commit_marker(log_id, std::move(marker));

@@ -69,6 +69,22 @@ TEST_F(CommitMarkerTest, LeaderStopsIfItsLogLacksTheEntry) {
   EXPECT_THAT(get_message(node->wait_for_fatal_error()), testing::HasSubstr("index=1000"));
 }
 
+// As if a log with the same earlier entries had elected another leader in this term.
+TEST_F(CommitMarkerTest, LeaderStopsIfAnotherLeaderCommittedAnEntryWithItsId) {
+  const auto node = LogNode::start({context, get_node_config(0)}).value();
+  const std::string key = wait_for_marker(1);
+  raft::wire::CommitMarker marker;
+  ASSERT_OK(archive::decode_envelope("KCMT", key, context.store->get_object(key).value(), marker));
+  ASSERT_NE(marker.leader_incarnation(), 0);
+  marker.set_leader_incarnation(marker.leader_incarnation() ^ 2);
+  const std::string bytes = archive::encode_envelope("KCMT", marker);
+  const std::jthread writer([&](const std::stop_token& token) {
+    wait_until(
+        [&] { return context.store->put_object(key, bytes).ok() && token.stop_requested(); });
+  });
+  EXPECT_THAT(get_message(node->wait_for_fatal_error()), testing::HasSubstr("old disks"));
+}
+
 TEST_F(CommitMarkerTest, ReadsGoldenFile) {
   ASSERT_OK(context.store->claim_store());
   const Path path = Path(KESTREL_TEST_DATA) / "commit-marker-v1.bin";

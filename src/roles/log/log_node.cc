@@ -95,6 +95,8 @@ class RunningLogNode final : public LogNode {
     access_guard_.emplace(*server_, context_, state_machine_);
     RETURN_IF_ERROR(server_->listen(context_.node.get_listen_address()).status());
     archiver_.emplace(context_.node.settings, state_machine_, *replica_, archive_);
+    // A former leader writes nothing that would clear the error of its last write.
+    marker_updater_.emplace(context_.store->make_unreported_handle(), *replica_);
     rule_thread_ = std::jthread([this](const std::stop_token& token) {
       while (sleep_unless_stopped(token, 200ms)) state_machine_.compute_state();
     });
@@ -180,12 +182,10 @@ class RunningLogNode final : public LogNode {
   }
 
   void update_commit_marker(const std::stop_token& stop_token) {
-    // A former leader writes nothing that would clear the error of its last write.
-    CommitMarkerUpdater updater(context_.store->make_unreported_handle(), *replica_);
     for (Deadline next_warning_time;
          sleep_unless_stopped(stop_token, CommitMarkerUpdater::kStepInterval);) {
       const bool is_open = state_machine_.get_summary().is_open;
-      const Status status = updater.run_step(Clock::now(), is_open);
+      const Status status = marker_updater_->run_step(Clock::now(), is_open);
       if (status.ok() || !is_open || Clock::now() < next_warning_time) continue;
       next_warning_time = make_deadline(30s);
       spdlog::warn("cannot access the commit marker: {}", get_message(status));
@@ -197,6 +197,8 @@ class RunningLogNode final : public LogNode {
     const StateSummary summary = state_machine_.get_summary();
     node.set_is_ready(!status.is_recovering && summary.is_open);
     if (status.pending_write_ms * 1ms > kStallTimeout) node.set_stalled_component("log disk");
+    if (node.store_error().empty())
+      node.set_store_error(marker_updater_->get_problem(Clock::now()));
     node.set_applied_position(summary.state.position);
     auto& metrics = *node.mutable_metrics();
     metrics["log_term"] = status.term;
@@ -232,6 +234,7 @@ class RunningLogNode final : public LogNode {
   std::optional<AccessGuard> access_guard_;
   std::optional<rpc::Server> server_;
   std::optional<Archiver> archiver_;
+  std::optional<CommitMarkerUpdater> marker_updater_;
   std::jthread rule_thread_;
   std::jthread maintenance_thread_;
   std::jthread marker_thread_;

@@ -7,6 +7,11 @@
 #include "roles/log/raft/quorum.h"
 
 namespace kestrel::raft {
+namespace {
+
+constexpr Term kMaxForcedTimeStepMs = 1000;
+
+}  // namespace
 
 // Returns the highest value of `field` that a majority has reached, without recovering replicas.
 template <typename Value>
@@ -57,6 +62,7 @@ void Consensus::become_leader() {
     entry.set_previous_term(log_.get_last_id().term);
     append_as_leader(std::move(entry));
   }
+  forced_term_start_ = log_.find_forced_term_start();
 }
 
 void Consensus::resign_leadership() {
@@ -97,6 +103,13 @@ EntryId Consensus::append_as_leader(wire::Entry entry) {
   entry.set_term(term_);
   if (entry.index() == 1) entry.set_creator_feature_level(kFeatureLevel);
   entry.set_time_ms(get_entry_time_ms());
+  const Term previous_term = log_.get_last_id().term;
+  if (previous_term != term_) entry.set_leader_incarnation(options_.incarnation);
+  // A record without a term differs from a lost one only by its time, which may stand still. The
+  // step is as random as the term, so another forced recovery of the same log takes another one.
+  if (has_forced_recovery_between(previous_term, term_) && entry.time_ms() == log_.get_time_ms()) {
+    entry.set_time_ms(entry.time_ms() + 1 + static_cast<TimeMs>(term_ % kMaxForcedTimeStepMs));
+  }
   log_.append_entry(std::make_shared<const wire::Entry>(std::move(entry)));
   return log_.get_last_id();
 }

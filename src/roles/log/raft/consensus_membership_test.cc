@@ -45,6 +45,8 @@ class MembershipTest : public testing::Test {
     ASSERT_TRUE(get_consensus('a').is_leader());
   }
 
+  ClockReading read_clocks() const { return {time_ms, time_ms + clock_error_ms}; }
+
   // Restarts those that run.
   void start_replicas(const std::string& names) {
     for (const char name : names) {
@@ -59,7 +61,7 @@ class MembershipTest : public testing::Test {
                                       .quorum_timeout_ms = quorum_timeout_ms,
                                       .voter_timeout_ms = kVoterTimeoutMs,
                                       .join_timeout_ms = kJoinTimeoutMs},
-                              state, ClockReading{time_ms, time_ms});
+                              state, read_clocks());
       replica.process->allow_cluster_creation();
     }
   }
@@ -72,13 +74,14 @@ class MembershipTest : public testing::Test {
     if (process.is_leader() && process.has_commit_in_term()) {
       const Log& log = process.get_log();
       *commit_marker.mutable_entry() = encode_entry_id(log.get_id(process.get_commit_index()));
+      commit_marker.set_leader_incarnation(log.get_leader_incarnation(process.get_commit_index()));
       *commit_marker.mutable_configuration() = log.get_configuration();
     }
     process.observe_commit_marker(commit_marker);
   }
 
   void step_replica(Replica& replica) {
-    replica.process->advance_clock({time_ms, time_ms});
+    replica.process->advance_clock(read_clocks());
     if (uses_commit_marker && replica.reaches_store) update_commit_marker(*replica.process);
     Output output = replica.process->take_output();
     for (wire::Message& message : output.messages) messages.push_back(std::move(message));
@@ -194,6 +197,7 @@ class MembershipTest : public testing::Test {
   std::vector<wire::Message> messages;
   std::function<bool(const wire::Message&)> should_drop;
   TimeMs time_ms = 1'000'000;
+  TimeMs clock_error_ms = 0;
   Incarnation incarnation = 0;
 };
 
@@ -366,6 +370,54 @@ TEST_F(MembershipTest, SecondForcedRecoveryExceedsATermThatNoParticipantKnows) {
     force_recovery("bc");
     ASSERT_TRUE(commits_command());
     EXPECT_GT(get_consensus('c').get_term(), first_term);
+  }
+}
+
+TEST_F(MembershipTest, AbandonedLogOfALaterTermDoesNotReplaceTheRecoveredOne) {
+  start_cluster("abc");
+  stop_replicas("c");
+  clock_error_ms = 3'600'000;
+  start_replicas("ab");
+  force_recovery("ab");
+  ASSERT_TRUE(commits_command());
+  stop_replicas("ab");
+  run_for(100);
+  clock_error_ms = 0;
+  replicas['b'] = {.has_lost_log = true};
+  start_replicas("bc");
+  force_recovery("bc");
+  ASSERT_TRUE(commits_command());
+  const EntryId expected_entry = get_consensus('c').get_log().get_last_id();
+  ASSERT_LT(expected_entry.term, replicas['a'].term);
+
+  start_replicas("abc");
+  run_for(kSettleTimeMs);
+  ASSERT_TRUE(get_consensus('c').get_log().contains(expected_entry));
+  replicas['a'] = {.has_lost_log = true};
+  start_replicas("a");
+  EXPECT_TRUE(commits_command());
+  EXPECT_TRUE(get_consensus('a').get_log().contains(expected_entry));
+}
+
+// Before feature level 3, nodes and deltas identify a record by its position and time.
+TEST_F(MembershipTest, ForcedRecoveryRepeatsNoLostTimeWhileLogTimeStandsStill) {
+  clock_error_ms = 3'600'000;
+  start_cluster("abc");
+  clock_error_ms = 0;
+  const Entries old_entries = replicas['a'].entries;
+  ASSERT_TRUE(commits_command());
+  std::set<TimeMs> used_times_ms = {replicas['a'].entries.back()->time_ms()};
+  stop_replicas("c");
+  for (int count = 0; count < 3; ++count) {
+    stop_replicas("ab");
+    run_for(100);
+    for (const char name : {'a', 'b'}) replicas[name] = {.entries = old_entries};
+    start_replicas("ab");
+    force_recovery("ab");
+    ASSERT_TRUE(commits_command());
+    const TimeMs entry_time_ms = replicas['a'].entries.back()->time_ms();
+    EXPECT_TRUE(used_times_ms.insert(entry_time_ms).second) << "count=" << count;
+    EXPECT_LE(entry_time_ms, old_entries.back()->time_ms() + 1000);
   }
 }
 
@@ -604,6 +656,25 @@ TEST_F(MarkerRecoveryTest, KnownIssueRemovedReplicasFormALogDuringAStoreOutage) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_log), "has_second_log");
 }
 
+TEST_F(MarkerRecoveryTest, OldDisksThatReachItsTermAndIndexAgainLackTheMarkedEntry) {
+  start_cluster("abc");
+  std::map<char, Entries> old_entries;
+  for (const auto& [name, replica] : replicas) old_entries[name] = replica.entries;
+  start_replicas("abc");
+  ASSERT_TRUE(commits_command());
+  const wire::CommitMarker marker = commit_marker;
+  stop_replicas("abc");
+  run_for(100);
+  for (auto& [name, replica] : replicas) {
+    replica = {.entries = old_entries[name], .reaches_store = false};
+  }
+  start_replicas("abc");
+  for (int count = 0; count < 4; ++count) ASSERT_TRUE(commits_command());
+  ASSERT_TRUE(get_consensus('a').get_log().contains(get_entry_id(marker.entry())));
+  get_consensus('a').observe_commit_marker(marker);
+  EXPECT_TRUE(get_consensus('a').lacks_marked_entry());
+}
+
 TEST_F(MarkerRecoveryTest, RestartOfIntactReplicasNeedsNoStore) {
   start_cluster("abc");
   set_store_access("abc", false);
@@ -663,6 +734,45 @@ TEST_F(MarkerRecoveryTest, SoleVoterGetsAPeerOnlyAfterTheMarkerHasPassedItsOldDi
     start_replicas("a");
     EXPECT_FALSE(commits_command());
   }
+}
+
+TEST_F(MarkerRecoveryTest, ReplacedSoleVoterFormsNoLogFromAnyPrefixOfItsLog) {
+  start_cluster("a");
+  add_replicas("b");
+  EXPECT_EQ(get_consensus('a').remove_member("a").status().code(), StatusCode::kInvalidArgument);
+  for (const char name : {'a', 'b'}) get_consensus(name).allow_sole_voter();
+  should_drop = [](const wire::Message& message) {
+    return message.has_vote_request() && message.sender() == "a";
+  };
+  EXPECT_EQ(get_consensus('a').remove_member("a").status().code(), StatusCode::kFailedPrecondition);
+  run_for(kSettleTimeMs);
+  should_drop = {};
+  ASSERT_OK(get_consensus('b').remove_member("a"));
+  stop_replicas("a");
+  ASSERT_TRUE(commits_command());
+  EXPECT_EQ(get_consensus('b').remove_member("b").status().code(), StatusCode::kInvalidArgument);
+
+  stop_replicas("b");
+  const Entries entries = replicas['a'].entries;
+  for (auto size = std::ssize(entries); size > 0; --size) {
+    for (const bool reaches_store : {false, true}) {
+      replicas['a'] = {.entries = {entries.begin(), entries.begin() + size},
+                       .reaches_store = reaches_store};
+      start_replicas("a");
+      EXPECT_FALSE(commits_command()) << "size=" << size;
+    }
+  }
+  stop_replicas("a");
+  start_replicas("b");
+  EXPECT_TRUE(commits_command());
+}
+
+TEST_F(MarkerRecoveryTest, LogOfThreeVotersDoesNotShrinkToOne) {
+  start_cluster("a");
+  get_consensus('a').allow_sole_voter();
+  add_replicas("bc");
+  remove_replicas("c");
+  EXPECT_EQ(get_consensus('a').remove_member("b").status().code(), StatusCode::kInvalidArgument);
 }
 
 TEST_F(MarkerRecoveryTest, FailedAdditionDoesNotBlockTheRestartOfASoleVoter) {

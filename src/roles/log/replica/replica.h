@@ -39,7 +39,7 @@ struct ReplicaOptions {
   std::uint32_t feature_level = 0;
   // A peer needs this level even while the state machine requires less.
   std::uint32_t min_peer_feature_level = 0;
-  // From this required level on, see raft::Consensus::allow_sealing.
+  // From this required level on, see raft::Consensus::allow_sealing and allow_sole_voter.
   std::uint32_t sealing_feature_level = UINT32_MAX;
   // Used while the local log is empty. A replica that is not listed waits for add_member.
   std::vector<Member> initial_members;
@@ -101,6 +101,7 @@ struct ReplicaStatus {
   EntryIndex snapshot_index = 0;
   // May precede commit_index.
   raft::EntryId committed_entry;
+  raft::Incarnation leader_incarnation = 0;  // Of the term of committed_entry.
   // The entry of the last observed commit marker, unless the log lacks it.
   std::optional<raft::EntryId> verified_marker_entry;
   std::uint64_t log_bytes = 0;

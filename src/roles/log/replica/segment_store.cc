@@ -469,7 +469,7 @@ raft::Term SegmentStore::find_term(Index index) const {
 void SegmentStore::set_terms(const raft::wire::LogSummary& summary) {
   const std::lock_guard lock(mutex_);
   terms_ = {{summary.last_index() + 1, 0}};
-  for (const raft::wire::EntryId& start : summary.term_starts())
+  for (const raft::wire::TermStart& start : summary.term_starts())
     terms_[start.index()] = start.term();
 }
 
