@@ -15,4 +15,8 @@ load if over 90% of the rows are delisted, and its conversion of a version 1 fil
 
 **Test.** `DelistedCalibrationTest`, `ColdCalibrationTest`.
 
-**Cost.** Loading such a snapshot takes 600 to 1,800 more scans of it, on one thread. Searches get the margin that their data needs.
+**Cost.** Loading such a snapshot takes 600 to 1,800 more scans of it. Searches get the margin that their data needs.
+
+**A slow load**, suspected by an independent model tester. Calibrating 9.8M rows of `dense-2250m` took 82 core-s, or 25 us per graph node, and ran on
+one thread. By extrapolation, 36M nodes would exceed the 15 minutes after which the controller moves a load elsewhere, and a partition may have 120M. It now uses
+`node.threads`, so four cores suffice for the largest. Test: `LoadSharesTheSamplesAmongItsThreads`. No load of that size was run.

@@ -127,15 +127,17 @@ std::unique_ptr<HotIndex> HotIndex::create_empty() {
   return std::make_unique<HotIndex>(std::make_unique<IndexData>());
 }
 
-Result<std::unique_ptr<HotIndex>> HotIndex::load_snapshot(const Path& path) {
+Result<std::unique_ptr<HotIndex>> HotIndex::load_snapshot(const Path& path,
+                                                          std::size_t thread_count) {
   auto data = std::make_unique<IndexData>();
-  RETURN_IF_ERROR(read_snapshot_file(path, *data));
+  RETURN_IF_ERROR(read_snapshot_file(path, *data, thread_count));
   return std::make_unique<HotIndex>(std::move(data));
 }
 
-Result<std::unique_ptr<HotIndex>> HotIndex::read_snapshot(const ByteSource& source) {
+Result<std::unique_ptr<HotIndex>> HotIndex::read_snapshot(const ByteSource& source,
+                                                          std::size_t thread_count) {
   auto data = std::make_unique<IndexData>();
-  RETURN_IF_ERROR(hot::read_snapshot(source, *data));
+  RETURN_IF_ERROR(hot::read_snapshot(source, *data, thread_count));
   return std::make_unique<HotIndex>(std::move(data));
 }
 

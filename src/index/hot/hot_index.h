@@ -22,8 +22,10 @@ class HotIndex final : public index::SegmentIndex {
   static std::unique_ptr<HotIndex> create_empty();
   // Reads and verifies the whole file, which is not needed afterwards. Returns kDataLoss for a
   // corrupt or truncated file, and kUnimplemented for an unknown version.
-  static Result<std::unique_ptr<HotIndex>> load_snapshot(const Path& path);
-  static Result<std::unique_ptr<HotIndex>> read_snapshot(const ByteSource& source);
+  static Result<std::unique_ptr<HotIndex>> load_snapshot(const Path& path,
+                                                         std::size_t thread_count = 1);
+  static Result<std::unique_ptr<HotIndex>> read_snapshot(const ByteSource& source,
+                                                         std::size_t thread_count = 1);
   explicit HotIndex(std::unique_ptr<IndexData> data);
   ~HotIndex() override;
 

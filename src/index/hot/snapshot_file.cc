@@ -79,7 +79,7 @@ Status write_snapshot_file(IndexData& data, const Path& path) {
   return file.sync();
 }
 
-Status read_snapshot(const ByteSource& source, IndexData& data) {
+Status read_snapshot(const ByteSource& source, IndexData& data, std::size_t thread_count) {
   BlockReader stream(source);
   Header header{};
   RETURN_IF_ERROR(read_header(source, stream, header));
@@ -95,14 +95,14 @@ Status read_snapshot(const ByteSource& source, IndexData& data) {
     data.states.initialize_delisted(row_index);
   RETURN_IF_ERROR(stream.verify_end_of_file());
   if (delisted_rows.size() > index::kMaxCalibratedDelistedShare * data.rows.size())
-    calibrate_index(data, /*thread_count=*/1);
+    calibrate_index(data, thread_count);
   return {};
 }
 
-Status read_snapshot_file(const Path& path, IndexData& data) {
+Status read_snapshot_file(const Path& path, IndexData& data, std::size_t thread_count) {
   ASSIGN_OR_RETURN(const File file, File::open(path, O_RDONLY));
   ASSIGN_OR_RETURN(const ByteSource source, make_file_source(file));
-  return read_snapshot(source, data);
+  return read_snapshot(source, data, thread_count);
 }
 
 Result<std::uint64_t> verify_snapshot_file(const Path& path) {

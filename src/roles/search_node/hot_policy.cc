@@ -80,11 +80,11 @@ class HotPolicy final : public SegmentPolicy {
     if (!assignment.segment.has_index_file()) return hot::HotIndex::create_empty();
     std::shared_ptr<hot::HotIndex> index;
     const auto open_file = [&](const Path& path) -> Status {
-      ASSIGN_OR_RETURN(index, hot::HotIndex::load_snapshot(path));
+      ASSIGN_OR_RETURN(index, hot::HotIndex::load_snapshot(path, context_.options.thread_count));
       return {};
     };
     const auto read_object = [&](const ByteSource& source) -> Status {
-      ASSIGN_OR_RETURN(index, hot::HotIndex::read_snapshot(source));
+      ASSIGN_OR_RETURN(index, hot::HotIndex::read_snapshot(source, context_.options.thread_count));
       return {};
     };
     RETURN_IF_ERROR(context_.cache.lacks_space_for(assignment.segment, disk_reserve_bytes_)
