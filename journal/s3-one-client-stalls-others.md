@@ -13,6 +13,10 @@ over 19 digits by repeated decimal shifts. The reader now first replaces those t
 of the same double. Another key's slowest search then took 0.55 s on a loaded machine. Cost: two `memchr` passes over each
 body. Test: `JsonReaderTest.TimeForLongNumbersDoesNotGrowWithTheirExponent`.
 
+Long numbers without an exponent, a lead from reading the code, took up to 380 ms per 8 MiB, against 85 ms for the densest
+ordinary body. They are now shortened too, and no form that was tried takes over 90 ms. Test:
+`TimeForLongNumbersWithoutAnExponentDoesNotGrowWithTheirMagnitude`.
+
 **Chosen product IDs** shared one hash bucket, so four delistings stalled every hot node for 14 s. The
 tables of image, product, merchant and category IDs, and of vectors, now use a random seed per process.
 Snapshots keep the unseeded form, and are rehashed when they are written and loaded. A snapshot of the golden

@@ -36,10 +36,22 @@ TEST(JsonReaderTest, TimeForLongNumbersDoesNotGrowWithTheirExponent) {
   EXPECT_LT(measure_parse("-320"), 5 * measure_parse("-001"));
 }
 
+TEST(JsonReaderTest, TimeForLongNumbersWithoutAnExponentDoesNotGrowWithTheirMagnitude) {
+  const auto measure_parse = [](const std::string& number) {
+    std::string text = "[";
+    while (text.size() < (2 << 20)) text += number + ",";
+    const auto start_time = read_thread_cpu_time();
+    EXPECT_EQ(get_parse_error(text + "0]"), "");
+    return read_thread_cpu_time() - start_time;
+  };
+  EXPECT_LT(measure_parse(std::string(300, '7') + ".0"),
+            3 * measure_parse("0." + std::string(300, '7')));
+}
+
 TEST(JsonReaderTest, LongNumbersKeepTheirValuesAndErrors) {
   const std::string digits = "2.4703282292062327208828439643412";
-  for (const std::string& number :
-       {digits + "e-324", "-" + digits + "E+300", digits + "e-999", digits + "e0"}) {
+  for (const std::string& number : {digits + "e-324", "-" + digits + "E+300", digits + "e-999",
+                                    digits + "e0", digits + std::string(40, '1')}) {
     const auto visit = [&](const JsonValue& value) {
       value.read_object(
           {{"a", kRequired, [&](auto& text) { EXPECT_EQ(text.read_string(), "\" " + number); }},
@@ -51,7 +63,8 @@ TEST(JsonReaderTest, LongNumbersKeepTheirValuesAndErrors) {
     EXPECT_TRUE(JsonReader().read_document(text, visit).ok()) << number;
   }
   for (const std::string& number :
-       {"0" + digits + "e1", "+" + digits + "e1", digits + "e", digits + "e1.5", digits + "e999"}) {
+       {"0" + digits + "e1", "+" + digits + "e1", digits + "e", digits + "e1.5", digits + "e999",
+        std::string(60, '1'), std::string(60, '1') + ".", std::string(400, '1') + ".0"}) {
     EXPECT_THAT(get_parse_error("[" + number + "]"), testing::HasSubstr("invalid JSON")) << number;
   }
 }

@@ -12,12 +12,17 @@ namespace kestrel::http {
 namespace {
 
 constexpr std::size_t kMinLongMantissaLength = 20;
+// Longer than the shortest form of a double. Any run of twice this length has an aligned block.
+constexpr std::size_t kBlockLength = 24;
 
 bool is_mantissa_character(char character) {
   return absl::ascii_isdigit(character) || character == '.';
 }
 
 bool has_long_number(std::string_view text) {
+  for (std::size_t begin = 0; begin + kBlockLength <= text.size(); begin += kBlockLength) {
+    if (std::ranges::all_of(text.substr(begin, kBlockLength), is_mantissa_character)) return true;
+  }
   for (const char letter : {'e', 'E'}) {
     for (std::size_t end = text.find(letter, kMinLongMantissaLength); end != std::string_view::npos;
          end = text.find(letter, end + kMinLongMantissaLength)) {
@@ -43,13 +48,14 @@ bool consume_digits(std::string_view& text) {
   return count > 0;
 }
 
-// Consumes the longest prefix that starts a number, and returns whether it is a whole one with an
-// exponent.
+// Consumes the longest prefix that starts a number, and returns whether it is a whole one with a
+// fraction or an exponent.
 bool consume_number(std::string_view& text) {
   consume_character(text, '-');
   if (!consume_character(text, '0') && !consume_digits(text)) return false;
-  if (consume_character(text, '.') && !consume_digits(text)) return false;
-  if (!consume_character(text, 'e') && !consume_character(text, 'E')) return false;
+  const bool has_fraction = consume_character(text, '.');
+  if (has_fraction && !consume_digits(text)) return false;
+  if (!consume_character(text, 'e') && !consume_character(text, 'E')) return has_fraction;
   if (!consume_character(text, '-')) consume_character(text, '+');
   return consume_digits(text);
 }
