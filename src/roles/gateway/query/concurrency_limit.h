@@ -34,6 +34,8 @@ class ConcurrencyLimit {
   void add_read();
   void remove_read() { --read_count_; }
   void add_response(Congestion congestion, Clock::time_point now);
+  // Exchanges the evidence of an overload with the tier's other keys, through a shared deadline.
+  void share_overload(Deadline& tier_overloaded_until);
 
   void add_waiting_read(ReadId read_id) { waiting_ids_.insert(read_id); }
   void remove_waiting_read(ReadId read_id) { waiting_ids_.erase(read_id); }
@@ -47,6 +49,7 @@ class ConcurrencyLimit {
   std::size_t read_count_ = 0;
   std::size_t limit_ = 0;
   Deadline limited_until_;
+  Deadline overloaded_until_;
   absl::btree_set<ReadId> waiting_ids_;
   std::size_t congested_interval_count_ = 0;  // Consecutive.
 

@@ -124,22 +124,42 @@ class StallingNodeTest : public testing::TestWithParam<int>, public FakeSearchCl
     node.busy_until = now.steady + 80ms;
     schedule_event(100ms, [&] { stall_periodically(node); });
   }
+
+  int count_complete_searches(int search_count) {
+    int complete_count = 0;
+    for (int index = 0; index < search_count; ++index) {
+      ReadSpec spec = make_search();
+      Vector vector = {};
+      vector[random() % kFakePartitionCount] = 1;
+      spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
+      start_read(spec, [&](const auto& result) { complete_count += result->coverage.is_full(); });
+      advance_time(1us * std::llround(1e6 * std::exponential_distribution(150.0)(random)));
+    }
+    advance_time(400ms);
+    return complete_count;
+  }
+
+  static constexpr int kSearchCount = 5000;
+  std::mt19937 random{1};
 };
 
 TEST_P(StallingNodeTest, QueueDelayWithinTheTimeoutLosesNoColdRange) {
-  constexpr int kSearchCount = 5000;
-  std::mt19937 random(1);
-  int complete_count = 0;
-  for (int index = 0; index < kSearchCount; ++index) {
-    ReadSpec spec = make_search();
-    Vector vector = {};
-    vector[random() % kFakePartitionCount] = 1;
-    spec.request.mutable_search()->set_vector(vector.data(), sizeof(vector));
-    start_read(spec, [&](const auto& result) { complete_count += result->coverage.is_full(); });
-    advance_time(1us * std::llround(1e6 * std::exponential_distribution(150.0)(random)));
-  }
-  advance_time(400ms);
-  EXPECT_GE(complete_count, 0.999 * kSearchCount);
+  EXPECT_GE(count_complete_searches(kSearchCount), 0.999 * kSearchCount);
+}
+
+TEST_P(StallingNodeTest, LimitEndsAfterAnOverload) {
+  const auto set_outcomes = [&](const std::map<SegmentId, pb::TargetOutcome>& failures) {
+    for (int index = 0; index < 8; ++index)
+      nodes[fmt::format("cold-{}", index)].failures = failures;
+  };
+  std::map<SegmentId, pb::TargetOutcome> refusals;
+  for (int index = 0; index < kFakePartitionCount; ++index)
+    refusals[get_fake_segment_id(kCold, index)] = pb::TARGET_OUTCOME_OVERLOADED;
+  set_outcomes(refusals);
+  ASSERT_EQ(count_complete_searches(300), 0);
+  set_outcomes({});
+  count_complete_searches(600);
+  EXPECT_GE(count_complete_searches(kSearchCount), 0.999 * kSearchCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, StallingNodeTest, testing::Values(3, 8));
@@ -153,6 +173,30 @@ TEST(ConcurrencyLimitTest, StartsOnlyIfFarMoreThanHalfOfTheResponsesAreDelayed) 
       limit.add_response(index % 5 < delayed_count ? Congestion::kDelayed : Congestion::kNone, now);
     EXPECT_EQ(limit.has_free_slot(now), delayed_count == 3);
   }
+}
+
+class StartedLimitTest : public testing::Test {
+ protected:
+  StartedLimitTest() {
+    for (int index = 0; index < 2; ++index) limit.add_read();
+    for (int index = 0; index < 100; ++index) limit.add_response(Congestion::kShed, now += 10ms);
+    EXPECT_FALSE(limit.has_free_slot(now));
+  }
+
+  ConcurrencyLimit limit;
+  Clock::time_point now;
+};
+
+TEST_F(StartedLimitTest, OccasionalDelaysOfAKeyBelowItsLimitDoNotSustainIt) {
+  for (int index = 0; index < 100; ++index)
+    limit.add_response(index % 10 == 9 ? Congestion::kDelayed : Congestion::kNone, now += 100ms);
+  for (int index = 0; index < 100; ++index) limit.add_read();
+  EXPECT_TRUE(limit.has_free_slot(now));
+}
+
+TEST_F(StartedLimitTest, FirstResponseAfterAPauseDoesNotRenewIt) {
+  limit.add_response(Congestion::kNone, now += 1900ms);
+  EXPECT_TRUE(limit.has_free_slot(now + 200ms));
 }
 
 constexpr std::uint64_t kOrdinaryWork = 1'000'000;

@@ -111,8 +111,10 @@ void ReadCoordinator::handle_read_response(AttemptId attempt_id,
   if (response.ok()) {
     freshness_.observe_log_time(response->applied_time_ms());
     attempt.node->observe_position(response->applied_position(), history_, now.steady);
-    policies_[attempt.tier].concurrency_limits[attempt.client_id].add_response(
-        get_congestion(*response, attempt.deadline - attempt.sent_at), now.steady);
+    TierPolicy& policy = policies_[attempt.tier];
+    ConcurrencyLimit& limit = policy.concurrency_limits[attempt.client_id];
+    limit.add_response(get_congestion(*response, attempt.deadline - attempt.sent_at), now.steady);
+    limit.share_overload(policy.overloaded_until);
     attempt.node->observe_answer(attempt.sent_at);
     // A cancelled attempt is incomplete, but leaving out the late ones would bias the delays.
     if (latency && (*latency > attempt.hedge_delay->get_hedge_delay() ||

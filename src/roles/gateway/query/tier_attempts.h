@@ -17,6 +17,7 @@ struct TierPolicy {
   HedgeDelay routed_delay;     // Searches of the nearest partitions.
   HedgeDelay broadcast_delay;  // Reads of every partition.
   absl::flat_hash_map<ClientId, ConcurrencyLimit> concurrency_limits;
+  Deadline overloaded_until;  // See ConcurrencyLimit::share_overload.
   AllowanceEstimator allowance;
   std::minstd_rand random;
 };
