@@ -127,6 +127,35 @@ def test_product_images_are_listed_and_replaced(console):
     console.wait_for_text("#product-error", "Nothing was replaced")
 
 
+def test_retry_of_a_saved_replacement_applies_once(console, module_cluster):
+    def replace_images():
+        console.find_element(By.ID, "replace-images").click()
+        console.switch_to.alert.accept()
+
+    images = [{"image_id": 900, "vector": make_vector(900)}]
+    console.submit_form(
+        "#product", product_id=900, body=json.dumps({"merchant_id": 1, "images": images})
+    )
+    console.wait_for_text("#product-images", "no images")
+    console.execute_script("""
+        const sendRequest = window.fetch;
+        window.fetch = async (path, options) => {
+          const response = await sendRequest(path, options);
+          if (options.method !== "PUT") return response;
+          window.fetch = sendRequest;
+          throw new Error("the reply was lost");
+        };
+    """)
+    replace_images()
+    console.wait_for_text("#product-error", "the reply was lost")
+    module_cluster.gateway.delete_images([900])
+    replace_images()
+    assert wait_until(lambda: console.get_text("#product-summary"), "the reply") == "0 images"
+    replace_images()
+    console.wait_for_text("#product-images tbody", "900")
+    module_cluster.gateway.delete_images([900])
+
+
 def test_late_reply_does_not_replace_a_newer_product(console):
     console.execute_script("""
         const sendRequest = window.fetch;

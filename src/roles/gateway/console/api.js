@@ -6,10 +6,10 @@ export const getKey = () => sessionStorage.getItem("key");
 export const setKey = (key) => sessionStorage.setItem("key", key);
 
 // A thrown Error has `status` if the gateway answered.
-export async function callApi(path, body, method = body ? "POST" : "GET") {
+export async function callApi(path, body, method = body ? "POST" : "GET", headers = {}) {
   const response = await fetch(path, {
     method,
-    headers: { Authorization: `Bearer ${getKey()}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${getKey()}`, "Content-Type": "application/json", ...headers },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
@@ -17,6 +17,18 @@ export async function callApi(path, body, method = body ? "POST" : "GET") {
   if (response.ok) return reply;
   const error = new Error(`${reply.error.code}: ${reply.error.message}`);
   throw Object.assign(error, { status: response.status });
+}
+
+// By request: the Idempotency-Key of each write that has failed since the last success.
+const retryKeys = new Map();
+
+// Sending a write again after a failure is its retry, as is the browser's own repeat of it.
+export async function sendWrite(path, body, method) {
+  const request = JSON.stringify([path, body, method]);
+  if (!retryKeys.has(request)) retryKeys.set(request, crypto.getRandomValues(new Uint32Array(4)).join("-"));
+  const reply = await callApi(path, body, method, { "Idempotency-Key": retryKeys.get(request) });
+  retryKeys.clear();
+  return reply;
 }
 
 export async function fetchMetrics() {

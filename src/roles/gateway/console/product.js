@@ -1,6 +1,6 @@
 // The product form: lists a product's images, and replaces them.
 
-import { callApi } from "./api.js";
+import { callApi, sendWrite } from "./api.js";
 import { createBadge, createNote, createTable, formatCount, formatTime, setContent } from "./view.js";
 
 // JavaScript would round an ID or version above 2^53 to another one.
@@ -38,7 +38,7 @@ export async function submitProduct(event) {
   for (const id of ["product-error", "product-summary", "product-images"]) setContent(id);
   latestEvent = event;
   try {
-    const saved = isReplacement ? await callApi(path, parseBody(body), "PUT") : { log_position: 0 };
+    const saved = isReplacement ? await sendWrite(path, parseBody(body), "PUT") : { log_position: 0 };
     const reply = await callApi(`${path}?limit=1000&min_log_position=${saved.log_position}`);
     if (event === latestEvent) renderImages(reply);
     if (saved.stale_ids?.length) throw new Error("Nothing was replaced: the version is not above the stored one.");
