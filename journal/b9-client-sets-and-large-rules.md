@@ -15,3 +15,7 @@ always accepts.
 
 A later model tester showed that a set of `VisibilityChange` objects was not sorted. It is now.
 Test: `test_sets_are_sent_in_the_same_order_by_every_process`.
+
+**`saved_item_count` of a set**, found by an independent model tester, counted the sorted items. A caller that resumed from
+it skipped removals. It now counts the leading items in the set's own order, and IDs are sorted as numbers.
+Test: `test_saved_item_count_follows_the_order_of_a_set`.

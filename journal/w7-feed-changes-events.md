@@ -13,3 +13,6 @@ each image.
 **Tests.** `tests/python_client/test_feed_failures.py`.
 
 **Cost.** `verify` sends one more request per image. Events with extra fields are refused.
+
+**Later finds of an independent model tester.** Of a duplicate field only the last value applied, and an integer of 400 digits or
+100,000 brackets ended the consumer. All three are now invalid events. Test: `test_invalid_line_is_skipped`.

@@ -1,11 +1,12 @@
 """The change-feed example with malformed, refused and missing events."""
 
+import json
 import threading
 from unittest.mock import Mock
 
 import pytest
 
-from change_feed import apply_events, find_differences
+from change_feed import apply_events, find_differences, read_events
 from kestrel_search import ApiError, Client, UnavailableError, WriteResult
 from tests.harness.images import make_vector
 
@@ -37,6 +38,20 @@ def test_malformed_event_is_reported_and_later_ones_apply(mock_client, capsys, e
     assert apply_events(mock_client, [event, DELISTING]) == {"invalid": 1, "applied": 1}
     assert [call[0] for call in mock_client.method_calls] == ["delist_products"]
     assert f"sequence={event['sequence']}" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        json.dumps(DELISTING)[:-1] + ', "listed": true}',
+        json.dumps(UPLOAD | {"images": [{"image_id": 1, "vector": [10**400] * 64}]}),
+        "[" * 100_000,
+    ],
+    ids=["duplicate_field", "long_integer", "deep_nesting"],
+)
+def test_invalid_line_is_skipped(mock_client, line):
+    events = read_events([line.encode(), json.dumps(DELISTING).encode()])
+    assert apply_events(mock_client, events) == {"invalid": 1, "applied": 1}
 
 
 @pytest.mark.parametrize("status", [409, 429, 507])

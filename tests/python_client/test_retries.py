@@ -218,6 +218,15 @@ def test_forked_process_opens_its_own_connection(start_server):
         assert client.delete_images([1]) == parent_port
 
 
+@pytest.mark.parametrize("id_type", [int, str])
+def test_saved_item_count_follows_the_order_of_a_set(start_server, id_type):
+    server, ids = start_server(200, 503), set(map(id_type, range(3000)))
+    with pytest.raises(UnavailableError) as raised:
+        Client(server.url, "key", retry_timeout_s=0).delete_images(ids)
+    is_saved = [str(value) in server.requests[0][1]["image_ids"] for value in ids]
+    assert raised.value.saved_item_count == is_saved.index(False)
+
+
 def test_failed_write_resumes_with_the_same_keys(start_server):
     server = start_server(200, 503)
     client = Client(server.url, "key", retry_timeout_s=0)

@@ -71,12 +71,20 @@ def describe_event(event: Event) -> str:
     )
 
 
+def make_object(fields: list[tuple[str, Any]]) -> dict[str, Any]:
+    """A duplicate field is an error, because the value that is dropped may hide a product."""
+    values = dict(fields)
+    if len(values) != len(fields):
+        raise ValueError("duplicate field")
+    return values
+
+
 def read_events(lines: Iterable[bytes]) -> Iterator[Any]:
-    """Yield a line that is not JSON unchanged, so that it is reported as an invalid event."""
+    """Yield a line that cannot be parsed unchanged, so that it is reported as an invalid event."""
     for line in lines:
         try:
-            yield json.loads(line)
-        except ValueError:
+            yield json.loads(line, object_pairs_hook=make_object)
+        except (RecursionError, ValueError):
             if line.strip():
                 yield line
 

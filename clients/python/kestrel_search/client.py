@@ -2,7 +2,7 @@
 
 import os
 import uuid
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from typing import Any, Literal, Self, SupportsIndex
 from urllib.parse import urlencode
@@ -19,7 +19,6 @@ from kestrel_search.encoding import (
     encode_ids,
     encode_image_fields,
     encode_visibility_change,
-    order_items,
     validate_vectors,
 )
 from kestrel_search.errors import ApiError, KestrelError
@@ -234,9 +233,10 @@ class Client:
         items = [encode_visibility_change(change) for change in changes]
         _check_iterator(changes, items, idempotency_key)
         _check_change_versions(items)
-        if isinstance(changes, set | frozenset):  # Its order differs in another process.
-            items.sort(key=repr)
-        return self._write_batches("/v1/merchants/visibility", "changes", items, idempotency_key)
+        path = "/v1/merchants/visibility"
+        if isinstance(changes, set | frozenset):
+            return self._write_set(path, "changes", items, repr, idempotency_key)
+        return self._write_batches(path, "changes", items, idempotency_key)
 
     def replace_rules(
         self,
@@ -307,12 +307,29 @@ class Client:
     ) -> WriteResult:
         items = encode_ids(ids, field)
         _check_iterator(ids, items, key)
-        if versions is None:
-            return self._write_batches(path, field, order_items(items, ids), key)
-        column = encode_id_column(versions, "versions", len(items))
-        pairs = order_items(list(zip(items, column, strict=True)), ids)
-        items, column = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
+        column = None if versions is None else encode_id_column(versions, "versions", len(items))
+        if isinstance(ids, set | frozenset):
+            return self._write_set(path, field, items, int, key, column)
         return self._write_batches(path, field, items, key, column)
+
+    def _write_set(
+        self,
+        path: str,
+        field: str,
+        items: list[Any],
+        get_sort_key: Callable[[Any], Any],
+        key: str | None,
+        versions: list[str] | None = None,
+    ) -> WriteResult:
+        """Send the items of a set sorted, because its order differs in another process."""
+        indexes = sorted(range(len(items)), key=lambda index: get_sort_key(items[index]))
+        versions = versions and [versions[index] for index in indexes]
+        try:
+            return self._write_batches(path, field, [items[i] for i in indexes], key, versions)
+        except KestrelError as error:
+            # The caller counts items in the set's own order.
+            error.saved_item_count = min(indexes[error.saved_item_count :])
+            raise
 
     def _write_batches(
         self,

@@ -67,7 +67,10 @@ def encode_image_fields(vector: NDArray[np.float32], category_id: int) -> Json:
 
 def validate_vectors(vectors: ArrayLike, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
     with np.errstate(over="ignore"):
-        array = np.asarray(vectors, dtype=np.float32)
+        try:
+            array = np.asarray(vectors, dtype=np.float32)
+        except OverflowError as error:
+            raise ValueError(f"{name} has an integer outside the range of a float") from error
         if array.shape == shape[:1] == (0,):  # An empty list has no second dimension.
             array = array.reshape(shape)
         if array.shape != shape:
