@@ -16,3 +16,10 @@ get 507; it now has no limit. A new leader had no limit until heartbeats arrived
 429 to a bulk edit beyond 16 MiB of rules while a member has not reported.
 
 **Tests.** `RuleBudgetTest`, `tests/integration/test_rule_memory.py`. **Cost.** Near the limit, the leader applies a change once more.
+
+**A stale `PUT`**, suspected by a model that read the code, got 507 instead of `stale_ids` if its lists were too long to fit. The leader
+now skips the budget for rules whose version is not above the stored one. Test: `test_stale_rules_need_no_memory`.
+
+**Open.** The manual of 0.3.0 called a write of 150,000 buyers always valid. It still never gets 400, but it gets 507 at the
+budget. Every node that answers searches needs all rules, so no finite memory accepts every such write, and exhausting it stops
+all searches. Test: `test_write_of_150000_buyers_is_always_valid`.

@@ -27,6 +27,16 @@ const DeferredRules& get_all_rules(const StateSummary& summary) {
   return summary.staged_rules ? *summary.staged_rules : summary.rules;
 }
 
+bool is_stale_rule_replacement(const StateSummary& summary, const pb::Write& write) {
+  const auto& changes = write.change_visibility().changes();
+  if (write.versions_size() != 1 || changes.size() != 1 || !changes[0].replace()) return false;
+  const MerchantId merchant_id = changes[0].merchant_id();
+  const pb::VersionList next =
+      summary.versions.list_versions(pb::VERSION_KIND_RULES, merchant_id, /*limit=*/1);
+  return next.ids_size() == 1 && next.ids(0) == merchant_id &&
+         next.versions(0) >= write.versions(0);
+}
+
 replica::Replica::StatusCallback make_status_responder(rpc::Callback<pb::EmptyMessage> respond) {
   return [respond = std::move(respond)](const Status& status) {
     status.ok() ? respond(pb::EmptyMessage()) : respond(status);
@@ -189,7 +199,8 @@ void LeaderService::reserve_rule_memory(pb::AppendRequest request,
   const StateSummary summary = state_machine_.get_summary();
   const DeferredRules& rules = get_all_rules(summary);
   const auto reservation = RuleBudget::estimate_growth(rules, request.write().change_visibility());
-  if (reservation.byte_count == 0) return submit_write(std::move(request), std::move(respond));
+  if (reservation.byte_count == 0 || is_stale_rule_replacement(summary, request.write()))
+    return submit_write(std::move(request), std::move(respond));
   const Clock::time_point now = Clock::now();
   if (const replica::ReplicaStatus replica = replica_.get_status(); replica.is_leader) {
     rule_budget_.expect_heartbeats(*summary.state.manifest,

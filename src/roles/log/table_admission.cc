@@ -17,32 +17,12 @@ std::optional<pb::AppendResponse> check_key_capacity(const StateSummary& summary
                   limit));
 }
 
-std::optional<pb::AppendResponse> check_relisting_versions(const StateSummary& summary,
-                                                           const pb::IdList& products) {
-  constexpr std::size_t kLimit = kMaxVersionCount - kMaxVersionCount / kReserveDivisor;
-  const auto has_version = [&](ProductId id) {
-    const pb::VersionList next = summary.versions.list_versions(pb::VERSION_KIND_LISTING, id, 1);
-    return next.ids_size() == 1 && next.ids(0) == id;
-  };
-  if (summary.version_count < kLimit || std::ranges::all_of(products.ids(), has_version))
-    return std::nullopt;
-  return make_rejection(
-      pb::APPEND_OUTCOME_NO_SPACE,
-      fmt::format("the version table is full for relistings (version_count={} limit={}): retry "
-                  "after older versions have expired, or omit the versions",
-                  summary.version_count, kLimit));
-}
-
 }  // namespace
 
 std::optional<pb::AppendResponse> check_table_capacity(const StateSummary& summary,
                                                        const pb::AppendRequest& request) {
-  const pb::Write& write = request.write();
-  if (!request.identity().key_hash().empty()) {
-    if (auto rejection = check_key_capacity(summary, write)) return rejection;
-  }
-  if (write.versions().empty()) return std::nullopt;
-  return check_relisting_versions(summary, write.relist_products());
+  if (request.identity().key_hash().empty()) return std::nullopt;
+  return check_key_capacity(summary, request.write());
 }
 
 }  // namespace kestrel::log

@@ -1,5 +1,5 @@
-// Keeps room for removals in the log's tables of idempotency keys and versions. Only the leader
-// checks this, before it proposes a write.
+// Keeps room for removals in the log's table of idempotency keys. Only the leader checks this,
+// before it proposes a write.
 #pragma once
 
 #include "roles/log/log_state_machine.h"

@@ -20,13 +20,10 @@ bool is_admitted(const StateSummary& summary, const pb::Write& write, const std:
   return !check_table_capacity(summary, request);
 }
 
-TEST(TableAdmissionTest, RelistingsLeaveTheLastVersionsToRemovals) {
-  VersionTable table;
-  table.add_versions(make_versioned_listing(2, false));
-  const StateSummary summary{.version_count = 41'250'000, .versions = table.get_view()};
-  EXPECT_FALSE(is_admitted(summary, make_versioned_listing(1, true)));
-  EXPECT_TRUE(is_admitted(summary, make_versioned_listing(2, true)));
-  EXPECT_TRUE(is_admitted(summary, make_listing_write(1, true)));
+// RemovalVersionTest shows that removals still apply once relistings have filled the table.
+TEST(TableAdmissionTest, RelistingsMayUseTheWholeVersionTable) {
+  const StateSummary summary{.version_count = kMaxVersionCount - 1};
+  EXPECT_TRUE(is_admitted(summary, make_versioned_listing(1, true)));
   EXPECT_TRUE(is_admitted(summary, make_versioned_listing(1, false)));
 }
 
