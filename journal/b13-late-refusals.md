@@ -24,6 +24,14 @@ searches on one loop ran on a machine with a load average over 100. At `timeout_
 five runs. At 400, four runs had no late reply, and one had 1,053, at up to 526 ms. Two runs, that one included, counted
 the wait in the socket; the noise hid any effect. Test: `KnownIssueLoopThatIsBusyBeyondTheTimeoutRespondsLate`.
 
+**No design closes it.** A refusal needs the request to be read, because its body holds `timeout_ms`, and a reply to be sent. That takes
+some CPU time c. If n requests reach k cores at once, the last reply leaves after at least n * c / k, which exceeds any timeout
+for a large n. Limiting the connections bounds n, but a timeout may be 1 ms: 4,096 refusals within it would need a quarter of a
+microsecond each per core, less than their two system calls. A thread that only refuses would move the bound, and cannot run
+while the process is paused or throttled.
+
+The throughput below 0.8 of capacity has no test. It is a ratio of real CPU costs, which simulated time would have to assume.
+
 **Tests.** `TimeoutOfAReadIncludesItsWaitInTheSocket`, `ReadThatLosesTheLastCapacityIsRefusedWithinItsOwnTimeout`,
 `OverloadTest.ReadIsRefusedWithinItsOwnTimeout`, `SearchJsonTest.TimeoutIsFoundWithoutParsing`.
 

@@ -25,6 +25,16 @@ client, whose write the API promises to apply. Every node receives the same requ
 keys' names, scopes and times of creation can be equal in both runs too. Only a statement that B succeeds A would differ, and
 the API has none.
 
+Each rule that was considered later fails on one of the two runs:
+
+| B counts as the successor if | Failure |
+|---|---|
+| It has A's name, or a similar one | The documented rotation creates B while A exists, under any name |
+| It was created before A's revocation | An unrelated older key still gets 409, and the successor of a leaked key, which is revoked first, undoes the delisting |
+| It has not written before | Both can be a key's first write |
+| The `Idempotency-Key` looks random | Two clients may derive one from the same event, and a retry may use a counter |
+| A new field names its predecessor | Rotations that follow the existing manual lack it, so their retries apply twice |
+
 While A is valid, it can retry by itself, so B's write applies (`test_retry_before_the_old_key_is_revoked_applies_once`).
 Once A is revoked, B gets 409, which neither undoes a removal nor reports a false success
 (`test_equal_write_of_a_revoked_key_takes_effect`).
