@@ -33,8 +33,7 @@ of an image or merchant, and a change of the mode. From feature level 3 they can
 applies as if it had come first: its record lacks the deleted images, or the mode.
 
 Letting such a removal raise the `PUT`'s own stored version was rejected. The whole `PUT` would be stale, and its
-other images and blocked buyers lost. The reverse order stays as it was without versions: a late deletion of an image
-or merchant also deletes the images of a newer `PUT`, because the log does not know an image's product.
+other images and blocked buyers lost. The reverse order has [its own fix](w21-late-deletion.md).
 
 A model tester then showed that an import compared a client's write only with imported versions of its own kind, so an
 older `PUT` beat an exported deletion or suspension for good. The import now fails in that case until the feed has caught

@@ -1,8 +1,10 @@
 """Open bugs of the HTTP API."""
 
-import pytest
+from functools import partial
 
 from tests.harness.images import make_vector
+from tests.harness.polling import wait_until
+from tests.integration.test_late_deletions import delete_items, import_products
 from tests.integration.test_write_retries import create_writer
 from tests.known_issues.expectation import check_promise, known_issue
 
@@ -22,20 +24,6 @@ def test_retry_of_an_unsaved_event_does_not_undo_a_later_deletion(module_cluster
     check_promise(gateway.send_request("GET", "/v1/images/1").status == 404, "image_id=1 is back")
 
 
-@known_issue(reason="the log does not know the products of an image or merchant")
-@pytest.mark.parametrize(("kind", "item_id"), [("image", 20), ("merchant", 21)])
-def test_late_deletion_keeps_the_images_of_a_newer_put(module_cluster, kind, item_id):
-    gateway = module_cluster.gateway
-    gateway.change_visibility([item_id], mode="public")
-    replacement = make_replacement(item_id, merchant_id=item_id, version=13)
-    gateway.call_endpoint("PUT", f"/v1/products/{item_id}/images", replacement)
-    assert gateway.send_request("GET", f"/v1/images/{item_id}").status == 200
-    deletion = {f"{kind}_ids": [item_id], "versions": [12]}
-    gateway.call_endpoint("POST", f"/v1/{kind}s/delete", deletion)
-    status = gateway.send_request("GET", f"/v1/images/{item_id}").status
-    check_promise(status != 404, f"version=12 deleted image_id={item_id} of version=13")
-
-
 @known_issue(reason="nothing links a new API key to a predecessor that is still valid")
 def test_retry_before_the_old_key_is_revoked_applies_once(module_cluster):
     write = ("POST", "/v1/products/relist", {"product_ids": [2]}, {"Idempotency-Key": "relist"})
@@ -53,3 +41,26 @@ def test_equal_write_of_a_revoked_key_takes_effect(module_cluster):
     gateway.call_endpoint("DELETE", "/v1/admin/keys/revoked")
     status = create_writer(gateway, "unrelated").send_request(*write).status
     check_promise(status != 409, "another key's write got status=409")
+
+
+@known_issue(reason="every gateway and search node holds all rules in memory")
+def test_write_of_150000_buyers_is_always_valid(start_cluster):
+    gateway = start_cluster({"cold:node.memory_mb": 40}).gateway
+    rules = {"mode": "approved_only", "approved_buyers": list(range(150_000))}
+
+    def try_write(path):
+        status = gateway.send_request("PUT", path, rules).status
+        return status if status != 429 else None
+
+    for merchant_id in range(10):
+        path = f"/v1/merchants/{merchant_id}/visibility"
+        status = wait_until(partial(try_write, path), "a final reply")
+        check_promise(status != 507, f"merchant_id={merchant_id} got status=507")
+        assert status == 200
+
+
+@known_issue(reason="a record names each product that a merchant's deletion keeps")
+def test_late_deletion_of_a_large_merchant_applies(cluster, tmp_path):
+    import_products(cluster, tmp_path, range(10_001), {1: 13}, "--as-uploads")
+    status = delete_items(cluster.gateway, "merchant", [1], version=12).status
+    check_promise(status != 409, "the deletion of merchant_id=1 got status=409")

@@ -40,6 +40,14 @@ RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id) 
   return {};
 }
 
+std::span<const ProductId> find_kept_products(const KeptProductLists& lists,
+                                              MerchantId merchant_id) {
+  const auto list =
+      std::ranges::lower_bound(lists, merchant_id, {}, &pb::KeptProducts::merchant_id);
+  if (list == lists.end() || list->merchant_id() != merchant_id) return {};
+  return {list->product_ids().data(), static_cast<std::size_t>(list->product_ids_size())};
+}
+
 LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position) {
   return record.write().upload_images().replaces_product() ? record.last_position() : position;
 }

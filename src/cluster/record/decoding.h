@@ -26,6 +26,13 @@ using RowChangeList = absl::InlinedVector<RowChanges, 2>;
 // write changes only the rows of segments that belong to its import.
 RowChangeList list_row_changes(const pb::Write& write, std::uint64_t import_id = 0);
 
+using KeptProductLists = google::protobuf::RepeatedPtrField<pb::KeptProducts>;
+
+// Returns the ascending IDs of the products that the merchant's mask does not affect. Every user of
+// a kMaskMerchant change must honor them. Borrows from `lists`, which is pb::Write.kept_products.
+std::span<const ProductId> find_kept_products(const KeptProductLists& lists,
+                                              MerchantId merchant_id);
+
 // Returns the first position at or after `position`, which lies in `record`, that does not divide a
 // product's replacement.
 LogPosition round_up_to_boundary(const pb::Record& record, LogPosition position);

@@ -8,6 +8,10 @@
 
 namespace kestrel::record {
 
+// For one write: the most pb::ProductOwners, and the most newer replacements of its merchants.
+// Bounds its time in the log, and the size of its record.
+inline constexpr std::size_t kMaxProductOwnerCount = 10'000;
+
 bool changes_only_mode(const pb::VisibilityChange& change);
 // Whether `write` only deletes, delists or suspends.
 bool is_removal(const pb::Write& write);

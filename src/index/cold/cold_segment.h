@@ -24,7 +24,8 @@ class ColdSegment final : public index::SegmentIndex {
 
   Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
-  Status apply_batch(std::span<const index::RowChangeRun> runs) override;
+  // Applies `runs`, which are in log order, and shares its reads among them.
+  Status apply_batch(std::span<const index::RowChangeRun> runs);
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
   std::uint64_t count_images(index::ReadView view,

@@ -70,8 +70,24 @@ SegmentMasks::SegmentMasks(const SegmentFile& file)
   restore_flags(encoded_flags);
 }
 
-bool SegmentMasks::applies_to_owners(RowChange change, LogPosition position) const {
-  return change != RowChange::kMaskImage && (!is_mask(change) || follows_every_row(position));
+bool SegmentMasks::applies_to_owners(const index::RowChangeRun& run) const {
+  return run.change != RowChange::kMaskImage && run.kept_product_ids.empty() &&
+         (!is_mask(run.change) || follows_every_row(run.first_position));
+}
+
+Result<std::vector<std::uint32_t>> SegmentMasks::find_kept_rows(
+    const index::RowChangeRun& run) const {
+  const LookupTable products = file_.get_lookup_table(kByProduct);
+  std::vector<KeyRange> ranges;
+  for (const ProductId id : run.kept_product_ids) {
+    if (products.may_contain(id)) ranges.push_back({id, id});
+  }
+  std::vector<std::uint32_t> row_indexes;
+  if (ranges.empty()) return row_indexes;
+  ASSIGN_OR_RETURN(const std::vector<LookupEntry> entries, products.find_entries(ranges));
+  for (const LookupEntry& entry : entries) row_indexes.push_back(entry.row_index);
+  std::ranges::sort(row_indexes);
+  return row_indexes;
 }
 
 Result<SegmentMasks::Matches> SegmentMasks::find_matches(
@@ -79,11 +95,11 @@ Result<SegmentMasks::Matches> SegmentMasks::find_matches(
   const LookupTable table = file_.get_lookup_table(kind);
   std::vector<KeyRange> ranges;
   bool needs_positions = false;
-  for (const auto& [change, ids, first_position] : runs) {
-    if (get_lookup_kind(change) != kind) continue;
-    if (kind == kByMerchant && applies_to_owners(change, first_position)) continue;
-    needs_positions |= is_mask(change) && !follows_every_row(first_position);
-    for (const std::uint64_t id : ids) {
+  for (const index::RowChangeRun& run : runs) {
+    if (get_lookup_kind(run.change) != kind) continue;
+    if (kind == kByMerchant && applies_to_owners(run)) continue;
+    needs_positions |= is_mask(run.change) && !follows_every_row(run.first_position);
+    for (const std::uint64_t id : run.ids) {
       if (table.may_contain(id)) ranges.push_back({id, id});
     }
   }
@@ -100,7 +116,13 @@ Result<SegmentMasks::Matches> SegmentMasks::find_matches(
   return matches;
 }
 
-Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> runs) {
+Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> batch) {
+  std::vector<index::RowChangeRun> runs(batch.begin(), batch.end());
+  std::vector<std::vector<std::uint32_t>> kept_rows;  // By run.
+  for (index::RowChangeRun& run : runs) {
+    ASSIGN_OR_RETURN(kept_rows.emplace_back(), find_kept_rows(run));
+    if (kept_rows.back().empty()) run.kept_product_ids = {};
+  }
   std::array<Matches, kLookupKindCount> matches;
   for (const LookupKind kind : {kByImage, kByProduct, kByMerchant}) {
     ASSIGN_OR_RETURN(matches[kind], find_matches(kind, runs));
@@ -108,27 +130,29 @@ Status SegmentMasks::apply_batch(std::span<const index::RowChangeRun> runs) {
   // A product can have many rows outside large products, so a repeat of its last change is skipped.
   absl::flat_hash_map<std::pair<ProductId, bool>, RowChange> last_changes;  // By ID and is_mask.
   const LookupTable products = file_.get_lookup_table(kByProduct);
-  for (const auto& [change, ids, first_position] : runs) {
-    const bool is_idempotent =
-        get_lookup_kind(change) == kByProduct && applies_to_owners(change, first_position);
-    for (std::size_t index = 0; index < ids.size(); ++index) {
-      const std::uint64_t id = ids[index];
-      const LogPosition position = first_position + index;
+  for (const index::RowChangeRun& run : runs) {
+    const RowChange change = run.change;
+    const bool is_idempotent = get_lookup_kind(change) == kByProduct && applies_to_owners(run);
+    for (std::size_t index = 0; index < run.ids.size(); ++index) {
+      const std::uint64_t id = run.ids[index];
+      const LogPosition position = run.first_position + index;
       if (is_idempotent) {
         if (!products.may_contain(id)) continue;
         const auto [last, is_first] = last_changes.try_emplace({id, is_mask(change)}, change);
         if (!is_first && std::exchange(last->second, change) == change) continue;
       }
-      if (applies_to_owners(change, first_position)) change_owners(change, id, position);
-      change_rows(change, id, position, matches[get_lookup_kind(change)]);
+      if (applies_to_owners(run)) change_owners(change, id, position);
+      change_rows(change, id, position, matches[get_lookup_kind(change)],
+                  kept_rows[&run - runs.data()]);
     }
   }
   return {};
 }
 
 void SegmentMasks::change_rows(RowChange change, std::uint64_t id, LogPosition position,
-                               const Matches& matches) {
+                               const Matches& matches, std::span<const std::uint32_t> kept_rows) {
   for (const LookupEntry& entry : find_equal_range(matches.entries, id, &LookupEntry::key)) {
+    if (std::ranges::binary_search(kept_rows, entry.row_index)) continue;
     if (!is_mask(change)) {
       if (is_in_large_product(entry.row_index)) continue;
       row_states_.set_delisted(entry.row_index, change == RowChange::kDelistProduct, position);

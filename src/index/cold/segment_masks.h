@@ -19,8 +19,9 @@ class SegmentMasks {
   // Borrows `file`. Starts with the listing state of the build.
   explicit SegmentMasks(const SegmentFile& file);
 
-  // Reads each lookup table at most once, and changes nothing if a read fails.
-  Status apply_batch(std::span<const index::RowChangeRun> runs);
+  // Reads each lookup table at most once, and that of products again for each run with kept
+  // products. Changes nothing if a read fails.
+  Status apply_batch(std::span<const index::RowChangeRun> batch);
   void expire_history(LogPosition position);
 
   index::RowState get_state(std::uint32_t row_index, LogPosition read_position) const;
@@ -58,10 +59,12 @@ class SegmentMasks {
     return file_.resident.find_large_product(file_.resident.get_tag(row_index).owner_index) !=
            nullptr;
   }
-  bool applies_to_owners(RowChange change, LogPosition position) const;
+  bool applies_to_owners(const index::RowChangeRun& run) const;
   Result<Matches> find_matches(LookupKind kind, std::span<const index::RowChangeRun> runs) const;
-  void change_rows(RowChange change, std::uint64_t id, LogPosition position,
-                   const Matches& matches);
+  // `kept_rows` are ascending row indexes.
+  void change_rows(RowChange change, std::uint64_t id, LogPosition position, const Matches& matches,
+                   std::span<const std::uint32_t> kept_rows);
+  Result<std::vector<std::uint32_t>> find_kept_rows(const index::RowChangeRun& run) const;
   void change_owners(RowChange change, std::uint64_t id, LogPosition position);
   void mask_row(std::uint32_t row_index, LogPosition position);
   void mask_owner(std::uint32_t owner_index, LogPosition position);

@@ -28,6 +28,8 @@ struct RowChangeRun {
   RowChange change;
   std::span<const std::uint64_t> ids;
   LogPosition first_position;
+  // Only with kMaskMerchant and one ID: the ascending products whose rows the mask does not affect.
+  std::span<const ProductId> kept_product_ids = {};
 };
 
 // A loaded hot graph or cold segment with its masks.
@@ -42,13 +44,6 @@ class SegmentIndex {
   // Applies `change` for ids[i] at position first_position + i. Unknown IDs are ignored.
   virtual Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                                LogPosition first_position) = 0;
-  // Applies `runs`, which are in log order. An index on disk overrides it to share its reads.
-  virtual Status apply_batch(std::span<const RowChangeRun> runs) {
-    for (const RowChangeRun& run : runs) {
-      RETURN_IF_ERROR(apply_changes(run.change, run.ids, run.first_position));
-    }
-    return {};
-  }
   // Frees the history that only reads before `position` need. Such a read that is still running
   // may see later changes, so its caller must discard the result.
   virtual void expire_history(LogPosition position) = 0;

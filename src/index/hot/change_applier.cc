@@ -60,4 +60,24 @@ bool ChangeApplier::apply_change(RowChange change, std::uint64_t id, LogPosition
   return row_count > 0;
 }
 
+std::vector<ImageId> ChangeApplier::mask_merchant_partially(
+    MerchantId merchant_id, LogPosition position, std::span<const ProductId> kept_product_ids) {
+  std::vector<ImageId> image_ids;
+  std::vector<std::uint32_t> masked_rows;
+  const auto merchant_index = data_.merchants.find_list(merchant_id);
+  if (!merchant_index) return image_ids;
+  data_.visit_merchant_rows(*merchant_index, 0, [&](std::uint32_t row_index) {
+    if (data_.states.is_masked(row_index, position) ||
+        data_.rows.read_field(row_index, kPosition) >= position ||
+        std::ranges::binary_search(kept_product_ids,
+                                   data_.rows.read_field(row_index, kProductId))) {
+      return;
+    }
+    masked_rows.push_back(row_index);
+    image_ids.push_back(data_.rows.read_field(row_index, kImageId));
+  });
+  data_.states.mask_rows(std::move(masked_rows), position);
+  return image_ids;
+}
+
 }  // namespace kestrel::hot

@@ -15,6 +15,10 @@ class ChangeApplier {
 
   // Positions must ascend from call to call. Returns false only if the change has no effect.
   bool apply_change(RowChange change, std::uint64_t id, LogPosition position);
+  // Masks the merchant's rows, except those of the ascending `kept_product_ids`. Returns the images
+  // of the rows that were not masked before.
+  std::vector<ImageId> mask_merchant_partially(MerchantId merchant_id, LogPosition position,
+                                               std::span<const ProductId> kept_product_ids);
 
  private:
   bool mask_image(ImageId image_id, LogPosition position);

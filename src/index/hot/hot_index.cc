@@ -217,15 +217,21 @@ Status HotIndex::apply_changes(RowChange change, std::span<const std::uint64_t> 
   return {};
 }
 
-std::vector<std::size_t> HotIndex::apply_and_match(const index::RowChangeRun& run) {
+std::vector<HotIndex::MatchedChange> HotIndex::apply_and_match(const index::RowChangeRun& run) {
   const auto guard = data_->epochs.enter_read();
-  std::vector<std::size_t> matched_indexes;
-  for (std::size_t index = 0; index < run.ids.size(); ++index) {
-    if (applier_->apply_change(run.change, run.ids[index], run.first_position + index)) {
-      matched_indexes.push_back(index);
+  std::vector<MatchedChange> matches;
+  for (LogPosition position = run.first_position; const std::uint64_t id : run.ids) {
+    if (!run.kept_product_ids.empty()) {
+      for (const ImageId image_id :
+           applier_->mask_merchant_partially(id, position, run.kept_product_ids)) {
+        matches.push_back({RowChange::kMaskImage, image_id, position});
+      }
+    } else if (applier_->apply_change(run.change, id, position)) {
+      matches.push_back({run.change, id, position});
     }
+    ++position;
   }
-  return matched_indexes;
+  return matches;
 }
 
 void HotIndex::expire_history(LogPosition position) { data_->states.expire_history(position); }

@@ -52,8 +52,14 @@ class HotIndex final : public index::SegmentIndex {
 
   Status apply_changes(RowChange change, std::span<const std::uint64_t> ids,
                        LogPosition first_position) override;
-  // Like apply_changes. Returns the indexes into run.ids of the changes that matched a row.
-  std::vector<std::size_t> apply_and_match(const index::RowChangeRun& run);
+  struct MatchedChange {
+    RowChange change;
+    std::uint64_t id;
+    LogPosition position;
+  };
+  // Returns the changes that matched a row, which have the same effect in apply_changes. A mask
+  // with kept products is returned as one mask for each image.
+  std::vector<MatchedChange> apply_and_match(const index::RowChangeRun& run);
   void expire_history(LogPosition position) override;
   Result<std::optional<ImageRow>> find_image(ImageId image_id, index::ReadView view) const override;
   std::uint64_t count_images(index::ReadView view,

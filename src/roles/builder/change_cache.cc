@@ -28,11 +28,16 @@ Result<ChangeBlock> read_block(LogPosition after_position, LogPosition through_p
 
 void ChangeBlock::add_record(const pb::Record& record) {
   const std::uint64_t import_id = record.write().import_origin().import_id();
+  const record::KeptProductLists& kept_products = record.write().kept_products();
+  if (!kept_products.empty()) {
+    kept_products_[record.first_position()] = kept_products;
+    kept_product_bytes_ += kept_products.SpaceUsedExcludingSelfLong();
+  }
   for (const auto& [change, ids] : record::list_row_changes(record.write(), import_id)) {
     if (import_id != 0) staged_import_ids_[record.first_position()] = import_id;
     runs_.push_back({record.first_position(), static_cast<std::uint32_t>(ids.size()),
                      static_cast<std::uint8_t>(change), record.write().has_upload_images(),
-                     import_id != 0});
+                     !kept_products.empty(), import_id != 0});
     ids_.insert(ids_.end(), ids.begin(), ids.end());
   }
 }

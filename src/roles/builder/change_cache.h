@@ -15,7 +15,8 @@ class ChangeBlock {
  public:
   void add_record(const pb::Record& record);
   std::size_t get_memory_bytes() const {
-    return sizeof(*this) + runs_.capacity() * sizeof(Run) + ids_.capacity() * sizeof(std::uint64_t);
+    return sizeof(*this) + runs_.capacity() * sizeof(Run) +
+           ids_.capacity() * sizeof(std::uint64_t) + kept_product_bytes_;
   }
 
   // Calls visit(ChangeRun) in log order, for the records that start at or before `max_position`.
@@ -29,7 +30,8 @@ class ChangeBlock {
         visit(ChangeRun{static_cast<RowChange>(run.change),
                         {ids, run.id_count},
                         run.first_position,
-                        run.is_upload});
+                        run.is_upload,
+                        run.keeps_products ? &kept_products_.at(run.first_position) : nullptr});
       }
       ids += run.id_count;
     }
@@ -44,12 +46,15 @@ class ChangeBlock {
     std::uint32_t id_count;
     std::uint8_t change;
     bool is_upload;
+    bool keeps_products;
     bool is_staged;
   };
 
   std::vector<Run> runs_;
   std::vector<std::uint64_t> ids_;
-  std::map<LogPosition, std::uint64_t> staged_import_ids_;  // By first_position.
+  std::map<LogPosition, std::uint64_t> staged_import_ids_;         // By first_position.
+  std::map<LogPosition, record::KeptProductLists> kept_products_;  // Likewise.
+  std::size_t kept_product_bytes_ = 0;
 };
 
 class ChangeCache {

@@ -16,7 +16,8 @@ ChangeSet::ChangeSet(const pb::Manifest& manifest, ImageFilter selects_image)
 
 void ChangeSet::add_record(const pb::Record& record) {
   for (const auto& [change, ids] : record::list_row_changes(record.write())) {
-    const ChangeRun run{change, ids, record.first_position(), record.write().has_upload_images()};
+    const ChangeRun run{change, ids, record.first_position(), record.write().has_upload_images(),
+                        &record.write().kept_products()};
     for (std::size_t index = 0; index < ids.size(); ++index) add_change(run, index);
   }
 }
@@ -35,8 +36,16 @@ void ChangeSet::add_change(const ChangeRun& run, std::size_t id_index) {
       return;
     case RowChange::kMaskProduct:
       return add_mask(product_masks_);
-    case RowChange::kMaskMerchant:
-      return add_mask(merchant_masks_);
+    case RowChange::kMaskMerchant: {
+      const auto kept_ids = run.kept_products != nullptr
+                                ? record::find_kept_products(*run.kept_products, id)
+                                : std::span<const ProductId>();
+      if (kept_ids.empty()) return add_mask(merchant_masks_);
+      kept_product_count_ += kept_ids.size();
+      return partial_merchant_masks_[id].push_back(
+          {{run.first_position + id_index, masks_imported_rows},
+           {kept_ids.begin(), kept_ids.end()}});
+    }
     case RowChange::kDelistProduct:
     case RowChange::kRelistProduct:
       listing_states_[id] = {kMaxPosition, run.change == RowChange::kDelistProduct};
@@ -52,11 +61,13 @@ void ChangeSet::add_matched_change(const delta::Change& change) {
 
 std::size_t ChangeSet::get_entry_count() const {
   return image_masks_.size() + product_masks_.size() + merchant_masks_.size() +
-         listing_states_.size();
+         kept_product_count_ + listing_states_.size();
 }
 
 void ChangeSet::clear() {
   for (Masks* masks : {&image_masks_, &product_masks_, &merchant_masks_}) masks->clear();
+  partial_merchant_masks_.clear();
+  kept_product_count_ = 0;
   listing_states_.clear();
 }
 
@@ -65,11 +76,21 @@ std::size_t ChangeSet::compact_rows(std::span<ImageRow> rows) const {
   const auto end = std::remove_if(rows.begin(), rows.end(), [&](const ImageRow& row) {
     const bool is_imported =
         row.position > import_after_position_ && row.position <= import_through_position_;
+    const auto follows_row = [&](const Mask& mask) {
+      return mask.position > row.position || (is_imported && mask.masks_imported_rows);
+    };
     const auto is_masked = [&](const Masks& masks, std::uint64_t id) {
       const auto mask = masks.find(id);
-      return mask != masks.end() && (mask->second.position > row.position ||
-                                     (is_imported && mask->second.masks_imported_rows));
+      return mask != masks.end() && follows_row(mask->second);
     };
+    if (const auto masks = partial_merchant_masks_.find(row.merchant_id);
+        masks != partial_merchant_masks_.end() &&
+        std::ranges::any_of(masks->second, [&](const PartialMask& partial) {
+          return follows_row(partial.mask) &&
+                 !std::ranges::binary_search(partial.kept_product_ids, row.product_id);
+        })) {
+      return true;
+    }
     return is_masked(image_masks_, row.image_id) || is_masked(product_masks_, row.product_id) ||
            is_masked(merchant_masks_, row.merchant_id);
   });

@@ -18,6 +18,7 @@ struct ChangeRun {
   std::span<const std::uint64_t> ids;
   LogPosition first_position;  // Of the record.
   bool is_upload;
+  const record::KeptProductLists* kept_products = nullptr;  // Of the record. May be null.
 };
 
 class ChangeSet {
@@ -54,6 +55,11 @@ class ChangeSet {
   };
   using Masks = absl::flat_hash_map<std::uint64_t, Mask>;
 
+  struct PartialMask {
+    Mask mask;
+    std::vector<ProductId> kept_product_ids;  // Ascending.
+  };
+
   struct ListingState {
     LogPosition end_position : 63;  // It applies to the rows before this.
     bool is_delisted : 1;
@@ -67,6 +73,8 @@ class ChangeSet {
   Masks image_masks_;
   Masks product_masks_;
   Masks merchant_masks_;
+  absl::flat_hash_map<MerchantId, std::vector<PartialMask>> partial_merchant_masks_;
+  std::size_t kept_product_count_ = 0;  // Of partial_merchant_masks_.
   absl::flat_hash_map<ProductId, ListingState> listing_states_;
 };
 

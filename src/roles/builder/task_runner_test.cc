@@ -228,6 +228,26 @@ TEST_F(TaskRunnerTest, SnapshotReflectsEveryKindOfChange) {
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "temporary"));
 }
 
+TEST_F(TaskRunnerTest, SnapshotHasTheProductsThatEveryMerchantMaskKeeps) {
+  const auto upload_merchant_images = [&](ImageId first_id, ImageId end_id) {
+    upload_images(first_id, end_id);
+    pb::ImageUpload& upload = *records.back().mutable_write()->mutable_upload_images();
+    std::ranges::fill(*upload.mutable_merchant_ids(), 1);
+  };
+  const auto delete_merchant = [&](const std::vector<ProductId>& kept_ids) {
+    pb::Write& write = add_record(1);
+    write.mutable_delete_merchants()->add_ids(1);
+    pb::KeptProducts& kept = *write.add_kept_products();
+    kept.set_merchant_id(1);
+    kept.mutable_product_ids()->Add(kept_ids.begin(), kept_ids.end());
+  };
+  upload_merchant_images(0, 4);
+  delete_merchant({101, 102});
+  delete_merchant({102, 103});
+  upload_merchant_images(4, 5);
+  EXPECT_THAT(read_image_ids(commit_snapshot()), ElementsAre(2, 4));
+}
+
 TEST_F(TaskRunnerTest, WatermarkInsideARecordPutsEachImageInOneTier) {
   upload_images(0, 2);
   commit_snapshot();

@@ -1,5 +1,6 @@
 #include "cluster/record/versions.h"
 #include "roles/gateway/endpoints.h"
+#include "roles/gateway/product_lookup.h"
 #include "roles/gateway/write_json.h"
 
 namespace kestrel::gateway {
@@ -15,6 +16,13 @@ struct WriteSummary {
   std::vector<std::uint64_t> versioned_ids;
 };
 
+void send_version_conflict(const Call& call, std::string_view reason) {
+  call.send_error(409, "conflict",
+                  fmt::format("versions: {}; delete the products with this version instead, or "
+                              "send a higher version or none to delete newer images too",
+                              reason));
+}
+
 void send_rejection(const Call& call, bool is_replacement, const pb::AppendResponse& response) {
   switch (response.outcome()) {
     case pb::APPEND_OUTCOME_MERCHANT_WITHOUT_MODE: {
@@ -29,6 +37,8 @@ void send_rejection(const Call& call, bool is_replacement, const pb::AppendRespo
     case pb::APPEND_OUTCOME_UPGRADE_PENDING:
     case pb::APPEND_OUTCOME_IMPORT_PENDING:
       return call.send_error(409, "conflict", response.message());
+    case pb::APPEND_OUTCOME_VERSION_CONFLICT:
+      return send_version_conflict(call, response.message());
     case pb::APPEND_OUTCOME_UPLOAD_LIMIT:
       return call.send_error(429, "overloaded", response.message());
     case pb::APPEND_OUTCOME_NO_SPACE:
@@ -75,6 +85,57 @@ std::uint64_t compute_request_fingerprint(const Call& call, const http::JsonValu
                           body.compute_fingerprint());
 }
 
+void submit_write(const Call& call, pb::Write write, std::uint64_t request_fingerprint,
+                  Deadline deadline);
+
+void resubmit_with_product_owners(const Call& call, const pb::Write& deletion,
+                                  LogPosition min_position, std::uint64_t request_fingerprint,
+                                  Deadline deadline) {
+  auto resubmit = [=, write = deletion](Result<pb::ProductOwners> owners) mutable {
+    if (absl::IsResourceExhausted(owners.status()))
+      return send_version_conflict(call, get_message(owners.status()));
+    if (!owners.ok()) {
+      return call.send_error(503, "incomplete_coverage",
+                             "versions: nothing was deleted, because the products could not be "
+                             "read to compare their versions; retry, or omit the versions: " +
+                                 get_message(owners.status()));
+    }
+    *write.mutable_product_owners() = *std::move(owners);
+    submit_write(call, std::move(write), request_fingerprint, deadline);
+  };
+  // Leaves time for the second append.
+  find_product_owners(call, deletion, min_position, deadline - kWriteTimeout / 4,
+                      std::move(resubmit));
+}
+
+void submit_write(const Call& call, pb::Write write, std::uint64_t request_fingerprint,
+                  Deadline deadline) {
+  WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
+                       write.upload_images().replaces_product(), record::list_versioned_ids(write)};
+  std::optional<pb::Write> deletion;
+  if (!write.versions().empty() && !write.has_product_owners() &&
+      (write.has_delete_images() || write.has_delete_merchants())) {
+    deletion = write;
+  }
+  call.worker->appends.append(
+      std::move(write),
+      {.idempotency_key = call.get_request().idempotency_key.value_or(""),
+       .key_owner = call.client_id,
+       .request_fingerprint = request_fingerprint,
+       .deadline = deadline,
+       .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
+                                    call.client_id)},
+      [=, summary = std::move(summary),
+       deletion = std::move(deletion)](const Result<pb::AppendResponse>& response) {
+        if (deletion && response.ok() &&
+            response->outcome() == pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN) {
+          return resubmit_with_product_owners(call, *deletion, response->last_position(),
+                                              request_fingerprint, deadline);
+        }
+        send_append_result(call, summary, response);
+      });
+}
+
 void append_write(const Call& call,
                   absl::FunctionRef<void(const http::JsonValue&, pb::Write&)> read_write) {
   const std::optional<std::string>& key = call.get_request().idempotency_key;
@@ -92,19 +153,7 @@ void append_write(const Call& call,
   if (!call.read_body(read_request)) return;
   const std::optional<Deadline> deadline = call.begin_change(kWriteTimeout);
   if (!deadline) return;
-  WriteSummary summary{static_cast<std::size_t>(write.upload_images().image_ids_size()),
-                       write.upload_images().replaces_product(), record::list_versioned_ids(write)};
-  call.worker->appends.append(
-      std::move(write),
-      {.idempotency_key = key.value_or(""),
-       .key_owner = call.client_id,
-       .request_fingerprint = request_fingerprint,
-       .deadline = *deadline,
-       .authorize = std::bind_front(&ClusterState::authorize_write, &call.worker->services.cluster,
-                                    call.client_id)},
-      [call, summary = std::move(summary)](const Result<pb::AppendResponse>& response) {
-        send_append_result(call, summary, response);
-      });
+  submit_write(call, std::move(write), request_fingerprint, *deadline);
 }
 
 void append_id_list(const Call& call, std::string_view field_name,

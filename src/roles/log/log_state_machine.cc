@@ -200,8 +200,19 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
     return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
                           "version: the bulk import in progress has a higher one; retry after it");
   }
+  if (!write.has_product_owners() && versions_.may_precede_unindexed_product(write)) {
+    pb::AppendResponse rejection =
+        make_rejection(pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN, "the deletion needs product_owners");
+    rejection.set_last_position(state_.position);
+    return rejection;
+  }
+  Result<record::KeptProductLists> kept_products = versions_.find_kept_products(write);
+  if (!kept_products.ok())
+    return make_rejection(pb::APPEND_OUTCOME_VERSION_CONFLICT, get_message(kept_products.status()));
   entry_edit_.mutable_stale_indexes()->Assign(stale_indexes->begin(), stale_indexes->end());
   entry_edit_.mutable_superseded_indexes()->Assign(superseded.begin(), superseded.end());
+  *entry_edit_.mutable_kept_products() = *kept_products;
+  *write.mutable_kept_products() = *std::move(kept_products);
   pb::AppendResponse response = apply_write(std::move(write), time_ms);
   *response.mutable_stale_indexes() = entry_edit_.stale_indexes();
   return response;
@@ -345,7 +356,9 @@ bool LogStateMachine::checks_import_conflicts() const {
 void LogStateMachine::advance_version_time(TimeMs time_ms) {
   const auto advance_table = [&](VersionTable& table) {
     table.advance_time(time_ms);
-    table.set_allows_overflow(get_required_feature_level() >= manifest::kRemovalVersionLevel);
+    const bool orders_removals = get_required_feature_level() >= manifest::kRemovalVersionLevel;
+    table.set_allows_overflow(orders_removals);
+    if (orders_removals) table.enable_replacement_index();
   };
   advance_table(versions_);
   if (staged_versions_) advance_table(*staged_versions_);

@@ -53,6 +53,7 @@ void apply_entry_edit(const pb::EntryEdit& edit, pb::Write& write) {
                              write);
   record::remove_superseded_parts(
       std::span(edit.superseded_indexes().data(), edit.superseded_indexes_size()), write);
+  *write.mutable_kept_products() = edit.kept_products();
   if (edit.has_staged_delistings()) {
     *write.mutable_upload_images()->mutable_staged_delistings() = edit.staged_delistings();
   }
@@ -81,6 +82,7 @@ pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs ent
   record.set_time_ms(std::max(previous.time_ms, entry_time_ms));
   record.set_uploaded_image_count(previous.uploaded_image_count +
                                   write.upload_images().image_ids_size());
+  write.clear_product_owners();
   *record.mutable_write() = std::move(write);
   return record;
 }

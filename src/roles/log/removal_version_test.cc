@@ -1,7 +1,9 @@
 // Removals with versions: their order against replacements, and a full version table.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/manifest/feature_level.h"
+#include "cluster/manifest/update.h"
 #include "roles/log/log_state_machine.h"
 #include "support/log_writes.h"
 #include "support/status_assertions.h"
@@ -134,6 +136,55 @@ TEST_F(RemovalVersionTest, OlderReplacementOfADeletedMerchantDeletesTheProduct) 
   EXPECT_TRUE(save_write(make_replacement(4, 2), {13}).has_upload_images());
 }
 
+TEST_F(RemovalVersionTest, DeletionOfAnImageOfANewerReplacementIsStale) {
+  save_write(make_replacement(1, 2), {13});
+  pb::Write deletion = make_delete_write(1);
+  for (const ImageId id : {2, 3}) deletion.mutable_delete_images()->add_ids(id);
+  EXPECT_THAT(apply_write(deletion, {12, 13, 12}).stale_indexes(), ElementsAre(0));
+  EXPECT_THAT(records_.back().write().delete_images().ids(), ElementsAre(2, 3));
+  advance_hours(168);
+  EXPECT_TRUE(apply_write(make_delete_write(1), {12}).are_all_items_stale());
+  advance_hours(3);
+  save_write(make_delete_write(1), {12});
+}
+
+TEST_F(RemovalVersionTest, DeletionOfAMerchantKeepsTheProductsOfNewerReplacements) {
+  for (const ProductId id : {14, 12, 13, 15}) save_write(make_replacement(id, 1), {id});
+  save_write(make_replacement(14, 1), {16});
+  pb::Write deletion = make_merchant_deletion();
+  EXPECT_THAT(save_write(deletion, {12}).kept_products().at(0).product_ids(),
+              ElementsAre(13, 14, 15));
+  deletion.MergeFrom(make_merchant_deletion());
+  EXPECT_THAT(save_write(deletion, {13, 15}).kept_products().at(0).product_ids(), ElementsAre(14));
+  EXPECT_EQ(save_write(make_merchant_deletion(), {}).kept_products_size(), 0);
+  EXPECT_EQ(save_write(make_merchant_deletion(), {16}).kept_products_size(), 0);
+}
+
+TEST_F(RemovalVersionTest, DeletionThatMayPrecedeAnImportedVersionNeedsItsProducts) {
+  pb::Write imported;
+  imported.mutable_import_origin();
+  imported.mutable_import_versions()->add_ids(1);
+  imported.mutable_import_versions()->add_versions(13);
+  imported.mutable_import_versions()->add_ages_hours(0);
+  save_write(imported, {});
+  save_write(make_replacement(2, 1), {5});
+  for (const pb::Write& deletion : {make_delete_write(1), make_merchant_deletion()}) {
+    EXPECT_EQ(apply_write(deletion, {12}).outcome(), pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN);
+  }
+  save_write(make_delete_write(2), {6});
+  const auto add_owner = [](pb::Write write, std::uint64_t owner_id) {
+    write.mutable_product_owners()->add_owner_ids(owner_id);
+    write.mutable_product_owners()->add_product_ids(1);
+    return write;
+  };
+  EXPECT_TRUE(apply_write(add_owner(make_delete_write(1), 1), {12}).are_all_items_stale());
+  EXPECT_FALSE(save_write(add_owner(make_delete_write(3), 1), {12}).has_product_owners());
+  const pb::Write deletion = add_owner(make_merchant_deletion(), kTestMerchantId);
+  EXPECT_THAT(save_write(deletion, {4}).kept_products().at(0).product_ids(), ElementsAre(1, 2));
+  EXPECT_EQ(save_write(deletion, {13}).kept_products_size(), 0);
+  save_write(make_delete_write(1), {13});
+}
+
 TEST_F(RemovalVersionTest, OlderRulesReplaceTheListsAndKeepTheSuspension) {
   save_write(make_suspension(), {12});
   save_write(make_rules_replacement(), {11});
@@ -175,6 +226,21 @@ TEST_F(RemovalVersionTest, FullTableAdmitsRemovalsAndNoOlderWriteUndoesThem) {
   save_write(make_replacement(2, 1), {1});
 }
 
+TEST_F(RemovalVersionTest, RelistingsFillTheTableWithoutExcludingARemoval) {
+  for (ProductId id = 1; id <= kMaxCount; ++id) save_write(make_listing_write(id, true), {1});
+  EXPECT_EQ(apply_write(make_listing_write(99, true), {1}).outcome(), pb::APPEND_OUTCOME_NO_SPACE);
+  save_write(make_listing_write(99, false), {2});
+}
+
+TEST_F(RemovalVersionTest, KnownIssueFullTableKeepsNoExactVersionOfARemoval) {
+  fill_table();
+  advance_hours(100);
+  save_write(make_listing_write(1, false), {5});
+  advance_hours(100);
+  const bool is_stale = apply_write(make_listing_write(1, true), {4}).are_all_items_stale();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stale), "is_stale");
+}
+
 TEST_F(RemovalVersionTest, RemovalsOfOneBucketTakeOneEntryWithTheHighestVersion) {
   fill_table();
   pb::Write delisting;
@@ -191,6 +257,19 @@ class RemovalVersionUpgradeTest : public RemovalVersionTest {
  protected:
   RemovalVersionUpgradeTest() : RemovalVersionTest(manifest::kVersionLevel) {}
 };
+
+TEST_F(RemovalVersionUpgradeTest, DeletionThatMayPrecedeAnEarlierReplacementNeedsItsProducts) {
+  save_write(make_replacement(1, 1), {13});
+  save_write(make_listing_write(1, false), {20});
+  pb::Manifest next = *machine_.get_summary().state.manifest;
+  next.set_feature_level(manifest::kRemovalVersionLevel);
+  pb::Write upgrade;
+  *upgrade.mutable_update_manifest() =
+      manifest::make_update(*machine_.get_summary().state.manifest, next);
+  save_write(upgrade, {});
+  EXPECT_EQ(apply_write(make_delete_write(1), {12}).outcome(), pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN);
+  save_write(make_delete_write(1), {13});
+}
 
 TEST_F(RemovalVersionUpgradeTest, OutcomesAreThoseOfThePreviousRelease) {
   fill_table();

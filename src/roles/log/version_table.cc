@@ -1,5 +1,6 @@
 #include "roles/log/version_table.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -29,10 +30,25 @@ void VersionTable::advance_time(TimeMs time_ms) {
       size_ -= hour_counts_.back();
       hour_counts_.pop_back();
       hour_counts_.push_front(0);
+      if (replacements_)
+        replacements_->expire_generations(elapsed_ms_ - kHourMs * TimeMs{kRetentionHours});
       size_ > 0 ? sweep_entries(kSweptEntriesPerHour) : clear_versions();
     }
   }
   last_time_ms_ = time_ms;
+}
+
+void VersionTable::enable_replacement_index() {
+  if (replacements_) return;
+  replacements_.emplace();
+  std::uint64_t max_version = 0;
+  const std::size_t end = entries_.count_items_below({.kind = pb::VERSION_KIND_IMAGES + 1});
+  for (std::size_t index = 0; index < end; index += kEntriesPerBlock) {
+    for (const Entry& entry : entries_.list_items(index, std::min(kEntriesPerBlock, end - index))) {
+      if (!is_expired(entry)) max_version = std::max(max_version, std::uint64_t{entry.version});
+    }
+  }
+  if (max_version > 0) replacements_->add_unindexed_version(max_version, elapsed_ms_);
 }
 
 std::vector<VersionTable::Entry> VersionTable::make_entries(const pb::Write& write) const {
@@ -67,6 +83,16 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
   absl::flat_hash_map<std::uint64_t, std::optional<std::uint64_t>> versions_by_id;
   std::size_t new_count = 0;
   std::vector<Entry> current_entries;
+  OwnedVersions owned_versions =
+      write.has_delete_images() ? find_owned_versions(write) : OwnedVersions();
+  const auto precedes_replacement = [&](const Entry& entry) {
+    if (!replacements_ || !write.has_delete_images()) return false;
+    if (const auto version = replacements_->find_image_version(entry.id))
+      return *version > entry.version;
+    return std::ranges::any_of(owned_versions[ImageId{entry.id}], [&](const Entry& product) {
+      return product.version > entry.version;
+    });
+  };
   for (std::uint32_t index = 0; const Entry& entry : entries) {
     const std::uint64_t version = entry.version;
     const auto [item, is_first] = versions_by_id.try_emplace(std::uint64_t{entry.id});
@@ -74,7 +100,8 @@ Result<std::vector<std::uint32_t>> VersionTable::find_stale_items(const pb::Writ
       item->second = find_version(entry);
       new_count += !item->second || (entry.kind == pb::VERSION_KIND_MODE && !find_entry(entry));
     }
-    item->second >= version ? stale_indexes.push_back(index) : current_entries.push_back(entry);
+    const bool is_stale = item->second >= version || precedes_replacement(entry);
+    is_stale ? stale_indexes.push_back(index) : current_entries.push_back(entry);
     item->second = std::max(item->second.value_or(0), version);
     ++index;
   }
@@ -115,6 +142,66 @@ std::vector<std::uint32_t> VersionTable::find_superseded_parts(const pb::Write& 
       indexes.insert(index);
   }
   return {indexes.begin(), indexes.end()};
+}
+
+bool VersionTable::may_precede_unindexed_product(const pb::Write& write) const {
+  if (!replacements_ || (!write.has_delete_images() && !write.has_delete_merchants())) return false;
+  const std::uint64_t max_version = replacements_->get_max_unindexed_version();
+  return std::ranges::any_of(make_entries(write), [&](const Entry& entry) {
+    // An image's indexed replacement has masked the copies that unindexed ones saved.
+    return entry.version < max_version &&
+           (write.has_delete_merchants() || !replacements_->find_image_version(entry.id));
+  });
+}
+
+VersionTable::OwnedVersions VersionTable::find_owned_versions(const pb::Write& write) const {
+  OwnedVersions versions;
+  const pb::ProductOwners& owners = write.product_owners();
+  for (int index = 0; index < std::min(owners.owner_ids_size(), owners.product_ids_size());
+       ++index) {
+    if (const auto entry = find_entry({owners.product_ids(index), 0, pb::VERSION_KIND_IMAGES}))
+      versions[owners.owner_ids(index)].push_back(*entry);
+  }
+  return versions;
+}
+
+Result<record::KeptProductLists> VersionTable::find_kept_products(const pb::Write& write) const {
+  record::KeptProductLists lists;
+  if (!replacements_ || !write.has_delete_merchants()) return lists;
+  // Of a repeated ID, the last item has the highest version.
+  absl::btree_map<MerchantId, std::uint64_t> versions;
+  for (const Entry& entry : make_entries(write)) versions[MerchantId{entry.id}] = entry.version;
+  OwnedVersions owned_versions = find_owned_versions(write);
+  std::size_t remaining_count = record::kMaxProductOwnerCount;
+  for (const auto& [merchant_id, version] : versions) {
+    const auto ids = replacements_->list_newer_products(merchant_id, version, remaining_count);
+    if (!ids) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "version={} of merchant_id={} precedes more than the {} replacements that "
+                        "one write can keep",
+                        version, merchant_id, record::kMaxProductOwnerCount);
+    }
+    remaining_count -= ids->size();
+    absl::btree_set<ProductId> product_ids(ids->begin(), ids->end());
+    for (const Entry& product : owned_versions[merchant_id]) {
+      if (product.version > version) product_ids.insert(ProductId{product.id});
+    }
+    if (product_ids.empty()) continue;
+    pb::KeptProducts& list = *lists.Add();
+    list.set_merchant_id(merchant_id);
+    list.mutable_product_ids()->Add(product_ids.begin(), product_ids.end());
+  }
+  return lists;
+}
+
+void VersionTable::index_replacements(const pb::Write& write, const std::vector<Entry>& entries) {
+  if (!replacements_ || entries.empty()) return;
+  if (write.has_upload_images()) {
+    replacements_->add_replacement(write.upload_images(), entries[0].version, elapsed_ms_);
+  } else if (write.has_import_versions() && entries[0].kind == pb::VERSION_KIND_IMAGES) {
+    for (const Entry& entry : entries)
+      replacements_->add_unindexed_version(entry.version, elapsed_ms_);
+  }
 }
 
 VersionTable::Entry VersionTable::make_overflow_entry(Entry entry) {
@@ -162,7 +249,7 @@ std::vector<VersionTable::Entry> VersionTable::replace_excess_entries(
 }
 
 bool VersionTable::has_higher_version(const pb::Write& write) const {
-  return !find_superseded_parts(write).empty() ||
+  return !find_superseded_parts(write).empty() || may_precede_unindexed_product(write) ||
          std::ranges::any_of(make_entries(write), [this](const Entry& entry) {
            return find_version(entry) > std::uint64_t{entry.version};
          });
@@ -186,6 +273,7 @@ Status VersionTable::check_capacity(std::size_t new_count, std::size_t max_count
 void VersionTable::add_versions(const pb::Write& write) {
   if (write.versions().empty() && !write.has_import_versions()) return;
   std::vector<Entry> entries = make_entries(write);
+  index_replacements(write, entries);
   if (allows_overflow_ && size_ + entries.size() > max_count_ && record::is_removal(write))
     entries = replace_excess_entries(std::move(entries));
   std::vector<EntrySet::Edit> edits;
@@ -254,13 +342,18 @@ pb::VersionList VersionTable::View::list_versions(pb::VersionKind kind, std::uin
 
 SnapshotPart VersionTable::capture_snapshot(bool is_staged) const {
   return [table = *this, is_staged](const SnapshotSink& sink) {
-    const std::size_t end = std::max<std::size_t>(table.entries_.get_size(), is_staged ? 1 : 0);
-    for (std::size_t index = 0; index < end; index += kEntriesPerBlock) {
-      pb::LogSnapshotBlock block;
-      block.set_are_versions_staged(is_staged);
-      pb::VersionBlock& stored = *block.mutable_version_block();
+    const auto write_block = [&](pb::VersionBlock stored) {
       stored.set_elapsed_ms(table.elapsed_ms_);
       stored.set_last_time_ms(table.last_time_ms_);
+      stored.set_indexes_replacements(table.replacements_.has_value());
+      pb::LogSnapshotBlock block;
+      block.set_are_versions_staged(is_staged);
+      *block.mutable_version_block() = std::move(stored);
+      return sink(std::move(block));
+    };
+    const std::size_t end = std::max<std::size_t>(table.entries_.get_size(), is_staged ? 1 : 0);
+    for (std::size_t index = 0; index < end; index += kEntriesPerBlock) {
+      pb::VersionBlock stored;
       for (const Entry& entry : table.entries_.list_items(index, kEntriesPerBlock)) {
         if (table.is_expired(entry)) continue;
         for (const std::uint64_t value : std::array<std::uint64_t, 4>{
@@ -268,15 +361,24 @@ SnapshotPart VersionTable::capture_snapshot(bool is_staged) const {
           stored.add_values(value);
         }
       }
-      RETURN_IF_ERROR(sink(std::move(block)));
+      RETURN_IF_ERROR(write_block(std::move(stored)));
     }
-    return Status();
+    if (!table.replacements_) return Status();
+    return table.replacements_->write_blocks([&](pb::ReplacementBlock replacements) {
+      pb::VersionBlock stored;
+      *stored.mutable_replacements() = std::move(replacements);
+      return write_block(std::move(stored));
+    });
   };
 }
 
 void VersionTable::restore_block(const pb::VersionBlock& block) {
   elapsed_ms_ = block.elapsed_ms();
   last_time_ms_ = block.last_time_ms();
+  if (block.indexes_replacements()) {
+    if (!replacements_) replacements_.emplace();
+    if (block.has_replacements()) replacements_->restore_block(block.replacements());
+  }
   std::vector<EntrySet::Edit> edits;
   const auto& values = block.values();
   for (int index = 0; index + 4 <= values.size(); index += 4) {

@@ -1,10 +1,14 @@
 // The versions that clients give their writes. See pb::Write.versions.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "base/persistent_set.h"
 #include "base/types.h"
+#include "cluster/record/decoding.h"
+#include "roles/log/replacement_index.h"
 #include "roles/log/snapshot_sink.h"
 
 namespace kestrel::log {
@@ -28,13 +32,22 @@ class VersionTable {
   void advance_time(TimeMs time_ms);
   // Call it after advance_time. Without overflow, a full table refuses removals too.
   void set_allows_overflow(bool allows_overflow) { allows_overflow_ = allows_overflow; }
+  // Call it after advance_time, to order deletions of images and merchants against replacements.
+  // The first call reads the whole table.
+  void enable_replacement_index();
   // Returns the ascending indexes of the items whose version is not above the stored one, or above
-  // that of an earlier item. Returns kInvalidArgument if the versions do not match the items, and
-  // kResourceExhausted if the others do not fit or may precede an overflowed removal. The last
-  // sixteenth of the table takes no uploads.
+  // that of an earlier item, and of the images that a higher version has saved. Returns
+  // kInvalidArgument if the versions do not match the items, and kResourceExhausted if the others
+  // do not fit or may precede an overflowed removal. The last sixteenth of the table takes no
+  // uploads.
   Result<std::vector<std::uint32_t>> find_stale_items(const pb::Write& write) const;
   // Returns the argument of record::remove_superseded_parts.
   std::vector<std::uint32_t> find_superseded_parts(const pb::Write& write) const;
+  // Whether `write` deletes an image or merchant with a version below that of a product whose
+  // images are not indexed. Only pb::Write.product_owners can then order the two.
+  bool may_precede_unindexed_product(const pb::Write& write) const;
+  // Returns pb::Write.kept_products for a write without stale items, or kResourceExhausted.
+  Result<record::KeptProductLists> find_kept_products(const pb::Write& write) const;
   // Whether a stored version is above that of an item of `write`, or supersedes a part of it.
   bool has_higher_version(const pb::Write& write) const;
   // Returns kResourceExhausted if the versions that a valid `list` would add do not fit.
@@ -84,6 +97,10 @@ class VersionTable {
   // Replaces the entries that do not fit with those of their buckets.
   std::vector<Entry> replace_excess_entries(std::vector<Entry> entries) const;
   Status check_overflow(const pb::Write& write, std::vector<Entry> entries) const;
+  // Returns the stored version of each product of write.product_owners, by owner.
+  using OwnedVersions = absl::flat_hash_map<std::uint64_t, std::vector<Entry>>;
+  OwnedVersions find_owned_versions(const pb::Write& write) const;
+  void index_replacements(const pb::Write& write, const std::vector<Entry>& entries);
   // Returns the stored version that the version of `entry` must exceed.
   std::optional<std::uint64_t> find_version(const Entry& entry) const;
   Status check_capacity(std::size_t new_count, std::size_t max_count) const;
@@ -98,6 +115,7 @@ class VersionTable {
   std::size_t max_count_;
   bool allows_overflow_ = false;
   EntrySet entries_;
+  std::optional<ReplacementIndex> replacements_;
   std::size_t sweep_index_ = 0;
   // The unexpired entries, by age and in total.
   std::deque<std::size_t> hour_counts_ = std::deque<std::size_t>(kRetentionHours);

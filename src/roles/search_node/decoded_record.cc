@@ -23,9 +23,16 @@ DecodedRecord::DecodedRecord(const pb::Record& record) {
     absl::flat_hash_set<std::uint64_t> seen_ids;
     std::size_t begin = 0;
     for (std::size_t end = 0; end <= ids.size(); ++end) {
-      if (end < ids.size() && (is_upload() || seen_ids.insert(ids[end]).second)) continue;
+      const bool has_effect = end < ids.size() && (is_upload() || seen_ids.insert(ids[end]).second);
+      const auto kept_ids =
+          has_effect ? record::find_kept_products(record_.write().kept_products(), ids[end])
+                     : std::span<const ProductId>();
+      if (has_effect && kept_ids.empty()) continue;
       if (end > begin) {
         runs_.push_back({change, ids.subspan(begin, end - begin), get_first_position() + begin});
+      }
+      if (has_effect) {
+        runs_.push_back({change, ids.subspan(end, 1), get_first_position() + end, kept_ids});
       }
       begin = end + 1;
     }
@@ -46,7 +53,8 @@ void DecodedRecord::append_runs(LogPosition after_position,
     const LogPosition first_position = std::max(run.first_position, after_position + 1);
     const std::size_t skipped_count = first_position - run.first_position;
     if (skipped_count >= run.ids.size()) continue;
-    runs.push_back({run.change, run.ids.subspan(skipped_count), first_position});
+    runs.push_back(
+        {run.change, run.ids.subspan(skipped_count), first_position, run.kept_product_ids});
   }
 }
 

@@ -61,8 +61,8 @@ Status HotSegment::update_index(const RecordBatch& records, bool is_memory_full)
     changes.clear();
     record->append_runs(get_applied_position(), runs);
     for (const index::RowChangeRun& run : runs) {
-      for (const std::size_t rank : index_.apply_and_match(run)) {
-        changes.push_back({run.ids[rank], run.first_position + rank, run.change});
+      for (const auto& [change, id, position] : index_.apply_and_match(run)) {
+        changes.push_back({id, position, change});
       }
     }
     if (recorder_ == nullptr || has_stopped_indexing()) continue;

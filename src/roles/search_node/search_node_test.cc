@@ -170,6 +170,19 @@ TEST_P(BothTiersTest, RepeatedIdsOfOneWriteAreMaskedOnce) {
   EXPECT_EQ(count_images(position), kRowCount - 12);
 }
 
+TEST_P(BothTiersTest, MerchantMaskSparesOnlyThatMerchantsKeptProducts) {
+  start_node();
+  // Each merchant has the 4 images of the product with its own ID.
+  const auto write = parse_text<pb::Write>(
+      "delete_merchants { ids: [3, 5, 7, 5, 9] } kept_products { merchant_id: 5 product_ids: "
+      "[3, 5] } kept_products { merchant_id: 7 product_ids: 8 }");
+  const LogPosition position = append_record(write, 5);
+  EXPECT_EQ(count_images(position - 5), kRowCount);
+  EXPECT_EQ(count_images(position), kRowCount - 12);
+  EXPECT_THAT(search_image_ids(20, position), Contains(20));
+  EXPECT_EQ(count_images(append_write("delete_merchants { ids: 5 }")), kRowCount - 16);
+}
+
 TEST_P(BothTiersTest, LargeRecordReachesEverySegment) {
   start_node();
   stage_segment(2);

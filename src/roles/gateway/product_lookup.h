@@ -1,0 +1,15 @@
+// Asks the search nodes which products the deletion of images or merchants would affect, for a log
+// that has not indexed them. See pb::Write.product_owners.
+#pragma once
+
+#include "roles/gateway/call.h"
+
+namespace kestrel::gateway {
+
+// Reads the catalog at or after `min_position`, and calls `done` on the call's loop. The error is
+// kResourceExhausted if there are more than record::kMaxProductOwnerCount products, and otherwise
+// kUnavailable. Sends no response.
+void find_product_owners(const Call& call, const pb::Write& deletion, LogPosition min_position,
+                         Deadline deadline, std::function<void(Result<pb::ProductOwners>)> done);
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,89 @@
+"""The deletion of an image or merchant that arrives after a PUT with a higher version."""
+
+import json
+
+import pytest
+
+from tests.harness.images import make_image
+from tests.harness.polling import wait_until
+from tests.integration.test_versions import get_listing, put_images
+
+
+def import_products(cluster, directory, product_ids, versions, *options):
+    """Import one image of merchant 1 for each product, and `versions`, which is by product ID."""
+    version_lines = [{"type": "images", "id": key, "version": versions[key]} for key in versions]
+    for option, lines in (("jsonl", map(make_image, product_ids)), ("versions", version_lines)):
+        path = directory / f"{option}.jsonl"
+        path.write_text("\n".join(map(json.dumps, lines)))
+        options += (f"--{option}", path)
+    cluster.run_cli("import", "--merchant-mode", "public", *options)
+
+
+def delete_items(gateway, kind, item_ids, version):
+    """Return the first response other than 503. Every call for one `kind` is the same write."""
+    body = {f"{kind}_ids": item_ids, "versions": [version] * len(item_ids)}
+
+    def try_deletion():
+        response = gateway.send_request(
+            "POST", f"/v1/{kind}s/delete", body, {"Idempotency-Key": kind}
+        )
+        return response if response.status != 503 else None
+
+    return wait_until(try_deletion, "a final reply")
+
+
+@pytest.mark.parametrize(("kind", "item_id"), [("image", 20), ("merchant", 21)])
+def test_late_deletion_keeps_the_images_of_a_newer_put(module_cluster, kind, item_id):
+    gateway = module_cluster.gateway
+    gateway.change_visibility([item_id], mode="public")
+    assert put_images(gateway, item_id, [item_id], item_id, version=13).status == 200
+    for version, expected_status in ((12, 200), (13, 404)):
+        deletion = {f"{kind}_ids": [item_id], "versions": [version]}
+        gateway.call_endpoint("POST", f"/v1/{kind}s/delete", deletion)
+        assert gateway.send_request("GET", f"/v1/images/{item_id}").status == expected_status
+
+
+def test_late_merchant_deletion_is_the_same_in_both_tiers_and_after_restarts(start_cluster):
+    cluster = start_cluster({"hot.delta_positions": 4})
+    gateway = cluster.gateway
+    gateway.change_visibility([1], mode="public")
+
+    def add_products(first_id):
+        put_images(gateway, first_id, [first_id], version=13)
+        put_images(gateway, first_id + 1, [first_id + 1], version=11)
+        return gateway.upload_images([make_image(first_id + 2)])
+
+    def check_images():
+        assert gateway.count_images(position) == (1, 1)
+        for product_id in (10, 20):
+            assert get_listing(gateway, product_id) == {product_id: True}
+
+    gateway.run_handoff(add_products(10))
+    add_products(20)
+    gateway.call_endpoint("POST", "/v1/merchants/delete", {"merchant_ids": [1], "versions": [12]})
+    position = gateway.delete_images(range(100, 110))  # Completes the hot delta.
+    check_images()
+    cluster.restart_nodes(*cluster.get_node_names("hot"), *cluster.get_node_names("cold"))
+    check_images()
+    gateway.run_rebuild()
+    check_images()
+
+
+@pytest.mark.parametrize("options", [(), ("--as-uploads",)])
+def test_late_deletion_keeps_the_imported_images_of_a_higher_version(cluster, tmp_path, options):
+    gateway = cluster.gateway
+    import_products(cluster, tmp_path, range(1500), {1: 13, 2: 12, 3: 11, 1400: 13}, *options)
+    image_ids = [1, 2, *range(1480, 1520)]
+    reply = delete_items(gateway, "image", image_ids, version=12).body
+    assert reply["stale_ids"] == ["1"]
+    assert delete_items(gateway, "image", image_ids, version=12).body == reply
+    assert sum(gateway.count_images(reply["log_position"])) == 1479
+
+    assert delete_items(gateway, "merchant", [1, 2], version=12).body["stale_ids"] == []
+    images = gateway.call_endpoint("GET", "/v1/merchants/1/images")["images"]
+    assert [image["image_id"] for image in images] == ["1", "1400"]
+
+    cluster.kill_nodes(*cluster.get_node_names("hot"), *cluster.get_node_names("cold"))
+    for version, expected_status in ((12, 503), (13, 200)):
+        deletion = {"image_ids": [1400], "versions": [version]}
+        assert gateway.send_request("POST", "/v1/images/delete", deletion).status == expected_status
