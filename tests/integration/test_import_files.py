@@ -3,6 +3,7 @@
 import csv
 import gzip
 import json
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 
 from tests.harness.images import make_image
+from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY, run_command
 from tests.integration.scenarios import assert_found
 
@@ -156,14 +158,14 @@ def test_pipe_is_read_like_a_file(tmp_path):
     assert result.stdout.strip() == check_files("--jsonl", path).strip()
 
 
-def write_identical_images(tmp_path):
+def write_identical_images(tmp_path, images=IMAGES):
     images = [
         image
         | {
             "vector": IMAGES[0]["vector"],
             "uploaded_at": (NOW - timedelta(seconds=image["image_id"])).isoformat(),
         }
-        for image in IMAGES
+        for image in images
     ]
     return write_json_lines(tmp_path / "images.jsonl", images)
 
@@ -184,6 +186,30 @@ def test_import_that_starts_before_any_builder_fits_the_builder(start_cluster, t
     hot_count, cold_count = cluster.gateway.count_images()
     assert hot_count + cold_count == len(IMAGES)
     assert hot_count < 4700
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_import_fits_the_builder_that_can_take_tasks(start_cluster, tmp_path, is_drained):
+    cluster = start_cluster({"builder-0:node.memory_mb": 2}, builder=2)
+    if is_drained:
+        cluster.run_cli("node", "drain", "builder-1")
+    else:
+        cluster.kill_nodes("builder-1")
+        wait_until(lambda: "builder-1" in str(cluster.gateway.get_status()["problems"]), "its exit")
+    # With scratch files, builder-0 holds 7,864 rows.
+    path = write_identical_images(tmp_path, [make_image(index) for index in range(9000)])
+    cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", timeout_s=60)
+    assert sum(cluster.gateway.count_images()) == 9000
+
+
+def test_distinct_recent_images_stay_hot_with_a_small_builder(start_cluster):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+    wait_until(
+        lambda: re.search(r"Partition limit: +\d{4} ", cluster.run_cli("status")),
+        "the builder's limit",
+    )
+    cluster.run_cli("import", "--synthetic=0:24000", "--span-days=100", timeout_s=120)
+    assert cluster.gateway.count_images() == (24000, 0)
 
 
 def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_cluster, tmp_path):

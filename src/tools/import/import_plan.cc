@@ -145,10 +145,11 @@ Result<planner::ImportLimits> compute_limits(const ImportContext& context, const
 }
 
 // Sets the plan's tiers and the roots. The newest `hot_count` imported rows are hot.
+// A `hot_partition_count` of 0 leaves it to `limits`.
 Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampled_rows,
                    const DistinctRows& rows, const ClusterState& cluster, const Uploads& uploads,
                    const planner::ImportLimits& limits, std::uint64_t hot_count,
-                   PreparedImport& prepared) {
+                   std::uint64_t hot_partition_count, PreparedImport& prepared) {
   pb::ImportPlan& plan = prepared.plan;
   const std::uint64_t cold_count = rows.row_count - hot_count;
   plan.set_cold_row_count(cold_count);
@@ -178,7 +179,7 @@ Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampl
     ASSIGN_OR_RETURN(
         prepared.roots[tier],
         train_root(samples[tier], limits, tier,
-                   tier == Tier::kHot ? options.hot_partition_count : options.cold_partition_count,
+                   tier == Tier::kHot ? hot_partition_count : options.cold_partition_count,
                    options.thread_count));
   }
   return {};
@@ -254,13 +255,23 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
       {rows.row_count - rows.aged_row_count,
        limits.max_hot_row_count - std::min(limits.max_hot_row_count, plan.hot_upload_count()),
        last_position - std::min(last_position, prepared.watermark)});
-  while (true) {
-    RETURN_IF_ERROR(
-        train_tiers(context, sample, rows, cluster, uploads, limits, hot_count, prepared));
+  // Rows cannot return from the cold tier, so more partitions are tried before fewer hot rows.
+  constexpr int kMaxRetrainingCount = 3;
+  std::uint64_t hot_partition_count = context.options.hot_partition_count;
+  for (int retraining_count = 0;;) {
+    RETURN_IF_ERROR(train_tiers(context, sample, rows, cluster, uploads, limits, hot_count,
+                                hot_partition_count, prepared));
     if (context.options.hot_partition_count > 0) break;
     ASSIGN_OR_RETURN(const std::uint64_t buildable_count,
                      count_buildable_hot_rows(sample, cluster, prepared));
-    if (std::exchange(hot_count, buildable_count) == buildable_count) break;
+    if (buildable_count == hot_count) break;
+    if (++retraining_count <= kMaxRetrainingCount) {
+      hot_partition_count = prepared.roots[Tier::kHot].child_ids_size() * 3 / 2 + 1;
+      hot_partition_count = std::max<std::uint64_t>(hot_partition_count, 2);
+    } else {
+      hot_count = buildable_count;
+      hot_partition_count = retraining_count = 0;
+    }
   }
   const std::uint64_t partition_count =
       prepared.roots[Tier::kHot].child_ids_size() + prepared.roots[Tier::kCold].child_ids_size();

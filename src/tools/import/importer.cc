@@ -65,14 +65,22 @@ bool are_files_written(const pb::Manifest& manifest) {
          (job != nullptr && job->import_plan().are_files_written());
 }
 
-// Returns 0 if no builder is known.
-std::uint64_t find_max_build_budget(const pb::ClusterStatus& status) {
-  std::uint64_t memory_bytes = 0;
+// Of the largest running builder. If all are silent, any of them may return, so the smallest
+// counts. Returns 0 if no builder is known that may take a task.
+std::uint64_t find_max_build_budget(const pb::ClusterStatus& status, const pb::Manifest& manifest) {
+  std::set<std::uint64_t> running_sizes;
+  std::set<std::uint64_t> silent_sizes;
   for (const pb::NodeStatus& node : status.nodes()) {
-    if (node.role() == "builder")
-      memory_bytes = std::max(memory_bytes, node.memory_capacity_bytes());
+    if (node.role() != "builder" || node.memory_capacity_bytes() == 0 ||
+        node.feature_level() < manifest.feature_level() ||
+        manifest::contains_name(manifest.draining_nodes(), node.name())) {
+      continue;
+    }
+    (summary::is_node_silent(node) ? silent_sizes : running_sizes)
+        .insert(node.memory_capacity_bytes());
   }
-  return memory_bytes > 0 ? index::compute_build_budget_bytes(memory_bytes) : 0;
+  if (!running_sizes.empty()) return index::compute_build_budget_bytes(*running_sizes.rbegin());
+  return silent_sizes.empty() ? 0 : index::compute_build_budget_bytes(*silent_sizes.begin());
 }
 
 bool has_hot_capacity(const pb::Manifest& manifest) { return manifest.hot_capacity_rows() > 0; }
@@ -251,7 +259,8 @@ class Importer {
                    const pb::ManifestResponse& state, TimeMs cutoff_time_ms) {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status,
                      client_.get_cluster_status(make_deadline(kLogTimeout)));
-    if (find_max_build_budget(status) == 0) {
+    const std::uint64_t build_budget_bytes = find_max_build_budget(status, state.manifest());
+    if (build_budget_bytes == 0) {
       if (!std::exchange(has_waited_for_builder_, true))
         fmt::print(stderr, "Waiting for a builder, whose memory the plan depends on.\n");
       std::this_thread::sleep_for(kSlowPollInterval);
@@ -261,7 +270,7 @@ class Importer {
     ASSIGN_OR_RETURN(PreparedImport prepared,
                      prepare_import(context, input.scan, input.rows,
                                     {state.manifest(), state.commit_position(), read_records_,
-                                     cutoff_time_ms, find_max_build_budget(status), status}));
+                                     cutoff_time_ms, build_budget_bytes, status}));
     if (cluster_.cluster.settings.partition_hash_routing) {
       for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
     }
