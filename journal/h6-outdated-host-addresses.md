@@ -10,8 +10,16 @@ process after its host name had moved. A host's second address was never tried i
 **Fix.** Every client connection resolves its host again every 3 s, and fails if its address is no longer listed.
 Each address but the last gets 300 ms for the TCP handshake. Both are in `rpc::Connection`, so they cover every channel.
 
-**Not changed.** A client does not compare the server's name with an expected one, because several callers know only an
-address. A node listens only on the first address of its own name.
+**Not changed.** A node listens only on the first address of its own name.
 
 **Tests.** `HostLookupTest.OpenConnectionFollowsAChangedAddress` and `.SecondAddressIsUsedIfTheFirstIsSilent`.
 **Cost.** At most one lookup per second for each host name and process.
+
+**A first address that accepts**, found by another independent model tester. If it belonged to another node of the role,
+or to a hung process, clients stayed there for good, and the status could be healthy. Only a failed TCP handshake had
+moved on, and no client compared the server's name. Gateways and Raft now do. The process remembers which address of a
+host failed or worked, and starts after or at it. A connection to a host with several addresses also fails if a call
+times out after 3 s without any input. Clients of the log know only addresses. They move on if a replica's own member list
+gives that address to another name, but never refuse it, because the list may be outdated.
+Tests: `SecondAddressIsUsedIfTheFirstIsAnotherNode`, `SecondAddressIsUsedIfTheFirstStallsItsHandshake` and
+`OpenConnectionLeavesAnAddressThatStopsResponding`. Cost: the calls in flight on the wrong address fail.

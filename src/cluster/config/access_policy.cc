@@ -77,7 +77,8 @@ Status refuse_older_peer(const rpc::Principal& peer, std::uint32_t min_level) {
 rpc::AccessPolicy make_access_policy(const ClusterConfig& cluster) {
   rpc::AccessPolicy policy{.may_call = std::bind_front(is_role_allowed, &MethodRule::callers),
                            .may_serve = std::bind_front(is_role_allowed, &MethodRule::servers),
-                           .check_older_peer = check_older_peer};
+                           .check_older_peer = check_older_peer,
+                           .checks_server_name = true};
   policy.default_roles.emplace(kOperatorName, kOperatorName);
   for (const NodeConfig& node : cluster.nodes) {
     policy.default_roles.emplace(node.name, get_role_name(node.role));

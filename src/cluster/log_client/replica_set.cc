@@ -186,6 +186,11 @@ void ReplicaSet::handle_description(const std::string& address,
   std::vector<std::string> voter_addresses;
   for (const pb::LogMember& member : description.members()) {
     member_addresses_.insert(member.address());
+    // Seeds have no names, and a replica's list may be outdated, so this never refuses a peer.
+    if (member.address() == address && member.name() != description.name()) {
+      get_peer(address).channel.skip_address(
+          fmt::format("the peer is node {}, expected {}", description.name(), member.name()));
+    }
     if (member.is_voter()) voter_addresses.push_back(member.address());
   }
   if (!is_newest_leader) return;

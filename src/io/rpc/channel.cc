@@ -18,9 +18,10 @@ class Channel::State : public std::enable_shared_from_this<State> {
     Callback<std::string_view> callback;
   };
 
-  State(EventLoop& loop, Credentials credentials, std::string address)
+  State(EventLoop& loop, Credentials credentials, std::string address, std::string server_name)
       : loop(loop),
         address(std::move(address)),
+        server_name_(std::move(server_name)),
         credentials_(std::move(credentials)),
         timeout_timer_(loop) {}
 
@@ -39,6 +40,10 @@ class Channel::State : public std::enable_shared_from_this<State> {
     connection_->send_frame(frame);
   }
 
+  void skip_address(const std::string& reason) {
+    if (connection_) connection_->skip_address(reason);
+  }
+
   void close() {
     is_closed_ = true;
     if (connection_) std::exchange(connection_, nullptr)->close();
@@ -55,7 +60,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
   void open_connection(std::string_view method_name) {
     connection_ = std::make_shared<Connection>(loop, credentials_);
     connection_->start_client(
-        address, method_name,
+        address, server_name_, method_name,
         [this](const FrameHeader& header, std::string_view payload) {
           if (header.code == 0) return shared_from_this()->finish_call(header.call_id, payload);
           const Status error(static_cast<StatusCode>(header.code), std::string(payload));
@@ -103,12 +108,16 @@ class Channel::State : public std::enable_shared_from_this<State> {
         call.deadline = std::max(call.deadline, *time + call.stall_timeout);
       }
     }
+    const auto is_expired = [&](const auto& entry) { return entry.second.deadline <= now; };
+    if (connection_ && std::ranges::any_of(calls_, is_expired))
+      connection_->skip_unresponsive_address();
     fail_calls(now, make_error(StatusCode::kDeadlineExceeded, "address={}: timeout", address));
     Deadline next_deadline = Deadline::max();
     for (const auto& [id, call] : calls_) next_deadline = std::min(next_deadline, call.deadline);
     schedule_timeout(std::max(next_deadline, now + std::chrono::milliseconds(1)));
   }
 
+  const std::string server_name_;
   Credentials credentials_;
   std::shared_ptr<Connection> connection_;
   absl::flat_hash_map<std::uint64_t, PendingCall> calls_;
@@ -117,12 +126,16 @@ class Channel::State : public std::enable_shared_from_this<State> {
   bool is_closed_ = false;
 };
 
-Channel::Channel(EventLoop& loop, Credentials credentials, std::string address)
-    : state_(std::make_shared<State>(loop, std::move(credentials), std::move(address))) {}
+Channel::Channel(EventLoop& loop, Credentials credentials, std::string address,
+                 std::string server_name)
+    : state_(std::make_shared<State>(loop, std::move(credentials), std::move(address),
+                                     std::move(server_name))) {}
 
 Channel::~Channel() {
   state_->loop.run_and_wait([this] { std::exchange(state_, nullptr)->close(); });
 }
+
+void Channel::skip_address(const std::string& reason) { state_->skip_address(reason); }
 
 const std::string& Channel::get_address() const { return state_->address; }
 

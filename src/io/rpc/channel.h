@@ -17,7 +17,9 @@ namespace kestrel::rpc {
 // Thread-safe; calls made on the loop's thread avoid a thread switch.
 class Channel {
  public:
-  Channel(EventLoop& loop, Credentials credentials, std::string address);
+  // Unless `server_name` is empty, a server with another name is unavailable.
+  Channel(EventLoop& loop, Credentials credentials, std::string address,
+          std::string server_name = "");
   // Closes the connection. Callbacks of pending calls do not run after this returns.
   ~Channel();
   Channel(const Channel&) = delete;
@@ -57,6 +59,10 @@ class Channel {
     return wait_for_result<typename M::Response>(
         [&](auto done) { call(method, request, deadline, std::move(done)); });
   }
+
+  // If the host has another IP address, fails the pending calls, and sends later ones there. Must
+  // run on the loop's thread.
+  void skip_address(const std::string& reason);
 
   const std::string& get_address() const;
 

@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/context.hpp>
 
 #include "io/rpc/address.h"
+#include "io/rpc/address_order.h"
 #include "io/rpc/failure_log.h"
 #include "io/rpc/level_negotiation.h"
 #include "io/rpc/method.h"
@@ -19,6 +20,8 @@ constexpr auto kSetupTimeout = std::chrono::milliseconds(2500);
 constexpr auto kAddressTimeout = std::chrono::milliseconds(300);
 // A connection to a host's former address would otherwise last while some process there accepts it.
 constexpr auto kLookupInterval = std::chrono::seconds(3);
+// The kernel of a hung process keeps its connections open.
+constexpr auto kResponseTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxMessageBytes;
 
 // Without the user timeout, retransmission backoff would keep a connection silent for as long
@@ -47,8 +50,11 @@ Connection::Connection(EventLoop& loop, Credentials credentials, Descriptor sock
       stream_(std::move(socket), create_tls_session(credentials_->tls_context->native_handle())),
       setup_timer_(loop) {}
 
-void Connection::start_client(const std::string& address, std::string_view method_name,
-                              FrameHandler on_frame, FailureHandler on_failure) {
+void Connection::start_client(const std::string& address, std::string server_name,
+                              std::string_view method_name, FrameHandler on_frame,
+                              FailureHandler on_failure) {
+  address_ = address;
+  server_name_ = std::move(server_name);
   served_method_name_ = method_name;
   on_frame_ = std::move(on_frame);
   on_failure_ = std::move(on_failure);
@@ -81,6 +87,7 @@ void Connection::start_server(FrameHandler on_frame, FailureHandler on_failure) 
 
 void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port) {
   if (!addresses.ok()) return handle_failure(get_message(addresses.status()));
+  has_several_addresses_ = addresses->size() > 1;
   if (!used_addresses_.empty()) {
     // The cached address may now belong to another node.
     if (std::ranges::find_first_of(used_addresses_, *addresses) != used_addresses_.end()) return;
@@ -88,8 +95,8 @@ void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uin
   }
   used_addresses_ = *addresses;
   start_setup_timer();
-  stream_.start_connecting(*addresses, port);
-  if (addresses->size() > 1) schedule_address_timeout();
+  stream_.start_connecting(order_addresses(address_, *addresses), port);
+  if (has_several_addresses_) schedule_address_timeout();
 }
 
 void Connection::schedule_address_timeout() {
@@ -118,7 +125,29 @@ void Connection::handle_established() {
   used_addresses_ = {stream_.get_endpoint().address()};
   Status status = check_server();
   status.Update(check_role(policy.may_serve, served_method_name_));
-  if (!status.ok()) handle_failure(get_message(status));
+  if (!status.ok()) return handle_failure(get_message(status));
+  if (policy.checks_server_name && !server_name_.empty() && peer_.name != server_name_) {
+    return handle_failure(
+        fmt::format("the peer is node {}, expected {}", peer_.name, server_name_));
+  }
+  has_address_failed_ = false;
+  record_outcome();
+}
+
+void Connection::record_outcome() const {
+  if (has_several_addresses_ && stream_.has_endpoint())
+    record_address_outcome(address_, stream_.get_endpoint().address(), has_address_failed_);
+}
+
+void Connection::skip_address(const std::string& reason) {
+  if (!has_several_addresses_) return;
+  has_address_failed_ = true;
+  post_failure(reason);
+}
+
+void Connection::skip_unresponsive_address() {
+  if (unanswered_send_time_ && Clock::now() - *unanswered_send_time_ >= kResponseTimeout)
+    skip_address("the peer does not respond");
 }
 
 Status Connection::check_server() {
@@ -160,6 +189,7 @@ Status Connection::check_role(const AccessPolicy::Predicate& is_allowed,
 }
 
 void Connection::handle_input(std::size_t byte_count) {
+  unanswered_send_time_.reset();
   const Status status =
       decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
         if (!is_closed_) on_frame_(header, payload);
@@ -180,10 +210,12 @@ void Connection::send_frame(std::string_view frame) {
   if (const Status status = is_client() ? check_server() : Status(); !status.ok()) {
     return post_failure(get_message(status));
   }
+  if (has_several_addresses_ && !unanswered_send_time_) unanswered_send_time_ = Clock::now();
   stream_.write_bytes(frame);
 }
 
 void Connection::close() {
+  if (!is_closed_ && has_address_failed_) record_outcome();
   is_closed_ = true;
   lookup_.reset();
   lookup_timer_.cancel();

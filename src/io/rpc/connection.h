@@ -26,9 +26,10 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
 
   // The matching one of the next two starts the connection. The handlers never run inside a call to
   // this class, or after close(). A client fails unless its peer may serve `method_name`, and once
-  // the peer's certificate is revoked or its feature level is too low.
-  void start_client(const std::string& address, std::string_view method_name, FrameHandler on_frame,
-                    FailureHandler on_failure);
+  // the peer's certificate is revoked or its feature level is too low. It also fails unless the
+  // peer has `server_name`, if that is not empty.
+  void start_client(const std::string& address, std::string server_name,
+                    std::string_view method_name, FrameHandler on_frame, FailureHandler on_failure);
   void start_server(FrameHandler on_frame, FailureHandler on_failure);
 
   // Fails the connection if the peer has left too many bytes unread.
@@ -36,6 +37,10 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   void close();
   // Fails the connection, and returns true, unless its handshake has ended.
   bool abort_handshake();
+  // If the client's host has another IP address, fails the connection. The next one starts there.
+  void skip_address(const std::string& reason);
+  // Calls skip_address if the peer has not answered for seconds.
+  void skip_unresponsive_address();
   // Returns when a part of an incomplete frame last arrived, if its call ID is at most
   // `max_call_id`.
   std::optional<Clock::time_point> find_progress_time(std::uint64_t max_call_id) const;
@@ -60,6 +65,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   void handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port);
   bool is_client() const { return !served_method_name_.empty(); }
   Status check_server();
+  void record_outcome() const;
   void start_setup_timer();
   void post_failure(std::string reason);
 
@@ -73,6 +79,13 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   Stream stream_;
   // Empty on the server's side.
   std::string served_method_name_;
+  std::string address_;
+  std::string server_name_;
+  bool has_several_addresses_ = false;
+  // True until the client has accepted its peer, and after skip_address.
+  bool has_address_failed_ = true;
+  // Of the first frame that no input has followed. Only with several addresses.
+  std::optional<Clock::time_point> unanswered_send_time_;
   std::optional<HostLookup> lookup_;
   // The addresses that the client tries, and then the one that it is connected to.
   IpAddresses used_addresses_;

@@ -48,6 +48,8 @@ struct AccessPolicy {
   std::function<Status(const Principal& peer, std::string_view method_name,
                        std::uint32_t min_level)>
       check_older_peer = [](const Principal&, std::string_view, std::uint32_t) { return Status(); };
+  // Whether a client refuses a server with another name than its Channel expects.
+  bool checks_server_name = false;
 };
 
 Result<Identity> create_certificate_authority(const std::string& name);

@@ -173,6 +173,50 @@ TEST_F(HostLookupTest, SecondAddressIsUsedIfTheFirstIsSilent) {
   EXPECT_EQ(call_host(host).value_or(Text()).value(), "127.0.0.1");
 }
 
+TEST_F(HostLookupTest, SecondAddressIsUsedIfTheFirstIsAnotherNode) {
+  const Identity authority = create_certificate_authority("test-ca").value();
+  for (const char* name : {"127.0.0.2", "127.0.0.3"}) {
+    const Identity identity = issue_certificate(authority, name, {}, "hot").value();
+    credentials =
+        make_credentials(authority.certificate_pem, identity, {.checks_server_name = true}).value();
+    ASSERT_OK(start_server(name, port));
+  }
+  get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.3"});
+  const auto call_node = [&] {
+    return Channel(loop, credentials, fmt::format("{}:{}", host, port), "127.0.0.3")
+        .call_and_wait(kGetAddress, {}, make_deadline(60s));
+  };
+  EXPECT_THAT(get_message(call_node().status()), testing::HasSubstr("the peer is node 127.0.0.2"));
+  for (int call_count = 0; call_count < 2; ++call_count)
+    EXPECT_EQ(call_node().value_or(Text()).value(), "127.0.0.3");
+}
+
+TEST_F(HostLookupTest, SecondAddressIsUsedIfTheFirstStallsItsHandshake) {
+  boost::asio::io_context context;
+  const boost::asio::ip::tcp::acceptor listener(context,
+                                                {boost::asio::ip::make_address("127.0.0.2"), port});
+  get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.1"});
+  EXPECT_FALSE(call_host(host, 1s).ok());
+  EXPECT_TRUE(wait_until([&] { return call_host(host, 1s).ok(); }));
+}
+
+TEST_F(HostLookupTest, OpenConnectionLeavesAnAddressThatStopsResponding) {
+  EventLoop hung_loop;
+  Server hung_server({&hung_loop}, credentials);
+  std::promise<void> resumption;
+  hung_server.add_handler(kGetAddress,
+                          [future = resumption.get_future().share()](Text text, auto respond) {
+                            future.wait();
+                            respond(std::move(text));
+                          });
+  ASSERT_OK(hung_server.listen(fmt::format("127.0.0.2:{}", port)));
+  get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.1"});
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  EXPECT_TRUE(wait_until(
+      [&] { return channel.call_and_wait(kGetAddress, {}, make_deadline(200ms)).ok(); }));
+  resumption.set_value();
+}
+
 TEST_F(HostLookupTest, ResolveMajorityWaitsOnlyWhileALookupIsNeeded) {
   const std::string unknown_host = make_host_name();
   get_dns().set_record(unknown_host, {.error = EAI_NONAME});

@@ -84,7 +84,8 @@ class Stream {
   Clock::duration get_input_age() const;
   int get_descriptor() const { return socket_.get_value(); }
   const SSL* get_session() const { return session_.get(); }
-  // For an established client.
+  // False for a server, and for a client that has no address to try.
+  bool has_endpoint() const { return !endpoints_.empty(); }
   const Endpoint& get_endpoint() const { return endpoints_.front(); }
 
  private:

@@ -119,10 +119,12 @@ Result<pb::IdPage> IdFetcher::fetch_page(const Source& source, const Version& ve
   std::vector<std::size_t> node_indexes = partition->second.node_indexes;
   std::ranges::shuffle(node_indexes, random_);
   for (const std::size_t node_index : node_indexes) {
+    const std::string& name = topology.nodes[node_index].name;
     const std::string& address = topology.nodes[node_index].address;
     if (failed_addresses_.contains(address)) continue;
     rpc::Channel& channel =
-        channels_.try_emplace(address, loop_, context_.credentials, address).first->second;
+        channels_.try_emplace({name, address}, loop_, context_.credentials, address, name)
+            .first->second;
     Result<pb::ReadResponse> response =
         channel.call_and_wait(kReadMethod, request, make_deadline(kReadTimeout + kResponseDelay));
     status = recall::check_outcomes(response, 1);

@@ -34,8 +34,8 @@ class IdFetcher {
   const double memory_limit_bytes_;
 
   // Only thread_ uses these.
-  std::map<std::string, rpc::Channel> channels_;  // By address.
-  std::set<std::string> failed_addresses_;        // In the current pass.
+  std::map<std::pair<std::string, std::string>, rpc::Channel> channels_;  // By name and address.
+  std::set<std::string> failed_addresses_;                                // In the current pass.
   std::minstd_rand random_{std::random_device()()};
 
   std::jthread thread_;

@@ -86,7 +86,8 @@ void ReadDriver::send_cancel(const query::NodeEndpoint& node,
 rpc::Channel& ReadDriver::get_channel(const query::NodeEndpoint& node) {
   if (node.id >= channels_.size()) channels_.resize(node.id + 1);
   std::unique_ptr<rpc::Channel>& channel = channels_[node.id];
-  if (!channel) channel = std::make_unique<rpc::Channel>(loop_, credentials_, node.address);
+  if (!channel)
+    channel = std::make_unique<rpc::Channel>(loop_, credentials_, node.address, node.name);
   return *channel;
 }
 

@@ -235,8 +235,10 @@ void RecallSampler::send_read(const query::Topology::Node& node, pb::ReadRequest
   cpu_time_ += kRequestCpuTime;
   request.set_client_id(kRecallClientId);
   request.set_timeout_us(kReadTimeout / 1us);
-  rpc::Channel& channel =
-      channels_.try_emplace(node.address, loop_, context_.credentials, node.address).first->second;
+  rpc::Channel& channel = channels_
+                              .try_emplace({node.name, node.address}, loop_, context_.credentials,
+                                           node.address, node.name)
+                              .first->second;
   channel.call(kReadMethod, request, make_deadline(kReadTimeout + kResponseDelay), std::move(done));
 }
 

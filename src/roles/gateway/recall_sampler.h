@@ -51,7 +51,7 @@ class RecallSampler {
   const ClusterState& cluster_;
   rpc::EventLoop& loop_;
   ReadDriver& reads_;
-  std::map<std::string, rpc::Channel> channels_;  // By address.
+  std::map<std::pair<std::string, std::string>, rpc::Channel> channels_;  // By name and address.
   recall::NodeNames failed_nodes_;
   Deadline failures_expire_at_;
   Clock::duration cpu_time_ = {};

@@ -15,7 +15,8 @@ void Transport::send_request(const std::string& address, const wire::DeliverRequ
   if (Clock::now() < peer.reconnect_time) return;
   // After a partition heals, a new connection works long before TCP retransmits on the old one.
   if (!peer.channel || peer.has_timed_out) {
-    peer.channel = std::make_unique<rpc::Channel>(loop_, credentials_, address);
+    peer.channel =
+        std::make_unique<rpc::Channel>(loop_, credentials_, address, request.message().recipient());
     peer.outstanding_bytes = 0;
     peer.has_timed_out = false;
   }
