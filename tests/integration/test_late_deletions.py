@@ -1,11 +1,13 @@
 """The deletion of an image or merchant that arrives after a PUT with a higher version."""
 
 import json
+import random
 
 import pytest
 
-from tests.harness.images import make_image
+from tests.harness.images import make_image, make_vector
 from tests.harness.polling import wait_until
+from tests.integration.test_backup import prepare_restored_cluster
 from tests.integration.test_versions import get_listing, put_images
 
 
@@ -87,3 +89,48 @@ def test_late_deletion_keeps_the_imported_images_of_a_higher_version(cluster, tm
     for version, expected_status in ((12, 503), (13, 200)):
         deletion = {"image_ids": [1400], "versions": [version]}
         assert gateway.send_request("POST", "/v1/images/delete", deletion).status == expected_status
+
+
+def make_events(generator, event_count):
+    """Return requests with ascending versions, and the merchant of each image after all of them."""
+    requests, merchant_ids = [], {}
+    for version in range(event_count):
+        product_id = generator.randrange(40)
+        product_image_ids = range(product_id * 10, product_id * 10 + 5)
+        image_ids, merchant_id = generator.sample(product_image_ids, 2), generator.randrange(4)
+        kind = generator.choices(["product", "image", "merchant"], [75, 21, 4])[0]
+        deleted_ids = {
+            "product": product_image_ids,
+            "image": image_ids,
+            "merchant": [key for key in merchant_ids if merchant_ids[key] == merchant_id],
+        }[kind]
+        merchant_ids = {key: merchant_ids[key] for key in merchant_ids.keys() - deleted_ids}
+        if kind == "product":
+            merchant_ids |= dict.fromkeys(image_ids, merchant_id)
+            images = [{"image_id": key, "vector": make_vector(key)} for key in image_ids]
+            body = {"merchant_id": merchant_id, "images": images, "version": version}
+            requests.append(("PUT", f"/v1/products/{product_id}/images", body))
+        else:
+            item_ids = image_ids if kind == "image" else [merchant_id]
+            body = {f"{kind}_ids": item_ids, "versions": [version] * len(item_ids)}
+            requests.append(("POST", f"/v1/{kind}s/delete", body))
+    return requests, merchant_ids
+
+
+def test_shuffled_events_converge_across_a_restore(cluster, tmp_path):
+    generator = random.Random(1)
+    requests, expected_merchant_ids = make_events(generator, 300)
+    generator.shuffle(requests)
+    cluster.gateway.change_visibility(range(4), mode="public")
+    replies = [cluster.gateway.call_endpoint(*request) for request in requests[:100]]
+    cluster.gateway.run_handoff(int(replies[50]["log_position"]))
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    cluster.stop_cluster()
+    with prepare_restored_cluster(tmp_path / "new", "--input", tmp_path / "backup") as restored:
+        for request in requests[100:]:
+            restored.gateway.call_endpoint(*request)
+        restored.gateway.count_images()  # Waits until every partition answers.
+        paths = [f"/v1/merchants/{merchant_id}/images?limit=1000" for merchant_id in range(4)]
+        pages = [restored.gateway.call_endpoint("GET", path)["images"] for path in paths]
+    merchant_ids = {int(row["image_id"]): int(row["merchant_id"]) for page in pages for row in page}
+    assert merchant_ids == expected_merchant_ids != {}
