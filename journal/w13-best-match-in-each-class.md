@@ -62,3 +62,26 @@ cold rule made that 0.17%. I did not keep it, because it lengthens every cold se
 
 **Cost of all search and write fixes together**, at c0226c4 against 0.3.0: 2,782 against 981 us of CPU per search, and
 25.3 against 23.4 ms per write. At a24078f it was 1,862 us. docs/performance.md has the method.
+
+## Hidden neighborhoods in the cold tier
+
+The suite's first run of these rules on `dense-2250m` missed the best match in 1.7% and 2.0% of the cold answers around a hidden and a delisted neighborhood.
+
+**Cause.** The margins of the sign test, of a node's members and of the page reads each let 1% to 3% of the rows at the bound go. The best hit is protected only by its
+lead over the bound. Beyond a hidden neighborhood the hits form a thin shell, so it was missed as often as any other hit.
+
+**Fix.** The first two margins grow as the best hit's squared distance goes from 0.8 to 0.95 of the bound's. A row within three deviations of the best hit is always read.
+Test: `HiddenNeighborhoodTest`, which misses 9 of 400 without the fix.
+
+| One segment of 10M rows | Missed of 2,000, delisted | Work: match | No match | Delisted | Page reads, delisted |
+|---|---|---|---|---|---|
+| Before | 39 | 1.60M | 4.53M | 9.2M | 103 |
+| Wider margins for every search | 6 | 2.07M | 5.19M | 11.5M | 107 |
+| Wider margins by the lead | 6 | 1.63M | 4.69M | 11.4M | 107 |
+| **And the reads** | 1 | 1.63M | 4.69M | 11.7M | 134 |
+| And twice the members' margin | 1 | 1.72M | 5.27M | 21.9M | 134 |
+
+On `listings`, the work grew by 5%, 10% and 42%.
+
+The members' margin still assumes that a product's photos do not differ exactly along the query's offset. In a constructed corpus where they do, with queries far from
+every row and the nearest 100 products delisted, 5% to 21% of the answers lack the best row, against 9% to 30% before. Twice the margin leaves 3%, at twice the work.

@@ -159,6 +159,8 @@ std::vector<Candidate> CandidatePool::take_candidates(std::size_t max_page_count
   const float deviation_count = bound == query_.min_score
                                     ? kMaxDeviationCount
                                     : choose_deviation_count(bound, marginal->deviation);
+  // That count is for the mean hit, and a best hit that barely leads the others needs the full one.
+  const float best_score = std::max(predict_best_score(), bound);
   // The first round confirms the bound, which spares later rounds most doubtful candidates.
   if (round_count_ == 0 || needs_early_read_) {
     max_page_count = std::min<std::size_t>(max_page_count, query_.limit + query_.limit / 3);
@@ -172,7 +174,10 @@ std::vector<Candidate> CandidatePool::take_candidates(std::size_t max_page_count
   absl::flat_hash_set<std::uint64_t> pages;
   std::vector<Candidate> taken;
   std::erase_if(candidates_, [&](const Candidate& candidate) {
-    if (get_upper_bound(candidate, deviation_count) < bound) return false;
+    if (get_upper_bound(candidate, deviation_count) < bound &&
+        get_upper_bound(candidate, kMaxDeviationCount) < best_score) {
+      return false;
+    }
     if (!pages.contains(get_page_key(candidate))) {
       if (pages.size() == max_page_count ||
           ++page_counts_by_product[candidate.product_key] > max_pages_per_product ||

@@ -1,5 +1,6 @@
 #include "index/cold/code_scanner.h"
 
+#include <cfloat>
 #include <cstring>
 #include <utility>
 
@@ -16,6 +17,12 @@ constexpr float kMinScoreSignDeviationCount = 4;
 // A member is assumed to lie toward the query with a probability of at least exp(-kMemberWidth).
 constexpr float kMemberWidth = 3.5F;
 constexpr float kMinScoreMemberWidth = 8;
+// Those margins protect the best hit only by its lead over the bound, and it has none around a
+// hidden neighborhood. So they rise to kMinScoreMemberWidth and this count, as the best hit's
+// squared distance goes from the first to the second share of the bound's.
+constexpr float kTiedSignDeviationCount = 3;
+constexpr float kLeadingDistanceShare = 0.8F;
+constexpr float kTiedDistanceShare = 0.95F;
 constexpr std::size_t kMaxDeferredNodeCount = 512;
 constexpr std::size_t kMaxRangesPerScan = 24;
 constexpr std::size_t kSeenBlockTableSize = 2048;
@@ -110,7 +117,17 @@ float CodeScanner::compute_max_node_distance(const Cell& cell, float max_distanc
 void CodeScanner::update_margins() {
   is_bounded_by_min_score_ = pool_.is_bounded_by_min_score();
   const bool is_strict = is_bounded_by_min_score_ || min_deviation_count_ > 0;
-  member_width_ = margins_.nodes * (is_strict ? kMinScoreMemberWidth : kMemberWidth);
+  const float best_distance =
+      convert_to_squared_distance(std::max(pool_.predict_best_score(), -1.0F));
+  const float best_share = best_distance / std::max(get_max_distance(), FLT_MIN);
+  const float tie_weight = std::clamp(
+      (best_share - kLeadingDistanceShare) / (kTiedDistanceShare - kLeadingDistanceShare), 0.0F,
+      1.0F);
+  member_width_ =
+      margins_.nodes * std::lerp(kMemberWidth, kMinScoreMemberWidth, is_strict ? 1 : tie_weight);
+  sign_deviation_count_ = is_bounded_by_min_score_
+                              ? kMinScoreSignDeviationCount
+                              : std::lerp(kSignDeviationCount, kTiedSignDeviationCount, tie_weight);
 }
 
 inline bool CodeScanner::widen_estimate(DistanceEstimate& estimate, float max_distance) const {
@@ -173,9 +190,7 @@ void CodeScanner::scan_queued_cells() {
   update_margins();
   // The exponent keeps the first stage selective at a high effort.
   const float deviation_count =
-      std::max(min_deviation_count_,
-               (is_bounded_by_min_score_ ? kMinScoreSignDeviationCount : kSignDeviationCount) *
-                   std::pow(margins_.nodes, 0.7F));
+      std::max(min_deviation_count_, sign_deviation_count_ * std::pow(margins_.nodes, 0.7F));
   while (next_range_index_ < end_index) {
     prefetch_range(next_range_index_ + 2);
     if (pending_count_ >= kMaxPendingNodeCount) score_pending_nodes(/*scores_all=*/false);

@@ -150,6 +150,7 @@ class CodeScanner {
 
   bool is_bounded_by_min_score_ = false;
   float member_width_ = 0;
+  float sign_deviation_count_ = 0;
   std::vector<bool> is_cell_scanned_;
   std::vector<NodeRange> ranges_;
   std::size_t next_range_index_ = 0;
