@@ -80,8 +80,11 @@ INSTANTIATE_TEST_SUITE_P(WithAndWithoutAGap, StaleFrameTest, testing::Values(0, 
 // The parameter is the replica that has the stale entry.
 class EarlierReleaseStaleFrameTest : public testing::TestWithParam<int> {
  protected:
+  enum Contents { kEntries, kEntriesAndSnapshot, kSnapshot };
+
   // The log has a configuration of term 1, and then one entry for each of `terms`.
-  void install_log(int ordinal, const std::vector<raft::Term>& terms) {
+  void install_log(int ordinal, const std::vector<raft::Term>& terms,
+                   Contents contents = kEntries) {
     raft::wire::Entry entry;
     entry.set_index(1);
     entry.set_term(1);
@@ -105,7 +108,27 @@ class EarlierReleaseStaleFrameTest : public testing::TestWithParam<int> {
     ASSERT_OK(storage.load_state());
     ASSERT_OK(
         storage.write_batch({.term = entry.term(), .entries = entries, .clears_log_loss = true}));
+    if (contents != kEntries) write_snapshot(storage, entries, /*is_expected=*/ordinal == 1);
+    if (contents == kSnapshot) {
+      ASSERT_OK(storage.get_segments().reset_entries(entry.index() + 1));
+      ASSERT_OK(storage.trim_prefix(entry.index()));
+    }
     log.replace_disk(get_index(ordinal), disk.copy_image());
+  }
+
+  // If `is_expected`, the checker learns these entries, which no replica applies from the start.
+  void write_snapshot(replica::Storage& storage, const raft::Entries& entries, bool is_expected) {
+    kestrel::log::LogStateMachine state_machine;
+    raft::wire::LogSummary summary;
+    for (const raft::EntryPointer& entry : entries) {
+      raft::extend_summary(summary, *entry);
+      const replica::CommittedEntry committed{entry->index(), entry->time_ms(), entry->command()};
+      const std::string response = state_machine.apply_entry(committed);
+      if (!is_expected) continue;
+      log.get_checker().check_applied_entry(committed, scheduler.get_true_wall_time_ms());
+      log.get_checker().check_response(committed.index, response, scheduler.counters);
+    }
+    ASSERT_OK(storage.get_snapshots().write_snapshot(summary, state_machine.capture_snapshot()));
   }
 
   void start_replicas(std::initializer_list<int> ordinals) {
@@ -118,6 +141,21 @@ class EarlierReleaseStaleFrameTest : public testing::TestWithParam<int> {
       ASSERT_TRUE(log.has_recovered(index));
       EXPECT_TRUE(log.get_consensus(index).get_log().contains({2, 2})) << index;
     }
+  }
+
+  void check_stale_snapshot(Contents contents) {
+    install_log(0, {1, 3, 3}, contents);
+    install_log(1, {2, 3, 3}, contents);
+    install_log(2, {2, 3, 3}, contents);
+    for (const int ordinal : {0, 1, 2}) log.start_replica(get_index(ordinal));
+    ReplicaMachine& machine = log.get_machine(get_index(0));
+    machine.had_disk_error = true;
+    ASSERT_TRUE(scheduler.run_until(
+        [&] { return !machine.process || log.find_consensus(get_index(0)); }, 10'000));
+    ASSERT_EQ(machine.process, nullptr);
+    log.replace_disk(get_index(0), {});
+    start_replicas({0});
+    expect_repaired_logs();
   }
 
   static int get_index(int ordinal) { return (GetParam() + ordinal) % 3; }
@@ -133,6 +171,14 @@ TEST_P(EarlierReleaseStaleFrameTest, TwoPeersOverruleIt) {
   start_replicas({0, 1});
   start_replicas({2});
   expect_repaired_logs();
+}
+
+TEST_P(EarlierReleaseStaleFrameTest, ReplicaWhoseSnapshotReflectsItStops) {
+  check_stale_snapshot(kEntriesAndSnapshot);
+}
+
+TEST_P(EarlierReleaseStaleFrameTest, SnapshotsOfTrimmedPeersRevealIt) {
+  check_stale_snapshot(kSnapshot);
 }
 
 TEST_P(EarlierReleaseStaleFrameTest, TwoCopiesThatDifferWaitForAForcedRecovery) {

@@ -66,7 +66,8 @@ Status Fetcher::download_entries(const std::vector<std::string>& addresses,
   return {};
 }
 
-Result<raft::Term> Fetcher::download_snapshot(const std::string& address, FileHandle& file) const {
+Result<raft::Term> Fetcher::download_snapshot(const std::string& address, FileHandle& file,
+                                              const std::function<bool()>& has_enough_bytes) const {
   const auto connection = environment_.connect_to_peer(address);
   wire::FetchSnapshotRequest request;
   request.set_cluster_id(cluster_id_);
@@ -76,9 +77,20 @@ Result<raft::Term> Fetcher::download_snapshot(const std::string& address, FileHa
     if (response.data().empty()) return response.term();
     RETURN_IF_ERROR(file.write_at(request.offset(), response.data()));
     RETURN_IF_ERROR(file.sync());
+    if (has_enough_bytes && has_enough_bytes()) return response.term();
     request.set_snapshot_index(response.snapshot_index());
     request.set_offset(request.offset() + response.data().size());
   }
+}
+
+Result<raft::wire::LogSummary> Fetcher::fetch_summary(const std::string& address,
+                                                      const SnapshotStore& snapshots) const {
+  ASSIGN_OR_RETURN(const FilePointer file, snapshots.create_download_file());
+  const auto read_summary = [&] { return snapshots.read_summary(snapshots.get_download_path()); };
+  const auto download = download_snapshot(address, *file, [&] { return read_summary().ok(); });
+  Result<raft::wire::LogSummary> summary = download.ok() ? read_summary() : download.status();
+  snapshots.remove_download_file().IgnoreError();
+  return summary;
 }
 
 Result<raft::Entries> Fetcher::fetch_entries_from_peer(const std::string& address,

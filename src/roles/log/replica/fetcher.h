@@ -5,6 +5,7 @@
 #include "roles/log/replica/environment.h"
 #include "roles/log/replica/log_identity.h"
 #include "roles/log/replica/segment_store.h"
+#include "roles/log/replica/snapshot_store.h"
 
 namespace kestrel::replica {
 
@@ -27,8 +28,13 @@ class Fetcher {
   Status download_entries(const std::vector<std::string>& addresses,
                           const raft::wire::LogSummary& summary, raft::Index first_index,
                           raft::Index end_index, SegmentStore& target) const;
-  // Writes the peer's newest snapshot to `file` and syncs it. Returns the peer's term.
-  Result<raft::Term> download_snapshot(const std::string& address, FileHandle& file) const;
+  // Writes the peer's newest snapshot to `file` and syncs it. Returns the peer's term. Ends after
+  // the first part for which `has_enough_bytes` returns true.
+  Result<raft::Term> download_snapshot(const std::string& address, FileHandle& file,
+                                       const std::function<bool()>& has_enough_bytes = {}) const;
+  // Returns the summary of the peer's newest snapshot. Uses the download file of `snapshots`.
+  Result<raft::wire::LogSummary> fetch_summary(const std::string& address,
+                                               const SnapshotStore& snapshots) const;
 
  private:
   Result<raft::Entries> fetch_entries_from_peer(const std::string& address, raft::Index first_index,

@@ -12,6 +12,13 @@ constexpr std::uint64_t kEndSequence = std::numeric_limits<std::uint64_t>::max()
 // Syncing in steps keeps a large snapshot from delaying the log's own fsync calls.
 constexpr std::size_t kSyncIntervalBytes = 4 << 20;
 
+Result<raft::wire::LogSummary> parse_summary(const BlockSource& source, const Path& path) {
+  ASSIGN_OR_RETURN(const std::optional<std::string> block, source());
+  raft::wire::LogSummary summary;
+  if (block && summary.ParseFromString(*block)) return summary;
+  return make_error(StatusCode::kDataLoss, "malformed snapshot summary: path={}", path.string());
+}
+
 }  // namespace
 
 SnapshotStore::SnapshotStore(const Path& directory, std::uint64_t checksum_seed,
@@ -60,15 +67,16 @@ Result<FilePointer> SnapshotStore::create_download_file() const {
 
 Result<raft::wire::LogSummary> SnapshotStore::verify_file(const Path& path) const {
   ASSIGN_OR_RETURN(const BlockSource source, open_blocks(path));
-  ASSIGN_OR_RETURN(std::optional<std::string> block, source());
-  raft::wire::LogSummary summary;
-  if (!block || !summary.ParseFromString(*block)) {
-    return make_error(StatusCode::kDataLoss, "malformed snapshot summary: path={}", path.string());
+  ASSIGN_OR_RETURN(raft::wire::LogSummary summary, parse_summary(source, path));
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<std::string> block, source());
+    if (!block) return summary;
   }
-  while (block) {
-    ASSIGN_OR_RETURN(block, source());
-  }
-  return summary;
+}
+
+Result<raft::wire::LogSummary> SnapshotStore::read_summary(const Path& path) const {
+  ASSIGN_OR_RETURN(const BlockSource source, open_blocks(path));
+  return parse_summary(source, path);
 }
 
 Status SnapshotStore::publish_file(const Path& path, raft::Index index) const {

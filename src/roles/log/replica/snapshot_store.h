@@ -27,7 +27,12 @@ class SnapshotStore {
   // Where a peer's snapshot file is copied to.
   Path get_download_path() const { return files_.directory / "download.tmp"; }
   Result<FilePointer> create_download_file() const;
+  Status remove_download_file() const {
+    return files_.file_system.remove_file(get_download_path());
+  }
   Result<raft::wire::LogSummary> verify_file(const Path& path) const;
+  // Returns kDataLoss unless the file begins with a whole summary. Ignores the rest.
+  Result<raft::wire::LogSummary> read_summary(const Path& path) const;
   // Renames the synced file at `path` to snapshot `index`, and removes older snapshots.
   Status publish_file(const Path& path, raft::Index index) const;
 

@@ -1,6 +1,5 @@
 #include "roles/log/replica/storage.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -136,15 +135,19 @@ TEST_F(StorageTest, TermStartOfAnEarlierReleaseIsUncheckedUntilASnapshotCoversIt
 
 // Entry 4 followed an entry of term 2, but a release before 0.4.0 has applied a stale one of
 // term 1.
-TEST_F(StorageTest, KnownIssueStaleEntriesInASnapshotOfAnEarlierReleaseAreAccepted) {
+TEST_F(StorageTest, SnapshotOfAnEarlierReleaseIsUncheckedUntilALaterReleaseReplacesIt) {
   raft::Entries entries = make_entries(1, 3, 1);
   auto entry = std::make_shared<raft::wire::Entry>(*make_entries(4, 4, 3)[0]);
   entry->clear_command();
   entries.push_back(entry);
   ASSERT_OK(storage_->write_batch({3, 0, entries}));
   write_snapshot({1, 3});
-  const bool is_accepted = reopen_storage().value().is_complete();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+  LoadedState loaded = reopen_storage().value();
+  EXPECT_FALSE(loaded.is_complete());
+  loaded.state.summary.set_checked_index(4);
+  ASSERT_OK(storage_->get_snapshots().write_snapshot(
+      loaded.state.summary, [](const BlockSink& sink) { return sink("state"); }));
+  EXPECT_TRUE(reopen_storage().value().is_complete());
 }
 
 TEST_F(StorageTest, EntryNextToADamagedAbandonedOneIsRepaired) {

@@ -10,10 +10,10 @@ namespace kestrel::replica {
 
 struct TermStartCheck {
   // Returns the first of `term_starts` before which the local log, described by `summary`, has a
-  // stale entry. The log may be cut there. Returns kUnavailable while the peers' answers do not
+  // stale entry. Returns kUnavailable while the peers' answers do not
   // decide. Blocks.
   Result<std::optional<raft::Index>> find_invalid_term_start(
-      const Fetcher& fetcher, const raft::wire::LogSummary& summary,
+      const Fetcher& fetcher, const SnapshotStore& snapshots, const raft::wire::LogSummary& summary,
       const std::vector<raft::Index>& term_starts) const;
 
   // The peers to ask, in this order.
