@@ -30,4 +30,8 @@ keeps a busy link from counting as a cut. Each replica yields at most once in 30
 if no replica suits every client; some clients then stay without the log. Tests:
 `LeaderYieldsIfSomeClientsCannotReachIt` and `FollowerLearnsThatTheLeaderIsUnreachable`.
 
+That limit also held for a replica that was elected again after another failure, so a second cut within 30 s lasted
+until the limit ended. It now ends once another replica has led for 5 s, which no round of yielding leaders allows.
+Test: `LeaderYieldsAgainAfterASuccessorHasServedEveryClient`.
+
 **Cost.** One more election in the first two cases.

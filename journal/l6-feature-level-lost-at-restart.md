@@ -12,6 +12,7 @@ commit index. A required snapshot is no longer cancelled by one that was already
 
 The level is not durable between its commit and the first such snapshot, which starts within 25 ms.
 
-**Test.** `OutdatedPeerTest.OlderReleaseDoesNotRecoverInAFullRestart`.
+**Tests.** `OutdatedPeerTest.OlderReleaseDoesNotRecoverInAFullRestart`, and
+`OutdatedReleaseTest.NoFullRestartLetsItApplyEntriesOrRewriteTheArchive`, which also checks the archive.
 
 **Cost.** A full restart with such a replica waits until that one runs the new release.

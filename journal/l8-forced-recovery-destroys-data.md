@@ -16,7 +16,8 @@ Garbage collection keeps every build that a lagging voter or demoted replica may
 version stopped collecting altogether, and an independent model tester showed the store growing
 without a bound beside one dead replica.
 
-**Test.** `StorageTest.DiscardingGapBelowSnapshotKeepsLaterEntries`, and two tests in
+**Test.** `StorageTest.DiscardingGapBelowSnapshotKeepsLaterEntries`,
+`test_segment_that_every_replica_lost_needs_forced_recovery`, and two tests in
 `test_operator_guards.py`.
 
 **Cost.** While a log replica is down, the store keeps the files that existed when it stopped, and

@@ -28,7 +28,9 @@ Running nodes and deltas compare only position and time before level 3, and both
 They receive records without some vectors, so the checksum cannot serve them. The first entry after a forced recovery now
 advances a standing log time by 1 to 1,000 ms. Entries carry their time, so earlier releases apply this alike. The step
 follows the random term, so two recoveries of the same log repeat it once in 1,000 times.
-Test: `ForcedRecoveryRepeatsNoLostTimeWhileLogTimeStandsStill`.
+Restored records from the future also hold the records' time, though not the log's. The first command then steps past
+them, which ages images early. Tests: `ForcedRecoveryRepeatsNoLostTimeWhileLogTimeStandsStill` and
+`ForcedRecoveryDuringAnUpgradeDoesNotRepeatTheTimeOfARestoredRecord`. A leader of an earlier release takes no step.
 
 **An index of an earlier release** has only the time check, and a reader took the first of two chunks that passed it, as
 an independent model reviewer noted. It now compares records without a term with every listed chunk that overlaps them,

@@ -164,8 +164,9 @@ def test_segment_that_every_replica_lost_needs_forced_recovery(
     cluster = start_archiving_cluster(start_cluster, should_trim=False)
     upload_past_snapshot(cluster)
     names = cluster.get_node_names("log")
-    # No snapshot covers this write.
-    position = cluster.gateway.delete_images([len(IMAGES)])
+    # No snapshot covers these writes.
+    cluster.gateway.upload_images(make_images([len(IMAGES)]))
+    position = cluster.gateway.delete_images([2])
     cluster.kill_nodes(*names)
     for name in names:
         list_log_files(cluster, name, "*.log")[segment_index].unlink()
@@ -179,3 +180,5 @@ def test_segment_that_every_replica_lost_needs_forced_recovery(
     output = cluster.run_cli("recover-log", "--accept-data-loss")
     assert int(output.split()[-1].rstrip(".")) >= position
     assert_log_holds_every_image(cluster)
+    for image_id, status in ((len(IMAGES), 200), (2, 404)):
+        assert cluster.gateway.send_request("GET", f"/v1/images/{image_id}").status == status

@@ -174,6 +174,27 @@ TEST(LogScenarioTest, LeaderYieldsIfSomeClientsCannotReachIt) {
   EXPECT_TRUE(test.scheduler.run_until([&] { return is_served; }, 1000));
 }
 
+TEST(LogScenarioTest, LeaderYieldsAgainAfterASuccessorHasServedEveryClient) {
+  Scenario test(3);
+  bool is_cut_off = true;
+  test.scheduler.repeat_task(40, [&] {
+    if (!is_cut_off || !test.log.is_leader(test.a)) return;
+    for (const int index : {test.b, test.c}) {
+      if (test.log.has_recovered(index)) test.get_driver(index).report_unreachable_leader();
+    }
+  });
+  ASSERT_TRUE(test.scheduler.run_until([&] { return !test.log.is_leader(test.a); }, 1000));
+  is_cut_off = false;
+  test.scheduler.run_for(7000);
+  test.log.network.should_drop = [&](const raft::wire::Message& message) {
+    return message.has_vote_request() && message.sender() != SimulatedLog::get_name(test.a);
+  };
+  test.log.crash_replica(test.log.find_leader());
+  ASSERT_TRUE(test.scheduler.run_until([&] { return test.log.is_leader(test.a); }, 2000));
+  is_cut_off = true;
+  EXPECT_TRUE(test.scheduler.run_until([&] { return !test.log.is_leader(test.a); }, 1000));
+}
+
 TEST(LogScenarioTest, ElectionsAreBoundedIfEveryLeaderMissesSomeClient) {
   Scenario test(3);
   const raft::Term first_term = test.log.get_consensus(test.a).get_term();

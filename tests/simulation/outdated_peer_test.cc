@@ -8,6 +8,25 @@
 namespace kestrel::simulation {
 namespace {
 
+void propose_write(Scenario& test, pb::Write write) {
+  pb::LogCommand command;
+  *command.mutable_write() = std::move(write);
+  command.mutable_identity()->set_request_id(fmt::format("{:016x}", test.scheduler.draw_bits()));
+  command.mutable_identity()->set_deadline_ms(INT64_MAX);
+  command.mutable_identity()->set_deadline_entry_index(1000);
+  test.log.propose_command(test.log.find_leader(), command.SerializeAsString(), [](const auto&) {});
+}
+
+void raise_feature_level(Scenario& test) {
+  pb::LogCommand command;
+  command.mutable_open_log();
+  test.log.propose_command(test.a, command.SerializeAsString(), [](const auto&) {});
+  pb::Write write = make_first_manifest_write();
+  write.mutable_update_manifest()->mutable_manifest()->set_feature_level(manifest::kFeatureLevel);
+  propose_write(test, std::move(write));
+  test.scheduler.run_for(500);
+}
+
 // Replicas 0 to 2 are the initial voters, and 3 and 4 are spares. Each entry has its own file.
 struct OutdatedPeerTest : testing::Test, Scenario {
   OutdatedPeerTest()
@@ -167,17 +186,38 @@ TEST_F(OutdatedPeerTest, EmptyDuplicateExitsBeforeTheIntactProcess) {
   EXPECT_NE(log.find_process(b, intact_id), nullptr);
 }
 
-TEST_F(OutdatedPeerTest, OlderReleaseDoesNotRecoverInAFullRestart) {
+// Records take the time of a restored one that is ahead of the log, and have no term before
+// level 3.
+TEST_F(OutdatedPeerTest, ForcedRecoveryDuringAnUpgradeDoesNotRepeatTheTimeOfARestoredRecord) {
+  const TimeMs restored_time_ms = scheduler.get_true_wall_time_ms() + 5000;
+  for (const int index : {0, 1, 2}) log.get_machine(index).wall_clock_error_ms = -3'600'000;
+  scheduler.run_for(10'000);
+  const auto commit_record_and_get_time = [&] {
+    propose_write(*this, make_delete_write(1));
+    scheduler.run_for(500);
+    return log.get_machine(0).process->get_state_machine().get_summary().state.time_ms;
+  };
+  pb::Write write = make_first_manifest_write();
+  write.mutable_update_manifest()->mutable_manifest()->set_feature_level(kPreviousFeatureLevel);
   pb::LogCommand command;
+  *command.mutable_restored_records()->add_records() =
+      log::make_record(write, {}, restored_time_ms);
+  log.propose_command(a, command.SerializeAsString(), [](const auto&) {});
   command.mutable_open_log();
   log.propose_command(a, command.SerializeAsString(), [](const auto&) {});
-  *command.mutable_write() = make_first_manifest_write();
-  command.mutable_write()->mutable_update_manifest()->mutable_manifest()->set_feature_level(
-      manifest::kFeatureLevel);
-  command.mutable_identity()->set_deadline_ms(INT64_MAX);
-  command.mutable_identity()->set_deadline_entry_index(1000);
-  log.propose_command(a, command.SerializeAsString(), [](const auto&) {});
-  scheduler.run_for(500);
+  ASSERT_EQ(commit_record_and_get_time(), restored_time_ms);
+
+  stop_replicas();
+  for (const int index : {0, 1}) {
+    log.start_replica(index);
+    get_driver(index).force_recovery();
+  }
+  scheduler.run_for(5000);
+  EXPECT_GT(commit_record_and_get_time(), restored_time_ms);
+}
+
+TEST_F(OutdatedPeerTest, OlderReleaseDoesNotRecoverInAFullRestart) {
+  raise_feature_level(*this);
   ASSERT_EQ(log.get_machine(b).process->get_state_machine().get_required_feature_level(),
             manifest::kFeatureLevel);
 
@@ -190,6 +230,53 @@ TEST_F(OutdatedPeerTest, OlderReleaseDoesNotRecoverInAFullRestart) {
   log.get_machine(0).edit_options = nullptr;
   log.start_replica(0);
   EXPECT_TRUE(commit_command());
+}
+
+// A replica that recovers compares every chunk with its own records, and rewrites those that
+// differ.
+TEST(OutdatedReleaseTest, NoFullRestartLetsItApplyEntriesOrRewriteTheArchive) {
+  LogOptions options;
+  options.settings.log_trim = true;
+  options.settings.log_chunk_kb = 1;
+  Scenario test(3, 1, options);
+  SimulatedLog& log = test.log;
+  raise_feature_level(test);
+  for (ImageId id = 0; id < 300; ++id) propose_write(test, make_delete_write(id));
+  test.scheduler.run_for(5000);
+  const LogPosition position = log.get_checker().get_last_position();
+  const std::vector<store::ObjectInfo> chunks =
+      log.store->list_objects(archive::kChunkKeyPrefix).value();
+  ASSERT_GT(chunks.size(), 2);
+  const std::string key = chunks[1].key;
+  const std::string original_bytes = log.store->get_object(key).value();
+  // To an older release, which derives other records, every chunk looks like this one.
+  ASSERT_TRUE(log.store->put_object(key, "other records").ok());
+
+  for (int count = 0; count < 6; ++count) {
+    const int outdated = count % 3;
+    for (const int index : {0, 1, 2}) log.crash_replica(index);
+    test.scheduler.run_for(100);
+    log.get_machine(outdated).edit_options = [](auto& edited) { --edited.feature_level; };
+    log.start_replica(outdated);
+    log.get_machine(outdated).edit_options = nullptr;
+    const ReplicaProcess& process = *log.get_machine(outdated).process;
+    const LogPosition snapshot_position = process.get_applied_position();
+    ASSERT_LT(snapshot_position, position);
+    for (const int index : {0, 1, 2}) log.start_replica(index);
+    test.scheduler.run_for(5000);
+    EXPECT_TRUE(log.get_consensus(outdated).is_recovering());
+    EXPECT_EQ(process.get_applied_position(), snapshot_position);
+    ASSERT_EQ(log.store->get_object(key).value(), "other records");
+  }
+
+  log.crash_replica(2);
+  log.start_replica(2);
+  ASSERT_TRUE(test.commit_command());
+  test.scheduler.run_for(5000);
+  EXPECT_EQ(log.store->get_object(key).value(), original_bytes);
+  for (const int index : {0, 1, 2}) {
+    EXPECT_EQ(log.get_machine(index).process->get_applied_position(), position);
+  }
 }
 
 }  // namespace

@@ -43,6 +43,9 @@ class ReplicaProcess final : private replica::StateMachine {
   std::uint32_t get_required_feature_level() const override {
     return state_machine_.get_required_feature_level();
   }
+  TimeMs get_identifying_time_ms() const override {
+    return state_machine_.get_identifying_time_ms();
+  }
 
   void enqueue_task(replica::Thread thread, replica::Task task);
   void schedule_thread(replica::Thread thread);

@@ -59,6 +59,7 @@ class LogStateMachine final : public replica::StateMachine {
   std::uint32_t get_required_feature_level() const override {
     return state_.manifest->feature_level();
   }
+  TimeMs get_identifying_time_ms() const override { return state_.term == 0 ? state_.time_ms : 0; }
 
   // Returns the response that a repeated request ID or idempotency key determines, if any.
   std::optional<pb::AppendResponse> find_earlier_response(const pb::AppendIdentity& identity) const;

@@ -9,7 +9,12 @@
 namespace kestrel::raft {
 namespace {
 
-constexpr Term kMaxForcedTimeStepMs = 1000;
+// A record without a term differs from one that a forced recovery lost only by its time, which may
+// stand still. The step is as random as the term, so another recovery takes another one.
+TimeMs add_forced_time_step(TimeMs time_ms, Term term) {
+  constexpr Term kMaxStepMs = 1000;
+  return time_ms + 1 + static_cast<TimeMs>(term % kMaxStepMs);
+}
 
 }  // namespace
 
@@ -23,10 +28,16 @@ Value Consensus::get_acknowledged_value(Value own_value, Value Progress::*field)
   });
 }
 
-Result<EntryId> Consensus::propose_command(std::string command) {
+Result<EntryId> Consensus::propose_command(std::string command, TimeMs identifying_time_ms) {
   RETURN_IF_ERROR(check_leadership());
   wire::Entry entry;
   entry.set_command(std::move(command));
+  // Restored records can be ahead of the log's time. After the forced recovery of an earlier
+  // release, which names no leader, a step would come too late.
+  if (log_.get_leader_incarnation(forced_term_start_) != 0 &&
+      identifying_time_ms > get_entry_time_ms()) {
+    entry.set_time_ms(add_forced_time_step(identifying_time_ms, term_));
+  }
   return append_as_leader(std::move(entry));
 }
 
@@ -102,14 +113,11 @@ EntryId Consensus::append_as_leader(wire::Entry entry) {
   entry.set_index(log_.get_last_index() + 1);
   entry.set_term(term_);
   if (entry.index() == 1) entry.set_creator_feature_level(kFeatureLevel);
-  entry.set_time_ms(get_entry_time_ms());
+  entry.set_time_ms(std::max(entry.time_ms(), get_entry_time_ms()));
   const Term previous_term = log_.get_last_id().term;
   if (previous_term != term_) entry.set_leader_incarnation(options_.incarnation);
-  // A record without a term differs from a lost one only by its time, which may stand still. The
-  // step is as random as the term, so another forced recovery of the same log takes another one.
-  if (has_forced_recovery_between(previous_term, term_) && entry.time_ms() == log_.get_time_ms()) {
-    entry.set_time_ms(entry.time_ms() + 1 + static_cast<TimeMs>(term_ % kMaxForcedTimeStepMs));
-  }
+  if (has_forced_recovery_between(previous_term, term_) && entry.time_ms() == log_.get_time_ms())
+    entry.set_time_ms(add_forced_time_step(entry.time_ms(), term_));
   log_.append_entry(std::make_shared<const wire::Entry>(std::move(entry)));
   return log_.get_last_id();
 }

@@ -18,7 +18,7 @@ using EntryIndex = std::uint64_t;
 struct CommittedEntry {
   EntryIndex index = 0;
   // Assigned by the leader. Never decreases with `index`, and never passes a time that the clocks
-  // of a majority have reached.
+  // of a majority have reached, except by one step after a forced recovery.
   TimeMs time_ms = 0;
   // Empty in the entries that the consensus protocol adds for itself.
   std::string command;
@@ -53,6 +53,8 @@ class StateMachine {
   // A peer with a lower ReplicaOptions::feature_level would apply later entries differently. It is
   // sent none and its messages are ignored, so it cannot finish recovery.
   virtual std::uint32_t get_required_feature_level() const { return 0; }
+  // The time of the last record, if records are identified by their time. Otherwise 0.
+  virtual TimeMs get_identifying_time_ms() const { return 0; }
 };
 
 }  // namespace kestrel::replica
