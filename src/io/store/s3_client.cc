@@ -186,8 +186,11 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
     }
     return result;
   };
-  // A server can accept one kind and fail another, and the owner marker is read without a range.
-  const std::string request_kind = request.method + (request.byte_range.empty() ? "" : " range");
+  // A server can accept one kind and fail another. The directory separates the periodic listings
+  // and reads of the owner marker from the reads of a build.
+  const std::string request_kind =
+      fmt::format("{} {} {}", request.method, request.byte_range.empty() ? "whole" : "range",
+                  Path(request.key).parent_path().string());
   const Status status = retry_request(options_.retry_timeout, run_attempt, {}, request_kind);
   const std::lock_guard lock(mutex_);
   idle_handles_.push_back(std::move(handle));

@@ -7,9 +7,11 @@
 #include "base/bytes.h"
 #include "io/store/file_transfer.h"
 #include "io/store/object_store.h"
+#include "io/store/pending_request.h"
 #include "support/mock_http_server.h"
 #include "support/status_assertions.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace kestrel::store {
 namespace {
@@ -74,13 +76,15 @@ class S3ErrorsTest : public testing::Test {
     request_lines.push_back(std::string(request.method_string()) + " " +
                             std::string(request.target()));
     last_headers = request.base();
+    if (request.target() == failing_target) return make_s3_error(503, "SlowDown");
     if (responses.empty()) return make_s3_error(403, "AccessDenied");
     Response response = std::move(responses.front());
     responses.pop_front();
     return response;
   }
 
-  std::mutex mutex;  // Guards the next three fields.
+  std::mutex mutex;  // Guards the next four fields.
+  std::string failing_target;
   MockHttpServer::Request::header_type last_headers;
   std::deque<Response> responses;
   std::vector<std::string> request_lines;
@@ -88,6 +92,28 @@ class S3ErrorsTest : public testing::Test {
   TemporaryDirectory directory;
   std::shared_ptr<ObjectStore> store;
 };
+
+TEST_F(S3ErrorsTest, ReadsOfTheMarkerAndListingsDoNotHideAFailingRead) {
+  const auto retrying_store =
+      open_object_store({.url = store->get_url(),
+                         .credentials_file = directory.get_path() / "credentials",
+                         .retry_timeout = kLongRetryTimeout})
+          .value();
+  failing_target = "/bucket/prefix/builds/1.delta";
+  const std::jthread thread([&] { std::ignore = retrying_store->get_object("builds/1.delta"); });
+  const auto has_error = [](Clock::time_point time) {
+    return !get_pending_request_error(time).empty();
+  };
+  EXPECT_TRUE(wait_until([&] { return has_error(Clock::now() + kRetriedErrorTimeout); }));
+  const Clock::time_point report_time = Clock::now() + kRetriedErrorTimeout;
+  add_response({200, "owner"});
+  EXPECT_OK(store->get_object("log/created"));
+  add_response(make_listing("builds/1.delta"));
+  EXPECT_OK(store->list_objects("builds/"));
+  EXPECT_TRUE(has_error(report_time));
+  const std::lock_guard lock(mutex);
+  failing_target.clear();
+}
 
 TEST_F(S3ErrorsTest, OnlyNoSuchKeyMeansThatAnObjectIsMissing) {
   add_response(make_s3_error(404, "NoSuchKey"));
