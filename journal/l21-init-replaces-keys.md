@@ -12,3 +12,7 @@ admin key.
 **Test.** `ProvisioningTest.KeysOfAnotherClusterAreNotReplaced`.
 
 **Cost.** After an interrupted `init`, the operator must delete the file that the error names.
+
+**Other keys**, a lead of another independent model tester. `init` and `node add` replaced any `tls/NAME.key`, such as a
+gateway's HTTPS key. `init` now refuses every file that it would write. `node add` replaces only files with a certificate
+of that name, which a removal leaves. Test: `ForeignKeyWithTheNameOfANewNodeIsNotReplaced`.

@@ -142,6 +142,23 @@ Status write_identity(const ClusterConfig& cluster, const std::string& name,
   return replace_file(key_path, identity->private_key_pem);
 }
 
+// Only the leftover files of a removed node, or of an interrupted addition, may be replaced.
+Status check_identity_replaceable(const ClusterConfig& cluster, const std::string& name) {
+  Path existing_path;
+  for (const Path& path :
+       {cluster.get_certificate_path(name), cluster.get_private_key_path(name)}) {
+    if (!std::filesystem::exists(path)) continue;
+    ASSIGN_OR_RETURN(const std::string pem, read_file(path));
+    const Result<rpc::Principal> principal = rpc::parse_principal(pem);
+    if (principal.ok() && principal->name == name) return {};
+    existing_path = path;
+  }
+  if (existing_path.empty()) return {};
+  return make_error(StatusCode::kAlreadyExists,
+                    "{} exists without a certificate of node {}; move it, or choose another name",
+                    existing_path.string(), name);
+}
+
 // Issues certificates to the nodes that `previous` lacks, then writes the configuration file.
 Status write_config(const ClusterConfig& cluster, const ClusterConfig& previous,
                     const toml::table& document, const Path& config_path) {
@@ -194,8 +211,14 @@ Result<std::vector<NodeDefinition>> parse_node_definitions(const std::string& te
 
 Result<ClusterConfig> create_cluster(const Path& directory, const ConfigChange& change) {
   const Path config_path = directory / kConfigFileName;
-  for (const Path& path : {config_path, directory / kAdminKeyFileName,
-                           ClusterConfig{directory}.get_private_key_path("ca")}) {
+  std::vector<Path> new_paths = {config_path, directory / kAdminKeyFileName};
+  std::vector<std::string> names = {"ca", std::string(kOperatorName)};
+  for (const NodeDefinition& node : change.nodes) names.push_back(node.name);
+  for (const ClusterConfig layout{directory}; const std::string& name : names) {
+    new_paths.insert(new_paths.end(),
+                     {layout.get_private_key_path(name), layout.get_certificate_path(name)});
+  }
+  for (const Path& path : new_paths) {
     if (std::filesystem::exists(path)) {
       return make_error(StatusCode::kAlreadyExists, "{} already exists", path.string());
     }
@@ -247,6 +270,10 @@ Result<ClusterConfig> change_cluster_config(const Path& config_path, const Confi
     ASSIGN_OR_RETURN(node.data_directory, choose_data_directory(document, previous.nodes, node));
   }
   ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, completed, config_path));
+  for (const NodeDefinition& node : change.nodes) {
+    if (!previous.find_node(node.name).ok())
+      RETURN_IF_ERROR(check_identity_replaceable(cluster, node.name));
+  }
   RETURN_IF_ERROR(change.before_write());
   RETURN_IF_ERROR(write_config(cluster, previous, document, config_path));
   return cluster;

@@ -115,6 +115,25 @@ TEST_F(ProvisioningTest, KeysOfAnotherClusterAreNotReplaced) {
   EXPECT_EQ(read_file(cluster.get_private_key_path("ca")).value(), expected_key);
 }
 
+TEST_F(ProvisioningTest, ForeignKeyWithTheNameOfANewNodeIsNotReplaced) {
+  const Path tls_directory = config_path.parent_path() / "tls";
+  ASSERT_OK(create_directories_durably(tls_directory));
+  for (const char* name : {"ca.crt", "admin.key", "log-0.key", "log-0.crt"}) {
+    ASSERT_OK(write_file_atomically(tls_directory / name, "foreign"));
+    EXPECT_EQ(create_with_settings({}).status().code(), StatusCode::kAlreadyExists) << name;
+    std::filesystem::remove(tls_directory / name);
+  }
+  ASSERT_OK(create_with_settings({}));
+  const ConfigChange addition{.nodes = {{"web", Role::kGateway, "127.0.0.1:99"}}};
+  ASSERT_OK(write_file_atomically(tls_directory / "web.key", "foreign"));
+  EXPECT_EQ(change_cluster_config(config_path, addition).status().code(),
+            StatusCode::kAlreadyExists);
+  EXPECT_EQ(read_file(tls_directory / "web.key").value(), "foreign");
+  std::filesystem::remove(tls_directory / "web.key");
+  for (const ConfigChange& change : {addition, {.removed_node_names = {"web"}}, addition})
+    EXPECT_OK(change_cluster_config(config_path, change));
+}
+
 TEST_F(ProvisioningTest, RemovedSettingOfThePreviousReleaseIsIgnored) {
   ASSERT_OK(
       create_with_settings({"gateway.max_batch_interval_ms=0", "search.parallel_tiers=true"}));
