@@ -43,3 +43,6 @@ unknown field's values, across shards, and refuses a field that has both Boolean
 have more languages. Treating every 0 or 1 as a flag was rejected, because it refuses each column of quantities.
 Tests: `test_column_of_booleans_in_another_form_is_refused`, `test_ordinary_column_is_ignored`,
 `test_values_of_a_field_are_compared_across_processes`.
+
+The same tester listed `publish_at`, `expires_at`, `excluded_buyers` and `_op=delete`, which are now refused, and a CSV
+`category_id` of `NULL`, which is now 0 as in JSON. Both tests of cells in `test_import_forms.py` have these cases.

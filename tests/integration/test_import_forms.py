@@ -61,6 +61,12 @@ def test_piped_state_file_equals_a_regular_one(tmp_path, option, line):
         ("ban_status", "active"),
         *(("gelöscht_am", TIME), ("GELÖSCHT", 1), ("aktiv", 0), ("sichtbar", "nein"), ("删除", 1)),
         *(("nicht_aktiv", True), ("veröffentlicht_am", "2999-01-01"), ("published_at.year", 2999)),
+        *(
+            ("publish_at", "2999-01-01"),
+            ("expires_at", TIME),
+            ("excluded_buyers", 7),
+            ("_op", "delete"),
+        ),
         *(("etat", value) for value in ("SUPPRIMÉ", "eliminado", "Gesperrt", "已下架")),
     ],
 )
@@ -80,6 +86,7 @@ def test_cell_that_may_change_a_result_is_refused(tmp_path, name, value):
         ({"title": "[New] True Religion jeans [M]", "size": {"eu": 42}, "": 0}, "utf-8"),
         ({"x" + "ö" * 30: "a"}, "utf-8"),
         ({"Größe": "M"}, "cp1252"),
+        *(({"category_id": value}, "utf-8") for value in ("null", "NULL", "\\N")),
         (
             {"aktiv": "WAHR", "gelöscht": "nein", "estado": "nuevo", "数量": 1, "lang": "ja"},
             "utf-8",

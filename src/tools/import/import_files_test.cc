@@ -254,6 +254,17 @@ TEST_F(ImportFilesTest, InputThatChangesAfterTheScanIsRejected) {
   EXPECT_THAT(get_message(import_source(memory)), testing::HasSubstr("files changed"));
 }
 
+TEST_F(ImportFilesTest, RecentRowsStayHotIfThePartitionLimitPrecedesTheBuilder) {
+  make_repeated_rows();
+  current.set_partition_max_rows(1'000'000);
+  const ImportContext context = make_context(memory);
+  const InputScan scan = scan_input(context).value();
+  const DistinctRows rows = deduplicate_rows(context, scan, {0}).value();
+  const ClusterState cluster{
+      .manifest = current, .read_records = read_no_records, .build_budget_bytes = 100'000};
+  EXPECT_EQ(prepare_import(context, scan, rows, cluster).value().plan.cold_row_count(), 0);
+}
+
 TEST_F(ImportFilesTest, CorruptIntermediateObjectIsDataLoss) {
   make_repeated_rows();
   const std::string key = scan_input(make_context(memory)).value().image_keys[0].key();

@@ -266,8 +266,11 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
                      count_buildable_hot_rows(sample, cluster, prepared));
     if (buildable_count == hot_count) break;
     if (++retraining_count <= kMaxRetrainingCount) {
-      hot_partition_count = prepared.roots[Tier::kHot].child_ids_size() * 3 / 2 + 1;
-      hot_partition_count = std::max<std::uint64_t>(hot_partition_count, 2);
+      // The manifest's partition limit may predate the builder.
+      const std::uint64_t min_count =
+          hot_count * index::kInMemoryHotBuildBytesPerRow / cluster.build_budget_bytes + 2;
+      hot_partition_count = std::max<std::uint64_t>(
+          prepared.roots[Tier::kHot].child_ids_size() * 3 / 2 + 1, min_count);
     } else {
       hot_count = buildable_count;
       hot_partition_count = retraining_count = 0;

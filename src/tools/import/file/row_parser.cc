@@ -1,5 +1,6 @@
 #include "tools/import/file/row_parser.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <simdjson.h>
 
@@ -8,6 +9,7 @@
 #include <set>
 
 #include "tools/import/file/line_reader.h"
+#include "tools/import/file/state_words.h"
 
 namespace kestrel::import_file {
 namespace {
@@ -35,7 +37,7 @@ Result<std::uint64_t> parse_id(const RawRow& raw, Field field) {
 
 Result<CategoryId> parse_category(const RawRow& raw) {
   const std::string_view text = trim_whitespace(raw.texts[kCategoryId].value_or(""));
-  if (text.empty()) return 0;
+  if (is_null(absl::AsciiStrToLower(std::string(text)))) return 0;
   const Result<std::uint64_t> id = parse_id(raw, kCategoryId);
   if (id.ok() && *id <= std::numeric_limits<CategoryId>::max()) return *id;
   return make_value_error(kCategoryId, text, "is not an integer from 0 to 65535");

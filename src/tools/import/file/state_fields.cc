@@ -19,8 +19,6 @@ bool is_one_of(std::string_view text, std::initializer_list<std::string_view> op
   return std::ranges::find(options, text) != options.end();
 }
 
-bool is_null(std::string_view text) { return is_one_of(text, {"", "null", "\\n"}); }
-
 // Returns the runs of letters in lower case. A capital after a small letter starts a word.
 Words split_words(std::string_view text) {
   Words words;
@@ -104,7 +102,8 @@ FieldMeaning find_field_meaning(std::string_view name) {
     return FieldMeaning::kCategory;
   }
   if (is_one_of(stem, {"approvedbuyers", "approvebuyers", "blockedbuyers", "blockbuyers",
-                       "excludedregions", "excluderegions"})) {
+                       "excludedregions", "excluderegions", "excludedbuyers", "allowedbuyers",
+                       "excludedcountries", "allowedregions"})) {
     return FieldMeaning::kAbsence;
   }
   Words words = split_words(name);
@@ -128,12 +127,12 @@ FieldMeaning find_field_meaning(std::string_view name) {
   const bool is_time = stem.ends_with("at") || stem.ends_with("on");
   words.emplace_back(stem.substr(0, stem.size() - (is_time ? 2 : 0)));
   if (std::ranges::any_of(words, is_absence_word) ||
-      has_word({"delete", "deletion", "removal", "ban"})) {
+      has_word({"deletion", "removal", "ban", "expires", "expiry", "expiration", "unpublish"})) {
     return FieldMeaning::kAbsence;
   }
   if (is_status) return FieldMeaning::kStatus;
   if ((is_time && is_presence_word(words.back())) || has_foreign_time_suffix ||
-      (has_word({"published", "listed", "approved"}) &&
+      (has_word({"published", "publish", "publication", "listed", "approved"}) &&
        has_word({"at", "date", "datetime", "time", "timestamp", "ts"}))) {
     return FieldMeaning::kPresenceTime;
   }

@@ -22,7 +22,7 @@ constexpr const char* kAbsenceWords =
     "delisted unlisted deleted removed hidden archived disabled inactive suspended private banned "
     "blocked draft rejected unpublished deactivated trashed purged withdrawn expired discontinued "
     "quarantined flagged spam unapproved disapproved unavailable invisible restricted pending "
-    "softdeleted takendown takedown tombstone tombstoned approvedonly "
+    "softdeleted takendown takedown tombstone tombstoned approvedonly delete "
     "gelöscht geloescht gesperrt inaktiv deaktiviert ausgeblendet archiviert entwurf "
     "supprimé supprime masqué inactif désactivé desactive brouillon suspendu bloqué "
     "eliminado borrado oculto inactivo desactivado borrador suspendido bloqueado "
@@ -74,6 +74,7 @@ bool is_false(std::string_view text) {
   return contains_word(*kWords, text);
 }
 
+bool is_null(std::string_view text) { return text.empty() || text == "null" || text == "\\n"; }
 bool is_one(std::string_view text) { return text == "1" || text == "1.0"; }
 bool is_zero(std::string_view text) { return text == "0" || text == "0.0"; }
 

@@ -12,6 +12,8 @@ bool is_presence_word(std::string_view word);
 // Such as "deleted".
 bool is_absence_word(std::string_view word);
 
+// A missing value as a database writes it.
+bool is_null(std::string_view text);
 // A Boolean as a database or a spreadsheet writes it.
 bool is_true(std::string_view text);
 bool is_false(std::string_view text);
