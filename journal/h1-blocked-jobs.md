@@ -32,3 +32,22 @@ planner of 0.3.0 fails the four scenarios of this bug and seed 0.
 
 **Cost.** Discarded builds; images that become cold early; one cold replica fewer during such a swap; partial answers
 between such an import's commit and its load.
+
+## Loads that cancelled each other
+
+Found by rerunning an independent model tester's script for this bug on a busy machine.
+
+**Symptom.** On hot nodes of 96 MB, an import or ten splits stayed in `loading`. Each node cancelled over 1,000 loads in 100 s.
+
+**Cause.** Eight concurrent loads held about 16 MB of log records. That lowered the index limit, so the node withdrew every staged
+segment, which freed the records and admitted the same loads again. No refusal lasted 12 s, so the controller saw no blocked job.
+Until [the reserve ignored bursts](h9-search-node-memory.md), the remembered peak had kept the loads from starting again.
+
+**Fix.** Admission counts 8 MB for each running load. Each withdrawal adds a margin to the free memory that the segment's next load
+needs within a minute, so a load either succeeds or is refused. A node reports a refusal only against the overhead that has lasted
+for 30 s, which is the one that the controller plans with. Remembering the peak again was rejected: a burst of searches would
+then block a job, and that starts a handoff.
+
+**Tests.** `MemoryLimitTest.LoadsWhoseBuffersDoNotFitTogetherRunInTurn`, `LoadThatItsOwnBuffersCancel...` and `BurstDelaysALoad...`.
+
+**Cost.** Fewer concurrent loads within 56 MB of the limit. A refusal that a new overhead causes is reported up to 30 s later.

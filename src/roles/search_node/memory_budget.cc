@@ -48,6 +48,10 @@ std::uint64_t MemoryBudget::get_staging_limit_bytes() const {
   return compute_limit_bytes(std::max(std::ranges::max(peak_overhead_bytes_), overhead_bytes_));
 }
 
+std::uint64_t MemoryBudget::get_burst_bytes() const {
+  return compute_limit_bytes(std::ranges::max(peak_overhead_bytes_)) - get_staging_limit_bytes();
+}
+
 std::uint64_t MemoryBudget::compute_limit_bytes(std::uint64_t overhead_bytes) const {
   return std::min<std::uint64_t>(
       pool_limit_bytes_,

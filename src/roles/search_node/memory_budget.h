@@ -29,10 +29,15 @@ class MemoryBudget {
 
   // The limit on the total memory of indexes, plus `margin_count` margins.
   std::uint64_t get_index_limit_bytes(int margin_count = 0) const;
-  // The next two follow the highest overhead that has lasted for 30 s in the last 5 to 10 minutes.
-  // A burst must not lower the controller's limits, because a handoff cannot be undone.
-  std::uint64_t get_reserved_bytes() const;  // pb::NodeStatus::reserved_memory_bytes
+  std::uint64_t get_margin_bytes() const;
+  // pb::NodeStatus::reserved_memory_bytes. It follows the highest overhead that has lasted for 30 s
+  // in the last 5 to 10 minutes. A burst must not lower the controller's limits, because a handoff
+  // cannot be undone.
+  std::uint64_t get_reserved_bytes() const;
+  // Follows that overhead or the current one, whichever is higher.
   std::uint64_t get_staging_limit_bytes() const;
+  // The amount by which an overhead that has not lasted for 30 s lowers both limits.
+  std::uint64_t get_burst_bytes() const;
 
  private:
   struct Sample {
@@ -41,7 +46,6 @@ class MemoryBudget {
   };
 
   std::uint64_t compute_limit_bytes(std::uint64_t overhead_bytes) const;
-  std::uint64_t get_margin_bytes() const;
 
   const std::uint64_t process_limit_bytes_;
   std::uint64_t pool_limit_bytes_ = UINT64_MAX;

@@ -7,16 +7,21 @@ namespace {
 
 // A segment that stopped indexing is reloaded when memory falls below this share of the limit.
 constexpr double kReloadMemoryShare = 0.95;
+// Longer than the controller waits before it acts on a refusal.
+constexpr auto kHeadroomDuration = std::chrono::seconds(60);
 
 // The controller may be committing a segment that was reported as ready, so that report is
 // withdrawn first. A segment that becomes live meanwhile stays.
+//
+// The load itself may have caused the excess, and would cause it again. Each withdrawal therefore
+// raises the memory that the next load requires, until that load succeeds or is refused.
 void withdraw_staged_segment(const SegmentPolicy::Context& context, SegmentSlot& slot) {
   slot.expected_memory_bytes = slot.estimate_memory_bytes();
-  if (!slot.is_served) {
-    slot.load->request_stop();
-  } else if (!slot.withdrawal_time) {
-    slot.withdrawal_time = make_deadline(context.options.withdrawal_delay);
-  }
+  slot.headroom_expiry_time = make_deadline(kHeadroomDuration);
+  if (!slot.is_served) slot.load->request_stop();
+  if (slot.withdrawal_time) return;
+  slot.withdrawal_time = make_deadline(context.options.withdrawal_delay);
+  slot.headroom_bytes += context.memory.get_margin_bytes();
 }
 
 // Returns null if the served segment of `slot` stays.

@@ -59,15 +59,42 @@ TEST(MemoryBudgetTest, ReportedReserveForgetsAPeakAfterTwoWindows) {
 class MemoryLimitTest : public SearchNodeFixture {
  protected:
   MemoryLimitTest() : SearchNodeFixture(Tier::kHot) {
-    options.measure_resident_bytes = [this] { return resident_bytes_.load(); };
+    options.measure_resident_bytes = [this] {
+      ++sample_count_;
+      return resident_bytes_.load();
+    };
   }
-  ~MemoryLimitTest() override { node.reset(); }
+  ~MemoryLimitTest() override {
+    is_stopping_ = true;
+    node.reset();
+  }
 
   // A margin is then 3.5% of the memory.
   void start_with_memory_for_segments(double segment_count) {
-    options.memory_limit_bytes =
-        segment_count * get_layout().partitions(0).segments(0).index_file().size_bytes();
+    options.memory_limit_bytes = segment_count * get_segment_bytes();
     start_node();
+  }
+
+  std::uint64_t get_segment_bytes() {
+    return get_layout().partitions(0).segments(0).index_file().size_bytes();
+  }
+
+  // Returns once a whole reconciliation has seen the current `resident_bytes_`.
+  void wait_for_reconciliation() {
+    const int sample_count = sample_count_;
+    wait_until([&] { return sample_count_ >= sample_count + 3 || is_stopping_; });
+  }
+
+  // Each replay of the log holds `load_buffer_bytes_` for a whole reconciliation.
+  void add_load_buffers() {
+    options.read_records = [this](const auto& range, const auto& visit) {
+      const std::uint64_t byte_count = load_buffer_bytes_;
+      ++replay_count_;
+      resident_bytes_ += byte_count;
+      wait_for_reconciliation();
+      resident_bytes_ -= byte_count;
+      return read_records(range, visit);
+    };
   }
 
   // Stages a copy of segment 1 for `partition_id` in the job that `text` describes.
@@ -115,6 +142,10 @@ class MemoryLimitTest : public SearchNodeFixture {
   }
 
   std::atomic<std::uint64_t> resident_bytes_ = 0;
+  std::atomic<std::uint64_t> load_buffer_bytes_ = 0;
+  std::atomic<int> sample_count_ = 0;
+  std::atomic<int> replay_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
 };
 
 TEST_F(MemoryLimitTest, SnapshotReplacesALiveSegmentOnlyOnTheControllersOrder) {
@@ -155,6 +186,47 @@ TEST_F(MemoryLimitTest, StagedSegmentGivesWayToTheGrowthOfALiveOne) {
   }
   EXPECT_THAT(list_ready_ids(), ElementsAre(1));
   EXPECT_EQ(count_images(state.position), image_id);
+}
+
+TEST_F(MemoryLimitTest, LoadsWhoseBuffersDoNotFitTogetherRunInTurn) {
+  constexpr int kStagedCount = 8;
+  add_load_buffers();
+  start_with_memory_for_segments(20);
+  load_buffer_bytes_ = 12 * get_segment_bytes();
+  replay_count_ = 0;
+  pb::TierLayout& staged = *manifest.add_jobs()->mutable_staged_hot();
+  for (int index = 0; index < kStagedCount; ++index) {
+    pb::Partition& partition = *staged.add_partitions() = get_layout().partitions(0);
+    partition.mutable_segments(0)->set_id(2 + index);
+  }
+  commit_manifest();
+  ASSERT_TRUE(wait_until([&] { return count_ready_segments() == 1 + kStagedCount; }));
+  EXPECT_EQ(replay_count_, kStagedCount);
+}
+
+TEST_F(MemoryLimitTest, LoadThatItsOwnBuffersCancelIsRefusedAndNotRepeated) {
+  add_load_buffers();
+  start_with_memory_for_segments(3);
+  load_buffer_bytes_ = options.memory_limit_bytes;
+  stage_segment(2);
+  ASSERT_TRUE(wait_until([&] { return get_status().is_out_of_memory(); }));
+  const int replay_count = replay_count_;
+  wait_for_reconciliation();
+  EXPECT_TRUE(get_status().segments(1).is_out_of_memory());
+  EXPECT_EQ(replay_count_, replay_count);
+  EXPECT_THAT(list_ready_ids(), ElementsAre(1));
+}
+
+TEST_F(MemoryLimitTest, BurstDelaysALoadButReportsNoLackOfMemory) {
+  start_with_memory_for_segments(4);
+  resident_bytes_ = 3 * get_segment_bytes();
+  wait_for_reconciliation();
+  stage_segment(2);
+  wait_for_reconciliation();
+  EXPECT_FALSE(get_status().is_out_of_memory());
+  EXPECT_THAT(list_ready_ids(), ElementsAre(1));
+  resident_bytes_ = 0;
+  EXPECT_TRUE(wait_until_served(2));
 }
 
 TEST_F(MemoryLimitTest, WithdrawnSegmentStaysIfItsCommitWasUnderWay) {

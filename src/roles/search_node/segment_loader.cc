@@ -12,6 +12,13 @@ namespace {
 constexpr auto kFirstRetryDelay = std::chrono::milliseconds(100);
 constexpr std::uint32_t kMaxRetryDoublings = 5;
 constexpr std::ptrdiff_t kMaxConcurrentLoads = 8;
+// What a running load may use besides its index: download buffers, a delta and log records.
+constexpr std::uint64_t kLoadBufferBytes = 8 << 20;
+
+std::uint64_t compute_required_bytes(const SegmentSlot& slot) {
+  const bool needs_headroom = !slot.assignment.is_live && Clock::now() < slot.headroom_expiry_time;
+  return slot.expected_memory_bytes + (needs_headroom ? slot.headroom_bytes : 0);
+}
 
 }  // namespace
 
@@ -94,7 +101,10 @@ void SegmentLoader::start_loads() {
     for (auto& [segment_id, slot] : slots) {
       if (load_count >= kMaxConcurrentLoads) return;
       if (slot.assignment.is_live != is_live || !slot.is_load_due()) continue;
-      if (!has_memory_for(slot, context_.slots.count_total_bytes()) || !has_disk_for(slot))
+      const std::uint64_t total_bytes = context_.slots.count_total_bytes() +
+                                        load_count * kLoadBufferBytes +
+                                        compute_required_bytes(slot);
+      if (total_bytes > policy_.get_load_limit_bytes(slot.assignment) || !has_disk_for(slot))
         continue;
       // A hot node streams such a file.
       slot.is_out_of_disk = context_.options.tier == Tier::kCold &&
@@ -108,16 +118,16 @@ void SegmentLoader::start_loads() {
 }
 
 bool SegmentLoader::lacks_memory_for(const SegmentSlot& slot) const {
-  return slot.is_load_due() && !has_memory_for(slot, context_.slots.count_assigned_bytes());
+  if (!slot.is_load_due()) return false;
+  const std::uint64_t total_bytes =
+      context_.slots.count_assigned_bytes() + compute_required_bytes(slot);
+  return total_bytes - std::min(total_bytes, context_.memory.get_burst_bytes()) >
+         policy_.get_load_limit_bytes(slot.assignment);
 }
 
 void SegmentLoader::fill_metrics(pb::NodeStatus& status) const {
   (*status.mutable_metrics())["segment_load_failures_total"] = failed_load_count_;
   (*status.mutable_metrics())["corrupt_segments_total"] = corrupt_segment_count_;
-}
-
-bool SegmentLoader::has_memory_for(const SegmentSlot& slot, std::uint64_t used_bytes) const {
-  return used_bytes + slot.expected_memory_bytes <= policy_.get_load_limit_bytes(slot.assignment);
 }
 
 // Downloads that do not fit together would all fail. One by itself starts, and reports a full disk.

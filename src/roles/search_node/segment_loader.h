@@ -16,7 +16,8 @@ class SegmentLoader {
   // Takes the results of loads, and releases the retired segments that are due.
   void advance_slots();
   void start_loads();
-  // True if a load is due that will not fit even after the memory that is about to be freed.
+  // True if a load is due that will not fit even after retired segments and a burst's memory are
+  // freed. The controller may answer it with a handoff.
   bool lacks_memory_for(const SegmentSlot& slot) const;
   void fill_metrics(pb::NodeStatus& status) const;
 
@@ -24,7 +25,6 @@ class SegmentLoader {
   // Returns true once a retired slot can be erased.
   bool advance_slot(SegmentSlot& slot);
   void finish_load(SegmentSlot& slot, const Status& result);
-  bool has_memory_for(const SegmentSlot& slot, std::uint64_t used_bytes) const;
   bool has_disk_for(const SegmentSlot& slot) const;
 
   const SegmentPolicy::Context context_;

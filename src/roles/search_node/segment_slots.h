@@ -11,8 +11,11 @@ namespace kestrel::search_node {
 struct SegmentSlot {
   SegmentAssignment assignment;
   std::optional<Deadline> retirement_time;  // Set once the segment has left the manifest.
-  // Set while a served, staged segment is reported as not ready, before it is unloaded.
+  // Set while a staged segment is reported as not ready, before it is unloaded.
   std::optional<Deadline> withdrawal_time;
+  // Until `headroom_expiry_time`, a load of the staged segment must leave `headroom_bytes` free.
+  std::uint64_t headroom_bytes = 0;
+  Deadline headroom_expiry_time;
   Deadline next_load_time;
   std::uint64_t expected_memory_bytes = 0;  // Counted until the segment is open.
   std::uint32_t failure_count = 0;          // Consecutive failed loads.
