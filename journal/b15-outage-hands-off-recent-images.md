@@ -22,6 +22,12 @@ have memory, and the quarter counts silent nodes. A lack of memory that a job me
 handoff after it (`RebootOfOneHotNode...`, `HotNodesThatTimeOutInTurn...`). If uploads do exhaust a survivor beside one
 missing node, the handoff starts at once, because they would otherwise not be searchable.
 
+**Fourth attempt.** A fourth independent model tester broke that exception in both directions, with one of three nodes silent. A
+repair's copy that lacked memory for one heartbeat ended the outage, and 29% of the recent images became cold without any write.
+And when uploads made both survivors stop indexing, their partitions had no ready replica, so the outage continued while every hot
+search was empty. A partition that has stopped indexing now counts as loaded. A node that has stopped indexing or exceeds its limit
+ends the outage however many are silent. A refusal ends it only after 12 s, and that of a pending replica never (`HotRepairTest`).
+
 **Twin.** The same tester stopped the larger of two builders during a hot rebuild. The task exceeded the other's
 memory, which passed for identical vectors, and half of the tier became cold. Such a job is now cancelled in favor of the
 split that the lower partition limit asks for (`BuilderOutageTest`).

@@ -218,6 +218,7 @@ class LimitedClusterFixture : public PlannerFixture {
     return assignments;
   }
 
+ protected:
   void complete_status(pb::NodeStatus& status) override {
     if (status.role() != "hot" && status.role() != "cold") return;
     const Tier tier = status.role() == "hot" ? kHot : kCold;
@@ -311,6 +312,7 @@ class LimitedClusterFixture : public PlannerFixture {
     status.set_disk_free_bytes(disk_bytes_ - used_disk_bytes);
   }
 
+ private:
   // Builders finish their tasks every two seconds.
   void finish_step() override {
     nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled =

@@ -194,6 +194,69 @@ TEST_F(BlockedJobTest, PermanentLossOfMostHotNodesEndsInAHandoff) {
   EXPECT_GT(current.watermark(), 0);
 }
 
+class HotRepairTest : public BlockedJobTest {
+ protected:
+  // Lets the repair fill the other hot nodes.
+  void stop_hot_nodes(int node_count, int silent_count, double capacity_share) {
+    for (int index = 0; index < node_count; ++index) {
+      hot_node_names.push_back(fmt::format("hot-{}", index));
+    }
+    start_cluster(node_count);
+    fill_hot_tier(capacity_share);
+    for (int index = 0; index < silent_count; ++index) get_node(kHot, index).is_silent = true;
+    run_for_seconds(200);
+  }
+
+  void complete_status(pb::NodeStatus& status) override {
+    if (status.role() != "hot") return BlockedJobTest::complete_status(status);
+    status.set_memory_capacity_bytes(kMemoryBytes - unreported_overhead_bytes_);
+    BlockedJobTest::complete_status(status);
+    status.set_memory_capacity_bytes(kMemoryBytes);
+    for (pb::SegmentStatus& segment : *status.mutable_segments()) {
+      const auto* partition =
+          manifest::find_by_id(current.hot().partitions(), segment.partition_id());
+      if (!refuses_pending_replicas_ || partition == nullptr ||
+          !manifest::contains_name(partition->pending_replicas(), status.name())) {
+        continue;
+      }
+      segment.set_is_ready(false);
+      segment.set_is_out_of_memory(true);
+      status.set_is_out_of_memory(true);
+    }
+  }
+
+  double unreported_overhead_bytes_ = 0;
+  bool refuses_pending_replicas_ = false;
+};
+
+TEST_F(HotRepairTest, RefusedCopyStartsNoHandoff) {
+  stop_hot_nodes(/*node_count=*/3, /*silent_count=*/0, /*capacity_share=*/0.7);
+  get_node(kHot, 0).is_silent = refuses_pending_replicas_ = true;
+  run_for_seconds(200);
+  EXPECT_EQ(current.watermark(), 0);
+}
+
+TEST_F(HotRepairTest, SurvivorsThatStopIndexingStartAHandoff) {
+  stop_hot_nodes(/*node_count=*/3, /*silent_count=*/1, /*capacity_share=*/0.65);
+  ASSERT_EQ(current.watermark(), 0);
+  unreported_overhead_bytes_ = 0.15 * kMemoryBytes;
+  upload_allowed_rows(100'000);
+  run_for_seconds(5);
+  EXPECT_TRUE(wait_for_recovery(300));
+  EXPECT_GT(current.watermark(), 0);
+}
+
+TEST_F(HotRepairTest, SurvivingHalfHandsOffBeforeItStopsIndexing) {
+  stop_hot_nodes(/*node_count=*/4, /*silent_count=*/2, /*capacity_share=*/0.45);
+  ASSERT_EQ(current.watermark(), 0);
+  for (int step = 0; step < 30; ++step) {
+    upload_allowed_rows(0.005 * kMemoryBytes / kMemoryBytesPerRow[kHot]);
+    run_for_seconds(20);
+    ASSERT_EQ(count_unavailable_partitions(), 0) << "step=" << step;
+  }
+  EXPECT_GT(current.watermark(), 0);
+}
+
 using BuilderOutageTest = PlannerFixture;
 
 TEST_F(BuilderOutageTest, HotPartitionThatOnlyTheLostBuilderHeldIsSplitAndStaysHot) {

@@ -1,8 +1,10 @@
 #include "roles/controller/planner/outage_detector.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster/manifest/layout.h"
+#include "roles/controller/planner/resource_pools.h"
 
 namespace kestrel::planner {
 namespace {
@@ -27,10 +29,46 @@ std::set<std::string> list_expected_names(const pb::Manifest& manifest,
   return names;
 }
 
-bool is_served(const ClusterView& view, const pb::Partition& partition) {
+// True if a responsive replica has loaded `partition`, and lacks the memory for its uploads.
+bool has_stopped_indexing(const ClusterView& view, const pb::Partition& partition) {
   return std::ranges::any_of(partition.replicas(), [&](const std::string& name) {
-    return view.nodes.is_partition_ready(name, partition);
+    const pb::SegmentStatus* status = view.nodes.find_segment(name, partition.segments(0).id());
+    return view.nodes.is_responsive(name) && status != nullptr && status->is_out_of_memory() &&
+           status->memory_bytes() > 0;
   });
+}
+
+bool is_loaded(const ClusterView& view, const pb::Partition& partition) {
+  return has_stopped_indexing(view, partition) ||
+         std::ranges::any_of(partition.replicas(), [&](const std::string& name) {
+           return view.nodes.is_partition_ready(name, partition);
+         });
+}
+
+// True if a running node has stopped indexing, or holds more than its limit and is about to.
+bool is_any_node_full(const ClusterView& view, const pb::Manifest& manifest) {
+  const ResourcePools pools(view, manifest);
+  const auto exceeds_capacity = [](const auto& entry) {
+    const ResourcePool& pool = *entry.second.memory;
+    return entry.second.tier == Tier::kHot && entry.second.is_usable &&
+           pool.get_used_bytes() - pool.leaving_bytes > pool.capacity_bytes;
+  };
+  return std::ranges::any_of(pools.get_nodes(), exceeds_capacity) ||
+         std::ranges::any_of(manifest.hot().partitions(),
+                             std::bind_front(has_stopped_indexing, std::cref(view)));
+}
+
+// A pending replica does not count: the repair can wait for the missing node.
+bool has_refusing_replica(const ClusterView& view, const pb::Manifest& manifest) {
+  const auto is_refused = [&](const pb::Partition& partition) {
+    return std::ranges::any_of(partition.replicas(), [&](const std::string& name) {
+      return view.refuses_partition(name, partition);
+    });
+  };
+  return std::ranges::any_of(manifest.hot().partitions(), is_refused) ||
+         std::ranges::any_of(manifest.jobs(), [&](const pb::Job& job) {
+           return std::ranges::any_of(job.staged_hot().partitions(), is_refused);
+         });
 }
 
 }  // namespace
@@ -39,11 +77,9 @@ bool OutageDetector::detect_hot_outage(const ClusterView& view, const pb::Manife
                                        std::span<const std::string> configured_names) {
   const TimeMs now_ms = view.nodes.get_observed_time_ms();
   std::set<std::string> names;
-  bool lacks_memory = false;
   for (const auto* node :
        view.nodes.list_nodes(get_tier_name(Tier::kHot), view.get_node_timeout_ms())) {
     names.insert(node->name());
-    lacks_memory |= node->is_out_of_memory();
   }
   if (!std::ranges::includes(live_names_, names)) start_time_ms_ = now_ms;
   if (names != live_names_) change_time_ms_ = now_ms;
@@ -54,13 +90,18 @@ bool OutageDetector::detect_hot_outage(const ClusterView& view, const pb::Manife
     start_time_ms_ = -kNextStartTimeoutMs;
     return false;
   }
+  if (now_ms < start_time_ms_ + kNextStartTimeoutMs ||
+      !std::ranges::all_of(manifest.hot().partitions(),
+                           std::bind_front(is_loaded, std::cref(view)))) {
+    return true;
+  }
+  // Only a handoff keeps acknowledged uploads searchable.
+  if (is_any_node_full(view, manifest)) return false;
   // Nodes that stop together time out in different steps.
   const std::size_t silent_count = std::ranges::count_if(
       expected_names, [&](const std::string& name) { return !view.nodes.is_responsive(name); });
-  return !lacks_memory || (silent_count > 1 && 4 * silent_count >= expected_names.size()) ||
-         now_ms < start_time_ms_ + kNextStartTimeoutMs ||
-         !std::ranges::all_of(manifest.hot().partitions(),
-                              [&](const auto& partition) { return is_served(view, partition); });
+  return (silent_count > 1 && 4 * silent_count >= expected_names.size()) ||
+         !has_refusing_replica(view, manifest);
 }
 
 }  // namespace kestrel::planner

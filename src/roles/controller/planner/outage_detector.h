@@ -13,9 +13,10 @@ namespace kestrel::planner {
 
 class OutageDetector {
  public:
-  // Call it in every planning step. Returns true while a hot node is missing and the others
-  // have memory. If one of them has none, it also requires that several hot nodes, a quarter of all
-  // or more, are silent, that one has just started, or that a hot partition has no ready replica.
+  // Call it in every planning step. Returns true while a hot node is missing, unless a running one
+  // is full, or a replica refuses a segment and either one hot node is silent or fewer than a
+  // quarter are. Neither exception applies while a hot node has just started, or no running node
+  // has loaded some hot partition.
   // Missing nodes count as lost when no hot node has started or timed out for kMaxLoadTimeoutMs.
   bool detect_hot_outage(const ClusterView& view, const pb::Manifest& manifest,
                          std::span<const std::string> configured_names);
