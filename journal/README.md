@@ -125,6 +125,7 @@ are single runs on a loaded machine, and show only large effects.
 An ID names the kind: L is lost data, W a wrong answer, S security, H a hang, crash or excess of memory, B
 another broken promise, and U a suspicion.
 
+- [l1-marker-errors-in-status](l1-marker-errors-in-status.md): a commit marker that could not be written raised no problem
 - [l1-outdated-member-list](l1-outdated-member-list.md): recovery trusted the member list of a lost, old or partly copied log
 - [l2-stale-frames](l2-stale-frames.md): one stale block brought back entries of a truncated term
 - [l3-repair-counts-non-voters](l3-repair-counts-non-voters.md): startup repair counted replicas that do not vote
@@ -149,6 +150,7 @@ another broken promise, and U a suspicion.
 - [l20-row-files-bound-to-manifest](l20-row-files-bound-to-manifest.md): any valid row file passed for the right one
 - [l21-init-replaces-keys](l21-init-replaces-keys.md): `kestrel init` replaced another cluster's keys
 - [w1-late-writes](w1-late-writes.md): a write that its client gave up applied later
+- [w2-directory-read-as-empty-file](w2-directory-read-as-empty-file.md): a directory passed for an empty input file
 - [w2-piped-state-files](w2-piped-state-files.md): Piped delistings and versions were read as empty
 - [w3-cold-bound-hides-copies](w3-cold-bound-hides-copies.md): A reposted cold photo was not found by its own vector
 - [w4-small-limit-misses-match](w4-small-limit-misses-match.md): `limit=1` returned another product than the first of `limit=10`
@@ -169,6 +171,7 @@ another broken promise, and U a suspicion.
 - [w18-keep-existing-rules](w18-keep-existing-rules.md): `--keep-existing-rules` dropped block lists and suspensions
 - [w19-empty-gzip-file](w19-empty-gzip-file.md): A gzip file of 0 bytes was imported as empty
 - [w20-console-shows-late-reply](w20-console-shows-late-reply.md): The console showed another product's images
+- [w21-late-deletion](w21-late-deletion.md): a late deletion removed the images of a newer `PUT`
 - [s1-revocations-revoke-nothing](s1-revocations-revoke-nothing.md): revocations that revoked nothing
 - [s2-removed-authority-stays-trusted](s2-removed-authority-stays-trusted.md): an authority that was removed from `store.ca_file` stayed trusted
 - [s3-one-client-stalls-others](s3-one-client-stalls-others.md): one client stalled all others
@@ -178,6 +181,7 @@ another broken promise, and U a suspicion.
 - [h2-deleted-rows-block-builds](h2-deleted-rows-block-builds.md): Deleted rows counted against a build's memory
 - [h3-large-record-on-slow-link](h3-large-record-on-slow-link.md): one large write stopped every node on a slow link
 - [h4-log-stops-with-intact-majority](h4-log-stops-with-intact-majority.md): the log stopped although a majority was intact
+- [h5-failing-delta-read](h5-failing-delta-read.md): a builder's failing read of a delta was not reported
 - [h5-hung-log-disk](h5-hung-log-disk.md): a log replica whose `fsync` hung stayed ready
 - [h5-stalled-nodes-send-heartbeats](h5-stalled-nodes-send-heartbeats.md): A stuck or unreachable node still sends heartbeats
 - [h5-store-errors-by-progress](h5-store-errors-by-progress.md): store errors followed the last reply instead of progress
@@ -217,26 +221,36 @@ another broken promise, and U a suspicion.
 - [b12-documents-disagree](b12-documents-disagree.md): the documents disagreed
 - [b13-late-refusals](b13-late-refusals.md): an overloaded gateway answered later than `timeout_ms`
 - [b14-hot-delay-changes-answer](b14-hot-delay-changes-answer.md): a delay of the hot nodes changed complete answers
+- [b15-import-plan-and-builder-memory](b15-import-plan-and-builder-memory.md): an import sent recent images to the cold tier, or planned for an absent builder
 - [b15-outage-hands-off-recent-images](b15-outage-hands-off-recent-images.md): A transient drop of the hot capacity hands off recent images
 - [b17-lagging-replica-blocks-writes](b17-lagging-replica-blocks-writes.md): one lagging replica stopped all writes after a snapshot
 - [b18-shrinking-rule-change-is-refused](b18-shrinking-rule-change-is-refused.md): A change that shrinks the rules got 507
+- [b19-sole-log-replica](b19-sole-log-replica.md): a sole log replica could not be replaced
 - [u-builder-memory-on-identical-vectors](u-builder-memory-on-identical-vectors.md): a builder exceeds its memory on identical vectors
+- [u-concurrency-limit-sustains-itself](u-concurrency-limit-sustains-itself.md): a key's concurrency limit outlasted the overload
+- [u-console-write-applies-twice](u-console-write-applies-twice.md): the console's retry applied a replacement twice
 - [u-failed-directory-read](u-failed-directory-read.md): a failed directory read ended a node with an exception
+- [u-harness-reads-process-table-early](u-harness-reads-process-table-early.md): the test harness read `processes.json` before it existed
 - [u-idempotency-table-size](u-idempotency-table-size.md): the idempotency table had no bound for removals
 - [u-interrupted-certificate-rotation](u-interrupted-certificate-rotation.md): a power loss during `rotate-certificate` left a mismatched pair
 - [u-log-keeps-old-rule-sets](u-log-keeps-old-rule-sets.md): log replicas kept 64 old rule sets
+- [u-log-time-after-a-clock-step](u-log-time-after-a-clock-step.md): Log time stays ahead after a majority's clocks step forward and back
 - [u-manifest-feature-gate](u-manifest-feature-gate.md): manifest fields have no general feature gate
 - [u-moving-a-store](u-moving-a-store.md): moving a store by copying it
 - [u-other-durability-leads](u-other-durability-leads.md): the other leads on stored data
 - [u-planner-overfills-disk](u-planner-overfills-disk.md): The planner overfills a disk with some ID sequences
 - [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery
 - [u-relistings-starve-deletes](u-relistings-starve-deletes.md): small relistings starved larger deletes
+- [u-repeated-import-returns-early](u-repeated-import-returns-early.md): a repeated import returned before its images were searchable
 - [u-repeated-shuffle-routes-rows-differently](u-repeated-shuffle-routes-rows-differently.md): a repeated shuffle could lose or duplicate recovered rows
 - [u-replicas-unload-after-memory-spike](u-replicas-unload-after-memory-spike.md): all replicas may unload a partition after a memory spike
 - [u-restore-flags-race](u-restore-flags-race.md): `restore_flags` raced with `count_masked`
+- [u-restore-input-outage](u-restore-input-outage.md): `restore` failed during an outage of its input directory
 - [u-search-node-credentials](u-search-node-credentials.md): a search node's store credentials can alter what other nodes serve
 - [u-search-node-files-after-restore](u-search-node-files-after-restore.md): a search node's files from before a restore
+- [u-shard-joins-expired-export](u-shard-joins-expired-export.md): an export's shard joined an expired export
 - [u-snapshot-pending-on-starved-node](u-snapshot-pending-on-starved-node.md): a replacement snapshot stayed pending on a starved node
 - [u-stopped-load-blocks-evictions](u-stopped-load-blocks-evictions.md): a stop request during a load blocked evictions
+- [u-truncated-csv-row](u-truncated-csv-row.md): a CSV file that ended within its last row was imported
 - [u-unexplained-fault-test-failure](u-unexplained-fault-test-failure.md): one unexplained failure of a fault test
 - [records-audit](records-audit.md): Audit of the defects that earlier records admitted

@@ -1,4 +1,4 @@
-# P178: a sole log replica could not be replaced
+# B19: a sole log replica could not be replaced
 
 Found by an independent model tester.
 
