@@ -9,6 +9,7 @@ import pytest
 from tests.harness.images import make_image, make_vector
 from tests.integration.scenarios import assert_absent, assert_found
 from tests.integration.test_import_state import hold_import, wait_for_writes, write_options
+from tests.integration.test_late_deletions import delete_items
 
 
 def upload_files(cluster, directory, *options, **rows_by_option):
@@ -140,6 +141,37 @@ def test_only_a_deletion_of_imported_rows_conflicts_with_their_version(cluster, 
             import_row(row | {name: 900})
     import_row(row)
     assert_found(gateway, [row], wait_for_writes(gateway))
+
+
+def test_later_import_spares_the_products_that_a_late_deletion_kept(cluster, tmp_path):
+    gateway = cluster.gateway
+    rows = [make_image(index, product_id=index, merchant_id=1) for index in (1, 2)]
+    versions = [{"type": "images", "id": 1, "version": 13}]
+    cluster.run_cli(
+        *write_options(tmp_path, jsonl=rows, versions=versions), "--merchant-mode=public"
+    )
+    delete_items(gateway, "merchant", [1], version=12)
+    newer = [row | {"vector": make_vector(100 + row["image_id"])} for row in rows]
+    upload_files(cluster, tmp_path, jsonl=newer)
+    position = wait_for_writes(gateway)
+    assert_found(gateway, newer[:1], position)
+    assert sum(gateway.count_images(position)) == 1
+
+
+def test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet(cluster, tmp_path):
+    gateway = cluster.gateway
+    rows = [make_image(index, product_id=index, merchant_id=1 + index // 2) for index in range(4)]
+    versions = [{"type": "images", "id": index, "version": 13 - index % 2} for index in range(4)]
+    arguments = write_options(tmp_path, jsonl=rows, versions=versions)
+    arguments += ["--as-uploads", "--merchant-mode=public"]
+    # The only write belongs to shard 0, so this stores the versions and no row.
+    cluster.run_cli(*arguments, "--shard=1/2")
+    delete_items(gateway, "merchant", [1], version=12)
+    delete_items(gateway, "image", [2, 3], version=12)
+    cluster.run_cli(*arguments, "--shard=0/2")
+    position = wait_for_writes(gateway)
+    assert_found(gateway, rows[::2], position)
+    assert_absent(gateway, rows[1::2], position)
 
 
 def test_import_with_versions_can_be_repeated(cluster, tmp_path):

@@ -86,9 +86,15 @@ def test_late_deletion_keeps_the_imported_images_of_a_higher_version(cluster, tm
     assert [image["image_id"] for image in images] == ["1", "1400"]
 
     cluster.kill_nodes(*cluster.get_node_names("hot"), *cluster.get_node_names("cold"))
-    for version, expected_status in ((12, 503), (13, 200)):
-        deletion = {"image_ids": [1400], "versions": [version]}
-        assert gateway.send_request("POST", "/v1/images/delete", deletion).status == expected_status
+    # The log itself knows the version of an imported upload.
+    for image_id, version, expected in (
+        (1000, 12, (503, None)),
+        (1400, 12, (200, ["1400"]) if options else (503, None)),
+        (1400, 13, (200, [])),
+    ):
+        deletion = {"image_ids": [image_id], "versions": [version]}
+        response = gateway.send_request("POST", "/v1/images/delete", deletion)
+        assert (response.status, response.body.get("stale_ids")) == expected
 
 
 def make_events(generator, event_count):

@@ -36,16 +36,44 @@ RowOverrides::RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId
 
 void RowOverrides::add_write(const pb::Write& write) {
   if (write.has_import_origin() && write.import_origin().start_position() < start_position_) return;
+  const bool has_image_versions = write.has_delete_images() && !write.versions().empty();
   for (const auto& [change, ids] : list_row_changes(write)) {
-    if (change == RowChange::kMaskImage) images_.set_flags(ids, true);
-    if (change == RowChange::kMaskProduct) products_.set_flags(ids, true);
-    if (change == RowChange::kMaskMerchant) merchants_.set_flags(ids, true);
+    if (change == RowChange::kMaskProduct) {
+      products_.set_flags(ids, true);
+    } else if (change == RowChange::kMaskMerchant || has_image_versions) {
+      for (int index = 0; const std::uint64_t id : ids)
+        add_deletion(write, id, write.versions().empty() ? UINT64_MAX : write.versions(index++));
+    } else if (change == RowChange::kMaskImage) {
+      images_.set_flags(ids, true);
+    }
   }
 }
 
-bool RowOverrides::contains(ImageId image_id, ProductId product_id, MerchantId merchant_id) const {
-  return images_.get_flag(image_id) || products_.get_flag(product_id) ||
-         merchants_.get_flag(merchant_id);
+void RowOverrides::add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version) {
+  if (write.has_delete_images() && images_.contains(id)) {
+    std::uint64_t& max_version = image_deletion_versions_[id];
+    max_version = std::max(max_version, version);
+  } else if (write.has_delete_merchants() && merchants_.contains(id)) {
+    const std::span<const ProductId> kept_ids = find_kept_products(write.kept_products(), id);
+    merchant_deletions_[id].push_back({version, {kept_ids.begin(), kept_ids.end()}});
+  }
+}
+
+bool RowOverrides::contains(ImageId image_id, ProductId product_id, MerchantId merchant_id,
+                            std::uint64_t version) const {
+  if (contains_image(image_id, version) || products_.get_flag(product_id)) return true;
+  const auto deletions = merchant_deletions_.find(merchant_id);
+  return deletions != merchant_deletions_.end() &&
+         std::ranges::any_of(deletions->second, [&](const MerchantDeletion& deletion) {
+           return deletion.version >= version &&
+                  !std::ranges::binary_search(deletion.kept_product_ids, product_id);
+         });
+}
+
+bool RowOverrides::contains_image(ImageId image_id, std::uint64_t version) const {
+  const auto deletion = image_deletion_versions_.find(image_id);
+  return images_.get_flag(image_id) ||
+         (deletion != image_deletion_versions_.end() && deletion->second >= version);
 }
 
 bool is_imported_row_write(const pb::Write& write) {

@@ -2,6 +2,8 @@
 // of an import that started later. These types find the rows that such writes override.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <span>
 #include <vector>
 
@@ -25,20 +27,32 @@ class IdFlags {
   std::vector<bool> flags_;
 };
 
-// Its size depends on the imported rows, not on the number of writes. Not thread-safe.
+// Its size depends on the imported rows and the deletions of their merchants. Not thread-safe.
 class RowOverrides {
  public:
   RowOverrides(std::vector<ImageId> image_ids, std::vector<ProductId> product_ids,
                std::vector<MerchantId> merchant_ids, LogPosition start_position);
 
   void add_write(const pb::Write& write);
-  bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id) const;
-  bool contains_image(ImageId image_id) const { return images_.get_flag(image_id); }
+  // The deletion of an image or merchant spares a row whose product has a higher `version`.
+  bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id,
+                std::uint64_t version = 0) const;
+  bool contains_image(ImageId image_id, std::uint64_t version = 0) const;
 
  private:
+  struct MerchantDeletion {
+    std::uint64_t version = 0;                // UINT64_MAX without one.
+    std::vector<ProductId> kept_product_ids;  // Ascending.
+  };
+
+  void add_deletion(const pb::Write& write, std::uint64_t id, std::uint64_t version);
+
   IdFlags images_;
   IdFlags products_;
-  IdFlags merchants_;
+  // The highest version, for the images with a versioned deletion.
+  absl::flat_hash_map<ImageId, std::uint64_t> image_deletion_versions_;
+  IdFlags merchants_;  // Only the IDs are used.
+  absl::flat_hash_map<MerchantId, std::vector<MerchantDeletion>> merchant_deletions_;
   LogPosition start_position_;  // See pb::ImportOrigin.
 };
 

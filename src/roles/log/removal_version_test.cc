@@ -185,6 +185,27 @@ TEST_F(RemovalVersionTest, DeletionThatMayPrecedeAnImportedVersionNeedsItsProduc
   save_write(make_delete_write(1), {13});
 }
 
+TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts) {
+  pb::Write imported;
+  imported.mutable_import_origin();
+  imported.mutable_import_versions()->add_ids(1);
+  imported.mutable_import_versions()->add_versions(13);
+  imported.mutable_import_versions()->add_ages_hours(0);
+  save_write(imported, {});
+  pb::Write upload = make_upload_write(1, 2);
+  upload.mutable_import_origin()->set_checked_position(records_.back().last_position());
+  save_write(upload, {});
+  const auto add_empty_owners = [](pb::Write write) {
+    write.mutable_product_owners();
+    return write;
+  };
+  EXPECT_TRUE(apply_write(add_empty_owners(make_delete_write(1)), {12}).are_all_items_stale());
+  save_write(add_empty_owners(make_delete_write(2)), {12});
+  const pb::Write deletion = save_write(add_empty_owners(make_merchant_deletion()), {12});
+  ASSERT_EQ(deletion.kept_products_size(), 1);
+  EXPECT_THAT(deletion.kept_products(0).product_ids(), ElementsAre(1));
+}
+
 TEST_F(RemovalVersionTest, OlderRulesReplaceTheListsAndKeepTheSuspension) {
   save_write(make_suspension(), {12});
   save_write(make_rules_replacement(), {11});

@@ -21,14 +21,25 @@ void insert_entries(std::vector<Entry> entries, PersistentSet<Entry>& set) {
 
 void ReplacementIndex::add_replacement(const pb::ImageUpload& upload, std::uint64_t version,
                                        TimeMs time_ms) {
+  add_images(upload, std::vector(upload.image_ids_size(), std::optional(version)), time_ms);
+}
+
+void ReplacementIndex::add_images(const pb::ImageUpload& upload,
+                                  std::span<const std::optional<std::uint64_t>> versions,
+                                  TimeMs time_ms) {
   std::vector<ImageEntry> images;
   std::vector<MerchantEntry> merchants;
+  std::uint64_t max_version = 0;
   for (int index = 0; index < upload.image_ids_size(); ++index) {
+    if (!versions[index]) continue;
+    const std::uint64_t version = versions[index].value_or(0);
+    max_version = std::max(max_version, version);
     images.push_back({upload.image_ids(index), version});
     merchants.push_back({upload.merchant_ids(index), version, upload.product_ids(index)});
   }
+  if (images.empty()) return;
   Generation& generation = select_generation(time_ms);
-  generation.max_version = std::max(generation.max_version, version);
+  generation.max_version = std::max(generation.max_version, max_version);
   insert_entries(std::move(images), generation.images);
   insert_entries(std::move(merchants), generation.merchants);
   evict_generations();

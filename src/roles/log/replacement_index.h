@@ -22,6 +22,9 @@ class ReplacementIndex {
       : max_entry_count_(max_entry_count) {}
 
   void add_replacement(const pb::ImageUpload& upload, std::uint64_t version, TimeMs time_ms);
+  // Likewise, for the images of `upload` that have one of `versions`, which is parallel to them.
+  void add_images(const pb::ImageUpload& upload,
+                  std::span<const std::optional<std::uint64_t>> versions, TimeMs time_ms);
   // Records the version of a product whose images and merchant are unknown.
   void add_unindexed_version(std::uint64_t version, TimeMs time_ms);
   // Drops the generations whose last change precedes `min_time_ms`.

@@ -194,6 +194,17 @@ Result<record::KeptProductLists> VersionTable::find_kept_products(const pb::Writ
   return lists;
 }
 
+// They may follow the gateway's lookup for a deletion, as a replacement may.
+void VersionTable::index_imported_images(const pb::ImageUpload& upload) {
+  if (!replacements_) return;
+  std::vector<std::optional<std::uint64_t>> versions;
+  for (const ProductId product_id : upload.product_ids()) {
+    const auto entry = find_entry({product_id, 0, pb::VERSION_KIND_IMAGES});
+    versions.push_back(entry ? std::optional(std::uint64_t{entry->version}) : std::nullopt);
+  }
+  replacements_->add_images(upload, versions, elapsed_ms_);
+}
+
 void VersionTable::index_replacements(const pb::Write& write, const std::vector<Entry>& entries) {
   if (!replacements_ || entries.empty()) return;
   if (write.has_upload_images()) {
@@ -271,6 +282,7 @@ Status VersionTable::check_capacity(std::size_t new_count, std::size_t max_count
 }
 
 void VersionTable::add_versions(const pb::Write& write) {
+  if (write.has_import_origin()) index_imported_images(write.upload_images());
   if (write.versions().empty() && !write.has_import_versions()) return;
   std::vector<Entry> entries = make_entries(write);
   index_replacements(write, entries);

@@ -100,6 +100,7 @@ class VersionTable {
   // Returns the stored version of each product of write.product_owners, by owner.
   using OwnedVersions = absl::flat_hash_map<std::uint64_t, std::vector<Entry>>;
   OwnedVersions find_owned_versions(const pb::Write& write) const;
+  void index_imported_images(const pb::ImageUpload& upload);
   void index_replacements(const pb::Write& write, const std::vector<Entry>& entries);
   // Returns the stored version that the version of `entry` must exceed.
   std::optional<std::uint64_t> find_version(const Entry& entry) const;

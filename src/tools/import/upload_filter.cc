@@ -2,9 +2,10 @@
 
 namespace kestrel::bulk_import {
 
-UploadFilter::UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-                           LogPosition overwritten_position)
-    : origin_(origin),
+UploadFilter::UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
+                           TimeMs start_time_ms, LogPosition overwritten_position)
+    : versions_(state),
+      origin_(origin),
       min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
       overwritten_position_(overwritten_position),
       saved_images_(ids.image_ids),
@@ -26,8 +27,8 @@ Status UploadFilter::read_new_records(log_client::LogClient& client) {
 }
 
 bool UploadFilter::needs_deletion(const ImageRow& row) const {
-  if (!is_overridden(row) || overrides_.contains_image(row.image_id) || is_saved(row) ||
-      deleted_images_.get_flag(row.image_id)) {
+  if (!is_overridden(row) || overrides_.contains_image(row.image_id, get_version(row)) ||
+      is_saved(row) || deleted_images_.get_flag(row.image_id)) {
     return false;
   }
   const auto restored = restored_owners_.find(row.image_id);

@@ -5,6 +5,7 @@
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
 #include "cluster/record/row_overrides.h"
+#include "tools/import/imported_versions.h"
 
 namespace kestrel::bulk_import {
 
@@ -18,9 +19,9 @@ class UploadFilter {
     std::vector<MerchantId> merchant_ids;
   };
 
-  // Writes up to `overwritten_position` override no row.
-  UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-               LogPosition overwritten_position);
+  // Writes up to `overwritten_position` override no row. `state` must outlive this.
+  UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
+               TimeMs start_time_ms, LogPosition overwritten_position);
 
   // Advances the origin's checked_position to the log's commit position.
   Status read_new_records(log_client::LogClient& client);
@@ -33,7 +34,7 @@ class UploadFilter {
            !(overwritten_ && overwritten_->contains(row.image_id, row.product_id, row.merchant_id));
   }
   bool is_overridden(const ImageRow& row) const {
-    return overrides_.contains(row.image_id, row.product_id, row.merchant_id);
+    return overrides_.contains(row.image_id, row.product_id, row.merchant_id, get_version(row));
   }
   // Whether only the row's product or merchant is overridden. The row would then have replaced the
   // image of an earlier import, and been deleted, so that image must be deleted instead.
@@ -42,9 +43,14 @@ class UploadFilter {
  private:
   using Owner = std::pair<ProductId, MerchantId>;
 
+  // Returns 0 if the files have none for the row's product.
+  std::uint64_t get_version(const ImageRow& row) const {
+    return versions_.find_version({pb::VERSION_KIND_IMAGES, row.product_id}).value_or(0);
+  }
   void add_record(const pb::Record& record);
   void add_imported_rows(const pb::Write& write, bool is_saved);
 
+  const ImportedVersions versions_;
   pb::ImportOrigin origin_;
   const TimeMs min_saved_time_ms_;
   const LogPosition overwritten_position_;

@@ -15,12 +15,7 @@ constexpr std::array<std::string_view, pb::VersionKind_ARRAYSIZE> kItemNames = {
 
 VersionConflicts::VersionConflicts(const CatalogState& state,
                                    const absl::flat_hash_set<MerchantId>& kept_merchant_ids)
-    : kept_merchant_ids_(kept_merchant_ids) {
-  for (const pb::Write& write : state.writes) {
-    const pb::VersionList& list = write.import_versions();
-    if (!list.ids().empty()) lists_by_last_item_[{list.kind(), *list.ids().rbegin()}] = &list;
-  }
-}
+    : kept_merchant_ids_(kept_merchant_ids), state_(state), imported_versions_(state) {}
 
 void VersionConflicts::add_write(const pb::Write& write) {
   const auto record_product = [&](const Item& item) {
@@ -77,10 +72,11 @@ void VersionConflicts::add_other_kinds(const pb::Write& write) {
 }
 
 bool VersionConflicts::has_newer_product(std::uint64_t version) const {
-  for (const auto& [last_item, list] : lists_by_last_item_) {
-    if (list->kind() != pb::VERSION_KIND_IMAGES) continue;
-    for (int index = 0; index < list->ids_size(); ++index) {
-      if (list->versions(index) > version && !received_product_ids_.contains(list->ids(index)))
+  for (const pb::Write& write : state_.writes) {
+    const pb::VersionList& list = write.import_versions();
+    if (list.kind() != pb::VERSION_KIND_IMAGES) continue;
+    for (int index = 0; index < list.ids_size(); ++index) {
+      if (list.versions(index) > version && !received_product_ids_.contains(list.ids(index)))
         return true;
     }
   }
@@ -137,12 +133,7 @@ Status VersionConflicts::check_conflicts(const InputReader& read_input) {
 std::optional<std::uint64_t> VersionConflicts::find_imported_version(const Item& item) const {
   if (record::is_rule_version(item.first) && kept_merchant_ids_.contains(item.second))
     return std::nullopt;
-  const auto entry = lists_by_last_item_.lower_bound(item);
-  if (entry == lists_by_last_item_.end() || entry->first.first != item.first) return std::nullopt;
-  const pb::VersionList& list = *entry->second;
-  const auto match = std::ranges::lower_bound(list.ids(), item.second);
-  if (*match != item.second) return std::nullopt;
-  return list.versions(match - list.ids().begin());
+  return imported_versions_.find_version(item);
 }
 
 }  // namespace kestrel::bulk_import

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "tools/import/row_source.h"
+#include "tools/import/imported_versions.h"
 
 namespace kestrel::bulk_import {
 
@@ -31,7 +31,7 @@ class VersionConflicts {
   }
 
  private:
-  using Item = std::pair<pb::VersionKind, std::uint64_t>;
+  using Item = ImportedVersions::Item;
   using Conflicts = std::map<Item, std::uint64_t>;  // The cluster's version, by imported item.
 
   // Compares a write with the imported versions of other kinds that the log orders it against.
@@ -43,7 +43,8 @@ class VersionConflicts {
   std::optional<std::uint64_t> find_imported_version(const Item& item) const;
 
   const absl::flat_hash_set<MerchantId>& kept_merchant_ids_;
-  std::map<Item, const pb::VersionList*> lists_by_last_item_;
+  const CatalogState& state_;
+  const ImportedVersions imported_versions_;
   Conflicts conflicting_versions_;
   // The lowest version of each deletion that check_deletions has not passed.
   absl::flat_hash_map<Item, std::uint64_t> deletion_versions_;

@@ -1,0 +1,19 @@
+# W22: `--as-uploads` removed images that a late deletion had spared
+
+Found by two independent model testers, on real processes. It arose from two fixes together:
+[W21](w21-late-deletion.md) and the imported deletions of [L14](l14-uploads-of-an-import-undo-writes.md).
+
+**Symptom.** After a merchant's deletion with version 12, a later import deleted the products with version 13 that it had
+kept. Such a deletion during an import also dropped all rows that were not sent yet.
+
+**Cause.** `RowOverrides` took every deletion for unconditional.
+
+**Fix.** It honors the kept products, and compares a deletion's version with the one that the files give the row's product.
+The log also indexes an imported upload under its product's version, because it can arrive between the gateway's lookup
+of a deletion's products and the deletion itself.
+
+**Tests.** `test_later_import_spares_the_products_that_a_late_deletion_kept`,
+`test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet`,
+`DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts`.
+
+**Cost.** One version lookup per imported upload's image, and index entries like those of a `PUT` if it has one.
