@@ -66,6 +66,6 @@ replicas were dead, because of rule 1. It now refuses and names the other dead r
 cannot block a restart through rule 2.
 
 Another found that `node replace` of a sole replica added the new one and then failed, because a removal must
-leave two voters. See [P178](p178-sole-log-replica.md).
+leave two voters. See [B19](b19-sole-log-replica.md).
 That tester also showed that a marker with a bad sector never advanced again. The leader now replaces one
 that stays unreadable for 10 s (`OnlyALastingReadErrorReplacesIt`). Other errors are [in the status](l1-marker-errors-in-status.md).
