@@ -16,8 +16,8 @@ kind succeeded, and a directory operation after 20 s without progress. The contr
 the error has lasted as long as the attempt had run, between 10 s and 30 minutes, and each cancellation
 doubles that timeout for the task.
 
-**Twin.** All files of a segment shared the 10 minutes, so a late file got no retries. Each now has its own,
-which no test covers.
+**Twin.** All files of a segment shared the 10 minutes, so a late file got no retries. Each now has its own
+(`FileAfterAnUnreadableOneHasItsOwnReadErrorTimeout`).
 
 **Tests.** `PendingRequestTest`, two `TaskAssignerTest.StoreError*` cases and
 `TransientReadErrorsKeepImportedVectorsExact`. The three scripts pass; the throttled rebuild took 53 s, with

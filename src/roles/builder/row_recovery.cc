@@ -14,9 +14,6 @@
 namespace kestrel::builder {
 namespace {
 
-// An unreadable file may hold the only exact vectors, so it is read again for this long.
-constexpr std::chrono::minutes kReadErrorTimeout{10};
-
 struct OpenIndex {
   std::unique_ptr<index::SegmentIndex> index;
   std::vector<MerchantId> merchant_ids;
@@ -38,7 +35,7 @@ Result<OpenIndex> open_index(Tier tier, const Path& path) {
 Result<std::vector<ImageRow>> read_rows_with_retries(const TaskContext& context,
                                                      const pb::RowSet& row_set,
                                                      std::uint64_t file_index) {
-  const Deadline deadline = make_deadline(kReadErrorTimeout);
+  const Deadline deadline = make_deadline(context.read_error_timeout);
   const store::PendingRequest request;
   while (true) {
     RETURN_IF_ERROR(context.check_assignment());

@@ -32,6 +32,8 @@ struct TaskContext {
   bool uses_hash_routing = false;
   // The task runs again within its attempt, after damaged input.
   bool is_repair = false;
+  // An unreadable row file may hold the only exact vectors, so each is read again for this long.
+  Clock::duration read_error_timeout = std::chrono::minutes(10);
 
   // No two runs share a key, because the store can apply a timed-out put after a later one.
   std::string make_key_prefix() const {

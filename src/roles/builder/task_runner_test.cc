@@ -11,6 +11,7 @@
 #include "index/cold/cold_segment.h"
 #include "index/common/row_costs.h"
 #include "io/store/pending_request.h"
+#include "roles/builder/row_recovery.h"
 #include "roles/controller/planner/job_commit.h"
 #include "roles/controller/planner/job_policy.h"
 #include "support/import_rows.h"
@@ -789,6 +790,41 @@ TEST_F(TaskRunnerTest, TransientReadErrorsKeepImportedVectorsExact) {
   });
   const auto rows = read_rows(commit_snapshot());
   EXPECT_TRUE(std::ranges::equal(rows, expected_rows, {}, &ImageRow::vector, &ImageRow::vector));
+}
+
+TEST_F(TaskRunnerTest, FileAfterAnUnreadableOneHasItsOwnReadErrorTimeout) {
+  commit_import();
+  pb::Segment segment = get_segment(Tier::kHot);
+  const auto expected_rows = read_rows(segment);
+  const std::string key = manifest::make_row_file_key(segment.row_sets(0).key_prefix(), 0);
+  const std::string bytes = store->get_object(key).value();
+  *segment.add_row_sets() = segment.row_sets(0);
+  segment.mutable_row_sets(0)->mutable_key_prefix()->append("-unreadable");
+  for (const pb::RowSet& row_set : segment.row_sets()) {
+    const Path path = Path(store->get_url()) / manifest::make_row_file_key(row_set.key_prefix(), 0);
+    std::filesystem::remove(path);
+    std::filesystem::create_directories(path.parent_path());
+    std::filesystem::create_symlink("/proc/self/mem", path);  // Reads fail with EIO.
+  }
+  // Runs before each read, so only a second read of `key` succeeds.
+  const auto repair_after_error = [&] {
+    const Clock::time_point report_time = Clock::now() + store::kRetriedErrorTimeout;
+    if (store::get_pending_request_error(report_time).find(key) == std::string::npos)
+      return Status();
+    return store->put_object(key, bytes);
+  };
+  std::mutex compute_mutex;
+  const TaskContext context{.store = *store,
+                            .change_cache = change_cache,
+                            .check_assignment = repair_after_error,
+                            .compute_mutex = compute_mutex,
+                            .temporary_directory = directory.get_path() / "temporary",
+                            .read_error_timeout = std::chrono::seconds(6)};
+  const pb::RowSet row_set = recover_segment_rows(context, Tier::kHot, segment).value();
+  segment.clear_row_sets();
+  *segment.add_row_sets() = row_set;
+  EXPECT_TRUE(std::ranges::equal(read_rows(segment), expected_rows, {}, &ImageRow::vector,
+                                 &ImageRow::vector));
 }
 
 TEST_F(TaskRunnerTest, LostShuffleOutputWithImportedRowsRestartsTheHandoff) {
