@@ -29,3 +29,8 @@ The rule is now stated for each replica and build: a build stays while a replica
 reported the position at which it was first seen to be unneeded. That needs no wait for heartbeats, and also
 covers a running replica that always lags. Tests: `LaggingLogReplicaTest` and
 `test_builds_after_the_death_of_a_log_replica_are_collected`.
+
+**Two gaps in one segment.** An independent model tester flipped two bits in old entries of the segment that holds the
+snapshot's last entry, and a forced recovery again lost every write since the snapshot. The split after the first gap copied
+entries only up to the second one, and the original was then deleted. It now copies all remaining bytes, so each later gap is
+repaired or given up by itself. Test: `DiscardingSeveralGapsOfASegmentKeepsLaterEntries`.

@@ -337,6 +337,32 @@ Status SegmentStore::truncate_suffix(Index first_index) {
   return set_end(location);
 }
 
+Status SegmentStore::split_segment(Index first_index) {
+  const Index segment = find_segment(first_index);
+  Result<Location> location = locate_entry(first_index);
+  if (absl::IsDataLoss(location.status())) {
+    ASSIGN_OR_RETURN(FrameReader reader, open_reader(segment, 0));
+    const std::optional<Frame> frame = find_frame(reader, first_index, first_index);
+    // Without its frame, the whole file is copied. A scan ignores the earlier entries.
+    const auto offset = frame ? reader.get_offset() - get_frame_size(frame->payload.size()) : 0;
+    location = Location{first_index, segment, offset};
+  }
+  RETURN_IF_ERROR(location.status());
+  const Path path = files_.get_path(first_index).replace_extension(".tmp");
+  ASSIGN_OR_RETURN(const FilePointer source, files_.open_file(segment, O_RDONLY));
+  ASSIGN_OR_RETURN(const FilePointer target,
+                   files_.file_system.open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
+  ASSIGN_OR_RETURN(const std::uint64_t size, source->get_size());
+  std::string bytes;
+  for (std::uint64_t offset = location->offset; offset < size; offset += bytes.size()) {
+    bytes.resize(std::min(kRewriteStepBytes, size - offset));
+    RETURN_IF_ERROR(source->read_at(offset, bytes.data(), bytes.size()));
+    RETURN_IF_ERROR(target->write_at(offset - location->offset, bytes));
+  }
+  RETURN_IF_ERROR(target->sync());
+  return files_.file_system.rename_durably(path, files_.get_path(first_index));
+}
+
 Status SegmentStore::reset_entries(Index next_index) {
   {
     const std::lock_guard lock(mutex_);

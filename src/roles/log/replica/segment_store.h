@@ -47,8 +47,8 @@ class SegmentStore {
   // Verifies the segments from the snapshot described by `summary` on, and that the earlier ones
   // are consecutive. Extends `summary` with the later entries, removes a torn tail and makes the
   // rest durable. If it returns a gap, only reads, overwrite_entries, fill_later_ranges,
-  // truncate_suffix and reset_entries are allowed until a later call returns none. The entries
-  // below `first_required_index` may be discarded.
+  // truncate_suffix, split_segment and reset_entries are allowed until a later call returns none.
+  // The entries below `first_required_index` may be discarded.
   Result<std::optional<LogGap>> scan_entries(raft::wire::LogSummary& summary,
                                              raft::Index first_required_index = 1);
 
@@ -64,6 +64,10 @@ class SegmentStore {
                            absl::FunctionRef<Result<raft::Entries>(const DamagedRange&)> fetch);
   // Removes the entries from `first_index` on.
   Status truncate_suffix(raft::Index first_index);
+  // Copies a segment's bytes from entry `first_index` on into a new segment, later damage included,
+  // which can thus still be repaired in place. The original keeps them too, so a crash loses
+  // nothing. Only scan_entries is allowed afterwards.
+  Status split_segment(raft::Index first_index);
   // Removes every entry. The next one will have `next_index`.
   Status reset_entries(raft::Index next_index);
   // Removes the closed segments that end at or before `last_index`.

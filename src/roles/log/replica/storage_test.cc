@@ -338,6 +338,27 @@ TEST_F(StorageTest, DiscardingGapBelowSnapshotKeepsLaterEntries) {
   }
 }
 
+TEST_F(StorageTest, DiscardingSeveralGapsOfASegmentKeepsLaterEntries) {
+  options_.segment_bytes = 20 * kFrameBytes;
+  ASSERT_OK(reopen_storage());
+  ASSERT_OK(storage_->write_batch({1, 0, make_entries(1, 15, 1)}));
+  write_snapshot({1, 8});
+  for (const Index index : {2, 4, 6, 11})
+    flip_file_byte(get_segment_path(1), (index - 1) * kFrameBytes + 50);
+  for (int step = 0; step < 6; ++step) {
+    const std::optional<LogGap> gap = reopen_storage().value().gap;
+    ASSERT_TRUE(gap.has_value());
+    ASSERT_OK(storage_->discard_gap(*gap, 8));
+  }
+
+  // A peer can still supply the entry after the snapshot.
+  ASSERT_EQ(reopen_and_get_gap().first_index, 11);
+  ASSERT_OK(storage_->get_segments().overwrite_entries(make_entries(11, 12, 1)));
+  ASSERT_EQ(reopen_and_get_last_entry(), (EntryId{1, 15}));
+  EXPECT_EQ(storage_->get_segments().get_first_index(), 7);
+  for (Index index = 7; index <= 15; ++index) EXPECT_EQ(read_command(index).value(), index);
+}
+
 TEST_F(StorageTest, LogThatContradictsSnapshotIsDiscarded) {
   write_three_segments();
   write_snapshot({2, 8});
