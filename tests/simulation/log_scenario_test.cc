@@ -351,6 +351,25 @@ TEST(LogScenarioTest, StatusReportsAHungWriteButNotAFullDisk) {
   EXPECT_EQ(test.get_driver(test.c).get_status().pending_write_ms, 0);
 }
 
+TEST(LogScenarioTest, VoterWithAHungWriteIsDemotedUntilItsDiskWorks) {
+  Scenario test(5, 1, {.replica = {.consensus = {.voter_timeout_ms = 10'000}}});
+  const auto count_voters = [&] {
+    return raft::count_voters(test.log.get_consensus(test.a).get_log().get_configuration());
+  };
+  ReplicaMachine& machine = test.log.get_machine(test.b);
+  machine.min_write_latency_ms = machine.max_write_latency_ms = 60'000;
+  ASSERT_TRUE(test.commit_command());
+  EXPECT_FALSE(test.scheduler.run_until([&] { return count_voters() == 4; }, 10'000));
+  ASSERT_TRUE(test.scheduler.run_until([&] { return count_voters() == 4; }, 5000));
+  EXPECT_FALSE(test.scheduler.run_until([&] { return count_voters() == 5; }, 5000));
+
+  for (const int index : {test.a, test.c, test.d, test.e}) test.log.crash_replica(index);
+  for (const int index : {test.a, test.c, test.d, test.e}) test.log.start_replica(index);
+  EXPECT_TRUE(test.commit_command());
+  machine.min_write_latency_ms = machine.max_write_latency_ms = 1;
+  EXPECT_TRUE(test.scheduler.run_until([&] { return count_voters() == 5; }, 60'000));
+}
+
 TEST(LogScenarioTest, EntryTimeIgnoresLeaderWithWrongClock) {
   for (const TimeMs error_ms : {-1'000'000'000, 1'000'000'000}) {
     Scenario test(3);

@@ -139,6 +139,8 @@ void Consensus::handle_append_response(const wire::Message& message) {
   progress.response_time_ms = now_.monotonic_ms;
   progress.acknowledged_sequence = std::max(progress.acknowledged_sequence, response.sequence());
   progress.can_serve = response.can_serve();
+  progress.blocked_since_ms = progress.blocked_since_ms.value_or(now_.monotonic_ms);
+  if (!response.is_disk_blocked()) progress.blocked_since_ms.reset();
   if (response.match_index() > progress.match_index || response.match_index() >= commit_index_) {
     progress.storage_time_ms = now_.monotonic_ms;
   }
