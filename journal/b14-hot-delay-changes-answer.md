@@ -29,11 +29,13 @@ delayed majority by chance, and the concurrency limit that this started never en
 
 **A late own partition, fixed.** After half of the tier's time without the own partition, the probable ones are searched without seeds.
 If it answered after all, their hits entered a complete answer. Those attempts now complete no partition, and only a partial answer has their
-hits. When the own partition answers, the search goes on as if it had been on time. The unseeded attempts are not hedged, so the seeded one is
-a partition's second, and may go to the same node. Tests: `SeedDependentSearchTest`.
+hits. When the own partition answers, the search goes on as if it had been on time. Tests: `SeedDependentSearchTest`.
 
-Its cost falls on searches whose first reply takes over 170 ms of the default 400. They take another round, and end partial if the time or the budget of
-extra attempts does not allow it. The overload and tail latency simulations still meet their limits.
+At first the seeded attempt counted as the extra one. An independent model tester found that a stall of 190 ms then exhausted the budget of extra attempts, and
+30 of 48 answers were partial. The unseeded attempt is now the one that the budget can refuse (`LateOwnPartitionLeavesAnswersCompleteWithoutExtraAttempts`).
+
+Its cost falls on searches whose first reply takes over 170 ms of the default 400. They take another round, without a hedge. If the own partition never
+answers and the budget is spent, the range has no hits until its nodes are ejected. The overload and tail latency simulations still meet their limits.
 
 **Open.** Load selects the replica, and replicas can give different approximate answers:
 

@@ -125,6 +125,19 @@ TEST_F(SeedDependentSearchTest, LateOwnPartitionDoesNotChangeACompleteAnswer) {
   }
 }
 
+TEST_F(SeedDependentSearchTest, LateOwnPartitionLeavesAnswersCompleteWithoutExtraAttempts) {
+  const std::set<ImageId> expected = search_image_ids();
+  for (const int index : {0, 1}) get_node(kHot, index).latency = 200ms;
+  std::uint32_t extra_attempt_count = 1;
+  for (int round = 0; extra_attempt_count > 0; ++round) {
+    ASSERT_LT(round, 40) << "the attempt budget did not run out";
+    const Result<ReadResult> result = run_read(spec);
+    ASSERT_FALSE(result->coverage.is_partial()) << "round=" << round;
+    for (const Image& image : result->images) EXPECT_TRUE(expected.contains(image.image_id));
+    extra_attempt_count = result->statistics.extra_attempt_count;
+  }
+}
+
 TEST_F(SeedDependentSearchTest, HitsWithoutSeedsAreKeptInAPartialAnswer) {
   for (const int index : {0, 1}) get_node(kHot, index).latency = 200ms;
   schedule_event(190ms, [&] {

@@ -39,7 +39,8 @@ void TierAttempts::start_round(std::size_t first_index, std::span<const float> o
     if (coverage_.targets[index].attempt_count == 0) indexes.push_back(index);
   }
   const std::size_t first_attempt = attempts_.size();
-  plan_attempts(indexes, optional_needs, AttemptKind::kFirst, now);
+  plan_attempts(indexes, optional_needs,
+                fallback_index_ ? AttemptKind::kHedge : AttemptKind::kFirst, now);
   const std::span round(attempts_.begin() + first_attempt, attempts_.end());
   std::size_t target_count = 0;
   for (const Attempt& attempt : round) target_count += attempt.target_indexes.size();
@@ -58,8 +59,7 @@ void TierAttempts::plan_attempts(const TargetIndexes& indexes,
   for (const std::uint32_t index : indexes) {
     const Target& target = coverage_.targets[index];
     const bool is_optional = index >= coverage_.needed_count;
-    const NodeHealth* excluded_node = target.has_fallback_result ? nullptr : target.first_node;
-    choices.push_back({target.partition, excluded_node, is_optional,
+    choices.push_back({target.partition, target.first_node, is_optional,
                        is_optional ? optional_needs[index - coverage_.needed_count] : 1});
   }
   const SelectionOptions options{
@@ -90,8 +90,12 @@ void TierAttempts::plan_attempts(const TargetIndexes& indexes,
     }
     attempt->target_indexes.push_back(indexes[choice_index]);
     attempt->work_allowance = std::max(attempt->work_allowance, target.first_allowance);
-    if (target.attempt_count++ == 0) target.first_node = choice.node;
     ++target.pending_count;
+    if (attempt->is_fallback) {
+      target.has_fallback_attempt = true;
+    } else if (target.attempt_count++ == 0) {
+      target.first_node = choice.node;
+    }
   }
 }
 
@@ -99,7 +103,8 @@ bool TierAttempts::plan_extra_attempts(TargetIndexes indexes, AttemptKind kind,
                                        Clock::time_point now) {
   const auto is_ineligible = [&](std::uint32_t index) {
     const Target& target = coverage_.targets[index];
-    return index >= coverage_.needed_count || target.is_settled() || target.attempt_count != 1;
+    return index >= coverage_.needed_count || target.is_settled() || target.attempt_count != 1 ||
+           target.has_fallback_attempt;
   };
   indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_ineligible), indexes.end());
   plan_attempts(indexes, {}, kind, now);
@@ -111,7 +116,6 @@ std::size_t TierAttempts::take_attempt(Clock::time_point now) {
   attempt.sent_at = now;
   if (attempt.kind == AttemptKind::kFirst) {
     policy_.budget.record_attempt(attempt.kind, now);
-    if (attempt.is_fallback) return sent_count_++;
     attempt.latest_hedge_at = now + std::max(cutoff_ - now, Clock::duration::zero()) / 2;
     attempt.hedge_at =
         std::min(now + attempt.hedge_delay->get_hedge_delay(), attempt.latest_hedge_at);
@@ -125,7 +129,6 @@ void TierAttempts::finish_attempt(std::size_t index, Clock::time_point now) {
   attempt.hedge_at = Deadline::max();
   for (const std::uint32_t target_index : attempt.target_indexes)
     --coverage_.targets[target_index].pending_count;
-  if (attempt.is_fallback && fallback_index_) return;
   plan_extra_attempts(attempt.target_indexes, AttemptKind::kRetry, now);
 }
 

@@ -30,7 +30,8 @@ struct Attempt {
   TargetIndexes target_indexes;
   std::uint64_t work_allowance = 0;
   // Searches later partitions without the seeds of a late first round. Seeds change what an index
-  // finds, so only a partial answer has its hits. The extra attempt is reserved for the seeds.
+  // finds, so only a partial answer has its hits. It is the extra attempt of its targets, even if
+  // it precedes their first.
   bool is_fallback = false;
   bool is_answered = false;
   Clock::time_point sent_at;
@@ -41,7 +42,7 @@ struct Attempt {
 // Assigns the targets of one read in one tier to nodes, and hedges and retries them. Free of I/O.
 // Borrows every constructor argument.
 //
-// Invariant: at most two attempts name a target, and the second comes from the AttemptBudget.
+// Invariant: at most two attempts name a target, and one of two comes from the AttemptBudget.
 class TierAttempts {
  public:
   // Plans no attempt from `cutoff` on.

@@ -17,9 +17,10 @@ struct Target {
   bool is_complete = false;
   bool is_pruned = false;     // Complete without a search, by its max_score.
   bool is_truncated = false;  // A replica answered WORK_LIMIT, so it gets no further attempt.
-  bool has_fallback_result = false;  // See Attempt::is_fallback.
+  bool has_fallback_attempt = false;  // See Attempt::is_fallback.
+  bool has_fallback_result = false;
   Failure failure = Failure::kTimeout;
-  // Of the attempts that name it, whether it was needed then or not.
+  // Of the attempts that name it, whether it was needed then or not, except for a fallback.
   std::uint8_t attempt_count = 0;
   std::uint8_t pending_count = 0;
   const NodeHealth* first_node = nullptr;
