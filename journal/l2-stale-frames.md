@@ -27,8 +27,13 @@ ends with the snapshot that follows the upgrade.
 **Snapshots of earlier releases.** Such a release may have applied the stale entries already. A snapshot now stores
 the index up to which its entries were checked, and a start asks the peers about every later term start, also inside the
 snapshot. For entries that a peer has trimmed, it reads the summary at the start of that peer's snapshot file, which every
-release serves. A replica whose snapshot reflects a stale entry exits and asks to be erased, since its state cannot be cut.
+release serves. A replica whose snapshot reflects a stale entry exits and asks for an empty directory, since its state cannot be cut.
 What the earlier release has served from that state cannot be taken back.
+
+An independent model tester then wiped a second replica while the stale one led. At the upgrade, those two overruled the
+only correct replica, whose erasure lost an acknowledged deletion. Peers with an earlier term now overrule nobody: the
+replica exits, keeps its files and says that they may be the only copy (`PeersWithAnEarlierTermDoNotOverruleAReplica`).
+A majority of the disks are wrong by then, and have acknowledged further writes, so neither history can simply win.
 
 **Stale entries beyond their segment.** An independent model tester found that small stale entries could reach past
 the next segment's first index. The scan preferred them, and the cut then failed at every start. It now ignores them.

@@ -1,5 +1,5 @@
 // A disk that loses a write keeps valid frames of the entries that its replica truncated.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "roles/log/replica/storage.h"
 #include "simulation/simulated_log.h"
@@ -179,6 +179,21 @@ TEST_P(EarlierReleaseStaleFrameTest, ReplicaWhoseSnapshotReflectsItStops) {
 
 TEST_P(EarlierReleaseStaleFrameTest, SnapshotsOfTrimmedPeersRevealIt) {
   check_stale_snapshot(kSnapshot);
+}
+
+// One peer has copied the other's stale entry, so two answers prove nothing.
+TEST_P(EarlierReleaseStaleFrameTest, PeersWithAnEarlierTermDoNotOverruleAReplica) {
+  install_log(0, {2, 3});
+  install_log(1, {1, 3});
+  install_log(2, {1, 3});
+  const auto read_segment = [&] {
+    return log.get_machine(get_index(0)).disk.copy_image().at(kSegmentName);
+  };
+  const std::string expected_bytes = read_segment();
+  const auto start_all_replicas = [&] { start_replicas({0, 1, 2}); };
+  EXPECT_THAT(start_all_replicas,
+              testing::ThrowsMessage<Violation>(testing::HasSubstr("may hold the only copy")));
+  EXPECT_TRUE(read_segment() == expected_bytes);
 }
 
 TEST_P(EarlierReleaseStaleFrameTest, TwoCopiesThatDifferWaitForAForcedRecovery) {

@@ -38,6 +38,16 @@ Result<std::optional<raft::Index>> TermStartCheck::find_invalid_term_start(
     } else if ((peer_terms.size() > 1 && has_peer_with_committed_entries) || is_forced) {
       // Of two copies, either can be the stale one. Usually the later term replaced the earlier.
       if (peer_terms.size() == 1 && *peer_terms.begin() < local_term) continue;
+      // One peer may have copied the other's stale entries.
+      if (*peer_terms.rbegin() < local_term) {
+        return make_error(
+            StatusCode::kDataLoss,
+            "the log replicas hold different entries after a lost disk write: "
+            "index={} term={} peer_terms=[{}]; the earlier term is usually the stale "
+            "one, so keep this replica's data directory, which may hold the only copy "
+            "of acknowledged writes",
+            index - 1, local_term, fmt::join(peer_terms, ", "));
+      }
       spdlog::error("the log has a stale entry: index={} term={} peer_terms=[{}]", index - 1,
                     local_term, fmt::join(peer_terms, ", "));
       return index;

@@ -11,7 +11,7 @@ namespace kestrel::replica {
 struct TermStartCheck {
   // Returns the first of `term_starts` before which the local log, described by `summary`, has a
   // stale entry. Returns kUnavailable while the peers' answers do not
-  // decide. Blocks.
+  // decide, and kDataLoss if several peers have an earlier term there. Blocks.
   Result<std::optional<raft::Index>> find_invalid_term_start(
       const Fetcher& fetcher, const SnapshotStore& snapshots, const raft::wire::LogSummary& summary,
       const std::vector<raft::Index>& term_starts) const;
