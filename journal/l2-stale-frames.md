@@ -48,3 +48,7 @@ each with and without a gap. `EarlierReleaseStaleFrameTest`,
 **Cost.** A read from disk also parses the entries that it skips, at most 256 KiB. Not measured.
 The first start
 of an upgraded replica fetches two entries for each term of its log, and waits for a peer.
+
+**Open, impossible.** Two replicas that share stale entries of an earlier release confirm each other, and serve them. The
+disks look the same as if the third replica alone were stale, with entries of a later term that an earlier one replaced.
+There, P12 and P13 require the two to serve. Test: `KnownIssueTwoReplicasConfirmACopiedStaleEntry`.
