@@ -27,8 +27,13 @@ Exports therefore need nothing new, and a restore rebuilds the index from the re
 **Tests.** `tests/integration/test_late_deletions.py`, `RemovalVersionTest`, `ReplacementIndexTest`,
 `MerchantMaskSparesOnlyThatMerchantsKeptProducts`, `SnapshotHasTheProductsThatEveryMerchantMaskKeeps`.
 
+**Defects of this fix,** found by an independent model tester. Reading a merchant of 500,000 images outlasted the write's
+timeout, so every retry got 503: pages now hold 5,000 images, and over 100,000 get the final 409. The limit of kept products
+counted their replacements. A retry with a new API key was judged before its products were read, and got 409.
+
 **Cost.** By calculation, 16 B per image and 24 B per versioned `PUT` on each log replica, up to 320 MB. One pass over the
 version table at the end of an upgrade. A deletion that needs the search nodes gets 503 while a partition is unavailable.
 
-**Open.** One write keeps or compares at most 10,000 products, because the log checks each and stores the kept ones for good.
+**Open.** One write keeps or compares at most 10,000 products, because the log checks each and stores the kept ones for good,
+and reads at most 100,000 images.
 Beyond that a merchant's deletion gets 409 and changes nothing. Test: `test_late_deletion_of_a_large_merchant_applies`.

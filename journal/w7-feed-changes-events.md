@@ -16,3 +16,6 @@ each image.
 
 **Later finds of an independent model tester.** Of a duplicate field only the last value applied, and an integer of 400 digits or
 100,000 brackets ended the consumer. All three are now invalid events. Test: `test_invalid_line_is_skipped`.
+
+An independent model tester found that a value nested just below the parser's limit ended `apply` while its error was formatted.
+Errors now describe values to a bounded depth (`test_nesting_of_any_depth_is_skipped`).

@@ -156,6 +156,21 @@ def test_retry_of_a_saved_replacement_applies_once(console, module_cluster):
     module_cluster.gateway.delete_images([900])
 
 
+def test_write_after_another_failed_write_is_no_retry(console):
+    keys = console.execute_async_script("""
+        const keys = [];
+        window.fetch = async (path, options) => {
+          if (options.method === "PUT") keys.push(options.headers["Idempotency-Key"]);
+          throw new Error("the reply was lost");
+        };
+        const { sendWrite } = await import("./console/api.js");
+        for (const version of [1, 1, 2, 1]) await sendWrite("path", { version }, "PUT").catch(() => {});
+        arguments[0](keys);
+    """)
+    assert keys[0] == keys[1]
+    assert len(set(keys)) == 3
+
+
 def test_late_reply_does_not_replace_a_newer_product(console):
     console.execute_script("""
         const sendRequest = window.fetch;

@@ -3,8 +3,10 @@
 import json
 import random
 
+import numpy as np
 import pytest
 
+from tests.harness.gateway import Gateway
 from tests.harness.images import make_image, make_vector
 from tests.harness.polling import wait_until
 from tests.integration.test_backup import prepare_restored_cluster
@@ -140,3 +142,30 @@ def test_shuffled_events_converge_across_a_restore(cluster, tmp_path):
         pages = [restored.gateway.call_endpoint("GET", path)["images"] for path in paths]
     merchant_ids = {int(row["image_id"]): int(row["merchant_id"]) for page in pages for row in page}
     assert merchant_ids == expected_merchant_ids != {}
+
+
+def test_late_deletion_reads_many_pages_and_refuses_too_many_images(cluster, tmp_path):
+    """Merchant 1 has 100,000 images in 1,000 products, and merchant 2 has one more."""
+    image_count = 100_001
+    np.save(tmp_path / "rows.npy", np.random.default_rng(1).random((image_count, 64), np.float32))
+    rows = (f"{index},{index // 100},{1 + index // 100_000}" for index in range(image_count))
+    (tmp_path / "rows.csv").write_text("\n".join(["image_id,product_id,merchant_id", *rows]))
+    (tmp_path / "versions.jsonl").write_text('{"type": "images", "id": 999, "version": 13}')
+    names = {"--vectors": "rows.npy", "--csv": "rows.csv", "--versions": "versions.jsonl"}
+    options = [f"{option}={tmp_path / name}" for option, name in names.items()]
+    cluster.run_cli("import", "--merchant-mode", "public", *options)
+
+    response = delete_items(cluster.gateway, "merchant", [1, 2], version=12)
+    assert (response.status, "100000 images" in response.text) == (409, True)
+    reply = delete_items(cluster.gateway, "merchant", [1], version=12).body
+    assert sum(cluster.gateway.count_images(reply["log_position"])) == 101
+
+
+def test_retry_with_a_new_key_is_compared_with_imported_versions(cluster, tmp_path):
+    import_products(cluster, tmp_path, (1, 2), {1: 13, 2: 11})
+    key = cluster.run_cli("key", "create", "old", "--scope", "write").strip()
+    old_gateway = Gateway(cluster.gateway.url, key)
+    wait_until(lambda: delete_items(old_gateway, "image", [1, 2], 12).status == 200, "the deletion")
+    cluster.run_cli("key", "revoke", "old")
+    response = delete_items(cluster.gateway, "image", [1, 2], version=12)
+    assert (response.status, response.body.get("stale_ids")) == (200, ["1", "2"])

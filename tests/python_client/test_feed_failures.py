@@ -54,6 +54,13 @@ def test_invalid_line_is_skipped(mock_client, line):
     assert apply_events(mock_client, events) == {"invalid": 1, "applied": 1}
 
 
+def test_nesting_of_any_depth_is_skipped(mock_client):
+    values = ["[" * depth + "]" * depth for depth in range(800, 1100)]
+    lines = [f'{{"type": "listing", "id": {v}, "sequence": 1, "listed": true}}' for v in values]
+    events = read_events(line.encode() for line in [*lines, *values, json.dumps(DELISTING)])
+    assert apply_events(mock_client, events) == {"invalid": 600, "applied": 1}
+
+
 @pytest.mark.parametrize("status", [409, 429, 507])
 def test_refused_uploads_wait_behind_one_probe_and_apply_while_idle(mock_client, status):
     event_count = 100

@@ -7,6 +7,7 @@ import argparse
 import json
 import os
 import queue
+import reprlib
 import sys
 import threading
 import time
@@ -62,13 +63,16 @@ def check_event(event: Event) -> None:
         validate_vectors(image["vector"], "vector", (DIMENSION,))
 
 
+def describe_value(value: object) -> str:
+    """Return a short text without control characters, at any depth of nesting."""
+    text = reprlib.repr(value) if isinstance(value, list | dict) else str(value)
+    return json.dumps(text[:80])[1:-1]  # The slice removes the quotes, and keeps the escapes.
+
+
 def describe_event(event: Event) -> str:
     if not isinstance(event, dict):
-        return f"{event!r:.80}"
-    # The slice removes the quotes, and keeps the escapes.
-    return " ".join(
-        f"{name}={json.dumps(str(event.get(name)))[1:-1]}" for name in ("type", "id", "sequence")
-    )
+        return describe_value(event)
+    return " ".join(f"{key}={describe_value(event.get(key))}" for key in ("type", "id", "sequence"))
 
 
 def make_object(fields: list[tuple[str, Any]]) -> dict[str, Any]:
@@ -195,7 +199,7 @@ def apply_events(client: Client, events: Iterable[Event]) -> Counter[str]:
         nonlocal report_time
         try:
             counts["stale" if apply_during_outage(client, event).stale_ids else "applied"] += 1
-        except (ApiError, TypeError, ValueError) as error:
+        except (ApiError, RecursionError, TypeError, ValueError) as error:
             status = error.status if isinstance(error, ApiError) else 400
             if status in (409, 429, 507):
                 merchant_id = event.get("merchant_id") if status == 409 else None

@@ -8,7 +8,9 @@ namespace kestrel::gateway {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReadCount = 16;
-constexpr std::uint32_t kPageSize = 1000;
+constexpr std::uint32_t kPageSize = 5000;
+// A merchant's pages are read in sequence, within the timeout of one write.
+constexpr std::size_t kMaxImageCount = 100'000;
 
 class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
  public:
@@ -78,6 +80,12 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
       return make_error(StatusCode::kResourceExhausted, "the merchants have more than {} products",
                         record::kMaxProductOwnerCount);
     }
+    // An image beyond kPageSize is the first of the next page.
+    image_count_ += std::min<std::size_t>(images.size(), kPageSize);
+    if (image_count_ > kMaxImageCount) {
+      return make_error(StatusCode::kResourceExhausted, "the merchants have more than {} images",
+                        kMaxImageCount);
+    }
     if (images.size() > kPageSize) add_page(images.back().merchant_id, images.back().image_id);
     return {};
   }
@@ -88,6 +96,7 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
   const std::function<void(Result<pb::ProductOwners>)> done_;
   std::vector<pb::ReadRequest> waiting_reads_;
   std::size_t read_count_ = 0;  // In progress.
+  std::size_t image_count_ = 0;
   absl::btree_set<std::pair<std::uint64_t, ProductId>> owners_;
   Status status_;
 };

@@ -7,7 +7,7 @@
 namespace kestrel::gateway {
 
 // Reads the catalog at or after `min_position`, and calls `done` on the call's loop. The error is
-// kResourceExhausted if there are more than record::kMaxProductOwnerCount products, and otherwise
+// kResourceExhausted if there are too many products or images for one write, and otherwise
 // kUnavailable. Sends no response.
 void find_product_owners(const Call& call, const pb::Write& deletion, LogPosition min_position,
                          Deadline deadline, std::function<void(Result<pb::ProductOwners>)> done);

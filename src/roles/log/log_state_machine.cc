@@ -146,12 +146,23 @@ bool LogStateMachine::is_redundant(const pb::Write& write) const {
          std::ranges::none_of(write.relist_products().ids(), is_delisted);
 }
 
+std::optional<pb::AppendResponse> LogStateMachine::check_product_owners(
+    const pb::Write& write) const {
+  if (write.has_product_owners() || !versions_.may_precede_unindexed_product(write))
+    return std::nullopt;
+  pb::AppendResponse rejection =
+      make_rejection(pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN, "the deletion needs product_owners");
+  rejection.set_last_position(state_.position);
+  return rejection;
+}
+
 std::optional<pb::AppendResponse> LogStateMachine::check_revoked_keys(
     const pb::LogCommand& command) const {
   const auto revoked = keys_.find_revoked_response(command.identity(), *state_.manifest);
   // A retry must not change anything, and another client's write must not succeed without its
   // effect. Only a redundant write satisfies both.
   if (!revoked || is_redundant(command.write())) return std::nullopt;
+  if (auto rejection = check_product_owners(command.write())) return rejection;
   return make_rejection(
       pb::APPEND_OUTCOME_KEY_CONFLICT,
       fmt::format("a revoked API key saved this write with this Idempotency-Key, at "
@@ -200,12 +211,7 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
     return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
                           "version: the bulk import in progress has a higher one; retry after it");
   }
-  if (!write.has_product_owners() && versions_.may_precede_unindexed_product(write)) {
-    pb::AppendResponse rejection =
-        make_rejection(pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN, "the deletion needs product_owners");
-    rejection.set_last_position(state_.position);
-    return rejection;
-  }
+  if (auto rejection = check_product_owners(write)) return *rejection;
   Result<record::KeptProductLists> kept_products = versions_.find_kept_products(write);
   if (!kept_products.ok())
     return make_rejection(pb::APPEND_OUTCOME_VERSION_CONFLICT, get_message(kept_products.status()));

@@ -80,6 +80,7 @@ class LogStateMachine final : public replica::StateMachine {
   // Whether `write` is known to change nothing.
   bool is_redundant(const pb::Write& write) const;
   // Each returns the rejection, if any.
+  std::optional<pb::AppendResponse> check_product_owners(const pb::Write& write) const;
   std::optional<pb::AppendResponse> check_revoked_keys(const pb::LogCommand& command) const;
   std::optional<pb::AppendResponse> check_upload(const pb::ImageUpload& upload) const;
   std::optional<pb::AppendResponse> check_manifest_update(const pb::ManifestUpdate& update) const;

@@ -1,5 +1,7 @@
 #include "roles/log/replacement_index.h"
 
+#include <absl/container/btree_set.h>
+
 namespace kestrel::log {
 namespace {
 
@@ -86,18 +88,23 @@ std::optional<std::uint64_t> ReplacementIndex::find_image_version(ImageId image_
 
 std::optional<std::vector<ProductId>> ReplacementIndex::list_newer_products(
     MerchantId merchant_id, std::uint64_t version, std::size_t max_count) const {
-  std::vector<ProductId> product_ids;
+  absl::btree_set<ProductId> product_ids;
   for (const Generation& generation : generations_) {
     if (generation.max_version <= version) continue;
-    for (std::size_t index = generation.merchants.count_items_below({merchant_id, version + 1});;
-         ++index) {
-      const std::vector<MerchantEntry> next = generation.merchants.list_items(index, 1);
-      if (next.empty() || next[0].merchant_id != merchant_id) break;
-      if (product_ids.size() == max_count) return std::nullopt;
-      product_ids.push_back(next[0].product_id);
+    const auto& entries = generation.merchants;
+    const std::size_t end = merchant_id == UINT64_MAX
+                                ? entries.get_size()
+                                : entries.count_items_below({merchant_id + 1});
+    for (std::size_t index = entries.count_items_below({merchant_id, version + 1}); index < end;
+         index += kEntriesPerBlock) {
+      for (const MerchantEntry& entry :
+           entries.list_items(index, std::min(kEntriesPerBlock, end - index))) {
+        product_ids.insert(entry.product_id);
+      }
+      if (product_ids.size() > max_count) return std::nullopt;
     }
   }
-  return product_ids;
+  return std::vector(product_ids.begin(), product_ids.end());
 }
 
 std::uint64_t ReplacementIndex::get_max_unindexed_version() const {

@@ -32,8 +32,8 @@ class ReplacementIndex {
 
   // Returns the version of the latest indexed replacement that saved the image.
   std::optional<std::uint64_t> find_image_version(ImageId image_id) const;
-  // Returns the product of each of the merchant's indexed replacements with a version above
-  // `version`, in no particular order, or nothing if there are more than `max_count`.
+  // Returns the distinct products of the merchant's indexed replacements with a version above
+  // `version`, or nothing if there are more than `max_count`.
   std::optional<std::vector<ProductId>> list_newer_products(MerchantId merchant_id,
                                                             std::uint64_t version,
                                                             std::size_t max_count) const;

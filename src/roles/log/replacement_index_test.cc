@@ -34,6 +34,14 @@ std::vector<std::string> serialize_index(const ReplacementIndex& index) {
   return blocks;
 }
 
+TEST(ReplacementIndexTest, RepeatedReplacementsCountAsOneProduct) {
+  ReplacementIndex index;
+  for (std::uint64_t version = 1; version <= 2500; ++version)
+    index.add_replacement(make_upload(10), version, version < 2400 ? 0 : kDayMs);
+  index.add_replacement(make_upload(20), 2300, kDayMs);
+  EXPECT_THAT(index.list_newer_products(kMerchantId, 0, 2), Optional(UnorderedElementsAre(10, 20)));
+}
+
 TEST(ReplacementIndexTest, ListsOnlyTheMerchantsHigherVersionsOfEveryGeneration) {
   ReplacementIndex index;
   index.add_replacement(make_upload(10, 2), 5, 0);
@@ -42,7 +50,7 @@ TEST(ReplacementIndexTest, ListsOnlyTheMerchantsHigherVersionsOfEveryGeneration)
   index.add_replacement(make_upload(10), 6, kDayMs);
   EXPECT_THAT(index.list_newer_products(kMerchantId, 5, 2), Optional(UnorderedElementsAre(10, 20)));
   EXPECT_THAT(index.list_newer_products(kMerchantId, UINT64_MAX, 0), Optional(testing::IsEmpty()));
-  EXPECT_EQ(index.list_newer_products(kMerchantId, 4, 2), std::nullopt);
+  EXPECT_EQ(index.list_newer_products(kMerchantId, 4, 1), std::nullopt);
   EXPECT_EQ(index.find_image_version(10), 6);
   EXPECT_EQ(index.find_image_version(11), 5);
   index.expire_generations(1);

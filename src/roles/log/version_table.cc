@@ -177,8 +177,8 @@ Result<record::KeptProductLists> VersionTable::find_kept_products(const pb::Writ
     const auto ids = replacements_->list_newer_products(merchant_id, version, remaining_count);
     if (!ids) {
       return make_error(StatusCode::kResourceExhausted,
-                        "version={} of merchant_id={} precedes more than the {} replacements that "
-                        "one write can keep",
+                        "version={} of merchant_id={} precedes those of more than the {} products "
+                        "that one write can keep",
                         version, merchant_id, record::kMaxProductOwnerCount);
     }
     remaining_count -= ids->size();

@@ -19,15 +19,18 @@ export async function callApi(path, body, method = body ? "POST" : "GET", header
   throw Object.assign(error, { status: response.status });
 }
 
-// By request: the Idempotency-Key of each write that has failed since the last success.
-const retryKeys = new Map();
+// The latest write and its Idempotency-Key, until it has succeeded.
+let pendingWrite;
 
 // Sending a write again after a failure is its retry, as is the browser's own repeat of it.
 export async function sendWrite(path, body, method) {
   const request = JSON.stringify([path, body, method]);
-  if (!retryKeys.has(request)) retryKeys.set(request, crypto.getRandomValues(new Uint32Array(4)).join("-"));
-  const reply = await callApi(path, body, method, { "Idempotency-Key": retryKeys.get(request) });
-  retryKeys.clear();
+  if (pendingWrite?.request !== request) {
+    pendingWrite = { request, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  }
+  const write = pendingWrite;
+  const reply = await callApi(path, body, method, { "Idempotency-Key": write.key });
+  if (pendingWrite === write) pendingWrite = undefined;
   return reply;
 }
 
