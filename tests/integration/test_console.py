@@ -164,7 +164,7 @@ def test_write_after_another_failed_write_is_no_retry(console):
           throw new Error("the reply was lost");
         };
         const { sendWrite } = await import("./console/api.js");
-        for (const version of [1, 1, 2, 1]) await sendWrite("path", { version }, "PUT").catch(() => {});
+        for (const id of [1, 1, 2, 1]) await sendWrite("path", { id }, "PUT").catch(() => {});
         arguments[0](keys);
     """)
     assert keys[0] == keys[1]
