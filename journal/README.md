@@ -172,6 +172,7 @@ another broken promise, and U a suspicion.
 - [w19-empty-gzip-file](w19-empty-gzip-file.md): A gzip file of 0 bytes was imported as empty
 - [w20-console-shows-late-reply](w20-console-shows-late-reply.md): The console showed another product's images
 - [w21-late-deletion](w21-late-deletion.md): a late deletion removed the images of a newer `PUT`
+- [w22-import-beside-late-deletion](w22-import-beside-late-deletion.md): `--as-uploads` removed images that a late deletion had spared
 - [s1-revocations-revoke-nothing](s1-revocations-revoke-nothing.md): revocations that revoked nothing
 - [s2-removed-authority-stays-trusted](s2-removed-authority-stays-trusted.md): an authority that was removed from `store.ca_file` stayed trusted
 - [s3-one-client-stalls-others](s3-one-client-stalls-others.md): one client stalled all others
