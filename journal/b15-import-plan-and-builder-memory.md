@@ -9,10 +9,14 @@ largest builder was removed, an import of identical vectors never committed.
 partition limit. It took every excess for identical vectors, dropped hot rows, and trained equally full partitions
 again. The limit could also predate the builder. It also counted every builder that had sent a heartbeat within an hour.
 
-**Fix.** The plan tries up to three larger partition counts, which follow from the builder's memory, before it drops hot rows. It counts only builders that may
-take a task: the largest running one, or else the smallest silent one.
+**Fix.** The plan splits each partition that is too large, up to six levels deep, before it drops hot rows. It counts only
+builders that may take a task: the largest running one, or else the smallest silent one.
 
-**Tests.** `test_distinct_recent_images_stay_hot_with_a_small_builder`,
+**First attempt.** It trained the root again with more partitions. A second tester showed that this does not divide one
+dense style, so 63% of such images still became cold.
+
+**Tests.** `test_similar_recent_images_stay_hot_with_a_small_builder`,
+`test_distinct_recent_images_stay_hot_with_a_small_builder`,
 `RecentRowsStayHotIfThePartitionLimitPrecedesTheBuilder`, `test_import_fits_the_builder_that_can_take_tasks`.
 
-**Cost.** With such a builder, half as many hot partitions again. With too many identical vectors, three more trainings.
+**Cost.** With such a builder, up to twice as many hot partitions.

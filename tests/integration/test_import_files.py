@@ -212,6 +212,22 @@ def test_distinct_recent_images_stay_hot_with_a_small_builder(start_cluster):
     assert cluster.gateway.count_images() == (24000, 0)
 
 
+def test_similar_recent_images_stay_hot_with_a_small_builder(start_cluster, tmp_path):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+    generator = np.random.default_rng(1)
+    vectors = generator.normal(size=(24000, 64))
+    # The largest of 200 styles has 38% of the images, which is twice what the builder holds.
+    vectors = vectors[np.minimum(generator.zipf(1.5, len(vectors)), 200)] + 0.2 * vectors
+    images = [
+        {"image_id": index, "product_id": index, "merchant_id": 1, "vector": vector}
+        for index, vector in enumerate(vectors.round(4).tolist())
+    ]
+    path = write_json_lines(tmp_path / "images.jsonl", images)
+    cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", timeout_s=120)
+    assert cluster.gateway.count_images() == (len(images), 0)
+    assert_found(cluster.gateway, images[::500])
+
+
 def test_more_identical_hot_vectors_than_a_builder_can_hold_are_imported(start_cluster, tmp_path):
     cluster = start_cluster({"builder:node.memory_mb": 2})
     path = write_identical_images(tmp_path)

@@ -3,6 +3,8 @@
 #include <bitset>
 #include <cmath>
 #include <map>
+#include <random>
+#include <set>
 
 #include "base/secrets.h"
 #include "cluster/manifest/layout.h"
@@ -20,6 +22,9 @@ namespace {
 // A file's rows per partition, so that the requests of builds grow with the rows alone: 5.8 MB.
 constexpr std::uint64_t kRowsPerSection = 1 << 15;
 constexpr std::uint64_t kMinRowsPerBatch = 1 << 17;
+// Shares of the build budget. The first allows for sampling error, and the second for growth.
+constexpr double kMaxMemoryShare = 0.97;
+constexpr double kTargetMemoryShare = 0.7;
 
 // A uniform sample, in random order, of `row_count` rows.
 struct VectorSample {
@@ -78,40 +83,65 @@ Result<Uploads> sample_uploads(const ClusterState& cluster) {
   return uploads;
 }
 
-// Trains a node, with placeholder IDs, on samples that contribute in proportion to their rows.
-Result<pb::RoutingNode> train_root(const std::vector<VectorSample>& samples,
+// Each placeholder ID but the root's is the child of one node.
+std::uint64_t count_ids(const pb::RoutingTree& tree) {
+  std::uint64_t id_count = 1;
+  for (const pb::RoutingNode& node : tree.nodes()) id_count += node.child_ids_size();
+  return id_count;
+}
+
+std::uint64_t count_leaves(const pb::RoutingTree& tree) {
+  return count_ids(tree) - tree.nodes_size();
+}
+
+// Adds a node to `tree`, unless `vectors`, which stand for `row_count` rows, have too few distinct
+// values.
+Status split_leaf(PartitionId leaf_id, std::uint64_t child_count,
+                  std::span<const HalfVector> vectors, std::uint64_t row_count,
+                  std::size_t thread_count, pb::RoutingTree& tree) {
+  std::vector<PartitionId> child_ids(child_count);
+  std::iota(child_ids.begin(), child_ids.end(), count_ids(tree) + 1);
+  Result<pb::RoutingNode> node =
+      routing::train_routing_node(leaf_id, child_ids, vectors, thread_count, row_count);
+  if (!node.ok()) return absl::IsFailedPrecondition(node.status()) ? Status() : node.status();
+  *tree.add_nodes() = *std::move(node);
+  return {};
+}
+
+// Trains the root on samples that contribute in proportion to their rows.
+Result<pb::RoutingTree> train_root(const std::vector<VectorSample>& samples,
                                    const planner::ImportLimits& limits, Tier tier,
                                    std::uint64_t partition_count, std::size_t thread_count) {
   std::uint64_t row_count = 0;
   for (const VectorSample& sample : samples) row_count += sample.row_count;
   if (partition_count == 0) partition_count = limits.count_partitions(tier, row_count);
-  std::vector<PartitionId> child_ids(std::min(partition_count, row_count));
-  if (child_ids.size() < 2) return pb::RoutingNode();
-  std::iota(child_ids.begin(), child_ids.end(), 2);
+  partition_count = std::min(partition_count, row_count);
+  pb::RoutingTree tree;
+  tree.set_root_id(1);
+  if (partition_count < 2) return tree;
   std::vector<HalfVector> vectors;
   for (const VectorSample& sample : samples) {
     const std::size_t count = std::min(sample.vectors.size(),
                                        routing::kTrainingSampleSize * sample.row_count / row_count);
     vectors.insert(vectors.end(), sample.vectors.begin(), sample.vectors.begin() + count);
   }
-  Result<pb::RoutingNode> node =
-      routing::train_routing_node(1, child_ids, vectors, thread_count, row_count);
-  return absl::IsFailedPrecondition(node.status()) ? pb::RoutingNode() : node;
+  RETURN_IF_ERROR(split_leaf(1, partition_count, vectors, row_count, thread_count, tree));
+  return tree;
 }
 
-pb::TierLayout make_staged_layout(pb::RoutingNode root, pb::Manifest& manifest) {
+pb::TierLayout make_staged_layout(pb::RoutingTree tree, pb::Manifest& manifest) {
+  std::vector<PartitionId> ids(count_ids(tree) + 1);  // By placeholder ID.
+  std::generate(ids.begin() + 1, ids.end(), [&] { return manifest::allocate_ids(manifest); });
+  std::set<PartitionId> leaf_ids(ids.begin() + 1, ids.end());
+  tree.set_root_id(ids[1]);
+  for (pb::RoutingNode& node : *tree.mutable_nodes()) {
+    node.set_id(ids[node.id()]);
+    leaf_ids.erase(node.id());
+    for (std::uint64_t& child_id : *node.mutable_child_ids()) child_id = ids[child_id];
+  }
   pb::TierLayout layout;
-  root.set_id(manifest::allocate_ids(manifest));
-  layout.mutable_routing()->set_root_id(root.id());
-  if (root.child_ids().empty()) {
-    layout.add_partitions()->set_id(root.id());
-    return layout;
-  }
-  for (std::uint64_t& child_id : *root.mutable_child_ids()) {
-    child_id = manifest::allocate_ids(manifest);
-    layout.add_partitions()->set_id(child_id);
-  }
-  *layout.mutable_routing()->add_nodes() = std::move(root);
+  for (const PartitionId id : leaf_ids) layout.add_partitions()->set_id(id);
+  *layout.mutable_routing() = std::move(tree);
   return layout;
 }
 
@@ -144,12 +174,11 @@ Result<planner::ImportLimits> compute_limits(const ImportContext& context, const
   return limits;
 }
 
-// Sets the plan's tiers and the roots. The newest `hot_count` imported rows are hot.
-// A `hot_partition_count` of 0 leaves it to `limits`.
+// Sets the plan's tiers and the trees. The newest `hot_count` imported rows are hot.
 Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampled_rows,
                    const DistinctRows& rows, const ClusterState& cluster, const Uploads& uploads,
                    const planner::ImportLimits& limits, std::uint64_t hot_count,
-                   std::uint64_t hot_partition_count, PreparedImport& prepared) {
+                   PreparedImport& prepared) {
   pb::ImportPlan& plan = prepared.plan;
   const std::uint64_t cold_count = rows.row_count - hot_count;
   plan.set_cold_row_count(cold_count);
@@ -177,47 +206,58 @@ Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampl
   for (const Tier tier : kTiers) {
     samples[tier].push_back(uploads.samples[tier]);
     ASSIGN_OR_RETURN(
-        prepared.roots[tier],
+        prepared.trees[tier],
         train_root(samples[tier], limits, tier,
-                   tier == Tier::kHot ? hot_partition_count : options.cold_partition_count,
+                   tier == Tier::kHot ? options.hot_partition_count : options.cold_partition_count,
                    options.thread_count));
   }
   return {};
 }
 
-// Routing cannot divide identical vectors, and a hot partition is one snapshot. Returns how many of
-// the newest rows can be hot, so that a builder can hold every partition.
-Result<std::uint64_t> count_buildable_hot_rows(std::span<const ImageRow> sample,
-                                               const ClusterState& cluster,
-                                               const PreparedImport& prepared) {
-  // Shares of the build budget. The first allows for sampling error, and the second for growth.
-  constexpr double kMaxMemoryShare = 0.97;
-  constexpr double kTargetMemoryShare = 0.7;
+// Splits the hot partitions that a builder cannot hold. Routing cannot divide identical vectors,
+// and a hot partition is one snapshot. Returns how many of the newest rows can be hot.
+Result<std::uint64_t> fit_hot_partitions(std::span<const ImageRow> sample,
+                                         const ClusterState& cluster, std::size_t thread_count,
+                                         PreparedImport& prepared) {
+  constexpr int kMaxSplitDepth = 6;
   const std::uint64_t hot_count = prepared.plan.row_count() - prepared.plan.cold_row_count();
   const double rows_per_sample = 1.0 * prepared.plan.row_count() / sample.size();
   const double share_per_sample =
       rows_per_sample * index::kInMemoryHotBuildBytesPerRow / cluster.build_budget_bytes;
-  pb::RoutingTree tree;
-  tree.set_root_id(1);
-  if (!prepared.roots[Tier::kHot].child_ids().empty())
-    *tree.add_nodes() = prepared.roots[Tier::kHot];
-  ASSIGN_OR_RETURN(const auto router, routing::Router::create(tree));
   std::vector<const ImageRow*> newest_rows;
   newest_rows.reserve(sample.size());
   for (const ImageRow& row : sample) newest_rows.push_back(&row);
   std::ranges::sort(newest_rows, std::greater(), [](const ImageRow* row) {
     return std::pair(row->uploaded_at_ms, row->image_id);
   });
-  std::map<PartitionId, double> memory_shares;
-  std::uint64_t target_count = hot_count;
-  for (std::size_t rank = 0; rank < sample.size() && rank * rows_per_sample < hot_count; ++rank) {
-    const double share = memory_shares[router->assign_partition(newest_rows[rank]->vector)] +=
-        share_per_sample;
-    if (share > kTargetMemoryShare)
-      target_count = std::min<std::uint64_t>(target_count, rank * rows_per_sample);
-    if (share > kMaxMemoryShare) return target_count;
+  pb::RoutingTree& tree = prepared.trees[Tier::kHot];
+  for (int depth = 0;; ++depth) {
+    ASSIGN_OR_RETURN(const auto router, routing::Router::create(tree));
+    std::map<PartitionId, std::vector<HalfVector>> leaves;
+    std::uint64_t target_count = hot_count;
+    for (std::size_t rank = 0; rank < sample.size() && rank * rows_per_sample < hot_count; ++rank) {
+      const HalfVector& vector = newest_rows[rank]->vector;
+      std::vector<HalfVector>& vectors = leaves[router->assign_partition(vector)];
+      vectors.push_back(vector);
+      if (vectors.size() * share_per_sample > kTargetMemoryShare)
+        target_count = std::min<std::uint64_t>(target_count, rank * rows_per_sample);
+    }
+    std::erase_if(leaves, [&](const auto& leaf) {
+      return leaf.second.size() * share_per_sample <= kMaxMemoryShare;
+    });
+    if (leaves.empty()) return hot_count;
+    if (depth == kMaxSplitDepth) return target_count;
+    const int node_count = tree.nodes_size();
+    for (auto& [leaf_id, vectors] : leaves) {
+      const std::size_t vector_count = vectors.size();
+      std::ranges::shuffle(vectors, std::mt19937_64(leaf_id));
+      vectors.resize(std::min(vector_count, routing::kTrainingSampleSize));
+      RETURN_IF_ERROR(split_leaf(leaf_id,
+                                 std::ceil(vector_count * share_per_sample / kTargetMemoryShare),
+                                 vectors, vector_count * rows_per_sample, thread_count, tree));
+    }
+    if (tree.nodes_size() == node_count) return target_count;
   }
-  return hot_count;
 }
 
 // The handoff's request remains queued.
@@ -255,29 +295,16 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
       {rows.row_count - rows.aged_row_count,
        limits.max_hot_row_count - std::min(limits.max_hot_row_count, plan.hot_upload_count()),
        last_position - std::min(last_position, prepared.watermark)});
-  // Rows cannot return from the cold tier, so more partitions are tried before fewer hot rows.
-  constexpr int kMaxRetrainingCount = 3;
-  std::uint64_t hot_partition_count = context.options.hot_partition_count;
-  for (int retraining_count = 0;;) {
-    RETURN_IF_ERROR(train_tiers(context, sample, rows, cluster, uploads, limits, hot_count,
-                                hot_partition_count, prepared));
+  while (true) {
+    RETURN_IF_ERROR(
+        train_tiers(context, sample, rows, cluster, uploads, limits, hot_count, prepared));
     if (context.options.hot_partition_count > 0) break;
     ASSIGN_OR_RETURN(const std::uint64_t buildable_count,
-                     count_buildable_hot_rows(sample, cluster, prepared));
-    if (buildable_count == hot_count) break;
-    if (++retraining_count <= kMaxRetrainingCount) {
-      // The manifest's partition limit may predate the builder.
-      const std::uint64_t min_count =
-          hot_count * index::kInMemoryHotBuildBytesPerRow / cluster.build_budget_bytes + 2;
-      hot_partition_count = std::max<std::uint64_t>(
-          prepared.roots[Tier::kHot].child_ids_size() * 3 / 2 + 1, min_count);
-    } else {
-      hot_count = buildable_count;
-      hot_partition_count = retraining_count = 0;
-    }
+                     fit_hot_partitions(sample, cluster, context.options.thread_count, prepared));
+    if (std::exchange(hot_count, buildable_count) == buildable_count) break;
   }
   const std::uint64_t partition_count =
-      prepared.roots[Tier::kHot].child_ids_size() + prepared.roots[Tier::kCold].child_ids_size();
+      count_leaves(prepared.trees[Tier::kHot]) + count_leaves(prepared.trees[Tier::kCold]);
   plan.set_rows_per_file(std::min(std::max(partition_count * kRowsPerSection, kMinRowsPerBatch),
                                   context.options.max_rows_per_batch));
   return prepared;
@@ -304,7 +331,7 @@ void add_import_job(const PreparedImport& prepared, pb::Manifest& manifest) {
   for (const Tier tier : kTiers) {
     if (tier == Tier::kCold && plan.cold_row_count() == 0) continue;
     const pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, tier) =
-        make_staged_layout(prepared.roots[tier], manifest);
+        make_staged_layout(prepared.trees[tier], manifest);
     // Each tier's files have their own ID, so that they are collected separately.
     pb::RowSet& files = manifest::get_mutable_import_files(plan, tier);
     files.set_key_prefix(manifest::make_build_prefix(manifest::allocate_ids(manifest)) + "import-" +

@@ -17,8 +17,8 @@ struct PreparedImport {
   TimeMs start_time_ms = 0;
   TimeMs first_time_ms = 0;
   TimeMs last_time_ms = 0;
-  // Without children if the tier needs at most one partition.
-  PerTier<pb::RoutingNode> roots;
+  // With placeholder IDs, which count from the root's 1. Without nodes for at most one partition.
+  PerTier<pb::RoutingTree> trees;
 };
 
 struct ClusterState {

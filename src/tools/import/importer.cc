@@ -272,7 +272,9 @@ class Importer {
                                     {state.manifest(), state.commit_position(), read_records_,
                                      cutoff_time_ms, build_budget_bytes, status}));
     if (cluster_.cluster.settings.partition_hash_routing) {
-      for (pb::RoutingNode& root : prepared.roots) root.clear_centroids();
+      for (pb::RoutingTree& tree : prepared.trees) {
+        for (pb::RoutingNode& node : *tree.mutable_nodes()) node.clear_centroids();
+      }
     }
     const auto add_job = [&](pb::Manifest& next) {
       RETURN_IF_ERROR(check_preparation(next));
