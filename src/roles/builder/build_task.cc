@@ -33,13 +33,20 @@ struct RowSample {
 Result<RowSample> sample_rows(const TaskContext& context, const RowFilter& filter) {
   const std::uint64_t sample_size = std::min(
       routing::kTrainingSampleSize, context.memory_budget_bytes / sizeof(ImageRow) / 8 + 1);
-  const std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;
-  simd::ScratchSpace memory;
-  const auto is_sampled = [&](const ImageRow& row) {
-    return mix_bits(row.position) % stride == 0 && filter(row);
-  };
-  ASSIGN_OR_RETURN(const auto rows, load_rows(context, is_sampled, memory));
-  return RowSample{{rows.begin(), rows.end()}, rows.size() * stride};
+  // An import's estimate is its mean partition, so even the sample can exceed the memory budget.
+  for (std::uint64_t stride = context.task.estimated_row_count() / sample_size + 1;; stride *= 2) {
+    simd::ScratchSpace memory;
+    std::uint64_t sampled_count = 0;
+    const auto is_sampled = [&](const ImageRow& row) {
+      if (mix_bits(row.position) % stride != 0 || !filter(row)) return false;
+      ++sampled_count;
+      return true;
+    };
+    const auto rows = load_rows(context, is_sampled, memory);
+    if (rows.ok()) return RowSample{{rows->begin(), rows->end()}, rows->size() * stride};
+    if (!absl::IsResourceExhausted(rows.status()) || sampled_count <= sample_size)
+      return rows.status();
+  }
 }
 
 // Appends a segment to the last partition of `result`.

@@ -448,6 +448,17 @@ TEST_F(TaskRunnerTest, PartitionLargerThanTheMemoryBudgetIsSplit) {
   EXPECT_EQ(row_count, 8000);
 }
 
+TEST_F(TaskRunnerTest, PartitionFarAboveItsEstimateIsSampledWithinTheMemoryBudget) {
+  upload_images(0, 3000, /*are_identical=*/true);
+  pb::Task task = manifest::make_handoff_build_task(current.cold().partitions(0),
+                                                    shuffle_rows(3000).partitions(0).segments(0));
+  task.set_estimated_row_count(100);
+  memory_budget_bytes = 1000 * index::kBuildBytesPerRow[Tier::kCold];
+  const Result<pb::TaskResult> result = run_attempt(task);
+  ASSERT_OK(result);
+  EXPECT_EQ(manifest::count_built_rows(result->partitions(0)), 3000);
+}
+
 TEST_F(TaskRunnerTest, MostlyIdenticalVectorsAreReportedUnsplittable) {
   upload_images(0, 1500, true);
   upload_images(1500, 1520);
