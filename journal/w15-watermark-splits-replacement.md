@@ -10,7 +10,8 @@ would not stop handoffs.
 following rows with the product and the time of the last row before it. If a deleted row lies
 among them, the boundary is ambiguous, and the handoff waits for the chunk.
 
-**Test.** `TaskRunnerTest.WatermarkDividesNoReplacementWhoseRecordIsLost`.
+**Test.** `TaskRunnerTest.WatermarkDividesNoReplacementWhoseRecordIsLost`. The wait that remains is
+`KnownIssueDeletedRowHidesTheEndOfALostReplacement`.
 
 **Cost.** Two more passes over the hot row files, in that case only.
 

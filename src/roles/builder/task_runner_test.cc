@@ -1,6 +1,7 @@
 #include "roles/builder/task_runner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/bytes.h"
 #include "cluster/manifest/reservation.h"
@@ -393,6 +394,21 @@ TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementWhoseRecordIsLost) {
     task.set_failure_count(2);
     EXPECT_EQ(run_attempt(task).value().watermark(), expected_watermark);
   }
+}
+
+TEST_F(TaskRunnerTest, KnownIssueDeletedRowHidesTheEndOfALostReplacement) {
+  replace_product(7, 0, 3);
+  upload_images(3, 6);
+  add_record(1).mutable_delete_images()->add_ids(1);
+  commit_snapshot();
+  pb::HandoffRequest request;
+  request.set_max_position(1);
+  pb::Task task = manifest::make_shuffle_task(current, request);
+  task.set_failure_count(2);
+  ASSERT_EQ(run_attempt(task).value().watermark(), 3);
+  lost_position = position;
+  const Status status = run_attempt(task).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "cannot find the end of the unreadable log record");
 }
 
 TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementThatOnlyTheLogHolds) {
