@@ -6,12 +6,12 @@ A lead from review, shown with `--dry-run`.
 
 **Cause.** The row count still equalled that of the vectors, and the last row needs no line terminator.
 
-**Fix.** A last row without a terminator is refused if it lacks cells, or if its last cell is not ignored and is
-shorter than that of every other row. Requiring the terminator was rejected: RFC 4180 does not, and editors omit it.
+**Fix.** A last row without a terminator is refused if it lacks cells that every other row has.
 
-**Limit.** A cut that leaves a value as long as another row's gives the bytes of a valid file.
+**No fix for the last cell.** A file that is cut there has the bytes of a valid file without a final terminator, which RFC 4180
+permits and editors write. A first attempt refused a last cell that was shorter than in every other row, and so refused valid
+files. A gzip file or an export shows any truncation.
 
 **Test.** `test_file_that_is_truncated_in_its_last_row_is_refused`.
 
-**Cost.** A complete file of N rows without a final terminator is refused with a chance of at most 1/N, if its rows are in
-random order. The message says to append one.
+**Cost.** One count of each row's delimiters.

@@ -46,3 +46,6 @@ Tests: `test_column_of_booleans_in_another_form_is_refused`, `test_ordinary_colu
 
 The same tester listed `publish_at`, `expires_at`, `excluded_buyers` and `_op=delete`, which are now refused, and a CSV
 `category_id` of `NULL`, which is now 0 as in JSON. Both tests of cells in `test_import_forms.py` have these cases.
+
+The pattern for the text after a date overflowed the stack on 50,000 characters, as another tester showed. Text of over 100
+now counts as not understood. Test: `test_very_long_publication_time_is_an_error`.

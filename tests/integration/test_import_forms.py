@@ -127,21 +127,21 @@ def test_ordinary_column_is_ignored(tmp_path, values):
     assert "files:20:" in check_csv_column(tmp_path, "x", values)
 
 
-@pytest.mark.parametrize(
-    ("columns", "cells", "removed_count"),
-    [
-        ("uploaded_at,merchant_id", f"{TIME},37140", 2),
-        ("merchant_id,uploaded_at", "1,2026-01-31 19:00+05:30", 3),
-        ("merchant_id,uploaded_at,category_id", f"1,{TIME},7", 2),
-        ("merchant_id,uploaded_at,deleted", f"1,{TIME},false", 5),
-    ],
-)
-def test_file_that_is_truncated_in_its_last_row_is_refused(tmp_path, columns, cells, removed_count):
-    text = f"image_id,product_id,{columns}\n1,1,{cells}\n2,1,{cells}"
-    assert check_csv_text(tmp_path, text, 2) == check_csv_text(tmp_path, text + "\n", 2)
+@pytest.mark.parametrize("title", ["Hat", '"Hat, red"'])
+def test_file_that_is_truncated_in_its_last_row_is_refused(tmp_path, title):
+    header = "image_id,product_id,title,uploaded_at,merchant_id,category_id\n"
+    first, last = (f"{image_id},1,{title},{TIME},37140" for image_id in (1, 2))
+    for text in (f"{first},12\n{last},7", f"{first}\n{last}"):
+        expected = check_csv_text(tmp_path, header + text + "\n", 2)
+        assert check_csv_text(tmp_path, header + text, 2) == expected
     with pytest.raises(RuntimeError, match="row 3: the file seems truncated"):
-        check_csv_text(tmp_path, text[:-removed_count], 2)
-    assert "files:2:" in check_csv_text(tmp_path, text[:-removed_count] + "\n", 2)
+        check_csv_text(tmp_path, f"{header}{first},12\n{last[:-2]}", 2)
+
+
+def test_very_long_publication_time_is_an_error(tmp_path):
+    text = f"{datetime.now(UTC):%Y/%m/%d} 00:00:00." + "1" * 100_000
+    with pytest.raises(RuntimeError, match='row 2: field "published_at"'):
+        check_csv_row(tmp_path, {"published_at": text})
 
 
 @pytest.mark.parametrize(

@@ -151,27 +151,20 @@ class CsvReader final : public bulk_import::BlockReader {
     }
   }
 
-  // The last row needs no line terminator, so only its form can show that the file ends within it.
+  // The last row needs no line terminator, so only missing cells show that the file ends within it.
   Status check_record_complete(std::string_view text) {
-    const std::size_t last_cell_size = text.size() - (text.rfind(delimiter_) + 1);
-    const bool is_shortest = row_count_ > 0 && last_cell_size < min_last_cell_size_;
-    min_last_cell_size_ = std::min(min_last_cell_size_, last_cell_size);
-    if (lines_.is_line_terminated()) return {};
-    Cells cells;
-    bool is_quoted = false;
-    split_line(text, delimiter_, cells, is_quoted);
-    const auto unknown = unknown_columns_.find(header_.size() - 1);
-    const bool is_last_cell_ignored =
-        unknown != unknown_columns_.end() &&
-        (unknown->second.is_declared || unknown->second.meaning == FieldMeaning::kNone);
-    if (cells.size() >= count_used_cells(header_) &&
-        (!is_shortest || is_last_cell_ignored || text.ends_with('"'))) {
-      return {};
-    }
-    return make_error(StatusCode::kInvalidArgument,
-                      "row {}: the file seems truncated: it ends without a line terminator in cell "
-                      "{} of {}, which is {}. If the row is complete, append a line terminator",
-                      record_line_number_, cells.size(), header_.size(), quote_text(cells.back()));
+    // read_data_record has split a record with quotes.
+    const std::size_t cell_count = text.find('"') == std::string_view::npos
+                                       ? std::ranges::count(text, delimiter_) + 1
+                                       : cells_.size();
+    const std::size_t expected_count = std::min(fewest_cell_count_, count_used_cells(header_));
+    fewest_cell_count_ = std::min(fewest_cell_count_, cell_count);
+    if (lines_.is_line_terminated() || row_count_ == 0 || cell_count >= expected_count) return {};
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "row {}: the file seems truncated: it ends without a line terminator after {} "
+        "cells, and every other row has at least {}",
+        record_line_number_, cell_count, expected_count);
   }
 
   // Sets record_ and cells_.
@@ -255,7 +248,7 @@ class CsvReader final : public bulk_import::BlockReader {
   Cells cells_;
   std::uint64_t record_line_number_ = 0;
   std::uint64_t row_count_ = 0;
-  std::size_t min_last_cell_size_ = SIZE_MAX;
+  std::size_t fewest_cell_count_ = SIZE_MAX;  // Of the rows so far.
 };
 
 }  // namespace

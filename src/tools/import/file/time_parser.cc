@@ -116,6 +116,9 @@ std::vector<DateReading> list_possible_days(std::string_view text) {
 // Converts the text after a date to a time of day in ISO 8601, with its UTC offset if it has one.
 // Returns nothing unless all of `text` is understood.
 std::optional<std::string> convert_time_of_day(std::string_view text) {
+  // std::regex_match uses stack space for each character.
+  constexpr std::size_t kMaxSize = 100;
+  if (text.size() > kMaxSize) return std::nullopt;
   // A zone's name may follow its offset.
   static const auto* const kSuffixPattern = new std::regex(
       R"((?:[.,]\d+)? *(?:(Z|GMT|UTC)|(?:GMT|UTC)?([+-]\d\d(?::?\d\d)?) *(?:\(.*\)|\[.*\])?)?)");
