@@ -23,3 +23,7 @@ times out after 3 s without any input. Clients of the log know only addresses. T
 gives that address to another name, but never refuse it, because the list may be outdated.
 Tests: `SecondAddressIsUsedIfTheFirstIsAnotherNode`, `SecondAddressIsUsedIfTheFirstStallsItsHandshake` and
 `OpenConnectionLeavesAnAddressThatStopsResponding`. Cost: the calls in flight on the wrong address fail.
+
+**Open**, found by the same tester. When a lookup no longer lists a connection's address, its calls in flight fail, although
+the address may still work. A name that alternated every 3 s made 12 of 48,207 answers partial. A channel would have to keep the old
+connection until its calls end, which was not tried. Test: `KnownIssueChangedAddressFailsTheCallsInFlight`.

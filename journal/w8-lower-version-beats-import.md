@@ -28,3 +28,15 @@ import may now have versions of products. The check also wrongly included the ru
 every import with a higher version of any product, for good. The check knew no rows, and so assumed that the deletion
 masked one. If a deletion is older than an imported version, the command now reads the rows again and refuses only
 one that it masks. Test: `test_only_a_deletion_of_imported_rows_conflicts_with_their_version`.
+
+**Versions without their removal**, two more finds of that tester. `--overwrite` skipped every comparison, and so stored
+the version of a suspension or deletion beside an older `PUT` that it did not undo. It now compares versions of other kinds.
+An older `PUT` that arrived while delistings were sent had the same result, and made the command fail for good. The command
+now checks before each write of versions, at the cost of one read of the log. Tests:
+`test_overwrite_stores_no_version_of_a_suspension_that_it_does_not_apply`,
+`test_conflict_that_arises_while_delistings_are_sent_can_be_resolved`.
+
+**Open.** A `PUT` between that check and the write still does this. The log cannot simply drop a mode's version beside older
+rules, because an export holds both. It would have to reject the write, as it does an outdated upload, and its window holds
+neither versions nor the merchants of uploads. That was not tried. Test:
+`KnownIssueImportedVersionThatRacesWithOlderRulesMakesASuspensionStale`.

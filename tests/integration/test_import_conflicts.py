@@ -174,6 +174,48 @@ def test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet(clu
     assert_absent(gateway, rows[1::2], position)
 
 
+SUSPENSION_FILES = {
+    "jsonl": [make_image(1, merchant_id=1)],
+    "visibility": [{"merchant_id": 1, "mode": "suspended"}],
+    "versions": [{"type": "mode", "id": 1, "version": 5}],
+}
+
+
+def put_older_rules(gateway):
+    gateway.call_endpoint("PUT", "/v1/merchants/1/visibility", {"mode": "public", "version": 1})
+
+
+def assert_suspension_applies(gateway):
+    body = {"changes": [{"merchant_id": 1, "mode": "suspended", "version": 5}]}
+    gateway.call_endpoint("POST", "/v1/merchants/visibility", body)
+    wait_for_writes(gateway)
+    assert gateway.call_endpoint("GET", "/v1/merchants/1/visibility")["mode"] == "suspended"
+
+
+def test_overwrite_stores_no_version_of_a_suspension_that_it_does_not_apply(cluster, tmp_path):
+    put_older_rules(cluster.gateway)
+    with pytest.raises(RuntimeError, match="merchant_id=1 has version=1 in the cluster"):
+        upload_files(cluster, tmp_path, "--overwrite", **SUSPENSION_FILES)
+    assert_suspension_applies(cluster.gateway)
+    upload_files(cluster, tmp_path, "--overwrite", **SUSPENSION_FILES)
+
+
+def test_conflict_that_arises_while_delistings_are_sent_can_be_resolved(cluster, tmp_path):
+    delisted = [{"product_id": index} for index in range(100, 300_000)]
+    arguments = [*write_options(tmp_path, **SUSPENSION_FILES, delisted=delisted), "--as-uploads"]
+    command = [cluster.binary, *arguments, "--config", cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+        assert any(b"Sending rules" in line for line in process.stderr)
+        process.send_signal(signal.SIGSTOP)
+        try:
+            put_older_rules(cluster.gateway)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        process.communicate()
+    assert_suspension_applies(cluster.gateway)
+    cluster.run_cli(*arguments)
+
+
 def test_import_with_versions_can_be_repeated(cluster, tmp_path):
     files = {
         "jsonl": [make_image(1, product_id=1)],

@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netdb.h>
 
@@ -159,6 +160,24 @@ TEST_F(HostLookupTest, OpenConnectionFollowsAChangedAddress) {
   EXPECT_EQ(get_server_address(), "127.0.0.1");
   get_dns().set_record(host, {.address = "127.0.0.2"});
   EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
+}
+
+TEST_F(HostLookupTest, KnownIssueChangedAddressFailsTheCallsInFlight) {
+  std::promise<void> reply_permission;
+  EventLoop slow_loop;
+  Server slow_server({&slow_loop}, credentials);
+  slow_server.add_handler(
+      kGetAddress, [this, future = reply_permission.get_future().share()](Text text, auto respond) {
+        get_dns().set_record(host, {});
+        // A client that drained the connection would get this reply.
+        future.wait_for(30s);
+        respond(std::move(text));
+      });
+  ASSERT_OK(slow_server.listen(fmt::format("127.0.0.2:{}", port)));
+  get_dns().set_record(host, {.address = "127.0.0.2"});
+  const std::string error = get_message(call_host(host).status());
+  reply_permission.set_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "the host's IP address has changed");
 }
 
 TEST_F(HostLookupTest, SecondAddressIsUsedIfTheFirstIsSilent) {

@@ -206,6 +206,20 @@ TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfI
   EXPECT_THAT(deletion.kept_products(0).product_ids(), ElementsAre(1));
 }
 
+TEST_F(RemovalVersionTest, KnownIssueImportedVersionThatRacesWithOlderRulesMakesASuspensionStale) {
+  pb::Write imported;
+  imported.mutable_import_origin()->set_checked_position(records_.back().last_position());
+  imported.mutable_import_versions()->set_kind(pb::VERSION_KIND_MODE);
+  imported.mutable_import_versions()->add_ids(kTestMerchantId);
+  imported.mutable_import_versions()->add_versions(5);
+  imported.mutable_import_versions()->add_ages_hours(0);
+  save_write(make_rules_replacement(), {1});
+  apply_write(imported, {});
+  apply_write(make_suspension(), {5});
+  const bool is_suspended = get_rule().mode == pb::MERCHANT_MODE_SUSPENDED;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_suspended), "is_suspended");
+}
+
 TEST_F(RemovalVersionTest, OlderRulesReplaceTheListsAndKeepTheSuspension) {
   save_write(make_suspension(), {12});
   save_write(make_rules_replacement(), {11});

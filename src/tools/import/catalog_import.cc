@@ -127,7 +127,12 @@ class CatalogImport {
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
-      if (write.has_import_versions()) *write.mutable_import_versions() = select_versions(write);
+      if (write.has_import_versions()) {
+        // A stored version makes the event stale that would resolve a conflict.
+        RETURN_IF_ERROR(read_overrides());
+        RETURN_IF_ERROR(version_conflicts_.check_items());
+        *write.mutable_import_versions() = select_versions(write);
+      }
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
       progress.add_progress(1);
     }
@@ -240,8 +245,9 @@ class CatalogImport {
           if (record.write().has_import_origin() && is_applied(record.write(), initial_)) {
             RETURN_IF_ERROR(check_product_versions(record.write()));
           }
-          if (record.last_position() > run_.overwritten_position &&
-              is_applied(record.write(), initial_)) {
+          if (record.last_position() <= run_.overwritten_position) {
+            version_conflicts_.add_overwritten_write(record.write());
+          } else if (is_applied(record.write(), initial_)) {
             version_conflicts_.add_write(record.write());
           }
           return record.last_position() <= initial_.position ? check_earlier_import(record.write())

@@ -48,6 +48,12 @@ void VersionConflicts::add_write(const pb::Write& write) {
   }
 }
 
+void VersionConflicts::add_overwritten_write(const pb::Write& write) {
+  for (const std::uint64_t id : record::list_versioned_ids(write))
+    conflicting_versions_.erase({record::get_version_kind(write), id});
+  if (!write.versions().empty()) add_other_kinds(write);
+}
+
 void VersionConflicts::add_other_kinds(const pb::Write& write) {
   const auto add_if_older = [&](const Item& item, std::uint64_t version) {
     const bool is_older = version <= find_imported_version(item);
@@ -118,7 +124,12 @@ Status VersionConflicts::check_deletions(const InputReader& read_input) {
 }
 
 Status VersionConflicts::check_conflicts(const InputReader& read_input) {
-  if (conflicting_versions_.empty()) return check_deletions(read_input);
+  RETURN_IF_ERROR(check_items());
+  return check_deletions(read_input);
+}
+
+Status VersionConflicts::check_items() const {
+  if (conflicting_versions_.empty()) return {};
   const auto& [item, version] = *conflicting_versions_.begin();
   const std::uint64_t imported_version = find_imported_version(item).value_or(0);
   return make_error(StatusCode::kInvalidArgument,

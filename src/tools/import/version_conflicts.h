@@ -23,6 +23,11 @@ class VersionConflicts {
 
   // Takes the writes that have applied, in the log's order.
   void add_write(const pb::Write& write);
+  // Likewise, for a write that --overwrite replaces. An imported version of the write's own kind is
+  // not stored, but one of another kind would be, without the removal that it stands for.
+  void add_overwritten_write(const pb::Write& write);
+  // Like check_conflicts, but omits the deletions, for which it would read the input.
+  Status check_items() const;
   // Returns kInvalidArgument, which names an item, if there is a conflict. Calls `read_input` only
   // if a deletion since the last call may be one.
   Status check_conflicts(const InputReader& read_input);
