@@ -9,7 +9,7 @@ largest builder was removed, an import of identical vectors never committed.
 partition limit. It took every excess for identical vectors, dropped hot rows, and trained equally full partitions
 again. The limit could also predate the builder. It also counted every builder that had sent a heartbeat within an hour.
 
-**Fix.** The plan splits each partition that is too large, up to six levels deep, before it drops hot rows. It counts only
+**Fix.** The plan splits each partition that is too large, up to six levels deep, before it drops hot rows, and also with `--hot-partitions`. It counts only
 builders that may take a task: the largest running one, or else the smallest silent one.
 
 **First attempt.** It trained the root again with more partitions. A second tester showed that this does not divide one

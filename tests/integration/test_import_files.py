@@ -212,7 +212,8 @@ def test_distinct_recent_images_stay_hot_with_a_small_builder(start_cluster):
     assert cluster.gateway.count_images() == (24000, 0)
 
 
-def test_similar_recent_images_stay_hot_with_a_small_builder(start_cluster, tmp_path):
+@pytest.mark.parametrize("options", [(), ("--hot-partitions=8",)])
+def test_similar_recent_images_stay_hot_with_a_small_builder(start_cluster, tmp_path, options):
     cluster = start_cluster({"builder:node.memory_mb": 2})
     generator = np.random.default_rng(1)
     vectors = generator.normal(size=(24000, 64))
@@ -223,7 +224,7 @@ def test_similar_recent_images_stay_hot_with_a_small_builder(start_cluster, tmp_
         for index, vector in enumerate(vectors.round(4).tolist())
     ]
     path = write_json_lines(tmp_path / "images.jsonl", images)
-    cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", timeout_s=120)
+    cluster.run_cli("import", "--jsonl", path, "--merchant-mode=public", *options, timeout_s=120)
     assert cluster.gateway.count_images() == (len(images), 0)
     assert_found(cluster.gateway, images[::500])
 

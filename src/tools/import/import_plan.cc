@@ -298,9 +298,9 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
   while (true) {
     RETURN_IF_ERROR(
         train_tiers(context, sample, rows, cluster, uploads, limits, hot_count, prepared));
-    if (context.options.hot_partition_count > 0) break;
     ASSIGN_OR_RETURN(const std::uint64_t buildable_count,
                      fit_hot_partitions(sample, cluster, context.options.thread_count, prepared));
+    if (context.options.hot_partition_count > 0) break;
     if (std::exchange(hot_count, buildable_count) == buildable_count) break;
   }
   const std::uint64_t partition_count =
