@@ -17,3 +17,7 @@ of a deletion's products and the deletion itself.
 `DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts`.
 
 **Cost.** One version lookup per imported upload's image, and index entries like those of a `PUT` if it has one.
+
+**First attempt.** A third tester showed that the next import, which has no versions, skipped or deleted the spared rows, and
+that a bulk import lost them. The filter now also uses the versions of earlier imports in the log. A bulk import is refused,
+because the deletion masks its rows. The second test above covers both.

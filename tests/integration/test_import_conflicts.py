@@ -168,10 +168,18 @@ def test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet(clu
     cluster.run_cli(*arguments, "--shard=1/2")
     delete_items(gateway, "merchant", [1], version=12)
     delete_items(gateway, "image", [2, 3], version=12)
+    with pytest.raises(RuntimeError, match="the lower version would win"):
+        cluster.run_cli(*(argument for argument in arguments if argument != "--as-uploads"))
     cluster.run_cli(*arguments, "--shard=0/2")
     position = wait_for_writes(gateway)
     assert_found(gateway, rows[::2], position)
     assert_absent(gateway, rows[1::2], position)
+
+    newer = [row | {"vector": make_vector(100 + row["image_id"])} for row in rows]
+    upload_files(cluster, tmp_path, jsonl=newer)
+    position = wait_for_writes(gateway)
+    assert_found(gateway, newer[::2], position)
+    assert sum(gateway.count_images(position)) == 2
 
 
 SUSPENSION_FILES = {

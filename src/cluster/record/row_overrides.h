@@ -38,6 +38,7 @@ class RowOverrides {
   bool contains(ImageId image_id, ProductId product_id, MerchantId merchant_id,
                 std::uint64_t version = 0) const;
   bool contains_image(ImageId image_id, std::uint64_t version = 0) const;
+  bool is_imported_product(ProductId product_id) const { return products_.contains(product_id); }
 
  private:
   struct MerchantDeletion {

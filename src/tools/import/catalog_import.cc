@@ -110,7 +110,7 @@ class CatalogImport {
         kept_merchant_ids_(std::move(kept_merchant_ids)),
         differing_merchant_ids_(
             find_differing_merchants(*initial_.rules, state, kept_merchant_ids_)),
-        version_conflicts_(state, kept_merchant_ids_) {
+        version_conflicts_(state, kept_merchant_ids_, run.import_id != 0) {
     origin_.set_import_id(run.import_id);
     for (const pb::Write& write : state.writes) {
       const auto& ids = write.delist_products().ids();

@@ -26,6 +26,21 @@ Status UploadFilter::read_new_records(log_client::LogClient& client) {
   return {};
 }
 
+std::uint64_t UploadFilter::get_version(const ImageRow& row) const {
+  const auto earlier = earlier_versions_.find(row.product_id);
+  if (earlier != earlier_versions_.end()) return earlier->second;
+  return versions_.find_version({pb::VERSION_KIND_IMAGES, row.product_id}).value_or(0);
+}
+
+void UploadFilter::add_earlier_versions(const pb::VersionList& list) {
+  if (list.kind() != pb::VERSION_KIND_IMAGES) return;
+  for (int index = 0; index < list.ids_size(); ++index) {
+    const ProductId id = list.ids(index);
+    if (overrides_.is_imported_product(id) && !versions_.find_version({list.kind(), id}))
+      earlier_versions_.try_emplace(id, list.versions(index));
+  }
+}
+
 bool UploadFilter::needs_deletion(const ImageRow& row) const {
   if (!is_overridden(row) || overrides_.contains_image(row.image_id, get_version(row)) ||
       is_saved(row) || deleted_images_.get_flag(row.image_id)) {
@@ -55,6 +70,8 @@ void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
 
 void UploadFilter::add_record(const pb::Record& record) {
   const pb::Write& write = record.write();
+  // A deletion lists the products that it keeps of a bulk import.
+  if (write.import_origin().import_id() == 0) add_earlier_versions(write.import_versions());
   if (write.has_import_origin()) {
     const bool is_same_source =
         write.import_origin().source_checksum() == origin_.source_checksum();

@@ -43,14 +43,15 @@ class UploadFilter {
  private:
   using Owner = std::pair<ProductId, MerchantId>;
 
-  // Returns 0 if the files have none for the row's product.
-  std::uint64_t get_version(const ImageRow& row) const {
-    return versions_.find_version({pb::VERSION_KIND_IMAGES, row.product_id}).value_or(0);
-  }
+  // Of the row's product, from the files or else from an earlier import. 0 without one.
+  std::uint64_t get_version(const ImageRow& row) const;
+  void add_earlier_versions(const pb::VersionList& list);
   void add_record(const pb::Record& record);
   void add_imported_rows(const pb::Write& write, bool is_saved);
 
   const ImportedVersions versions_;
+  // Those of the rows' products that `versions_` lacks.
+  absl::flat_hash_map<ProductId, std::uint64_t> earlier_versions_;
   pb::ImportOrigin origin_;
   const TimeMs min_saved_time_ms_;
   const LogPosition overwritten_position_;

@@ -14,8 +14,12 @@ constexpr std::array<std::string_view, pb::VersionKind_ARRAYSIZE> kItemNames = {
 }  // namespace
 
 VersionConflicts::VersionConflicts(const CatalogState& state,
-                                   const absl::flat_hash_set<MerchantId>& kept_merchant_ids)
-    : kept_merchant_ids_(kept_merchant_ids), state_(state), imported_versions_(state) {}
+                                   const absl::flat_hash_set<MerchantId>& kept_merchant_ids,
+                                   bool is_bulk_import)
+    : kept_merchant_ids_(kept_merchant_ids),
+      state_(state),
+      is_bulk_import_(is_bulk_import),
+      imported_versions_(state) {}
 
 void VersionConflicts::add_write(const pb::Write& write) {
   const auto record_product = [&](const Item& item) {
@@ -37,10 +41,15 @@ void VersionConflicts::add_write(const pb::Write& write) {
     }
   }
   if (!write.versions().empty()) add_other_kinds(write);
+  if (write.has_import_origin() && is_bulk_import_) {
+    for (const ProductId id : write.upload_images().product_ids())
+      record_product({pb::VERSION_KIND_IMAGES, id});
+  }
   const pb::VersionList& earlier = write.import_versions();
   for (int index = 0; index < earlier.ids_size(); ++index) {
     const Item item{earlier.kind(), earlier.ids(index)};
-    record_product(item);
+    // A deletion masks the rows of a bulk import, whatever version an earlier import has stored.
+    if (!is_bulk_import_) record_product(item);
     if (const auto version = find_imported_version(item);
         version && version != earlier.versions(index)) {
       conflicting_versions_[item] = earlier.versions(index);

@@ -19,7 +19,8 @@ class VersionConflicts {
  public:
   // The arguments must outlive this. The rules of `kept_merchant_ids` are not imported.
   VersionConflicts(const CatalogState& state,
-                   const absl::flat_hash_set<MerchantId>& kept_merchant_ids);
+                   const absl::flat_hash_set<MerchantId>& kept_merchant_ids,
+                   bool is_bulk_import = false);
 
   // Takes the writes that have applied, in the log's order.
   void add_write(const pb::Write& write);
@@ -49,6 +50,7 @@ class VersionConflicts {
 
   const absl::flat_hash_set<MerchantId>& kept_merchant_ids_;
   const CatalogState& state_;
+  const bool is_bulk_import_;
   const ImportedVersions imported_versions_;
   Conflicts conflicting_versions_;
   // The lowest version of each deletion that check_deletions has not passed.
