@@ -123,7 +123,16 @@ are single runs on a loaded machine, and show only large effects.
 ## Bugs
 
 An ID names the kind: L is lost data, W a wrong answer, S security, H a hang, crash or excess of memory, B
-another broken promise, and U a suspicion.
+another broken promise, and U a suspicion. Proofs cite these promises of release 0.3.0 by number:
+
+| Promise | Content |
+|---|---|
+| P12 | No acknowledged write is lost while a majority of the log replicas keeps its data |
+| P13 | The log stays available while one replica restarts or is replaced, also without the object store |
+| P16 | After a restart of all replicas, the log is available once all are up |
+| P17 | Writes complete within 2 s after the leader is killed, paused or cut off |
+| P18 | Upload times never decrease with position |
+| P123 | No acknowledgement or search waits for the object store |
 
 - [l1-marker-errors-in-status](l1-marker-errors-in-status.md): a commit marker that could not be written raised no problem
 - [l1-outdated-member-list](l1-outdated-member-list.md): recovery trusted the member list of a lost, old or partly copied log

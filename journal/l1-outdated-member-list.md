@@ -18,12 +18,12 @@ the present configuration tolerates can be a majority of an earlier one.
 4. The leader keeps a commit marker in the object store: its last committed entry and the voters. Polls do
    not end recovery without that entry, and a leader that lacks it exits. A sole voter always waits for the
    marker, and promotes a second one only once the marker covers the learner. This replaced a refusal of
-   any growth from one replica, which had withdrawn P174 and P178 for such a log.
+   any growth from one replica, with which such a log could neither grow nor be replaced.
 
 Rule 2 was first tried without discounting the blocked replica's answers. The model then shows two
 removed replicas that recover with them.
 
-**Open, impossible while P16 and P123 hold.** Recovery can still end with an old member list if every member of that
+**Open, as a trade-off: a fix would break P16 and P123.** Recovery can still end with an old member list if every member of that
 list runs from an old image with an old `cluster.toml`, no current member reaches them, and none can read a marker that
 is later than the images. Proof: let A, B and C be the voters at time T.
 

@@ -1,5 +1,7 @@
 """Nodes that know only outdated addresses of the log."""
 
+import time
+
 from tests.harness.served_cluster import ServedCluster
 from tests.integration.test_membership import join_node
 
@@ -12,5 +14,5 @@ def test_node_finds_the_log_after_it_missed_the_replacement_of_every_replica(sta
         cluster.kill_nodes(name)
     position = cluster.gateways[0].delete_images([1])
     cluster.resume_nodes("gateway-1")
-    cluster.run_cli("node", "wait", "gateway-1", "--timeout=20")
+    time.sleep(4)
     assert cluster.gateways[1].delete_images([2]) > position

@@ -1,1 +1,1 @@
-"""One strict expected failure for each known issue of the README."""
+"""Strict expected failures for the README's known issues that need real processes."""

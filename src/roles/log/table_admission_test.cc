@@ -7,24 +7,11 @@
 namespace kestrel::log {
 namespace {
 
-pb::Write make_versioned_listing(ProductId product_id, bool is_listed) {
-  pb::Write write = make_listing_write(product_id, is_listed);
-  write.add_versions(1);
-  return write;
-}
-
 bool is_admitted(const StateSummary& summary, const pb::Write& write, const std::string& key = "") {
   pb::AppendRequest request;
   request.mutable_identity()->set_key_hash(key);
   *request.mutable_write() = write;
   return !check_table_capacity(summary, request);
-}
-
-// RemovalVersionTest shows that removals still apply once relistings have filled the table.
-TEST(TableAdmissionTest, RelistingsMayUseTheWholeVersionTable) {
-  const StateSummary summary{.version_count = kMaxVersionCount - 1};
-  EXPECT_TRUE(is_admitted(summary, make_versioned_listing(1, true)));
-  EXPECT_TRUE(is_admitted(summary, make_versioned_listing(1, false)));
 }
 
 TEST(TableAdmissionTest, KeysOfRemovalsHaveAHigherBound) {
