@@ -8,7 +8,7 @@ kept. Such a deletion during an import also dropped all rows that were not sent 
 
 **Cause.** `RowOverrides` took every deletion for unconditional.
 
-**Fix.** It honors the kept products, and compares a deletion's version with the one that the files give the row's product.
+**Fix.** It honors the kept products, and compares a deletion's version with the one that the log stores for the row's product.
 The log also indexes an imported upload under its product's version, because it can arrive between the gateway's lookup
 of a deletion's products and the deletion itself.
 
@@ -18,6 +18,7 @@ of a deletion's products and the deletion itself.
 
 **Cost.** One version lookup per imported upload's image, and index entries like those of a `PUT` if it has one.
 
-**First attempt.** A third tester showed that the next import, which has no versions, skipped or deleted the spared rows, and
-that a bulk import lost them. The filter now also uses the versions of earlier imports in the log. A bulk import is refused,
-because the deletion masks its rows. The second test above covers both.
+**First attempt.** It took the version from the files. A third tester showed that the next import, which has none, skipped or
+deleted the spared rows, and that `--overwrite` spared only the unsent rows of a product with a lower stored version
+(`test_deletion_is_compared_with_the_stored_version_during_an_overwrite`). A bulk import lost such rows, and is now refused.
+The second test above covers the other two.

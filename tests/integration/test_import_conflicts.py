@@ -182,6 +182,29 @@ def test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet(clu
     assert sum(gateway.count_images(position)) == 2
 
 
+def test_deletion_is_compared_with_the_stored_version_during_an_overwrite(cluster, tmp_path):
+    gateway = cluster.gateway
+    rows = [make_image(index, product_id=index, merchant_id=1) for index in range(5000)]
+    gateway.change_visibility([1], mode="public")
+    body = {"product_ids": [4999], "versions": [5]}
+    gateway.call_endpoint("POST", "/v1/products/delete", body)
+    versions = [{"type": "images", "id": index, "version": 13} for index in (4998, 4999)]
+    arguments = [*write_options(tmp_path, jsonl=rows, versions=versions), "--as-uploads"]
+    command = [cluster.binary, *arguments, "--overwrite", "--config", cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+        assert any(b"Uploading" in line for line in process.stderr)
+        process.send_signal(signal.SIGSTOP)
+        try:
+            delete_items(gateway, "merchant", [1], version=12)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        process.communicate()
+    assert process.returncode == 0
+    wait_for_writes(gateway)
+    images = gateway.call_endpoint("GET", "/v1/merchants/1/images")["images"]
+    assert [image["image_id"] for image in images] == ["4998"]
+
+
 SUSPENSION_FILES = {
     "jsonl": [make_image(1, merchant_id=1)],
     "visibility": [{"merchant_id": 1, "mode": "suspended"}],

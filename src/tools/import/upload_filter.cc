@@ -1,11 +1,12 @@
 #include "tools/import/upload_filter.h"
 
+#include "cluster/record/versions.h"
+
 namespace kestrel::bulk_import {
 
-UploadFilter::UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
-                           TimeMs start_time_ms, LogPosition overwritten_position)
-    : versions_(state),
-      origin_(origin),
+UploadFilter::UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
+                           LogPosition overwritten_position)
+    : origin_(origin),
       min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
       overwritten_position_(overwritten_position),
       saved_images_(ids.image_ids),
@@ -27,17 +28,23 @@ Status UploadFilter::read_new_records(log_client::LogClient& client) {
 }
 
 std::uint64_t UploadFilter::get_version(const ImageRow& row) const {
-  const auto earlier = earlier_versions_.find(row.product_id);
-  if (earlier != earlier_versions_.end()) return earlier->second;
-  return versions_.find_version({pb::VERSION_KIND_IMAGES, row.product_id}).value_or(0);
+  const auto stored = stored_versions_.find(row.product_id);
+  return stored == stored_versions_.end() ? 0 : stored->second;
 }
 
-void UploadFilter::add_earlier_versions(const pb::VersionList& list) {
-  if (list.kind() != pb::VERSION_KIND_IMAGES) return;
+void UploadFilter::add_versions(const pb::Write& write) {
+  if (record::get_version_kind(write) == pb::VERSION_KIND_IMAGES) {
+    for (int index = 0; const ProductId id : record::list_versioned_ids(write)) {
+      const std::uint64_t version = write.versions(index++);
+      if (overrides_.is_imported_product(id)) stored_versions_[id] = version;
+    }
+  }
+  const pb::VersionList& list = write.import_versions();
+  // A deletion lists the products that it keeps of a bulk import.
+  if (list.kind() != pb::VERSION_KIND_IMAGES || write.import_origin().import_id() != 0) return;
   for (int index = 0; index < list.ids_size(); ++index) {
-    const ProductId id = list.ids(index);
-    if (overrides_.is_imported_product(id) && !versions_.find_version({list.kind(), id}))
-      earlier_versions_.try_emplace(id, list.versions(index));
+    if (overrides_.is_imported_product(list.ids(index)))
+      stored_versions_.try_emplace(list.ids(index), list.versions(index));
   }
 }
 
@@ -70,8 +77,7 @@ void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
 
 void UploadFilter::add_record(const pb::Record& record) {
   const pb::Write& write = record.write();
-  // A deletion lists the products that it keeps of a bulk import.
-  if (write.import_origin().import_id() == 0) add_earlier_versions(write.import_versions());
+  add_versions(write);
   if (write.has_import_origin()) {
     const bool is_same_source =
         write.import_origin().source_checksum() == origin_.source_checksum();

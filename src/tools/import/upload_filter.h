@@ -5,7 +5,6 @@
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
 #include "cluster/record/row_overrides.h"
-#include "tools/import/imported_versions.h"
 
 namespace kestrel::bulk_import {
 
@@ -19,9 +18,9 @@ class UploadFilter {
     std::vector<MerchantId> merchant_ids;
   };
 
-  // Writes up to `overwritten_position` override no row. `state` must outlive this.
-  UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
-               TimeMs start_time_ms, LogPosition overwritten_position);
+  // Writes up to `overwritten_position` override no row.
+  UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
+               LogPosition overwritten_position);
 
   // Advances the origin's checked_position to the log's commit position.
   Status read_new_records(log_client::LogClient& client);
@@ -43,15 +42,13 @@ class UploadFilter {
  private:
   using Owner = std::pair<ProductId, MerchantId>;
 
-  // Of the row's product, from the files or else from an earlier import. 0 without one.
+  // The one that the log stores for the row's product, or 0. The command's own precede its rows.
   std::uint64_t get_version(const ImageRow& row) const;
-  void add_earlier_versions(const pb::VersionList& list);
+  void add_versions(const pb::Write& write);
   void add_record(const pb::Record& record);
   void add_imported_rows(const pb::Write& write, bool is_saved);
 
-  const ImportedVersions versions_;
-  // Those of the rows' products that `versions_` lacks.
-  absl::flat_hash_map<ProductId, std::uint64_t> earlier_versions_;
+  absl::flat_hash_map<ProductId, std::uint64_t> stored_versions_;  // Of the rows' products.
   pb::ImportOrigin origin_;
   const TimeMs min_saved_time_ms_;
   const LogPosition overwritten_position_;
