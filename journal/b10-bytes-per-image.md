@@ -21,5 +21,5 @@ clusters lost 10% to 38% of their hot capacity on ordinary data, and 13 planner 
 recent quarter hot. It would protect only a cluster without a controller, since a running one lowers the capacity as larger rows arrive.
 A node whose memory fills stops indexing, and answers partially.
 
-**Open.** That assumption remains. So do the sizes themselves, because smaller ones need new formats of both index files: the tester's script still
-measures 261.7, 38.0 and 243.8 B. Test: `MemoryPlanTest.KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow`.
+**Open.** That assumption remains. So do the sizes themselves: smaller ones need new formats of both index files, which were not attempted. 250,000 images
+of 40,000 merchants, with random IDs and categories, took 261.7, 38.0 and 243.8 B. Test: `MemoryPlanTest.KnownIssueManyMerchantsExceedTheSizeOfAnUnbuiltRow`.

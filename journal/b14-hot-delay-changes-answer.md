@@ -39,8 +39,9 @@ answers and the budget is spent, the range has no hits until its nodes are eject
 
 **Open.** Load selects the replica, and replicas can give different approximate answers:
 
-- The replica decides which partitions share a request and its bound. One request per partition would remove that, and multiply the messages.
-- Replicas link uploads concurrently and at their own pace, so their graphs differ. Equal answers would need the graph as of the read
-  position, and so a serial linker that every search waits for. Only exact search avoids that.
+- The replica decides which partitions share a request and its bound.
+- Replicas link uploads concurrently and at their own pace, so their graphs differ.
 
-No fix was built, because the second cause would remain. Test: `SeededSearchTest.KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAnswer`.
+No fix was attempted for either, and none is shown to be impossible. Untried: one request per partition; a deterministic linker, with searches
+of the graph as of their read position; and one fixed replica per query, with a partial answer from any other.
+Test: `SeededSearchTest.KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAnswer`.

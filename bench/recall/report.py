@@ -9,7 +9,6 @@ from .query_classes import Json
 from .sources import CORPUS_NAMES
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs/recall.md"
-BEST_MATCH_CORPORA = ("originals", "drift")
 
 
 def select_rows(rows: list[Json], **prefixes: str) -> list[Json]:
@@ -56,7 +55,6 @@ def main() -> None:
         for name in CORPUS_NAMES
         if (corpus_rows := select_rows(rows, corpus=name))
     }
-    rows = [row for row in rows if row["corpus"] in BEST_MATCH_CORPORA]
     best_match_cells = {
         name.capitalize(): list_best_match_cells(select_rows(rows, query_class=name))
         for name in dict.fromkeys(row["query_class"] for row in rows)
