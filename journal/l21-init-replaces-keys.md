@@ -16,3 +16,6 @@ admin key.
 **Other keys**, a lead of another independent model tester. `init` and `node add` replaced any `tls/NAME.key`, such as a
 gateway's HTTPS key. `init` now refuses every file that it would write. `node add` replaces only files with a certificate
 of that name, which a removal leaves. Test: `ForeignKeyWithTheNameOfANewNodeIsNotReplaced`.
+
+That check first refused the key of a removed node whose certificate file was missing. A name that the manifest lists as removed
+now owns its files (`test_removal_revokes_the_certificate_on_every_server_permanently`).

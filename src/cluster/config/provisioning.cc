@@ -271,7 +271,7 @@ Result<ClusterConfig> change_cluster_config(const Path& config_path, const Confi
   }
   ASSIGN_OR_RETURN(ClusterConfig cluster, apply_change(document, completed, config_path));
   for (const NodeDefinition& node : change.nodes) {
-    if (!previous.find_node(node.name).ok())
+    if (!change.reuses_names && !previous.find_node(node.name).ok())
       RETURN_IF_ERROR(check_identity_replaceable(cluster, node.name));
   }
   RETURN_IF_ERROR(change.before_write());

@@ -35,6 +35,8 @@ struct ConfigChange {
   std::vector<std::string> removed_node_names;
   // Each is [NODE_OR_ROLE:]KEY=VALUE.
   std::vector<std::string> setting_assignments;
+  // The names of `nodes` belonged to removed nodes, so their files in tls/ are not foreign.
+  bool reuses_names = false;
   // change_cluster_config calls it once the change is found valid. An error cancels the change.
   std::function<Status()> before_write = [] { return Status(); };
 };
