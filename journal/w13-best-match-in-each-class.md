@@ -85,6 +85,7 @@ On `listings`, the work grew by 5%, 10% and 42%.
 
 The members' margin still assumes that a product's photos do not differ exactly along the query's offset. In a constructed corpus where they do, with queries far from
 every row and the nearest 100 products delisted, 5% to 21% of the answers lack the best row, against 9% to 30% before. Twice the margin leaves 3%, at twice the work.
+`KnownIssuePhotosThatDifferAlongTheQueryOffsetHideTheBestMatch` is a smaller corpus of that kind, with 11 misses in 400.
 
 With the fix, the suite missed no best match in those two classes of `dense-2250m`.
 
@@ -92,4 +93,4 @@ With the fix, the suite missed no best match in those two classes of `dense-2250
 
 Both tiers miss 3 of 200, which is above the target, so `bench.recall` fails on that corpus. Each of those pages is 100 exact copies of one photo. The best match leads them by
 0.00003 to 0.00008 in float32, and trails them by its stored vector, so an exhaustive search omits it too. More precise vectors would need new formats, and were not attempted.
-The suite's tolerance for ties stays at 0.00001.
+The suite's tolerance for ties stays at 0.00001. Test: `KnownIssueStoredPrecisionReordersNearlyEqualScores`.

@@ -1,41 +1,105 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/background_dataset.h"
 #include "support/cold_segment_fixture.h"
 
 namespace kestrel::cold {
 namespace {
 
-using HiddenNeighborhoodTest = ColdSegmentFixture;
+constexpr std::size_t kQueryCount = 400;
+
+class HiddenNeighborhoodTest : public ColdSegmentFixture {
+ protected:
+  // Delists the `delisted_count` nearest products of each query in turn.
+  std::size_t count_missed_matches(std::span<const ImageRow> rows, std::span<const Vector> queries,
+                                   std::size_t delisted_count) {
+    ColdSegment& segment = add_segment(rows);
+    LogPosition position = rows.size() + 1;
+    std::size_t miss_count = 0;
+    for (const Vector& vector : queries) {
+      const index::SearchQuery query = make_query(vector);
+      index::SearchQuery exact_query = query;
+      exact_query.limit = delisted_count + 1;
+      const std::vector<index::Hit> expected = search_exactly(exact_query);
+      std::vector<ProductId> product_ids(delisted_count);
+      std::ranges::transform(std::span(expected).first(delisted_count), product_ids.begin(),
+                             &index::Hit::product_id);
+      const auto apply_change = [&](RowChange change) {
+        EXPECT_OK(segment.apply_changes(change, product_ids, position));
+        position += product_ids.size();
+      };
+      apply_change(RowChange::kDelistProduct);
+      miss_count += search_index(query).at(0).score < expected.back().score ? 1 : 0;
+      apply_change(RowChange::kRelistProduct);
+    }
+    return miss_count;
+  }
+};
 
 // Beyond the delisted products, the best hit is barely nearer than the last one.
 TEST_F(HiddenNeighborhoodTest, FindsABestMatchThatBarelyLeadsTheBound) {
-  constexpr std::size_t kQueryCount = 400;
-  constexpr std::size_t kDelistedCount = 500;
   const std::vector<ImageRow> garments = dataset::make_background_dataset(36'000, 0, 0).rows;
   std::vector<ImageRow> rows = garments;
   for (ImageRow& row : rows)
     row.vector =
         encode_half_vector(perturb_vector(decode_half_vector(row.vector), 0.4, row.position));
-  ColdSegment& segment = add_segment(rows);
-  LogPosition position = rows.size() + 1;
-  std::size_t miss_count = 0;
-  for (std::size_t index = 0; index < kQueryCount; ++index) {
-    const index::SearchQuery query =
-        make_query(perturb_vector(decode_half_vector(garments[index].vector), 3, ~index));
-    index::SearchQuery exact_query = query;
-    exact_query.limit = kDelistedCount + 1;
-    const std::vector<index::Hit> expected = search_exactly(exact_query);
-    std::vector<ProductId> product_ids(kDelistedCount);
-    std::ranges::transform(std::span(expected).first(kDelistedCount), product_ids.begin(),
-                           &index::Hit::product_id);
-    const auto apply_change = [&](RowChange change) {
-      EXPECT_OK(segment.apply_changes(change, product_ids, position));
-      position += product_ids.size();
-    };
-    apply_change(RowChange::kDelistProduct);
-    miss_count += search_index(query).at(0).score < expected.back().score ? 1 : 0;
-    apply_change(RowChange::kRelistProduct);
+  std::vector<Vector> queries(kQueryCount);
+  for (std::size_t index = 0; index < kQueryCount; ++index)
+    queries[index] = perturb_vector(decode_half_vector(garments[index].vector), 3, ~index);
+  EXPECT_LT(count_missed_matches(rows, queries, 500), kQueryCount / 100);
+}
+
+// A product's photos differ only along one axis, and so does the query from every garment.
+TEST_F(HiddenNeighborhoodTest, KnownIssuePhotosThatDifferAlongTheQueryOffsetHideTheBestMatch) {
+  const auto shift_vector = [](const HalfVector& garment, double offset) {
+    std::array<double, kDimension> components{};
+    std::ranges::copy(decode_half_vector(garment), components.begin());
+    components[0] = offset;
+    return normalize_vector(components).value();
+  };
+  const std::vector<ImageRow> garments = dataset::make_background_dataset(9'000, 0, 0).rows;
+  std::mt19937_64 generator(1);
+  std::normal_distribution<double> offsets(0, 1);
+  std::vector<ImageRow> rows;
+  for (ImageId id = 0; id < 4 * garments.size(); ++id) {
+    ImageRow& row = rows.emplace_back(garments[id / 4]);
+    row.image_id = id;
+    row.position = id + 1;
+    row.vector = encode_half_vector(shift_vector(row.vector, offsets(generator)));
   }
-  EXPECT_LT(miss_count, kQueryCount / 100);
+  std::vector<Vector> queries(kQueryCount);
+  for (std::size_t index = 0; index < kQueryCount; ++index)
+    queries[index] = shift_vector(garments[index].vector, 6);
+  const std::size_t miss_count = count_missed_matches(rows, queries, 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(miss_count, kQueryCount / 100), "miss_count");
+}
+
+// Each of the 100 pairs of photos has scores that differ by 0.00003 in float32.
+TEST_F(HiddenNeighborhoodTest, KnownIssueStoredPrecisionReordersNearlyEqualScores) {
+  std::vector<ImageRow> rows = make_rows(200);
+  std::vector<Vector> queries;
+  for (std::size_t index = 0; index < rows.size(); index += 2) {
+    const Vector query = queries.emplace_back(perturb_vector({}, 1, index));
+    for (const std::size_t rank : {0, 1}) {
+      const Vector other = perturb_vector({}, 1, ~(index + rank));
+      const double overlap = compute_dot_product(query, other);
+      const double score = 0.9 - 0.00003 * rank;
+      const double weight = std::sqrt((1 - score * score) / (1 - overlap * overlap));
+      std::array<double, kDimension> components{};
+      for (std::size_t axis = 0; axis < kDimension; ++axis)
+        components[axis] = score * query[axis] + weight * (other[axis] - overlap * query[axis]);
+      rows[index + rank].vector = encode_half_vector(normalize_vector(components).value());
+      rows[index + rank].product_id = index + rank;
+    }
+  }
+  add_segment(rows);
+  std::size_t miss_count = 0;
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    const ImageId image_id = search_index(make_query(queries[index])).at(0).image_id;
+    ASSERT_EQ(image_id / 2, index);
+    miss_count += image_id % 2;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miss_count, 0), "miss_count");
 }
 
 }  // namespace
