@@ -34,3 +34,10 @@ covers a running replica that always lags. Tests: `LaggingLogReplicaTest` and
 snapshot's last entry, and a forced recovery again lost every write since the snapshot. The split after the first gap copied
 entries only up to the second one, and the original was then deleted. It now copies all remaining bytes, so each later gap is
 repaired or given up by itself. Test: `DiscardingSeveralGapsOfASegmentKeepsLaterEntries`.
+
+**A log that begins within an index block.** An independent model tester flipped a bit in an archived entry just below the
+snapshot. After the forced recovery, the rest of that block, including up to 1 MiB of new writes, counted as trimmed: it was never
+archived, and unreadable after a restart. Records were derived only from a block's first entry. They are now also counted back
+from its last record, for reads that the archive cannot serve and for the archiver. Ending a block at each new term was rejected,
+because it saves only the new writes. Cost: one read of up to 1 MiB per listing while the archive has a gap in trimmed positions.
+Test: `RecordsAfterTheLostStartOfABlockAreServedAndArchived`.

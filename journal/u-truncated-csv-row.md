@@ -10,7 +10,7 @@ A lead from review, shown with `--dry-run`.
 
 **No fix for the last cell.** A file that is cut there has the bytes of a valid file without a final terminator, which RFC 4180
 permits and editors write. A first attempt refused a last cell that was shorter than in every other row, and so refused valid
-files. A gzip file or an export shows any truncation.
+files. A gzip file or an export shows any truncation. Expected failure: `test_truncated_csv.py`.
 
 **Test.** `test_file_that_is_truncated_in_its_last_row_is_refused`.
 

@@ -64,13 +64,22 @@ Status Archiver::check_listing() {
   RETURN_IF_ERROR(archive_.refresh_listing());
   LogPosition resume_position = std::max<LogPosition>(archived_position_, trimmed_position_);
   const std::vector<ChunkRange> gaps = archive_.list_gaps(resume_position);
+  // The log can still hold the last records of the block that ends at trimmed_position_.
+  LogPosition unreadable_position = trimmed_position_;
+  if (!gaps.empty() && gaps.front().after_position < trimmed_position_) {
+    const auto records = reader_.read_partial_block();
+    if (!absl::IsDataLoss(records.status())) RETURN_IF_ERROR(records.status());
+    if (records.ok() && !records->empty())
+      unreadable_position = std::min(unreadable_position, records->front().first_position() - 1);
+  }
   std::uint64_t missing_count = 0;
   for (const ChunkRange gap : gaps) {
-    if (gap.after_position < trimmed_position_) {
-      missing_count += std::min(gap.last_position, trimmed_position_) - gap.after_position;
+    if (gap.after_position < unreadable_position) {
+      missing_count += std::min(gap.last_position, unreadable_position) - gap.after_position;
     }
-    if (gap.last_position > trimmed_position_) {
-      resume_position = std::min(resume_position, std::max(gap.after_position, trimmed_position_));
+    if (gap.last_position > unreadable_position) {
+      resume_position =
+          std::min(resume_position, std::max(gap.after_position, unreadable_position));
     }
   }
   if (missing_count > 0) {

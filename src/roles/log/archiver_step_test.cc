@@ -196,6 +196,36 @@ TEST_F(ArchiverStepTest, ArchivedBlockThatCanStillGrowIsNotTrimmed) {
   EXPECT_EQ(log.trim_index, kBlockEntryCount);
 }
 
+// A forced recovery gave up the first entry of the second block, which then grows and ends.
+TEST_F(ArchiverStepTest, RecordsAfterTheLostStartOfABlockAreServedAndArchived) {
+  log.upload_images(200, 3);
+  ASSERT_OK(log.run_archiver());
+  ASSERT_EQ(log.archiver->get_archived_position(), 11);
+  log.upload_images(300, 1);
+  log.remove_record_checksums();  // Restores a snapshot.
+  log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+  log.restart_archiver();
+  EXPECT_EQ(log.read_image_id(12).value_or(0), 300);
+  for (const int write_count : {1, 5}) {
+    log.upload_images(400, write_count);
+    ASSERT_OK(log.run_archiver());
+    EXPECT_THAT(log.archive.list_gaps(log.archiver->get_archived_position()), testing::IsEmpty());
+  }
+  lost_log.upload_images(200, 3);
+  lost_log.upload_images(300, 1);
+  lost_log.upload_images(400, 6);
+  const RecordReader intact_reader(lost_log.get_state_machine().get_index(), lost_log,
+                                   lost_log.archive);
+  log.status.first_index = log.status.applied_index + 1;
+  const RecordReader reader(log.get_state_machine().get_index(), log, log.archive);
+  for (const LogPosition position : {11, 14, 17}) {
+    const auto records = reader.read_records(position);
+    ASSERT_OK(records);
+    EXPECT_EQ(records->at(0).DebugString(),
+              intact_reader.read_local_records(position)->at(0).DebugString());
+  }
+}
+
 TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
   force_recovery();
   log.status.first_index = log.status.applied_index + 1;
@@ -225,7 +255,7 @@ TEST(RecordIndexTest, KnownIssueLostRecordMatchesTheIndexOfAnEarlierRelease) {
   block.set_last_position(1);
   block.set_last_time_ms(1000);
   RecordIndex index;
-  index.replace_blocks({block});
+  index.replace_blocks({block}, 0);
   ASSERT_TRUE(index.matches_record(make_record(make_delete_write(1), {}, 1000)));
   const bool is_served = index.matches_record(make_record(make_delete_write(2), {}, 1000));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");

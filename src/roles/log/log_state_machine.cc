@@ -529,7 +529,7 @@ Status LogStateMachine::restore_snapshot(replica::EntryIndex index,
   staged_delisted_products_.reset();
   if (staged_delisted) staged_delisted_products_ = staged_delisted->finish_set();
   overrides_ = overrides.value_or(OverrideWindow(state_.position));
-  index_.replace_blocks(std::move(index_blocks));
+  index_.replace_blocks(std::move(index_blocks), state_.uploaded_image_count);
   publish_changes();
   return {};
 }

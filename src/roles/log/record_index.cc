@@ -87,11 +87,18 @@ pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs ent
   return record;
 }
 
-Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
-                                               std::span<const replica::CommittedEntry> entries) {
+namespace {
+
+RecordCursor get_first_cursor(const pb::IndexBlock& block) {
+  return {block.previous_position(), block.previous_time_ms(),
+          block.previous_uploaded_image_count()};
+}
+
+// Ends at the first entry that cannot be parsed.
+std::vector<pb::Record> convert_entries(const pb::IndexBlock& block,
+                                        std::span<const replica::CommittedEntry> entries,
+                                        RecordCursor cursor) {
   std::vector<pb::Record> records;
-  RecordCursor cursor{block.previous_position(), block.previous_time_ms(),
-                      block.previous_uploaded_image_count()};
   for (const replica::CommittedEntry& entry : entries) {
     const std::uint64_t entry_offset = entry.index - block.first_entry_index();
     if (entry.command.empty()) continue;
@@ -116,9 +123,34 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
     const pb::Record& last = records.back();
     cursor = {last.last_position(), last.time_ms(), last.uploaded_image_count()};
   }
-  if (cursor.position == block.last_position()) return records;
+  return records;
+}
+
+}  // namespace
+
+Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
+                                               std::span<const replica::CommittedEntry> entries) {
+  std::vector<pb::Record> records = convert_entries(block, entries, get_first_cursor(block));
+  const LogPosition position =
+      records.empty() ? block.previous_position() : records.back().last_position();
+  if (position == block.last_position()) return records;
   return make_error(StatusCode::kDataLoss, "entries from index={} end at position={}, expected={}",
-                    block.first_entry_index(), cursor.position, block.last_position());
+                    block.first_entry_index(), position, block.last_position());
+}
+
+Result<std::vector<pb::Record>> derive_last_records(
+    const pb::IndexBlock& block, std::span<const replica::CommittedEntry> entries,
+    std::uint64_t last_image_count) {
+  // The sizes of the records do not depend on the cursor, so it is counted back from the end.
+  RecordCursor cursor{block.last_position(), block.previous_time_ms(), last_image_count};
+  for (const pb::Record& record : convert_entries(block, entries, get_first_cursor(block))) {
+    cursor.position -= record.last_position() + 1 - record.first_position();
+    cursor.uploaded_image_count -= record.write().upload_images().image_ids_size();
+  }
+  std::vector<pb::Record> records = convert_entries(block, entries, cursor);
+  if (!records.empty() && records.back().time_ms() == block.last_time_ms()) return records;
+  return make_error(StatusCode::kDataLoss, "the entries through index={} do not end at time_ms={}",
+                    block.last_entry_index(), block.last_time_ms());
 }
 
 void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCursor& previous,
@@ -143,6 +175,7 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_last_entry_index(entry.index);
   block.set_last_position(records.back().last_position());
   block.set_last_time_ms(records.back().time_ms());
+  uploaded_image_count_ = records.back().uploaded_image_count();
   // Only a restore has several records in one entry, and those are the same in every history.
   if (records.size() == 1 && records[0].term() == 0) add_record_checksum(records[0], block);
   for (const pb::Record& record : records) {
@@ -186,6 +219,16 @@ RecordIndex::Block RecordIndex::find_block_by_entry(replica::EntryIndex entry_in
   return find_block(&pb::IndexBlock::last_entry_index, entry_index);
 }
 
+std::pair<RecordIndex::Block, std::uint64_t> RecordIndex::find_block_and_image_count(
+    replica::EntryIndex entry_index) const {
+  const std::lock_guard lock(mutex_);
+  const auto block =
+      std::ranges::lower_bound(blocks_, entry_index, {}, &pb::IndexBlock::last_entry_index);
+  if (block == blocks_.end()) return {};
+  if (*block != blocks_.back()) return {*block, block[1]->previous_uploaded_image_count()};
+  return {std::make_shared<pb::IndexBlock>(**block), uploaded_image_count_};
+}
+
 bool RecordIndex::matches_record(const pb::Record& record) const {
   const Block block = find_block_by_position(record.last_position());
   return block && record.first_position() > block->previous_position() &&
@@ -223,8 +266,10 @@ SnapshotPart RecordIndex::capture_snapshot() const {
   });
 }
 
-void RecordIndex::replace_blocks(std::vector<pb::IndexBlock> blocks) {
+void RecordIndex::replace_blocks(std::vector<pb::IndexBlock> blocks,
+                                 std::uint64_t uploaded_image_count) {
   const std::lock_guard lock(mutex_);
+  uploaded_image_count_ = uploaded_image_count;
   blocks_.clear();
   for (auto& block : blocks) blocks_.push_back(std::make_shared<pb::IndexBlock>(std::move(block)));
 }

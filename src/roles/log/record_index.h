@@ -33,6 +33,12 @@ pb::Record make_record(pb::Write write, const RecordCursor& previous, TimeMs ent
 Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
                                                std::span<const replica::CommittedEntry> entries);
 
+// Likewise, if `entries` are only the last ones. `last_image_count` is the uploaded_image_count of
+// the block's last record.
+Result<std::vector<pb::Record>> derive_last_records(
+    const pb::IndexBlock& block, std::span<const replica::CommittedEntry> entries,
+    std::uint64_t last_image_count);
+
 // Deterministic and thread-safe.
 class RecordIndex {
  public:
@@ -52,6 +58,8 @@ class RecordIndex {
   Block find_block_by_position(LogPosition position) const;
   Block find_block_by_time(TimeMs time_ms) const;
   Block find_block_by_entry(replica::EntryIndex entry_index) const;
+  // Returns find_block_by_entry(entry_index), and the uploaded_image_count of its last record.
+  std::pair<Block, std::uint64_t> find_block_and_image_count(replica::EntryIndex entry_index) const;
 
   // Whether the position, time and term of `record` can be those of an applied one. This rejects
   // the archived records that a forced recovery gave up. A record without a term is identified by
@@ -65,7 +73,7 @@ class RecordIndex {
                                                 replica::EntryIndex next_index) const;
 
   SnapshotPart capture_snapshot() const;
-  void replace_blocks(std::vector<pb::IndexBlock> blocks);
+  void replace_blocks(std::vector<pb::IndexBlock> blocks, std::uint64_t uploaded_image_count);
 
  private:
   template <typename Value>
@@ -77,6 +85,7 @@ class RecordIndex {
   const std::uint64_t max_block_entry_count_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<pb::IndexBlock>> blocks_;  // Only the last one changes.
+  std::uint64_t uploaded_image_count_ = 0;               // Of the last record.
 };
 
 }  // namespace kestrel::log

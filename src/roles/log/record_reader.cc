@@ -4,19 +4,33 @@
 
 namespace kestrel::log {
 
+Result<std::vector<replica::CommittedEntry>> RecordReader::read_entries(
+    const pb::IndexBlock& block, replica::EntryIndex index) const {
+  std::vector<replica::CommittedEntry> entries;
+  while (index <= block.last_entry_index()) {
+    ASSIGN_OR_RETURN(auto batch, replica_.read_entries(index, block.command_bytes()));
+    if (batch.empty())
+      return make_error(StatusCode::kUnavailable, "index={} is not applied", index);
+    batch.resize(std::min<std::size_t>(batch.size(), block.last_entry_index() + 1 - index));
+    index += batch.size();
+    std::move(batch.begin(), batch.end(), std::back_inserter(entries));
+  }
+  return entries;
+}
+
+Result<std::vector<pb::Record>> RecordReader::read_partial_block() const {
+  const replica::EntryIndex first_index = replica_.get_status().first_index;
+  const auto [block, image_count] = index_.find_block_and_image_count(first_index);
+  if (!block || block->first_entry_index() >= first_index) return std::vector<pb::Record>();
+  ASSIGN_OR_RETURN(const auto entries, read_entries(*block, first_index));
+  return derive_last_records(*block, entries, image_count);
+}
+
 Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition after_position) const {
   const RecordIndex::Block block = index_.find_block_by_position(after_position + 1);
   if (!block)
     return make_error(StatusCode::kUnavailable, "position={} is not applied", after_position + 1);
-  std::vector<replica::CommittedEntry> entries;
-  for (auto index = block->first_entry_index(); index <= block->last_entry_index();) {
-    ASSIGN_OR_RETURN(auto batch, replica_.read_entries(index, block->command_bytes()));
-    if (batch.empty())
-      return make_error(StatusCode::kUnavailable, "index={} is not applied", index);
-    batch.resize(std::min<std::size_t>(batch.size(), block->last_entry_index() + 1 - index));
-    index += batch.size();
-    std::move(batch.begin(), batch.end(), std::back_inserter(entries));
-  }
+  ASSIGN_OR_RETURN(const auto entries, read_entries(*block, block->first_entry_index()));
   ASSIGN_OR_RETURN(std::vector<pb::Record> records, derive_records(*block, entries));
   std::erase_if(records,
                 [&](const auto& record) { return record.last_position() <= after_position; });
@@ -28,6 +42,15 @@ Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_pos
   if (local_records.ok() || absl::IsUnavailable(local_records.status())) return local_records;
   auto records = read_archived_records(after_position);
   if (records.ok()) return records;
+  if (absl::IsOutOfRange(local_records.status())) {
+    auto partial_block = read_partial_block();
+    if (absl::IsUnavailable(partial_block.status())) return partial_block;
+    auto last_records = std::move(partial_block).value_or(std::vector<pb::Record>());
+    std::erase_if(last_records,
+                  [&](const auto& record) { return record.last_position() <= after_position; });
+    if (!last_records.empty() && last_records[0].first_position() <= after_position + 1)
+      return last_records;
+  }
   const bool is_lost = absl::IsOutOfRange(local_records.status()) &&
                        (absl::IsDataLoss(records.status()) || absl::IsNotFound(records.status()));
   return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",

@@ -17,6 +17,9 @@ class RecordReader {
   // trimmed, and the archive has no intact copy, or two that differ.
   Result<std::vector<pb::Record>> read_records(LogPosition after_position) const;
   Result<std::vector<pb::Record>> read_local_records(LogPosition after_position) const;
+  // Returns the remaining records of the index block within which the local entries begin, if any.
+  // After a forced recovery, the archive may lack them.
+  Result<std::vector<pb::Record>> read_partial_block() const;
 
   // Returns the last position of the last record before `time_ms`, at most `applied_position`.
   Result<LogPosition> find_position_before(TimeMs time_ms, LogPosition applied_position) const;
@@ -26,6 +29,9 @@ class RecordReader {
                                                                archive::ChunkRange range) const;
 
  private:
+  // Returns the entries of `block` from `index` on.
+  Result<std::vector<replica::CommittedEntry>> read_entries(const pb::IndexBlock& block,
+                                                            replica::EntryIndex index) const;
   Result<std::vector<pb::Record>> read_archived_records(LogPosition after_position) const;
 
   const RecordIndex& index_;
