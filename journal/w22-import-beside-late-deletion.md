@@ -22,3 +22,11 @@ of a deletion's products and the deletion itself.
 deleted the spared rows, and that `--overwrite` spared only the unsent rows of a product with a lower stored version
 (`test_deletion_is_compared_with_the_stored_version_during_an_overwrite`). A bulk import lost such rows, and is now refused.
 The second test above covers the other two.
+
+A fourth tester showed that the versions of a bulk import were still ignored. Those of the committed one now count too
+(`test_deletion_is_compared_with_the_versions_of_the_bulk_import`).
+
+**Open, not attempted.** A `PUT` overrides the row of each of its images. If the files have moved that image to a product with a
+higher version, the import skips the row and stores that version, so the feed's own move is stale. `VersionConflicts` could refuse
+this as it does for deletions, but must first restrict the images of all `PUT` requests to those of the input, to bound its memory.
+Test: `test_import_beside_older_put.py`.

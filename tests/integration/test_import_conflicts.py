@@ -182,6 +182,22 @@ def test_deletion_with_a_lower_version_spares_the_rows_that_are_not_sent_yet(clu
     assert sum(gateway.count_images(position)) == 2
 
 
+def test_deletion_is_compared_with_the_versions_of_the_bulk_import(cluster, tmp_path):
+    gateway = cluster.gateway
+    first = [make_image(index, product_id=index, merchant_id=1) for index in (1, 5, 6)]
+    versions = [{"type": "images", "id": index, "version": 13} for index in (1, 5)]
+    options = write_options(tmp_path, jsonl=first, versions=versions)
+    cluster.run_cli(*options, "--merchant-mode=public")
+    delete_items(gateway, "image", [2], version=12)
+    delete_items(gateway, "merchant", [5], version=12)
+    spared = [make_image(2, product_id=1, merchant_id=1), first[1] | {"merchant_id": 5}]
+    unversioned = first[2] | {"merchant_id": 5}
+    upload_files(cluster, tmp_path, jsonl=[*spared, unversioned])
+    position = wait_for_writes(gateway)
+    assert_found(gateway, spared, position)
+    assert_absent(gateway, [unversioned], position)
+
+
 def test_deletion_is_compared_with_the_stored_version_during_an_overwrite(cluster, tmp_path):
     gateway = cluster.gateway
     rows = [make_image(index, product_id=index, merchant_id=1) for index in range(5000)]

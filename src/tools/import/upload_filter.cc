@@ -5,10 +5,11 @@
 namespace kestrel::bulk_import {
 
 UploadFilter::UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-                           LogPosition overwritten_position)
+                           LogPosition overwritten_position, std::uint64_t bulk_import_id)
     : origin_(origin),
       min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
       overwritten_position_(overwritten_position),
+      bulk_import_id_(bulk_import_id),
       saved_images_(ids.image_ids),
       deleted_images_(saved_images_),
       overrides_(std::move(ids.image_ids), std::move(ids.product_ids), std::move(ids.merchant_ids),
@@ -40,8 +41,9 @@ void UploadFilter::add_versions(const pb::Write& write) {
     }
   }
   const pb::VersionList& list = write.import_versions();
-  // A deletion lists the products that it keeps of a bulk import.
-  if (list.kind() != pb::VERSION_KIND_IMAGES || write.import_origin().import_id() != 0) return;
+  const std::uint64_t import_id = write.import_origin().import_id();
+  if (list.kind() != pb::VERSION_KIND_IMAGES || (import_id != 0 && import_id != bulk_import_id_))
+    return;
   for (int index = 0; index < list.ids_size(); ++index) {
     if (overrides_.is_imported_product(list.ids(index)))
       stored_versions_.try_emplace(list.ids(index), list.versions(index));

@@ -18,9 +18,10 @@ class UploadFilter {
     std::vector<MerchantId> merchant_ids;
   };
 
-  // Writes up to `overwritten_position` override no row.
+  // Writes up to `overwritten_position` override no row. `bulk_import_id` is that of the committed
+  // bulk import, or 0.
   UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-               LogPosition overwritten_position);
+               LogPosition overwritten_position, std::uint64_t bulk_import_id);
 
   // Advances the origin's checked_position to the log's commit position.
   Status read_new_records(log_client::LogClient& client);
@@ -52,6 +53,7 @@ class UploadFilter {
   pb::ImportOrigin origin_;
   const TimeMs min_saved_time_ms_;
   const LogPosition overwritten_position_;
+  const std::uint64_t bulk_import_id_;
   record::IdFlags saved_images_;
   record::IdFlags deleted_images_;  // Like saved_images_, for imported deletions.
   // The images whose last import was an upload that only --overwrite permits.
