@@ -38,6 +38,9 @@ repaired or given up by itself. Test: `DiscardingSeveralGapsOfASegmentKeepsLater
 **A log that begins within an index block.** An independent model tester flipped a bit in an archived entry just below the
 snapshot. After the forced recovery, the rest of that block, including up to 1 MiB of new writes, counted as trimmed: it was never
 archived, and unreadable after a restart. Records were derived only from a block's first entry. They are now also counted back
-from its last record, for reads that the archive cannot serve and for the archiver. Ending a block at each new term was rejected,
-because it saves only the new writes. Cost: one read of up to 1 MiB per listing while the archive has a gap in trimmed positions.
+from its last record, and no longer count as trimmed. Ending a block at each new term was rejected,
+because it saves only the new writes. Cost: one read of up to 1 MiB each time that the log's first entry changes.
 Test: `RecordsAfterTheLostStartOfABlockAreServedAndArchived`.
+
+The first attempt read those records only if the archive had a gap. A further tester showed that chunks of the history that was
+given up hide the gap, so `log.trim` deleted the only copy. Test: `ChunksThatWereGivenUpDoNotStandForAPartlyTrimmedBlock`.

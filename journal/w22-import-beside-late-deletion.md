@@ -24,7 +24,8 @@ deleted the spared rows, and that `--overwrite` spared only the unsent rows of a
 The second test above covers the other two.
 
 A fourth tester showed that the versions of a bulk import were still ignored. Those of the committed one now count too
-(`test_deletion_is_compared_with_the_versions_of_the_bulk_import`).
+(`test_deletion_is_compared_with_the_versions_of_the_bulk_import`). A fifth showed that the filter kept expired versions, which
+restored deleted images (`test_expired_version_restores_no_deleted_image`), and missed a bulk import that committed during its run.
 
 **Open, not attempted.** A `PUT` overrides the row of each of its images. If the files have moved that image to a product with a
 higher version, the import skips the row and stores that version, so the feed's own move is stale. `VersionConflicts` could refuse

@@ -198,6 +198,18 @@ def test_deletion_is_compared_with_the_versions_of_the_bulk_import(cluster, tmp_
     assert_absent(gateway, [unversioned], position)
 
 
+@pytest.mark.parametrize("options", [(), ("--as-uploads",)])
+def test_expired_version_restores_no_deleted_image(cluster, tmp_path, options):
+    rows = [make_image(index, product_id=index, merchant_id=index) for index in (1, 2, 3)]
+    versions = [{"type": "images", "id": key, "version": 13, "age_hours": 200} for key in (1, 2)]
+    arguments = write_options(tmp_path, jsonl=rows[:2], versions=versions)
+    cluster.run_cli(*arguments, "--merchant-mode=public", *options)
+    delete_items(cluster.gateway, "image", [1], version=12)
+    delete_items(cluster.gateway, "merchant", [2], version=12)
+    upload_files(cluster, tmp_path, jsonl=rows)
+    assert sum(cluster.gateway.count_images(wait_for_writes(cluster.gateway))) == 1
+
+
 def test_deletion_is_compared_with_the_stored_version_during_an_overwrite(cluster, tmp_path):
     gateway = cluster.gateway
     rows = [make_image(index, product_id=index, merchant_id=1) for index in range(5000)]

@@ -30,7 +30,7 @@ Archiver::Archiver(config::Settings settings, const LogStateMachine& state_machi
 Result<bool> Archiver::run_step(Clock::time_point now) {
   status_ = replica_.get_status();
   applied_position_ = state_machine_.get_summary().state.position;
-  trimmed_position_ = find_trimmed_position(status_.first_index);
+  ASSIGN_OR_RETURN(trimmed_position_, find_local_trimmed_position());
   max_trimmed_position_ = find_trimmed_position(status_.max_first_index);
   if (status_.is_recovering) return false;
   if (!status_.is_leader && !settings_.log_trim && max_trimmed_position_ == 0) return false;
@@ -59,27 +59,29 @@ LogPosition Archiver::find_trimmed_position(replica::EntryIndex first_index) con
                                                    : block->last_position();
 }
 
+// Unlike find_trimmed_position, excludes the remaining records of a partly trimmed block.
+Result<LogPosition> Archiver::find_local_trimmed_position() {
+  if (partial_block_index_ == status_.first_index) return trimmed_position_;
+  partial_block_index_.reset();
+  const auto records = reader_.read_partial_block();
+  if (!absl::IsDataLoss(records.status())) RETURN_IF_ERROR(records.status());
+  if (!records.ok() || records->empty()) return find_trimmed_position(status_.first_index);
+  partial_block_index_ = status_.first_index;
+  return records->front().first_position() - 1;
+}
+
 // Counts the gaps in the trimmed positions, and makes archiving resume at the first other gap.
 Status Archiver::check_listing() {
   RETURN_IF_ERROR(archive_.refresh_listing());
   LogPosition resume_position = std::max<LogPosition>(archived_position_, trimmed_position_);
   const std::vector<ChunkRange> gaps = archive_.list_gaps(resume_position);
-  // The log can still hold the last records of the block that ends at trimmed_position_.
-  LogPosition unreadable_position = trimmed_position_;
-  if (!gaps.empty() && gaps.front().after_position < trimmed_position_) {
-    const auto records = reader_.read_partial_block();
-    if (!absl::IsDataLoss(records.status())) RETURN_IF_ERROR(records.status());
-    if (records.ok() && !records->empty())
-      unreadable_position = std::min(unreadable_position, records->front().first_position() - 1);
-  }
   std::uint64_t missing_count = 0;
   for (const ChunkRange gap : gaps) {
-    if (gap.after_position < unreadable_position) {
-      missing_count += std::min(gap.last_position, unreadable_position) - gap.after_position;
+    if (gap.after_position < trimmed_position_) {
+      missing_count += std::min(gap.last_position, trimmed_position_) - gap.after_position;
     }
-    if (gap.last_position > unreadable_position) {
-      resume_position =
-          std::min(resume_position, std::max(gap.after_position, unreadable_position));
+    if (gap.last_position > trimmed_position_) {
+      resume_position = std::min(resume_position, std::max(gap.after_position, trimmed_position_));
     }
   }
   if (missing_count > 0) {

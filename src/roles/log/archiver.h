@@ -41,6 +41,7 @@ class Archiver {
   static constexpr LogPosition kNoGap = std::numeric_limits<LogPosition>::max();
 
   LogPosition find_trimmed_position(replica::EntryIndex first_index) const;
+  Result<LogPosition> find_local_trimmed_position();
   Status check_listing();
   void set_archived_position(LogPosition position);
   bool has_full_chunk_after(LogPosition position) const;
@@ -69,6 +70,8 @@ class Archiver {
   LogPosition trimmed_position_ = 0;
   // The highest trimmed position of any replica.
   LogPosition max_trimmed_position_ = 0;
+  // The first_index for which trimmed_position_ was read from a partly trimmed block.
+  std::optional<replica::EntryIndex> partial_block_index_;
 
   // The value of trimmed_position_ at the last check_listing.
   LogPosition checked_position_ = 0;

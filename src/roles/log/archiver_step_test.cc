@@ -226,6 +226,20 @@ TEST_F(ArchiverStepTest, RecordsAfterTheLostStartOfABlockAreServedAndArchived) {
   }
 }
 
+TEST_F(ArchiverStepTest, ChunksThatWereGivenUpDoNotStandForAPartlyTrimmedBlock) {
+  lost_log.upload_images(200, 3);
+  lost_log.upload_images(100, 9);
+  ASSERT_OK(lost_log.run_archiver());
+  log.upload_images(200, 3);
+  log.status.term = 1'000'001;
+  log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+  log.upload_images(300, 9);
+  ASSERT_OK(log.run_archiver());
+  log.status.first_index = log.status.applied_index + 1;
+  for (const LogPosition position : {12, 15, 18})
+    EXPECT_EQ(log.read_image_id(position).value_or(0), 300) << position;
+}
+
 TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
   force_recovery();
   log.status.first_index = log.status.applied_index + 1;

@@ -30,8 +30,19 @@ Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition aft
   const RecordIndex::Block block = index_.find_block_by_position(after_position + 1);
   if (!block)
     return make_error(StatusCode::kUnavailable, "position={} is not applied", after_position + 1);
-  ASSIGN_OR_RETURN(const auto entries, read_entries(*block, block->first_entry_index()));
-  ASSIGN_OR_RETURN(std::vector<pb::Record> records, derive_records(*block, entries));
+  const auto entries = read_entries(*block, block->first_entry_index());
+  std::vector<pb::Record> records;
+  if (entries.ok()) {
+    ASSIGN_OR_RETURN(records, derive_records(*block, *entries));
+  } else {
+    if (!absl::IsOutOfRange(entries.status()) ||
+        block->last_entry_index() < replica_.get_status().first_index)
+      return entries.status();
+    ASSIGN_OR_RETURN(records, read_partial_block());
+    if (records.empty() || records.front().first_position() > after_position + 1 ||
+        records.back().last_position() <= after_position)
+      return entries.status();
+  }
   std::erase_if(records,
                 [&](const auto& record) { return record.last_position() <= after_position; });
   return records;
@@ -42,15 +53,6 @@ Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_pos
   if (local_records.ok() || absl::IsUnavailable(local_records.status())) return local_records;
   auto records = read_archived_records(after_position);
   if (records.ok()) return records;
-  if (absl::IsOutOfRange(local_records.status())) {
-    auto partial_block = read_partial_block();
-    if (absl::IsUnavailable(partial_block.status())) return partial_block;
-    auto last_records = std::move(partial_block).value_or(std::vector<pb::Record>());
-    std::erase_if(last_records,
-                  [&](const auto& record) { return record.last_position() <= after_position; });
-    if (!last_records.empty() && last_records[0].first_position() <= after_position + 1)
-      return last_records;
-  }
   const bool is_lost = absl::IsOutOfRange(local_records.status()) &&
                        (absl::IsDataLoss(records.status()) || absl::IsNotFound(records.status()));
   return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",

@@ -127,8 +127,7 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
     if (!filter) {
       ASSIGN_OR_RETURN(UploadFilter::RowIds ids, read_row_ids(context, scan, batch_index));
       filter.emplace(std::move(ids), origin, start.log_time_ms(),
-                     options.overwrites_earlier_writes ? start.commit_position() : 0,
-                     start.manifest().import_id());
+                     options.overwrites_earlier_writes ? start.commit_position() : 0);
     }
     std::vector<ImageRow> batch(reader.get_batch_size(batch_index));
     RETURN_IF_ERROR(reader.load_ranks(batch_index, batch_index + 1));

@@ -5,11 +5,10 @@
 namespace kestrel::bulk_import {
 
 UploadFilter::UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-                           LogPosition overwritten_position, std::uint64_t bulk_import_id)
+                           LogPosition overwritten_position)
     : origin_(origin),
       min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
       overwritten_position_(overwritten_position),
-      bulk_import_id_(bulk_import_id),
       saved_images_(ids.image_ids),
       deleted_images_(saved_images_),
       overrides_(std::move(ids.image_ids), std::move(ids.product_ids), std::move(ids.merchant_ids),
@@ -25,28 +24,44 @@ Status UploadFilter::read_new_records(log_client::LogClient& client) {
         return Status();
       }));
   origin_.set_checked_position(confirmation.commit_position());
+  return adopt_committed_versions(client);
+}
+
+Status UploadFilter::adopt_committed_versions(log_client::LogClient& client) {
+  if (staged_versions_.empty()) return {};
+  ASSIGN_OR_RETURN(const auto state, client.get_manifest(make_deadline(std::chrono::seconds(60))));
+  stored_versions_.merge(staged_versions_[state.manifest().import_id()]);
+  absl::erase_if(staged_versions_, [&](const auto& entry) {
+    return entry.first == 0 || entry.first != state.manifest().pending_import().id();
+  });
   return {};
 }
 
 std::uint64_t UploadFilter::get_version(const ImageRow& row) const {
   const auto stored = stored_versions_.find(row.product_id);
-  return stored == stored_versions_.end() ? 0 : stored->second;
+  const bool is_stored =
+      stored != stored_versions_.end() && stored->second.expiry_time_ms > log_time_ms_;
+  return is_stored ? stored->second.version : 0;
 }
 
 void UploadFilter::add_versions(const pb::Write& write) {
+  const TimeMs expiry_time_ms = log_time_ms_ + convert_days_to_ms(7);
   if (record::get_version_kind(write) == pb::VERSION_KIND_IMAGES) {
     for (int index = 0; const ProductId id : record::list_versioned_ids(write)) {
       const std::uint64_t version = write.versions(index++);
-      if (overrides_.is_imported_product(id)) stored_versions_[id] = version;
+      if (overrides_.is_imported_product(id)) stored_versions_[id] = {version, expiry_time_ms};
     }
   }
   const pb::VersionList& list = write.import_versions();
+  if (list.kind() != pb::VERSION_KIND_IMAGES) return;
   const std::uint64_t import_id = write.import_origin().import_id();
-  if (list.kind() != pb::VERSION_KIND_IMAGES || (import_id != 0 && import_id != bulk_import_id_))
-    return;
   for (int index = 0; index < list.ids_size(); ++index) {
-    if (overrides_.is_imported_product(list.ids(index)))
-      stored_versions_.try_emplace(list.ids(index), list.versions(index));
+    if (!overrides_.is_imported_product(list.ids(index))) continue;
+    const TimeMs age_hours = index < list.ages_hours_size() ? list.ages_hours(index) : 0;
+    StoredVersion& stored =
+        (import_id == 0 ? stored_versions_ : staged_versions_[import_id])[list.ids(index)];
+    if (stored.expiry_time_ms <= log_time_ms_)
+      stored = {list.versions(index), expiry_time_ms - age_hours * 3'600'000};
   }
 }
 
@@ -79,6 +94,7 @@ void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
 
 void UploadFilter::add_record(const pb::Record& record) {
   const pb::Write& write = record.write();
+  log_time_ms_ = record.time_ms();
   add_versions(write);
   if (write.has_import_origin()) {
     const bool is_same_source =

@@ -18,10 +18,9 @@ class UploadFilter {
     std::vector<MerchantId> merchant_ids;
   };
 
-  // Writes up to `overwritten_position` override no row. `bulk_import_id` is that of the committed
-  // bulk import, or 0.
+  // Writes up to `overwritten_position` override no row.
   UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-               LogPosition overwritten_position, std::uint64_t bulk_import_id);
+               LogPosition overwritten_position);
 
   // Advances the origin's checked_position to the log's commit position.
   Status read_new_records(log_client::LogClient& client);
@@ -42,18 +41,25 @@ class UploadFilter {
 
  private:
   using Owner = std::pair<ProductId, MerchantId>;
+  struct StoredVersion {
+    std::uint64_t version = 0;
+    TimeMs expiry_time_ms = 0;  // The log keeps it at least until then.
+  };
+  using Versions = absl::flat_hash_map<ProductId, StoredVersion>;  // Of the rows' products.
 
   // The one that the log stores for the row's product, or 0. The command's own precede its rows.
   std::uint64_t get_version(const ImageRow& row) const;
   void add_versions(const pb::Write& write);
+  Status adopt_committed_versions(log_client::LogClient& client);
   void add_record(const pb::Record& record);
   void add_imported_rows(const pb::Write& write, bool is_saved);
 
-  absl::flat_hash_map<ProductId, std::uint64_t> stored_versions_;  // Of the rows' products.
+  Versions stored_versions_;
+  absl::flat_hash_map<std::uint64_t, Versions> staged_versions_;  // By the ID of a bulk import.
+  TimeMs log_time_ms_ = 0;                                        // Of the last record.
   pb::ImportOrigin origin_;
   const TimeMs min_saved_time_ms_;
   const LogPosition overwritten_position_;
-  const std::uint64_t bulk_import_id_;
   record::IdFlags saved_images_;
   record::IdFlags deleted_images_;  // Like saved_images_, for imported deletions.
   // The images whose last import was an upload that only --overwrite permits.
