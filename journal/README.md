@@ -232,6 +232,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [b13-late-refusals](b13-late-refusals.md): an overloaded gateway answered later than `timeout_ms`
 - [b14-hot-delay-changes-answer](b14-hot-delay-changes-answer.md): a delay of the hot nodes changed complete answers
 - [b15-import-plan-and-builder-memory](b15-import-plan-and-builder-memory.md): an import sent recent images to the cold tier, or planned for an absent builder
+- [b15-import-waits-for-known-builder](b15-import-waits-for-known-builder.md): after a log election, an import waited for a builder that the cluster knew
 - [b15-outage-hands-off-recent-images](b15-outage-hands-off-recent-images.md): A transient drop of the hot capacity hands off recent images
 - [b17-lagging-replica-blocks-writes](b17-lagging-replica-blocks-writes.md): one lagging replica stopped all writes after a snapshot
 - [b18-shrinking-rule-change-is-refused](b18-shrinking-rule-change-is-refused.md): A change that shrinks the rules got 507

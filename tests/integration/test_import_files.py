@@ -14,7 +14,9 @@ import pytest
 from tests.harness.images import make_image
 from tests.harness.polling import wait_until
 from tests.harness.processes import KESTREL_BINARY, run_command
+from tests.harness.served_cluster import ServedCluster
 from tests.integration.scenarios import assert_found
+from tests.integration.test_membership import join_node
 
 NOW = datetime.now(UTC).replace(microsecond=0)
 COLUMNS = ["uploaded_at", "image_id", "product_id", "merchant_id"]
@@ -186,6 +188,43 @@ def test_import_that_starts_before_any_builder_fits_the_builder(start_cluster, t
     hot_count, cold_count = cluster.gateway.count_images()
     assert hot_count + cold_count == len(IMAGES)
     assert hot_count < 4700
+
+
+def test_import_is_planned_after_a_log_election_while_the_builder_is_down(start_cluster, tmp_path):
+    cluster = start_cluster({"builder:node.memory_mb": 2})
+
+    def get_manifest():
+        return json.loads(cluster.run_cli("status", "--json"))["manifest"]
+
+    wait_until(lambda: "builder-0" in str(get_manifest().get("members")), "the builder's member")
+    cluster.kill_nodes("builder-0")
+    cluster.restart_nodes(*cluster.get_node_names("log"))
+    cluster.wait_until_ready()
+    arguments = ["import", "--jsonl", write_identical_images(tmp_path), "--merchant-mode=public"]
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(cluster.run_cli, *arguments, timeout_s=120)
+        wait_until(lambda: "pending_import" in get_manifest(), "the import's plan")
+        cluster.start_nodes("builder-0")
+        command.result()
+    hot_count, cold_count = cluster.gateway.count_images()
+    assert hot_count + cold_count == len(IMAGES)
+    assert hot_count < 4700
+
+
+def test_import_waits_for_the_first_builder(start_cluster, tmp_path):
+    cluster = start_cluster({"builder:node.memory_mb": 2}, ServedCluster, builder=0)
+    arguments = ["import", "--jsonl", write_identical_images(tmp_path), "--merchant-mode=public"]
+    output_path = tmp_path / "import.log"
+    with output_path.open("w") as output:
+        command = [cluster.binary, *arguments, "--config", cluster.config_path]
+        process = subprocess.Popen(command, stderr=output)
+    try:
+        wait_until(lambda: "Waiting for a builder" in output_path.read_text(), "the import's wait")
+        join_node(cluster, "builder-0", "builder", "add", "builder-0", "--role=builder")
+        assert process.wait(120) == 0, output_path.read_text()
+    finally:
+        process.kill()
+    assert cluster.gateway.count_images()[0] < 4700
 
 
 @pytest.mark.parametrize("is_drained", [False, True])

@@ -198,14 +198,17 @@ std::optional<MemberList> list_updated_members(const pb::ClusterStatus& cluster,
     const bool is_serial_new =
         serial != 0 &&
         (known == members.end() || std::ranges::count(known->certificate_serials(), serial) == 0);
+    const std::uint64_t memory_bytes = node.role() == "builder" ? node.memory_capacity_bytes() : 0;
     if (known != members.end() && !is_serial_new &&
-        (known->is_removed() || known->address() == node.address())) {
+        (known->is_removed() ||
+         (known->address() == node.address() && known->builder_memory_bytes() == memory_bytes))) {
       continue;
     }
     pb::Member& member = known != members.end() ? *known : *members.Add();
     member.set_name(node.name());
     member.set_role(node.role());
     member.set_address(node.address());
+    member.set_builder_memory_bytes(memory_bytes);
     if (is_serial_new) member.add_certificate_serials(serial);
     has_changed = true;
   }

@@ -79,6 +79,13 @@ std::uint64_t find_max_build_budget(const pb::ClusterStatus& status, const pb::M
     (summary::is_node_silent(node) ? silent_sizes : running_sizes)
         .insert(node.memory_capacity_bytes());
   }
+  for (const pb::Member& member : manifest.members()) {
+    if (member.builder_memory_bytes() > 0 && !member.is_removed() &&
+        !manifest::contains_name(manifest.draining_nodes(), member.name()) &&
+        std::ranges::count(status.nodes(), member.name(), &pb::NodeStatus::name) == 0) {
+      silent_sizes.insert(member.builder_memory_bytes());
+    }
+  }
   if (!running_sizes.empty()) return index::compute_build_budget_bytes(*running_sizes.rbegin());
   return silent_sizes.empty() ? 0 : index::compute_build_budget_bytes(*silent_sizes.begin());
 }
