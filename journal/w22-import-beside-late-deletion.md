@@ -27,7 +27,33 @@ A fourth tester showed that the versions of a bulk import were still ignored. Th
 (`test_deletion_is_compared_with_the_versions_of_the_bulk_import`). A fifth showed that the filter kept expired versions, which
 restored deleted images (`test_expired_version_restores_no_deleted_image`), and missed a bulk import that committed during its run.
 
-**Open, not attempted.** A `PUT` overrides the row of each of its images. If the files have moved that image to a product with a
-higher version, the import skips the row and stores that version, so the feed's own move is stale. `VersionConflicts` could refuse
-this as it does for deletions, but must first restrict the images of all `PUT` requests to those of the input, to bound its memory.
-Test: `test_import_beside_older_put.py`.
+## An image that the files have moved
+
+Found by an independent model tester, on real processes.
+
+**Symptom.** An image stayed in its old product, and was deleted with it. The feed's move was stale.
+
+**Cause.** A `PUT` overrides the row of each of its images. If the files had moved that image to another product, the import
+dropped the row and still stored that product's version.
+
+**Fix.** It depends on when the `PUT` arrives.
+
+| Arrival | Result |
+|---|---|
+| Before the versions are written | `VersionConflicts` refuses the import until the cluster has received the version of the row's product. It does so if the `PUT` is below that version, or not above the files' version of its own product |
+| While a bulk import has staged them | From feature level 3, an equal version gets 409, as a lower one did. The log does not know the files' rows, so it cannot tell a harmless repetition |
+| Between two writes of versions by `--as-uploads` | A refusal would be too late, so `UploadFilter` sends the row |
+| Afterwards | It is stale |
+
+The check collects up to 8M images of such `PUT` requests, reads the input, and keeps one moved image per product.
+
+**Rejected.** Sending every row whose product has a higher version than the `PUT`: with one sequence per product, that would undo a
+client's later move.
+
+**Limit.** If the files have no version of the old product, a `PUT` after the check applies and takes the image. So it does
+without any import when it arrives after the move, which is why [a feed](../docs/change-feed.md) must keep an image with one product.
+
+**Tests.** `test_import_of_moved_images.py`, `ReplacementConflictsWithAMoveOfItsImageUntilTheFeedHasCaughtUp`.
+
+**Cost.** Up to 300 MB, and a read of the input per 8M images of older `PUT` requests. A feed that repeats the snapshot's own events
+during a bulk import retries them until the commit.

@@ -36,7 +36,8 @@ now checks before each write of versions, at the cost of one read of the log. Te
 `test_overwrite_stores_no_version_of_a_suspension_that_it_does_not_apply`,
 `test_conflict_that_arises_while_delistings_are_sent_can_be_resolved`.
 
-**Open.** A `PUT` between that check and the write still does this. The log cannot simply drop a mode's version beside older
-rules, because an export holds both. It would have to reject the write, as it does an outdated upload, and its window holds
-neither versions nor the merchants of uploads. That was not tried. Test:
-`KnownIssueImportedVersionThatRacesWithOlderRulesMakesASuspensionStale`.
+**The remaining race.** A `PUT` between that check and the write still did this. The log cannot simply drop a mode's version beside older
+rules, because an export holds both. From feature level 3 it rejects the write instead, as it does an outdated upload, and the command
+checks again. For that, the override window also holds the versions of rules, modes and replacements, and a replacement's merchant. Only
+a write that the imported version would supersede rejects it, so a current feed does not starve the import. Cost: about 20 bytes of the
+window per such write. Tests: `ImportedVersionThatRacesWithOlderRulesLetsASuspensionApply`, `ImportedVersionRaceTest`.

@@ -208,8 +208,9 @@ pb::AppendResponse LogStateMachine::apply_versioned_write(pb::Write write, TimeM
   // Such an item is stale if the import commits, and must apply if it does not.
   if (staged_versions_ && checks_import_conflicts() &&
       staged_versions_->has_higher_version(write)) {
-    return make_rejection(pb::APPEND_OUTCOME_IMPORT_PENDING,
-                          "version: the bulk import in progress has a higher one; retry after it");
+    return make_rejection(
+        pb::APPEND_OUTCOME_IMPORT_PENDING,
+        "version: the bulk import in progress has an equal or higher one; retry after it");
   }
   if (auto rejection = check_product_owners(write)) return *rejection;
   Result<record::KeptProductLists> kept_products = versions_.find_kept_products(write);
@@ -323,6 +324,8 @@ std::optional<pb::AppendResponse> LogStateMachine::remove_overridden_items(pb::W
                           "or versions after it has committed");
   }
   if (write.has_import_versions()) {
+    if (checks_import_conflicts() && !overrides_.are_versions_current(write))
+      return make_outdated_rejection(origin);
     const VersionTable& table =
         origin.import_id() != 0 && staged_versions_ ? *staged_versions_ : versions_;
     const Status status = table.check_import(write.import_versions());

@@ -3,6 +3,45 @@
 #include "cluster/record/row_overrides.h"
 
 namespace kestrel::log {
+namespace {
+
+// Adds what precedes_imported_version reads to `overrides`, the extract of `write`.
+void add_versions(const pb::Write& write, pb::Write& overrides) {
+  if (write.versions().empty()) return;
+  if (write.has_upload_images()) {
+    overrides.mutable_upload_images()->add_merchant_ids(write.upload_images().merchant_ids(0));
+  } else if (!write.has_change_visibility()) {
+    return;
+  }
+  for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
+    if (!change.replace())
+      overrides.mutable_change_visibility()->add_changes()->set_merchant_id(change.merchant_id());
+  }
+  *overrides.mutable_versions() = write.versions();
+}
+
+bool precedes_imported_version(const pb::Write& overrides, const pb::VersionList& list) {
+  if (overrides.versions().empty()) return false;
+  const auto precedes_item = [&](pb::VersionKind kind, std::uint64_t id, int version_index) {
+    if (kind != list.kind()) return false;
+    const auto item = std::ranges::lower_bound(list.ids(), id);
+    return item != list.ids().end() && *item == id &&
+           overrides.versions(version_index) <= list.versions(item - list.ids().begin());
+  };
+  for (const ImageId id : overrides.upload_images().image_ids()) {
+    if (precedes_item(pb::VERSION_KIND_IMAGE_DELETION, id, 0)) return true;
+  }
+  for (const MerchantId id : overrides.upload_images().merchant_ids()) {
+    if (precedes_item(pb::VERSION_KIND_MERCHANT_DELETION, id, 0)) return true;
+  }
+  for (int index = 0; const auto& change : overrides.change_visibility().changes()) {
+    const pb::VersionKind kind = change.replace() ? pb::VERSION_KIND_MODE : pb::VERSION_KIND_RULES;
+    if (precedes_item(kind, change.merchant_id(), index++)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 OverrideWindow::OverrideWindow(const pb::RecentOverrides& stored)
     : after_position_(stored.after_position()) {
@@ -14,6 +53,7 @@ void OverrideWindow::add_record(const pb::Record& record, bool with_rows) {
   if (with_rows && overrides.kind_case() == pb::Write::KIND_NOT_SET) {
     overrides = record::extract_row_overrides(record.write());
   }
+  if (with_rows) add_versions(record.write(), overrides);
   if (overrides.kind_case() == pb::Write::KIND_NOT_SET) return;
   auto extract = std::make_shared<pb::Record>();
   extract->set_last_position(record.last_position());
@@ -57,6 +97,14 @@ bool OverrideWindow::are_rows_current(const pb::Write& write) const {
   }
   return std::ranges::none_of(deleted_ids,
                               [&](ImageId id) { return overrides.contains_image(id); });
+}
+
+bool OverrideWindow::are_versions_current(const pb::Write& write) const {
+  const LogPosition position = write.import_origin().checked_position();
+  return position >= after_position_ && std::ranges::none_of(records_, [&](const auto& record) {
+           return record->last_position() > position &&
+                  precedes_imported_version(record->write(), write.import_versions());
+         });
 }
 
 SnapshotPart OverrideWindow::capture_snapshot() const {

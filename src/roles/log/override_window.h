@@ -22,12 +22,15 @@ class OverrideWindow {
   explicit OverrideWindow(LogPosition position = 0) : after_position_(position) {}
   explicit OverrideWindow(const pb::RecentOverrides& stored);
 
-  // Uploads and deletes count only `with_rows`.
+  // Uploads, deletes and versions count only `with_rows`.
   void add_record(const pb::Record& record, bool with_rows = true);
   // Returns nothing if the window no longer holds every override after `position`.
   std::optional<record::OverrideSet> collect_overrides(LogPosition position) const;
   // Whether no write after checked_position overrides a row of the imported upload or deletion.
   bool are_rows_current(const pb::Write& write) const;
+  // Whether no write after checked_position precedes an imported version of another kind, which
+  // would have superseded it in whole or in part. The write's VersionList must be valid.
+  bool are_versions_current(const pb::Write& write) const;
   SnapshotPart capture_snapshot() const;
 
  private:

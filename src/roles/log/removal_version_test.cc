@@ -93,6 +93,19 @@ class RemovalVersionTest : public testing::Test {
     ASSERT_OK(machine_.restore_snapshot(entries_.size(), [&] { return *block++; }));
   }
 
+  // The write is checked up to the last record.
+  pb::Write make_imported_version(pb::VersionKind kind, std::uint64_t id,
+                                  std::uint64_t version) const {
+    pb::Write write;
+    write.mutable_import_origin()->set_checked_position(records_.back().last_position());
+    pb::VersionList& list = *write.mutable_import_versions();
+    list.set_kind(kind);
+    list.add_ids(id);
+    list.add_versions(version);
+    list.add_ages_hours(0);
+    return write;
+  }
+
   void fill_table() {
     for (ProductId id = 100; id < 100 + kMaxCount; ++id)
       save_write(make_listing_write(id, false), {1});
@@ -161,12 +174,7 @@ TEST_F(RemovalVersionTest, DeletionOfAMerchantKeepsTheProductsOfNewerReplacement
 }
 
 TEST_F(RemovalVersionTest, DeletionThatMayPrecedeAnImportedVersionNeedsItsProducts) {
-  pb::Write imported;
-  imported.mutable_import_origin();
-  imported.mutable_import_versions()->add_ids(1);
-  imported.mutable_import_versions()->add_versions(13);
-  imported.mutable_import_versions()->add_ages_hours(0);
-  save_write(imported, {});
+  save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 1, 13), {});
   save_write(make_replacement(2, 1), {5});
   for (const pb::Write& deletion : {make_delete_write(1), make_merchant_deletion()}) {
     EXPECT_EQ(apply_write(deletion, {12}).outcome(), pb::APPEND_OUTCOME_PRODUCTS_UNKNOWN);
@@ -186,12 +194,7 @@ TEST_F(RemovalVersionTest, DeletionThatMayPrecedeAnImportedVersionNeedsItsProduc
 }
 
 TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts) {
-  pb::Write imported;
-  imported.mutable_import_origin();
-  imported.mutable_import_versions()->add_ids(1);
-  imported.mutable_import_versions()->add_versions(13);
-  imported.mutable_import_versions()->add_ages_hours(0);
-  save_write(imported, {});
+  save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 1, 13), {});
   pb::Write upload = make_upload_write(1, 2);
   upload.mutable_import_origin()->set_checked_position(records_.back().last_position());
   save_write(upload, {});
@@ -206,18 +209,44 @@ TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfI
   EXPECT_THAT(deletion.kept_products(0).product_ids(), ElementsAre(1));
 }
 
-TEST_F(RemovalVersionTest, KnownIssueImportedVersionThatRacesWithOlderRulesMakesASuspensionStale) {
-  pb::Write imported;
-  imported.mutable_import_origin()->set_checked_position(records_.back().last_position());
-  imported.mutable_import_versions()->set_kind(pb::VERSION_KIND_MODE);
-  imported.mutable_import_versions()->add_ids(kTestMerchantId);
-  imported.mutable_import_versions()->add_versions(5);
-  imported.mutable_import_versions()->add_ages_hours(0);
+TEST_F(RemovalVersionTest, ImportedVersionThatRacesWithOlderRulesLetsASuspensionApply) {
+  const pb::Write imported = make_imported_version(pb::VERSION_KIND_MODE, kTestMerchantId, 5);
   save_write(make_rules_replacement(), {1});
   apply_write(imported, {});
   apply_write(make_suspension(), {5});
-  const bool is_suspended = get_rule().mode == pb::MERCHANT_MODE_SUSPENDED;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_suspended), "is_suspended");
+  EXPECT_EQ(get_rule().mode, pb::MERCHANT_MODE_SUSPENDED);
+}
+
+class ImportedVersionRaceTest : public RemovalVersionTest {
+ protected:
+  // `write` concerns the item with `kind` and `id`, with the last of `versions`.
+  void expect_only_conflict_is_rejected(pb::VersionKind kind, std::uint64_t id,
+                                        const pb::Write& write,
+                                        const std::vector<std::uint64_t>& versions) {
+    const pb::Write conflicting = make_imported_version(kind, id, versions.back());
+    const pb::Write earlier = make_imported_version(kind, id, versions.back() - 1);
+    const pb::Write unrelated = make_imported_version(kind, id + 100, versions.back());
+    save_write(write, versions);
+    EXPECT_EQ(apply_write(conflicting, {}).outcome(), pb::APPEND_OUTCOME_IMPORT_OUTDATED);
+    save_write(earlier, {});
+    save_write(unrelated, {});
+    save_write(make_imported_version(kind, id, versions.back()), {});
+  }
+};
+
+TEST_F(ImportedVersionRaceTest, UncheckedReplacementRejectsTheVersionOfADeletion) {
+  expect_only_conflict_is_rejected(pb::VERSION_KIND_IMAGE_DELETION, 2, make_replacement(1, 2),
+                                   {10});
+  expect_only_conflict_is_rejected(pb::VERSION_KIND_MERCHANT_DELETION, kTestMerchantId,
+                                   make_replacement(4, 2), {20});
+}
+
+TEST_F(ImportedVersionRaceTest, UncheckedModeOrRulesRejectTheVersionOfTheOther) {
+  pb::Write modes = make_mode_write(kTestMerchantId + 1);
+  modes.MergeFrom(make_mode_write());
+  expect_only_conflict_is_rejected(pb::VERSION_KIND_RULES, kTestMerchantId, modes, {99, 30});
+  expect_only_conflict_is_rejected(pb::VERSION_KIND_MODE, kTestMerchantId, make_rules_replacement(),
+                                   {40});
 }
 
 TEST_F(RemovalVersionTest, OlderRulesReplaceTheListsAndKeepTheSuspension) {

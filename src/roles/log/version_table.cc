@@ -261,8 +261,10 @@ std::vector<VersionTable::Entry> VersionTable::replace_excess_entries(
 
 bool VersionTable::has_higher_version(const pb::Write& write) const {
   return !find_superseded_parts(write).empty() || may_precede_unindexed_product(write) ||
-         std::ranges::any_of(make_entries(write), [this](const Entry& entry) {
-           return find_version(entry) > std::uint64_t{entry.version};
+         std::ranges::any_of(make_entries(write), [&](const Entry& entry) {
+           const std::uint64_t version = entry.version;
+           return write.has_upload_images() ? find_version(entry) >= version
+                                            : find_version(entry) > version;
          });
 }
 

@@ -48,7 +48,8 @@ class VersionTable {
   bool may_precede_unindexed_product(const pb::Write& write) const;
   // Returns pb::Write.kept_products for a write without stale items, or kResourceExhausted.
   Result<record::KeptProductLists> find_kept_products(const pb::Write& write) const;
-  // Whether a stored version is above that of an item of `write`, or supersedes a part of it.
+  // Whether a stored version is above that of an item of `write`, or supersedes a part of it. For
+  // a replacement an equal one counts too, because another product may have taken an image since.
   bool has_higher_version(const pb::Write& write) const;
   // Returns kResourceExhausted if the versions that a valid `list` would add do not fit.
   Status check_import(const pb::VersionList& list) const;

@@ -128,9 +128,7 @@ class CatalogImport {
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
       if (write.has_import_versions()) {
-        // A stored version makes the event stale that would resolve a conflict.
         RETURN_IF_ERROR(read_overrides());
-        RETURN_IF_ERROR(version_conflicts_.check_items());
         *write.mutable_import_versions() = select_versions(write);
       }
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
@@ -222,6 +220,9 @@ class CatalogImport {
 
   Status append_imported_write(pb::Write write) {
     while (true) {
+      // A stored version makes the event stale that would resolve a conflict. The log rejects the
+      // write if a conflict may have arisen after checked_position.
+      if (write.has_import_versions()) RETURN_IF_ERROR(version_conflicts_.check_items());
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
       if (write.import_versions().ids().empty() && write.delist_products().ids().empty() &&
@@ -249,6 +250,7 @@ class CatalogImport {
             version_conflicts_.add_overwritten_write(record.write());
           } else if (is_applied(record.write(), initial_)) {
             version_conflicts_.add_write(record.write());
+            RETURN_IF_ERROR(version_conflicts_.compact_saved_images(run_.read_input));
           }
           return record.last_position() <= initial_.position ? check_earlier_import(record.write())
                                                              : Status();

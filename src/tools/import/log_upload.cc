@@ -126,7 +126,8 @@ Result<UploadCounts> upload_rows(log_client::LogClient& client, const ImportCont
     if (batch_index % kBatchesPerFilter == 0) filter.reset();
     if (!filter) {
       ASSIGN_OR_RETURN(UploadFilter::RowIds ids, read_row_ids(context, scan, batch_index));
-      filter.emplace(std::move(ids), origin, start.log_time_ms(),
+      filter.emplace(std::move(ids), context.source.get_catalog_state(), origin,
+                     start.log_time_ms(),
                      options.overwrites_earlier_writes ? start.commit_position() : 0);
     }
     std::vector<ImageRow> batch(reader.get_batch_size(batch_index));

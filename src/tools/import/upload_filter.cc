@@ -4,9 +4,10 @@
 
 namespace kestrel::bulk_import {
 
-UploadFilter::UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-                           LogPosition overwritten_position)
-    : origin_(origin),
+UploadFilter::UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
+                           TimeMs start_time_ms, LogPosition overwritten_position)
+    : file_versions_(state),
+      origin_(origin),
       min_saved_time_ms_(start_time_ms - convert_days_to_ms(1)),
       overwritten_position_(overwritten_position),
       saved_images_(ids.image_ids),
@@ -67,7 +68,8 @@ void UploadFilter::add_versions(const pb::Write& write) {
 
 bool UploadFilter::needs_deletion(const ImageRow& row) const {
   if (!is_overridden(row) || overrides_.contains_image(row.image_id, get_version(row)) ||
-      is_saved(row) || deleted_images_.get_flag(row.image_id)) {
+      movable_image_ids_.contains(row.image_id) || is_saved(row) ||
+      deleted_images_.get_flag(row.image_id)) {
     return false;
   }
   const auto restored = restored_owners_.find(row.image_id);
@@ -92,6 +94,24 @@ void UploadFilter::add_imported_rows(const pb::Write& write, bool is_saved) {
   }
 }
 
+// If the files have a replacement's version of its product, or a higher one, then a row with one of
+// its images in another product is a later move. The feed may no longer be able to apply that move,
+// because the command stores the versions before it sends the rows.
+void UploadFilter::add_overrides(const pb::Write& write) {
+  const pb::ImageUpload& upload = write.upload_images();
+  const bool precedes_files =
+      upload.replaces_product() && !write.versions().empty() &&
+      write.versions(0) <=
+          file_versions_.find_version({pb::VERSION_KIND_IMAGES, upload.product_ids(0)});
+  if (!precedes_files) return overrides_.add_write(write);
+  pb::Write product_deletion;
+  product_deletion.mutable_delete_products()->add_ids(upload.product_ids(0));
+  overrides_.add_write(product_deletion);
+  for (const ImageId id : upload.image_ids()) {
+    if (saved_images_.contains(id)) movable_image_ids_.insert(id);
+  }
+}
+
 void UploadFilter::add_record(const pb::Record& record) {
   const pb::Write& write = record.write();
   log_time_ms_ = record.time_ms();
@@ -106,7 +126,7 @@ void UploadFilter::add_record(const pb::Record& record) {
     if (is_same_source) return;
   }
   if (record.last_position() > overwritten_position_) {
-    overrides_.add_write(write);
+    add_overrides(write);
   } else if (overwritten_) {
     overwritten_->add_write(write);
   }

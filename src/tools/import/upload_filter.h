@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/image_row.h"
 #include "cluster/log_client/log_client.h"
 #include "cluster/record/row_overrides.h"
+#include "tools/import/imported_versions.h"
 
 namespace kestrel::bulk_import {
 
@@ -18,9 +20,9 @@ class UploadFilter {
     std::vector<MerchantId> merchant_ids;
   };
 
-  // Writes up to `overwritten_position` override no row.
-  UploadFilter(RowIds ids, const pb::ImportOrigin& origin, TimeMs start_time_ms,
-               LogPosition overwritten_position);
+  // Writes up to `overwritten_position` override no row. `state` must outlive this.
+  UploadFilter(RowIds ids, const CatalogState& state, const pb::ImportOrigin& origin,
+               TimeMs start_time_ms, LogPosition overwritten_position);
 
   // Advances the origin's checked_position to the log's commit position.
   Status read_new_records(log_client::LogClient& client);
@@ -53,7 +55,9 @@ class UploadFilter {
   Status adopt_committed_versions(log_client::LogClient& client);
   void add_record(const pb::Record& record);
   void add_imported_rows(const pb::Write& write, bool is_saved);
+  void add_overrides(const pb::Write& write);
 
+  const ImportedVersions file_versions_;
   Versions stored_versions_;
   absl::flat_hash_map<std::uint64_t, Versions> staged_versions_;  // By the ID of a bulk import.
   TimeMs log_time_ms_ = 0;                                        // Of the last record.
@@ -64,6 +68,8 @@ class UploadFilter {
   record::IdFlags deleted_images_;  // Like saved_images_, for imported deletions.
   // The images whose last import was an upload that only --overwrite permits.
   absl::flat_hash_map<ImageId, Owner> restored_owners_;
+  // The images of the replacements that override only their product. See add_overrides.
+  absl::flat_hash_set<ImageId> movable_image_ids_;
   record::RowOverrides overrides_;
   // The writes from the first saved row to overwritten_position_.
   std::optional<record::RowOverrides> overwritten_;

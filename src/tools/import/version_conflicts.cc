@@ -19,7 +19,13 @@ VersionConflicts::VersionConflicts(const CatalogState& state,
     : kept_merchant_ids_(kept_merchant_ids),
       state_(state),
       is_bulk_import_(is_bulk_import),
-      imported_versions_(state) {}
+      imported_versions_(state) {
+  for (const pb::Write& write : state.writes) {
+    if (write.import_versions().kind() != pb::VERSION_KIND_IMAGES) continue;
+    for (const std::uint64_t version : write.import_versions().versions())
+      max_product_version_ = std::max(max_product_version_.value_or(0), version);
+  }
+}
 
 void VersionConflicts::add_write(const pb::Write& write) {
   const auto record_product = [&](const Item& item) {
@@ -41,6 +47,12 @@ void VersionConflicts::add_write(const pb::Write& write) {
     }
   }
   if (!write.versions().empty()) add_other_kinds(write);
+  if (max_product_version_ && !write.versions().empty()) {
+    for (const ImageId id : write.upload_images().image_ids()) {
+      const SavedImage image{id, write.upload_images().product_ids(0), write.versions(0)};
+      if (is_superseded(image, *max_product_version_)) saved_images_.push_back(image);
+    }
+  }
   if (write.has_import_origin() && is_bulk_import_) {
     for (const ProductId id : write.upload_images().product_ids())
       record_product({pb::VERSION_KIND_IMAGES, id});
@@ -86,7 +98,7 @@ void VersionConflicts::add_other_kinds(const pb::Write& write) {
   }
 }
 
-bool VersionConflicts::has_newer_product(std::uint64_t version) const {
+bool VersionConflicts::has_newer_product(std::optional<std::uint64_t> version) const {
   for (const pb::Write& write : state_.writes) {
     const pb::VersionList& list = write.import_versions();
     if (list.kind() != pb::VERSION_KIND_IMAGES) continue;
@@ -132,8 +144,54 @@ Status VersionConflicts::check_deletions(const InputReader& read_input) {
   return conflict;
 }
 
+bool VersionConflicts::is_superseded(const SavedImage& image, std::uint64_t row_version) const {
+  return image.version < row_version ||
+         image.version <= find_imported_version({pb::VERSION_KIND_IMAGES, image.product_id});
+}
+
+Status VersionConflicts::compact_saved_images(const InputReader& read_input,
+                                              std::size_t max_count) {
+  if (saved_images_.size() < max_count) return {};
+  std::ranges::sort(saved_images_, {}, &SavedImage::image_id);
+  std::mutex mutex;
+  const auto add_moves = [&](const ImageRow& row) {
+    auto next = std::ranges::lower_bound(saved_images_, row.image_id, {}, &SavedImage::image_id);
+    while (next != saved_images_.end() && next->image_id == row.image_id) {
+      const SavedImage& image = *next++;
+      if (image.product_id == row.product_id || received_product_ids_.contains(row.product_id))
+        continue;
+      const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, row.product_id});
+      if (!version || !is_superseded(image, *version)) continue;
+      const std::lock_guard lock(mutex);
+      moved_images_[row.product_id] = image;
+    }
+  };
+  if (has_newer_product(std::nullopt)) {
+    RETURN_IF_ERROR(read_input(
+        [&](std::span<const ImageRow> rows) { std::ranges::for_each(rows, add_moves); }));
+  }
+  saved_images_.clear();
+  return {};
+}
+
+Status VersionConflicts::check_moves(const InputReader& read_input) {
+  RETURN_IF_ERROR(compact_saved_images(read_input, 1));
+  for (const auto& [product_id, image] : moved_images_) {
+    if (received_product_ids_.contains(product_id)) continue;
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "the lower version would win: a client saved image_id={} in product_id={} with "
+        "version={}, and the files have it in product_id={} with version={}. Apply the change "
+        "feed up to the files' versions, and run the command again. No image was imported",
+        image.image_id, image.product_id, image.version, product_id,
+        find_imported_version({pb::VERSION_KIND_IMAGES, product_id}).value_or(0));
+  }
+  return {};
+}
+
 Status VersionConflicts::check_conflicts(const InputReader& read_input) {
   RETURN_IF_ERROR(check_items());
+  RETURN_IF_ERROR(check_moves(read_input));
   return check_deletions(read_input);
 }
 

@@ -17,6 +17,8 @@ using InputReader = std::function<Status(const std::function<void(std::span<cons
 // Not thread-safe.
 class VersionConflicts {
  public:
+  static constexpr std::size_t kMaxSavedImageCount = 8'000'000;
+
   // The arguments must outlive this. The rules of `kept_merchant_ids` are not imported.
   VersionConflicts(const CatalogState& state,
                    const absl::flat_hash_set<MerchantId>& kept_merchant_ids,
@@ -27,10 +29,13 @@ class VersionConflicts {
   // Likewise, for a write that --overwrite replaces. An imported version of the write's own kind is
   // not stored, but one of another kind would be, without the removal that it stands for.
   void add_overwritten_write(const pb::Write& write);
-  // Like check_conflicts, but omits the deletions, for which it would read the input.
+  // Bounds the memory of add_write. Calls `read_input` if it has collected `max_count` images.
+  Status compact_saved_images(const InputReader& read_input,
+                              std::size_t max_count = kMaxSavedImageCount);
+  // Like check_conflicts, but omits the conflicts for which it would read the input.
   Status check_items() const;
   // Returns kInvalidArgument, which names an item, if there is a conflict. Calls `read_input` only
-  // if a deletion since the last call may be one.
+  // if a deletion or replacement since the last call may be one.
   Status check_conflicts(const InputReader& read_input);
   bool has_version(pb::VersionKind kind, std::uint64_t id) const {
     return find_imported_version({kind, id}).has_value();
@@ -39,13 +44,25 @@ class VersionConflicts {
  private:
   using Item = ImportedVersions::Item;
   using Conflicts = std::map<Item, std::uint64_t>;  // The cluster's version, by imported item.
+  // An image of a client's versioned replacement.
+  struct SavedImage {
+    ImageId image_id = 0;
+    ProductId product_id = 0;
+    std::uint64_t version = 0;
+  };
 
   // Compares a write with the imported versions of other kinds that the log orders it against.
   void add_other_kinds(const pb::Write& write);
   // The deletion of an image or merchant masks imported rows of products that it does not name. It
   // conflicts with each newer version of a product's images that the cluster has not received.
   Status check_deletions(const InputReader& read_input);
-  bool has_newer_product(std::uint64_t version) const;
+  // A replacement masks the imported rows of its images, also those that the files have moved to
+  // another product. It conflicts with that product's version until the cluster has received it.
+  Status check_moves(const InputReader& read_input);
+  // Whether the files are newer than `image`, if its row's product has `row_version`.
+  bool is_superseded(const SavedImage& image, std::uint64_t row_version) const;
+  // Only counts the products that the cluster has not received. Any is newer than std::nullopt.
+  bool has_newer_product(std::optional<std::uint64_t> version) const;
   std::optional<std::uint64_t> find_imported_version(const Item& item) const;
 
   const absl::flat_hash_set<MerchantId>& kept_merchant_ids_;
@@ -55,7 +72,10 @@ class VersionConflicts {
   Conflicts conflicting_versions_;
   // The lowest version of each deletion that check_deletions has not passed.
   absl::flat_hash_map<Item, std::uint64_t> deletion_versions_;
-  absl::flat_hash_set<ProductId> received_product_ids_;  // Of those with an imported version.
+  std::optional<std::uint64_t> max_product_version_;         // In the files.
+  std::vector<SavedImage> saved_images_;                     // Not yet compared with the input.
+  absl::flat_hash_map<ProductId, SavedImage> moved_images_;  // One, by the product of its row.
+  absl::flat_hash_set<ProductId> received_product_ids_;      // Of those with an imported version.
 };
 
 }  // namespace kestrel::bulk_import

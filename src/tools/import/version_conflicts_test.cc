@@ -51,5 +51,34 @@ TEST(VersionConflictsTest, OlderWriteOfAnotherKindConflictsUntilTheFeedHasCaught
   }
 }
 
+TEST(VersionConflictsTest, ReplacementConflictsWithAMoveOfItsImageUntilTheFeedHasCaughtUp) {
+  const auto make_replacement = [](ImageId image_id, ProductId product_id, int version) {
+    return parse_write(fmt::format(
+        "upload_images {{ image_ids: {} product_ids: {} merchant_ids: 1 replaces_product: true }} "
+        "versions: {}",
+        image_id, product_id, version));
+  };
+  CatalogState state;
+  state.writes.push_back(parse_write("import_versions { ids: [1, 2] versions: [10, 20] }"));
+  const absl::flat_hash_set<MerchantId> kept_merchant_ids;
+  const std::vector<std::pair<pb::Write, bool>> writes_and_conflicts = {
+      {make_replacement(1, 3, 9), true},   {make_replacement(1, 2, 20), true},
+      {make_replacement(1, 3, 10), false}, {make_replacement(1, 2, 21), false},
+      {make_replacement(1, 1, 10), false}, {make_replacement(5, 3, 9), false}};
+  for (const auto& [write, is_conflict] : writes_and_conflicts) {
+    for (const std::size_t max_count : {1, 100}) {
+      SCOPED_TRACE(write.ShortDebugString());
+      VersionConflicts conflicts(state, kept_merchant_ids);
+      conflicts.add_write(write);
+      ASSERT_TRUE(conflicts.compact_saved_images(read_input, max_count).ok());
+      // Removing the image from that product does not unmask the row.
+      conflicts.add_write(make_replacement(6, write.upload_images().product_ids(0), 30));
+      EXPECT_EQ(conflicts.check_conflicts(read_input).ok(), !is_conflict);
+      conflicts.add_write(make_replacement(1, 1, 10));
+      EXPECT_TRUE(conflicts.check_conflicts(read_input).ok());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::bulk_import
