@@ -7,7 +7,7 @@ process after its host name had moved. A host's second address was never tried i
 
 **Cause.** A name was resolved only for a new connection, and one timeout covered all of its addresses.
 
-**Fix.** Every client connection resolves its host again every 3 s, and fails if its address is no longer listed.
+**Fix.** Every client connection resolves its host again every 3 s, and is replaced if its address is no longer listed.
 Each address but the last gets 300 ms for the TCP handshake. Both are in `rpc::Connection`, so they cover every channel.
 
 **Not changed.** A node listens only on the first address of its own name.
@@ -24,6 +24,8 @@ gives that address to another name, but never refuse it, because the list may be
 Tests: `SecondAddressIsUsedIfTheFirstIsAnotherNode`, `SecondAddressIsUsedIfTheFirstStallsItsHandshake` and
 `OpenConnectionLeavesAnAddressThatStopsResponding`. Cost: the calls in flight on the wrong address fail.
 
-**Open**, found by the same tester. When a lookup no longer lists a connection's address, its calls in flight fail, although
-the address may still work. A name that alternated every 3 s made 12 of 48,207 answers partial. A channel would have to keep the old
-connection until its calls end, which was not tried. Test: `KnownIssueChangedAddressFailsTheCallsInFlight`.
+**Calls in flight**, found by the same tester. When a lookup no longer listed a connection's address, its calls failed, although
+the address still worked. A name that alternated every 3 s made 19 of 55,504 answers partial. New calls now open a new connection,
+and the pending ones finish on the old one: 0 of 51,120. A connection whose TCP handshake has not ended takes the new addresses.
+Tests: `CallsInFlightOutlastAChangedAddressUntilItIsSilent` and `UnsentCallMovesToAChangedAddress`.
+Cost: the old connection fails only after 3 s without input, so the pending calls on a hung process fail that much later.

@@ -1,6 +1,7 @@
 #include "io/rpc/channel.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <atomic>
@@ -16,7 +17,10 @@ class Channel::State : public std::enable_shared_from_this<State> {
     Deadline deadline;
     Clock::duration stall_timeout;
     Callback<std::string_view> callback;
+    std::shared_ptr<Connection> connection = nullptr;  // Null unless the request was sent.
   };
+
+  using CallMap = absl::flat_hash_map<std::uint64_t, PendingCall>;
 
   State(EventLoop& loop, Credentials credentials, std::string address, std::string server_name)
       : loop(loop),
@@ -29,14 +33,16 @@ class Channel::State : public std::enable_shared_from_this<State> {
                   PendingCall call) {
     if (is_closed_) return;
     schedule_timeout(call.deadline);
-    calls_.emplace(call_id, std::move(call));
     if (frame.size() - sizeof(FrameHeader) > kMaxMessageBytes) {
+      calls_.emplace(call_id, std::move(call));
       return loop.post_task([self = shared_from_this(), call_id, size = frame.size()] {
         self->finish_call(call_id, make_error(StatusCode::kInvalidArgument,
                                               "request size={} exceeds the limit", size));
       });
     }
-    if (!connection_) open_connection(method_name);
+    if (!connection_ || connection_->is_draining()) open_connection(method_name);
+    call.connection = connection_;
+    calls_.emplace(call_id, std::move(call));
     connection_->send_frame(frame);
   }
 
@@ -46,7 +52,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
 
   void close() {
     is_closed_ = true;
-    if (connection_) std::exchange(connection_, nullptr)->close();
+    connection_ = nullptr;
     timeout_timer_.cancel();
     std::exchange(calls_, {}).clear();
   }
@@ -56,9 +62,21 @@ class Channel::State : public std::enable_shared_from_this<State> {
   std::atomic<std::uint64_t> next_call_id = 1;
 
  private:
+  // Shared by connection_ and the pending calls. The connection itself can outlive them in a posted
+  // task, which must not reach this channel's handlers.
+  struct ConnectionOwner {
+    ConnectionOwner(EventLoop& loop, const Credentials& credentials)
+        : connection(std::make_shared<Connection>(loop, credentials)) {}
+    ~ConnectionOwner() { connection->close(); }
+
+    const std::shared_ptr<Connection> connection;
+  };
+
   // A callback may destroy the channel, so every event handler holds a reference.
   void open_connection(std::string_view method_name) {
-    connection_ = std::make_shared<Connection>(loop, credentials_);
+    const auto owner = std::make_shared<ConnectionOwner>(loop, credentials_);
+    Connection* const connection = owner->connection.get();
+    connection_ = std::shared_ptr<Connection>(owner, connection);
     connection_->start_client(
         address, server_name_, method_name,
         [this](const FrameHeader& header, std::string_view payload) {
@@ -69,11 +87,11 @@ class Channel::State : public std::enable_shared_from_this<State> {
           }
           shared_from_this()->finish_call(header.call_id, error);
         },
-        [this](const std::string& reason) {
-          connection_ = nullptr;
+        [this, connection](const std::string& reason) {
+          if (connection_.get() == connection) connection_ = nullptr;
           log_unreachable_peer(address, reason);
           shared_from_this()->fail_calls(
-              Deadline::max(),
+              [&](const PendingCall& call) { return call.connection.get() == connection; },
               make_error(StatusCode::kUnavailable, "address={}: {}", address, reason));
         });
   }
@@ -83,11 +101,11 @@ class Channel::State : public std::enable_shared_from_this<State> {
     if (entry) entry.mapped().callback(std::move(result));
   }
 
-  // Fails the calls with a deadline up to `max_deadline`, in the order in which they started.
-  void fail_calls(Deadline max_deadline, const Status& status) {
+  // Fails the matching calls, in the order in which they started.
+  void fail_calls(absl::FunctionRef<bool(const PendingCall&)> is_match, const Status& status) {
     std::vector<std::uint64_t> call_ids;
     for (const auto& [call_id, call] : calls_) {
-      if (call.deadline <= max_deadline) call_ids.push_back(call_id);
+      if (is_match(call)) call_ids.push_back(call_id);
     }
     std::sort(call_ids.begin(), call_ids.end());
     for (const std::uint64_t call_id : call_ids) finish_call(call_id, status);
@@ -104,14 +122,15 @@ class Channel::State : public std::enable_shared_from_this<State> {
     const Deadline now = Clock::now();
     timer_deadline_ = Deadline::max();
     for (auto& [call_id, call] : calls_) {
-      if (const auto time = connection_ ? connection_->find_progress_time(call_id) : std::nullopt) {
+      if (!call.connection) continue;
+      if (const auto time = call.connection->find_progress_time(call_id))
         call.deadline = std::max(call.deadline, *time + call.stall_timeout);
-      }
     }
-    const auto is_expired = [&](const auto& entry) { return entry.second.deadline <= now; };
-    if (connection_ && std::ranges::any_of(calls_, is_expired))
+    const auto is_expired = [&](const PendingCall& call) { return call.deadline <= now; };
+    if (connection_ && std::ranges::any_of(calls_, is_expired, &CallMap::value_type::second))
       connection_->skip_unresponsive_address();
-    fail_calls(now, make_error(StatusCode::kDeadlineExceeded, "address={}: timeout", address));
+    fail_calls(is_expired,
+               make_error(StatusCode::kDeadlineExceeded, "address={}: timeout", address));
     Deadline next_deadline = Deadline::max();
     for (const auto& [id, call] : calls_) next_deadline = std::min(next_deadline, call.deadline);
     schedule_timeout(std::max(next_deadline, now + std::chrono::milliseconds(1)));
@@ -120,7 +139,7 @@ class Channel::State : public std::enable_shared_from_this<State> {
   const std::string server_name_;
   Credentials credentials_;
   std::shared_ptr<Connection> connection_;
-  absl::flat_hash_map<std::uint64_t, PendingCall> calls_;
+  CallMap calls_;
   Timer timeout_timer_;
   Deadline timer_deadline_ = Deadline::max();
   bool is_closed_ = false;

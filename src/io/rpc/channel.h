@@ -13,6 +13,8 @@
 namespace kestrel::rpc {
 
 // One multiplexed connection to "host:port". It connects on demand and never retries a call.
+// If the host stops listing the connection's IP address, new calls use a new connection, and the
+// pending ones finish on the old one unless that stays silent for seconds.
 // The server's role is checked for the first method, so use a channel for one service only.
 // Thread-safe; calls made on the loop's thread avoid a thread switch.
 class Channel {

@@ -86,17 +86,24 @@ void Connection::start_server(FrameHandler on_frame, FailureHandler on_failure) 
 }
 
 void Connection::handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port) {
+  if (is_draining_) return;
   if (!addresses.ok()) return handle_failure(get_message(addresses.status()));
   has_several_addresses_ = addresses->size() > 1;
-  if (!used_addresses_.empty()) {
-    // The cached address may now belong to another node.
-    if (std::ranges::find_first_of(used_addresses_, *addresses) != used_addresses_.end()) return;
-    return handle_failure("the host's IP address has changed");
+  if (std::ranges::find_first_of(used_addresses_, *addresses) != used_addresses_.end()) return;
+  if (!stream_.is_connecting()) {
+    is_draining_ = true;
+    return restart_drain_timer();
   }
   used_addresses_ = *addresses;
   start_setup_timer();
   stream_.start_connecting(order_addresses(address_, *addresses), port);
   if (has_several_addresses_) schedule_address_timeout();
+}
+
+void Connection::restart_drain_timer() {
+  drain_timer_.schedule(make_deadline(kResponseTimeout), [this] {
+    shared_from_this()->handle_failure("the host's IP address has changed");
+  });
 }
 
 void Connection::schedule_address_timeout() {
@@ -190,6 +197,7 @@ Status Connection::check_role(const AccessPolicy::Predicate& is_allowed,
 
 void Connection::handle_input(std::size_t byte_count) {
   unanswered_send_time_.reset();
+  if (is_draining_) restart_drain_timer();
   const Status status =
       decoder_.consume_bytes(byte_count, [this](const FrameHeader& header, auto payload) {
         if (!is_closed_) on_frame_(header, payload);
@@ -220,6 +228,7 @@ void Connection::close() {
   lookup_.reset();
   lookup_timer_.cancel();
   address_timer_.cancel();
+  drain_timer_.cancel();
   setup_timer_.cancel();
   stream_.close();
 }

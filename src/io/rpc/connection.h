@@ -41,6 +41,9 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   void skip_address(const std::string& reason);
   // Calls skip_address if the peer has not answered for seconds.
   void skip_unresponsive_address();
+  // True once the client's host no longer lists its IP address. Send new frames elsewhere. The
+  // connection still receives responses, and fails when none has arrived for seconds.
+  bool is_draining() const { return is_draining_; }
   // Returns when a part of an incomplete frame last arrived, if its call ID is at most
   // `max_call_id`.
   std::optional<Clock::time_point> find_progress_time(std::uint64_t max_call_id) const;
@@ -63,6 +66,7 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   // Moves to the next address whenever the current one stays silent.
   void schedule_address_timeout();
   void handle_addresses(const Result<IpAddresses>& addresses, std::uint16_t port);
+  void restart_drain_timer();
   bool is_client() const { return !served_method_name_.empty(); }
   Status check_server();
   void record_outcome() const;
@@ -95,10 +99,12 @@ class Connection final : public Stream::Listener, public std::enable_shared_from
   Timer setup_timer_;
   Timer lookup_timer_{loop_};
   Timer address_timer_{loop_};
+  Timer drain_timer_{loop_};
   FrameHandler on_frame_;
   FailureHandler on_failure_;
   FrameDecoder decoder_;
   Clock::time_point progress_time_;
+  bool is_draining_ = false;
   bool is_closed_ = false;
 };
 

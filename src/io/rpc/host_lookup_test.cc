@@ -2,7 +2,6 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netdb.h>
 
@@ -62,6 +61,32 @@ class FakeDns {
 FakeDns& get_dns() {
   static auto* const dns = new FakeDns();
   return *dns;
+}
+
+// On 127.0.0.2. The kernel drops further connection attempts once a listener's backlog is full.
+class SilentListener {
+ public:
+  explicit SilentListener(std::uint16_t port)
+      : acceptor_(context_, {boost::asio::ip::make_address("127.0.0.2"), port}) {
+    acceptor_.listen(0);
+    waiting_client_.connect(acceptor_.local_endpoint());
+  }
+
+ private:
+  boost::asio::io_context context_;
+  boost::asio::ip::tcp::acceptor acceptor_;
+  boost::asio::ip::tcp::socket waiting_client_{context_};
+};
+
+// The result is the value of the response, or the message of the error.
+std::future<std::string> start_call(Channel& channel, const std::string& value = "") {
+  Text request;
+  request.set_value(value);
+  const auto promise = std::make_shared<std::promise<std::string>>();
+  channel.call(kGetAddress, request, make_deadline(60s), [promise](const Result<Text>& response) {
+    promise->set_value(response.ok() ? response->value() : get_message(response.status()));
+  });
+  return promise->get_future();
 }
 
 class HostLookupTest : public testing::Test {
@@ -162,32 +187,44 @@ TEST_F(HostLookupTest, OpenConnectionFollowsAChangedAddress) {
   EXPECT_TRUE(wait_until([&] { return get_server_address() == "127.0.0.2"; }));
 }
 
-TEST_F(HostLookupTest, KnownIssueChangedAddressFailsTheCallsInFlight) {
-  std::promise<void> reply_permission;
-  EventLoop slow_loop;
-  Server slow_server({&slow_loop}, credentials);
-  slow_server.add_handler(
-      kGetAddress, [this, future = reply_permission.get_future().share()](Text text, auto respond) {
-        get_dns().set_record(host, {});
-        // A client that drained the connection would get this reply.
-        future.wait_for(30s);
-        respond(std::move(text));
-      });
-  ASSERT_OK(slow_server.listen(fmt::format("127.0.0.2:{}", port)));
+TEST_F(HostLookupTest, CallsInFlightOutlastAChangedAddressUntilItIsSilent) {
+  std::vector<std::function<void()>> deferred_replies;  // Used on the loop's thread.
+  Server old_server({&loop}, credentials);
+  old_server.add_handler(kGetAddress, [&](Text text, auto respond) {
+    if (text.value().empty()) return respond(std::move(text));
+    get_dns().set_record(host, {});
+    deferred_replies.emplace_back([text, respond]() mutable { respond(text); });
+  });
+  ASSERT_OK(old_server.listen(fmt::format("127.0.0.2:{}", port)));
   get_dns().set_record(host, {.address = "127.0.0.2"});
-  const std::string error = get_message(call_host(host).status());
-  reply_permission.set_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "the host's IP address has changed");
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  auto answered_call = start_call(channel, "answered");
+  auto unanswered_call = start_call(channel, "unanswered");
+  ASSERT_TRUE(wait_until([&] { return start_call(channel).get() == "127.0.0.1"; }));
+  loop.run_and_wait([&] { deferred_replies.at(0)(); });
+  EXPECT_EQ(answered_call.get(), "answered");
+  EXPECT_THAT(unanswered_call.get(), testing::HasSubstr("the host's IP address has changed"));
+  EXPECT_EQ(start_call(channel).get(), "127.0.0.1");
+}
+
+TEST_F(HostLookupTest, UnsentCallMovesToAChangedAddress) {
+  const SilentListener listener(port);
+  get_dns().set_record(host, {.address = "127.0.0.2"});
+  resolve_majority({host + ":1"});
+  get_dns().set_record(host, {.is_blocked = true});
+  ASSERT_TRUE(wait_until([&] {
+    resolve_majority({host + ":1"});
+    return get_dns().count_lookups(host) > 1;
+  }));
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  auto call = start_call(channel);
+  loop.run_and_wait([] {});  // The connection has taken the cached address.
+  get_dns().set_record(host, {});
+  EXPECT_EQ(call.get(), "127.0.0.1");
 }
 
 TEST_F(HostLookupTest, SecondAddressIsUsedIfTheFirstIsSilent) {
-  // The kernel drops further connection attempts once a listener's backlog is full.
-  boost::asio::io_context context;
-  const Endpoint endpoint(boost::asio::ip::make_address("127.0.0.2"), port);
-  boost::asio::ip::tcp::acceptor listener(context, endpoint);
-  listener.listen(0);
-  boost::asio::ip::tcp::socket waiting_client(context);
-  waiting_client.connect(endpoint);
+  const SilentListener listener(port);
   get_dns().set_record(host, {.address = "127.0.0.2", .second_address = "127.0.0.1"});
   EXPECT_EQ(call_host(host).value_or(Text()).value(), "127.0.0.1");
 }

@@ -87,6 +87,8 @@ void Stream::attach_listener(EventLoop& loop, std::weak_ptr<Listener> listener) 
 }
 
 void Stream::start_connecting(const IpAddresses& addresses, std::uint16_t port) {
+  watch_.reset();
+  endpoints_.clear();
   for (const auto& address : addresses) endpoints_.emplace_back(address, port);
   connect_socket();
   defer_event();  // Reports a failure.

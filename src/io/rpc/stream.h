@@ -60,7 +60,7 @@ class Stream {
   // Buffered input and output remain. Another thread may take the stream once the listener's
   // current method, if any, has returned.
   void detach_listener();
-  // Tries `addresses` in order.
+  // Tries `addresses` in order, instead of any earlier ones. Requires is_connecting().
   void start_connecting(const IpAddresses& addresses, std::uint16_t port);
   // Abandons a TCP handshake for one with the next address. Returns false unless it has both.
   bool skip_address();
@@ -76,6 +76,8 @@ class Stream {
   // While input is paused, only what TLS has already buffered arrives.
   void set_input_paused(bool is_paused);
 
+  // True for a client until a TCP handshake has succeeded. It has sent no output.
+  bool is_connecting() const { return phase_ == Phase::kConnecting; }
   std::size_t get_queued_byte_count() const { return output_.size() - output_offset_; }
   bool has_unsent_output() const { return !output_.empty() || !wire_output_.empty(); }
   // Also true if input is paused, or some of it is unread.
