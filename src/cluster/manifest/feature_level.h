@@ -28,6 +28,7 @@ inline constexpr std::uint32_t kPoolSizesLevel = 2;    // MemoryCapacity has Poo
 inline constexpr std::uint32_t kIndexFormatLevel = 2;  // Nodes read the current index formats.
 // The log checks imported uploads, and the writes that conflict with a pending import.
 inline constexpr std::uint32_t kImportConflictLevel = 3;
+inline constexpr std::uint32_t kImportSplitLevel = 3;  // An import's build may split its partition.
 inline constexpr std::uint32_t kJobRestartLevel = 3;  // Tasks have needs_job_restart.
 inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
 // A retry finds the write of a revoked API key.

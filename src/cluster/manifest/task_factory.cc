@@ -5,7 +5,6 @@
 namespace kestrel::manifest {
 namespace {
 
-constexpr std::uint32_t kMaxSplitChildCount = 64;
 // Each segment costs searches a few page reads, and merging it costs a handoff its rows. At this
 // ratio, weekly handoffs leave two segments, and only much smaller ones leave a third.
 constexpr std::uint64_t kMaxMergeRatio = 16;

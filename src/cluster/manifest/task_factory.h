@@ -5,6 +5,8 @@
 
 namespace kestrel::manifest {
 
+inline constexpr std::uint32_t kMaxSplitChildCount = 64;
+
 // Rewrites the whole partition. A hot partition loses its rows at or before the watermark.
 pb::Task make_rewrite_task(const pb::Manifest& manifest, Tier tier, const pb::Partition& partition,
                            bool may_split);

@@ -108,23 +108,29 @@ Status split_leaf(PartitionId leaf_id, std::uint64_t child_count,
   return {};
 }
 
-// Trains the root on samples that contribute in proportion to their rows.
+// Returns a training sample to which `samples` contribute in proportion to their rows.
+VectorSample merge_samples(const std::vector<VectorSample>& samples) {
+  VectorSample merged;
+  for (const VectorSample& sample : samples) merged.row_count += sample.row_count;
+  for (const VectorSample& sample : samples) {
+    if (sample.row_count == 0) continue;
+    const std::size_t count = std::min(
+        sample.vectors.size(), routing::kTrainingSampleSize * sample.row_count / merged.row_count);
+    merged.vectors.insert(merged.vectors.end(), sample.vectors.begin(),
+                          sample.vectors.begin() + count);
+  }
+  return merged;
+}
+
 Result<pb::RoutingTree> train_root(const std::vector<VectorSample>& samples,
                                    const planner::ImportLimits& limits, Tier tier,
                                    std::uint64_t partition_count, std::size_t thread_count) {
-  std::uint64_t row_count = 0;
-  for (const VectorSample& sample : samples) row_count += sample.row_count;
+  const auto [row_count, vectors] = merge_samples(samples);
   if (partition_count == 0) partition_count = limits.count_partitions(tier, row_count);
   partition_count = std::min(partition_count, row_count);
   pb::RoutingTree tree;
   tree.set_root_id(1);
   if (partition_count < 2) return tree;
-  std::vector<HalfVector> vectors;
-  for (const VectorSample& sample : samples) {
-    const std::size_t count = std::min(sample.vectors.size(),
-                                       routing::kTrainingSampleSize * sample.row_count / row_count);
-    vectors.insert(vectors.end(), sample.vectors.begin(), sample.vectors.begin() + count);
-  }
   RETURN_IF_ERROR(split_leaf(1, partition_count, vectors, row_count, thread_count, tree));
   return tree;
 }
@@ -217,13 +223,23 @@ Status train_tiers(const ImportContext& context, std::span<const ImageRow> sampl
 // Splits the hot partitions that a builder cannot hold. Routing cannot divide identical vectors,
 // and a hot partition is one snapshot. Returns how many of the newest rows can be hot.
 Result<std::uint64_t> fit_hot_partitions(std::span<const ImageRow> sample,
-                                         const ClusterState& cluster, std::size_t thread_count,
-                                         PreparedImport& prepared) {
+                                         const VectorSample& uploads, const ClusterState& cluster,
+                                         std::size_t thread_count, PreparedImport& prepared) {
   constexpr int kMaxSplitDepth = 6;
+  struct Leaf {
+    VectorSample imported;
+    VectorSample uploaded;
+  };
   const std::uint64_t hot_count = prepared.plan.row_count() - prepared.plan.cold_row_count();
   const double rows_per_sample = 1.0 * prepared.plan.row_count() / sample.size();
-  const double share_per_sample =
-      rows_per_sample * index::kInMemoryHotBuildBytesPerRow / cluster.build_budget_bytes;
+  // Uploads count only against a build with scratch files, so they send no row to the cold tier
+  // that a builder can hold.
+  const auto compute_memory_share = [&](const Leaf& leaf) {
+    return std::max(leaf.imported.row_count * index::kInMemoryHotBuildBytesPerRow,
+                    (leaf.imported.row_count + leaf.uploaded.row_count) *
+                        index::kBuildBytesPerRow[Tier::kHot]) /
+           static_cast<double>(cluster.build_budget_bytes);
+  };
   std::vector<const ImageRow*> newest_rows;
   newest_rows.reserve(sample.size());
   for (const ImageRow& row : sample) newest_rows.push_back(&row);
@@ -233,28 +249,33 @@ Result<std::uint64_t> fit_hot_partitions(std::span<const ImageRow> sample,
   pb::RoutingTree& tree = prepared.trees[Tier::kHot];
   for (int depth = 0;; ++depth) {
     ASSIGN_OR_RETURN(const auto router, routing::Router::create(tree));
-    std::map<PartitionId, std::vector<HalfVector>> leaves;
+    std::map<PartitionId, Leaf> leaves;
+    for (const HalfVector& vector : uploads.vectors) {
+      VectorSample& uploaded = leaves[router->assign_partition(vector)].uploaded;
+      uploaded.vectors.push_back(vector);
+      uploaded.row_count = uploaded.vectors.size() * uploads.row_count / uploads.vectors.size();
+    }
     std::uint64_t target_count = hot_count;
     for (std::size_t rank = 0; rank < sample.size() && rank * rows_per_sample < hot_count; ++rank) {
       const HalfVector& vector = newest_rows[rank]->vector;
-      std::vector<HalfVector>& vectors = leaves[router->assign_partition(vector)];
-      vectors.push_back(vector);
-      if (vectors.size() * share_per_sample > kTargetMemoryShare)
+      Leaf& leaf = leaves[router->assign_partition(vector)];
+      leaf.imported.vectors.push_back(vector);
+      leaf.imported.row_count = leaf.imported.vectors.size() * rows_per_sample;
+      if (compute_memory_share(leaf) > kTargetMemoryShare)
         target_count = std::min<std::uint64_t>(target_count, rank * rows_per_sample);
     }
     std::erase_if(leaves, [&](const auto& leaf) {
-      return leaf.second.size() * share_per_sample <= kMaxMemoryShare;
+      return compute_memory_share(leaf.second) <= kMaxMemoryShare;
     });
     if (leaves.empty()) return hot_count;
     if (depth == kMaxSplitDepth) return target_count;
     const int node_count = tree.nodes_size();
-    for (auto& [leaf_id, vectors] : leaves) {
-      const std::size_t vector_count = vectors.size();
-      std::ranges::shuffle(vectors, std::mt19937_64(leaf_id));
-      vectors.resize(std::min(vector_count, routing::kTrainingSampleSize));
+    for (auto& [leaf_id, leaf] : leaves) {
+      std::ranges::shuffle(leaf.imported.vectors, std::mt19937_64(leaf_id));
+      const VectorSample merged = merge_samples({leaf.imported, leaf.uploaded});
       RETURN_IF_ERROR(split_leaf(leaf_id,
-                                 std::ceil(vector_count * share_per_sample / kTargetMemoryShare),
-                                 vectors, vector_count * rows_per_sample, thread_count, tree));
+                                 std::ceil(compute_memory_share(leaf) / kTargetMemoryShare),
+                                 merged.vectors, merged.row_count, thread_count, tree));
     }
     if (tree.nodes_size() == node_count) return target_count;
   }
@@ -299,8 +320,7 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
     RETURN_IF_ERROR(
         train_tiers(context, sample, rows, cluster, uploads, limits, hot_count, prepared));
     ASSIGN_OR_RETURN(const std::uint64_t buildable_count,
-                     fit_hot_partitions(sample, cluster, context.options.thread_count, prepared));
-    if (context.options.hot_partition_count > 0) break;
+                     fit_hot_partitions(sample, uploads.samples[Tier::kHot], cluster, context.options.thread_count, prepared));
     if (std::exchange(hot_count, buildable_count) == buildable_count) break;
   }
   const std::uint64_t partition_count =

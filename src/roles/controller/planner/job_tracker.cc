@@ -1,5 +1,6 @@
 #include "roles/controller/planner/job_tracker.h"
 
+#include "cluster/manifest/feature_level.h"
 #include "cluster/manifest/job_phase.h"
 #include "cluster/manifest/task_factory.h"
 #include "roles/controller/planner/blocked_jobs.h"
@@ -36,6 +37,42 @@ void add_import_tasks(const pb::Manifest& manifest, pb::Job& job) {
   std::ranges::stable_sort(*job.mutable_tasks(), std::greater(), &pb::Task::estimated_row_count);
 }
 
+// A hot partition is one snapshot, and uploads can make it outgrow the import's plan.
+void allow_import_splits(const pb::Manifest& manifest, pb::Job& job) {
+  if (manifest.feature_level() < manifest::kImportSplitLevel) return;
+  for (pb::Task& task : *job.mutable_tasks()) {
+    // An attempt has IDs only for the children that were allowed at its start.
+    if (task.build().is_hot() && task.has_exceeded_memory() && task.attempt_id() == 0)
+      task.mutable_build()->set_max_child_count(manifest::kMaxSplitChildCount);
+  }
+}
+
+void stage_import_output(pb::Task& task, pb::TierLayout& staged) {
+  const PartitionId id = task.build().partition_id();
+  pb::Partition& planned = *manifest::find_by_id(*staged.mutable_partitions(), id);
+  if (!task.result().has_routing_node()) {
+    *planned.mutable_segments() = task.result().partitions(0).segments();
+    return;
+  }
+  // The children have no replicas until placement assigns them.
+  manifest::erase_matching(*staged.mutable_partitions(),
+                           [&](const pb::Partition& partition) { return partition.id() == id; });
+  staged.mutable_partitions()->MergeFrom(task.result().partitions());
+  *staged.mutable_routing()->add_nodes() = task.result().routing_node();
+  task.mutable_result()->clear_routing_node();
+}
+
+void unstage_import_output(const pb::Task& task, pb::TierLayout& staged) {
+  const PartitionId id = task.build().partition_id();
+  if (pb::Partition* planned = manifest::find_by_id(*staged.mutable_partitions(), id))
+    return planned->clear_segments();
+  manifest::erase_matching(*staged.mutable_partitions(),
+                           [&](const auto& partition) { return is_output(task, partition); });
+  manifest::erase_matching(*staged.mutable_routing()->mutable_nodes(),
+                           [&](const pb::RoutingNode& node) { return node.id() == id; });
+  staged.add_partitions()->set_id(id);
+}
+
 void stage_rewrite(const SwapAdmission& admission, const pb::Manifest& manifest, const pb::Job& job,
                    pb::Task& task, pb::TierLayout& staged) {
   const pb::TierLayout& committed = manifest::get_layout(manifest, get_tier(task));
@@ -59,8 +96,7 @@ void stage_output(SwapAdmission& admission, const pb::Manifest& manifest, pb::Jo
   pb::TierLayout& staged = manifest::get_mutable_staged_layout(job, get_tier(task));
   const pb::Partition& output = task.result().partitions(0);
   if (job.kind() == pb::JOB_KIND_IMPORT) {
-    *manifest::find_by_id(*staged.mutable_partitions(), output.id())->mutable_segments() =
-        output.segments();
+    stage_import_output(task, staged);
   } else if (job.kind() == pb::JOB_KIND_HANDOFF) {
     const auto& committed = *manifest::find_by_id(manifest.cold().partitions(), output.id());
     if (!admission.admit_handoff(committed, output)) return;
@@ -85,8 +121,7 @@ void discard_corrupt_output(const ClusterView& view, const pb::Manifest& manifes
     return;
   }
   if (job.kind() == pb::JOB_KIND_IMPORT) {
-    manifest::find_by_id(*staged.mutable_partitions(), task.build().partition_id())
-        ->clear_segments();
+    unstage_import_output(task, staged);
   } else {
     manifest::erase_matching(*staged.mutable_partitions(),
                              [&](const auto& partition) { return is_output(task, partition); });
@@ -166,6 +201,7 @@ void JobTracker::advance_jobs(const ClusterView& view, pb::Manifest& manifest) {
     if (phase == manifest::JobPhase::kWritingFiles && job->import_plan().are_files_written()) {
       add_import_tasks(manifest, *job);
     }
+    if (job->kind() == pb::JOB_KIND_IMPORT) allow_import_splits(manifest, *job);
     for (pb::Task& task : *job->mutable_tasks()) {
       if (!task.has_build() || !task.has_result()) continue;
       if (is_staged(*job, task)) {

@@ -301,6 +301,38 @@ TEST_F(PlannerTest, CorruptStagedSegmentIsBuiltAgain) {
   EXPECT_NE(current.cold().partitions(0).segments(0).id(), corrupt_id);
 }
 
+TEST_F(PlannerTest, ImportSplitsAHotPartitionThatExceedsTheBuilderAndRepeatsACorruptSplit) {
+  reserves_positions = true;
+  run_for_seconds(1);
+  edit_manifest([&](pb::Manifest& next) {
+    next.set_feature_level(kFeatureLevel);
+    pb::Job& job = manifest::add_job(next, pb::JOB_KIND_IMPORT, log.time_ms);
+    job.mutable_import_plan()->set_row_count(120'000);
+    job.mutable_import_plan()->set_are_files_written(true);
+    *job.mutable_staged_hot() = make_layout(2, next);
+    next.mutable_pending_import()->set_id(job.id());
+    next.mutable_pending_import()->set_first_position(next.reserved_position_count() - 119'999);
+    next.mutable_pending_import()->set_last_position(next.reserved_position_count());
+  });
+  run_for_seconds(0.5);
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = true;
+  edit_manifest([&](pb::Manifest& next) {
+    ASSERT_TRUE(manifest::fail_attempt(next, next.jobs(0).tasks(0).attempt_id(),
+                                       absl::ResourceExhaustedError("too many rows"))
+                    .ok());
+  });
+  run_for_seconds(0.5);
+  const pb::BuildSpec split = current.jobs(0).tasks(0).build();
+  corrupt_segment_ids.insert(split.first_segment_id());
+  nodes["builder-0"].is_stalled = nodes["builder-1"].is_stalled = false;
+  run_for_seconds(20);
+  ASSERT_FALSE(current.has_pending_import());
+  EXPECT_NE(manifest::find_by_id(current.hot().routing().nodes(), split.partition_id()), nullptr);
+  EXPECT_EQ(manifest::find_by_id(current.hot().partitions(), split.first_child_id()), nullptr);
+  EXPECT_EQ(current.hot().partitions_size(), 3);
+  for (const auto& partition : current.hot().partitions()) EXPECT_EQ(partition.replicas_size(), 2);
+}
+
 TEST_F(PlannerTest, ColdRebuildThatCrashesItsBuilderBlocksNoHandoff) {
   start_with_rows(10'000);
   request_handoff(5000);
