@@ -29,8 +29,8 @@ inline constexpr std::uint32_t kIndexFormatLevel = 2;  // Nodes read the current
 // The log checks imported uploads, and the writes that conflict with a pending import.
 inline constexpr std::uint32_t kImportConflictLevel = 3;
 inline constexpr std::uint32_t kImportSplitLevel = 3;  // An import's build may split its partition.
-inline constexpr std::uint32_t kJobRestartLevel = 3;  // Tasks have needs_job_restart.
-inline constexpr std::uint32_t kRecordTermLevel = 3;  // Records have a term.
+inline constexpr std::uint32_t kJobRestartLevel = 3;   // Tasks have needs_job_restart.
+inline constexpr std::uint32_t kRecordTermLevel = 3;   // Records have a term.
 // A retry finds the write of a revoked API key.
 inline constexpr std::uint32_t kKeyRotationLevel = 3;
 // No log leader removes a voter from a sealed configuration.

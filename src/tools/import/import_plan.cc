@@ -320,7 +320,8 @@ Result<PreparedImport> prepare_import(const ImportContext& context, const InputS
     RETURN_IF_ERROR(
         train_tiers(context, sample, rows, cluster, uploads, limits, hot_count, prepared));
     ASSIGN_OR_RETURN(const std::uint64_t buildable_count,
-                     fit_hot_partitions(sample, uploads.samples[Tier::kHot], cluster, context.options.thread_count, prepared));
+                     fit_hot_partitions(sample, uploads.samples[Tier::kHot], cluster,
+                                        context.options.thread_count, prepared));
     if (std::exchange(hot_count, buildable_count) == buildable_count) break;
   }
   const std::uint64_t partition_count =
