@@ -7,7 +7,6 @@ import subprocess
 import time
 from collections.abc import Mapping, Set
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Self
@@ -18,6 +17,7 @@ from tests.harness.processes import (
     KESTREL_BINARY,
     is_process_running,
     is_process_stopped,
+    read_start_ticks,
     reserve_ports,
     run_command,
 )
@@ -28,14 +28,38 @@ Settings = Mapping[str, object]
 DEFAULT_SETTINGS: Settings = {"node.threads": 2}
 
 
-@dataclass
 class Node:
-    name: str
-    role: str
-    data_directory: Path
-    command: list[str]
-    pid: int | None = None  # None after kill_nodes.
-    address: str = ""  # Not listed in processes.json.
+    def __init__(
+        self,
+        name: str,
+        role: str,
+        data_directory: Path,
+        command: list[str],
+        pid: int | None = None,
+        address: str = "",
+    ) -> None:
+        self.name = name
+        self.role = role
+        self.data_directory = data_directory
+        self.command = command
+        self.pid = pid
+        self.address = address  # Not listed in processes.json.
+
+    @property
+    def pid(self) -> int | None:
+        """None after kill_nodes."""
+        return self._pid
+
+    @pid.setter
+    def pid(self, pid: int | None) -> None:
+        self.start_ticks = read_start_ticks(pid) if pid else None
+        self._pid = pid
+
+    def get_running_pid(self) -> int | None:
+        """Return None once the process has exited, even if another one has received its `pid`."""
+        pid = self.pid
+        is_running = pid and is_process_running(pid) and read_start_ticks(pid) == self.start_ticks
+        return pid if is_running else None
 
 
 class Cluster:
@@ -98,7 +122,7 @@ class Cluster:
     def get_exited_nodes(self) -> list[str]:
         """Return the nodes that ended without kill_nodes."""
         nodes = self.nodes.values()
-        return [node.name for node in nodes if node.pid and not is_process_running(node.pid)]
+        return [node.name for node in nodes if node.pid and not node.get_running_pid()]
 
     def run_cli(self, *arguments: object, timeout_s: float = 300) -> str:
         """Run `kestrel ARGUMENTS --config FILE` and return its standard output."""
@@ -108,13 +132,13 @@ class Cluster:
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         for name in names:
-            if pid := self.nodes[name].pid:
+            if pid := self.nodes[name].get_running_pid():
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal_number)
 
     def pause_nodes(self, *names: str) -> None:
         self.signal_nodes(signal.SIGSTOP, *names)
-        pids = [pid for name in names if (pid := self.nodes[name].pid)]
+        pids = [pid for name in names if (pid := self.nodes[name].get_running_pid())]
         wait_until(lambda: all(map(is_process_stopped, pids)), f"pause of {names}", 60, 0.001)
 
     def resume_nodes(self, *names: str) -> None:
@@ -122,10 +146,10 @@ class Cluster:
 
     def kill_nodes(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
         self.signal_nodes(signal_number, *names)
-        pids = [pid for name in names if (pid := self.nodes[name].pid)]
-        wait_until(lambda: not any(map(is_process_running, pids)), f"exit of {names}", 60, 0.01)
-        for name in names:
-            self.nodes[name].pid = None
+        nodes = [self.nodes[name] for name in names]
+        wait_until(lambda: not any(map(Node.get_running_pid, nodes)), f"exit of {names}", 60, 0.01)
+        for node in nodes:
+            node.pid = None
 
     def start_nodes(self, *names: str) -> None:
         for name in names:

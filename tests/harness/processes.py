@@ -56,6 +56,15 @@ def is_process_running(pid: int) -> bool:
     return "State:\tZ" not in status or "Threads:\t1\n" not in status
 
 
+def read_start_ticks(pid: int) -> int | None:
+    """Return the start time of `pid` in clock ticks since boot, or None if it does not exist."""
+    try:
+        stat = Path(f"/proc/{pid}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return int(stat.rpartition(") ")[2].split()[19])
+
+
 def is_process_stopped(pid: int) -> bool:
     """Return whether every thread of `pid` has stopped or exited."""
     paths = Path(f"/proc/{pid}/task").glob("*/stat")
