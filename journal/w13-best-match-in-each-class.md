@@ -83,14 +83,47 @@ Test: `HiddenNeighborhoodTest`, which misses 9 of 400 without the fix.
 
 On `listings`, the work grew by 5%, 10% and 42%.
 
-The members' margin still assumes that a product's photos do not differ exactly along the query's offset. In a constructed corpus where they do, with queries far from
-every row and the nearest 100 products delisted, 5% to 21% of the answers lack the best row, against 9% to 30% before. Twice the margin leaves 3%, at twice the work.
-`KnownIssuePhotosThatDifferAlongTheQueryOffsetHideTheBestMatch` is a smaller corpus of that kind, with 11 misses in 400.
-
 With the fix, the suite missed no best match in those two classes of `dense-2250m`.
+
+## Photos that differ in the query's direction
+
+In a constructed corpus whose products' photos differ only along one axis, with queries far out on that axis, up to 6% of the cold answers lacked the best match.
+
+**Cause.** The members' margin and the cells' estimates use a cosine variance that the build averages over all directions. It was 0.1 for the members and 0.03 for the
+cells, while the members' offsets had 0.6 toward these queries. So the best row's node was rejected, or its cell was not scanned.
+
+**Fix.** Each search measures that variance on the members that it scores (`member_alignment.h`), and assumes 1 until it has 32. Nodes and cells are searched as far as a
+member at that angle could beat the best hit, and at most to the triangle inequality. No format changes. Tests: `FindsAPhotoThatLiesTowardTheQueryFromItsNode` and
+`...FromItsCell`, which miss 11 and 21 of 400 without the fix.
+
+| Missed of 1,500, by products and delisted neighbors | 9,000; 100 | 20,000; 100 | 20,000; 0 | 40,000; 100 |
+|---|---|---|---|---|
+| Before | 27 | 24 | 96 | 10 |
+| The measured variance for nodes only | 3 | 6 | 96 | 8 |
+| **For nodes and cells** | 1 | 2 | 0 | 6 |
+
+**Cost.** On that corpus, 1.7 to 3 times the distances. In `cold_benchmark`, on eight shapes of 500,000 rows, `reference` and 3M rows of `dense-225m`, the charged work grew by at most 4%.
+The exceptions are searches that start with a bound, and so score few members: 8% on `dense-225m` with seeds or `min_score`, and 13% on `reference` with seeds.
 
 ## Fifth pages of `reposts`
 
 Both tiers miss 3 of 200, which is above the target, so `bench.recall` fails on that corpus. Each of those pages is 100 exact copies of one photo. The best match leads them by
-0.00003 to 0.00008 in float32, and trails them by its stored vector, so an exhaustive search omits it too. More precise vectors would need new formats, and were not attempted.
-The suite's tolerance for ties stays at 0.00001. Test: `KnownIssueStoredPrecisionReordersNearlyEqualScores`.
+0.00003 to 0.00008 in float32, and trails them by its stored vector. The suite's tolerance for ties stays at 0.00001. Test: `KnownIssueStoredPrecisionReordersNearlyEqualScores`.
+
+**Cause.** A vector is rounded twice: to binary16 for the log, and from that to the 12-bit code that gives every score.
+
+**Attempt.** I replaced the encodings in a numpy model of an exhaustive search, on the same corpus of 500,000 rows. The model omits the rounding of the query.
+
+| Scores from | Deviation of a score | Missed of the suite's 200 | Of 3,000 queries | Needs |
+|---|---|---|---|---|
+| The 12-bit code of binary16, as now | 0.000036 | 4 | 22 | |
+| The 12-bit code of float32 | 0.000032 | 1 | 15 | Another canonical encoding |
+| Binary16 | 0.000017 | 2 | 8 | 32 B more per hot image, and a new snapshot format |
+| A 14-bit code of float32 | 0.000008 | 1 | 3 | 16 B more per hot image, and new formats for the log, row files and both indexes |
+| A 16-bit code of float32 | 0.000002 | 0 | 0 | The same, with 32 B |
+
+Binary16 is all that the cluster keeps of an upload, and 2 of 200 still fail the suite's bound. Only the cold tier has it, so using it there alone would also end the exact ties
+between copies in the two tiers. A more precise canonical encoding would give an old and a new copy of one photo different scores and partitions. I kept none of them.
+
+**No fix exists for stored images.** Two uploads that round to the same binary16 vector leave the same bytes in the log. For a query at a right angle to them, their float32 scores can
+differ by over 0.0001. Exchanging the two uploads changes the best match, but nothing that a search can read.

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "index/cold/candidate_source.h"
+#include "index/cold/member_alignment.h"
 
 namespace kestrel::cold {
 
@@ -46,6 +47,14 @@ class CodeScanner {
   // Also completes the others, which the scans defer because a later bound eliminates most of them.
   // Must precede a choice of pages.
   void flush_nodes();
+
+  // Returns the squared distance up to which a product can have a photo within the squared
+  // `distance`, judged by the members scored so far.
+  float compute_product_distance(float distance) const {
+    return alignment_.is_measured()
+               ? compute_aligned_distance(distance, alignment_.get_max_offset())
+               : distance;
+  }
 
   std::uint64_t get_code_count() const { return code_count_; }
   index::WorkUnits get_work() const { return work_ + source_.get_work(); }
@@ -92,6 +101,7 @@ class CodeScanner {
     NodeLocation location;
     NodeRows rows;
     const std::uint8_t* member_codes;
+    float point_distance;  // See DistanceEstimate.
   };
 
   // Until then, hidden rows get an estimate too, for HitCollector::add_hidden_score.
@@ -108,8 +118,14 @@ class CodeScanner {
   float get_max_distance() const {
     return std::min(convert_to_squared_distance(pool_.get_admission_bound()), 16.0F);
   }
+  float predict_best_distance() const {
+    return convert_to_squared_distance(std::max(pool_.predict_best_score(), -1.0F));
+  }
   // Returns the squared distance up to which a node of the cell can have a row within max_distance.
   float compute_max_node_distance(const Cell& cell, float max_distance) const;
+  // The same for `distance` and members within `max_offset`, at the angle that alignment_ shows.
+  // Only the best hit gets this margin.
+  float compute_aligned_distance(float distance, float max_offset) const;
   void update_margins();
   // Applies margins_.rows. Returns false if a row with this estimate cannot be a hit.
   bool widen_estimate(DistanceEstimate& estimate, float max_distance) const;
@@ -150,6 +166,7 @@ class CodeScanner {
 
   bool is_bounded_by_min_score_ = false;
   float member_width_ = 0;
+  MemberAlignment alignment_;
   float sign_deviation_count_ = 0;
   std::vector<bool> is_cell_scanned_;
   std::vector<NodeRange> ranges_;

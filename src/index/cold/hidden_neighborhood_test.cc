@@ -34,6 +34,31 @@ class HiddenNeighborhoodTest : public ColdSegmentFixture {
     }
     return miss_count;
   }
+
+  // A product's photos differ only along one axis, and so does the query from every garment.
+  std::size_t count_misses_along_one_axis(std::size_t product_count, std::size_t delisted_count) {
+    const auto shift_vector = [](const HalfVector& garment, double offset) {
+      std::array<double, kDimension> components{};
+      std::ranges::copy(decode_half_vector(garment), components.begin());
+      components[0] = offset;
+      return normalize_vector(components).value();
+    };
+    const std::vector<ImageRow> garments =
+        dataset::make_background_dataset(product_count, 0, 0).rows;
+    std::mt19937_64 generator(1);
+    std::normal_distribution<double> offsets(0, 1);
+    std::vector<ImageRow> rows;
+    for (ImageId id = 0; id < 4 * garments.size(); ++id) {
+      ImageRow& row = rows.emplace_back(garments[id / 4]);
+      row.image_id = id;
+      row.position = id + 1;
+      row.vector = encode_half_vector(shift_vector(row.vector, offsets(generator)));
+    }
+    std::vector<Vector> queries(kQueryCount);
+    for (std::size_t index = 0; index < kQueryCount; ++index)
+      queries[index] = shift_vector(garments[index].vector, 6);
+    return count_missed_matches(rows, queries, delisted_count);
+  }
 };
 
 // Beyond the delisted products, the best hit is barely nearer than the last one.
@@ -49,29 +74,12 @@ TEST_F(HiddenNeighborhoodTest, FindsABestMatchThatBarelyLeadsTheBound) {
   EXPECT_LT(count_missed_matches(rows, queries, 500), kQueryCount / 100);
 }
 
-// A product's photos differ only along one axis, and so does the query from every garment.
-TEST_F(HiddenNeighborhoodTest, KnownIssuePhotosThatDifferAlongTheQueryOffsetHideTheBestMatch) {
-  const auto shift_vector = [](const HalfVector& garment, double offset) {
-    std::array<double, kDimension> components{};
-    std::ranges::copy(decode_half_vector(garment), components.begin());
-    components[0] = offset;
-    return normalize_vector(components).value();
-  };
-  const std::vector<ImageRow> garments = dataset::make_background_dataset(9'000, 0, 0).rows;
-  std::mt19937_64 generator(1);
-  std::normal_distribution<double> offsets(0, 1);
-  std::vector<ImageRow> rows;
-  for (ImageId id = 0; id < 4 * garments.size(); ++id) {
-    ImageRow& row = rows.emplace_back(garments[id / 4]);
-    row.image_id = id;
-    row.position = id + 1;
-    row.vector = encode_half_vector(shift_vector(row.vector, offsets(generator)));
-  }
-  std::vector<Vector> queries(kQueryCount);
-  for (std::size_t index = 0; index < kQueryCount; ++index)
-    queries[index] = shift_vector(garments[index].vector, 6);
-  const std::size_t miss_count = count_missed_matches(rows, queries, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(miss_count, kQueryCount / 100), "miss_count");
+TEST_F(HiddenNeighborhoodTest, FindsAPhotoThatLiesTowardTheQueryFromItsNode) {
+  EXPECT_LT(count_misses_along_one_axis(9'000, 100), kQueryCount / 100);
+}
+
+TEST_F(HiddenNeighborhoodTest, FindsAPhotoThatLiesTowardTheQueryFromItsCell) {
+  EXPECT_LT(count_misses_along_one_axis(20'000, 0), kQueryCount / 100);
 }
 
 // Each of the 100 pairs of photos has scores that differ by 0.00003 in float32.

@@ -113,7 +113,11 @@ struct SegmentSearch {
     const float distance = std::min(best_distance, convert_to_squared_distance(score_bound));
     const float offset = std::clamp(kOffsetPerNearestDistance * frontier.get_nearest_distance(),
                                     distance, kMaxOffsetPerBestDistance * best_distance);
-    return std::min(distance + match_weight * offset, kUnboundedDistance);
+    // A product whose photos differ in the query's direction has rows beyond its cell's estimate.
+    const float product_distance =
+        match_weight > 0 ? scanner.compute_product_distance(distance) : 0;
+    return std::min(std::max(distance + match_weight * offset, product_distance),
+                    kUnboundedDistance);
   }
   float predict_scan_distance() const {
     return compute_scan_distance(pool.predict_score_bound(),
