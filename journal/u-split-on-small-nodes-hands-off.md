@@ -1,0 +1,25 @@
+# U: A split on small hot nodes hands off recent images
+
+A lead of an independent model tester: with three hot nodes of 80 MB and 6,000 uploads/s, two cancelled splits made 34% of 145,000 images cold, while one
+node stayed empty. One node reached 82 MB once.
+
+**Verdict.** The early handoff is real, and stays open. No image is lost, and every answer stays correct.
+
+**Cause.** A split's children are staged on the replicas of their parent, and move only after the commit. A partition is split at half of a node's index limit, but grows during the
+build. What happens then depends on its size. In the planner's model, with nodes of 31 GB:
+
+| Size, relative to the index limit | Result |
+|---|---|
+| 0.6, 0.9, 0.999 | One replica unloads the parent, and loads the children |
+| 1.002, 1.007, 1.011: within the three margins | The replicas serve the parent, but may not stage all children. The split is cancelled, and an eighth of the tier is handed off |
+| 1.02, 1.1 | The replicas have stopped indexing, so the split commits unloaded, and placement spreads the children |
+
+On a node of 80 MB, the memory besides indexes grows from 28 to 40 MB under uploads. That lowers the index limit to 29 MB, of which the margins are 29%, and the 145,000 rows take 30 MB.
+With starved builders, I saw the same handoff at 1,500 uploads/s. On a node of 31 GB, the partition must double during its split, and stop within 1.4% of the limit.
+
+**Not done.** Committing unloaded in the second case too would make answers partial that are complete now. The real fix is to place each child by itself before the commit,
+which changes placement, unloading and the commit.
+
+**The 82 MB** did not repeat: three runs peaked at 75, 75 and 76 MB. Each peak came when a replica loaded two children just after it had unloaded their parent.
+
+**Test.** `KnownIssuePartitionWithinTheMarginsIsHandedOffBesideEmptyNodes`.
