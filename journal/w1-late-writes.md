@@ -39,6 +39,11 @@ A model tester then showed that an import compared a client's write only with im
 older `PUT` beat an exported deletion or suspension for good. The import now fails in that case until the feed has caught
 up, and also if an older deletion would mask newer imported rows. Test: `VersionConflictsTest`.
 
+**The Python client's socket,** found by an independent model tester. During packet loss, the client's kernel kept
+retransmitting a request after `close()`. It applied 17 to 24 s after `UnavailableError`, and undid a suspension. The client now
+closes with a reset. `TCP_USER_TIMEOUT` ends the retransmission on Linux if a forked process also holds the descriptor.
+Test: `test_failed_write_does_not_arrive_later`.
+
 **What no server can prevent.** A write can be saved for 5 s after it reached a gateway's machine. A request that
 arrives later, after a removal *without* a version, applies. Take two runs. In the first, a client's `PUT` is lost
 before any node reads it, an operator deletes the image, and the client retries. In the second, the operator

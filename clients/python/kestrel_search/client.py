@@ -58,7 +58,8 @@ class Client:
         attempt_timeout_s: float = 10,
         retry_timeout_s: float = 60,
     ) -> None:
-        self._transport = Transport([urls] if isinstance(urls, str) else urls, api_key, ca_file)
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(urls, api_key, ca_file, attempt_timeout_s)
         self._attempt_timeout_s = attempt_timeout_s
         self._retry_timeout_s = retry_timeout_s
 

@@ -3,6 +3,8 @@
 import json
 import os
 import random
+import socket
+import struct
 import time
 from collections.abc import Sequence
 
@@ -25,7 +27,11 @@ class Transport:
     """Thread-safe. Uses one gateway until a request to it fails."""
 
     def __init__(
-        self, urls: Sequence[str], api_key: str, ca_file: str | os.PathLike[str] | None
+        self,
+        urls: Sequence[str],
+        api_key: str,
+        ca_file: str | os.PathLike[str] | None,
+        send_timeout_s: float,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
@@ -37,6 +43,7 @@ class Transport:
             "Content-Type": "application/json",
         }
         self._ca_file = ca_file and os.fspath(ca_file)
+        self._socket_options = _make_socket_options(send_timeout_s)
         self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
 
     def close(self) -> None:
@@ -51,6 +58,7 @@ class Transport:
                 maxsize=CONNECTIONS_PER_GATEWAY,
                 ca_certs=self._ca_file,
                 retries=False,
+                socket_options=self._socket_options,
             )
             self._pools_by_pid = {os.getpid(): pool}
         return pool
@@ -127,6 +135,20 @@ class Transport:
                 raise failure from last_error
             time.sleep(delay_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+def _make_socket_options(send_timeout_s: float) -> list[tuple[int, int, int | bytes]]:
+    """Without these, the kernel retransmits a request for minutes after its call has failed."""
+    zero_linger = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
+    options: list[tuple[int, int, int | bytes]] = [
+        (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+        (socket.SOL_SOCKET, socket.SO_LINGER, zero_linger),
+    ]
+    # close() has no effect on a connection while a forked process holds its descriptor.
+    if hasattr(socket, "TCP_USER_TIMEOUT"):
+        timeout_ms = int(min(max(1000 * send_timeout_s, 1000), 2**31 - 1))
+        options.append((socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms))
+    return options
 
 
 def _is_throttled(error: Exception | None) -> bool:
