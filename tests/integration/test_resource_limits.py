@@ -33,7 +33,8 @@ def test_hot_nodes_and_a_builder_stay_within_their_memory_and_keep_serving(start
 
         wait_until(has_finished, "end of the uploads and builds", 240)
         upload.result()
-    assert sum(gateway.count_images()) == 300_000
+    position = gateway.delete_images([10**9])
+    assert sum(gateway.count_images(position)) == 300_000
     for role, limit_mb in limits_mb.items():
         for name in cluster.get_node_names(role):
             assert read_peak_memory_mb(cluster.nodes[name]) < limit_mb, name
