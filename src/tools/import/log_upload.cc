@@ -58,6 +58,17 @@ Result<UploadFilter::RowIds> read_row_ids(const ImportContext& context, const In
   return ids;
 }
 
+// An election can leave an attempt without an outcome. A second copy changes nothing: rules,
+// delistings and versions only add, and the log rejects the later copy of rows as outdated.
+Result<pb::AppendResponse> append_until_decided(log_client::LogClient& client,
+                                                const pb::Write& write) {
+  for (const Deadline deadline = make_deadline(kAppendTimeout);;
+       std::this_thread::sleep_for(kMinWriteInterval)) {
+    Result<pb::AppendResponse> response = client.append(write, {.deadline = deadline});
+    if (!absl::IsUnavailable(response.status()) || Clock::now() >= deadline) return response;
+  }
+}
+
 Status delete_replaced_images(log_client::LogClient& client, std::span<const ImageRow> rows,
                               const UploadFilter& filter, UploadCounts& counts) {
   pb::Write write;
@@ -94,8 +105,7 @@ Status upload_filtered_rows(log_client::LogClient& client, std::vector<ImageRow>
 
 Status append_write(log_client::LogClient& client, const pb::Write& write) {
   for (bool has_waited = false;; has_waited = true) {
-    ASSIGN_OR_RETURN(const pb::AppendResponse response,
-                     client.append(write, {.deadline = make_deadline(kAppendTimeout)}));
+    ASSIGN_OR_RETURN(const pb::AppendResponse response, append_until_decided(client, write));
     if (response.outcome() == pb::APPEND_OUTCOME_ACCEPTED) return {};
     if (response.outcome() == pb::APPEND_OUTCOME_IMPORT_OUTDATED) {
       return absl::OutOfRangeError(response.message());

@@ -6,7 +6,7 @@
 
 namespace kestrel::bulk_import {
 
-// Waits while the log has no capacity. Returns kOutOfRange for APPEND_OUTCOME_IMPORT_OUTDATED, and
+// Appends an imported write. Waits while the log has no capacity. Returns kOutOfRange for APPEND_OUTCOME_IMPORT_OUTDATED, and
 // kFailedPrecondition for another rejection.
 Status append_write(log_client::LogClient& client, const pb::Write& write);
 
