@@ -41,3 +41,14 @@ Test: `InterruptedShardJoinsAFinishedOneFromAnotherDirectory`.
 ## Cost
 
 A few small requests per object. A store that has begun one restore refuses any other backup.
+
+## Open: a new export that starts with the interrupted shard
+
+Found by an independent model tester. Shard 0/2 has finished, and shard 1/2 was killed. Within 30 minutes, a new run into another
+directory starts with shard 1, which joins the old export. Shard 0 then starts a new one, and fails because the directory holds another
+position. No wrong data can be imported, and running all shards once more succeeds.
+
+No fix keeps the promise that an interrupted shard can be repeated alone. Take two runs: in one, the operator repeats shard 1 on a replacement
+machine, and in the other starts a new export with it. Its arguments, its directory and the cluster's state are equal, and the first run
+needs the old position. Shard 0 cannot follow it afterwards: it would omit writes that were acknowledged before either command.
+Test: `KnownIssueNewExportThatStartsWithAnInterruptedShardHasTwoPositions`.

@@ -233,6 +233,35 @@ def test_deletion_is_compared_with_the_stored_version_during_an_overwrite(cluste
     assert [image["image_id"] for image in images] == ["4998"]
 
 
+def test_uploads_use_the_versions_of_a_bulk_import_that_commits_meanwhile(cluster, tmp_path):
+    gateway = cluster.gateway
+    gateway.change_visibility([1, 4, 5], mode="public")
+    first = [make_image(1, product_id=1, merchant_id=1), make_image(5, product_id=5, merchant_id=4)]
+    versions = [{"type": "images", "id": index, "version": 13} for index in (1, 5)]
+    spared = [make_image(9002, product_id=1, merchant_id=1), first[1] | {"merchant_id": 5}]
+    earlier = [make_image(index, product_id=index, merchant_id=1) for index in range(100, 5100)]
+    # The rows are sent in the order of their upload times.
+    rows = [row | {"uploaded_at": "2020-01-01T00:00:00Z"} for row in earlier]
+    rows += [row | {"uploaded_at": "2020-01-02T00:00:00Z"} for row in spared]
+    (tmp_path / "later").mkdir()
+    arguments = [*write_options(tmp_path / "later", jsonl=rows), "--as-uploads"]
+    command = [cluster.binary, *arguments, "--config", cluster.config_path]
+    with ExitStack() as stack:
+        with hold_import(cluster, write_options(tmp_path, jsonl=first, versions=versions)) as bulk:
+            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE))
+            stack.callback(process.kill)
+            assert any(b"Uploading" in line for line in process.stderr)
+            process.send_signal(signal.SIGSTOP)
+        assert bulk.returncode == 0
+        delete_items(gateway, "image", [9002], version=12)
+        delete_items(gateway, "merchant", [5], version=12)
+        process.send_signal(signal.SIGCONT)
+        process.communicate()
+    if process.returncode != 0:  # The pause can outlast the timeout of a write.
+        cluster.run_cli(*arguments)
+    assert_found(gateway, [first[0], *spared], wait_for_writes(gateway))
+
+
 SUSPENSION_FILES = {
     "jsonl": [make_image(1, merchant_id=1)],
     "visibility": [{"merchant_id": 1, "mode": "suspended"}],
@@ -259,9 +288,13 @@ def test_overwrite_stores_no_version_of_a_suspension_that_it_does_not_apply(clus
     upload_files(cluster, tmp_path, "--overwrite", **SUSPENSION_FILES)
 
 
-def test_conflict_that_arises_while_delistings_are_sent_can_be_resolved(cluster, tmp_path):
+@pytest.mark.parametrize("options", [(), ("--keep-existing-rules",)])
+def test_conflict_that_arises_while_delistings_are_sent_can_be_resolved(cluster, tmp_path, options):
+    if options:
+        cluster.gateway.change_visibility([1], mode="suspended")
     delisted = [{"product_id": index} for index in range(100, 300_000)]
     arguments = [*write_options(tmp_path, **SUSPENSION_FILES, delisted=delisted), "--as-uploads"]
+    arguments += options
     command = [cluster.binary, *arguments, "--config", cluster.config_path]
     with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
         assert any(b"Sending rules" in line for line in process.stderr)

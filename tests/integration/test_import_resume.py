@@ -7,6 +7,7 @@ import pytest
 
 from tests.harness.images import make_image
 from tests.harness.polling import wait_until
+from tests.integration.test_clock_steps import restart_with_clock_offset
 from tests.integration.test_import_files import write_json_lines
 from tests.integration.test_import_forms import TIME
 from tests.integration.test_import_state import read_rules, wait_for_writes, write_options
@@ -69,8 +70,12 @@ def test_state_field_that_only_another_process_saw_is_refused(cluster, tmp_path)
         cluster.run_cli(*run_first_scan(cluster, tmp_path, rows))
 
 
-def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_path):
+@pytest.mark.parametrize("clock_offsets", [(), ("+1d", "+0")])
+def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_path, clock_offsets):
     gateway = cluster.gateway
+    for offset in clock_offsets:  # Afterwards, log time stands still.
+        restart_with_clock_offset(cluster, offset)
+        wait_for_writes(gateway)
     gateway.call_endpoint("PUT", "/v1/merchants/1/visibility", {"mode": "public", "version": 3})
     equal_rules = {"merchant_id": 3, "mode": "public", "blocked_buyers": [7]}
     gateway.call_endpoint("PUT", "/v1/merchants/3/visibility", equal_rules)

@@ -9,6 +9,7 @@ from tests.harness.local_cluster import LocalCluster
 from tests.harness.polling import wait_until
 from tests.harness.processes import REPOSITORY_ROOT, run_command
 from tests.integration.scenarios import assert_found, fill_tiers
+from tests.integration.test_import_state import make_old_image, write_options
 
 IMAGES = make_images(range(3000))
 ROLES = ("log", "controller", "builder", "hot", "cold")
@@ -125,14 +126,16 @@ def test_backup_location_works_with_the_backup_policy(cluster, minio, tmp_path):
     assert "monday/backup" in minio.list_keys()
 
 
-def test_search_nodes_stay_healthy_with_read_only_access(start_cluster, settings):
+def test_search_nodes_stay_healthy_with_read_only_access(start_cluster, settings, tmp_path):
     cluster = start_cluster(settings)
+    rows = [make_old_image(image_id) for image_id in range(10_000, 10_100)]
+    cluster.run_cli(*write_options(tmp_path, jsonl=rows), "--merchant-mode=public")
     store_images(cluster)
     search_nodes = {"hot-0", "hot-1", "cold-0", "cold-1"}
     wait_until(lambda: list_denied_nodes(cluster) == search_nodes, "a denied write on each node")
     cluster.wait_until_ready()  # Waits for newer heartbeats.
     assert cluster.gateway.get_status()["problems"] == []
-    assert_recovery_from_the_store(cluster, 3000)
+    assert_recovery_from_the_store(cluster, 3100)
 
 
 def test_policies_deny_everything_else(minio):

@@ -1,5 +1,6 @@
 #include "tools/export/shared_export.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/log_cluster.h"
@@ -49,6 +50,14 @@ TEST_F(SharedExportTest, InterruptedShardJoinsAFinishedOneFromAnotherDirectory) 
   const LogPosition position = run_shard(0, "lost", /*should_finish=*/false).value();
   EXPECT_EQ(run_shard(1, "first", /*should_finish=*/true).value(), position);
   EXPECT_EQ(run_shard(0, "second", /*should_finish=*/true).value(), position);
+}
+
+TEST_F(SharedExportTest, KnownIssueNewExportThatStartsWithAnInterruptedShardHasTwoPositions) {
+  ASSERT_OK(run_shard(0, "abandoned", /*should_finish=*/true));
+  ASSERT_OK(run_shard(1, "abandoned", /*should_finish=*/false));
+  const LogPosition position = run_shard(1, "new", /*should_finish=*/true).value();
+  const bool has_one_position = run_shard(0, "new", /*should_finish=*/true).value() == position;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_one_position), "has_one_position");
 }
 
 }  // namespace

@@ -83,16 +83,24 @@ Status make_version_error(std::string_view action) {
 
 Result<absl::flat_hash_set<MerchantId>> find_merchants_with_mode(log_client::LogClient& client,
                                                                  const log_client::LogState& log,
-                                                                 TimeMs time_ms) {
+                                                                 const ImportRun& run) {
   absl::flat_hash_set<MerchantId> ids;
+  log_client::LogState replayed;
+  replayed.rules = nullptr;
   const auto add_record = [&](const pb::Record& record) {
-    if (record.time_ms() > time_ms || !is_applied(record.write(), log)) return Status();
+    // Log time can stand still, so it does not tell which records precede the start.
+    if (run.preparation_id != 0) {
+      if (replayed.manifest->import_preparation().id() == run.preparation_id) return Status();
+      RETURN_IF_ERROR(replayed.apply_record(record));
+    }
+    if (!is_applied(record.write(), log)) return Status();
     for (const pb::VisibilityChange& change : record.write().change_visibility().changes()) {
       if (change.mode() != pb::MERCHANT_MODE_UNSPECIFIED) ids.insert(change.merchant_id());
     }
     return Status();
   };
-  RETURN_IF_ERROR(client.read_records({0, log.position, /*with_vectors=*/false}, add_record));
+  RETURN_IF_ERROR(client.read_records(
+      {0, std::min(log.position, run.start_position), /*with_vectors=*/false}, add_record));
   return ids;
 }
 
@@ -127,10 +135,7 @@ class CatalogImport {
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
-      if (write.has_import_versions()) {
-        RETURN_IF_ERROR(read_overrides());
-        *write.mutable_import_versions() = select_versions(write);
-      }
+      if (write.has_import_versions()) RETURN_IF_ERROR(read_overrides());
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
       progress.add_progress(1);
     }
@@ -222,7 +227,10 @@ class CatalogImport {
     while (true) {
       // A stored version makes the event stale that would resolve a conflict. The log rejects the
       // write if a conflict may have arisen after checked_position.
-      if (write.has_import_versions()) RETURN_IF_ERROR(version_conflicts_.check_items());
+      if (write.has_import_versions()) {
+        RETURN_IF_ERROR(version_conflicts_.check_items());
+        *write.mutable_import_versions() = select_versions(write);
+      }
       record::remove_imported_items(write,
                                     std::bind_front(&record::OverrideSet::contains, &overrides_));
       if (write.import_versions().ids().empty() && write.delist_products().ids().empty() &&
@@ -243,6 +251,7 @@ class CatalogImport {
         {after_position, confirmation.commit_position(), /*with_vectors=*/false},
         [&](const pb::Record& record) {
           add_overrides(record::extract_overrides(record.write()));
+          if (record.last_position() > initial_.position) add_differing_merchants(record.write());
           if (record.write().has_import_origin() && is_applied(record.write(), initial_)) {
             RETURN_IF_ERROR(check_product_versions(record.write()));
           }
@@ -255,6 +264,15 @@ class CatalogImport {
           return record.last_position() <= initial_.position ? check_earlier_import(record.write())
                                                              : Status();
         });
+  }
+
+  // VersionConflicts ignores kept merchants, so an older write could precede their versions.
+  void add_differing_merchants(const pb::Write& write) {
+    if (write.versions().empty()) return;
+    for (const pb::VisibilityChange& change : write.change_visibility().changes()) {
+      if (kept_merchant_ids_.contains(change.merchant_id()))
+        differing_merchant_ids_.insert(change.merchant_id());
+    }
   }
 
   // Keeps only those that can concern this import, however long the log is.
@@ -304,7 +322,7 @@ class CatalogImport {
   const log_client::LogState initial_;
   const ImportRun run_;
   const absl::flat_hash_set<MerchantId> kept_merchant_ids_;
-  const absl::flat_hash_set<MerchantId> differing_merchant_ids_;  // Kept, with other rules.
+  absl::flat_hash_set<MerchantId> differing_merchant_ids_;  // Kept, with other rules.
   VersionConflicts version_conflicts_;
   // What the import names.
   std::vector<ProductId> product_ids_;  // Sorted.
@@ -336,8 +354,7 @@ Status append_catalog_state(log_client::LogClient& client, const CatalogState& s
   ASSIGN_OR_RETURN(log_client::LogState initial, client.get_state(make_deadline(kLogTimeout)));
   absl::flat_hash_set<MerchantId> kept_merchant_ids;
   if (state.keeps_existing_rules) {
-    ASSIGN_OR_RETURN(kept_merchant_ids,
-                     find_merchants_with_mode(client, initial, run.start_time_ms));
+    ASSIGN_OR_RETURN(kept_merchant_ids, find_merchants_with_mode(client, initial, run));
   }
   return CatalogImport(client, state, std::move(initial), run, std::move(kept_merchant_ids))
       .append_writes(merchant_ids);

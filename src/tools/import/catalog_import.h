@@ -12,8 +12,10 @@ Status check_merchant_modes(log_client::LogClient& client, const CatalogState& s
 
 struct ImportRun {
   std::uint64_t import_id = 0;
-  // The log time at which CatalogState::keeps_existing_rules looks for modes.
-  TimeMs start_time_ms = 0;
+  // CatalogState::keeps_existing_rules looks for the modes at this position, or at the start of the
+  // ImportPreparation with `preparation_id` if that is not 0.
+  LogPosition start_position = UINT64_MAX;
+  std::uint64_t preparation_id = 0;
   LogPosition overwritten_position = 0;
   std::uint64_t source_checksum = 0;  // See pb::ImportOrigin.
   InputReader read_input = [](const auto&) { return Status(); };

@@ -244,7 +244,7 @@ class Importer {
       RETURN_IF_ERROR(append_catalog_state(client_, source_.get_catalog_state(),
                                            input.scan.merchant_ids,
                                            {.import_id = job_id,
-                                            .start_time_ms = context.start_time_ms,
+                                            .preparation_id = preparation_.id(),
                                             .read_input = make_input_reader(context, input.scan)}));
       return pb::ImportTaskResult();
     };
@@ -436,7 +436,7 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
   RETURN_IF_ERROR(check_merchant_modes(client, state, input.scan.merchant_ids));
   RETURN_IF_ERROR(append_catalog_state(
       client, state, input.scan.merchant_ids,
-      {.start_time_ms = start.log_time_ms(),
+      {.start_position = start.commit_position(),
        .overwritten_position = options.overwrites_earlier_writes ? start.commit_position() : 0,
        .source_checksum = input.scan.compute_source_checksum(),
        .read_input = make_input_reader(workspace->get_context(), input.scan)}));
@@ -465,7 +465,7 @@ Status import_catalog_state(const config::ClusterContext& cluster, const RowSour
   log_client::LogClient client(cluster);
   ASSIGN_OR_RETURN(const pb::ManifestResponse start, wait_for_conflict_checks(client));
   RETURN_IF_ERROR(append_catalog_state(client, source.get_catalog_state(), {},
-                                       {.start_time_ms = start.log_time_ms()}));
+                                       {.start_position = start.commit_position()}));
   fmt::print("Imported 0 images.\n");
   return {};
 }

@@ -6,8 +6,8 @@
 
 namespace kestrel::bulk_import {
 
-// Appends an imported write. Waits while the log has no capacity. Returns kOutOfRange for APPEND_OUTCOME_IMPORT_OUTDATED, and
-// kFailedPrecondition for another rejection.
+// Appends an imported write. Waits while the log has no capacity. Returns kOutOfRange for
+// APPEND_OUTCOME_IMPORT_OUTDATED, and kFailedPrecondition for another rejection.
 Status append_write(log_client::LogClient& client, const pb::Write& write);
 
 struct UploadCounts {

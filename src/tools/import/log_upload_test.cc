@@ -33,8 +33,8 @@ TEST(AppendWriteTest, RepeatsAWriteThatAnElectionLeavesWithoutAnOutcome) {
     response.set_entry_index(attempt_count - 2);
     respond(response);
   });
-  log_client::LogClient client(
-      credentials, {fmt::format("127.0.0.1:{}", server.listen("127.0.0.1:0").value())});
+  log_client::LogClient client(credentials,
+                               {fmt::format("127.0.0.1:{}", server.listen("127.0.0.1:0").value())});
   ASSERT_OK(append_write(client, make_mode_write()));
   EXPECT_EQ(attempt_count, 3);
 }
