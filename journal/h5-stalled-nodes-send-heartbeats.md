@@ -28,6 +28,8 @@ control to a stalled one that is still connected (`StalledControllerReplacesASta
 **A change of the log leader** reset a stalled node's age, as an independent model tester suspected. The node got new work for 3 s, and was never
 replaced if leaders changed more often than `controller.node_timeout_s`. A stalled heartbeat now never shortens the silence that a controller has
 observed (`LeaderChangeDoesNotResetTheSilenceOfAStalledNode`). A change of the controller resets nothing, because the leader holds the age and standbys observe it too.
+Another tester showed that each election also made the status healthy for 3 s, and let `kestrel node wait` succeed. The leader now reports a stalled node as
+not ready at any age (`StalledNodeIsNotReadyAtTheStartOfATerm`).
 
 **Twins.** Log replicas and gateways use the same probe, so the status shows them too.
 

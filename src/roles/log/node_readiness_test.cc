@@ -26,6 +26,25 @@ TEST(NodeReadinessTest, HeartbeatOfAStalledNodeDoesNotResetItsAge) {
   EXPECT_EQ(measure_age_ms(7s), 0);
 }
 
+TEST(NodeReadinessTest, StalledNodeIsNotReadyAtTheStartOfATerm) {
+  NodeTable table;
+  const auto connection = std::make_shared<int>();
+  pb::NodeStatus node;
+  node.set_is_ready(true);
+  const auto is_ready_in_term = [&](std::uint64_t term) {
+    const Clock::time_point now = Clock::now();
+    table.record_heartbeat(term, node, connection, now);
+    pb::ClusterStatus cluster;
+    table.fill_status(term, now, cluster);
+    return summary::is_node_ready(cluster.nodes(0));
+  };
+  EXPECT_TRUE(is_ready_in_term(1));
+  node.set_stalled_component("disk");
+  EXPECT_FALSE(is_ready_in_term(2));
+  node.clear_stalled_component();
+  EXPECT_TRUE(is_ready_in_term(2));
+}
+
 TEST(NodeReadinessTest, SearchNodeIsUnreachableOnlyIfEveryReadyGatewayListsIt) {
   pb::ClusterStatus cluster;
   for (const char* role : {"hot", "gateway", "gateway"}) {

@@ -67,7 +67,10 @@ void NodeTable::fill_status(std::uint64_t term, Clock::time_point now, pb::Clust
     node = heartbeat.status;
     node.set_age_ms(get_age_ms(heartbeat.received_at, now));
     node.set_is_disconnected(heartbeat.connection.expired());
-    if (node.is_disconnected() || node.is_refused()) node.set_is_ready(false);
+    // Early in a term, a stalled node's age_ms is still low.
+    if (node.is_disconnected() || node.is_refused() || !node.stalled_component().empty()) {
+      node.set_is_ready(false);
+    }
   }
   mark_unreachable_nodes(status);
 }
