@@ -14,7 +14,7 @@ build. What happens then depends on its size. In the planner's model, with nodes
 | 1.002, 1.007, 1.011: within the three margins | The replicas serve the parent, but may not stage all children. The split is cancelled, and an eighth of the tier is handed off |
 | 1.02, 1.1 | The replicas have stopped indexing, so the split commits unloaded, and placement spreads the children |
 
-On a node of 80 MB, the memory besides indexes grows from 28 to 40 MB under uploads. That lowers the index limit to 29 MB, of which the margins are 29%, and the 145,000 rows take 30 MB.
+On a node of 80 MB, the memory besides indexes grows from 28 to 40 MB under uploads. That lowers the index limit to 29 MB, the three margins add 29% to it, and the 145,000 rows take 30 MB.
 With starved builders, I saw the same handoff at 1,500 uploads/s. On a node of 31 GB, the partition must double during its split, and stop within 1.4% of the limit.
 
 **Not done.** Committing unloaded in the second case too would make answers partial that are complete now. The real fix is to place each child by itself before the commit,
