@@ -35,6 +35,13 @@ only correct replica, whose erasure lost an acknowledged deletion. Peers with an
 replica exits, keeps its files and says that they may be the only copy (`PeersWithAnEarlierTermDoNotOverruleAReplica`).
 A majority of the disks are wrong by then, and have acknowledged further writes, so neither history can simply win.
 
+**Entries copied after the start.** An independent model tester read that every new snapshot counted as checked. On real
+processes, an upgraded replica with an empty disk copied a stale entry from a leader of 0.3.0 and took a snapshot. It then
+kept that entry through restarts, even after both peers had the correct one. A snapshot now stays unchecked from the point
+that the start checked, if an earlier release began a later term. The next start asks the peers, and that replica exits.
+Tests: `CopiedEntriesStayUncheckedUntilTheNextStart` and `CopiedSnapshotStaysUncheckedUntilTheNextStart`. While the stale
+source still confirms the entry, this is the open case below.
+
 **Stale entries beyond their segment.** An independent model tester found that small stale entries could reach past
 the next segment's first index. The scan preferred them, and the cut then failed at every start. It now ignores them.
 

@@ -159,6 +159,33 @@ class EarlierReleaseStaleFrameTest : public testing::TestWithParam<int> {
     expect_repaired_logs();
   }
 
+  // An erased replica copies the log, and takes a snapshot. Its source may have stale entries.
+  void check_copied_log(Contents contents) {
+    install_log(1, {2, 3, 3}, contents);
+    install_log(2, {2, 3, 3}, contents);
+    log.replace_disk(get_index(0), {});
+    ReplicaMachine& machine = log.get_machine(get_index(0));
+    machine.edit_options = [](auto& options) { options.snapshot_interval_entries = 1; };
+    const auto list_unchecked_term_starts = [&] {
+      // A snapshot is due only after more bytes than the previous one has.
+      log.propose_command(log.find_leader(), std::string(10'000, 'x'), [](const auto&) {});
+      scheduler.run_for(1000);
+      SimulatedFileSystem disk(scheduler);
+      disk.load_image(machine.disk.copy_image());
+      replica::ReplicaOptions options = log.get_options().replica;
+      options.file_system = &disk;
+      const replica::LoadedState loaded = replica::Storage(options).load_state().value();
+      EXPECT_GT(loaded.state.snapshot_index, 4);
+      return loaded.unchecked_term_starts;
+    };
+    start_replicas({0, 1, 2});
+    EXPECT_THAT(list_unchecked_term_starts(), testing::IsSupersetOf({2, 3}));
+
+    log.crash_replica(get_index(0));
+    start_replicas({0});
+    EXPECT_THAT(list_unchecked_term_starts(), testing::IsEmpty());
+  }
+
   static int get_index(int ordinal) { return (GetParam() + ordinal) % 3; }
 
   Scheduler scheduler{1};
@@ -180,6 +207,14 @@ TEST_P(EarlierReleaseStaleFrameTest, ReplicaWhoseSnapshotReflectsItStops) {
 
 TEST_P(EarlierReleaseStaleFrameTest, SnapshotsOfTrimmedPeersRevealIt) {
   check_stale_snapshot(kSnapshot);
+}
+
+TEST_P(EarlierReleaseStaleFrameTest, CopiedEntriesStayUncheckedUntilTheNextStart) {
+  check_copied_log(kEntries);
+}
+
+TEST_P(EarlierReleaseStaleFrameTest, CopiedSnapshotStaysUncheckedUntilTheNextStart) {
+  check_copied_log(kSnapshot);
 }
 
 // One peer has copied the other's stale entry, so two answers prove nothing.

@@ -80,7 +80,6 @@ void Snapshotter::take_snapshot() {
   // A crash must not leave a snapshot that is ahead of the log.
   if (consensus_.get_log().get_durable_index() < captured_index_) return;
   raft::wire::LogSummary summary = consensus_.get_log().summarize_prefix(captured_index_);
-  summary.set_checked_index(captured_index_);
   context_.jobs.run_job(
       snapshot_job_, Thread::kSnapshot,
       [this, summary = std::move(summary),
