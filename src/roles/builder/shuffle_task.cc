@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/manifest/task_factory.h"
 #include "cluster/record/decoding.h"
 #include "cluster/routing/router.h"
 #include "roles/builder/task_input.h"
@@ -23,8 +24,10 @@ std::size_t get_shuffle_rows_per_file(const TaskContext& context) {
 }
 
 // Replaces round_up_to_boundary if the record at `position` is unreadable. A replacement's rows
-// have one product and one time, and no other row lies between them.
-Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPosition position) {
+// have one product and one time, and no other row lies between them. The task's row sets must hold
+// every row through `stored_position`, which must not precede the end of that record.
+Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPosition position,
+                                              LogPosition stored_position) {
   const auto visit_rows = [&](const auto& visit) {
     return row_file::read_row_sets(context.store, context.task.row_sets(),
                                    [&](std::span<const ImageRow> rows) {
@@ -36,21 +39,17 @@ Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPos
   RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
     if (row.position <= position && row.position > last_row.position) last_row = row;
   }));
-  LogPosition next_other_position = UINT64_MAX;
+  LogPosition end_position = stored_position + 1;
   std::set<LogPosition> boundaries = {position};
   RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
     if (row.position <= position) return;
     if (row.product_id == last_row.product_id && row.uploaded_at_ms == last_row.uploaded_at_ms) {
       boundaries.insert(row.position);
     } else {
-      next_other_position = std::min(next_other_position, row.position);
+      end_position = std::min(end_position, row.position);
     }
   }));
-  boundaries.erase(boundaries.lower_bound(next_other_position), boundaries.end());
-  if (*boundaries.rbegin() - position < boundaries.size()) return *boundaries.rbegin();
-  // A position without a row may hold one that only the log has.
-  return make_error(StatusCode::kUnavailable,
-                    "cannot find the end of the unreadable log record at position={}", position);
+  return *std::prev(boundaries.lower_bound(end_position));
 }
 
 // Extends the task to the end of the product replacement that contains its last position. A lost
@@ -73,7 +72,17 @@ Result<TimeMs> extend_to_boundary(TaskContext& context) {
     const bool is_in_row_sets =
         position <= task.log_after_position() && !task.shuffle().skips_log();
     if (task.failure_count() < kMaxFailureCount || !is_in_row_sets) return status;
-    ASSIGN_OR_RETURN(const LogPosition boundary, find_boundary_in_row_sets(context, position));
+    // A repair reads only imported rows from row sets, and those belong to no replacement.
+    if (context.is_repair) return time_ms;
+    // Only the manifest shows where an empty snapshot ends, so the row sets come from it too.
+    pb::HandoffRequest full_request;
+    full_request.set_max_position(context.state.position);
+    const pb::Task full_task = manifest::make_shuffle_task(*context.state.manifest, full_request);
+    const LogPosition stored_position = full_task.log_after_position();
+    if (stored_position < position) return status;
+    *task.mutable_row_sets() = full_task.row_sets();
+    ASSIGN_OR_RETURN(const LogPosition boundary,
+                     find_boundary_in_row_sets(context, position, stored_position));
     request.set_max_position(boundary);
   }
   // A snapshot holds whole records, and a divided shuffle then has no task that reads the log.

@@ -1,7 +1,6 @@
 #include "roles/builder/task_runner.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/bytes.h"
 #include "cluster/manifest/reservation.h"
@@ -396,7 +395,7 @@ TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementWhoseRecordIsLost) {
   }
 }
 
-TEST_F(TaskRunnerTest, KnownIssueDeletedRowHidesTheEndOfALostReplacement) {
+TEST_F(TaskRunnerTest, DeletedRowDoesNotHideTheEndOfALostReplacement) {
   replace_product(7, 0, 3);
   upload_images(3, 6);
   add_record(1).mutable_delete_images()->add_ids(1);
@@ -407,8 +406,42 @@ TEST_F(TaskRunnerTest, KnownIssueDeletedRowHidesTheEndOfALostReplacement) {
   task.set_failure_count(2);
   ASSERT_EQ(run_attempt(task).value().watermark(), 3);
   lost_position = position;
-  const Status status = run_attempt(task).status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "cannot find the end of the unreadable log record");
+  const Result<pb::TaskResult> result = run_attempt(task);
+  ASSERT_OK(result);
+  EXPECT_EQ(result->watermark(), 3);
+  EXPECT_THAT(read_image_ids(result->partitions(0).segments(0)), ElementsAre(0, 2));
+}
+
+// Image 3 belongs to a second partition, whose empty snapshot precedes it.
+TEST_F(TaskRunnerTest, WatermarkAtALostRecordPassesNoRowThatOnlyTheLogHolds) {
+  replace_product(7, 0, 3);
+  add_record(1);
+  upload_images(4, 5);
+  records.back().mutable_write()->mutable_upload_images()->set_product_ids(0, 7);
+  for (pb::Record& record : records) record.set_time_ms(1000);
+  commit_snapshot();
+  pb::Partition& second_partition = *current.mutable_hot()->add_partitions();
+  second_partition.set_id(manifest::allocate_ids(current));
+  pb::Segment& second_snapshot = *second_partition.add_segments();
+  second_snapshot.set_through_position(3);
+  pb::HandoffRequest request;
+  request.set_max_position(1);
+  pb::Task task = manifest::make_shuffle_task(current, request);
+  task.set_failure_count(2);
+  lost_position = position;
+  EXPECT_EQ(run_attempt(task).value().watermark(), 3);
+
+  // The task's row sets lack a snapshot that was committed after it was planned.
+  second_snapshot.set_through_position(position);
+  row_file::RowSetWriter writer(*store, "second", 10);
+  ImageRow row = read_rows(current.hot().partitions(0).segments(0)).front();
+  row.image_id = 3;
+  row.product_id = 8;
+  row.position = 4;
+  ASSERT_OK(writer.add_row(row, 0));
+  pb::RowSet& row_set = *second_snapshot.add_row_sets() = writer.finish_files().value();
+  row_set.set_through_position(position);
+  EXPECT_EQ(run_attempt(task).value().watermark(), 3);
 }
 
 TEST_F(TaskRunnerTest, WatermarkDividesNoReplacementThatOnlyTheLogHolds) {
