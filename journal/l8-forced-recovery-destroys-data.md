@@ -44,3 +44,10 @@ Test: `RecordsAfterTheLostStartOfABlockAreServedAndArchived`.
 
 The first attempt read those records only if the archive had a gap. A further tester showed that chunks of the history that was
 given up hide the gap, so `log.trim` deleted the only copy. Test: `ChunksThatWereGivenUpDoNotStandForAPartlyTrimmedBlock`.
+
+**Restored times in such a block.** An independent model tester restored a backup with future times. A record is never earlier
+than its predecessor, and that one was in the trimmed part of the block. The remaining records got their entries' times, so the
+archiver replaced intact chunks, or, while the clock was still behind, counted the growing block as lost. The index block now stores
+the restored time. For a block that an earlier release began, the block's last time or the archived predecessor gives it. If the
+archive lacks that record too, nothing holds the time, and the entries' times apply. Cost: 3 bytes per block, and a read of the
+archive for such an earlier block. Test: `RestoredTimeTest`.

@@ -25,7 +25,7 @@ using replica::EntryIndex;
 
 constexpr std::uint64_t kBlockEntryCount = 4;
 
-// Every entry has the same time, as while log time stands still.
+// Every entry has `time_ms`, as while log time stands still.
 class ScriptedReplica final : public replica::Replica {
  public:
   explicit ScriptedReplica(std::shared_ptr<store::ObjectStore> store,
@@ -49,7 +49,7 @@ class ScriptedReplica final : public replica::Replica {
   }
 
   void apply_command(const pb::LogCommand& command) {
-    entries_.push_back({++status.applied_index, 1000, command.SerializeAsString(), status.term});
+    entries_.push_back({++status.applied_index, time_ms, command.SerializeAsString(), status.term});
     state_machine_.apply_entry(entries_.back());
   }
 
@@ -89,6 +89,7 @@ class ScriptedReplica final : public replica::Replica {
         index_block.clear_record_checksums();
         index_block.clear_checksummed_after_position();
         index_block.clear_checksummed_last_position();
+        index_block.clear_restored_time_ms();
       }
       blocks.push_back(block.SerializeAsString());
       return Status();
@@ -123,6 +124,7 @@ class ScriptedReplica final : public replica::Replica {
   MOCK_METHOD(void, report_waiting_client, (), (override));
 
   replica::ReplicaStatus status;
+  TimeMs time_ms = 1000;
   bool has_leader = true;
   EntryIndex trim_index = 0;
   Clock::time_point now;
@@ -239,6 +241,57 @@ TEST_F(ArchiverStepTest, ChunksThatWereGivenUpDoNotStandForAPartlyTrimmedBlock) 
   for (const LogPosition position : {12, 15, 18})
     EXPECT_EQ(log.read_image_id(position).value_or(0), 300) << position;
 }
+
+// The second block begins with a restored record whose time is later than its entry's. The
+// parameter is true if a release before 0.4.0 indexed that block.
+class RestoredTimeTest : public ArchiverStepTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    log.upload_images(200, 2);
+    pb::LogCommand command;
+    *command.mutable_restored_records()->add_records() =
+        make_record(make_upload_write(300, 3), {8, 0, 6}, kRestoredTimeMs);
+    log.apply_command(command);
+    log.upload_images(400, 1);
+  }
+
+  void trim_restored_record() {
+    if (GetParam()) log.remove_record_checksums();
+    log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+    log.restart_archiver();
+  }
+
+  TimeMs read_time_ms(LogPosition position) {
+    const RecordReader reader(log.get_state_machine().get_index(), log, log.archive);
+    const auto records = reader.read_records(position - 1);
+    return records.ok() ? records->at(0).time_ms() : 0;
+  }
+
+  static constexpr TimeMs kRestoredTimeMs = 1500;
+};
+
+TEST_P(RestoredTimeTest, PartlyTrimmedBlockKeepsItsTimesAfterTheClockHasCaughtUp) {
+  log.time_ms = kRestoredTimeMs + 1;
+  log.upload_images(500, 5);
+  ASSERT_OK(log.run_archiver());
+  trim_restored_record();
+  EXPECT_EQ(read_time_ms(12), kRestoredTimeMs);
+  ASSERT_OK(log.run_archiver());
+  log.status.first_index = log.status.applied_index + 1;
+  EXPECT_EQ(read_time_ms(12), kRestoredTimeMs);
+  EXPECT_EQ(read_time_ms(15), kRestoredTimeMs + 1);
+}
+
+TEST_P(RestoredTimeTest, RecordsAfterALostRestoredRecordAreServedAndArchived) {
+  trim_restored_record();
+  EXPECT_EQ(read_time_ms(12), kRestoredTimeMs);
+  log.upload_images(500, 5);
+  ASSERT_OK(log.run_archiver());
+  log.status.first_index = log.status.applied_index + 1;
+  EXPECT_EQ(read_time_ms(15), kRestoredTimeMs);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfEachRelease, RestoredTimeTest, testing::Bool());
 
 TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
   force_recovery();

@@ -140,9 +140,12 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
 
 Result<std::vector<pb::Record>> derive_last_records(
     const pb::IndexBlock& block, std::span<const replica::CommittedEntry> entries,
-    std::uint64_t last_image_count) {
+    std::uint64_t last_image_count, TimeMs min_time_ms) {
+  // A last record that is later than its entry has the time of a restored one.
+  if (entries.back().time_ms < block.last_time_ms()) min_time_ms = block.last_time_ms();
   // The sizes of the records do not depend on the cursor, so it is counted back from the end.
-  RecordCursor cursor{block.last_position(), block.previous_time_ms(), last_image_count};
+  RecordCursor cursor{block.last_position(), std::max(block.previous_time_ms(), min_time_ms),
+                      last_image_count};
   for (const pb::Record& record : convert_entries(block, entries, get_first_cursor(block))) {
     cursor.position -= record.last_position() + 1 - record.first_position();
     cursor.uploaded_image_count -= record.write().upload_images().image_ids_size();
@@ -163,6 +166,7 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
     block.set_previous_position(previous.position);
     block.set_previous_time_ms(previous.time_ms);
     block.set_previous_uploaded_image_count(previous.uploaded_image_count);
+    block.set_restored_time_ms(0);
   }
   pb::IndexBlock& block = *blocks_.back();
   block.set_command_bytes(block.command_bytes() + entry.command.size());
@@ -175,6 +179,7 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_last_entry_index(entry.index);
   block.set_last_position(records.back().last_position());
   block.set_last_time_ms(records.back().time_ms());
+  if (block.last_time_ms() > entry.time_ms) block.set_restored_time_ms(block.last_time_ms());
   uploaded_image_count_ = records.back().uploaded_image_count();
   // Only a restore has several records in one entry, and those are the same in every history.
   if (records.size() == 1 && records[0].term() == 0) add_record_checksum(records[0], block);

@@ -34,10 +34,10 @@ Result<std::vector<pb::Record>> derive_records(const pb::IndexBlock& block,
                                                std::span<const replica::CommittedEntry> entries);
 
 // Likewise, if `entries` are only the last ones. `last_image_count` is the uploaded_image_count of
-// the block's last record.
+// the block's last record. No record that is not restored gets a time below `min_time_ms`.
 Result<std::vector<pb::Record>> derive_last_records(
     const pb::IndexBlock& block, std::span<const replica::CommittedEntry> entries,
-    std::uint64_t last_image_count);
+    std::uint64_t last_image_count, TimeMs min_time_ms);
 
 // Deterministic and thread-safe.
 class RecordIndex {

@@ -23,7 +23,18 @@ Result<std::vector<pb::Record>> RecordReader::read_partial_block() const {
   const auto [block, image_count] = index_.find_block_and_image_count(first_index);
   if (!block || block->first_entry_index() >= first_index) return std::vector<pb::Record>();
   ASSIGN_OR_RETURN(const auto entries, read_entries(*block, first_index));
-  return derive_last_records(*block, entries, image_count);
+  ASSIGN_OR_RETURN(std::vector<pb::Record> records,
+                   derive_last_records(*block, entries, image_count, block->restored_time_ms()));
+  if (block->has_restored_time_ms() || records.front().time_ms() == block->last_time_ms())
+    return records;
+  // Only the previous record shows whether a restore has advanced these records' times.
+  const auto previous = read_archived_records(records.front().first_position() - 2);
+  if (previous.ok())
+    return derive_last_records(*block, entries, image_count, previous->front().time_ms());
+  const Status& error = previous.status();
+  const bool is_lost = absl::IsNotFound(error) || absl::IsDataLoss(error) || absl::IsUnknown(error);
+  if (!is_lost) return error;
+  return records;
 }
 
 Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition after_position) const {

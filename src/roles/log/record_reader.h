@@ -18,7 +18,8 @@ class RecordReader {
   Result<std::vector<pb::Record>> read_records(LogPosition after_position) const;
   Result<std::vector<pb::Record>> read_local_records(LogPosition after_position) const;
   // Returns the remaining records of the index block within which the local entries begin, if any.
-  // After a forced recovery, the archive may lack them.
+  // After a forced recovery, the archive may lack them. Reads the archive only if a release before
+  // 0.4.0 began the block.
   Result<std::vector<pb::Record>> read_partial_block() const;
 
   // Returns the last position of the last record before `time_ms`, at most `applied_position`.
