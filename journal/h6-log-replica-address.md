@@ -24,3 +24,5 @@ The voters in the store's commit marker would not do, because gateways have no a
 Its expected-failure predecessor slept 4 s and then sent a write, which has a timeout of its own. No promise
 bounds this time, and without the fix the node never recovers, so the test now polls for up to 20 s. In three
 runs the node served 1.2 to 1.7 s after it resumed.
+
+`ReplicaSetTest` covers a log client whose replica's host name [resolves to another replica first](h6-outdated-host-addresses.md).
