@@ -23,25 +23,39 @@ the present configuration tolerates can be a majority of an earlier one.
 Rule 2 was first tried without discounting the blocked replica's answers. The model then shows two
 removed replicas that recover with them.
 
-**Open, as a trade-off: a fix would break P16 and P123.** Recovery can still end with an old member list if every member of that
+**Open: every fix breaks another promise.** Recovery can still end with an old member list if every member of that
 list runs from an old image with an old `cluster.toml`, no current member reaches them, and none can read a marker that
-is later than the images. Proof: let A, B and C be the voters at time T.
+is later than the images. See `KnownIssueRemovedReplicasFormALogDuringAStoreOutage`. Three promises conflict here:
 
-- In run 1, all three stop at T, and start a day later during an outage of the store. P16 requires the log to be
-  available once all are up, and P123 forbids a write or search to wait for the store.
-- In run 2, their machines are imaged at T. D and E replace B and C, and acknowledge a write. A day after T the three
-  images start, cut off from the store, D and E. Only one current voter has lost data, so P12 forbids a log without
-  that write.
+1. If all replicas restart, the log is available once all are up (P16), and no write or search waits for the store (P123).
+2. A write is kept, and a deleted image stays absent, while a majority of the replicas keeps its data (P12, P3).
+3. Replicas can be replaced one at a time (P13).
 
-In both runs A, B and C have the same disks, files and clocks, and receive the same messages. Any rule therefore acts
-alike in both, and breaks a promise in one. Nothing that happens after T can help, because it reaches neither the
-images nor anything that they can read: not a marker that membership changes wait for (which P13 also forbids), a
-revocation, or a record on the removed machines. A lease that expires with the wall clock stops run 1 too.
+Let A, B and C be the voters at time T, with any history. Take any recovery rule.
 
-Waiting for the marker at every full restart is the only rule that saves run 2. It fails
-`RestartOfIntactReplicasNeedsNoStore`, and turns a power cut beside a slow store into an outage. We wait 2 s for the
-store and then serve, unless a disk is empty or there is one voter. The second log's leaders exit once they read the
-marker. See `KnownIssueRemovedReplicasFormALogDuringAStoreOutage`.
+- In run 1, every machine loses power at T, and starts at T + d during an outage of the store. By 1, the cluster answers a
+  search at some time t, while the outage lasts.
+- In run 2, every machine is imaged at T and keeps running. By 3, D and E replace B and C. They acknowledge a deletion. The
+  images start at T + d, cut off from the store, D and E until t. Of the voters A, D and E, only A has lost data.
+
+Choose d longer than the replacements take. From T + d to t, the machines have the same disks, files and clocks in both
+runs, and receive the same messages. They therefore answer the search in run 2 as well, with the deleted image, which breaks 2.
+Nothing that happens after T reaches the images: not a marker that membership changes wait for, a revocation, or a record
+on the removed machines. Gateways and search nodes cannot act as witnesses, because they are among the images.
+
+So run 2 can be fixed only by giving up 1. An image knows its own history and how long it was stopped. We tried each as the
+condition under which a full restart waits for the marker without a timeout, in `awaits_commit_marker`:
+
+| Wait | Run 2 | Restarts that then need the store |
+|---|---|---|
+| Always | Fixed | All: `RestartOfIntactReplicasNeedsNoStore` fails |
+| If the log holds a change of members | Not fixed: the images precede the first change | All after a change: `RestartAfterAReplacementAndALongStopNeedsNoStore` fails |
+| If the last entry is older than a lease | Fixed, if replacements outlast the lease | All after a longer stop: the same test fails |
+
+A lease also makes safety depend on the clocks of restored machines. None of these was kept: each turns a power cut
+beside a slow store into an outage, whereas run 2 needs old images of all members, old files, a partition and an outage of the
+store at once. We wait 2 s for the store and then serve, unless a disk is empty or there is one voter. The second log's leaders
+exit once they read the marker, and the real log stays intact.
 
 **The second log could pass the marker.** Its first election often takes the marker's term, and enough writes take its
 index. It then seemed to hold the marked entry, kept running and replaced the marker. The first entry of a term and the

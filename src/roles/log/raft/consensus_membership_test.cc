@@ -682,6 +682,19 @@ TEST_F(MarkerRecoveryTest, RestartOfIntactReplicasNeedsNoStore) {
   EXPECT_TRUE(commits_command());
 }
 
+// The replicas cannot distinguish this from old images of an earlier membership.
+TEST_F(MarkerRecoveryTest, RestartAfterAReplacementAndALongStopNeedsNoStore) {
+  start_cluster("abc");
+  add_replicas("d");
+  remove_replicas("c");
+  stop_replicas("abcd");
+  run_for(100);
+  time_ms += 86'400'000;
+  set_store_access("abd", false);
+  start_replicas("abd");
+  EXPECT_TRUE(commits_command());
+}
+
 TEST_F(MarkerRecoveryTest, ErasedVoterOfTwoNeedsNoStore) {
   start_cluster("ab");
   replicas['b'] = {.has_lost_log = true};
