@@ -1,8 +1,9 @@
 // The replica's files under failed reads and syncs, and under a crash at each step of a change.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/log/replica/storage.h"
-#include "simulation/simulated_log.h"
+#include "simulation/log_scenario.h"
 #include "support/status_assertions.h"
 
 namespace kestrel::simulation {
@@ -202,6 +203,33 @@ TEST(ScrubberReadErrorTest, UnreadableSnapshotIsReplaced) {
     return bytes.find("KSNP") != bytes.npos;
   };
   EXPECT_TRUE(scheduler.run_until([&] { return scheduler.counters["snapshots"] > 1; }, 700'000));
+}
+
+TEST(ScrubberReadErrorTest, KnownIssueEntryThatNoReplicaCanReadBlocksAnErasedReplica) {
+  LogOptions options;
+  options.replica.snapshot_interval_entries = 10;
+  options.replica.cached_entry_bytes = 0;
+  Scenario scenario(3, 1, options);
+  SimulatedLog& log = scenario.log;
+  log.propose_command(scenario.a, "unreadable", [](const auto&) {});
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(scenario.commit_command());
+  const auto set_read_errors = [&](bool has_errors) {
+    for (const int index : {scenario.a, scenario.b}) {
+      log.get_machine(index).disk.should_fail_read = [has_errors](auto bytes) {
+        return has_errors && bytes.find("unreadable") != bytes.npos;
+      };
+    }
+  };
+  const auto wait_for_recovery = [&] {
+    return scenario.scheduler.run_until([&] { return log.has_recovered(scenario.c); }, 60'000);
+  };
+  set_read_errors(true);
+  scenario.restart_with_disk(scenario.c, {});
+  for (const int index : {scenario.a, scenario.b}) scenario.get_driver(index).force_recovery();
+  const bool has_recovered = wait_for_recovery();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
+  set_read_errors(false);
+  EXPECT_TRUE(wait_for_recovery());
 }
 
 }  // namespace
