@@ -41,3 +41,8 @@ rules, because an export holds both. From feature level 3 it rejects the write i
 checks again. For that, the override window also holds the versions of rules, modes and replacements, and a replacement's merchant. Only
 a write that the imported version would supersede rejects it, so a current feed does not starve the import. Cost: about 20 bytes of the
 window per such write. Tests: `ImportedVersionThatRacesWithOlderRulesLetsASuspensionApply`, `ImportedVersionRaceTest`.
+
+**Older files after newer ones,** found by an independent model tester on real processes. An earlier import's version of an image's or merchant's
+deletion was compared only with versions of its own kind. Older files restored the image, and the deletion's event was stale. The command now refuses a row
+that such a deletion names, unless its product has a higher version or the files hold the deletion too. It costs one more read of the input in that case.
+Test: `DeletionOfAnEarlierImportConflictsWithOlderFiles`.

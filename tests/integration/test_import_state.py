@@ -238,3 +238,16 @@ def test_empty_rules_file_is_an_error(tmp_path):
     arguments = write_options(tmp_path, jsonl=[make_image(1)], visibility=[])
     with pytest.raises(RuntimeError, match=r"visibility\.jsonl: has no rules"):
         run_command(KESTREL_BINARY, *arguments, "--dry-run")
+
+
+def test_import_whose_rules_the_log_refuses_is_discarded(start_cluster, tmp_path):
+    cluster = start_cluster({"cold:node.memory_mb": 64})
+    buyer_ids = list(range(0, 10**8, 1000))
+    rules = [
+        {"merchant_id": key, "mode": "public", "blocked_buyers": buyer_ids} for key in range(20)
+    ]
+    arguments = write_options(tmp_path, jsonl=[make_image(1, merchant_id=1)], visibility=rules)
+    with pytest.raises(RuntimeError, match="the visibility rules would need"):
+        cluster.run_cli(*arguments)
+    manifest = json.loads(cluster.run_cli("status", "--json"))["manifest"]
+    assert not {"pending_import", "import_preparation"} & manifest.keys()

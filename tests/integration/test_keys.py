@@ -1,8 +1,10 @@
 """API keys: scopes, rotation and secrecy."""
 
 import stat
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -122,6 +124,14 @@ def test_waiting_search_fails_if_its_key_is_revoked_meanwhile(cluster):
         cluster.gateway.call_endpoint("DELETE", "/v1/admin/keys/leaked")
         cluster.gateway.delete_images(range(1000))
     assert response.result().error == (401, "unauthenticated")
+
+
+def test_key_creation_fails_if_the_secret_cannot_be_printed(cluster):
+    arguments = ["key", "create", "shop", "--scope", "search", "--config", cluster.config_path]
+    with Path("/dev/full").open("w") as output:
+        result = subprocess.run([cluster.binary, *arguments], stdout=output, stderr=subprocess.PIPE)
+    assert result.returncode == 1
+    assert b"Revoke name=shop" in result.stderr
 
 
 def test_secrets_are_only_in_private_files(cluster):

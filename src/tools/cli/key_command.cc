@@ -1,3 +1,5 @@
+#include <cstring>
+
 #include "tools/admin/api_keys.h"
 #include "tools/cli/command.h"
 
@@ -14,7 +16,10 @@ Status create_key(log_client::LogClient& client, const KeyArguments& arguments) 
   ASSIGN_OR_RETURN(const std::string secret,
                    admin::create_api_key(client, arguments.name, arguments.scopes));
   fmt::print("{}\n", secret);
-  return {};
+  if (std::fflush(stdout) == 0) return {};
+  return make_error(StatusCode::kDataLoss,
+                    "cannot print the key: {}. Revoke name={}, and create it again",
+                    std::strerror(errno), arguments.name);
 }
 
 Status list_keys(log_client::LogClient& client, const KeyArguments&) {

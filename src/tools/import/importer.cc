@@ -241,11 +241,16 @@ class Importer {
     print_plan(state.manifest(), input.rows);
     const std::uint64_t job_id = find_import_job(state.manifest())->id();
     const auto stage_state = [&](std::size_t, const std::string&) -> Result<pb::ImportTaskResult> {
-      RETURN_IF_ERROR(append_catalog_state(client_, source_.get_catalog_state(),
-                                           input.scan.merchant_ids,
-                                           {.import_id = job_id,
-                                            .preparation_id = preparation_.id(),
-                                            .read_input = make_input_reader(context, input.scan)}));
+      const Status status =
+          append_catalog_state(client_, source_.get_catalog_state(), input.scan.merchant_ids,
+                               {.import_id = job_id,
+                                .preparation_id = preparation_.id(),
+                                .read_input = make_input_reader(context, input.scan)});
+      // The log has refused a write of an import that it still stages, as it would in a resumed
+      // run.
+      if (absl::IsFailedPrecondition(status) && get_active_manifest().ok())
+        return absl::InvalidArgumentError(status.message());
+      RETURN_IF_ERROR(status);
       return pb::ImportTaskResult();
     };
     RETURN_IF_ERROR(

@@ -65,6 +65,10 @@ void VersionConflicts::add_write(const pb::Write& write) {
     if (const auto version = find_imported_version(item);
         version && version != earlier.versions(index)) {
       conflicting_versions_[item] = earlier.versions(index);
+    } else if (!version && max_product_version_ &&
+               (item.first == pb::VERSION_KIND_IMAGE_DELETION ||
+                item.first == pb::VERSION_KIND_MERCHANT_DELETION)) {
+      imported_deletion_versions_.try_emplace(item, earlier.versions(index));
     }
   }
 }
@@ -144,6 +148,33 @@ Status VersionConflicts::check_deletions(const InputReader& read_input) {
   return conflict;
 }
 
+Status VersionConflicts::check_imported_deletions(const InputReader& read_input) {
+  if (imported_deletion_versions_.empty()) return {};
+  std::mutex mutex;
+  Status conflict;
+  const auto check_row = [&](const ImageRow& row, const Item& item) {
+    const auto deletion = imported_deletion_versions_.find(item);
+    if (deletion == imported_deletion_versions_.end()) return;
+    const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, row.product_id});
+    if (!version || *version > deletion->second) return;
+    const std::lock_guard lock(mutex);
+    conflict.Update(make_error(
+        StatusCode::kInvalidArgument,
+        "the lower version would win: an earlier import had the deletion of {}_id={} with "
+        "version={}, and the files have it in product_id={} with version={}. Import newer files. "
+        "No image was imported",
+        kItemNames[item.first], item.second, deletion->second, row.product_id, *version));
+  };
+  RETURN_IF_ERROR(read_input([&](std::span<const ImageRow> rows) {
+    for (const ImageRow& row : rows) {
+      check_row(row, {pb::VERSION_KIND_IMAGE_DELETION, row.image_id});
+      check_row(row, {pb::VERSION_KIND_MERCHANT_DELETION, row.merchant_id});
+    }
+  }));
+  if (conflict.ok()) imported_deletion_versions_.clear();
+  return conflict;
+}
+
 bool VersionConflicts::is_superseded(const SavedImage& image, std::uint64_t row_version) const {
   return image.version < row_version ||
          image.version <= find_imported_version({pb::VERSION_KIND_IMAGES, image.product_id});
@@ -192,6 +223,7 @@ Status VersionConflicts::check_moves(const InputReader& read_input) {
 Status VersionConflicts::check_conflicts(const InputReader& read_input) {
   RETURN_IF_ERROR(check_items());
   RETURN_IF_ERROR(check_moves(read_input));
+  RETURN_IF_ERROR(check_imported_deletions(read_input));
   return check_deletions(read_input);
 }
 

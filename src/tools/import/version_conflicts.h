@@ -56,6 +56,9 @@ class VersionConflicts {
   // The deletion of an image or merchant masks imported rows of products that it does not name. It
   // conflicts with each newer version of a product's images that the cluster has not received.
   Status check_deletions(const InputReader& read_input);
+  // An earlier import's version of such a deletion has no masks, and makes the deletion's event
+  // stale. It conflicts with each row that it names, unless the row's product has a higher version.
+  Status check_imported_deletions(const InputReader& read_input);
   // A replacement masks the imported rows of its images, also those that the files have moved to
   // another product. It conflicts with that product's version until the cluster has received it.
   Status check_moves(const InputReader& read_input);
@@ -72,6 +75,8 @@ class VersionConflicts {
   Conflicts conflicting_versions_;
   // The lowest version of each deletion that check_deletions has not passed.
   absl::flat_hash_map<Item, std::uint64_t> deletion_versions_;
+  // Likewise for check_imported_deletions. Only those that the files lack.
+  absl::flat_hash_map<Item, std::uint64_t> imported_deletion_versions_;
   std::optional<std::uint64_t> max_product_version_;         // In the files.
   std::vector<SavedImage> saved_images_;                     // Not yet compared with the input.
   absl::flat_hash_map<ProductId, SavedImage> moved_images_;  // One, by the product of its row.

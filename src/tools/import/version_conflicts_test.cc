@@ -80,5 +80,30 @@ TEST(VersionConflictsTest, ReplacementConflictsWithAMoveOfItsImageUntilTheFeedHa
   }
 }
 
+TEST(VersionConflictsTest, DeletionOfAnEarlierImportConflictsWithOlderFiles) {
+  const absl::flat_hash_set<MerchantId> kept_merchant_ids;
+  CatalogState state;
+  const auto check_deletion = [&](const pb::Write& deletion) {
+    VersionConflicts conflicts(state, kept_merchant_ids);
+    conflicts.add_write(parse_write("import_versions { ids: 1 versions: 10 }"));
+    conflicts.add_write(deletion);
+    return conflicts.check_conflicts(read_input).ok();
+  };
+  for (const char* kind : {"IMAGE_DELETION", "MERCHANT_DELETION"}) {
+    SCOPED_TRACE(kind);
+    const auto make_deletion = [&](std::uint64_t id, int version) {
+      return parse_write(fmt::format(
+          "import_versions {{ ids: {} versions: {} kind: VERSION_KIND_{} }}", id, version, kind));
+    };
+    state.writes = {parse_write("import_versions { ids: 1 versions: 10 }")};
+    EXPECT_FALSE(check_deletion(make_deletion(1, 12)));
+    EXPECT_TRUE(check_deletion(make_deletion(1, 9)));
+    EXPECT_TRUE(check_deletion(make_deletion(2, 12)));
+    // Files with both hold a later upload without a version.
+    state.writes.push_back(make_deletion(1, 12));
+    EXPECT_TRUE(check_deletion(make_deletion(1, 12)));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::bulk_import
