@@ -28,12 +28,24 @@ Exports therefore need nothing new, and a restore rebuilds the index from the re
 `MerchantMaskSparesOnlyThatMerchantsKeptProducts`, `SnapshotHasTheProductsThatEveryMerchantMaskKeeps`.
 
 **Defects of this fix,** found by an independent model tester. Reading a merchant of 500,000 images outlasted the write's
-timeout, so every retry got 503: pages now hold 5,000 images, and over 100,000 get the final 409. The limit of kept products
+timeout, so every retry got 503: over 100,000 images now get the final 409. The limit of kept products
 counted their replacements. A retry with a new API key was judged before its products were read, and got 409.
 
 **Cost.** By calculation, 16 B per image and 24 B per versioned `PUT` on each log replica, up to 320 MB. One pass over the
 version table at the end of an upgrade. A deletion that needs the search nodes gets 503 while a partition is unavailable.
 
-**Open.** One write keeps or compares at most 10,000 products, because the log checks each and stores the kept ones for good,
-and reads at most 100,000 images.
-Beyond that a merchant's deletion gets 409 and changes nothing. Test: `test_late_deletion_of_a_large_merchant_applies`.
+**Large merchants.** Another independent model tester got 503 on every retry for 40,000 images in 9 cold partitions, on 3 busy cores.
+Every partition read up to 5,000 rows for each page. The unfinished merchants now share all 100,000 images, so one merchant takes one page:
+40,000 images take 0.6 s there, and 90,000 take 1.5 s. `ProductLookupTest` checks the page sizes; no test measures the time.
+
+The separate limit of 10,000 products is now 100,000, so it refuses nothing that the gateway can read. An `IndexBlock` counts the kept
+products in its size, because one response holds all its records. Tests: `KeptProductsTest`, `test_late_deletion_of_a_large_merchant_applies`.
+Cost: a command of up to 2 MB, and up to 10 B per kept product on each log replica, for good.
+
+**Open.** Beyond 100,000 kept products or read images, a merchant's deletion gets 409 and changes nothing.
+Test: `KnownIssueDeletionCannotKeepOver100000Products`.
+
+A build without both limits kept 99,999 products in 2.1 s. With a million it answered 503 to each of 4 attempts, since the read outlasts the
+write's 4 s and a retry starts again. That is worse than a 409 that names the way out. Staging the kept products in several records was
+not built. It would need a read that continues across requests, and staged lists in the log's snapshots and in the hot deltas, mask checkpoints
+and builds that can start between two of those records.

@@ -157,8 +157,16 @@ def test_late_deletion_reads_many_pages_and_refuses_too_many_images(cluster, tmp
 
     response = delete_items(cluster.gateway, "merchant", [1, 2], version=12)
     assert (response.status, "100000 images" in response.text) == (409, True)
-    reply = delete_items(cluster.gateway, "merchant", [1], version=12).body
+    # Beside another merchant, even an unknown one, merchant 1 takes more than one page.
+    reply = delete_items(cluster.gateway, "merchant", [1, 3], version=12).body
     assert sum(cluster.gateway.count_images(reply["log_position"])) == 101
+
+
+def test_late_deletion_of_a_large_merchant_applies(cluster, tmp_path):
+    import_products(cluster, tmp_path, range(10_001), {1: 13}, "--as-uploads")
+    response = delete_items(cluster.gateway, "merchant", [1], version=12)
+    assert response.status == 200
+    assert sum(cluster.gateway.count_images(response.body["log_position"])) == 1
 
 
 def test_retry_with_a_new_key_is_compared_with_imported_versions(cluster, tmp_path):

@@ -4,7 +4,6 @@ from functools import partial
 
 from tests.harness.images import make_vector
 from tests.harness.polling import wait_until
-from tests.integration.test_late_deletions import delete_items, import_products
 from tests.integration.test_write_retries import create_writer
 from tests.known_issues.expectation import check_promise, known_issue
 
@@ -57,10 +56,3 @@ def test_write_of_150000_buyers_is_always_valid(start_cluster):
         status = wait_until(partial(try_write, path), "a final reply")
         check_promise(status != 507, f"merchant_id={merchant_id} got status=507")
         assert status == 200
-
-
-@known_issue(reason="a record names each product that a merchant's deletion keeps")
-def test_late_deletion_of_a_large_merchant_applies(cluster, tmp_path):
-    import_products(cluster, tmp_path, range(10_001), {1: 13}, "--as-uploads")
-    status = delete_items(cluster.gateway, "merchant", [1], version=12).status
-    check_promise(status != 409, "the deletion of merchant_id=1 got status=409")

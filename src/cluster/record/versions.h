@@ -8,9 +8,9 @@
 
 namespace kestrel::record {
 
-// For one write: the most pb::ProductOwners, and the most newer replacements of its merchants.
+// For one write: the most pb::ProductOwners, and the most indexed products that it keeps.
 // Bounds its time in the log, and the size of its record.
-inline constexpr std::size_t kMaxProductOwnerCount = 10'000;
+inline constexpr std::size_t kMaxProductOwnerCount = 100'000;
 
 bool changes_only_mode(const pb::VisibilityChange& change);
 // Whether `write` only deletes, delists or suspends.

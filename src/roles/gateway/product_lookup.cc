@@ -2,15 +2,17 @@
 
 #include <absl/container/btree_set.h>
 
+#include <deque>
+
 #include "cluster/record/versions.h"
 
 namespace kestrel::gateway {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReadCount = 16;
-constexpr std::uint32_t kPageSize = 5000;
-// A merchant's pages are read in sequence, within the timeout of one write.
-constexpr std::size_t kMaxImageCount = 100'000;
+constexpr std::size_t kMinPageSize = 5000;
+// They are read within the timeout of one write. Each can belong to another product.
+constexpr std::size_t kMaxImageCount = record::kMaxProductOwnerCount;
 
 class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
  public:
@@ -29,9 +31,14 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
 
   void start_reads() {
     while (status_.ok() && !waiting_reads_.empty() && read_count_ < kMaxConcurrentReadCount) {
+      pb::ReadRequest request = std::move(waiting_reads_.front());
+      if (request.has_list()) {
+        const std::size_t merchant_count = waiting_reads_.size() + read_count_;
+        request.mutable_list()->set_limit(compute_page_size(image_count_, merchant_count) + 1);
+      }
+      waiting_reads_.pop_front();
       ++read_count_;
-      start_read(std::move(waiting_reads_.back()));
-      waiting_reads_.pop_back();
+      start_read(std::move(request));
     }
     if (read_count_ > 0) return;
     if (!status_.ok()) return done_(status_);
@@ -48,15 +55,14 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
     pb::ListOperation& list = *waiting_reads_.emplace_back().mutable_list();
     list.set_merchant_id(merchant_id);
     list.set_min_image_id(min_image_id);
-    list.set_limit(kPageSize + 1);
   }
 
   void start_read(pb::ReadRequest request) {
     const Clock::time_point now = Clock::now();
-    const bool is_list = request.has_list();
+    const std::size_t limit = request.list().limit();
     request.set_client_id(call_.client_id);
-    auto finish_read = [self = shared_from_this(), is_list](const Result<query::ReadResult>& read) {
-      self->status_.Update(self->add_result(read, is_list));
+    auto finish_read = [self = shared_from_this(), limit](const Result<query::ReadResult>& read) {
+      self->status_.Update(self->add_result(read, limit));
       --self->read_count_;
       self->start_reads();
     };
@@ -69,24 +75,23 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
         call_.bind_to_loop(std::move(finish_read)));
   }
 
-  Status add_result(const Result<query::ReadResult>& read, bool is_list) {
+  // `limit` is 0 for the lookup of an image.
+  Status add_result(const Result<query::ReadResult>& read, std::size_t limit) {
+    const bool is_list = limit > 0;
     if (!read.ok()) return absl::UnavailableError(read.status().message());
     const std::vector<query::Image>& images = read->images;
     if ((read->coverage.is_partial() && (is_list || images.empty())) || Clock::now() > deadline_)
       return absl::UnavailableError("not every partition answered in time");
     for (const query::Image& image : images)
       owners_.emplace(is_list ? image.merchant_id : image.image_id, image.product_id);
-    if (owners_.size() > record::kMaxProductOwnerCount) {
-      return make_error(StatusCode::kResourceExhausted, "the merchants have more than {} products",
-                        record::kMaxProductOwnerCount);
-    }
-    // An image beyond kPageSize is the first of the next page.
-    image_count_ += std::min<std::size_t>(images.size(), kPageSize);
-    if (image_count_ > kMaxImageCount) {
+    // The last image of a full list is the first of the next page.
+    const bool has_next_page = is_list && images.size() == limit;
+    image_count_ += images.size() - (has_next_page ? 1 : 0);
+    if (image_count_ + (has_next_page ? 1 : 0) > kMaxImageCount) {
       return make_error(StatusCode::kResourceExhausted, "the merchants have more than {} images",
                         kMaxImageCount);
     }
-    if (images.size() > kPageSize) add_page(images.back().merchant_id, images.back().image_id);
+    if (has_next_page) add_page(images.back().merchant_id, images.back().image_id);
     return {};
   }
 
@@ -94,7 +99,7 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
   const LogPosition min_position_;
   const Deadline deadline_;
   const std::function<void(Result<pb::ProductOwners>)> done_;
-  std::vector<pb::ReadRequest> waiting_reads_;
+  std::deque<pb::ReadRequest> waiting_reads_;
   std::size_t read_count_ = 0;  // In progress.
   std::size_t image_count_ = 0;
   absl::btree_set<std::pair<std::uint64_t, ProductId>> owners_;
@@ -102,6 +107,11 @@ class ProductLookup : public std::enable_shared_from_this<ProductLookup> {
 };
 
 }  // namespace
+
+// Every partition reads a whole page, and most of it again for the next one, so few pages are best.
+std::size_t compute_page_size(std::size_t read_image_count, std::size_t merchant_count) {
+  return std::max(kMinPageSize, (kMaxImageCount - read_image_count) / merchant_count);
+}
 
 void find_product_owners(const Call& call, const pb::Write& deletion, LogPosition min_position,
                          Deadline deadline, std::function<void(Result<pb::ProductOwners>)> done) {

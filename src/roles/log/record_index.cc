@@ -172,6 +172,9 @@ void RecordIndex::add_entry(const replica::CommittedEntry& entry, const RecordCu
   block.set_command_bytes(block.command_bytes() + entry.command.size());
   if (records.empty())
     return block.add_skipped_entry_offsets(entry.index - block.first_entry_index());
+  // One response holds a block's records, and these lists can be much larger than their command.
+  for (const pb::KeptProducts& list : edit.kept_products())
+    block.set_command_bytes(block.command_bytes() + list.ByteSizeLong());
   if (edit.ByteSizeLong() > 0) {
     edit.set_entry_offset(entry.index - block.first_entry_index());
     *block.add_entry_edits() = std::move(edit);

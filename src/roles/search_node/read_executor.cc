@@ -159,6 +159,10 @@ class ReadExecution {
 
   void list_images(const pb::ListOperation& list, index::WorkBudget& budget) {
     std::vector<ImageRow> rows;
+    const auto keep_lowest_rows = [&] {
+      std::ranges::sort(rows, {}, &ImageRow::image_id);
+      rows.resize(std::min<std::size_t>(rows.size(), list.limit()));
+    };
     for (const ReadableTarget& target : targets_) {
       if (!budget.charge_work(index::WorkBudget::kCheckpointInterval)) {
         record_status(target, budget.get_status());
@@ -173,9 +177,9 @@ class ReadExecution {
       record_status(target, page.ok() ? budget.get_status() : page.status());
       if (page.ok() && budget.get_status().ok())
         rows.insert(rows.end(), page->begin(), page->end());
+      if (rows.size() / 2 >= list.limit()) keep_lowest_rows();
     }
-    std::ranges::sort(rows, {}, &ImageRow::image_id);
-    rows.resize(std::min<std::size_t>(rows.size(), list.limit()));
+    keep_lowest_rows();
     for (const ImageRow& row : rows)
       add_image(row, response_).set_is_delisted(row.is_delisted != 0);
   }
