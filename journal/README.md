@@ -240,10 +240,18 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [u-builder-memory-on-identical-vectors](u-builder-memory-on-identical-vectors.md): a builder exceeds its memory on identical vectors
 - [u-concurrency-limit-sustains-itself](u-concurrency-limit-sustains-itself.md): a key's concurrency limit outlasted the overload
 - [u-console-write-applies-twice](u-console-write-applies-twice.md): the console's retry applied a replacement twice
+- [u-count-after-import-as-uploads](u-count-after-import-as-uploads.md): a memory test counted too few images after `import --as-uploads`
+- [u-deletion-spares-later-upload](u-deletion-spares-later-upload.md): a late deletion spares an upload into an imported product
+- [u-election-ends-import](u-election-ends-import.md): an election of the log's leader ended an import
+- [u-entry-corrupt-on-every-replica](u-entry-corrupt-on-every-replica.md): An entry that is corrupt on every replica keeps an erased replica out
 - [u-failed-directory-read](u-failed-directory-read.md): a failed directory read ended a node with an exception
 - [u-harness-reads-process-table-early](u-harness-reads-process-table-early.md): the test harness read `processes.json` before it existed
+- [u-harness-signals-reused-pid](u-harness-signals-reused-pid.md): the test harness killed processes of other tests
+- [u-hot-capacity-after-outages](u-hot-capacity-after-outages.md): The hot capacity is lower after outages
 - [u-idempotency-table-size](u-idempotency-table-size.md): the idempotency table had no bound for removals
 - [u-interrupted-certificate-rotation](u-interrupted-certificate-rotation.md): a power loss during `rotate-certificate` left a mismatched pair
+- [u-key-secret-not-printed](u-key-secret-not-printed.md): `key create` succeeded without printing the key
+- [u-killed-import-and-backup-leads](u-killed-import-and-backup-leads.md): partial answers after an import's command has ended, and a backup that waited
 - [u-log-keeps-old-rule-sets](u-log-keeps-old-rule-sets.md): log replicas kept 64 old rule sets
 - [u-log-time-after-a-clock-step](u-log-time-after-a-clock-step.md): Log time stays ahead after a majority's clocks step forward and back
 - [u-manifest-feature-gate](u-manifest-feature-gate.md): manifest fields have no general feature gate
@@ -261,6 +269,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [u-search-node-files-after-restore](u-search-node-files-after-restore.md): a search node's files from before a restore
 - [u-shard-joins-expired-export](u-shard-joins-expired-export.md): an export's shard joined an expired export
 - [u-snapshot-pending-on-starved-node](u-snapshot-pending-on-starved-node.md): a replacement snapshot stayed pending on a starved node
+- [u-split-on-small-nodes-hands-off](u-split-on-small-nodes-hands-off.md): A split on small hot nodes hands off recent images
 - [u-stopped-load-blocks-evictions](u-stopped-load-blocks-evictions.md): a stop request during a load blocked evictions
 - [u-truncated-csv-row](u-truncated-csv-row.md): a CSV file that ended within its last row was imported
 - [u-unexplained-fault-test-failure](u-unexplained-fault-test-failure.md): one unexplained failure of a fault test
