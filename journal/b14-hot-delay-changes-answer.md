@@ -42,6 +42,18 @@ answers and the budget is spent, the range has no hits until its nodes are eject
 - The replica decides which partitions share a request and its bound.
 - Replicas link uploads concurrently and at their own pace, so their graphs differ.
 
-No fix was attempted for either, and none is shown to be impossible. Untried: one request per partition; a deterministic linker, with searches
-of the graph as of their read position; and one fixed replica per query, with a partial answer from any other.
+**Attempt: one request per partition,** without optional targets. On 800,000 random vectors in 5 cold partitions, 200 queries ran with each of
+3 cold nodes paused in turn:
+
+| | Queries whose complete answers differ | Requests per search | Pages read per search |
+|---|---|---|---|
+| Requests by node | 5 | 3.0 | 60 |
+| Requests by partition | 0 | 6.0 | 84 |
+
+It was not kept, because it breaks three other tests of `SeededSearchTest`. Each partition gets only its fraction of the work allowance, a fifteenth in one
+of them, and a failed own partition leaves its range without hits. A search of all partitions would also send one request to each. The allowance
+and the fallback would need a new design. So the first cause has a fix, which is unfinished.
+
+The second cause did not show: two replicas of one hot partition of 300,000 uploads gave equal answers to 200 queries. Untried for it: a deterministic
+linker, with searches of the graph as of their read position; and one fixed replica per query, with a partial answer from any other.
 Test: `SeededSearchTest.KnownIssueChoiceOfAReplicaChangesTheSearchOfACompleteAnswer`.
