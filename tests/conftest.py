@@ -15,6 +15,10 @@ from tests.harness.processes import CORE_COUNT, reserve_ports
 
 pytest.register_assert_rewrite("tests.integration.main_job", "tests.integration.scenarios")
 
+# With autogroup scheduling, Linux divides the CPUs among sessions. In pytest's session, all other
+# clusters together would have the share of one node of a concurrent IsolatedCluster.
+Cluster.starts_new_sessions = True
+
 
 @pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:

@@ -68,6 +68,8 @@ class Cluster:
     `settings` are `--set` options, and `node_counts` overrides the process count of roles.
     """
 
+    starts_new_sessions = False  # Whether each spawned process leads its own session.
+
     def __init__(
         self,
         directory: Path,
@@ -220,7 +222,13 @@ class Cluster:
     def _spawn_process(self, command: list[str], log_path: Path) -> subprocess.Popen[bytes]:
         log_path.parent.mkdir(parents=True, exist_ok=True)
         with log_path.open("ab") as log:
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            process = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=self.starts_new_sessions,
+            )
         self._resources.callback(process.wait, 60)
         return process
 

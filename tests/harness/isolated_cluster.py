@@ -14,6 +14,7 @@ from tests.harness.volume import Volume
 class IsolatedCluster(ServedCluster):
     """Nodes run as the calling user. Gateways use HTTPS, since they are not on loopback."""
 
+    starts_new_sessions = False  # sudo may need the terminal. _spawn_node runs setsid after it.
     network: Network
     volumes: dict[str, Volume]
 
