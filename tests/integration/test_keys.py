@@ -126,12 +126,16 @@ def test_waiting_search_fails_if_its_key_is_revoked_meanwhile(cluster):
     assert response.result().error == (401, "unauthenticated")
 
 
-def test_key_creation_fails_if_the_secret_cannot_be_printed(cluster):
-    arguments = ["key", "create", "shop", "--scope", "search", "--config", cluster.config_path]
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [(["create", "shop", "--scope=search"], b"Revoke name=shop"), (["list"], b"standard output")],
+)
+def test_command_fails_if_its_output_cannot_be_written(cluster, options, expected_message):
+    arguments = ["key", *options, "--config", cluster.config_path]
     with Path("/dev/full").open("w") as output:
         result = subprocess.run([cluster.binary, *arguments], stdout=output, stderr=subprocess.PIPE)
     assert result.returncode == 1
-    assert b"Revoke name=shop" in result.stderr
+    assert expected_message in result.stderr
 
 
 def test_secrets_are_only_in_private_files(cluster):

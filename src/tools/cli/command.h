@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include <cerrno>
 #include <cstdio>
 #include <functional>
 
@@ -11,7 +12,11 @@ namespace kestrel::cli {
 
 // Prints an error, and returns the exit code.
 inline int report_status(const Status& status) {
-  std::fflush(stdout);  // In a log of both streams, the error must be the last line.
+  // In a log of both streams, the error must be the last line. A reader may close its pipe early.
+  if (std::fflush(stdout) != 0 && errno != EPIPE && status.ok()) {
+    std::perror("kestrel: cannot write to standard output");
+    return 1;
+  }
   if (!status.ok()) fmt::print(stderr, "kestrel: {}\n", get_message(status));
   return status.ok() ? 0 : 1;
 }
