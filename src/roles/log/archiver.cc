@@ -33,7 +33,9 @@ Result<bool> Archiver::run_step(Clock::time_point now) {
   ASSIGN_OR_RETURN(trimmed_position_, find_local_trimmed_position());
   max_trimmed_position_ = find_trimmed_position(status_.max_first_index);
   if (status_.is_recovering) return false;
-  if (!status_.is_leader && !settings_.log_trim && max_trimmed_position_ == 0) return false;
+  if (!status_.is_leader && !settings_.log_trim && max_trimmed_position_ == 0 &&
+      damaged_ranges_.empty())
+    return false;
 
   const bool is_scrub_due = now >= next_scrub_at_;
   if (is_scrub_due || trimmed_position_ != checked_position_) RETURN_IF_ERROR(check_listing());
@@ -199,12 +201,14 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
     return stored.status();
   }
   if (is_unreadable && range == rewritten_range_) return stored.status();
-  ASSIGN_OR_RETURN(const pb::RecordList local,
-                   build_chunk(std::max(range.after_position, trimmed_position_),
-                               range.last_position, std::numeric_limits<std::size_t>::max()));
+  const Result<pb::RecordList> local =
+      build_chunk(std::max(range.after_position, trimmed_position_), range.last_position,
+                  std::numeric_limits<std::size_t>::max());
+  // If the local entries are corrupt too, the chunk counts as damaged.
+  if (stored.ok() || !absl::IsDataLoss(local.status())) RETURN_IF_ERROR(local.status());
   const auto matches_index =
       std::bind_front(&RecordIndex::matches_record, &state_machine_.get_index());
-  bool is_intact = stored.ok() && ends_with_records(*stored, local) &&
+  bool is_intact = stored.ok() && ends_with_records(*stored, *local) &&
                    std::ranges::all_of(stored->records(), matches_index);
   if (is_intact) {
     const ChunkRange trimmed_range{std::min(range.last_position, trimmed_position_),
@@ -212,11 +216,11 @@ Result<bool> Archiver::verify_chunk(ChunkRange range) {
     ASSIGN_OR_RETURN(const auto conflict, reader_.find_conflict(*stored, trimmed_range));
     is_intact = !conflict;
   }
-  Status status;
-  if (!is_intact) {
+  Status status = local.status();
+  if (!is_intact && local.ok()) {
     const bool is_newer = stored.ok() && stored->records().rbegin()->term() > status_.term;
     status = is_newer ? absl::DataLossError("it holds records of a later term than the log's")
-                      : replace_chunk(range, local);
+                      : replace_chunk(range, *local);
   }
   const bool is_trimmed = range.after_position < trimmed_position_;
   if (absl::IsDataLoss(status) || (!status.ok() && is_unreadable && is_trimmed)) {

@@ -58,9 +58,9 @@ class ScriptedReplica final : public replica::Replica {
     for (int count = 0; count < write_count; ++count) apply_write(make_upload_write(image_id, 3));
   }
 
-  void restart_archiver() {
+  void restart_archiver(bool should_trim = true) {
     config::Settings settings;
-    settings.log_trim = true;
+    settings.log_trim = should_trim;
     settings.log_chunk_kb = 1;
     archiver.emplace(settings, state_machine_, *this, archive);
   }
@@ -109,6 +109,7 @@ class ScriptedReplica final : public replica::Replica {
   Result<std::vector<replica::CommittedEntry>> read_entries(EntryIndex index,
                                                             std::size_t) override {
     if (index < status.first_index) return absl::OutOfRangeError("the entry is trimmed");
+    if (are_entries_corrupt) return absl::DataLossError("the entry is corrupt");
     return std::vector{entries_.at(index - 1)};
   }
   replica::ReplicaStatus get_status() const override { return status; }
@@ -126,6 +127,7 @@ class ScriptedReplica final : public replica::Replica {
   replica::ReplicaStatus status;
   TimeMs time_ms = 1000;
   bool has_leader = true;
+  bool are_entries_corrupt = false;
   EntryIndex trim_index = 0;
   Clock::time_point now;
   archive::Archive archive;
@@ -501,6 +503,24 @@ TEST_F(ArchiverStepTest, FollowerReportsADamagedChunkFromItsFirstReadUntilItsRep
 
   ASSERT_OK(archive::Archive(store).write_chunk(copy));
   EXPECT_EQ(log.read_image_id(8).value_or(0), 200);
+  ASSERT_OK(log.run_archiver());
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 0);
+  EXPECT_OK(log.archive.read_chunk(range));
+}
+
+TEST_F(ArchiverStepTest, RecordWithACorruptEntryAndChunkIsReportedUntilTheEntryIsRepaired) {
+  log.restart_archiver(/*should_trim=*/false);
+  log.upload_images(200, 6);
+  ASSERT_OK(log.run_archiver());
+  const ChunkRange range = log.archive.list_chunks_at(8).at(0);
+  corrupt_chunk(range);
+  log.are_entries_corrupt = true;
+  EXPECT_EQ(log.read_image_id(8).status().code(), StatusCode::kDataLoss);
+  log.archiver->run_step(log.now).IgnoreError();
+  EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 1);
+
+  log.are_entries_corrupt = false;
+  log.status.is_leader = false;
   ASSERT_OK(log.run_archiver());
   EXPECT_EQ(log.archiver->get_damaged_chunk_count(), 0);
   EXPECT_OK(log.archive.read_chunk(range));

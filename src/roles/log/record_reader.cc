@@ -64,8 +64,9 @@ Result<std::vector<pb::Record>> RecordReader::read_records(LogPosition after_pos
   if (local_records.ok() || absl::IsUnavailable(local_records.status())) return local_records;
   auto records = read_archived_records(after_position);
   if (records.ok()) return records;
-  const bool is_lost = absl::IsOutOfRange(local_records.status()) &&
-                       (absl::IsDataLoss(records.status()) || absl::IsNotFound(records.status()));
+  const bool is_lost =
+      (absl::IsOutOfRange(local_records.status()) || absl::IsDataLoss(local_records.status())) &&
+      (absl::IsDataLoss(records.status()) || absl::IsNotFound(records.status()));
   return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",
                     get_message(local_records.status()), get_message(records.status()));
 }

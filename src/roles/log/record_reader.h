@@ -13,8 +13,8 @@ class RecordReader {
       : index_(index), replica_(replica), archive_(archive) {}
 
   // Returns about 1 MiB of consecutive records, from the one that contains after_position + 1.
-  // Uses the archive if the local entries are trimmed or corrupt. Returns kDataLoss if they are
-  // trimmed, and the archive has no intact copy, or two that differ.
+  // Uses the archive if the local entries are trimmed or corrupt. Returns kDataLoss if it has no
+  // intact copy either, or two that differ.
   Result<std::vector<pb::Record>> read_records(LogPosition after_position) const;
   Result<std::vector<pb::Record>> read_local_records(LogPosition after_position) const;
   // Returns the remaining records of the index block within which the local entries begin, if any.
