@@ -193,6 +193,25 @@ TEST_F(RemovalVersionTest, DeletionThatMayPrecedeAnImportedVersionNeedsItsProduc
   save_write(make_delete_write(1), {13});
 }
 
+TEST_F(RemovalVersionTest, UnrelatedImportedVersionSparesNoUploadIntoAReplacedProduct) {
+  save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 9, 20), {});
+  save_write(make_replacement(7, 1), {21});
+  pb::Write upload = make_upload_write(72, 1);
+  upload.mutable_upload_images()->set_product_ids(0, 7);
+  save_write(upload, {});
+  const auto add_owner = [](pb::Write write, std::uint64_t owner_id) {
+    write.mutable_product_owners()->add_owner_ids(owner_id);
+    write.mutable_product_owners()->add_product_ids(7);
+    return write;
+  };
+  EXPECT_FALSE(apply_write(add_owner(make_delete_write(72), 72), {11}).are_all_items_stale());
+  EXPECT_TRUE(apply_write(add_owner(make_delete_write(7), 7), {11}).are_all_items_stale());
+  pb::Write deletion = make_merchant_deletion();
+  EXPECT_EQ(save_write(add_owner(deletion, kTestMerchantId), {10}).kept_products_size(), 1);
+  deletion.mutable_delete_merchants()->set_ids(0, kTestMerchantId + 1);
+  EXPECT_EQ(save_write(add_owner(deletion, kTestMerchantId + 1), {10}).kept_products_size(), 0);
+}
+
 TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts) {
   save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 1, 13), {});
   pb::Write upload = make_upload_write(1, 2);

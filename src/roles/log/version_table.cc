@@ -156,11 +156,14 @@ bool VersionTable::may_precede_unindexed_product(const pb::Write& write) const {
 
 VersionTable::OwnedVersions VersionTable::find_owned_versions(const pb::Write& write) const {
   OwnedVersions versions;
+  if (!replacements_) return versions;
+  // The write of a higher version replaced its product's images, and the index has all it saved.
+  const std::uint64_t max_version = replacements_->get_max_unindexed_version();
   const pb::ProductOwners& owners = write.product_owners();
   for (int index = 0; index < std::min(owners.owner_ids_size(), owners.product_ids_size());
        ++index) {
-    if (const auto entry = find_entry({owners.product_ids(index), 0, pb::VERSION_KIND_IMAGES}))
-      versions[owners.owner_ids(index)].push_back(*entry);
+    const auto entry = find_entry({owners.product_ids(index), 0, pb::VERSION_KIND_IMAGES});
+    if (entry && entry->version <= max_version) versions[owners.owner_ids(index)].push_back(*entry);
   }
   return versions;
 }

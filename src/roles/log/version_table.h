@@ -98,7 +98,7 @@ class VersionTable {
   // Replaces the entries that do not fit with those of their buckets.
   std::vector<Entry> replace_excess_entries(std::vector<Entry> entries) const;
   Status check_overflow(const pb::Write& write, std::vector<Entry> entries) const;
-  // Returns the stored version of each product of write.product_owners, by owner.
+  // Returns the stored versions of write.product_owners that may be unindexed, by owner.
   using OwnedVersions = absl::flat_hash_map<std::uint64_t, std::vector<Entry>>;
   OwnedVersions find_owned_versions(const pb::Write& write) const;
   void index_imported_images(const pb::ImageUpload& upload);
