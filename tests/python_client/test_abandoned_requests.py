@@ -2,15 +2,24 @@
 
 import multiprocessing
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 from kestrel_search import Client, UnavailableError
 
 ATTEMPT_TIMEOUT_S = 1
+
+
+def fork_idle_child(stack):
+    child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[60])
+    child.start()
+    stack.callback(child.join)
+    stack.callback(child.kill)
 
 
 @pytest.mark.parametrize("has_forked", [False, True])
@@ -28,10 +37,7 @@ def test_failed_write_does_not_arrive_later(has_forked):
         connection.settimeout(60)
         if has_forked:
             # The child's copy of the descriptor keeps the socket open.
-            child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[60])
-            child.start()
-            stack.callback(child.join)
-            stack.callback(child.kill)
+            fork_idle_child(stack)
         with pytest.raises(UnavailableError):
             write.result()
         if has_forked:
@@ -41,3 +47,30 @@ def test_failed_write_does_not_arrive_later(has_forked):
             while not request.endswith(b"}") and (part := connection.recv(1 << 16)):
                 request += part
         assert not request.endswith(b"}"), "the whole request has arrived"
+
+
+class KeepAliveHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    request_count = 0  # On this connection.
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.request_counts.append(self.request_count)
+        self.request_count += 1
+        self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 20\r\n\r\n{"log_position":"9"}')
+
+
+def test_write_uses_no_connection_that_a_forked_child_holds():
+    """The parent could not abort that connection, so a slow link would deliver a failed write."""
+    with ExitStack() as stack:
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), KeepAliveHandler))
+        server.request_counts = []
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        stack.callback(server.shutdown)
+        client = Client(f"http://127.0.0.1:{server.server_port}", "key", attempt_timeout_s=60)
+        stack.callback(client.close)
+        for index in range(4):
+            if index == 2:
+                fork_idle_child(stack)
+            client.relist_products([1])
+        assert server.request_counts == [0, 1, 0, 1]

@@ -215,7 +215,8 @@ def test_forked_process_opens_its_own_connection(start_server):
         child.start()
         assert ports.get(timeout=60) != parent_port
         child.join()
-        assert client.delete_images([1]) == parent_port
+        # The parent has left the shared connection too, and keeps its next one.
+        assert len({int(client.delete_images([1])) for _ in range(3)}) == 1
 
 
 @pytest.mark.parametrize("id_type", [int, str])

@@ -22,6 +22,17 @@ MAX_BACKOFF_S = 2.0
 # For this long, a write that got 429 does not wait for a gateway that timed out or sent a 5xx.
 FAULTY_DURATION_S = 60.0
 
+_fork_count = 0
+
+
+def _count_fork() -> None:
+    global _fork_count
+    _fork_count += 1
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_parent=_count_fork)
+
 
 class Transport:
     """Thread-safe. Uses one gateway until a request to it fails."""
@@ -44,14 +55,18 @@ class Transport:
         }
         self._ca_file = ca_file and os.fspath(ca_file)
         self._socket_options = _make_socket_options(send_timeout_s)
-        self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
+        self._pools: dict[tuple[int, int], urllib3.PoolManager] = {}
 
     def close(self) -> None:
         self._get_pool().clear()
 
     def _get_pool(self) -> urllib3.PoolManager:
-        """A forked process that used its parent's sockets would read other processes' replies."""
-        pool = self._pools_by_pid.get(os.getpid())
+        """After a fork, neither process uses the sockets that they share.
+
+        The child would read its parent's replies, and the parent could not abort a request.
+        """
+        key = (os.getpid(), _fork_count)
+        pool = self._pools.get(key)
         if pool is None:
             pool = urllib3.PoolManager(
                 num_pools=len(self._urls),
@@ -60,7 +75,7 @@ class Transport:
                 retries=False,
                 socket_options=self._socket_options,
             )
-            self._pools_by_pid = {os.getpid(): pool}
+            self._pools = {key: pool}
         return pool
 
     def _list_gateways(self) -> list[tuple[bool, int]]:
@@ -144,7 +159,7 @@ def _make_socket_options(send_timeout_s: float) -> list[tuple[int, int, int | by
         (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
         (socket.SOL_SOCKET, socket.SO_LINGER, zero_linger),
     ]
-    # close() has no effect on a connection while a forked process holds its descriptor.
+    # close() has no effect on the connection of an attempt during which another thread forked.
     if hasattr(socket, "TCP_USER_TIMEOUT"):
         timeout_ms = int(min(max(1000 * send_timeout_s, 1000), 2**31 - 1))
         options.append((socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms))
