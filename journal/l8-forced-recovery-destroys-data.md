@@ -51,3 +51,9 @@ archiver replaced intact chunks, or, while the clock was still behind, counted t
 the restored time. For a block that an earlier release began, the block's last time or the archived predecessor gives it. If the
 archive lacks that record too, nothing holds the time, and the entries' times apply. Cost: 3 bytes per block, and a read of the
 archive for such an earlier block. Test: `RestoredTimeTest`.
+
+**A read error in such a block.** The same tester read that the archiver then counted the whole block as trimmed, and so as archived.
+Beside chunks of the history that was given up, one failed read let `log.trim` delete the only copy. Trimming now waits
+while that block is unreadable, unless the archive returns its records, and the archiver goes back to it once it is readable. Failing the
+whole step was rejected: a lasting error would stop archiving and its reports. Tests: `ReadErrorInAPartlyTrimmedBlockDoesNotCountItAsArchived` and
+`TrimmingPassesAnArchivedPartialBlockThatStaysUnreadable`.

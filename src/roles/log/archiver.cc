@@ -67,14 +67,29 @@ Result<LogPosition> Archiver::find_local_trimmed_position() {
   partial_block_index_.reset();
   const auto records = reader_.read_partial_block();
   if (!absl::IsDataLoss(records.status())) RETURN_IF_ERROR(records.status());
+  // Unreadable entries may become readable again, and be the only copy.
+  may_trim_ = records.ok() || (settings_.log_trim && is_first_block_archived());
   if (!records.ok() || records->empty()) return find_trimmed_position(status_.first_index);
   partial_block_index_ = status_.first_index;
   return records->front().first_position() - 1;
 }
 
+bool Archiver::is_first_block_archived() const {
+  const auto block = state_machine_.get_index().find_block_by_entry(status_.first_index);
+  if (!block) return false;
+  for (LogPosition position = block->previous_position(); position < block->last_position();) {
+    const auto records = reader_.read_archived_records(position);
+    if (!records.ok()) return false;
+    position = records->back().last_position();
+  }
+  return true;
+}
+
 // Counts the gaps in the trimmed positions, and makes archiving resume at the first other gap.
 Status Archiver::check_listing() {
   RETURN_IF_ERROR(archive_.refresh_listing());
+  // Records that only seemed to be trimmed were skipped without a comparison.
+  if (trimmed_position_ < checked_position_) archived_position_ = trimmed_position_;
   LogPosition resume_position = std::max<LogPosition>(archived_position_, trimmed_position_);
   const std::vector<ChunkRange> gaps = archive_.list_gaps(resume_position);
   std::uint64_t missing_count = 0;
@@ -105,7 +120,8 @@ void Archiver::set_archived_position(LogPosition position) {
   const replica::EntryIndex first_index =
       state_machine_.get_index().find_first_required_entry(position, status_.applied_index);
   // `position` is not archived if it ends a gap in the trimmed records.
-  replica_.trim_prefix(archive_.list_chunks_at(position).empty() ? 0 : first_index - 1);
+  const bool is_archived = may_trim_ && !archive_.list_chunks_at(position).empty();
+  replica_.trim_prefix(is_archived ? first_index - 1 : 0);
 }
 
 // Interpolates within the block that contains `position`.

@@ -42,6 +42,7 @@ class Archiver {
 
   LogPosition find_trimmed_position(replica::EntryIndex first_index) const;
   Result<LogPosition> find_local_trimmed_position();
+  bool is_first_block_archived() const;
   Status check_listing();
   void set_archived_position(LogPosition position);
   bool has_full_chunk_after(LogPosition position) const;
@@ -72,6 +73,8 @@ class Archiver {
   LogPosition max_trimmed_position_ = 0;
   // The first_index for which trimmed_position_ was read from a partly trimmed block.
   std::optional<replica::EntryIndex> partial_block_index_;
+  // False while trimmed_position_ includes unreadable entries whose records the archive may lack.
+  bool may_trim_ = true;
 
   // The value of trimmed_position_ at the last check_listing.
   LogPosition checked_position_ = 0;

@@ -109,7 +109,8 @@ class ScriptedReplica final : public replica::Replica {
   Result<std::vector<replica::CommittedEntry>> read_entries(EntryIndex index,
                                                             std::size_t) override {
     if (index < status.first_index) return absl::OutOfRangeError("the entry is trimmed");
-    if (are_entries_corrupt) return absl::DataLossError("the entry is corrupt");
+    if (are_entries_corrupt || index == unreadable_index)
+      return absl::DataLossError("the entry is corrupt");
     return std::vector{entries_.at(index - 1)};
   }
   replica::ReplicaStatus get_status() const override { return status; }
@@ -129,6 +130,7 @@ class ScriptedReplica final : public replica::Replica {
   bool has_leader = true;
   bool are_entries_corrupt = false;
   EntryIndex trim_index = 0;
+  EntryIndex unreadable_index = 0;
   Clock::time_point now;
   archive::Archive archive;
   std::optional<Archiver> archiver;
@@ -242,6 +244,36 @@ TEST_F(ArchiverStepTest, ChunksThatWereGivenUpDoNotStandForAPartlyTrimmedBlock) 
   log.status.first_index = log.status.applied_index + 1;
   for (const LogPosition position : {12, 15, 18})
     EXPECT_EQ(log.read_image_id(position).value_or(0), 300) << position;
+}
+
+TEST_F(ArchiverStepTest, ReadErrorInAPartlyTrimmedBlockDoesNotCountItAsArchived) {
+  lost_log.upload_images(200, 3);
+  lost_log.upload_images(100, 9);
+  ASSERT_OK(lost_log.run_archiver());
+  log.upload_images(200, 3);
+  log.status.term = 1'000'001;
+  log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+  log.upload_images(300, 9);
+  log.unreadable_index = log.status.first_index;
+  ASSERT_OK(log.run_archiver());
+  EXPECT_LT(log.trim_index, log.status.first_index);
+  EXPECT_GT(log.archiver->get_archived_position(), 20);
+  log.unreadable_index = 0;
+  ASSERT_OK(log.run_archiver());
+  log.status.first_index = log.status.applied_index + 1;
+  for (const LogPosition position : {12, 15, 18})
+    EXPECT_EQ(log.read_image_id(position).value_or(0), 300) << position;
+}
+
+TEST_F(ArchiverStepTest, TrimmingPassesAnArchivedPartialBlockThatStaysUnreadable) {
+  log.upload_images(200, 18);
+  ASSERT_OK(log.run_archiver());
+  log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+  log.unreadable_index = log.status.first_index;
+  log.trim_index = 0;
+  log.restart_archiver();
+  ASSERT_OK(log.run_archiver());
+  EXPECT_GE(log.trim_index, 4 * kBlockEntryCount);
 }
 
 // The second block begins with a restored record whose time is later than its entry's. The

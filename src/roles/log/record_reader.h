@@ -17,6 +17,7 @@ class RecordReader {
   // intact copy either, or two that differ.
   Result<std::vector<pb::Record>> read_records(LogPosition after_position) const;
   Result<std::vector<pb::Record>> read_local_records(LogPosition after_position) const;
+  Result<std::vector<pb::Record>> read_archived_records(LogPosition after_position) const;
   // Returns the remaining records of the index block within which the local entries begin, if any.
   // After a forced recovery, the archive may lack them. Reads the archive only if a release before
   // 0.4.0 began the block.
@@ -33,7 +34,6 @@ class RecordReader {
   // Returns the entries of `block` from `index` on.
   Result<std::vector<replica::CommittedEntry>> read_entries(const pb::IndexBlock& block,
                                                             replica::EntryIndex index) const;
-  Result<std::vector<pb::Record>> read_archived_records(LogPosition after_position) const;
 
   const RecordIndex& index_;
   replica::Replica& replica_;
