@@ -45,15 +45,20 @@ dropped the row and still stored that product's version.
 | Between two writes of versions by `--as-uploads` | A refusal would be too late, so `UploadFilter` sends the row |
 | Afterwards | It is stale |
 
-The check collects up to 8M images of such `PUT` requests, reads the input, and keeps one moved image per product.
+The check collects up to 7M images of such `PUT` requests, reads the input, and keeps one moved image per product.
 
 **Rejected.** Sending every row whose product has a higher version than the `PUT`: with one sequence per product, that would undo a
 client's later move.
 
 **Limit.** If the files have no version of the old product, a `PUT` after the check applies and takes the image. So it does
 without any import when it arrives after the move, which is why [a feed](../docs/change-feed.md) must keep an image with one product.
+The log cannot refuse that `PUT`: with one sequence per product, the same bytes are a client's later move. Test: `test_move_after_import.py`.
+
+**First attempt.** A second tester showed four gaps. A `PUT` that arrived while delistings were sent was not checked, so the check now runs again
+before the first version. An image that the files had moved to a since deleted product stayed in its old one, and is now deleted. The check
+refused a move that a later upload had made, or that only a replaced row showed, and now takes an image's last write and newest row.
 
 **Tests.** `test_import_of_moved_images.py`, `ReplacementConflictsWithAMoveOfItsImageUntilTheFeedHasCaughtUp`.
 
-**Cost.** Up to 300 MB, and a read of the input per 8M images of older `PUT` requests. A feed that repeats the snapshot's own events
+**Cost.** Up to 700 MB, and a read of the input per 7M images of older `PUT` requests. A feed that repeats the snapshot's own events
 during a bulk import retries them until the commit.

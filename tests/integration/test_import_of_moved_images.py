@@ -1,5 +1,8 @@
 """An import whose files have moved an image that a PUT with a lower version has saved."""
 
+import signal
+import subprocess
+
 import pytest
 
 from tests.harness.images import make_image
@@ -57,4 +60,35 @@ def test_uploads_move_the_image_of_a_put_between_two_writes_of_versions(cluster,
     cluster.run_cli(*write_files(tmp_path, rows), "--as-uploads")
     wait_for_writes(gateway)
     assert gateway.call_endpoint("GET", "/v1/images/8")["product_id"] == "1"
+    assert_image_is_moved(gateway)
+
+
+def test_uploads_delete_an_image_that_has_moved_to_a_deleted_product(cluster, gateway, tmp_path):
+    cluster.run_cli(*write_files(tmp_path, [MOVED_ROW], [2]), "--as-uploads", "--shard=1/2")
+    assert put_images(gateway, 1, [7], version=1).status == 200
+    gateway.call_endpoint("POST", "/v1/products/delete", {"product_ids": [2], "versions": [3]})
+    cluster.run_cli(*write_files(tmp_path), "--as-uploads")
+    assert sum(gateway.count_images(wait_for_writes(gateway))) == 0
+
+
+def test_put_while_delistings_are_sent_does_not_lose_the_move(cluster, gateway, tmp_path):
+    delisted = [{"product_id": index} for index in range(100, 300_000)]
+    arguments = write_files(tmp_path, versioned_product_ids=[2])
+    arguments += [*write_options(tmp_path, delisted=delisted)[1:], "--as-uploads"]
+    command = [cluster.binary, *arguments, "--config", cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+        assert any(b"Sending rules" in line for line in process.stderr)
+        process.send_signal(signal.SIGSTOP)
+        try:
+            wait_for_writes(gateway)  # A backlog of delistings could get an upload 429.
+            assert put_images(gateway, 1, [7], version=1).status == 200
+            # The last delisting precedes the first version.
+            position = gateway.upload_images([make_image(9, product_id=299_999, merchant_id=2)])
+            image = gateway.call_endpoint("GET", f"/v1/images/9?min_log_position={position}")
+        finally:
+            process.send_signal(signal.SIGCONT)
+        process.communicate()
+    if not image["listed"]:
+        pytest.skip("the command had sent every delisting before it was paused")
+    assert process.returncode == 1
     assert_image_is_moved(gateway)

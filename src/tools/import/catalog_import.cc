@@ -133,9 +133,15 @@ class CatalogImport {
     if (!state_.writes.empty()) RETURN_IF_ERROR(read_overrides());
     RETURN_IF_ERROR(version_conflicts_.check_conflicts(run_.read_input));
     ProgressPrinter progress("Sending rules and delistings", 0, state_.writes.size());
+    bool has_checked_moves = false;
     for (pb::Write write : state_.writes) {
       if (write.has_change_visibility()) *write.mutable_change_visibility() = select_rules(write);
-      if (write.has_import_versions()) RETURN_IF_ERROR(read_overrides());
+      if (write.has_import_versions()) {
+        RETURN_IF_ERROR(read_overrides());
+        // Only once, because it may read the input.
+        if (!std::exchange(has_checked_moves, true))
+          RETURN_IF_ERROR(version_conflicts_.check_moves(run_.read_input));
+      }
       RETURN_IF_ERROR(append_imported_write(std::move(write)));
       progress.add_progress(1);
     }

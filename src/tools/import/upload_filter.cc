@@ -68,7 +68,7 @@ void UploadFilter::add_versions(const pb::Write& write) {
 
 bool UploadFilter::needs_deletion(const ImageRow& row) const {
   if (!is_overridden(row) || overrides_.contains_image(row.image_id, get_version(row)) ||
-      movable_image_ids_.contains(row.image_id) || is_saved(row) ||
+      movable_images_.contains({row.image_id, row.product_id}) || is_saved(row) ||
       deleted_images_.get_flag(row.image_id)) {
     return false;
   }
@@ -108,7 +108,7 @@ void UploadFilter::add_overrides(const pb::Write& write) {
   product_deletion.mutable_delete_products()->add_ids(upload.product_ids(0));
   overrides_.add_write(product_deletion);
   for (const ImageId id : upload.image_ids()) {
-    if (saved_images_.contains(id)) movable_image_ids_.insert(id);
+    if (saved_images_.contains(id)) movable_images_.emplace(id, upload.product_ids(0));
   }
 }
 

@@ -68,8 +68,8 @@ class UploadFilter {
   record::IdFlags deleted_images_;  // Like saved_images_, for imported deletions.
   // The images whose last import was an upload that only --overwrite permits.
   absl::flat_hash_map<ImageId, Owner> restored_owners_;
-  // The images of the replacements that override only their product. See add_overrides.
-  absl::flat_hash_set<ImageId> movable_image_ids_;
+  // What the replacements have saved that override only their product. See add_overrides.
+  absl::flat_hash_set<std::pair<ImageId, ProductId>> movable_images_;
   record::RowOverrides overrides_;
   // The writes from the first saved row to overwritten_position_.
   std::optional<record::RowOverrides> overwritten_;

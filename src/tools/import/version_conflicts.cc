@@ -47,12 +47,7 @@ void VersionConflicts::add_write(const pb::Write& write) {
     }
   }
   if (!write.versions().empty()) add_other_kinds(write);
-  if (max_product_version_ && !write.versions().empty()) {
-    for (const ImageId id : write.upload_images().image_ids()) {
-      const SavedImage image{id, write.upload_images().product_ids(0), write.versions(0)};
-      if (is_superseded(image, *max_product_version_)) saved_images_.push_back(image);
-    }
-  }
+  if (max_product_version_ && !write.has_import_origin()) update_saved_images(write);
   if (write.has_import_origin() && is_bulk_import_) {
     for (const ProductId id : write.upload_images().product_ids())
       record_product({pb::VERSION_KIND_IMAGES, id});
@@ -180,26 +175,43 @@ bool VersionConflicts::is_superseded(const SavedImage& image, std::uint64_t row_
          image.version <= find_imported_version({pb::VERSION_KIND_IMAGES, image.product_id});
 }
 
+void VersionConflicts::update_saved_images(const pb::Write& write) {
+  if (write.versions().empty()) {
+    for (const ImageId id : write.delete_images().ids()) saved_images_.erase(id);
+  }
+  for (const ImageId id : write.upload_images().image_ids()) {
+    saved_images_.erase(id);
+    if (write.versions().empty()) continue;
+    const SavedImage image{id, write.upload_images().product_ids(0), write.versions(0)};
+    if (is_superseded(image, max_product_version_.value_or(0))) saved_images_[id] = image;
+  }
+}
+
 Status VersionConflicts::compact_saved_images(const InputReader& read_input,
                                               std::size_t max_count) {
   if (saved_images_.size() < max_count) return {};
-  std::ranges::sort(saved_images_, {}, &SavedImage::image_id);
   std::mutex mutex;
-  const auto add_moves = [&](const ImageRow& row) {
-    auto next = std::ranges::lower_bound(saved_images_, row.image_id, {}, &SavedImage::image_id);
-    while (next != saved_images_.end() && next->image_id == row.image_id) {
-      const SavedImage& image = *next++;
-      if (image.product_id == row.product_id || received_product_ids_.contains(row.product_id))
-        continue;
-      const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, row.product_id});
-      if (!version || !is_superseded(image, *version)) continue;
-      const std::lock_guard lock(mutex);
-      moved_images_[row.product_id] = image;
+  const auto add_row = [&](const ImageRow& row) {
+    const auto entry = saved_images_.find(row.image_id);
+    if (entry == saved_images_.end()) return;
+    const std::lock_guard lock(mutex);
+    SavedImage& image = entry->second;
+    // The reader can make times equal, and a move then takes precedence.
+    if (row.uploaded_at_ms < image.row_time_ms ||
+        (row.uploaded_at_ms == image.row_time_ms && row.product_id == image.product_id)) {
+      return;
     }
+    image.row_time_ms = row.uploaded_at_ms;
+    image.row_product_id = row.product_id;
   };
   if (has_newer_product(std::nullopt)) {
-    RETURN_IF_ERROR(read_input(
-        [&](std::span<const ImageRow> rows) { std::ranges::for_each(rows, add_moves); }));
+    RETURN_IF_ERROR(
+        read_input([&](std::span<const ImageRow> rows) { std::ranges::for_each(rows, add_row); }));
+  }
+  for (const auto& [id, image] : saved_images_) {
+    if (!image.row_time_ms || image.row_product_id == image.product_id) continue;
+    const auto version = find_imported_version({pb::VERSION_KIND_IMAGES, image.row_product_id});
+    if (version && is_superseded(image, *version)) moved_images_[image.row_product_id] = image;
   }
   saved_images_.clear();
   return {};

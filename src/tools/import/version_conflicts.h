@@ -17,7 +17,7 @@ using InputReader = std::function<Status(const std::function<void(std::span<cons
 // Not thread-safe.
 class VersionConflicts {
  public:
-  static constexpr std::size_t kMaxSavedImageCount = 8'000'000;
+  static constexpr std::size_t kMaxSavedImageCount = 7'000'000;
 
   // The arguments must outlive this. The rules of `kept_merchant_ids` are not imported.
   VersionConflicts(const CatalogState& state,
@@ -37,6 +37,9 @@ class VersionConflicts {
   // Returns kInvalidArgument, which names an item, if there is a conflict. Calls `read_input` only
   // if a deletion or replacement since the last call may be one.
   Status check_conflicts(const InputReader& read_input);
+  // A replacement masks the imported rows of its images, also those that the files have moved to
+  // another product. It conflicts with that product's version until the cluster has received it.
+  Status check_moves(const InputReader& read_input);
   bool has_version(pb::VersionKind kind, std::uint64_t id) const {
     return find_imported_version({kind, id}).has_value();
   }
@@ -49,6 +52,9 @@ class VersionConflicts {
     ImageId image_id = 0;
     ProductId product_id = 0;
     std::uint64_t version = 0;
+    // Of the image's newest row in the input.
+    std::optional<TimeMs> row_time_ms = {};
+    ProductId row_product_id = 0;
   };
 
   // Compares a write with the imported versions of other kinds that the log orders it against.
@@ -59,9 +65,8 @@ class VersionConflicts {
   // An earlier import's version of such a deletion has no masks, and makes the deletion's event
   // stale. It conflicts with each row that it names, unless the row's product has a higher version.
   Status check_imported_deletions(const InputReader& read_input);
-  // A replacement masks the imported rows of its images, also those that the files have moved to
-  // another product. It conflicts with that product's version until the cluster has received it.
-  Status check_moves(const InputReader& read_input);
+  // Only the last write of an image counts.
+  void update_saved_images(const pb::Write& write);
   // Whether the files are newer than `image`, if its row's product has `row_version`.
   bool is_superseded(const SavedImage& image, std::uint64_t row_version) const;
   // Only counts the products that the cluster has not received. Any is newer than std::nullopt.
@@ -78,7 +83,7 @@ class VersionConflicts {
   // Likewise for check_imported_deletions. Only those that the files lack.
   absl::flat_hash_map<Item, std::uint64_t> imported_deletion_versions_;
   std::optional<std::uint64_t> max_product_version_;         // In the files.
-  std::vector<SavedImage> saved_images_;                     // Not yet compared with the input.
+  absl::flat_hash_map<ImageId, SavedImage> saved_images_;    // Not yet compared with the input.
   absl::flat_hash_map<ProductId, SavedImage> moved_images_;  // One, by the product of its row.
   absl::flat_hash_set<ProductId> received_product_ids_;      // Of those with an imported version.
 };

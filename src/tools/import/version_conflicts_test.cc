@@ -80,6 +80,34 @@ TEST(VersionConflictsTest, ReplacementConflictsWithAMoveOfItsImageUntilTheFeedHa
   }
 }
 
+TEST(VersionConflictsTest, MoveIsJudgedByTheLastWriteAndTheNewestRowOfItsImage) {
+  CatalogState state;
+  state.writes.push_back(parse_write("import_versions { ids: [1, 2] versions: [2, 5] }"));
+  const absl::flat_hash_set<MerchantId> kept_merchant_ids;
+  // The image has a row in product 1 at time 10, and one in the replaced product.
+  const auto is_accepted = [&](const std::string& later_write, TimeMs other_row_time_ms) {
+    VersionConflicts conflicts(state, kept_merchant_ids);
+    conflicts.add_write(parse_write(
+        "upload_images { image_ids: 1 product_ids: 2 merchant_ids: 1 replaces_product: true } "
+        "versions: 5"));
+    conflicts.add_write(parse_write(later_write));
+    std::array rows = {ImageRow{.image_id = 1, .product_id = 1},
+                       ImageRow{.image_id = 1, .product_id = 2}};
+    rows[0].uploaded_at_ms = 10;
+    rows[1].uploaded_at_ms = other_row_time_ms;
+    const auto read_rows = [&](const auto& visit) {
+      visit(rows);
+      return Status();
+    };
+    return conflicts.check_conflicts(read_rows).ok();
+  };
+  EXPECT_FALSE(is_accepted("", 9));
+  EXPECT_FALSE(is_accepted("", 10));
+  EXPECT_TRUE(is_accepted("", 11));
+  EXPECT_TRUE(is_accepted("upload_images { image_ids: 1 product_ids: 1 merchant_ids: 1 }", 9));
+  EXPECT_TRUE(is_accepted("delete_images { ids: 1 }", 9));
+}
+
 TEST(VersionConflictsTest, DeletionOfAnEarlierImportConflictsWithOlderFiles) {
   const absl::flat_hash_set<MerchantId> kept_merchant_ids;
   CatalogState state;
