@@ -105,6 +105,10 @@ member at that angle could beat the best hit, and at most to the triangle inequa
 **Cost.** On that corpus, 1.7 to 3 times the distances. In `cold_benchmark`, on eight shapes of 500,000 rows, `reference` and 3M rows of `dense-225m`, the charged work grew by at most 4%.
 The exceptions are searches that start with a bound, and so score few members: 8% on `dense-225m` with seeds or `min_score`, and 13% on `reference` with seeds.
 
+**Twin.** On 20,000 such products, a cluster's hot tier had a recall of 0.81, and 10% of its answers lacked the best match. With one photo per product it missed none. A match lay at the near end
+of a wide group, whose centroid the walk never reached. If the opened groups' mean gain exceeds 0.5, the walk for the best match now goes farther, by up to their largest radius. The cluster then had 0.987 and 0.2%,
+for 6 times the distances. On ten other corpora of 300,000 rows, half of that extension changed no distance count. Test: `ReachesFarGroupsIfPhotosDifferTowardTheQuery`, with a recall of 0.88 before and 0.98 after.
+
 ## Fifth pages of `reposts`
 
 Both tiers miss 3 of 200, which is above the target, so `bench.recall` fails on that corpus. Each of those pages is 100 exact copies of one photo. The best match leads them by

@@ -37,6 +37,29 @@ inline Dataset make_background_dataset(std::size_t row_count, std::size_t query_
   return dataset;
 }
 
+// A product's four photos differ only along one axis, and so does query i from garment i.
+inline Dataset make_one_axis_dataset(std::size_t product_count, std::size_t query_count) {
+  const auto shift_vector = [](const HalfVector& garment, double offset) {
+    std::array<double, kDimension> components{};
+    std::ranges::copy(decode_half_vector(garment), components.begin());
+    components[0] = offset;
+    return normalize_vector(components).value();
+  };
+  const std::vector<ImageRow> garments = make_background_dataset(product_count, 0, 0).rows;
+  std::mt19937_64 generator(1);
+  std::normal_distribution<double> offsets(0, 1);
+  Dataset dataset;
+  for (ImageId id = 0; id < 4 * product_count; ++id) {
+    ImageRow& row = dataset.rows.emplace_back(garments[id / 4]);
+    row.image_id = id;
+    row.position = id + 1;
+    row.vector = encode_half_vector(shift_vector(row.vector, offsets(generator)));
+  }
+  for (std::size_t index = 0; index < query_count; ++index)
+    dataset.queries.push_back(shift_vector(garments[index].vector, 6));
+  return dataset;
+}
+
 // Counts the queries whose first hit scores below their garment. search(vector, match_score)
 // returns the hits, best first.
 template <typename Search>

@@ -34,31 +34,6 @@ class HiddenNeighborhoodTest : public ColdSegmentFixture {
     }
     return miss_count;
   }
-
-  // A product's photos differ only along one axis, and so does the query from every garment.
-  std::size_t count_misses_along_one_axis(std::size_t product_count, std::size_t delisted_count) {
-    const auto shift_vector = [](const HalfVector& garment, double offset) {
-      std::array<double, kDimension> components{};
-      std::ranges::copy(decode_half_vector(garment), components.begin());
-      components[0] = offset;
-      return normalize_vector(components).value();
-    };
-    const std::vector<ImageRow> garments =
-        dataset::make_background_dataset(product_count, 0, 0).rows;
-    std::mt19937_64 generator(1);
-    std::normal_distribution<double> offsets(0, 1);
-    std::vector<ImageRow> rows;
-    for (ImageId id = 0; id < 4 * garments.size(); ++id) {
-      ImageRow& row = rows.emplace_back(garments[id / 4]);
-      row.image_id = id;
-      row.position = id + 1;
-      row.vector = encode_half_vector(shift_vector(row.vector, offsets(generator)));
-    }
-    std::vector<Vector> queries(kQueryCount);
-    for (std::size_t index = 0; index < kQueryCount; ++index)
-      queries[index] = shift_vector(garments[index].vector, 6);
-    return count_missed_matches(rows, queries, delisted_count);
-  }
 };
 
 // Beyond the delisted products, the best hit is barely nearer than the last one.
@@ -75,11 +50,13 @@ TEST_F(HiddenNeighborhoodTest, FindsABestMatchThatBarelyLeadsTheBound) {
 }
 
 TEST_F(HiddenNeighborhoodTest, FindsAPhotoThatLiesTowardTheQueryFromItsNode) {
-  EXPECT_LT(count_misses_along_one_axis(9'000, 100), kQueryCount / 100);
+  const dataset::Dataset data = dataset::make_one_axis_dataset(9'000, kQueryCount);
+  EXPECT_LT(count_missed_matches(data.rows, data.queries, 100), kQueryCount / 100);
 }
 
 TEST_F(HiddenNeighborhoodTest, FindsAPhotoThatLiesTowardTheQueryFromItsCell) {
-  EXPECT_LT(count_misses_along_one_axis(20'000, 0), kQueryCount / 100);
+  const dataset::Dataset data = dataset::make_one_axis_dataset(20'000, kQueryCount);
+  EXPECT_LT(count_missed_matches(data.rows, data.queries, 0), kQueryCount / 100);
 }
 
 // Each of the 100 pairs of photos has scores that differ by 0.00003 in float32.

@@ -53,6 +53,15 @@ TEST_F(BestMatchTest, OpensAGroupWhoseGainNoOtherGroupHas) {
   }
 }
 
+TEST_F(BestMatchTest, ReachesFarGroupsIfPhotosDifferTowardTheQuery) {
+  data_ = dataset::make_one_axis_dataset(9'000, 100);
+  create_index(data_.rows.size());
+  dataset::SearchResults actual;
+  for (const Vector& query : data_.queries) actual.push_back(search_vector(query));
+  const dataset::SearchResults expected = dataset::search_exactly(data_, kThreadCount, 10);
+  EXPECT_GT(dataset::compute_recall(data_, expected, actual), 0.95);
+}
+
 // No edge of any layer leads to a match, and the calibration scans no layer.
 TEST_F(BestMatchTest, ScanOfAnUpperLayerFindsAMatchWithoutIncomingEdges) {
   constexpr std::size_t kMatchCount = 20;

@@ -48,6 +48,9 @@ constexpr int kBisectionStepCount = 9;
 // See compute_match_distance. journal/w5-match-on-another-background.md has the measurements.
 constexpr float kMatchEdgeWeight = 1.2F;
 constexpr float kMaxMatchEdgeLength = 1.4F;
+// See estimate_match_offset. The share of a radius rises from 0 to 1 between these mean gains.
+constexpr float kMaxUnalignedGain = 0.5F;
+constexpr float kAlignedGain = 0.75F;
 constexpr float kLayerScanWorkPerWalkWork = 2;
 constexpr std::uint32_t kUnlinkedNodesPerScan = 1024;
 // The weights are updated whenever the number of reached nodes has grown by this fraction.
@@ -204,6 +207,8 @@ void GraphSearch::open_group(const graph::ReachedNode& group) {
   const float gain = std::min((group.distance - distance) / group.radius, 1.0F);
   ++gain_counts_[static_cast<std::size_t>(std::max(gain, 0.0F) * (kGainBinCount - 1))];
   ++opened_group_count_;
+  gain_sum_ += gain;
+  max_gain_ = std::max(max_gain_, gain);
   add_near_node({group.index, distance, gain, group.edge_length, true});
 }
 
@@ -359,6 +364,14 @@ bool GraphSearch::scan_match_layer() {
   return false;
 }
 
+// If the photos of most products differ in the query's direction, a match lies at the near end of
+// its group. The largest gain is often that of the query's own photo, and does not count.
+float GraphSearch::estimate_match_offset() const {
+  const float mean_gain = (gain_sum_ - max_gain_) / std::max(opened_group_count_ - 1.0F, 1.0F);
+  const float share = (mean_gain - kMaxUnalignedGain) / (kAlignedGain - kMaxUnalignedGain);
+  return std::clamp(share, 0.0F, 1.0F) * max_reached_radius_;
+}
+
 // The edges of a match are about orthogonal to its offset from the query, so their squares add up.
 // The weight allows for a match with longer edges than the mean. A best hit that is far nearer than
 // an edge is long is a match already, and a still nearer row is its neighbor.
@@ -367,7 +380,8 @@ float GraphSearch::compute_match_distance() const {
   const float best_distance = graph::convert_to_length(matcher_.get_collector().get_best_score());
   const float length = std::min(*match_edge_length_, kMaxMatchEdgeLength * best_distance);
   const float distance =
-      std::min(best_distance, graph::convert_to_length(matcher_.get_query().min_score));
+      std::min(best_distance, graph::convert_to_length(matcher_.get_query().min_score)) +
+      estimate_match_offset();
   return std::sqrt(distance * distance + match_effort_ * kMatchEdgeWeight * length * length);
 }
 

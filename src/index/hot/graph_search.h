@@ -85,6 +85,8 @@ class GraphSearch {
   // Scans the lowest upper layer that costs little more than the walk has. Returns false if it
   // already has.
   bool scan_match_layer();
+  // Returns how much farther from the query than a match its node may be.
+  float estimate_match_offset() const;
   float compute_match_distance() const;
   // Derives the weights from the opened nodes, in time linear in their number.
   void update_weights();
@@ -110,6 +112,8 @@ class GraphSearch {
   std::size_t weighted_node_count_ = 0;  // At the last update_weights.
   std::array<std::uint32_t, kGainBinCount> gain_counts_{};
   std::size_t opened_group_count_ = 0;
+  float gain_sum_ = 0;
+  float max_gain_ = 0;
   float high_gain_ = 1;
   float min_deferring_gain_ = 1;  // No deferred group is due at this gain.
   // The distances of the nearest groups, which are opened whatever the gains are.
