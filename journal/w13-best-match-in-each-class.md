@@ -109,6 +109,19 @@ The exceptions are searches that start with a bound, and so score few members: 8
 of a wide group, whose centroid the walk never reached. If the opened groups' mean gain exceeds 0.5, the walk for the best match now goes farther, by up to their largest radius. The cluster then had 0.987 and 0.2%,
 for 6 times the distances. On ten other corpora of 300,000 rows, half of that extension changed no distance count. Test: `ReachesFarGroupsIfPhotosDifferTowardTheQuery`, with a recall of 0.88 before and 0.98 after.
 
+**Incomplete.** An independent model tester let only 2% to 10% of the products vary toward the query, and up to 5% of the cold answers still lacked the best match: the others dilute the mean.
+The margin now also covers the smallest angle seen. `FindsAMatchAmongAMinorityOfAlignedProducts` misses 30 of 400 without that, and none with it.
+
+| Cold margin for the best hit | Missed at `limit` 1: the tester's corpus with 10% | With 2% | Work on 2M rows of `dense-225m`: usual queries | Random vectors | Delisted neighborhood |
+|---|---|---|---|---|---|
+| The mean angle | 8.6% | 11.9% | 556 | 4,489 | 5,345 |
+| **And the smallest** | 0.9% | 9.5% | 556 | 4,489 | 5,413 |
+| Always the triangle inequality | 0% | 0% | 1,255 | 19,485 | 23,504 |
+
+With 2%, the search often scores no such member, so that case stays open (`KnownIssueRareProductsThatVaryTowardTheQueryAreMissed`). I did not keep the triangle inequality: it makes the most
+expensive cold searches of every catalog over 4 times as long, and those already end as partial answers under load. Recall@10 on the two corpora is 0.90 and 0.91 in the cold tier, or 0.95 and 0.98 with the
+triangle inequality. It is 0.985 and 0.95 in the hot tier, which missed no best match. A stored bound on each node's own members was not tried.
+
 ## Fifth pages of `reposts`
 
 Both tiers miss 3 of 200, which is above the target, so `bench.recall` fails on that corpus. Each of those pages is 100 exact copies of one photo. The best match leads them by

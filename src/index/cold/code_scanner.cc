@@ -126,8 +126,10 @@ float CodeScanner::compute_max_node_distance(const Cell& cell, float max_distanc
 }
 
 float CodeScanner::compute_aligned_distance(float distance, float max_offset) const {
-  const float squared_cotangent = compute_squared_cotangent(margins_.nodes * kMemberWidth,
-                                                            alignment_.compute_cosine_variance());
+  const float squared_cotangent =
+      std::max(compute_squared_cotangent(margins_.nodes * kMemberWidth,
+                                         alignment_.compute_cosine_variance()),
+               alignment_.compute_max_squared_cotangent());
   // The second term is the triangle inequality.
   return distance + std::min(limit_excess(distance * squared_cotangent, max_offset),
                              max_offset * (max_offset + 2 * std::sqrt(distance)));

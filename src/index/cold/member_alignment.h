@@ -16,8 +16,14 @@ class MemberAlignment {
   // the query.
   void add_member(float offset, float node_distance, float member_distance) {
     const float dot_product = (node_distance + offset * offset - member_distance) / 2;
+    const float max_squared_product = std::max(offset * offset * node_distance, FLT_MIN);
     squared_product_sum_ += dot_product * dot_product;
-    max_squared_product_sum_ += offset * offset * std::max(node_distance, 0.0F);
+    max_squared_product_sum_ += max_squared_product;
+    // A query that is nearly a copy of the member says nothing about other products.
+    if (member_distance > offset * offset) {
+      max_squared_cosine_ =
+          std::max(max_squared_cosine_, dot_product * dot_product / max_squared_product);
+    }
     max_offset_ = std::max(max_offset_, offset);
     ++member_count_;
   }
@@ -28,6 +34,11 @@ class MemberAlignment {
   float compute_cosine_variance() const {
     return is_measured() ? std::min(squared_product_sum_ / max_squared_product_sum_, 1.0F) : 1;
   }
+  // Of the smallest angle, which shows an aligned minority of the products that the mean hides.
+  float compute_max_squared_cotangent() const {
+    const float squared_cosine = std::min(max_squared_cosine_, 0.99F);
+    return squared_cosine / (1 - squared_cosine);
+  }
   float get_max_offset() const { return max_offset_; }
 
  private:
@@ -35,6 +46,7 @@ class MemberAlignment {
 
   float squared_product_sum_ = 0;
   float max_squared_product_sum_ = FLT_MIN;  // If every cosine were 1.
+  float max_squared_cosine_ = 0;
   float max_offset_ = 0;
   std::size_t member_count_ = 0;
 };
