@@ -30,6 +30,8 @@ replaced if leaders changed more often than `controller.node_timeout_s`. A stall
 observed (`LeaderChangeDoesNotResetTheSilenceOfAStalledNode`). A change of the controller resets nothing, because the leader holds the age and standbys observe it too.
 Another tester showed that each election also made the status healthy for 3 s, and let `kestrel node wait` succeed. The leader now reports a stalled node as
 not ready at any age (`StalledNodeIsNotReadyAtTheStartOfATerm`).
+A third found that `/readyz` at `node.probe_address` stayed 200. It now follows the stall, and fails 20 s after the last heartbeat if that thread blocks too
+(`test_standby_replaces_a_controller_whose_output_is_blocked`).
 
 **Twins.** Log replicas and gateways use the same probe, so the status shows them too.
 

@@ -8,12 +8,26 @@ import pytest
 
 from tests.harness.images import make_images
 from tests.harness.polling import wait_until
+from tests.harness.processes import reserve_ports
 from tests.harness.served_cluster import ServedCluster
+from tests.harness.transport import HttpClient
 from tests.integration.test_health import wait_for_problem, wait_until_healthy
 from tests.integration.test_import_state import wait_for_writes
 
 
-def test_standby_replaces_a_controller_whose_output_is_blocked(cluster):
+@pytest.fixture
+def probe_port():
+    with reserve_ports() as port:
+        yield port
+
+
+def test_standby_replaces_a_controller_whose_output_is_blocked(probe_port, start_cluster):
+    cluster = start_cluster({"controller-0:node.probe_address": f"127.0.0.1:{probe_port}"})
+
+    def get_probe_status():
+        probe = HttpClient(f"http://127.0.0.1:{probe_port}", None)
+        return probe.send_request("GET", "/readyz").status
+
     cluster.gateway.change_visibility([1], mode="public")
     cluster.kill_nodes("controller-0", "controller-1")
     log_path = cluster.get_log_path("controller-0")
@@ -30,8 +44,10 @@ def test_standby_replaces_a_controller_whose_output_is_blocked(cluster):
                 os.write(pipe.fileno(), b"\n")
         cluster.gateway.run_handoff(cluster.gateway.upload_images(make_images(range(10, 20))))
         wait_for_problem(cluster, "controller-0 is stalled", "standard error")
+        assert get_probe_status() == 503
         pipe.read(1 << 20)
         wait_until_healthy(cluster)
+        wait_until(lambda: get_probe_status() == 200, "the probe's readiness")
         cluster.kill_nodes("controller-0")
 
 

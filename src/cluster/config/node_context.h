@@ -21,8 +21,9 @@ struct ClusterContext {
 // fatal error. Nodes are crash-only: SIGTERM ends the process without a shutdown sequence.
 struct NodeContext : ClusterContext {
   NodeConfig node;
-  // The readiness in the node's last heartbeat, for its probe.
-  std::shared_ptr<std::atomic<bool>> is_ready = std::make_shared<std::atomic<bool>>();
+  // The node's probe reports it ready until this time, which each heartbeat sets.
+  std::shared_ptr<std::atomic<Clock::time_point>> readiness_deadline =
+      std::make_shared<std::atomic<Clock::time_point>>();
 };
 
 // For operator commands, which use the "admin" certificate.

@@ -88,7 +88,9 @@ pb::NodeStatus HeartbeatReporter::collect_status() const {
   if (probe_timer_.is_stalled()) status.set_stalled_component(probed_output_.load());
   if (rpc::has_descriptor_shortage())
     status.set_exhausted_descriptor_limit(rpc::get_descriptor_limit());
-  *context_.is_ready = status.is_ready();
+  // The readiness expires, because this thread can block too.
+  const bool is_ready = status.is_ready() && status.stalled_component().empty();
+  *context_.readiness_deadline = is_ready ? Clock::now() + kStallTimeout : Clock::time_point();
   return status;
 }
 

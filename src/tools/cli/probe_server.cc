@@ -17,7 +17,8 @@ http::Response answer_probe(const http::Request& request, bool is_ready) {
   if (path == "/livez") return {.body = R"({"live":true})"};
   if (path != "/readyz") return make_not_found_response();
   if (is_ready) return {.body = R"({"ready":true})"};
-  return http::make_error_response(503, "not_ready", "the node is starting or catching up");
+  return http::make_error_response(503, "not_ready",
+                                   "the node is starting, catching up or stalled");
 }
 
 }  // namespace
@@ -33,7 +34,8 @@ Status ProbeServer::start_serving() {
 }
 
 void ProbeServer::handle_request(http::Exchange exchange) {
-  exchange.send_response(answer_probe(exchange.get_request(), *context_.is_ready));
+  const bool is_ready = Clock::now() < context_.readiness_deadline->load();
+  exchange.send_response(answer_probe(exchange.get_request(), is_ready));
 }
 
 }  // namespace kestrel::cli
