@@ -7,7 +7,7 @@ complete hot search returned 5 of the replacement's 10 images.
 would not stop handoffs.
 
 **Fix.** It now finds the boundary in the row files: it extends the position over the
-following rows with the product and the time of the last row before it, up to the end of the oldest hot snapshot.
+following rows with the product and the time of the first row at or after it, up to the end of the oldest hot snapshot.
 
 **Test.** `TaskRunnerTest.WatermarkDividesNoReplacementWhoseRecordIsLost`.
 
@@ -22,3 +22,7 @@ and the handoff then waited for the chunk. Every snapshot holds whole records, s
 one, and there a missing row is a deleted one. An empty snapshot has no row set, so the task takes that end, and the row sets
 that belong to it, from the manifest. Tests: `DeletedRowDoesNotHideTheEndOfALostReplacement` and
 `WatermarkAtALostRecordPassesNoRowThatOnlyTheLogHolds`. On real processes, the handoff ends after 31 s without the chunk.
+
+An independent model tester then deleted a replacement's first image and handed off up to that position. The search began at the row before it,
+so the other images stayed hot. Row files cannot tell that from a deleted upload before a replacement. It now begins at the next row, and may
+therefore move one more product's upload than was requested. Test: `DeletedRowsDoNotHideTheStartOfALostReplacement`.

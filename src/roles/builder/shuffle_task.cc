@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/manifest/reservation.h"
 #include "cluster/manifest/task_factory.h"
 #include "cluster/record/decoding.h"
 #include "cluster/routing/router.h"
@@ -35,15 +36,17 @@ Result<LogPosition> find_boundary_in_row_sets(const TaskContext& context, LogPos
                                      return context.check_assignment();
                                    });
   };
-  ImageRow last_row{};
+  // If the row at `position` is deleted, the next one may belong to its replacement.
+  ImageRow first_row{};
+  first_row.position = UINT64_MAX;
   RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
-    if (row.position <= position && row.position > last_row.position) last_row = row;
+    if (row.position >= position && row.position < first_row.position) first_row = row;
   }));
   LogPosition end_position = stored_position + 1;
   std::set<LogPosition> boundaries = {position};
   RETURN_IF_ERROR(visit_rows([&](const ImageRow& row) {
     if (row.position <= position) return;
-    if (row.product_id == last_row.product_id && row.uploaded_at_ms == last_row.uploaded_at_ms) {
+    if (row.product_id == first_row.product_id && row.uploaded_at_ms == first_row.uploaded_at_ms) {
       boundaries.insert(row.position);
     } else {
       end_position = std::min(end_position, row.position);
@@ -72,12 +75,15 @@ Result<TimeMs> extend_to_boundary(TaskContext& context) {
     const bool is_in_row_sets =
         position <= task.log_after_position() && !task.shuffle().skips_log();
     if (task.failure_count() < kMaxFailureCount || !is_in_row_sets) return status;
-    // A repair reads only imported rows from row sets, and those belong to no replacement.
-    if (context.is_repair) return time_ms;
+    // An import's positions belong to no replacement. A repair reads only those from row sets.
+    const pb::Manifest& manifest = *context.state.manifest;
+    const LogPosition reserved_position =
+        manifest::skip_unused_positions(manifest, manifest.imported_through_position());
+    if (context.is_repair || position <= reserved_position) return time_ms;
     // Only the manifest shows where an empty snapshot ends, so the row sets come from it too.
     pb::HandoffRequest full_request;
     full_request.set_max_position(context.state.position);
-    const pb::Task full_task = manifest::make_shuffle_task(*context.state.manifest, full_request);
+    const pb::Task full_task = manifest::make_shuffle_task(manifest, full_request);
     const LogPosition stored_position = full_task.log_after_position();
     if (stored_position < position) return status;
     *task.mutable_row_sets() = full_task.row_sets();

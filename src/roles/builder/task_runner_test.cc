@@ -412,6 +412,30 @@ TEST_F(TaskRunnerTest, DeletedRowDoesNotHideTheEndOfALostReplacement) {
   EXPECT_THAT(read_image_ids(result->partitions(0).segments(0)), ElementsAre(0, 2));
 }
 
+TEST_F(TaskRunnerTest, DeletedRowsDoNotHideTheStartOfALostReplacement) {
+  reserve_positions();
+  upload_images(0, 1);
+  replace_product(7, 1, 5);
+  const LogPosition end_position = position;
+  upload_images(5, 6);
+  for (const ImageId id : {1, 2}) add_record(1).mutable_delete_images()->add_ids(id);
+  commit_snapshot();
+  lost_position = position;
+  // A reserved position belongs to no replacement.
+  for (const auto& [max_position, expected_watermark] :
+       std::map<LogPosition, LogPosition>{{kReservedCount, kReservedCount},
+                                          {end_position - 4, end_position - 4},
+                                          {end_position - 3, end_position},
+                                          {end_position - 2, end_position},
+                                          {position, position}}) {
+    pb::HandoffRequest request;
+    request.set_max_position(max_position);
+    pb::Task task = manifest::make_shuffle_task(current, request);
+    task.set_failure_count(2);
+    EXPECT_EQ(run_attempt(task).value().watermark(), expected_watermark);
+  }
+}
+
 // Image 3 belongs to a second partition, whose empty snapshot precedes it.
 TEST_F(TaskRunnerTest, WatermarkAtALostRecordPassesNoRowThatOnlyTheLogHolds) {
   replace_product(7, 0, 3);
