@@ -46,3 +46,7 @@ window per such write. Tests: `ImportedVersionThatRacesWithOlderRulesLetsASuspen
 deletion was compared only with versions of its own kind. Older files restored the image, and the deletion's event was stale. The command now refuses a row
 that such a deletion names, unless its product has a higher version or the files hold the deletion too. It costs one more read of the input in that case.
 Test: `DeletionOfAnEarlierImportConflictsWithOlderFiles`.
+
+**Open: the import and the feed wait for each other,** found by an independent model tester on real processes. The feed has applied an older deletion of a
+product, and its newer `PUT` gets 409, because the merchant's mode is only in the refused files. Nothing is lost, and setting the mode through the API ends the wait.
+No fix was tried: a refused import must change nothing, and an upload must have a mode. Test: `test_import_waits_for_feed.py`.
