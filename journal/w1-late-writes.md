@@ -43,7 +43,8 @@ up, and also if an older deletion would mask newer imported rows. Test: `Version
 retransmitting a request after `close()`. It applied 17 to 24 s after `UnavailableError`, and undid a suspension. The client now
 closes with a reset. That has no effect while a forked child holds the descriptor. `TCP_USER_TIMEOUT` covers this on Linux, but another
 model tester showed that it does not on a slow link. So after a fork the parent opens new connections too. Still exposed is an attempt
-during which another thread forks, if its link is slow but not dead. Tests: `tests/python_client/test_abandoned_requests.py`.
+during which another thread forks, if its link is slow but not dead (`test_fork_during_a_failed_write_leaves_no_connection`).
+Untried: aborting with `connect(AF_UNSPEC)`, which Python lacks. Tests: `tests/python_client/test_abandoned_requests.py`.
 
 **What no server can prevent.** A write can be saved for 5 s after it reached a gateway's machine. A request that
 arrives later, after a removal *without* a version, applies. Take two runs. In the first, a client's `PUT` is lost
