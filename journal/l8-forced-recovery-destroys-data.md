@@ -48,9 +48,13 @@ given up hide the gap, so `log.trim` deleted the only copy. Test: `ChunksThatWer
 **Restored times in such a block.** An independent model tester restored a backup with future times. A record is never earlier
 than its predecessor, and that one was in the trimmed part of the block. The remaining records got their entries' times, so the
 archiver replaced intact chunks, or, while the clock was still behind, counted the growing block as lost. The index block now stores
-the restored time. For a block that an earlier release began, the block's last time or the archived predecessor gives it. If the
-archive lacks that record too, nothing holds the time, and the entries' times apply. Cost: 3 bytes per block, and a read of the
+the restored time. For a block that an earlier release began, the block's last time or the nearest archived record gives it. Cost: 3 bytes per block, and a read of the
 archive for such an earlier block. Test: `RestoredTimeTest`.
+
+The first attempt read only the predecessor. Another tester removed its chunk, and the archiver replaced the later, intact chunks.
+**Open:** if every chunk with an advanced time of such an earlier block is absent, nothing holds that time. The entries' times then
+apply, and conflict with those chunks if they are copied back. Counting the records as lost instead would lose acknowledged writes
+of clusters that were never restored, whose blocks look the same. Test: `KnownIssueLostChunkHoldsTheOnlyRestoredTime`.
 
 **A read error in such a block.** The same tester read that the archiver then counted the whole block as trimmed, and so as archived.
 Beside chunks of the history that was given up, one failed read let `log.trim` delete the only copy. Trimming now waits

@@ -301,6 +301,21 @@ class RestoredTimeTest : public ArchiverStepTest, public testing::WithParamInter
     return records.ok() ? records->at(0).time_ms() : 0;
   }
 
+  // The archive then lacks the positions 9 to 14, and holds the record after them.
+  void archive_and_lose_chunk(int earlier_write_count) {
+    ASSERT_OK(log.run_archiver());
+    log.upload_images(500, earlier_write_count);
+    log.time_ms = kRestoredTimeMs + 1;
+    log.upload_images(600, 5);
+    const RecordReader reader(log.get_state_machine().get_index(), log, log.archive);
+    for (const ChunkRange range : log.archive.list_chunks_at(9))
+      ASSERT_OK(log.archive.delete_chunk(range));
+    pb::RecordList chunk;
+    *chunk.add_records() = reader.read_local_records(14).value().at(0);
+    ASSERT_OK(log.archive.write_chunk(chunk));
+    trim_restored_record();
+  }
+
   static constexpr TimeMs kRestoredTimeMs = 1500;
 };
 
@@ -325,7 +340,22 @@ TEST_P(RestoredTimeTest, RecordsAfterALostRestoredRecordAreServedAndArchived) {
   EXPECT_EQ(read_time_ms(15), kRestoredTimeMs);
 }
 
+TEST_P(RestoredTimeTest, LaterChunkShowsTheTimeOfRecordsWhoseChunkIsLost) {
+  archive_and_lose_chunk(1);
+  EXPECT_EQ(read_time_ms(12), kRestoredTimeMs);
+}
+
 INSTANTIATE_TEST_SUITE_P(OfEachRelease, RestoredTimeTest, testing::Bool());
+
+class EarlierReleaseRestoredTimeTest : public RestoredTimeTest {};
+
+TEST_P(EarlierReleaseRestoredTimeTest, KnownIssueLostChunkHoldsTheOnlyRestoredTime) {
+  archive_and_lose_chunk(0);
+  const TimeMs time_ms = read_time_ms(12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(time_ms, kRestoredTimeMs), "Which is: 1000");
+}
+
+INSTANTIATE_TEST_SUITE_P(OfThatRelease, EarlierReleaseRestoredTimeTest, testing::Values(true));
 
 TEST_F(ArchiverStepTest, RecordsThatAForcedRecoveryGaveUpAreNotServed) {
   force_recovery();

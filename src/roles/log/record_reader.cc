@@ -27,14 +27,33 @@ Result<std::vector<pb::Record>> RecordReader::read_partial_block() const {
                    derive_last_records(*block, entries, image_count, block->restored_time_ms()));
   if (block->has_restored_time_ms() || records.front().time_ms() == block->last_time_ms())
     return records;
-  // Only the previous record shows whether a restore has advanced these records' times.
-  const auto previous = read_archived_records(records.front().first_position() - 2);
-  if (previous.ok())
-    return derive_last_records(*block, entries, image_count, previous->front().time_ms());
-  const Status& error = previous.status();
-  const bool is_lost = absl::IsNotFound(error) || absl::IsDataLoss(error) || absl::IsUnknown(error);
-  if (!is_lost) return error;
-  return records;
+  ASSIGN_OR_RETURN(const TimeMs min_time_ms, find_archived_min_time_ms(records));
+  return derive_last_records(*block, entries, image_count, min_time_ms);
+}
+
+Result<TimeMs> RecordReader::find_archived_min_time_ms(std::span<const pb::Record> records) const {
+  const LogPosition first_position = records.front().first_position();
+  for (LogPosition position = first_position - 1; position <= records.back().last_position();) {
+    const auto archived = read_archived_records(position - 1);
+    if (archived.ok()) {
+      const TimeMs time_ms = archived->front().time_ms();
+      if (position <= first_position) return time_ms;
+      // A later record that has its entry's time says nothing about those before it.
+      const auto derived =
+          std::ranges::lower_bound(records, position, {}, &pb::Record::last_position);
+      return time_ms > derived->time_ms() ? time_ms : 0;
+    }
+    const Status& error = archived.status();
+    if (!absl::IsNotFound(error) && !absl::IsDataLoss(error) && !absl::IsUnknown(error))
+      return error;
+    // Continues at the first position of the next chunk.
+    const auto chunks = archive_.list_chunks_at(position);
+    const LogPosition end_position = chunks.empty() ? position : chunks.back().last_position;
+    const auto next = archive_.find_next_chunk({end_position, UINT64_MAX});
+    if (!next) break;
+    position = std::max(end_position, next->after_position) + 1;
+  }
+  return 0;
 }
 
 Result<std::vector<pb::Record>> RecordReader::read_local_records(LogPosition after_position) const {

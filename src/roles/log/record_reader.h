@@ -31,6 +31,9 @@ class RecordReader {
                                                                archive::ChunkRange range) const;
 
  private:
+  // Returns the time to which a restore has advanced the first of `records`, which have their
+  // entries' times, or 0 if no archived record shows it.
+  Result<TimeMs> find_archived_min_time_ms(std::span<const pb::Record> records) const;
   // Returns the entries of `block` from `index` on.
   Result<std::vector<replica::CommittedEntry>> read_entries(const pb::IndexBlock& block,
                                                             replica::EntryIndex index) const;
