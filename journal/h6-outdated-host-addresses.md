@@ -29,3 +29,7 @@ the address still worked. A name that alternated every 3 s made 19 of 55,504 ans
 and the pending ones finish on the old one: 0 of 51,120. A connection whose TCP handshake has not ended takes the new addresses.
 Tests: `CallsInFlightOutlastAChangedAddressUntilItIsSilent` and `UnsentCallMovesToAChangedAddress`.
 Cost: the old connection fails only after 3 s without input, so the pending calls on a hung process fail that much later.
+
+**Regression**, found by an independent model tester. If the log leader's name moved and its old address dropped packets, writes stalled for up to 3.5 s: probes
+succeeded on the new connection, so nothing resent the appends. A log client now fails the calls at an old address once one has waited 150 ms, and retries them.
+In 36 such moves, the slowest write took 1.6 s, and 1.2 s in the three without an election. Test: `CallerCanFailTheCallsAtAnOldAddress`, for the channel only.

@@ -112,6 +112,9 @@ void ReplicaSet::run_discovery_tick() {
   const bool has_waiting_call = std::any_of(calls_.begin(), calls_.end(), [&](const auto& entry) {
     return entry.second->address.empty() || now - entry.second->sent_at > kSlowAttemptThreshold;
   });
+  // The leader may answer probes at a new IP address while the calls wait at a dead one.
+  if (has_waiting_call && !leader_address_.empty())
+    get_peer(leader_address_).channel.fail_draining_calls();
   const bool is_leaderless = leaderless_since_ <= now - kProbeTimeout;
   if (has_waiting_call ||
       now - probed_at_ >= (is_leaderless ? kProbeTimeout : kMemberRefreshInterval))

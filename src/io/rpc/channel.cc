@@ -50,6 +50,13 @@ class Channel::State : public std::enable_shared_from_this<State> {
     if (connection_) connection_->skip_address(reason);
   }
 
+  void fail_draining_calls() {
+    shared_from_this()->fail_calls(
+        [](const PendingCall& call) { return call.connection && call.connection->is_draining(); },
+        make_error(StatusCode::kUnavailable, "address={}: the host's IP address has changed",
+                   address));
+  }
+
   void close() {
     is_closed_ = true;
     connection_ = nullptr;
@@ -155,6 +162,8 @@ Channel::~Channel() {
 }
 
 void Channel::skip_address(const std::string& reason) { state_->skip_address(reason); }
+
+void Channel::fail_draining_calls() { state_->fail_draining_calls(); }
 
 const std::string& Channel::get_address() const { return state_->address; }
 

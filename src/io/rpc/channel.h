@@ -65,6 +65,9 @@ class Channel {
   // If the host has another IP address, fails the pending calls, and sends later ones there. Must
   // run on the loop's thread.
   void skip_address(const std::string& reason);
+  // Fails the calls that wait at an IP address that the host no longer lists. Must run on the
+  // loop's thread.
+  void fail_draining_calls();
 
   const std::string& get_address() const;
 

@@ -207,6 +207,27 @@ TEST_F(HostLookupTest, CallsInFlightOutlastAChangedAddressUntilItIsSilent) {
   EXPECT_EQ(start_call(channel).get(), "127.0.0.1");
 }
 
+TEST_F(HostLookupTest, CallerCanFailTheCallsAtAnOldAddress) {
+  std::vector<std::function<void()>> deferred_replies;  // Used on the loop's thread.
+  Server old_server({&loop}, credentials);
+  old_server.add_handler(kGetAddress, [&](Text text, auto respond) {
+    if (text.value().empty()) return respond(std::move(text));
+    deferred_replies.emplace_back([text, respond]() mutable { respond(text); });
+  });
+  ASSERT_OK(old_server.listen(fmt::format("127.0.0.2:{}", port)));
+  get_dns().set_record(host, {.address = "127.0.0.2"});
+  Channel channel(loop, credentials, fmt::format("{}:{}", host, port));
+  auto call = start_call(channel, "unanswered");
+  ASSERT_EQ(start_call(channel).get(), "");
+  loop.run_and_wait([&] { channel.fail_draining_calls(); });
+  EXPECT_EQ(call.wait_for(0s), std::future_status::timeout);
+  get_dns().set_record(host, {});
+  ASSERT_TRUE(wait_until([&] { return start_call(channel).get() == "127.0.0.1"; }));
+  loop.run_and_wait([&] { channel.fail_draining_calls(); });
+  ASSERT_EQ(call.wait_for(0s), std::future_status::ready);
+  EXPECT_THAT(call.get(), testing::HasSubstr("the host's IP address has changed"));
+}
+
 TEST_F(HostLookupTest, UnsentCallMovesToAChangedAddress) {
   const SilentListener listener(port);
   get_dns().set_record(host, {.address = "127.0.0.2"});
