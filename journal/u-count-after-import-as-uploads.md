@@ -7,4 +7,7 @@ counted 288,000 of 300,000 images. The same directory, reopened, held all 300,00
 build usually delayed the count. In this run, the controller had not started one yet.
 
 **Change.** The test, which is about memory, counts at the position of a later write and still expects exactly 300,000.
-That the command must [return when its images are searchable](../docs/import.md) is a separate matter.
+
+**Open.** The import promises to [return when its images are searchable](../docs/import.md), but with `--as-uploads` it waits
+only for the log. `test_import_as_uploads_waits_until_its_images_are_searchable` shows that as an expected failure. No fix
+was attempted. It would wait until each hot partition has a ready replica that has applied the command's last write.
