@@ -156,6 +156,24 @@ def test_retry_of_a_saved_replacement_applies_once(console, module_cluster):
     module_cluster.gateway.delete_images([900])
 
 
+def test_failed_list_does_not_hide_the_outcome_of_a_replacement(console):
+    body = json.dumps({"merchant_id": 1, "images": [], "version": 1})
+    console.execute_script("""
+        const sendRequest = window.fetch;
+        window.fetch = async (path, options) => {
+          if (path.includes("/images?")) throw new Error("the list is unavailable");
+          return sendRequest(path, options);
+        };
+    """)
+    console.submit_form("#product", product_id=901, body=body)
+    console.wait_for_text("#product-error", "the list is unavailable")
+    for expected_text in ("The replacement is saved", "Nothing was replaced"):
+        console.find_element(By.ID, "replace-images").click()
+        console.switch_to.alert.accept()
+        console.wait_for_text("#product-error", expected_text)
+        assert "the list is unavailable" in console.get_text("#product-error")
+
+
 def test_write_after_another_failed_write_is_no_retry(console):
     keys = console.execute_async_script("""
         const keys = [];

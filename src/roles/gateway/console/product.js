@@ -37,12 +37,18 @@ export async function submitProduct(event) {
   if (isReplacement && !confirm(`Delete the images of product ${productId} and upload these?`)) return;
   for (const id of ["product-error", "product-summary", "product-images"]) setContent(id);
   latestEvent = event;
+  const showError = (message) =>
+    setContent("product-error", (event === latestEvent ? "" : `Product ${productId}: `) + message);
+  let writeOutcome;
   try {
     const saved = isReplacement ? await sendWrite(path, parseBody(body), "PUT") : { log_position: 0 };
+    const isStale = saved.stale_ids?.length > 0;
+    if (isStale) writeOutcome = "Nothing was replaced: the version is not above the stored one.";
+    else if (isReplacement) writeOutcome = "The replacement is saved.";
     const reply = await callApi(`${path}?limit=1000&min_log_position=${saved.log_position}`);
     if (event === latestEvent) renderImages(reply);
-    if (saved.stale_ids?.length) throw new Error("Nothing was replaced: the version is not above the stored one.");
+    if (isStale) showError(writeOutcome);
   } catch (error) {
-    setContent("product-error", (event === latestEvent ? "" : `Product ${productId}: `) + error.message);
+    showError(writeOutcome ? `${writeOutcome} Listing the images failed: ${error.message}` : error.message);
   }
 }
