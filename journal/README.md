@@ -271,6 +271,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [u-snapshot-pending-on-starved-node](u-snapshot-pending-on-starved-node.md): a replacement snapshot stayed pending on a starved node
 - [u-split-on-small-nodes-hands-off](u-split-on-small-nodes-hands-off.md): A split on small hot nodes hands off recent images
 - [u-stopped-load-blocks-evictions](u-stopped-load-blocks-evictions.md): a stop request during a load blocked evictions
+- [u-test-clusters-share-one-autogroup](u-test-clusters-share-one-autogroup.md): tests missed their time bounds beside a fault test
 - [u-truncated-csv-row](u-truncated-csv-row.md): a CSV file that ended within its last row was imported
 - [u-unexplained-fault-test-failure](u-unexplained-fault-test-failure.md): one unexplained failure of a fault test
 - [records-audit](records-audit.md): Audit of the defects that earlier records admitted
