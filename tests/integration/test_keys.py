@@ -11,6 +11,7 @@ import pytest
 from tests.harness.gateway import DEFAULT_BUYER, Gateway
 from tests.harness.images import make_vector
 from tests.harness.polling import wait_until
+from tests.harness.processes import KESTREL_BINARY
 
 FRESHNESS_BOUND_S = 4
 REQUESTS_BY_SCOPE = {
@@ -136,6 +137,14 @@ def test_command_fails_if_its_output_cannot_be_written(cluster, options, expecte
         result = subprocess.run([cluster.binary, *arguments], stdout=output, stderr=subprocess.PIPE)
     assert result.returncode == 1
     assert expected_message in result.stderr
+
+
+def test_command_reports_an_unwritable_output_above_its_buffer():
+    command = [KESTREL_BINARY, "embed", *map(str, range(100))]
+    with Path("/dev/full").open("w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE)
+    assert result.returncode == 1
+    assert b"No space left" in result.stderr
 
 
 def test_secrets_are_only_in_private_files(cluster):

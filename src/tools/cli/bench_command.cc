@@ -28,7 +28,6 @@ Status run_bench(const BenchCommandOptions& options) {
   std::signal(SIGTERM, handle_interrupt);
   ASSIGN_OR_RETURN(const pb::LoadReport report, load::run_benchmark(options, is_interrupted));
   fmt::print("{}", options.prints_json ? load::format_json(report) : load::format_table(report));
-  std::fflush(stdout);
   if (report.passed()) return {};
   return make_error(StatusCode::kFailedPrecondition, "failed checks: {}",
                     fmt::join(load::list_failed_checks(report), ", "));

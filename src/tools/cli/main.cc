@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <filesystem>
+#include <system_error>
 
 #include "base/version.h"
 #include "tools/cli/command.h"
@@ -63,8 +63,9 @@ int main(int argc, char** argv) {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
-  } catch (const std::filesystem::filesystem_error& error) {
-    fmt::print(stderr, "kestrel: {}\n", error.what());
+  } catch (const std::system_error& error) {
+    // From std::filesystem, or from fmt::print, which could throw again.
+    std::fprintf(stderr, "kestrel: %s\n", error.what());
     return 1;
   }
   return 0;
