@@ -45,7 +45,7 @@ Cost: a command of up to 2 MB, and up to 10 B per kept product on each log repli
 **Uploads without a version,** found by an independent model tester. After an upgrade or an import, a deletion spared every image of a product
 with a higher version, even if the index knew what that version had saved. So an unrelated product decided whether an upload was deleted. A version above
 all unindexed ones now spares only what the index lists. Test: `UnrelatedImportedVersionSparesNoUploadIntoAReplacedProduct`.
-A lower one may have saved any image of its product, and [spares them all](u-deletion-spares-later-upload.md).
+A lower one may have saved any image of its product, and spares them all, which is [open](u-deletion-spares-later-upload.md).
 
 **Open.** Beyond 100,000 kept products or read images, a merchant's deletion gets 409 and changes nothing.
 Test: `KnownIssueDeletionCannotKeepOver100000Products`.

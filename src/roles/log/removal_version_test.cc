@@ -212,6 +212,16 @@ TEST_F(RemovalVersionTest, UnrelatedImportedVersionSparesNoUploadIntoAReplacedPr
   EXPECT_EQ(save_write(add_owner(deletion, kTestMerchantId + 1), {10}).kept_products_size(), 0);
 }
 
+TEST_F(RemovalVersionTest, KnownIssueImportedVersionSparesALaterUploadWithoutAVersion) {
+  save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 7, 21), {});
+  save_write(make_upload_write(7, 1), {});
+  pb::Write deletion = make_merchant_deletion();
+  deletion.mutable_product_owners()->add_owner_ids(kTestMerchantId);
+  deletion.mutable_product_owners()->add_product_ids(7);
+  const int kept_list_count = save_write(deletion, {10}).kept_products_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept_list_count, 0), "kept_list_count");
+}
+
 TEST_F(RemovalVersionTest, DeletionSparesAnImportedUploadThatFollowsTheLookupOfItsProducts) {
   save_write(make_imported_version(pb::VERSION_KIND_IMAGES, 1, 13), {});
   pb::Write upload = make_upload_write(1, 2);
