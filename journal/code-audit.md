@@ -10,11 +10,11 @@ it. Every bug below was found by reading, and reproduced by a failing test befor
 
 | Effect | Cause | Fix | Test |
 |---|---|---|---|
-| Uploads get 429 forever after builds stall | The partition outgrows its limit, so its next job is a split. A full node unloaded a snapshot only for a successor with the same partition ID, so the children never fitted. The test of this scenario set `hot.capacity_rows`, so memory was never short | Children displace their parent | `SplitDisplacesItsParentIfBothDoNotFit` |
+| Uploads get 429 forever after builds stall | The partition outgrows its limit, so its next job is a split. A full node unloaded a snapshot only for a successor with the same partition ID, so the children never fitted. The test of this scenario set `hot.capacity_rows`, so memory was never short | Children displace their parent | `SplitDisplacesItsParentIfBothDoNotFit` (since removed) |
 | A deleted image returns | A delete during an aborted import precedes the next import's positions. So does one made while the command parses files and trains | The manifest keeps the position at which the first import command started, and later deletes mask imported rows | `DeleteDuringAnAbortedImportWinsOverTheNextImport` |
 | A restored cluster silently returns to its backup | The restore marker stayed in the store, so a forced recovery of empty replicas replayed it instead of refusing | The marker is deleted before the log opens | `ForcedRecoveryOfEmptyReplicasDoesNotReplayAnOldRestore` |
 | One damaged row file blocks handoffs forever | Imported rows are not in the log | Lost rows are read from the index file | `LostImportedRowsAreRecoveredFromTheIndexFiles` |
-| The same, with intact sources | Nothing repeated a shuffle whose output was lost | The build shuffles again | `LostShuffleOutputWithImportedRowsIsShuffledAgain` |
+| The same, with intact sources | Nothing repeated a shuffle whose output was lost | The build shuffles again | `LostShuffleOutputWithImportedRowsRestartsTheHandoff` |
 | No node but a log replica can restart | A state page held whole rule shards. About 6.7M 64-bit buyer IDs in one shard, sent as valid requests, exceed the 64 MiB RPC limit | Pages split shards | `RulesOfOneMerchantSpanStatePages` |
 | A cold rewrite that crashes its builder blocks handoffs forever | Only reported errors counted toward cancelling it | A restart counts as a failure | `ColdRebuildThatCrashesItsBuilderBlocksNoHandoff` |
 | A batch gets 429 forever in a very small hot tier | The headroom was smaller than the batch, so no handoff was due | The headroom is at least 2,000 rows or half the capacity | `SmallHotTierMakesRoomForTheLargestUpload` |

@@ -62,7 +62,7 @@ at 7132b77.
 |---|---|---|---|
 | Lost log records | Replacement, wipes, lost `*.log` files; hot restart and backup | `test_unarchived_records_survive_the_loss_of_each_replica_in_turn` (5 cases) | All 3 modes |
 | | A metric shows a gap | `test_gap_in_the_archive_is_reported_and_never_covered` | |
-| Import after uploads | Upload before the import, or after an abort; deletes; `uploaded_at` | `test_import_after_uploads_a_handoff_and_an_abort_undoes_no_write`, `ImportAfterUploadsUndoesNoWrite` | Yes |
+| Import after uploads | Upload before the import, or after an abort; deletes; `uploaded_at` | `test_import_after_uploads_and_an_abort_undoes_no_write`, `ImportAfterUploadsUndoesNoWrite` | Yes |
 | | Upload while the files are read | `ImportAfterUploadsUndoesNoWrite` (between the start and the reservation) | |
 | | No fallback | `test_later_import_needs_as_uploads` | |
 | Revoked keys | Every scope, key creation, a waiting search | `test_resumed_gateway_does_nothing_for_a_revoked_key`, `test_waiting_search_fails_if_its_key_is_revoked_meanwhile` | Yes |
@@ -93,10 +93,10 @@ at 7132b77.
 | Write bursts | | `BurstRunsAtTheSpeedOfTheNodesWithBoundedLag`, the burst `uploads` | |
 | Huge owners | Single approvals | `SingleApprovalsCostTheSameOnALongList` | |
 | | Build CPU of a product with 100,000 images | **None** | Yes: 2.0 s against 2.2 s |
-| | One ID 75,000 times | `RepeatedUploadsOfOneImageLeaveTheLastCopy` (result only), the burst `one_image_id` | |
+| | One ID 75,000 times | `RepeatedUploadsOfOneImageTakeLinearTimeAndLeaveTheLastCopy` (result only), the burst `one_image_id` | |
 | Other outages | `ENOMEM` | `RingErrorsDoNotAffectResults`, `MemoryShortageFailsOneReadWithoutDataLoss` | |
 | | Audit: an upload before the reservation | As for the import after uploads | |
-| | Audit: an import displaces live partitions | `ImportDisplacesLiveSnapshotsIfBothDoNotFit` | |
+| | Audit: an import displaces live partitions | `ImportDisplacesLiveSnapshotsIfBothDoNotFit` (since removed) | |
 | | Audit: the live range's first time | `UploadsDuringAPendingImportStartAtItsStartTime` | |
 | | Audit: identical vectors | `test_more_identical_vectors_than_a_builder_can_hold_reach_the_cold_tier` | |
 | | Invalid routing trees | `RejectsTreesThatNoRouterAccepts` | |

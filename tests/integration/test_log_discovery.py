@@ -16,3 +16,4 @@ def test_node_finds_the_log_after_it_missed_the_replacement_of_every_replica(sta
     cluster.resume_nodes("gateway-1")
     time.sleep(4)
     assert cluster.gateways[1].delete_images([2]) > position
+    cluster.run_cli("node", "wait", "gateway-1", "--timeout=20")
