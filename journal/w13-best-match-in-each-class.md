@@ -92,35 +92,26 @@ In a constructed corpus whose products' photos differ only along one axis, with 
 **Cause.** The members' margin and the cells' estimates use a cosine variance that the build averages over all directions. It was 0.1 for the members and 0.03 for the
 cells, while the members' offsets had 0.6 toward these queries. So the best row's node was rejected, or its cell was not scanned.
 
-**Fix.** Each search measures that variance on the members that it scores (`member_alignment.h`), and assumes 1 until it has 32. Nodes and cells are searched as far as a
-member at that angle could beat the best hit, and at most to the triangle inequality. No format changes. Tests: `FindsAPhotoThatLiesTowardTheQueryFromItsNode` and
-`...FromItsCell`, which miss 11 and 21 of 400 without the fix.
+**Fix.** A node is searched if the triangle inequality lets one of its members beat the best hit, and cells as much farther as the largest scored offset. No format changes.
+Tests: `FindsAPhotoThatLiesTowardTheQueryFromItsNode` and `...FromItsCell`, which miss 11 and 21 of 400 without any fix, and `FindsAMatchAmong...AlignedProducts`.
 
-| Missed of 1,500, by products and delisted neighbors | 9,000; 100 | 20,000; 100 | 20,000; 0 | 40,000; 100 |
-|---|---|---|---|---|
-| Before | 27 | 24 | 96 | 10 |
-| The measured variance for nodes only | 3 | 6 | 96 | 8 |
-| **For nodes and cells** | 1 | 2 | 0 | 6 |
-
-**Cost.** On that corpus, 1.7 to 3 times the distances. In `cold_benchmark`, on eight shapes of 500,000 rows, `reference` and 3M rows of `dense-225m`, the charged work grew by at most 4%.
-The exceptions are searches that start with a bound, and so score few members: 8% on `dense-225m` with seeds or `min_score`, and 13% on `reference` with seeds.
-
-**Twin.** On 20,000 such products, a cluster's hot tier had a recall of 0.81, and 10% of its answers lacked the best match. With one photo per product it missed none. A match lay at the near end
-of a wide group, whose centroid the walk never reached. If the opened groups' mean gain exceeds 0.5, the walk for the best match now goes farther, by up to their largest radius. The cluster then had 0.987 and 0.2%,
-for 6 times the distances. On ten other corpora of 300,000 rows, half of that extension changed no distance count. Test: `ReachesFarGroupsIfPhotosDifferTowardTheQuery`, with a recall of 0.88 before and 0.98 after.
-
-**Incomplete.** An independent model tester let only 2% to 10% of the products vary toward the query, and up to 5% of the cold answers still lacked the best match: the others dilute the mean.
-The margin now also covers the smallest angle seen. `FindsAMatchAmongAMinorityOfAlignedProducts` misses 30 of 400 without that, and none with it.
+**Failed attempts.** Each search first measured the members' mean angle toward its query. An independent model tester let only 2% to 10% of the products vary that way, and the others
+diluted the mean. The smallest angle did not suffice either, because a search may score no such member. Using the inequality in the calibration of the widths too put its far probes over their allowance.
 
 | Cold margin for the best hit | Missed at `limit` 1: the tester's corpus with 10% | With 2% | Work on 2M rows of `dense-225m`: usual queries | Random vectors | Delisted neighborhood |
 |---|---|---|---|---|---|
 | The mean angle | 8.6% | 11.9% | 556 | 4,489 | 5,345 |
-| **And the smallest** | 0.9% | 9.5% | 556 | 4,489 | 5,413 |
-| Always the triangle inequality | 0% | 0% | 1,255 | 19,485 | 23,504 |
+| And the smallest | 0.9% | 9.5% | 556 | 4,489 | 5,413 |
+| **The triangle inequality** | 0% | 0% | 1,255 | 19,485 | 23,504 |
 
-With 2%, the search often scores no such member, so that case stays open (`KnownIssueRareProductsThatVaryTowardTheQueryAreMissed`). I did not keep the triangle inequality: it makes the most
-expensive cold searches of every catalog over 4 times as long, and those already end as partial answers under load. Recall@10 on the two corpora is 0.90 and 0.91 in the cold tier, or 0.95 and 0.98 with the
-triangle inequality. It is 0.985 and 0.95 in the hot tier, which missed no best match. A stored bound on each node's own members was not tried.
+**Cost.** The table's: 2.3 times the work of a usual cold search, and over 4 times for a far query. It was 1.3 times on 1M rows of `reference`, and 1.7 times on `listings`. Larger partitions were not measured.
+
+**Twin in the hot tier.** On 20,000 such products, a cluster's hot tier had a recall of 0.81, and 10% of its answers lacked the best match. With one photo per product it missed none. A match lay at the near end
+of a wide group, whose centroid the walk never reached. If the opened groups' mean gain exceeds 0.5, the walk for the best match now goes farther, by up to their largest radius. The cluster then had 0.987 and 0.2%,
+for 6 times the distances. On ten other corpora of 300,000 rows, half of that extension changed no distance count. Test: `ReachesFarGroupsIfPhotosDifferTowardTheQuery`, with a recall of 0.88 before and 0.98 after.
+
+**What remains.** Only the best hit has the bound. On the tester's corpora with 10% and 2%, recall@10 is 0.95 and 0.98 in the cold tier, and 0.985 and 0.95 in the hot tier, which missed no best match.
+A stored bound on each node's own members was not tried. Test: `KnownIssueAlignedProductsLowerTheRecallOfLaterHits`.
 
 ## Fifth pages of `reposts`
 

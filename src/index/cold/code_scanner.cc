@@ -39,20 +39,6 @@ float get_max_member_offset(const Cell& cell) {
   return has_members(cell) ? cell.member_norm_scale.decode_norm(UINT8_MAX) : 0;
 }
 
-// Seen from a node, an independent query lies at no less than this angle from a member.
-float compute_squared_cotangent(float width, float cosine_variance) {
-  const float exponent = 2 * width * cosine_variance;
-  return exponent + exponent * exponent / 2;
-}
-
-// The worst offset is the root of independent_excess. A cell may have only shorter ones.
-float limit_excess(float independent_excess, float max_offset) {
-  const float squared_offset = max_offset * max_offset;
-  return independent_excess > squared_offset
-             ? 2 * max_offset * std::sqrt(independent_excess) - squared_offset
-             : independent_excess;
-}
-
 // A row that the first stage rejects on every page becomes the best match of a later one.
 float compute_page_deviation_count(const index::SearchQuery& query) {
   const std::size_t count = query.excluded_product_ids.size();
@@ -109,30 +95,28 @@ inline simd::CodeLocation CodeScanner::locate_code(const NodeLocation& location)
 
 float CodeScanner::compute_max_node_distance(const Cell& cell, float max_distance) const {
   if (!has_members(cell)) return max_distance;
+  const float exponent = 2 * member_width_ * cell.member_cosine_variance;
+  const float squared_cotangent = exponent + exponent * exponent / 2;
   const float max_offset = get_max_member_offset(cell);
   const float squared_offset = max_offset * max_offset;
-  const float independent_excess =
-      max_distance * compute_squared_cotangent(member_width_, cell.member_cosine_variance);
+  // Seen from a node, an independent query lies at no less than this angle from a member.
+  const float independent_excess = max_distance * squared_cotangent;
   const float cross_term = 2 * max_offset * std::sqrt(independent_excess);
+  // The worst offset is the root of independent_excess. A cell may have only shorter ones.
+  const float excess =
+      independent_excess > squared_offset ? cross_term - squared_offset : independent_excess;
   // A query that is a copy of a member lies beyond it. That member can be among the last hits only
   // if the bound is about as near as the node, or is min_score.
   const float nearness = squared_offset / std::max(max_distance, squared_offset);
   const float copy_share = is_bounded_by_min_score_ ? 1 : std::min(4 * nearness, 1.0F);
   const float copy_excess = copy_share * squared_offset + nearness * nearness * cross_term +
                             2 * max_offset * kIdenticalDistance;
-  return std::max(
-      max_distance + std::max(limit_excess(independent_excess, max_offset), copy_excess),
-      compute_aligned_distance(std::min(predict_best_distance(), max_distance), max_offset));
-}
-
-float CodeScanner::compute_aligned_distance(float distance, float max_offset) const {
-  const float squared_cotangent =
-      std::max(compute_squared_cotangent(margins_.nodes * kMemberWidth,
-                                         alignment_.compute_cosine_variance()),
-               alignment_.compute_max_squared_cotangent());
-  // The second term is the triangle inequality.
-  return distance + std::min(limit_excess(distance * squared_cotangent, max_offset),
-                             max_offset * (max_offset + 2 * std::sqrt(distance)));
+  const float node_distance = max_distance + std::max(excess, copy_excess);
+  if (!margins_.bounds_best_hit) return node_distance;
+  // Those margins assume an angle. A product's photos may differ exactly in the query's direction,
+  // so the best hit gets the triangle inequality.
+  return std::max(node_distance,
+                  extend_distance(std::min(predict_best_distance(), max_distance), max_offset));
 }
 
 void CodeScanner::update_margins() {
@@ -398,7 +382,7 @@ void CodeScanner::advance_pipeline() {
     prefetch_bytes(codes, rows.row_count * byte_count + sizeof(simd::SignCode));
     prefetch_magnitudes(location.node_index);
     __builtin_prefetch(&resident_.signs[location.node_index]);
-    located_nodes_.push_back({location, rows, codes, node.estimate.point_distance});
+    located_nodes_.push_back({location, rows, codes});
   }
   near_nodes_.resize(first_index);
 }
@@ -417,12 +401,11 @@ void CodeScanner::score_located_nodes() {
   std::array<simd::FixedPointVector, kExpansionBatchSize> origins;
   std::array<simd::CodeLocation, simd::kMaxCodeBatchSize> codes;
   std::array<float, simd::kMaxCodeBatchSize> norms{};
-  std::array<float, simd::kMaxCodeBatchSize> node_distances;
   std::array<std::uint32_t, simd::kMaxCodeBatchSize> row_indexes;
   const std::size_t byte_count = codebook_.get_member_bytes();
   std::size_t count = 0;
   for (std::size_t index = 0; index < located_nodes_.size(); ++index) {
-    const auto& [location, rows, member_codes, point_distance] = located_nodes_[index];
+    const auto& [location, rows, member_codes] = located_nodes_[index];
     simd::decode_point(codebook_.nodes.format, locate_code(location), decode_norm(location),
                        origins[index]);
     const simd::NormScale norm_scale = resident_.cells[location.cell_index].member_norm_scale;
@@ -430,7 +413,6 @@ void CodeScanner::score_located_nodes() {
       const std::uint8_t* const code = member_codes + member * byte_count;
       codes[count] = {&origins[index], code, code + sizeof(simd::SignCode)};
       norms[count] = norm_scale.decode_norm(code[byte_count - 1]);
-      node_distances[count] = point_distance;
       row_indexes[count] = rows.first_row + member;
       count += location.slot_mask >> row_indexes[count] % kRowsPerBlock & 1;
     }
@@ -440,7 +422,7 @@ void CodeScanner::score_located_nodes() {
                                        estimates.data());
   const float max_distance = get_max_distance();
   for (std::size_t index = 0; index < count; ++index) {
-    alignment_.add_member(norms[index], node_distances[index], estimates[index].point_distance);
+    max_scored_offset_ = std::max(max_scored_offset_, norms[index]);
     queue_row(row_indexes[index], estimates[index], max_distance);
   }
   code_count_ += count;

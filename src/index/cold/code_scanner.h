@@ -9,21 +9,28 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <span>
 #include <vector>
 
 #include "index/cold/candidate_source.h"
-#include "index/cold/member_alignment.h"
 
 namespace kestrel::cold {
 
 // Returns the squared distance between unit vectors with this cosine.
 inline float convert_to_squared_distance(float score) { return std::max(0.0F, 2 - 2 * score); }
 
+// Adds `offset`, which is not squared, to a squared distance.
+inline float extend_distance(float distance, float offset) {
+  return distance + offset * (offset + 2 * std::sqrt(distance));
+}
+
 // Multiply the usual margins.
 struct MarginFactors {
   float nodes;  // Of the first stage, and for the offsets of members.
   float rows;   // The deviation of a row's estimate, which decides whether the row is read.
+  // False while the scan widths are calibrated, whose probes have a work allowance.
+  bool bounds_best_hit;
 };
 
 // Borrows its reference arguments for one pass of a search. Not thread-safe.
@@ -48,14 +55,8 @@ class CodeScanner {
   // Must precede a choice of pages.
   void flush_nodes();
 
-  // Returns the squared distance up to which a product can have a photo within the squared
-  // `distance`, judged by the members scored so far.
-  float compute_product_distance(float distance) const {
-    return alignment_.is_measured()
-               ? compute_aligned_distance(distance, alignment_.get_max_offset())
-               : distance;
-  }
-
+  // The largest distance of a scored member from its node. Not squared.
+  float get_max_scored_offset() const { return max_scored_offset_; }
   std::uint64_t get_code_count() const { return code_count_; }
   index::WorkUnits get_work() const { return work_ + source_.get_work(); }
   // True if most rows that were near enough have failed the filter.
@@ -101,7 +102,6 @@ class CodeScanner {
     NodeLocation location;
     NodeRows rows;
     const std::uint8_t* member_codes;
-    float point_distance;  // See DistanceEstimate.
   };
 
   // Until then, hidden rows get an estimate too, for HitCollector::add_hidden_score.
@@ -123,9 +123,6 @@ class CodeScanner {
   }
   // Returns the squared distance up to which a node of the cell can have a row within max_distance.
   float compute_max_node_distance(const Cell& cell, float max_distance) const;
-  // The same for `distance` and members within `max_offset`, at the angle that alignment_ shows.
-  // Only the best hit gets this margin.
-  float compute_aligned_distance(float distance, float max_offset) const;
   void update_margins();
   // Applies margins_.rows. Returns false if a row with this estimate cannot be a hit.
   bool widen_estimate(DistanceEstimate& estimate, float max_distance) const;
@@ -166,7 +163,7 @@ class CodeScanner {
 
   bool is_bounded_by_min_score_ = false;
   float member_width_ = 0;
-  MemberAlignment alignment_;
+  float max_scored_offset_ = 0;
   float sign_deviation_count_ = 0;
   std::vector<bool> is_cell_scanned_;
   std::vector<NodeRange> ranges_;

@@ -98,11 +98,23 @@ TEST_F(HiddenNeighborhoodTest, FindsAMatchAmongAMinorityOfAlignedProducts) {
   EXPECT_LT(count_missed_matches(data.rows, data.queries, 100), kQueryCount / 100);
 }
 
-// Some searches score no aligned member, and so keep their usual margin.
-TEST_F(HiddenNeighborhoodTest, KnownIssueRareProductsThatVaryTowardTheQueryAreMissed) {
+TEST_F(HiddenNeighborhoodTest, FindsAMatchAmongRareAlignedProducts) {
   const dataset::Dataset data = make_mixed_dataset(50);
-  const std::size_t miss_count = count_missed_matches(data.rows, data.queries, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(miss_count, kQueryCount / 100), "miss_count");
+  EXPECT_LT(count_missed_matches(data.rows, data.queries, 0), kQueryCount / 100);
+}
+
+// Only the best hit gets the triangle inequality.
+TEST_F(HiddenNeighborhoodTest, KnownIssueAlignedProductsLowerTheRecallOfLaterHits) {
+  const dataset::Dataset data = make_mixed_dataset(10);
+  add_segment(data.rows);
+  double recall = 0;
+  for (const Vector& vector : data.queries) {
+    const index::SearchQuery query = make_query(vector);
+    const float min_score = search_exactly(query).back().score;
+    for (const index::Hit& hit : search_index(query))
+      recall += hit.score >= min_score ? 1.0 / (query.limit * kQueryCount) : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(recall, 0.96), "recall");
 }
 
 // Each of the 100 pairs of photos has scores that differ by 0.00003 in float32.

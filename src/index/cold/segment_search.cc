@@ -54,9 +54,10 @@ float get_scan_effort(const SearchQuery& query) {
   return query.effort < 1 ? std::pow(query.effort, 0.125F) : query.effort;
 }
 
-MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive) {
-  if (is_exhaustive) return {kExhaustiveMarginFactor, kExhaustiveMarginFactor};
-  return {.nodes = get_scan_effort(query), .rows = query.effort};
+MarginFactors choose_margins(const SearchQuery& query, bool is_exhaustive, float match_effort) {
+  const bool bounds_best_hit = match_effort > 0;
+  if (is_exhaustive) return {kExhaustiveMarginFactor, kExhaustiveMarginFactor, bounds_best_hit};
+  return {get_scan_effort(query), query.effort, bounds_best_hit};
 }
 
 // The state of one target in one pass.
@@ -74,7 +75,8 @@ struct SegmentSearch {
         match_weight(is_exhaustive ? 0 : kMatchOffsetWeight * match_effort),
         filter(index, query),
         source(file, query, target_index, filter, pool),
-        scanner(file, query, choose_margins(query, is_exhaustive), filter, source, pool),
+        scanner(file, query, choose_margins(query, is_exhaustive, match_effort), filter, source,
+                pool),
         frontier(file.resident.tree, centroid_query),
         list_plan(filter.plan_query_list()) {
     frontier.set_scan_width(
@@ -115,7 +117,7 @@ struct SegmentSearch {
                                     distance, kMaxOffsetPerBestDistance * best_distance);
     // A product whose photos differ in the query's direction has rows beyond its cell's estimate.
     const float product_distance =
-        match_weight > 0 ? scanner.compute_product_distance(distance) : 0;
+        match_weight > 0 ? extend_distance(distance, scanner.get_max_scored_offset()) : 0;
     return std::min(std::max(distance + match_weight * offset, product_distance),
                     kUnboundedDistance);
   }
