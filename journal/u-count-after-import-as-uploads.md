@@ -8,6 +8,6 @@ build usually delayed the count. In this run, the controller had not started one
 
 **Change.** The test, which is about memory, counts at the position of a later write and still expects exactly 300,000.
 
-**Open.** The import promises to [return when its images are searchable](../docs/import.md), but with `--as-uploads` it waits
-only for the log. `test_import_as_uploads_waits_until_its_images_are_searchable` shows that as an expected failure. No fix
-was attempted. It would wait until each hot partition has a ready replica that has applied the command's last write.
+**Fix.** The import promises to [return when its images are searchable](../docs/import.md), but with `--as-uploads` it waited only
+for the log. It now waits until each hot partition has a ready replica that has applied the command's last write. That costs
+about one heartbeat, and the length of an outage of the hot tier. Test: `test_import_as_uploads_waits_until_its_images_are_searchable`.

@@ -93,3 +93,16 @@ def test_existing_rules_are_those_at_the_start_and_get_no_version(cluster, tmp_p
     for index, stale_ids in ((1, []), (2, ["2"]), (3, ["3"])):
         path, body = f"/v1/merchants/{index}/visibility", {"mode": "suspended", "version": 7}
         assert gateway.call_endpoint("PUT", path, body)["stale_ids"] == stale_ids
+
+
+def test_import_as_uploads_waits_until_its_images_are_searchable(cluster, tmp_path):
+    node_names = cluster.get_node_names("hot")
+    cluster.kill_nodes(*node_names)
+    arguments = [*write_options(tmp_path, jsonl=[make_image(1)]), "--merchant-mode=public"]
+    command = [cluster.binary, *arguments, "--as-uploads", "--config", cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        is_waiting = any("Waiting for search nodes" in line for line in process.stderr)
+        cluster.start_nodes(*node_names)
+        process.communicate()
+    assert process.returncode == 0
+    assert is_waiting, "the command returned while every hot node was down"

@@ -122,6 +122,25 @@ Result<pb::ManifestResponse> append_start_record(log_client::LogClient& client) 
   return client.get_manifest(make_deadline(kLogTimeout));
 }
 
+// Returns once each hot partition has a ready replica that has applied the writes so far.
+Status wait_for_hot_replicas(log_client::LogClient& client) {
+  ASSIGN_OR_RETURN(const auto confirmation, client.confirm_commit(make_deadline(kLogTimeout)));
+  const Deadline message_time = make_deadline(kSlowPollInterval);
+  for (bool has_printed = false;;
+       std::this_thread::sleep_for(has_printed ? kSlowPollInterval : kPollInterval)) {
+    ASSIGN_OR_RETURN(const auto state, client.get_manifest(make_deadline(kLogTimeout)));
+    ASSIGN_OR_RETURN(pb::ClusterStatus status,
+                     client.get_cluster_status(make_deadline(kLogTimeout)));
+    manifest::erase_matching(*status.mutable_nodes(), [&](const pb::NodeStatus& node) {
+      return node.applied_position() < confirmation.commit_position();
+    });
+    if (summary::summarize_tier(state.manifest().hot(), status, 1).unavailable_partition_count == 0)
+      return {};
+    if (Clock::now() < message_time || std::exchange(has_printed, true)) continue;
+    fmt::print(stderr, "The uploads are saved. Waiting for search nodes to apply them.\n");
+  }
+}
+
 Status make_conflict_error(const pb::Job& job) {
   return make_error(StatusCode::kFailedPrecondition,
                     "another import is in progress ({}); resume it with the same files and "
@@ -447,6 +466,7 @@ Status import_as_uploads(const config::ClusterContext& cluster, const RowSource&
        .read_input = make_input_reader(workspace->get_context(), input.scan)}));
   ASSIGN_OR_RETURN(const UploadCounts counts, upload_rows(client, workspace->get_context(),
                                                           input.scan, input.rows, options, start));
+  RETURN_IF_ERROR(wait_for_hot_replicas(client));
   if (counts.saved_count > 0) {
     fmt::print("Skipped {} images that another run saved.\n", counts.saved_count);
   }
