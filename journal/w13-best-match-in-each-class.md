@@ -113,6 +113,11 @@ for 6 times the distances. On ten other corpora of 300,000 rows, half of that ex
 **What remains.** Only the best hit has the bound. On the tester's corpora with 10% and 2%, recall@10 is 0.95 and 0.98 in the cold tier, and 0.985 and 0.95 in the hot tier, which missed no best match.
 A stored bound on each node's own members was not tried. Test: `KnownIssueAlignedProductsLowerTheRecallOfLaterHits`.
 
+**Open: outliers of a cell.** Another independent model tester let 2% or 10% of the products vary by as much as a garment's length, with queries 80 degrees out on that axis. With the fix, 36% to 47% of a cluster's
+cold answers lack the best match, at a recall of 0.5 to 0.6, and up to 88% with `merchant_ids`. The hot tier misses none. Such photos are too far apart to share a node, so no member's offset describes
+them, and their cells' estimates exclude them. `KnownIssueOutliersTowardAFarQueryAreInUnscannedCells` misses 141 of 400. I tried the triangle inequality for the cells as well, which missed none there.
+I did not keep it, because that is the scan of an exhaustive search, which scores [60 times the codes](../docs/index-performance.md#default-settings) on a large partition. Keeping outliers apart at the build was not tried.
+
 ## Fifth pages of `reposts`
 
 Both tiers miss 3 of 200, which is above the target, so `bench.recall` fails on that corpus. Each of those pages is 100 exact copies of one photo. The best match leads them by

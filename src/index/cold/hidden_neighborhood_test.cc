@@ -11,7 +11,8 @@ constexpr std::size_t kQueryCount = 400;
 // The photos of one in `interval` products differ along the last axis, and those of the others in
 // all directions. The queries lie far out on that axis, and show no stored product. Garments of one
 // cluster vary mostly along the first axes.
-dataset::Dataset make_mixed_dataset(std::size_t interval) {
+dataset::Dataset make_mixed_dataset(std::size_t interval, double spread = 0.2,
+                                    double query_offset = 1) {
   constexpr std::size_t kProductCount = 12'000;
   constexpr std::size_t kClusterCount = 25;
   const auto make_garment = [](std::size_t index, double offset) {
@@ -27,7 +28,7 @@ dataset::Dataset make_mixed_dataset(std::size_t interval) {
     return normalize_vector(components).value();
   };
   std::mt19937_64 generator(1);
-  std::normal_distribution<double> offsets(0, 0.2);
+  std::normal_distribution<double> offsets(0, spread);
   dataset::Dataset data{.rows = make_rows(4 * kProductCount)};
   for (ImageRow& row : data.rows) {
     row.product_id = row.image_id / 4;
@@ -38,7 +39,7 @@ dataset::Dataset make_mixed_dataset(std::size_t interval) {
                        is_aligned ? 0.03 : 0.3, kProductCount + kQueryCount + row.image_id));
   }
   for (std::size_t index = 0; index < kQueryCount; ++index)
-    data.queries.push_back(make_garment(kProductCount + index, 1));
+    data.queries.push_back(make_garment(kProductCount + index, query_offset));
   return data;
 }
 
@@ -115,6 +116,13 @@ TEST_F(HiddenNeighborhoodTest, KnownIssueAlignedProductsLowerTheRecallOfLaterHit
       recall += hit.score >= min_score ? 1.0 / (query.limit * kQueryCount) : 0;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(recall, 0.96), "recall");
+}
+
+// Such photos are too far apart to share a node, and lie beyond the estimates of their cells.
+TEST_F(HiddenNeighborhoodTest, KnownIssueOutliersTowardAFarQueryAreInUnscannedCells) {
+  const dataset::Dataset data = make_mixed_dataset(10, /*spread=*/1, /*query_offset=*/6);
+  const std::size_t miss_count = count_missed_matches(data.rows, data.queries, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(miss_count, kQueryCount / 100), "miss_count");
 }
 
 // Each of the 100 pairs of photos has scores that differ by 0.00003 in float32.
