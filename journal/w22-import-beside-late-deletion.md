@@ -62,3 +62,8 @@ refused a move that a later upload had made, or that only a replaced row showed,
 
 **Cost.** Up to 700 MB, and a read of the input per 7M images of older `PUT` requests. A feed that repeats the snapshot's own events
 during a bulk import retries them until the commit.
+
+**Open: an image that moved and was then deleted,** found by an independent model tester on real processes, also in release 0.3.0. The files have the old
+product's own version and no row of the image, so nothing shows the move, and both of its events are stale. No fix was tried, for lack of time. Refusing
+every image of such a `PUT` that has no row would also refuse files that are partial, or that reflect a deletion without a version.
+Test: `test_image_that_moved_and_was_deleted_before_the_snapshot_is_absent`.
