@@ -259,6 +259,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [u-other-durability-leads](u-other-durability-leads.md): the other leads on stored data
 - [u-planner-overfills-disk](u-planner-overfills-disk.md): The planner overfills a disk with some ID sequences
 - [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery
+- [u-refused-log-replica-shown-as-silent](u-refused-log-replica-shown-as-silent.md): a refused log replica of release 0.3.0 is shown as silent
 - [u-relistings-starve-deletes](u-relistings-starve-deletes.md): small relistings starved larger deletes
 - [u-repeated-import-returns-early](u-repeated-import-returns-early.md): a repeated import returned before its images were searchable
 - [u-repeated-shuffle-routes-rows-differently](u-repeated-shuffle-routes-rows-differently.md): a repeated shuffle could lose or duplicate recovered rows

@@ -17,7 +17,7 @@ def test_refused_replica_without_a_heartbeat_is_shown_as_refused(start_cluster):
     def is_refused_by(name):
         tls_directory = cluster.directory / "tls"
         with connect_to_node(cluster.nodes[name], tls_directory, "log-2", None) as connection:
-            call_code = call_method(connection, "log.GetManifest")
+            call_code = call_method(connection, "log.Confirm")
         log_text = cluster.get_log_path(name).read_text()
         return call_code == FAILED_PRECONDITION and "log-2 is refused" in log_text
 
