@@ -61,3 +61,7 @@ Beside chunks of the history that was given up, one failed read let `log.trim` d
 while that block is unreadable, unless the archive returns its records, and the archiver goes back to it once it is readable. Failing the
 whole step was rejected: a lasting error would stop archiving and its reports. Tests: `ReadErrorInAPartlyTrimmedBlockDoesNotCountItAsArchived` and
 `TrimmingPassesAnArchivedPartialBlockThatStaysUnreadable`.
+
+**Open, caused by that fix, not attempted.** An independent model tester also removed a chunk in the trimmed part of the unreadable block.
+`is_first_block_archived` checks the whole block, so trimming stops until the entry or the chunk is repaired. No record is lost by it, so the
+fix stays. Test: `KnownIssueLostChunkBeforeACorruptFirstEntryStopsTrimming`.

@@ -276,6 +276,21 @@ TEST_F(ArchiverStepTest, TrimmingPassesAnArchivedPartialBlockThatStaysUnreadable
   EXPECT_GE(log.trim_index, 4 * kBlockEntryCount);
 }
 
+// No local entry holds position 9, so trimming would lose nothing.
+TEST_F(ArchiverStepTest, KnownIssueLostChunkBeforeACorruptFirstEntryStopsTrimming) {
+  log.upload_images(200, 18);
+  ASSERT_OK(log.run_archiver());
+  log.status.first_index = log.status.max_first_index = kBlockEntryCount + 2;
+  log.unreadable_index = log.status.first_index;
+  const ChunkRange range = log.archive.list_chunks_at(9).at(0);
+  ASSERT_EQ(range.last_position, 11);
+  ASSERT_OK(log.archive.delete_chunk(range));
+  log.restart_archiver();
+  ASSERT_OK(log.run_archiver());
+  const bool is_trimming = log.trim_index >= 4 * kBlockEntryCount;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_trimming), "is_trimming");
+}
+
 // The second block begins with a restored record whose time is later than its entry's. The
 // parameter is true if a release before 0.4.0 indexed that block.
 class RestoredTimeTest : public ArchiverStepTest, public testing::WithParamInterface<bool> {
