@@ -6,8 +6,9 @@ Found by `tests.upgrade.feature_gate` with release 0.3.0, which timed out at "re
 and it got no records. But `kestrel status` did not show it as `refused`.
 
 **Cause.** Only a heartbeat marks a node as refused. If the replica's disk already holds level 3, release 0.3.0 refuses its own
-connections, all of which have level 2, so it sends none. If it was stopped before it stored that level, it does. The script
-restarts it as soon as the level has risen, so it can meet either case.
+connections, all of which have level 2, so it sends none. The script failed so in five of five runs, two of them with earlier
+commits of 0.4.0, and had passed once before. It restarts the replica as soon as the level has risen, which probably decides whether the
+disk holds that level. With `--last hot-1 builder-0 controller-1` it passes, as does the whole script with release 0.2.0.
 
 **Possible fix.** The leader could record the name of each peer whose call it refuses.
 
