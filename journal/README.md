@@ -203,6 +203,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [h8-log-and-archive-repair](h8-log-and-archive-repair.md): damage in the log and its archive was not repaired from an intact copy
 - [h8-store-damage-not-repaired](h8-store-damage-not-repaired.md): damaged store files with an intact copy stopped handoffs and backups
 - [h9-gateway-and-rule-memory](h9-gateway-and-rule-memory.md): reset writes and accumulated rules exceeded memory limits
+- [h9-kept-products](h9-kept-products.md): late deletions of a large merchant exhaust memory
 - [h9-search-node-memory](h9-search-node-memory.md): lists, toggles and rule replacements took search nodes beyond their memory
 - [h9-small-rule-writes](h9-small-rule-writes.md): Many small rule writes exceeded a node's memory
 - [h10-wrong-clock-stops-handoffs](h10-wrong-clock-stops-handoffs.md): one wrong clock stopped all handoffs

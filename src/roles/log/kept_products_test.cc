@@ -2,6 +2,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "roles/log/record_index.h"
 #include "roles/log/version_table.h"
 #include "support/log_writes.h"
@@ -51,6 +54,35 @@ TEST(KeptProductsTest, KeptProductsCountTowardsTheSizeOfAnIndexBlock) {
     index.add_entry({position, 0, "command"}, previous, records, edit);
   }
   EXPECT_EQ(index.find_block_by_position(1)->last_position(), 2);
+}
+
+// Returns the size of each snapshot block of an index with 40 deletions that keep 1 MB of products.
+std::vector<std::size_t> measure_snapshot_blocks() {
+  pb::EntryEdit edit;
+  edit.add_kept_products()->mutable_product_ids()->Resize(100'000, UINT64_MAX);
+  RecordIndex index;
+  for (LogPosition position = 1; position <= 40; ++position) {
+    const RecordCursor previous{position - 1, 0, 0};
+    const std::array records = {make_record(make_delete_write(1), previous, 0)};
+    index.add_entry({position, 0, "command"}, previous, records, edit);
+  }
+  std::vector<std::size_t> sizes;
+  const Status status = index.capture_snapshot()([&](const pb::LogSnapshotBlock& block) {
+    sizes.push_back(block.ByteSizeLong());
+    return Status();
+  });
+  EXPECT_TRUE(status.ok()) << status;
+  return sizes;
+}
+
+TEST(KeptProductsTest, SnapshotBlocksStaySmall) {
+  EXPECT_LT(std::ranges::max(measure_snapshot_blocks()), 36'000'000);
+}
+
+TEST(KeptProductsTest, KnownIssueKeptProductsStayInMemory) {
+  const std::vector<std::size_t> sizes = measure_snapshot_blocks();
+  const std::size_t index_bytes = std::reduce(sizes.begin(), sizes.end());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(index_bytes, 10'000'000), "index_bytes");
 }
 
 }  // namespace

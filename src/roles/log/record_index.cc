@@ -269,9 +269,11 @@ SnapshotPart RecordIndex::capture_snapshot() const {
   const std::lock_guard lock(mutex_);
   auto blocks = blocks_;
   if (!blocks.empty()) blocks.back() = std::make_shared<pb::IndexBlock>(*blocks.back());
-  return make_snapshot_part(std::move(blocks), 1000, [](const auto& index_block, auto& block) {
-    *block.add_index_blocks() = index_block;
-  });
+  // An index block can hold 2 MB of kept products, and a snapshot block must fit one frame.
+  constexpr std::size_t kIndexBlockCount = 16;
+  return make_snapshot_part(
+      std::move(blocks), kIndexBlockCount,
+      [](const auto& index_block, auto& block) { *block.add_index_blocks() = index_block; });
 }
 
 void RecordIndex::replace_blocks(std::vector<pb::IndexBlock> blocks,
