@@ -257,6 +257,7 @@ another broken promise, and U a suspicion. Proofs cite these promises of release
 - [u-log-time-after-a-clock-step](u-log-time-after-a-clock-step.md): Log time stays ahead after a majority's clocks step forward and back
 - [u-manifest-feature-gate](u-manifest-feature-gate.md): manifest fields have no general feature gate
 - [u-moving-a-store](u-moving-a-store.md): moving a store by copying it
+- [u-mutant-crashes-before-its-violation](u-mutant-crashes-before-its-violation.md): a mutant was sometimes not detected
 - [u-other-durability-leads](u-other-durability-leads.md): the other leads on stored data
 - [u-planner-overfills-disk](u-planner-overfills-disk.md): The planner overfills a disk with some ID sequences
 - [u-product-list-after-row-recovery](u-product-list-after-row-recovery.md): a product's list after a row file's recovery

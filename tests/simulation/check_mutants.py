@@ -55,15 +55,24 @@ def build_mutant(mutant: dict[str, str], target: str, directory: Path) -> Path:
     return program
 
 
+def run_detector(program: Path, detector: str) -> subprocess.CompletedProcess[str]:
+    if detector in TEST_TARGETS:
+        return subprocess.run([program], capture_output=True, text=True, check=False)
+    # A later seed can crash a mutant before an earlier one reports. One thread keeps their order.
+    for thread_count in (THREAD_COUNT, 1):
+        command = [str(program), detector, f"--threads={thread_count}", f"--seeds={MAX_SEED_COUNT}"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode >= 0 or "violation: " in result.stdout:
+            break
+    return result
+
+
 def check_mutant(name: str, mutant: dict[str, str]) -> bool:
     """Returns whether the mutant's detector reports it. A crash does not count."""
-    is_scripted = mutant["detector"] in TEST_TARGETS
-    arguments = [mutant["detector"], f"--threads={THREAD_COUNT}", f"--seeds={MAX_SEED_COUNT}"]
     with tempfile.TemporaryDirectory() as directory:
         target = TEST_TARGETS.get(mutant["detector"], "simulate")
         program = build_mutant(mutant, target, Path(directory))
-        command = [str(program), *([] if is_scripted else arguments)]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        result = run_detector(program, mutant["detector"])
     if match := re.search(r"violation: ([^;\n]{0,90}).*?--first-seed (\d+)", result.stdout, re.S):
         verdict = f"detected at seed {match[2]}: {match[1]}"
     elif match := re.search(r"FAILED  \] (\w+\.\w+)", result.stdout):
